@@ -1,0 +1,59 @@
+//! The first 100 bytes of a SQLite file.
+
+use crate::{PageNo, PageSize};
+
+/// The header's length.
+pub const LENGTH: usize = 100;
+
+const MAGIC: &[u8; 16] = b"SQLite format 3\0";
+const PAGE_SIZE: usize = 16;
+const WRITE_FORMAT: usize = 18;
+const RESERVED_BYTES: usize = 20;
+const CHANGE_COUNTER: usize = 24;
+const PAGE_COUNT: usize = 28;
+const FIRST_TRUNK: usize = 32;
+const FREE_COUNT: usize = 36;
+const LARGEST_ROOT: usize = 52;
+
+/// The fields of the header that a storage layer has to understand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header {
+    /// The size of every page.
+    pub page_size: PageSize,
+    /// Bytes at the end of each page that belong to an extension, such as a cipher.
+    pub reserved_bytes: u8,
+    /// Whether the file expects a write-ahead log beside it.
+    pub wal: bool,
+    /// Whether the file has pointer-map pages and moves pages at commit.
+    pub auto_vacuum: bool,
+    /// SQLite adds 1 at each commit, and drops its cache when it finds another value than it left.
+    pub change_counter: u32,
+    /// The highest page number.
+    pub page_count: u32,
+    /// The head of the free list.
+    pub first_trunk: Option<PageNo>,
+    /// The length of the free list, trunks included.
+    pub free_count: u32,
+}
+
+impl Header {
+    /// Reads the header at the start of page 1, if that is a SQLite header.
+    pub fn parse(page: &[u8]) -> Option<Self> {
+        let bytes = page.first_chunk::<LENGTH>().filter(|bytes| bytes.starts_with(MAGIC))?;
+        let field = |at: usize| u32::from_be_bytes([bytes[at], bytes[at + 1], bytes[at + 2], bytes[at + 3]]);
+        let page_size = match u16::from_be_bytes([bytes[PAGE_SIZE], bytes[PAGE_SIZE + 1]]) {
+            1 => 65_536,
+            size => size.into(),
+        };
+        Some(Self {
+            page_size: PageSize::new(page_size)?,
+            reserved_bytes: bytes[RESERVED_BYTES],
+            wal: bytes[WRITE_FORMAT] == 2,
+            auto_vacuum: field(LARGEST_ROOT) != 0,
+            change_counter: field(CHANGE_COUNTER),
+            page_count: field(PAGE_COUNT),
+            first_trunk: Some(PageNo(field(FIRST_TRUNK))).filter(|trunk| trunk.0 != 0),
+            free_count: field(FREE_COUNT),
+        })
+    }
+}

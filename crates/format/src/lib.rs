@@ -1,0 +1,14 @@
+//! The words that every other crate speaks: pages, versions, deltas, and SQLite's file layout.
+//!
+//! Nothing here does I/O, and nothing here trusts its input.
+
+mod checksum;
+mod delta;
+pub mod header;
+mod ids;
+mod page;
+
+pub use checksum::Checksum;
+pub use delta::{BadDelta, Delta};
+pub use ids::{CommitId, DatabaseId, Epoch, Timestamp, Version};
+pub use page::{Page, PageNo, PageSet, PageSize, Shape};
