@@ -1,0 +1,37 @@
+//! Errors, sorted by what the caller should do next.
+
+use pagefold_format::PageNo;
+
+/// Why an operation failed. Only [`Error::Unknown`] leaves any doubt about what was saved.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The transaction's reads went stale. Nothing was saved: run it again.
+    #[error("another transaction changed {what} first; nothing was saved, so roll back and try again")]
+    Conflict {
+        /// A page that was read and has changed since.
+        page: PageNo,
+        /// That page's table or index, or else its number, in words.
+        what: String,
+    },
+    /// There was no turn in time, or the owner changed. Nothing was saved: run it again.
+    #[error("{0}; nothing was saved, so roll back and try again")]
+    Busy(String),
+    /// The cluster cannot be reached or cannot serve. Nothing was saved: try later.
+    #[error("{0}")]
+    Unavailable(String),
+    /// A commit may or may not have been saved: look before repeating it.
+    #[error("the commit may or may not have been saved, so check before repeating it: {0}")]
+    Unknown(String),
+    /// There is no such database, or the version or time is expired or in the future.
+    #[error("{0}")]
+    NotFound(String),
+    /// The token does not allow this.
+    #[error("{0}")]
+    Denied(String),
+    /// The connection cannot write.
+    #[error("this connection is read-only; open the database without `at` or `version` to write")]
+    ReadOnly,
+    /// The request or the settings are wrong, and repeating them will not help.
+    #[error("{0}")]
+    Invalid(String),
+}

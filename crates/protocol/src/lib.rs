@@ -1,0 +1,21 @@
+//! The messages between a client and a page server, and how they are framed.
+
+pub mod admin;
+mod name;
+
+pub use name::{BadName, Name};
+
+use pagefold_format::{Timestamp, Version};
+use serde::{Deserialize, Serialize};
+
+/// Which version of a database is meant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum At {
+    /// The newest one.
+    #[default]
+    Latest,
+    /// The last one committed at or before a time.
+    Time(Timestamp),
+    /// This one.
+    Version(Version),
+}
