@@ -1,9 +1,16 @@
 //! The commit store: a small, linearizable, transactional key-value store.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+
+/// The most bytes of keys and values in one call of [`CommitStore::write`].
+pub const MAX_WRITE_BYTES: usize = 8 << 20;
+
+/// The most writes, guards and operations, counted together, in one call of [`CommitStore::write`].
+pub const MAX_WRITE_OPS: usize = 4096;
 
 /// A condition on one key.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,6 +39,45 @@ pub struct Write {
     pub ops: Vec<Op>,
 }
 
+impl Write {
+    /// What this write counts towards [`MAX_WRITE_BYTES`].
+    pub fn bytes(&self) -> usize {
+        let guards = self.guards.iter().map(|g| g.key.len() + g.value.as_ref().map_or(0, Bytes::len));
+        let ops = self.ops.iter().map(|op| match op {
+            Op::Put(key, value) => key.len() + value.len(),
+            Op::Delete(range) => range.start.len() + range.end.len(),
+        });
+        guards.chain(ops).sum()
+    }
+
+    /// What this write counts towards [`MAX_WRITE_OPS`].
+    pub fn op_count(&self) -> usize {
+        1 + self.guards.len() + self.ops.len()
+    }
+}
+
+/// Refuses what etcd would, so that code which works on one engine works on all.
+pub(crate) fn check_writes(writes: &[Write]) -> Result<(), StoreError> {
+    let bytes: usize = writes.iter().map(Write::bytes).sum();
+    let count: usize = writes.iter().map(Write::op_count).sum();
+    if bytes > MAX_WRITE_BYTES || count > MAX_WRITE_OPS {
+        return Err(StoreError::Refused(format!("{count} operations of {bytes} bytes are too much at once")));
+    }
+    let ops = || writes.iter().flat_map(|write| &write.ops);
+    let mut puts = BTreeSet::new();
+    let put_twice = ops().any(|op| matches!(op, Op::Put(key, _) if !puts.insert(key)));
+    let put_and_deleted = ops().any(|op| match op {
+        Op::Delete(range) => {
+            puts.range::<&Bytes, _>(&range.start..).next().is_some_and(|key| **key < range.end)
+        }
+        Op::Put(..) => false,
+    });
+    if put_twice || put_and_deleted {
+        return Err(StoreError::Refused("one step changes a key twice".into()));
+    }
+    Ok(())
+}
+
 /// Why the store gave no answer, sorted by what the caller may conclude.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum StoreError {
@@ -54,5 +100,7 @@ pub trait CommitStore: Send + Sync + 'static {
 
     /// Makes independent writes, which must not share keys, in one durable step.
     /// Says for each whether its guards held. The store never repeats a write by itself.
+    ///
+    /// No key may be put twice, or be both put and deleted, even inside one write. Keys are not empty.
     async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError>;
 }

@@ -1,5 +1,18 @@
 //! The two places where Pagefold keeps data. Both do their own replication.
+//!
+//! | interface | one machine | a cluster | tests |
+//! | --- | --- | --- | --- |
+//! | [`CommitStore`] | [`Embedded`] | etcd | [`Memory`] |
+//! | [`PackStore`] | [`Objects::folder`] | [`Objects::open`] with `s3://` | [`Objects::memory`] |
 
 mod commit;
+mod embedded;
+mod memory;
+mod objects;
+mod pack;
 
-pub use commit::{CommitStore, Guard, Op, StoreError, Write};
+pub use commit::{CommitStore, Guard, MAX_WRITE_BYTES, MAX_WRITE_OPS, Op, StoreError, Write};
+pub use embedded::Embedded;
+pub use memory::Memory;
+pub use objects::Objects;
+pub use pack::{PackEntry, PackError, PackStore};

@@ -1,0 +1,167 @@
+//! The commit store of a single machine: one redb file, synced before every acknowledgement.
+
+use std::fs::{self, File};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, PoisonError, RwLock};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+
+use crate::commit::{CommitStore, Op, StoreError, Write, check_writes};
+
+const ENTRIES: TableDefinition<&[u8], &[u8]> = TableDefinition::new("entries");
+const CACHE_BYTES: usize = 32 << 20;
+
+/// A disk that fills in the middle of a write leaves its outcome in doubt, and deleting takes space
+/// too. So writes that add data are refused a little earlier.
+const RESERVED_BYTES: u64 = 16 << 20;
+
+/// The embedded engine.
+pub struct Embedded {
+    file: Arc<StoreFile>,
+}
+
+struct StoreFile {
+    folder: PathBuf,
+    /// `None` after a failure: redb then refuses everything until it is opened again.
+    database: RwLock<Option<Database>>,
+    /// Keeps other processes out, even while the database is closed.
+    _lock: File,
+}
+
+impl Embedded {
+    /// Opens the store in a folder, creating both if need be. One process can have it open at a time.
+    pub fn open(folder: &Path) -> Result<Self, StoreError> {
+        let open = || -> Result<_, Box<dyn std::error::Error>> {
+            fs::create_dir_all(folder)?;
+            let folder = folder.canonicalize()?;
+            let lock = File::create(folder.join("commits.lock"))?;
+            lock.try_lock()
+                .map_err(|_| "another server is using it; stop that one or name another folder")?;
+            let database = open_database(&folder)?;
+            // The file's name, and the folder's, must survive a power loss too.
+            for folder in folder.ancestors().take(2) {
+                File::open(folder)?.sync_all()?;
+            }
+            Ok(StoreFile { folder, database: RwLock::new(Some(database)), _lock: lock })
+        };
+        let file =
+            open().map_err(|e| StoreError::Refused(format!("cannot open {}: {e}", folder.display())))?;
+        Ok(Self { file: Arc::new(file) })
+    }
+
+    async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Database) -> Result<T, redb::Error> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let file = self.file.clone();
+        tokio::task::spawn_blocking(move || file.run(work))
+            .await
+            .map_err(|e| StoreError::Unknown(e.to_string()))?
+    }
+}
+
+impl StoreFile {
+    fn run<T>(&self, work: impl FnOnce(&Database) -> Result<T, redb::Error>) -> Result<T, StoreError> {
+        let explain =
+            |e: redb::Error| format!("{e}; check the disk and free space at {}", self.folder.display());
+        let mut database = self.database.read().unwrap_or_else(PoisonError::into_inner);
+        if database.is_none() {
+            drop(database);
+            self.reopen().map_err(|e| StoreError::Refused(explain(e)))?;
+            database = self.database.read().unwrap_or_else(PoisonError::into_inner);
+        }
+        let result =
+            work(database.as_ref().ok_or_else(|| StoreError::Refused(explain(redb::Error::PreviousIo)))?);
+        drop(database);
+        result.map_err(|e| {
+            *self.database.write().unwrap_or_else(PoisonError::into_inner) = None;
+            StoreError::Unknown(explain(e))
+        })
+    }
+
+    fn reopen(&self) -> Result<(), redb::Error> {
+        let mut database = self.database.write().unwrap_or_else(PoisonError::into_inner);
+        if database.is_none() {
+            *database = Some(open_database(&self.folder)?);
+        }
+        Ok(())
+    }
+
+    fn check_space(&self, writes: &[Write]) -> Result<(), StoreError> {
+        let deletes = writes.iter().flat_map(|write| &write.ops).any(|op| matches!(op, Op::Delete(_)));
+        let needed = RESERVED_BYTES + 2 * writes.iter().map(Write::bytes).sum::<usize>() as u64;
+        match rustix::fs::statvfs(&self.folder) {
+            Ok(disk) if !deletes && disk.f_bavail.saturating_mul(disk.f_frsize) < needed => {
+                Err(StoreError::Refused(format!(
+                    "the disk is full; free some space at {}",
+                    self.folder.display()
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn open_database(folder: &Path) -> Result<Database, redb::Error> {
+    let database = Database::builder().set_cache_size(CACHE_BYTES).create(folder.join("commits.redb"))?;
+    let transaction = database.begin_write()?;
+    transaction.open_table(ENTRIES)?;
+    transaction.commit()?;
+    Ok(database)
+}
+
+fn apply(database: &Database, writes: &[Write]) -> Result<Vec<bool>, redb::Error> {
+    let transaction = database.begin_write()?;
+    let mut table = transaction.open_table(ENTRIES)?;
+    let mut held = vec![true; writes.len()];
+    for (write, held) in writes.iter().zip(&mut held) {
+        for guard in &write.guards {
+            *held &= table.get(&*guard.key)?.as_ref().map(|found| found.value()) == guard.value.as_deref();
+        }
+    }
+    for op in writes.iter().zip(&held).filter(|(_, held)| **held).flat_map(|(write, _)| &write.ops) {
+        match op {
+            Op::Put(key, value) => drop(table.insert(&**key, &**value)?),
+            Op::Delete(range) if range.is_empty() => {}
+            Op::Delete(range) => table.retain_in(&*range.start..&*range.end, |_, _| false)?,
+        }
+    }
+    drop(table);
+    transaction.commit()?;
+    Ok(held)
+}
+
+#[async_trait]
+impl CommitStore for Embedded {
+    async fn get(&self, key: Bytes) -> Result<Option<Bytes>, StoreError> {
+        self.run(move |database| {
+            let found = database.begin_read()?.open_table(ENTRIES)?.get(&*key)?;
+            Ok(found.map(|value| Bytes::copy_from_slice(value.value())))
+        })
+        .await
+    }
+
+    async fn scan(&self, range: Range<Bytes>, limit: usize) -> Result<Vec<(Bytes, Bytes)>, StoreError> {
+        if range.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.run(move |database| {
+            let table = database.begin_read()?.open_table(ENTRIES)?;
+            let entries = table.range(&*range.start..&*range.end)?.take(limit).map(|entry| {
+                let (key, value) = entry?;
+                Ok((Bytes::copy_from_slice(key.value()), Bytes::copy_from_slice(value.value())))
+            });
+            entries.collect()
+        })
+        .await
+    }
+
+    async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
+        check_writes(&writes)?;
+        self.file.check_space(&writes)?;
+        self.run(move |database| apply(database, &writes)).await
+    }
+}

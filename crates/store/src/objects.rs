@@ -1,0 +1,118 @@
+//! The pack store's engines, all through the `object_store` crate.
+
+use std::fmt::Display;
+use std::ops::Range;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{BackoffConfig, ObjectStore, ObjectStoreExt, RetryConfig};
+use url::Url;
+
+use crate::pack::{PackEntry, PackError, PackStore};
+
+/// Packs in a folder, in an S3 bucket or in memory.
+#[derive(Debug)]
+pub struct Objects {
+    store: Box<dyn ObjectStore>,
+}
+
+impl Objects {
+    /// Opens a folder's path, or `s3://BUCKET[/PREFIX][?endpoint=http://HOST:PORT]`.
+    ///
+    /// S3's keys and region come from the usual `AWS_*` environment variables. Any of them can be
+    /// given in the query instead, in lower case and without the `AWS_`.
+    pub fn open(location: &str) -> Result<Self, PackError> {
+        match Url::parse(location) {
+            Ok(url) if url.scheme() == "s3" => Self::s3(&url),
+            Ok(url) if url.has_host() => Err(unavailable("packs go in a folder or in s3://BUCKET/PREFIX")),
+            _ => Self::folder(location.as_ref()),
+        }
+    }
+
+    /// Keeps packs in a folder, which is created if need be.
+    pub fn folder(folder: &std::path::Path) -> Result<Self, PackError> {
+        std::fs::create_dir_all(folder)
+            .and_then(|()| std::fs::File::open(folder.join(".."))?.sync_all())
+            .map_err(|e| unavailable(format!("cannot create {}: {e}", folder.display())))?;
+        let store = LocalFileSystem::new_with_prefix(folder).map_err(unavailable)?;
+        Ok(Self { store: Box::new(store.with_fsync(true)) })
+    }
+
+    /// Keeps packs for as long as the process lasts, for tests and simulations.
+    pub fn memory() -> Self {
+        Self { store: Box::new(InMemory::new()) }
+    }
+
+    fn s3(url: &Url) -> Result<Self, PackError> {
+        let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..Default::default() };
+        let mut builder = AmazonS3Builder::from_env()
+            .with_bucket_name(url.host_str().ok_or_else(|| unavailable("name a bucket: s3://BUCKET"))?)
+            .with_allow_http(true)
+            .with_retry(RetryConfig { backoff, max_retries: 5, retry_timeout: Duration::from_secs(30) });
+        for (key, value) in url.query_pairs() {
+            builder = builder.with_config(key.parse().map_err(unavailable)?, value);
+        }
+        let prefix = Path::from_url_path(url.path()).map_err(unavailable)?;
+        Ok(Self { store: Box::new(PrefixStore::new(builder.build().map_err(unavailable)?, prefix)) })
+    }
+}
+
+#[async_trait]
+impl PackStore for Objects {
+    async fn put(&self, name: &str, content: Bytes) -> Result<(), PackError> {
+        self.store.put(&Path::from(name), content.into()).await.map(drop).map_err(unavailable)
+    }
+
+    async fn get(&self, name: &str) -> Result<Bytes, PackError> {
+        let found = self.store.get(&Path::from(name)).await.map_err(|e| failed(name, e))?;
+        found.bytes().await.map_err(|e| failed(name, e))
+    }
+
+    async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, PackError> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let bytes =
+            self.store.get_range(&Path::from(name), range.clone()).await.map_err(|e| failed(name, e))?;
+        if bytes.len() as u64 != range.end - range.start {
+            return Err(unavailable(format!("{name} is shorter than {} bytes", range.end)));
+        }
+        Ok(bytes)
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
+        let listing = self.store.list(Some(&Path::from(folder))).map_ok(|object| PackEntry {
+            name: object.location.into(),
+            size: object.size,
+            stored: object.last_modified.into(),
+        });
+        let mut entries: Vec<_> = listing.try_collect().await.map_err(unavailable)?;
+        entries.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+        Ok(entries)
+    }
+
+    async fn delete(&self, name: &str) -> Result<(), PackError> {
+        match self.store.delete(&Path::from(name)).await {
+            Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+            Err(e) => Err(unavailable(e)),
+        }
+    }
+}
+
+fn failed(name: &str, error: object_store::Error) -> PackError {
+    match error {
+        object_store::Error::NotFound { .. } => PackError::Missing(name.into()),
+        error => unavailable(error),
+    }
+}
+
+fn unavailable(error: impl Display) -> PackError {
+    PackError::Unavailable(error.to_string())
+}

@@ -1,0 +1,52 @@
+//! The pack store: a large, durable home for immutable files.
+
+use std::ops::Range;
+use std::time::SystemTime;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+/// One stored pack.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PackEntry {
+    /// Its whole name.
+    pub name: String,
+    /// Its length in bytes.
+    pub size: u64,
+    /// When it was stored, by the store's clock.
+    pub stored: SystemTime,
+}
+
+/// Why the pack store gave no answer.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum PackError {
+    /// No pack has this name. Asking again will not help.
+    #[error("the pack {0} does not exist")]
+    Missing(String),
+    /// Worth trying again later. A put or a delete may have been made, or may yet be.
+    #[error("the pack store failed: {0}")]
+    Unavailable(String),
+}
+
+/// What Pagefold needs from an object store.
+///
+/// A name is made of parts joined by `/`, such as `7f3a/12-0004.pack`, and a part of letters,
+/// digits and `-_.`. Every call ends, with an error if need be, within a few minutes.
+#[async_trait]
+pub trait PackStore: Send + Sync + 'static {
+    /// Stores a pack, all of it or none, and durably before it returns.
+    /// A name that is put again must be given the same bytes.
+    async fn put(&self, name: &str, content: Bytes) -> Result<(), PackError>;
+
+    /// Reads a whole pack.
+    async fn get(&self, name: &str) -> Result<Bytes, PackError>;
+
+    /// Reads exactly a range of a pack. A range that reaches past its end is an error.
+    async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, PackError>;
+
+    /// Lists, sorted by name, the packs whose names begin with the whole parts in `folder`.
+    async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError>;
+
+    /// Removes a pack, if it exists.
+    async fn delete(&self, name: &str) -> Result<(), PackError>;
+}
