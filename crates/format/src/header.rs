@@ -1,6 +1,6 @@
 //! The first 100 bytes of a SQLite file.
 
-use crate::{PageNo, PageSize};
+use crate::{PageNo, PageSize, Shape};
 
 /// The header's length.
 pub const LENGTH: usize = 100;
@@ -14,6 +14,11 @@ const PAGE_COUNT: usize = 28;
 const FIRST_TRUNK: usize = 32;
 const FREE_COUNT: usize = 36;
 const LARGEST_ROOT: usize = 52;
+const COUNTER_COPY: usize = 92;
+const WRITER_VERSION: usize = 96;
+
+/// The oldest SQLite that Pagefold supports stands in for whichever wrote last.
+const SQLITE_3_40: u32 = 3_040_000;
 
 /// The fields of the header that a storage layer has to understand.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,4 +61,23 @@ impl Header {
             free_count: field(FREE_COUNT),
         })
     }
+}
+
+/// Fills in the fields of page 1 that change with every commit or allocation.
+pub fn stamp(page: &mut [u8], change_counter: u32, shape: &Shape) {
+    for (at, value) in [
+        (CHANGE_COUNTER, change_counter),
+        (PAGE_COUNT, shape.page_count),
+        (FIRST_TRUNK, shape.first_free.map_or(0, |page| page.0)),
+        (FREE_COUNT, shape.free_count),
+        (COUNTER_COPY, change_counter),
+        (WRITER_VERSION, SQLITE_3_40),
+    ] {
+        page[at..at + 4].copy_from_slice(&value.to_be_bytes());
+    }
+}
+
+/// Puts page 1 in its stored form, which changes only with the schema and its like.
+pub fn unstamp(page: &mut [u8]) {
+    stamp(page, 0, &Shape::default());
 }

@@ -2,8 +2,10 @@
 //!
 //! Nothing here does I/O, and nothing here trusts its input.
 
+pub mod btree;
 mod checksum;
 mod delta;
+pub mod free_list;
 pub mod header;
 mod ids;
 mod page;

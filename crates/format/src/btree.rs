@@ -1,0 +1,286 @@
+//! SQLite's b-tree pages: what kind a page is, its cells, and the pages that it links to.
+//!
+//! A page doesn't say what it is. A b-tree page starts with a flag byte, and an overflow page with the
+//! number of the next one, after which come a row's own bytes, which can look like anything. The two are
+//! told apart only when those first four bytes can't be a page number. All else is [`Kind::Uncertain`].
+
+use std::ops::Range;
+
+use crate::{Page, PageNo, header};
+
+const INDEX_INTERIOR: u8 = 2;
+const TABLE_INTERIOR: u8 = 5;
+const INDEX_LEAF: u8 = 10;
+const TABLE_LEAF: u8 = 13;
+const LEAF_HEADER: usize = 8;
+const INTERIOR_HEADER: usize = 12;
+const LINK: usize = 4;
+
+/// What a page is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Children, and the dividers between them.
+    Interior(Tree),
+    /// Rows or index entries.
+    Leaf(Tree),
+    /// The tail of a long row.
+    Overflow,
+    /// Anything else. Only its bytes mean something.
+    Uncertain,
+}
+
+/// The two sorts of b-tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tree {
+    /// Keyed by rowid. Its dividers are bare keys.
+    Table,
+    /// An index or a WITHOUT ROWID table. Its dividers are whole entries, found nowhere else.
+    Index,
+}
+
+/// A page, with what is needed to read it.
+#[derive(Clone, Copy, Debug)]
+pub struct Node<'a> {
+    bytes: &'a [u8],
+    /// Where the b-tree header is.
+    start: usize,
+    kind: Kind,
+}
+
+/// One cell, without its child's number or any padding.
+struct Cell {
+    body: Range<usize>,
+    /// Whether the body ends in the number of an overflow page.
+    overflows: bool,
+}
+
+impl<'a> Node<'a> {
+    /// Looks at a page of a file that has no page above `highest` and no reserved bytes.
+    pub fn new(number: PageNo, bytes: &'a [u8], highest: PageNo) -> Self {
+        let start = if number == PageNo::FIRST { header::LENGTH } else { 0 };
+        let may_overflow = start == 0 && read_u32(bytes, 0).is_some_and(|next| next <= highest.0);
+        let kind = match (bytes.get(start), may_overflow) {
+            _ if bytes.len() < 512 => Kind::Uncertain,
+            (Some(&TABLE_INTERIOR), false) => Kind::Interior(Tree::Table),
+            (Some(&INDEX_INTERIOR), false) => Kind::Interior(Tree::Index),
+            (Some(&TABLE_LEAF), false) => Kind::Leaf(Tree::Table),
+            (Some(&INDEX_LEAF), false) => Kind::Leaf(Tree::Index),
+            (Some(&(TABLE_INTERIOR | INDEX_INTERIOR | TABLE_LEAF | INDEX_LEAF)), true) => Kind::Uncertain,
+            (_, true) => Kind::Overflow,
+            (_, false) => Kind::Uncertain,
+        };
+        Self { bytes, start, kind }
+    }
+
+    /// What the page is.
+    pub fn kind(&self) -> Kind {
+        self.kind
+    }
+
+    /// Whether the page has children.
+    pub fn is_interior(&self) -> bool {
+        matches!(self.kind, Kind::Interior(_))
+    }
+
+    /// The children in key order, as far as they can be read.
+    pub fn children(&self) -> impl Iterator<Item = PageNo> + use<'a> {
+        let bytes = self.bytes;
+        self.child_links().map_while(move |at| read_u32(bytes, at).map(PageNo))
+    }
+
+    /// The child that holds the highest keys.
+    pub fn last_child(&self) -> Option<PageNo> {
+        read_u32(self.bytes, self.start + LEAF_HEADER).filter(|_| self.is_interior()).map(PageNo)
+    }
+
+    /// Each cell's body in key order: a row, an index entry or a divider. `None` if one is malformed.
+    ///
+    /// An index entry has the same body in a leaf as in an interior page.
+    pub fn cells(&self) -> Option<Vec<&'a [u8]>> {
+        self.cell_offsets().map(|at| Some(&self.bytes[self.cell(at)?.body])).collect()
+    }
+
+    /// Where the page holds the number of another page. `None` if that can't be known.
+    pub fn links(&self) -> Option<Vec<usize>> {
+        match self.kind {
+            Kind::Uncertain => None,
+            Kind::Overflow => Some(vec![0]),
+            Kind::Interior(_) | Kind::Leaf(_) => {
+                let mut links: Vec<usize> = self.child_links().collect();
+                for at in self.cell_offsets() {
+                    let cell = self.cell(at)?;
+                    links.extend(cell.overflows.then(|| cell.body.end - LINK));
+                }
+                Some(links)
+            }
+        }
+    }
+
+    /// The page that a link from [`Node::links`] leads to.
+    pub fn follow(&self, link: usize) -> PageNo {
+        PageNo(read_u32(self.bytes, link).unwrap_or(0))
+    }
+
+    /// The page taken apart, if it is a well-formed interior page other than page 1.
+    pub fn interior(&self) -> Option<Interior<'a>> {
+        let (Kind::Interior(tree), 0) = (self.kind, self.start) else { return None };
+        let (children, dividers): (Vec<_>, _) = (self.children().collect(), self.cells()?);
+        (children.len() == dividers.len() + 1).then_some(Interior { tree, children, dividers })
+    }
+
+    fn child_links(&self) -> impl Iterator<Item = usize> + use<'a> {
+        let links = self.is_interior().then(|| self.cell_offsets().chain([self.start + LEAF_HEADER]));
+        links.into_iter().flatten()
+    }
+
+    /// A pointer array that runs off the page yields an offset that no cell can have.
+    fn cell_offsets(&self) -> impl Iterator<Item = usize> + use<'a> {
+        let bytes = self.bytes;
+        let (count, array) = match self.kind {
+            Kind::Interior(_) => (read_u16(bytes, self.start + 3), self.start + INTERIOR_HEADER),
+            Kind::Leaf(_) => (read_u16(bytes, self.start + 3), self.start + LEAF_HEADER),
+            Kind::Overflow | Kind::Uncertain => (None, 0),
+        };
+        let count = count.unwrap_or(0);
+        (0..count).map(move |i| {
+            read_u16(bytes, array + 2 * i).filter(|at| *at >= array + 2 * count).unwrap_or(bytes.len())
+        })
+    }
+
+    fn cell(&self, at: usize) -> Option<Cell> {
+        let start = if self.is_interior() { at + LINK } else { at };
+        let (payload, mut end) = read_varint(self.bytes, start)?;
+        let size = self.bytes.len() as u64;
+        let most_local = match self.kind {
+            Kind::Interior(Tree::Table) => return Some(Cell { body: start..end, overflows: false }),
+            Kind::Leaf(Tree::Table) => {
+                end = read_varint(self.bytes, end)?.1;
+                size - 35
+            }
+            _ => (size - 12) * 64 / 255 - 23,
+        };
+        let overflows = payload > most_local;
+        end += if overflows {
+            let least_local = (size - 12) * 32 / 255 - 23;
+            let local = least_local + (payload - least_local) % (size - LINK as u64);
+            (if local <= most_local { local } else { least_local }) as usize + LINK
+        } else {
+            payload as usize
+        };
+        (end <= self.bytes.len()).then_some(Cell { body: start..end, overflows })
+    }
+}
+
+/// An interior page as what it means: `children[0] dividers[0] children[1] … children[n]`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Interior<'a> {
+    /// The sort of tree that it belongs to.
+    pub tree: Tree,
+    /// One more than there are dividers.
+    pub children: Vec<PageNo>,
+    /// The bodies of its cells.
+    pub dividers: Vec<&'a [u8]>,
+}
+
+impl Interior<'_> {
+    /// Lays the page out, if it fits and has a divider, as SQLite demands.
+    pub fn to_page(&self, size: usize) -> Option<Page> {
+        let (last_child, children) = self.children.split_last()?;
+        let content: usize = self.dividers.iter().map(|divider| LINK + divider.len()).sum();
+        if children.is_empty() || INTERIOR_HEADER + 2 * children.len() + content > size {
+            return None;
+        }
+        let mut page = vec![0; size];
+        page[0] = match self.tree {
+            Tree::Table => TABLE_INTERIOR,
+            Tree::Index => INDEX_INTERIOR,
+        };
+        page[3..5].copy_from_slice(&(children.len() as u16).to_be_bytes());
+        page[5..7].copy_from_slice(&((size - content) as u16).to_be_bytes());
+        write_link(&mut page, LEAF_HEADER, *last_child);
+        let mut at = size;
+        for (i, (child, divider)) in children.iter().zip(&self.dividers).enumerate() {
+            at -= LINK + divider.len();
+            page[INTERIOR_HEADER + 2 * i..][..2].copy_from_slice(&(at as u16).to_be_bytes());
+            write_link(&mut page, at, *child);
+            page[at + LINK..][..divider.len()].copy_from_slice(divider);
+        }
+        Some(page.into())
+    }
+}
+
+/// Points a link from [`Node::links`] at another page.
+pub fn write_link(page: &mut [u8], link: usize, to: PageNo) {
+    page[link..link + LINK].copy_from_slice(&to.0.to_be_bytes());
+}
+
+pub(crate) fn read_u32(bytes: &[u8], at: usize) -> Option<u32> {
+    bytes.get(at..)?.first_chunk().copied().map(u32::from_be_bytes)
+}
+
+fn read_u16(bytes: &[u8], at: usize) -> Option<usize> {
+    bytes.get(at..)?.first_chunk().copied().map(|pair| u16::from_be_bytes(pair).into())
+}
+
+/// SQLite's variable-length integer at `at`, and where it ends.
+pub(crate) fn read_varint(bytes: &[u8], at: usize) -> Option<(u64, usize)> {
+    let mut value = 0;
+    for end in at + 1..at + 9 {
+        let byte = *bytes.get(end - 1)?;
+        value = value << 7 | u64::from(byte & 0x7f);
+        if byte < 0x80 {
+            return Some((value, end));
+        }
+    }
+    Some((value << 8 | u64::from(*bytes.get(at + 8)?), at + 9))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const HIGHEST: PageNo = PageNo(1000);
+
+    /// Noise with a plausible header, so that the parser gets far into it.
+    fn almost_a_page() -> impl Strategy<Value = Vec<u8>> {
+        let flag = prop::sample::select(vec![0, 1, INDEX_INTERIOR, TABLE_INTERIOR, INDEX_LEAF, TABLE_LEAF]);
+        (flag, vec(any::<u8>(), 512), vec(0..530u16, 0..12)).prop_map(|(flag, mut page, offsets)| {
+            let array = if flag < INDEX_LEAF { INTERIOR_HEADER } else { LEAF_HEADER };
+            page[0] = flag;
+            page[3..5].copy_from_slice(&(offsets.len() as u16).to_be_bytes());
+            for (i, offset) in offsets.iter().enumerate() {
+                page[array + 2 * i..][..2].copy_from_slice(&offset.to_be_bytes());
+            }
+            page
+        })
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+        #[test]
+        fn noise_is_parsed_within_its_bounds(mut page in almost_a_page(), number in 1..3u32) {
+            let node = Node::new(PageNo(number), &page, HIGHEST);
+            if let Some(interior) = node.interior() && let Some(rebuilt) = interior.to_page(512) {
+                prop_assert_eq!(Node::new(PageNo(2), &rebuilt, HIGHEST).interior(), Some(interior));
+            }
+            for link in node.links().unwrap_or_default() {
+                write_link(&mut page, link, HIGHEST);
+            }
+        }
+
+        #[test]
+        fn a_row_that_looks_like_a_b_tree_page_is_never_taken_for_one(
+            mut page in almost_a_page(),
+            next in any::<u32>(),
+            above in 0..100u32,
+        ) {
+            write_link(&mut page, 0, PageNo(next));
+            let kind = Node::new(PageNo(2), &page, PageNo(next.saturating_add(above))).kind();
+            prop_assert!(matches!(kind, Kind::Overflow | Kind::Uncertain));
+        }
+    }
+}
