@@ -2,17 +2,19 @@
 //!
 //! | interface | one machine | a cluster | tests |
 //! | --- | --- | --- | --- |
-//! | [`CommitStore`] | [`Embedded`] | etcd | [`Memory`] |
+//! | [`CommitStore`] | [`Embedded`] | [`Etcd`] | [`Memory`] |
 //! | [`PackStore`] | [`Objects::folder`] | [`Objects::open`] with `s3://` | [`Objects::memory`] |
 
 mod commit;
 mod embedded;
+pub mod etcd;
 mod memory;
 mod objects;
 mod pack;
 
 pub use commit::{CommitStore, Guard, MAX_WRITE_BYTES, MAX_WRITE_OPS, Op, StoreError, Write};
 pub use embedded::Embedded;
+pub use etcd::Etcd;
 pub use memory::Memory;
 pub use objects::Objects;
 pub use pack::{PackEntry, PackError, PackStore};

@@ -1,0 +1,160 @@
+//! Finding a group's leader, and noticing that it has been replaced.
+//!
+//! Only speed depends on this. Any member gives a right answer or none, but a follower adds a round
+//! trip, and a request to a leader that has been deposed would wait for seconds.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::select_all;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::channel::{Channel, Failure};
+use super::wire::{Request, ResponseHeader, StatusRequest};
+use crate::StoreError;
+
+/// A call that takes longer than this makes us ask around.
+const SUSPICION: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// Longer than an election. After this we settle for a follower that can reach the leader.
+const SEARCH_LIMIT: Duration = Duration::from_millis(1500);
+/// A member that says nothing at all for this long is taken to be cut off from us.
+const SILENCE_LIMIT: Duration = Duration::from_secs(2);
+const CALL_LIMIT: Duration = Duration::from_secs(10);
+const DETOUR_RECHECK: Duration = Duration::from_secs(5);
+
+/// Where calls go.
+#[derive(Clone, Copy, PartialEq)]
+struct Route {
+    member: usize,
+    term: u64,
+    /// Whether the member leads, rather than knows who does.
+    direct: bool,
+}
+
+pub struct Leader {
+    members: Vec<Channel>,
+    route: Mutex<Option<Route>>,
+}
+
+impl Leader {
+    pub fn new(urls: &str) -> Result<Arc<Self>, StoreError> {
+        let members = urls.split(',').map(|url| Channel::new(url.trim())).collect::<Result<_, _>>()?;
+        Ok(Arc::new(Self { members, route: Mutex::default() }))
+    }
+
+    /// Sends a request to the leader, once at most.
+    pub async fn call<R: Request>(self: &Arc<Self>, request: &R) -> Result<R::Response, Failure> {
+        match self.call_once(request).await {
+            // The usual way to learn that an idle connection's leader has died.
+            Err(Failure::NotSent(_)) => self.call_once(request).await,
+            outcome => outcome,
+        }
+    }
+
+    /// Notices from an answer that there has been an election, which may have made our member a follower.
+    pub fn observe(&self, header: Option<&ResponseHeader>) {
+        self.route().take_if(|route| header.is_some_and(|header| header.raft_term > route.term));
+    }
+
+    async fn call_once<R: Request>(self: &Arc<Self>, request: &R) -> Result<R::Response, Failure> {
+        let known = *self.route();
+        let route = match known {
+            Some(route) => route,
+            None => self.find().await?,
+        };
+        let channel = &self.members[route.member];
+        let outcome = tokio::select! {
+            biased;
+            outcome = channel.call_within(CALL_LIMIT, request) => outcome,
+            why = self.hopeless(route) => Err(channel.abandon(why)),
+        };
+        if outcome.is_err() {
+            self.route().take_if(|current| *current == route);
+        }
+        outcome
+    }
+
+    async fn find(self: &Arc<Self>) -> Result<Route, Failure> {
+        let route = self.search().await?;
+        *self.route() = Some(route);
+        if !route.direct {
+            let leader = Arc::downgrade(self);
+            tokio::spawn(async move {
+                loop {
+                    sleep(DETOUR_RECHECK).await;
+                    let Some(leader) = leader.upgrade().filter(|it| *it.route() == Some(route)) else {
+                        break;
+                    };
+                    if let Ok(better) = leader.search().await {
+                        *leader.route() = Some(better);
+                    }
+                }
+            });
+        }
+        Ok(route)
+    }
+
+    async fn search(&self) -> Result<Route, Failure> {
+        let deadline = Instant::now() + SEARCH_LIMIT;
+        let mut reports = self.reports();
+        let mut detour = None;
+        let mut trouble = None;
+        while let Ok(Some((member, report))) = timeout_at(deadline, reports.next()).await {
+            match report {
+                Ok(Some(route)) if route.direct => return Ok(route),
+                Ok(Some(route)) => detour = Some(route),
+                Ok(None) => drop(detour.take_if(|route| route.member == member)),
+                Err(failure) => trouble = Some(format!(" ({failure})")),
+            }
+        }
+        detour.ok_or_else(|| {
+            let trouble = trouble.unwrap_or_default();
+            Failure::NotSent(format!(
+                "etcd has no leader that can be reached; most of its members must be up{trouble}"
+            ))
+        })
+    }
+
+    /// Ends, with the reason, when a call on this route is no longer worth waiting for.
+    async fn hopeless(&self, route: Route) -> &'static str {
+        sleep(SUSPICION).await;
+        let mut reports = self.reports();
+        let mut heard = Instant::now();
+        while let Ok(Some((member, report))) = timeout_at(heard + SILENCE_LIMIT, reports.next()).await {
+            match report {
+                Ok(Some(newer)) if newer.term > route.term => return "the leader changed",
+                Ok(_) if member == route.member => heard = Instant::now(),
+                _ => {}
+            }
+        }
+        "it has gone silent"
+    }
+
+    /// Asks each member, again and again and at its own pace, whether it offers a way to a leader.
+    fn reports(&self) -> impl futures::Stream<Item = (usize, Result<Option<Route>, Failure>)> + Unpin {
+        select_all((0..self.members.len()).map(|member| {
+            Box::pin(futures::stream::unfold(false, move |asked| async move {
+                if asked {
+                    sleep(POLL_INTERVAL).await;
+                }
+                Some(((member, self.ask(member).await), true))
+            }))
+        }))
+    }
+
+    async fn ask(&self, member: usize) -> Result<Option<Route>, Failure> {
+        let status = self.members[member].call_within(SEARCH_LIMIT / 2, &StatusRequest {}).await?;
+        let direct = status.header.is_some_and(|header| header.member_id == status.leader);
+        Ok((status.leader != 0 && !status.is_learner).then_some(Route {
+            member,
+            term: status.raft_term,
+            direct,
+        }))
+    }
+
+    fn route(&self) -> MutexGuard<'_, Option<Route>> {
+        self.route.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

@@ -1,0 +1,88 @@
+//! What a supervisor asks of one particular member: its state, and changes to the group.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::channel::Channel;
+use super::wire::{
+    Member, MemberAddRequest, MemberListRequest, MemberPromoteRequest, MemberRemoveRequest, RangeRequest,
+    Request, StatusRequest,
+};
+use crate::StoreError;
+
+const CALL_LIMIT: Duration = Duration::from_secs(2);
+
+/// What a member believes about itself.
+#[derive(Clone, Debug)]
+pub struct MemberStatus {
+    /// Whether it leads the group.
+    pub leads: bool,
+    /// Whether it is still without a vote.
+    pub is_learner: bool,
+    /// The last entry of Raft's log that it knows to be committed.
+    pub committed: u64,
+    /// The last entry that it has applied.
+    pub applied: u64,
+    /// The size of its database file.
+    pub bytes: u64,
+    /// Its complaints, such as having no leader or no space.
+    pub errors: Vec<String>,
+}
+
+/// A connection to one member.
+pub struct MemberClient {
+    channel: Channel,
+}
+
+impl MemberClient {
+    /// Takes the member's client URL. Connects when first used.
+    pub fn new(url: &str) -> Result<Self, StoreError> {
+        Ok(Self { channel: Channel::new(url)? })
+    }
+
+    /// Asks for the member's own view, which may be stale.
+    pub async fn status(&self) -> Result<MemberStatus, StoreError> {
+        let status = self.call(StatusRequest {}).await?;
+        Ok(MemberStatus {
+            leads: status.header.is_some_and(|header| header.member_id == status.leader),
+            is_learner: status.is_learner,
+            committed: status.raft_index,
+            applied: status.raft_applied_index,
+            bytes: status.db_size,
+            errors: status.errors,
+        })
+    }
+
+    /// Succeeds only if a majority answers and this member has applied all that they had committed.
+    pub async fn confirm_current(&self) -> Result<(), StoreError> {
+        self.call(RangeRequest { key: Bytes::from_static(&[0]), ..Default::default() }).await.map(drop)
+    }
+
+    /// Lists the group's members as of some moment during the call.
+    pub async fn members(&self) -> Result<Vec<Member>, StoreError> {
+        self.confirm_current().await?;
+        Ok(self.call(MemberListRequest {}).await?.members)
+    }
+
+    /// Adds a member without a vote, and returns its identity.
+    pub async fn add_learner(&self, peer_url: &str) -> Result<u64, StoreError> {
+        let added =
+            self.call(MemberAddRequest { peer_urls: vec![peer_url.into()], is_learner: true }).await?;
+        added.member.map(|member| member.id).ok_or_else(|| StoreError::Unknown("etcd named no member".into()))
+    }
+
+    /// Gives a learner its vote. etcd refuses while the learner is far behind.
+    pub async fn promote(&self, id: u64) -> Result<(), StoreError> {
+        self.call(MemberPromoteRequest { id }).await
+    }
+
+    /// Removes a member for good.
+    pub async fn remove(&self, id: u64) -> Result<(), StoreError> {
+        self.call(MemberRemoveRequest { id }).await
+    }
+
+    async fn call<R: Request>(&self, request: R) -> Result<R::Response, StoreError> {
+        Ok(self.channel.call_within(CALL_LIMIT, &request).await?)
+    }
+}

@@ -1,0 +1,104 @@
+//! The commit store of a cluster: one etcd group.
+
+mod channel;
+mod leader;
+mod member;
+mod wire;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use self::channel::Failure;
+use self::leader::Leader;
+pub use self::member::{MemberClient, MemberStatus};
+pub use self::wire::Member;
+use self::wire::{Compare, DeleteRangeRequest, KeyValue, PutRequest, RangeRequest, RequestOp, TxnRequest};
+use crate::commit::{CommitStore, Guard, Op, StoreError, Write, check_writes};
+
+/// The etcd engine.
+///
+/// Its connections run on the runtime that first needs them, so a thread that cares about latency
+/// should have an `Etcd` to itself.
+pub struct Etcd {
+    leader: Arc<Leader>,
+}
+
+impl Etcd {
+    /// Takes the members' client URLs, separated by commas. Connects when first used.
+    pub fn new(urls: &str) -> Result<Self, StoreError> {
+        Ok(Self { leader: Leader::new(urls)? })
+    }
+
+    async fn read(&self, request: RangeRequest) -> Result<Vec<KeyValue>, StoreError> {
+        let response = match self.leader.call(&request).await {
+            // Unlike a write, a read can be repeated, so it rides out a change of leader.
+            Err(Failure::InDoubt(_)) => self.leader.call(&request).await,
+            outcome => outcome,
+        }?;
+        self.leader.observe(response.header.as_ref());
+        Ok(response.kvs)
+    }
+}
+
+#[async_trait]
+impl CommitStore for Etcd {
+    async fn get(&self, key: Bytes) -> Result<Option<Bytes>, StoreError> {
+        Ok(self.read(RangeRequest { key, ..Default::default() }).await?.pop().map(|found| found.value))
+    }
+
+    async fn scan(&self, range: Range<Bytes>, limit: usize) -> Result<Vec<(Bytes, Bytes)>, StoreError> {
+        let Some((key, range_end)) = bounds(range).filter(|_| limit > 0) else { return Ok(Vec::new()) };
+        // etcd adds one to the limit, which must not overflow.
+        let limit = limit.min(i32::MAX as usize) as i64;
+        let found = self.read(RangeRequest { key, range_end, limit }).await?;
+        Ok(found.into_iter().map(|entry| (entry.key, entry.value)).collect())
+    }
+
+    async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
+        check_writes(&writes)?;
+        let count = writes.len();
+        // Even a single write is nested: etcd answers a flat transaction that has only guards from
+        // one member's memory, which may be stale.
+        let request = TxnRequest { compare: Vec::new(), success: writes.into_iter().map(nested).collect() };
+        let response = self.leader.call(&request).await?;
+        self.leader.observe(response.header.as_ref());
+        let held: Vec<bool> =
+            response.responses.into_iter().filter_map(|op| Some(op.txn?.succeeded)).collect();
+        if held.len() != count {
+            return Err(StoreError::Unknown(format!("etcd gave {} answers to {count} writes", held.len())));
+        }
+        Ok(held)
+    }
+}
+
+fn nested(write: Write) -> RequestOp {
+    let compare = write.guards.into_iter().map(comparison).collect();
+    let success = write.ops.into_iter().filter_map(operation).collect();
+    RequestOp { txn: Some(TxnRequest { compare, success }), ..Default::default() }
+}
+
+fn comparison(Guard { key, value }: Guard) -> Compare {
+    match value {
+        Some(_) => Compare { target: Compare::VALUE, key, version: None, value },
+        None => Compare { target: Compare::VERSION, key, version: Some(0), value },
+    }
+}
+
+fn operation(op: Op) -> Option<RequestOp> {
+    Some(match op {
+        Op::Put(key, value) => RequestOp { put: Some(PutRequest { key, value }), ..Default::default() },
+        Op::Delete(range) => {
+            let (key, range_end) = bounds(range)?;
+            RequestOp { delete_range: Some(DeleteRangeRequest { key, range_end }), ..Default::default() }
+        }
+    })
+}
+
+/// A range as etcd takes it, or `None` if it is empty: etcd gives such ends other meanings.
+fn bounds(range: Range<Bytes>) -> Option<(Bytes, Bytes)> {
+    let start = range.start.max(Bytes::from_static(&[0]));
+    (start < range.end).then_some((start, range.end))
+}

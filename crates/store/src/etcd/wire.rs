@@ -1,0 +1,209 @@
+//! The few messages of etcd's v3 API that we use, declared by hand so that a build needs no `protoc`.
+//!
+//! Names and tags are those of etcd's `rpc.proto`. A `oneof` is written as optional fields, which
+//! have the same encoding.
+
+use bytes::Bytes;
+use prost::Message;
+
+/// A request, with the method that takes it and the answer that it gets.
+pub trait Request: Message {
+    const METHOD: &str;
+    type Response: Message + Default;
+}
+
+macro_rules! methods {
+    ($($method:literal: $request:ty => $response:ty,)*) => {$(
+        impl Request for $request {
+            const METHOD: &str = concat!("/etcdserverpb.", $method);
+            type Response = $response;
+        }
+    )*};
+}
+
+methods! {
+    "KV/Range": RangeRequest => RangeResponse,
+    "KV/Txn": TxnRequest => TxnResponse,
+    "Maintenance/Status": StatusRequest => StatusResponse,
+    "Cluster/MemberList": MemberListRequest => MemberListResponse,
+    "Cluster/MemberAdd": MemberAddRequest => MemberAddResponse,
+    "Cluster/MemberRemove": MemberRemoveRequest => (),
+    "Cluster/MemberPromote": MemberPromoteRequest => (),
+}
+
+#[derive(Message)]
+pub struct ResponseHeader {
+    #[prost(uint64, tag = 2)]
+    pub member_id: u64,
+    #[prost(uint64, tag = 4)]
+    pub raft_term: u64,
+}
+
+#[derive(Message)]
+pub struct KeyValue {
+    #[prost(bytes = "bytes", tag = 1)]
+    pub key: Bytes,
+    #[prost(bytes = "bytes", tag = 5)]
+    pub value: Bytes,
+}
+
+#[derive(Message)]
+pub struct RangeRequest {
+    #[prost(bytes = "bytes", tag = 1)]
+    pub key: Bytes,
+    #[prost(bytes = "bytes", tag = 2)]
+    pub range_end: Bytes,
+    #[prost(int64, tag = 3)]
+    pub limit: i64,
+}
+
+#[derive(Message)]
+pub struct RangeResponse {
+    #[prost(message, optional, tag = 1)]
+    pub header: Option<ResponseHeader>,
+    #[prost(message, repeated, tag = 2)]
+    pub kvs: Vec<KeyValue>,
+}
+
+#[derive(Message)]
+pub struct PutRequest {
+    #[prost(bytes = "bytes", tag = 1)]
+    pub key: Bytes,
+    #[prost(bytes = "bytes", tag = 2)]
+    pub value: Bytes,
+}
+
+#[derive(Message)]
+pub struct DeleteRangeRequest {
+    #[prost(bytes = "bytes", tag = 1)]
+    pub key: Bytes,
+    #[prost(bytes = "bytes", tag = 2)]
+    pub range_end: Bytes,
+}
+
+/// Compares for equality, which is the default.
+#[derive(Message)]
+pub struct Compare {
+    #[prost(int32, tag = 2)]
+    pub target: i32,
+    #[prost(bytes = "bytes", tag = 3)]
+    pub key: Bytes,
+    #[prost(int64, optional, tag = 4)]
+    pub version: Option<i64>,
+    #[prost(bytes = "bytes", optional, tag = 7)]
+    pub value: Option<Bytes>,
+}
+
+impl Compare {
+    pub const VERSION: i32 = 0;
+    pub const VALUE: i32 = 3;
+}
+
+#[derive(Message)]
+pub struct RequestOp {
+    #[prost(message, optional, tag = 2)]
+    pub put: Option<PutRequest>,
+    #[prost(message, optional, tag = 3)]
+    pub delete_range: Option<DeleteRangeRequest>,
+    #[prost(message, optional, tag = 4)]
+    pub txn: Option<TxnRequest>,
+}
+
+#[derive(Message)]
+pub struct ResponseOp {
+    #[prost(message, optional, tag = 4)]
+    pub txn: Option<TxnResponse>,
+}
+
+#[derive(Message)]
+pub struct TxnRequest {
+    #[prost(message, repeated, tag = 1)]
+    pub compare: Vec<Compare>,
+    #[prost(message, repeated, tag = 2)]
+    pub success: Vec<RequestOp>,
+}
+
+#[derive(Message)]
+pub struct TxnResponse {
+    #[prost(message, optional, tag = 1)]
+    pub header: Option<ResponseHeader>,
+    #[prost(bool, tag = 2)]
+    pub succeeded: bool,
+    #[prost(message, repeated, tag = 3)]
+    pub responses: Vec<ResponseOp>,
+}
+
+#[derive(Message)]
+pub struct StatusRequest {}
+
+#[derive(Message)]
+pub struct StatusResponse {
+    #[prost(message, optional, tag = 1)]
+    pub header: Option<ResponseHeader>,
+    #[prost(uint64, tag = 3)]
+    pub db_size: u64,
+    #[prost(uint64, tag = 4)]
+    pub leader: u64,
+    #[prost(uint64, tag = 5)]
+    pub raft_index: u64,
+    #[prost(uint64, tag = 6)]
+    pub raft_term: u64,
+    #[prost(uint64, tag = 7)]
+    pub raft_applied_index: u64,
+    #[prost(string, repeated, tag = 8)]
+    pub errors: Vec<String>,
+    #[prost(bool, tag = 10)]
+    pub is_learner: bool,
+}
+
+/// One entry of a group's list of members.
+#[derive(Clone, Message)]
+pub struct Member {
+    /// Its identity, which is never given out twice.
+    #[prost(uint64, tag = 1)]
+    pub id: u64,
+    /// Its name, or nothing until it first starts.
+    #[prost(string, tag = 2)]
+    pub name: String,
+    /// Where the other members reach it.
+    #[prost(string, repeated, tag = 3)]
+    pub peer_urls: Vec<String>,
+    /// A learner gets the log, but has no vote.
+    #[prost(bool, tag = 5)]
+    pub is_learner: bool,
+}
+
+#[derive(Message)]
+pub struct MemberListRequest {}
+
+#[derive(Message)]
+pub struct MemberListResponse {
+    #[prost(message, repeated, tag = 2)]
+    pub members: Vec<Member>,
+}
+
+#[derive(Message)]
+pub struct MemberAddRequest {
+    #[prost(string, repeated, tag = 1)]
+    pub peer_urls: Vec<String>,
+    #[prost(bool, tag = 2)]
+    pub is_learner: bool,
+}
+
+#[derive(Message)]
+pub struct MemberAddResponse {
+    #[prost(message, optional, tag = 2)]
+    pub member: Option<Member>,
+}
+
+#[derive(Message)]
+pub struct MemberRemoveRequest {
+    #[prost(uint64, tag = 1)]
+    pub id: u64,
+}
+
+#[derive(Message)]
+pub struct MemberPromoteRequest {
+    #[prost(uint64, tag = 1)]
+    pub id: u64,
+}
