@@ -35,6 +35,11 @@ impl Client {
         todo!()
     }
 
+    /// The client that this process shares for `settings`.
+    pub fn shared(settings: Settings) -> Result<Self, Error> {
+        todo!()
+    }
+
     /// The client that this process shares for the settings now in its environment.
     pub fn from_env() -> Result<Self, Error> {
         todo!()

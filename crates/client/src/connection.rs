@@ -93,6 +93,9 @@ impl Connection {
         todo!()
     }
 
+    /// Says that a bulk statement has begun inside the open transaction. This is only a hint.
+    pub fn expect_bulk(&mut self) {}
+
     /// The file's length, as this transaction sees it.
     pub fn size(&self) -> u64 {
         todo!()

@@ -1,0 +1,86 @@
+//! The functions of the SQLite that loaded us.
+//!
+//! One process can hold several copies of SQLite, such as Python's own and apsw's, so each VFS and each
+//! file carries the table of its own copy, and nothing here is global.
+
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::ptr::NonNull;
+
+use crate::ffi::{Db, Stmt, Vfs};
+
+/// SQLite's `sqlite3_api_routines`: an array of functions that only ever grows at its end.
+#[derive(Clone, Copy)]
+pub struct Api(NonNull<*const c_void>);
+
+macro_rules! routines {
+    ($($slot:literal fn $name:ident($($argument:ident: $type:ty),*) -> $result:ty;)*) => {
+        impl Api {$(
+            /// Calls the SQLite function of this name, whose contract the caller must keep.
+            pub unsafe fn $name(self, $($argument: $type),*) -> $result {
+                // SAFETY: sqlite3ext.h gives this slot this signature.
+                unsafe { self.routine::<unsafe extern "C" fn($($type),*) -> $result>($slot)($($argument),*) }
+            }
+        )*}
+    };
+}
+
+routines! {
+    22 fn column_count(statement: *mut Stmt) -> c_int;
+    36 fn column_text(statement: *mut Stmt, column: c_int) -> *const c_char;
+    57 fn finalize(statement: *mut Stmt) -> c_int;
+    60 fn get_autocommit(db: *mut Db) -> c_int;
+    65 fn last_insert_rowid(db: *mut Db) -> i64;
+    67 fn libversion_number() -> c_int;
+    94 fn step(statement: *mut Stmt) -> c_int;
+    116 fn prepare_v2(db: *mut Db, sql: *const c_char, length: c_int, out: *mut *mut Stmt, tail: *mut *const c_char) -> c_int;
+    127 fn file_control(db: *mut Db, schema: *const c_char, operation: c_int, argument: *mut c_void) -> c_int;
+    141 fn vfs_find(name: *const c_char) -> *mut Vfs;
+    142 fn vfs_register(vfs: *mut Vfs, make_default: c_int) -> c_int;
+    152 fn next_stmt(db: *mut Db, previous: *mut Stmt) -> *mut Stmt;
+    153 fn sql(statement: *mut Stmt) -> *const c_char;
+    184 fn stmt_busy(statement: *mut Stmt) -> c_int;
+    185 fn stmt_readonly(statement: *mut Stmt) -> c_int;
+    187 fn uri_boolean(file: *const c_char, key: *const c_char, default: c_int) -> c_int;
+    189 fn uri_parameter(file: *const c_char, key: *const c_char) -> *const c_char;
+    216 fn set_last_insert_rowid(db: *mut Db, rowid: i64) -> ();
+    252 fn txn_state(db: *mut Db, schema: *const c_char) -> c_int;
+    264 fn db_name(db: *mut Db, index: c_int) -> *const c_char;
+}
+
+impl Api {
+    /// Wraps the table that SQLite gave to an extension's entry point.
+    ///
+    /// Nothing beyond slot 69 may be called until the version is known to be at least 3.40.
+    pub unsafe fn new(routines: *const c_void) -> Option<Self> {
+        NonNull::new(routines.cast_mut().cast()).map(Self)
+    }
+
+    unsafe fn routine<F: Copy>(self, slot: usize) -> F {
+        // SAFETY: the caller names a slot that exists, and its type.
+        unsafe { self.0.add(slot).cast::<F>().read() }
+    }
+
+    /// A copy of `text` for SQLite to free, or null if memory has run out.
+    pub fn string(self, text: &str) -> *mut c_char {
+        type Mprintf = unsafe extern "C" fn(*const c_char, ...) -> *mut c_char;
+        // SAFETY: the format takes one C string.
+        unsafe { self.routine::<Mprintf>(69)(c"%s".as_ptr(), c_string(text).as_ptr()) }
+    }
+
+    /// Writes to `sqlite3_log`.
+    pub fn log(self, code: c_int, text: &str) {
+        type Log = unsafe extern "C" fn(c_int, *const c_char, ...);
+        // SAFETY: the format takes one C string.
+        unsafe { self.routine::<Log>(167)(code, c"pagefold: %s".as_ptr(), c_string(text).as_ptr()) }
+    }
+}
+
+fn c_string(text: &str) -> CString {
+    CString::new(text.replace('\0', " ")).unwrap_or_default()
+}
+
+/// Borrows a C string that may be null. It must outlive `'a`.
+pub unsafe fn optional<'a>(text: *const c_char) -> Option<&'a CStr> {
+    // SAFETY: the caller's promise.
+    (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) })
+}

@@ -1,0 +1,55 @@
+//! What SQLite is told when something goes wrong.
+
+use std::ffi::c_int;
+
+use pagefold_client::Error;
+
+use crate::ffi;
+
+/// A result code for SQLite, and the words for `PRAGMA pagefold_error` and `sqlite3_log`.
+#[derive(Clone, Debug)]
+pub struct Failure {
+    pub code: c_int,
+    pub message: String,
+}
+
+/// What SQLite was doing. It reacts to the same code differently in each place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum During {
+    Open,
+    Lock,
+    Read,
+    Write,
+    Commit,
+}
+
+impl Failure {
+    pub fn new(code: c_int, message: impl Into<String>) -> Self {
+        Self { code, message: message.into() }
+    }
+
+    /// A code that SQLite acts on by itself, and that nobody else needs to hear of.
+    pub fn quiet(code: c_int) -> Self {
+        Self::new(code, "")
+    }
+
+    pub fn of(error: &Error, during: During) -> Self {
+        let code = match (during, error) {
+            // Only an I/O error makes SQLite undo a statement that it is in the middle of. After any
+            // other code the application could go on and commit half of it.
+            (During::Read, _) => ffi::IOERR_READ,
+            (During::Write, _) => ffi::IOERR_WRITE,
+            (_, Error::Denied(_)) => ffi::AUTH,
+            (During::Open, _) | (_, Error::NotFound(_)) => ffi::CANTOPEN,
+            (_, Error::ReadOnly) => ffi::READONLY,
+            (_, Error::Conflict { .. } | Error::Busy(_)) => ffi::BUSY,
+            // The client has already waited out its deadline. On SQLITE_BUSY the busy handler would
+            // make it do so dozens of times more.
+            (During::Lock, _) => ffi::IOERR_LOCK,
+            (During::Commit, Error::Unavailable(_)) => ffi::BUSY,
+            (During::Commit, Error::Unknown(_)) => ffi::IOERR_FSYNC,
+            (During::Commit, Error::Invalid(_)) => ffi::IOERR_WRITE,
+        };
+        Self::new(code, error.to_string())
+    }
+}

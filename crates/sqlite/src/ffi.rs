@@ -1,0 +1,105 @@
+//! The few layouts and numbers of `sqlite3.h` that a VFS needs. SQLite never changes them.
+//!
+//! `libsqlite3-sys` has them too, but its extension mode is a Cargo feature, which would also apply
+//! to every program in the same build that links SQLite the ordinary way.
+
+use std::ffi::{c_char, c_int, c_void};
+
+pub const OK: c_int = 0;
+pub const ERROR: c_int = 1;
+pub const ABORT: c_int = 4;
+pub const BUSY: c_int = 5;
+pub const READONLY: c_int = 8;
+pub const IOERR: c_int = 10;
+pub const NOTFOUND: c_int = 12;
+pub const FULL: c_int = 13;
+pub const CANTOPEN: c_int = 14;
+pub const SCHEMA: c_int = 17;
+pub const AUTH: c_int = 23;
+pub const ROW: c_int = 100;
+pub const OK_LOAD_PERMANENTLY: c_int = 1 << 8;
+pub const IOERR_READ: c_int = IOERR | 1 << 8;
+pub const IOERR_SHORT_READ: c_int = IOERR | 2 << 8;
+pub const IOERR_WRITE: c_int = IOERR | 3 << 8;
+pub const IOERR_FSYNC: c_int = IOERR | 4 << 8;
+pub const IOERR_LOCK: c_int = IOERR | 15 << 8;
+
+pub const OPEN_READONLY: c_int = 0x1;
+pub const OPEN_READWRITE: c_int = 0x2;
+pub const OPEN_CREATE: c_int = 0x4;
+pub const OPEN_MAIN_DB: c_int = 0x100;
+pub const OPEN_MAIN_JOURNAL: c_int = 0x800;
+
+pub const LOCK_NONE: c_int = 0;
+pub const LOCK_SHARED: c_int = 1;
+pub const LOCK_RESERVED: c_int = 2;
+
+pub const FCNTL_FILE_POINTER: c_int = 7;
+pub const FCNTL_VFSNAME: c_int = 12;
+pub const FCNTL_PRAGMA: c_int = 14;
+pub const FCNTL_BUSYHANDLER: c_int = 15;
+pub const FCNTL_SYNC: c_int = 21;
+pub const FCNTL_COMMIT_PHASETWO: c_int = 22;
+pub const FCNTL_JOURNAL_POINTER: c_int = 28;
+pub const FCNTL_PDB: c_int = 30;
+
+pub const IOCAP_POWERSAFE_OVERWRITE: c_int = 0x1000;
+pub const TXN_WRITE: c_int = 2;
+
+/// `sqlite3`, a connection.
+pub type Db = c_void;
+/// `sqlite3_stmt`.
+pub type Stmt = c_void;
+
+/// `sqlite3_file`.
+#[repr(C)]
+pub struct File {
+    pub methods: *const IoMethods,
+}
+
+/// Version 1 of `sqlite3_io_methods`. Without the later ones SQLite uses neither a WAL nor mmap.
+#[repr(C)]
+pub struct IoMethods {
+    pub version: c_int,
+    pub close: unsafe extern "C" fn(*mut File) -> c_int,
+    pub read: unsafe extern "C" fn(*mut File, *mut c_void, c_int, i64) -> c_int,
+    pub write: unsafe extern "C" fn(*mut File, *const c_void, c_int, i64) -> c_int,
+    pub truncate: unsafe extern "C" fn(*mut File, i64) -> c_int,
+    pub sync: unsafe extern "C" fn(*mut File, c_int) -> c_int,
+    pub file_size: unsafe extern "C" fn(*mut File, *mut i64) -> c_int,
+    pub lock: unsafe extern "C" fn(*mut File, c_int) -> c_int,
+    pub unlock: unsafe extern "C" fn(*mut File, c_int) -> c_int,
+    pub check_reserved_lock: unsafe extern "C" fn(*mut File, *mut c_int) -> c_int,
+    pub file_control: unsafe extern "C" fn(*mut File, c_int, *mut c_void) -> c_int,
+    pub sector_size: unsafe extern "C" fn(*mut File) -> c_int,
+    pub device_characteristics: unsafe extern "C" fn(*mut File) -> c_int,
+}
+
+/// Version 2 of `sqlite3_vfs`.
+#[repr(C)]
+#[derive(Clone, Copy)]
+pub struct Vfs {
+    pub version: c_int,
+    pub file_bytes: c_int,
+    pub max_path: c_int,
+    pub next: *mut Vfs,
+    pub name: *const c_char,
+    pub app_data: *mut c_void,
+    pub open: unsafe extern "C" fn(*mut Vfs, *const c_char, *mut File, c_int, *mut c_int) -> c_int,
+    pub delete: unsafe extern "C" fn(*mut Vfs, *const c_char, c_int) -> c_int,
+    pub access: unsafe extern "C" fn(*mut Vfs, *const c_char, c_int, *mut c_int) -> c_int,
+    pub full_pathname: unsafe extern "C" fn(*mut Vfs, *const c_char, c_int, *mut c_char) -> c_int,
+    /// `xDlOpen`, `xDlError`, `xDlSym`, `xDlClose` and `xRandomness`.
+    pub services: [*const c_void; 5],
+    pub sleep: unsafe extern "C" fn(*mut Vfs, c_int) -> c_int,
+    /// `xCurrentTime`, `xGetLastError` and `xCurrentTimeInt64`.
+    pub more_services: [*const c_void; 3],
+}
+
+/// What `SQLITE_FCNTL_BUSYHANDLER` points to.
+#[repr(C)]
+#[derive(Clone, Copy)]
+pub struct BusyHandler {
+    pub call: unsafe extern "C" fn(*mut c_void) -> c_int,
+    pub argument: *mut c_void,
+}

@@ -1,0 +1,231 @@
+//! The C side of an open file: SQLite's calls arrive here and leave as safe ones.
+
+use std::ffi::{c_char, c_int, c_void};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::slice;
+use std::sync::Mutex;
+
+use crate::api::{Api, optional};
+use crate::database::Database;
+use crate::failure::Failure;
+use crate::host::Host;
+use crate::journal::Journal;
+use crate::{ffi, pragma};
+
+/// What a database and a journal have in common.
+pub trait Contents {
+    /// Returns how many bytes there were, and zeroes the rest of `buffer`.
+    fn read(&mut self, buffer: &mut [u8], offset: u64) -> Result<usize, Failure>;
+    fn write(&mut self, bytes: &[u8], offset: u64) -> Result<(), Failure>;
+    fn truncate(&mut self, size: u64) -> Result<(), Failure>;
+    fn size(&mut self) -> Result<u64, Failure>;
+    /// Told of each failure that is passed on to SQLite.
+    fn failed(&mut self, _: Failure) {}
+}
+
+/// Our subclass of `sqlite3_file`.
+#[repr(C)]
+struct Open<T> {
+    base: ffi::File,
+    api: Api,
+    /// A panic poisons it, so that nothing is ever committed from a state that may be broken.
+    contents: Box<Mutex<T>>,
+}
+
+/// How much room SQLite must make for one of our files.
+pub const BYTES: usize = size_of::<Open<Database>>();
+
+static JOURNAL: ffi::IoMethods = methods::<Journal>();
+static DATABASE: ffi::IoMethods = ffi::IoMethods { lock, unlock, file_control, ..methods::<Database>() };
+
+/// Puts a database in `file`, which must have room for [`BYTES`].
+pub unsafe fn open_database(file: *mut ffi::File, api: Api, database: Database) {
+    let open = Open { base: ffi::File { methods: &DATABASE }, api, contents: Box::new(database.into()) };
+    // SAFETY: the caller's promise.
+    unsafe { file.cast::<Open<Database>>().write(open) }
+}
+
+/// Puts an empty journal in `file`, which must have room for [`BYTES`].
+pub unsafe fn open_journal(file: *mut ffi::File, api: Api) {
+    let open = Open { base: ffi::File { methods: &JOURNAL }, api, contents: Box::<Mutex<_>>::default() };
+    // SAFETY: the caller's promise.
+    unsafe { file.cast::<Open<Journal>>().write(open) }
+}
+
+/// The database in `file`, if that is one of ours. The file must outlive `'a`.
+pub unsafe fn as_database<'a>(file: *mut ffi::File) -> Option<&'a Mutex<Database>> {
+    // SAFETY: only `open_database` gives a file these methods.
+    unsafe { std::ptr::eq((*file).methods, &DATABASE).then(|| &*(*file.cast::<Open<Database>>()).contents) }
+}
+
+/// Runs `call`, and answers `on_panic` rather than unwind into C.
+pub fn guard(on_panic: c_int, call: impl FnOnce() -> c_int) -> c_int {
+    catch_unwind(AssertUnwindSafe(call)).unwrap_or(on_panic)
+}
+
+/// Runs one of SQLite's calls on an open file that holds a `T`.
+unsafe fn enter<T: Contents>(
+    file: *mut ffi::File,
+    on_panic: c_int,
+    call: impl FnOnce(&mut T) -> Result<(), Failure>,
+) -> c_int {
+    // SAFETY: the caller's promise.
+    let open = unsafe { &*file.cast::<Open<T>>() };
+    guard(on_panic, || {
+        // It is taken only if a busy handler or a log callback uses the connection that called it.
+        let Ok(mut contents) = open.contents.try_lock() else { return ffi::IOERR };
+        let Err(failure) = call(&mut contents) else { return ffi::OK };
+        let code = failure.code;
+        if !failure.message.is_empty() {
+            open.api.log(code, &failure.message);
+            contents.failed(failure);
+        }
+        code
+    })
+}
+
+const fn methods<T: Contents>() -> ffi::IoMethods {
+    ffi::IoMethods {
+        version: 1,
+        close: close::<T>,
+        read: read::<T>,
+        write: write::<T>,
+        truncate: truncate::<T>,
+        // `PRAGMA synchronous=OFF` skips this call, so nothing may depend on it.
+        sync: succeed,
+        file_size: file_size::<T>,
+        lock: succeed,
+        unlock: succeed,
+        check_reserved_lock,
+        file_control: no_file_control,
+        sector_size,
+        device_characteristics,
+    }
+}
+
+unsafe extern "C" fn close<T>(file: *mut ffi::File) -> c_int {
+    // SAFETY: SQLite closes a file once, and does not use it afterwards.
+    let open = unsafe { file.cast::<Open<T>>().read() };
+    guard(ffi::IOERR, move || {
+        drop(open);
+        ffi::OK
+    })
+}
+
+unsafe extern "C" fn read<T: Contents>(
+    file: *mut ffi::File,
+    buffer: *mut c_void,
+    length: c_int,
+    offset: i64,
+) -> c_int {
+    // SAFETY: SQLite passes its open file and `length` writable bytes.
+    unsafe {
+        let buffer = slice::from_raw_parts_mut(buffer.cast(), length as usize);
+        enter::<T>(file, ffi::IOERR_READ, |contents| {
+            let found = contents.read(buffer, offset as u64)?;
+            if found < buffer.len() { Err(Failure::quiet(ffi::IOERR_SHORT_READ)) } else { Ok(()) }
+        })
+    }
+}
+
+unsafe extern "C" fn write<T: Contents>(
+    file: *mut ffi::File,
+    bytes: *const c_void,
+    length: c_int,
+    offset: i64,
+) -> c_int {
+    // SAFETY: SQLite passes its open file and `length` readable bytes.
+    unsafe {
+        let bytes = slice::from_raw_parts(bytes.cast(), length as usize);
+        enter::<T>(file, ffi::IOERR_WRITE, |contents| contents.write(bytes, offset as u64))
+    }
+}
+
+unsafe extern "C" fn truncate<T: Contents>(file: *mut ffi::File, size: i64) -> c_int {
+    // SAFETY: SQLite passes its open file.
+    unsafe { enter::<T>(file, ffi::IOERR_WRITE, |contents| contents.truncate(size as u64)) }
+}
+
+unsafe extern "C" fn file_size<T: Contents>(file: *mut ffi::File, size: *mut i64) -> c_int {
+    // SAFETY: SQLite passes its open file and a place for the answer.
+    unsafe { enter::<T>(file, ffi::IOERR, |contents| contents.size().map(|bytes| size.write(bytes as i64))) }
+}
+
+unsafe extern "C" fn lock(file: *mut ffi::File, level: c_int) -> c_int {
+    // SAFETY: SQLite passes its open file.
+    unsafe { enter::<Database>(file, ffi::IOERR_LOCK, |database| database.lock(level)) }
+}
+
+unsafe extern "C" fn unlock(file: *mut ffi::File, level: c_int) -> c_int {
+    // SAFETY: SQLite passes its open file.
+    unsafe {
+        enter::<Database>(file, ffi::IOERR_LOCK, |database| {
+            database.unlock(level);
+            Ok(())
+        })
+    }
+}
+
+unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argument: *mut c_void) -> c_int {
+    // A panic in a commit leaves its outcome unknown.
+    let on_panic = if operation == ffi::FCNTL_SYNC { ffi::IOERR_FSYNC } else { ffi::IOERR };
+    // SAFETY: SQLite passes its open file, and for each operation the argument that sqlite3.h describes.
+    unsafe {
+        let api = (*file.cast::<Open<Database>>()).api;
+        enter::<Database>(file, on_panic, |database| {
+            match operation {
+                ffi::FCNTL_SYNC => database.sync(!argument.is_null())?,
+                ffi::FCNTL_COMMIT_PHASETWO => database.confirm()?,
+                ffi::FCNTL_PDB => database.host = Host::new(api, argument.cast(), file),
+                ffi::FCNTL_BUSYHANDLER => database.waiter.handler = Handler(Some(*argument.cast())),
+                ffi::FCNTL_VFSNAME => *argument.cast() = api.string("pagefold"),
+                ffi::FCNTL_PRAGMA => {
+                    let [answer, name, value] = &mut *argument.cast::<[*mut c_char; 3]>();
+                    let lower = |text| optional(text).map(|text| text.to_string_lossy().to_ascii_lowercase());
+                    let text =
+                        pragma::run(database, &lower(*name).unwrap_or_default(), lower(*value).as_deref())
+                            .inspect_err(|failure| *answer = api.string(&failure.message))?;
+                    *answer = api.string(&text.ok_or(Failure::quiet(ffi::NOTFOUND))?);
+                }
+                _ => return Err(Failure::quiet(ffi::NOTFOUND)),
+            }
+            Ok(())
+        })
+    }
+}
+
+/// The connection's way into its busy handler, whichever that is at the time.
+#[derive(Default)]
+pub struct Handler(Option<ffi::BusyHandler>);
+
+impl Handler {
+    /// Whether the application wants to go on waiting. One without a handler does not.
+    pub fn call(&self) -> bool {
+        // SAFETY: SQLite lets a file call this from its methods for as long as it is open.
+        self.0.is_some_and(|handler| unsafe { (handler.call)(handler.argument) != 0 })
+    }
+}
+
+extern "C" fn succeed(_: *mut ffi::File, _: c_int) -> c_int {
+    ffi::OK
+}
+
+extern "C" fn no_file_control(_: *mut ffi::File, _: c_int, _: *mut c_void) -> c_int {
+    ffi::NOTFOUND
+}
+
+/// SQLite asks this only to learn whether a journal was left by a crash, and ours never are.
+unsafe extern "C" fn check_reserved_lock(_: *mut ffi::File, reserved: *mut c_int) -> c_int {
+    // SAFETY: SQLite passes a place for the answer.
+    unsafe { *reserved = 1 };
+    ffi::OK
+}
+
+/// The smallest there is, so that writing a page never drags its neighbours into the journal.
+extern "C" fn sector_size(_: *mut ffi::File) -> c_int {
+    512
+}
+
+extern "C" fn device_characteristics(_: *mut ffi::File) -> c_int {
+    ffi::IOCAP_POWERSAFE_OVERWRITE
+}

@@ -1,0 +1,167 @@
+//! The SQLite connection that a file belongs to, as its public API shows it.
+
+use std::ffi::{CStr, c_int};
+use std::iter;
+use std::ptr::{self, null_mut};
+
+use crate::api::{Api, optional};
+use crate::database::Database;
+use crate::{ffi, file};
+
+/// A file's connection. It is only used from inside the file's methods, where SQLite holds the
+/// connection's mutex, so no statement or schema can go away meanwhile.
+#[derive(Clone, Copy)]
+pub struct Host {
+    api: Api,
+    /// With a shared cache, SQLite keeps this pointing at whichever connection is using the file.
+    db: *const *mut ffi::Db,
+    file: *mut ffi::File,
+}
+
+/// A statement that has been stepped and is not finished.
+#[derive(Clone, Copy)]
+pub struct Statement<'a> {
+    api: Api,
+    raw: *mut ffi::Stmt,
+    _host: &'a Host,
+}
+
+/// One of a connection's databases: main, temp, or an attached one.
+pub struct Schema<'a> {
+    host: &'a Host,
+    name: &'a CStr,
+    file: *mut ffi::File,
+}
+
+impl Host {
+    /// `db` is the argument of `SQLITE_FCNTL_PDB` on `file`, which must outlive the result.
+    pub unsafe fn new(api: Api, db: *const *mut ffi::Db, file: *mut ffi::File) -> Option<Self> {
+        (!db.is_null()).then_some(Self { api, db, file })
+    }
+
+    fn db(&self) -> *mut ffi::Db {
+        // SAFETY: the pointer lives as long as the file.
+        unsafe { *self.db }
+    }
+
+    pub fn autocommit(&self) -> bool {
+        // SAFETY: the connection is open.
+        unsafe { self.api.get_autocommit(self.db()) != 0 }
+    }
+
+    pub fn last_insert_rowid(&self) -> i64 {
+        // SAFETY: the connection is open.
+        unsafe { self.api.last_insert_rowid(self.db()) }
+    }
+
+    pub fn set_last_insert_rowid(&self, rowid: i64) {
+        // SAFETY: the connection is open.
+        unsafe { self.api.set_last_insert_rowid(self.db(), rowid) }
+    }
+
+    pub fn running(&self) -> impl Iterator<Item = Statement<'_>> {
+        // SAFETY: the connection is open, and each statement comes from its own list.
+        let after =
+            |previous| Some(unsafe { self.api.next_stmt(self.db(), previous) }).filter(|raw| !raw.is_null());
+        iter::successors(after(null_mut()), move |&raw| after(raw))
+            // SAFETY: as above.
+            .filter(|&raw| unsafe { self.api.stmt_busy(raw) != 0 })
+            .map(|raw| Statement { api: self.api, raw, _host: self })
+    }
+
+    /// The running statement, if there is exactly one.
+    pub fn only_running(&self) -> Option<Statement<'_>> {
+        let mut running = self.running();
+        running.next().filter(|_| running.next().is_none())
+    }
+
+    /// The connection's open databases, main first.
+    pub fn schemas(&self) -> impl Iterator<Item = Schema<'_>> {
+        // SAFETY: the connection is open, and a name lasts until its database is detached.
+        let names = (0..).map_while(|index| unsafe { optional(self.api.db_name(self.db(), index)) });
+        names.filter_map(|name| {
+            Some(Schema { host: self, name, file: self.pointer(name, ffi::FCNTL_FILE_POINTER)? })
+        })
+    }
+
+    /// The connection's open databases other than this file.
+    pub fn others(&self) -> impl Iterator<Item = Schema<'_>> {
+        self.schemas().filter(|schema| !schema.is_this_file())
+    }
+
+    fn pointer(&self, schema: &CStr, operation: c_int) -> Option<*mut ffi::File> {
+        let mut file: *mut ffi::File = null_mut();
+        // SAFETY: both operations store one pointer, and neither calls the file.
+        unsafe { self.api.file_control(self.db(), schema.as_ptr(), operation, (&raw mut file).cast()) };
+        (!file.is_null()).then_some(file)
+    }
+
+    /// Whether `PRAGMA locking_mode=EXCLUSIVE` was run without naming a database.
+    pub fn locks_exclusively(&self) -> bool {
+        let (api, mut statement) = (self.api, null_mut());
+        // SAFETY: the statement is ours alone. It touches no file, so it does not come back to this one.
+        unsafe {
+            api.prepare_v2(self.db(), c"PRAGMA locking_mode".as_ptr(), -1, &mut statement, null_mut());
+            let exclusive = !statement.is_null()
+                && api.step(statement) == ffi::ROW
+                && optional(api.column_text(statement, 0)) == Some(c"exclusive");
+            api.finalize(statement);
+            exclusive
+        }
+    }
+}
+
+impl<'a> Statement<'a> {
+    /// Tells it from any other statement that exists now, and survives its being prepared again.
+    pub fn id(self) -> usize {
+        self.raw.addr()
+    }
+
+    /// Its text. An open blob has none.
+    pub fn sql(self) -> Option<&'a [u8]> {
+        // SAFETY: the text lasts as long as the statement.
+        unsafe { optional(self.api.sql(self.raw)).map(CStr::to_bytes) }
+    }
+
+    /// Whether it may write. `BEGIN IMMEDIATE` may; `COMMIT` and `RELEASE` do not.
+    pub fn writes(self) -> bool {
+        // SAFETY: the statement exists.
+        unsafe { self.api.stmt_readonly(self.raw) == 0 }
+    }
+
+    pub fn returns_rows(self) -> bool {
+        // SAFETY: the statement exists.
+        unsafe { self.api.column_count(self.raw) > 0 }
+    }
+}
+
+impl Schema<'_> {
+    pub fn is_this_file(&self) -> bool {
+        ptr::eq(self.file, self.host.file)
+    }
+
+    pub fn is_pagefold(&self) -> bool {
+        // SAFETY: the file lasts until its database is detached.
+        unsafe { file::as_database(self.file).is_some() }
+    }
+
+    /// Asks about another Pagefold database. `None` if it is this one, or not Pagefold's.
+    pub fn ask<T>(&self, question: impl FnOnce(&Database) -> T) -> Option<T> {
+        // SAFETY: the file lasts until its database is detached.
+        let database = unsafe { file::as_database(self.file)? };
+        Some(question(&*database.try_lock().ok()?))
+    }
+
+    /// Whether it is in a write transaction, which need not have changed anything.
+    pub fn is_writing(&self) -> bool {
+        // SAFETY: the connection is open.
+        unsafe { self.host.api.txn_state(self.host.db(), self.name.as_ptr()) == ffi::TXN_WRITE }
+    }
+
+    /// Whether its rollback journal is open. SQLite opens it on the first change.
+    pub fn has_journal(&self) -> bool {
+        let journal = self.host.pointer(self.name, ffi::FCNTL_JOURNAL_POINTER);
+        // SAFETY: a journal's `sqlite3_file` lasts as long as its database's, open or not.
+        journal.is_some_and(|journal| unsafe { !(*journal).methods.is_null() })
+    }
+}

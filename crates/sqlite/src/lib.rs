@@ -1,0 +1,33 @@
+//! Pagefold as a SQLite VFS, and the loadable extension that registers it.
+//!
+//! This crate turns what SQLite does to a file into calls on a [`pagefold_client::Connection`].
+//! `database` is the heart of it. `api`, `file`, `host` and `vfs` are the border with C: they hold the
+//! project's unsafe code, and let no panic through.
+
+#![warn(clippy::undocumented_unsafe_blocks)]
+
+#[allow(unsafe_code)]
+mod api;
+mod database;
+mod failure;
+mod ffi;
+#[allow(unsafe_code)]
+mod file;
+#[allow(unsafe_code)]
+mod host;
+mod journal;
+mod open;
+mod patience;
+mod pragma;
+mod purpose;
+#[cfg(feature = "rusqlite")]
+#[allow(unsafe_code)]
+mod register;
+mod rerun;
+mod sql;
+#[allow(unsafe_code)]
+mod vfs;
+
+#[cfg(feature = "rusqlite")]
+pub use register::{load, register};
+pub use vfs::{sqlite3_pagefold_auto_init, sqlite3_pagefold_init};

@@ -1,0 +1,36 @@
+//! Our own pragmas, and those of SQLite's that we must know about or refuse.
+
+use jiff::Timestamp;
+
+use crate::database::{Database, NO_AUTO_VACUUM, NO_EXCLUSIVE_MODE};
+use crate::failure::{During, Failure};
+use crate::ffi;
+
+/// Sees a pragma being prepared, in lower case. Returns its answer, or `None` to leave it to SQLite.
+pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<Option<String>, Failure> {
+    let refuse = |message: &str| Err(Failure::new(ffi::ERROR, message));
+    let connection = &mut database.connection;
+    match (name, value) {
+        ("pagefold_version", None) => Ok(Some(connection.version().to_string())),
+        ("pagefold_time", None) => {
+            let time = Timestamp::from_microsecond(connection.time().0 as i64).unwrap_or(Timestamp::MAX);
+            Ok(Some(format!("{time:.6}")))
+        }
+        ("pagefold_error", None) => Ok(Some(database.last_error.clone())),
+        ("pagefold_stats", None) => Ok(serde_json::to_string(&connection.stats()).ok()),
+        _ if name.starts_with("pagefold_") => refuse(
+            "Pagefold's pragmas take no value, and are pagefold_version, pagefold_time, pagefold_error \
+             and pagefold_stats",
+        ),
+        ("locking_mode", Some("exclusive")) => refuse(NO_EXCLUSIVE_MODE),
+        ("auto_vacuum", Some("1" | "2" | "full" | "incremental")) => refuse(NO_AUTO_VACUUM),
+        ("journal_mode", Some(mode)) => {
+            database.note_journal_mode(mode);
+            Ok(None)
+        }
+        ("integrity_check" | "quick_check", _) => {
+            connection.inspect().map(|()| None).map_err(|error| Failure::of(&error, During::Lock))
+        }
+        _ => Ok(None),
+    }
+}

@@ -1,0 +1,77 @@
+//! Guessing what a transaction will do from the statement that begins it.
+//!
+//! SQLite tells a file that it will write only after reading from it. The scheduler wants to know
+//! sooner. A wrong guess costs a wait or a conflict, and never a right answer.
+
+use pagefold_client::Purpose;
+
+use crate::host::Host;
+use crate::sql;
+
+/// What the transaction that is now taking its snapshot is likely to do to this file.
+pub fn guess(host: &Host) -> Purpose {
+    // A virtual table's own statements run inside the application's, which was prepared before them
+    // and so comes later in the list.
+    let Some(statement) = host.running().max_by_key(|statement| statement.writes()) else {
+        // SQLite is loading the schema, or is the source of a backup.
+        return Purpose::Read;
+    };
+    let text = statement.sql().unwrap_or_default();
+    let unsure = || Purpose::Unsure { statement: sql::fingerprint(text) };
+    if !statement.writes() {
+        return if host.autocommit() { Purpose::Read } else { unsure() };
+    }
+    match of_writer(text) {
+        Some(purpose) => purpose,
+        // Nothing public says which of a connection's databases a statement writes.
+        None if host.others().next().is_some() => unsure(),
+        None => Purpose::Write,
+    }
+}
+
+/// Whether a transaction that is writing this file is now doing so in bulk.
+pub fn is_bulk(host: &Host) -> bool {
+    let mut running = host.running().peekable();
+    // Only a backup writes with no statement at all.
+    running.peek().is_none()
+        || running.any(|statement| {
+            sql::tokens(statement.sql().unwrap_or_default()).next().is_some_and(is_bulk_verb)
+        })
+}
+
+fn is_bulk_verb(token: &[u8]) -> bool {
+    sql::is_any(token, &["create", "alter", "drop", "vacuum", "reindex", "analyze"])
+}
+
+/// The purpose of a statement that is not read-only, where its first words settle it.
+fn of_writer(text: &[u8]) -> Option<Purpose> {
+    let mut tokens = sql::tokens(text);
+    let verb = tokens.next()?;
+    if !is_bulk_verb(verb) {
+        return sql::is_any(verb, &["begin"]).then_some(Purpose::Write);
+    }
+    // Applications run `CREATE … IF NOT EXISTS` whenever they start, and it must not hold up others
+    // each time. `CREATE TEMP` and `VACUUM INTO` write elsewhere. If one of these does write here
+    // after all, `is_bulk` finds out before it has read more than page 1.
+    let doubtful = tokens.take(3).any(|token| sql::is_any(token, &["if", "temp", "temporary", "into"]));
+    Some(if doubtful { Purpose::Unsure { statement: sql::fingerprint(text) } } else { Purpose::Bulk })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_schema_changes_that_surely_write_are_bulk() {
+        let of = |text: &str| of_writer(text.as_bytes());
+        assert_eq!(of("/* step 4 */ create index i on t(a)"), Some(Purpose::Bulk));
+        assert_eq!(of("VACUUM;"), Some(Purpose::Bulk));
+        assert_eq!(of("BEGIN IMMEDIATE"), Some(Purpose::Write));
+        assert_eq!(of("INSERT INTO created VALUES (1)"), None);
+        for text in
+            ["CREATE UNIQUE INDEX IF NOT EXISTS i ON t(a)", "VACUUM main INTO 'x'", "CREATE TEMP TABLE t(a)"]
+        {
+            assert!(matches!(of(text), Some(Purpose::Unsure { .. })), "{text}");
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! Running an autocommit statement again after a conflict, without the application's knowing.
+//!
+//! On a local file `busy_timeout` hides nearly every lock from such a statement, so applications do not
+//! retry them. SQLite never calls the busy handler for a commit that the VFS refuses. But if the refusal
+//! says `SQLITE_SCHEMA`, `sqlite3_step` rolls back, prepares the statement afresh and runs it again.
+//! journal/commit-point.md has the reason for each condition below.
+
+use std::time::{Duration, Instant};
+
+use crate::host::Host;
+use crate::patience::Waiter;
+use crate::sql;
+
+/// SQLite gives up after 50 runs, and Debian's build after 25. Real schema changes count toward that.
+const MOST_RERUNS: u32 = 16;
+
+/// Runs that together took less than this are no wait worth asking the busy handler about.
+const UNNOTICED: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub struct Rerun {
+    /// The autocommit statement that began the open transaction, if one did.
+    began: Option<Run>,
+    /// The run that SQLite has been told to repeat, until it does.
+    next: Option<Run>,
+}
+
+struct Run {
+    statement: usize,
+    last_insert_rowid: i64,
+    reruns: u32,
+    since: Instant,
+}
+
+impl Rerun {
+    /// Notes who has begun a transaction. A reader comes with no host.
+    pub fn begin(&mut self, host: Option<&Host>, time: Instant) {
+        self.began = host.filter(|host| host.autocommit()).and_then(|host| {
+            let statement = host.only_running()?.id();
+            let (reruns, since) = match self.next.take() {
+                Some(last) if last.statement == statement => (last.reruns + 1, last.since),
+                _ => (0, time),
+            };
+            Some(Run { statement, last_insert_rowid: host.last_insert_rowid(), reruns, since })
+        });
+    }
+
+    /// Decides whether the statement whose commit just met a conflict should run again.
+    pub fn allows(&mut self, host: &Host, waiter: &mut Waiter) -> bool {
+        let (Some(run), Some(statement)) = (self.began.take(), host.only_running()) else { return false };
+        if statement.id() != run.statement || !statement.writes() || !host.autocommit() {
+            return false;
+        }
+        // The statement may use this as a value, whoever runs it again.
+        host.set_last_insert_rowid(run.last_insert_rowid);
+        let repeatable = !statement.returns_rows()
+            && statement.sql().is_some_and(|text| {
+                !sql::tokens(text).any(|token| sql::is_any(token, &["changes", "total_changes"]))
+            })
+            && !host.others().any(|other| other.is_writing());
+        let again = repeatable
+            && run.reruns < MOST_RERUNS
+            && waiter.allows(run.since.elapsed().saturating_sub(UNNOTICED));
+        self.next = again.then_some(run);
+        again
+    }
+}

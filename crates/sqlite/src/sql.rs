@@ -1,0 +1,67 @@
+//! Just enough of SQL's syntax to tell what kind of statement some text is.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::iter;
+
+/// The words and signs of `sql`, without spaces, comments, numbers and strings.
+pub fn tokens(mut sql: &[u8]) -> impl Iterator<Item = &[u8]> {
+    iter::from_fn(move || {
+        loop {
+            let run = |part: fn(u8) -> bool| sql.iter().position(|&byte| !part(byte)).unwrap_or(sql.len());
+            let through = |start: usize, end: &[u8]| {
+                let found = sql[start..].windows(end.len()).position(|window| window == end);
+                found.map_or(sql.len(), |at| start + at + end.len())
+            };
+            let (length, kept) = match sql {
+                [] => return None,
+                [b'-', b'-', ..] => (through(2, b"\n"), false),
+                [b'/', b'*', ..] => (through(2, b"*/"), false),
+                [b'\'', ..] => (through(1, b"'"), false),
+                [b'"', ..] => (through(1, b"\""), true),
+                [b'0'..=b'9', ..] => (run(|byte| in_word(byte) || byte == b'.'), false),
+                [first, ..] if in_word(*first) => (run(in_word), true),
+                [first, ..] => (1, !first.is_ascii_whitespace() && *first != b';'),
+            };
+            let token;
+            (token, sql) = sql.split_at(length);
+            if kept {
+                return Some(token);
+            }
+        }
+    })
+}
+
+fn in_word(byte: u8) -> bool {
+    byte.is_ascii_alphanumeric() || byte == b'_' || !byte.is_ascii()
+}
+
+/// Whether `token` is one of `words`, in any case.
+pub fn is_any(token: &[u8], words: &[&str]) -> bool {
+    words.iter().any(|word| token.eq_ignore_ascii_case(word.as_bytes()))
+}
+
+/// A hash that is the same for statements that differ only in their literals.
+pub fn fingerprint(sql: &[u8]) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    tokens(sql).for_each(|token| token.hash(&mut hasher));
+    hasher.finish()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn literals_and_comments_do_not_change_a_fingerprint() {
+        let one = fingerprint(b"SELECT a1 FROM t WHERE b = 12 AND c = 'it''s'");
+        assert_eq!(one, fingerprint(b"/* trace 7 */ SELECT a1 FROM t WHERE b=3.5e2 AND c = ''; -- end"));
+        assert_ne!(one, fingerprint(b"SELECT a2 FROM t WHERE b = 12 AND c = 'it''s'"));
+    }
+
+    #[test]
+    fn unfinished_text_ends_the_tokens() {
+        for sql in ["a '", "a /*", "a /*/", "a --"] {
+            assert_eq!(tokens(sql.as_bytes()).collect::<Vec<_>>(), [b"a"]);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! The command and the extension, built from the tree that is being tested.
+
+use std::env;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::LazyLock;
+
+/// Cargo builds neither for another package's tests, so this does, once for each test program.
+static FOLDER: LazyLock<PathBuf> = LazyLock::new(|| {
+    let program = env::current_exe().unwrap();
+    let parent = program.parent().unwrap();
+    let folder = if parent.ends_with("deps") { parent.parent().unwrap() } else { parent };
+    let mut cargo = Command::new(env!("CARGO"));
+    cargo.args(["build", "--quiet", "--workspace"]).current_dir(repository());
+    if folder.ends_with("release") {
+        cargo.arg("--release");
+    }
+    // Some build scripts watch these, and would run again at every test.
+    for (name, _) in env::vars() {
+        if name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_") {
+            cargo.env_remove(name);
+        }
+    }
+    assert!(cargo.status().unwrap().success(), "the workspace does not build");
+    folder.into()
+});
+
+/// The root of the repository.
+pub fn repository() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap()
+}
+
+/// The `pagefold` command.
+pub fn binary() -> PathBuf {
+    FOLDER.join("pagefold")
+}
+
+/// `libpagefold.so`.
+pub fn extension() -> PathBuf {
+    FOLDER.join("libpagefold.so")
+}

@@ -1,0 +1,22 @@
+//! What the tests share: the built programs, running servers, and SQLite connections to them.
+//!
+//! Everything here panics when it fails, as a test should.
+//!
+//! ```no_run
+//! use pagefold_tests::{Pagefold, Sql};
+//!
+//! let pagefold = Pagefold::serve();
+//! let db = pagefold.open("shop");
+//! db.run("CREATE TABLE t(a); INSERT INTO t VALUES (7)");
+//! assert_eq!(db.number("SELECT a FROM t"), 7);
+//! ```
+
+mod built;
+mod ports;
+mod running;
+mod sql;
+
+pub use built::{binary, extension, repository};
+pub use ports::Ports;
+pub use running::{Pagefold, output};
+pub use sql::{Sql, code, connect, is_busy, retry};

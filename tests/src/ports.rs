@@ -1,0 +1,29 @@
+//! Ports that no other test will take, even while nothing listens on them.
+
+use std::net::TcpListener;
+
+/// Below the ports that Linux gives to outgoing connections.
+const RANGE: std::ops::Range<u16> = 12_000..32_000;
+
+/// A run of free ports on the loopback address.
+pub struct Ports {
+    /// The first of [`Ports::COUNT`].
+    pub first: u16,
+    /// Listens just below them, which is how other tests see that they are taken.
+    _claim: TcpListener,
+}
+
+impl Ports {
+    /// How many there are.
+    pub const COUNT: u16 = 99;
+
+    /// Finds some, and keeps them until this is dropped.
+    pub fn claim() -> Self {
+        let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+        let claim = |port| {
+            let ports = Self { first: port + 1, _claim: bind(port)? };
+            (ports.first..ports.first + Self::COUNT).all(|port| bind(port).is_some()).then_some(ports)
+        };
+        RANGE.step_by(usize::from(Self::COUNT) + 1).find_map(claim).expect("no ports are free")
+    }
+}

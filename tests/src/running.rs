@@ -1,0 +1,158 @@
+//! A server or a cluster, in processes of its own, for the length of one test.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rusqlite::Connection;
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+use crate::{Ports, binary, connect};
+
+/// Generous, since a loaded machine must not fail a test.
+const TO_START: Duration = Duration::from_secs(180);
+const TO_STOP: Duration = Duration::from_secs(60);
+
+/// `pagefold serve` or `pagefold cluster up`. Dropping it stops it and deletes its data.
+pub struct Pagefold {
+    /// What it printed as `PAGEFOLD_URL`.
+    pub url: String,
+    arguments: Vec<String>,
+    child: Option<Child>,
+    folder: TempDir,
+    _ports: Ports,
+}
+
+impl Pagefold {
+    /// Starts one server on its embedded stores.
+    pub fn serve() -> Self {
+        Self::serve_with(&[])
+    }
+
+    /// Starts one server with more arguments.
+    pub fn serve_with(more: &[&str]) -> Self {
+        let ports = Ports::claim();
+        Self::launch(&[&["serve", "--listen", &format!("127.0.0.1:{}", ports.first)], more].concat(), ports)
+    }
+
+    /// Starts a replicated cluster, with more arguments such as `--servers 1`.
+    pub fn cluster(more: &[&str]) -> Self {
+        let ports = Ports::claim();
+        Self::launch(&[&["cluster", "up", "--port", &ports.first.to_string()], more].concat(), ports)
+    }
+
+    fn launch(arguments: &[&str], ports: Ports) -> Self {
+        let folder = tempfile::Builder::new().prefix("pagefold-test-").tempdir().unwrap();
+        let arguments = arguments.iter().map(ToString::to_string).collect();
+        let mut this = Self { url: String::new(), arguments, child: None, folder, _ports: ports };
+        this.start();
+        this
+    }
+
+    /// Starts it again after [`Pagefold::stop`] or [`Pagefold::kill`], on the same data and ports.
+    pub fn start(&mut self) {
+        assert!(self.child.is_none(), "it is running");
+        let log = File::options().create(true).append(true).open(self.path("log")).unwrap();
+        let mut command = Command::new(binary());
+        command.args(&self.arguments).arg("--data").arg(self.data());
+        let child = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log).spawn().unwrap();
+        let lines = BufReader::new(self.child.insert(child).stdout.take().unwrap()).lines();
+        let (ready, url) = mpsc::channel();
+        thread::spawn(move || {
+            for line in lines.map_while(Result::ok) {
+                line.strip_prefix("PAGEFOLD_URL=").map(|url| ready.send(url.to_owned()));
+            }
+        });
+        self.url = url.recv_timeout(TO_START).expect("it did not become ready");
+    }
+
+    /// Asks it to stop, and waits until it has.
+    pub fn stop(&mut self) {
+        if self.child.is_some() {
+            self.signal(Signal::CONT);
+            self.signal(Signal::TERM);
+        }
+        let deadline = Instant::now() + TO_STOP;
+        while self.child.as_mut().is_some_and(|child| matches!(child.try_wait(), Ok(None)))
+            && Instant::now() < deadline
+        {
+            thread::sleep(Duration::from_millis(10));
+        }
+        self.kill();
+    }
+
+    /// Ends its process as a crash would. A cluster's nodes are in [`Pagefold::nodes`].
+    pub fn kill(&mut self) {
+        if let Some(mut child) = self.child.take() {
+            let _ = child.kill();
+            let _ = child.wait();
+        }
+    }
+
+    /// Sends its process a signal.
+    pub fn signal(&self, signal: Signal) {
+        let _ = kill_process(Pid::from_child(self.child.as_ref().expect("it is not running")), signal);
+    }
+
+    /// The entries of a cluster's `nodes.json`.
+    pub fn nodes(&self) -> Vec<serde_json::Value> {
+        serde_json::from_slice(&fs::read(self.data().join("nodes.json")).unwrap()).unwrap()
+    }
+
+    /// Its `--data` folder.
+    pub fn data(&self) -> PathBuf {
+        self.path("data")
+    }
+
+    /// A place for one of the test's own files.
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    /// The URI of a database here. More parameters can follow, each after an `&`.
+    pub fn uri(&self, name: &str) -> String {
+        format!("file:{name}?vfs=pagefold&url={}", self.url)
+    }
+
+    /// Opens a database through the extension, and creates it if it is missing.
+    pub fn open(&self, name: &str) -> Connection {
+        connect(&self.uri(name)).unwrap()
+    }
+
+    /// A program whose `PAGEFOLD_URL` leads here, and which runs in the test's own folder.
+    pub fn client(&self, program: impl AsRef<std::ffi::OsStr>) -> Command {
+        let mut command = Command::new(program);
+        command.env("PAGEFOLD_URL", &self.url).current_dir(self.folder.path()).stdin(Stdio::null());
+        command
+    }
+
+    /// Runs the `pagefold` command, which must succeed, and returns what it printed.
+    pub fn command(&self, arguments: &[&str]) -> String {
+        output(self.client(binary()).args(arguments))
+    }
+}
+
+impl Drop for Pagefold {
+    fn drop(&mut self) {
+        self.stop();
+        if thread::panicking() {
+            let log = fs::read_to_string(self.path("log")).unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            eprintln!("the end of pagefold's log:\n{}", lines[lines.len().saturating_sub(40)..].join("\n"));
+        }
+    }
+}
+
+/// Runs a program, which must succeed, and returns its standard output.
+#[track_caller]
+pub fn output(command: &mut Command) -> String {
+    let result = command.output().unwrap_or_else(|error| panic!("cannot run {command:?}: {error}"));
+    let [out, errors] = [&result.stdout, &result.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(result.status.success(), "{command:?} ended with {}:\n{out}\n{errors}", result.status);
+    out.into()
+}
