@@ -17,6 +17,8 @@ const CACHE_BYTES: usize = 32 << 20;
 /// A disk that fills in the middle of a write leaves its outcome in doubt, and deleting takes space
 /// too. So writes that add data are refused a little earlier.
 const RESERVED_BYTES: u64 = 16 << 20;
+/// Writes this small may use the reserve: they renew the leases without which reads would stop too.
+const SMALL_WRITE_BYTES: usize = 512;
 
 /// The embedded engine.
 pub struct Embedded {
@@ -91,15 +93,17 @@ impl StoreFile {
     }
 
     fn check_space(&self, writes: &[Write]) -> Result<(), StoreError> {
-        let deletes = writes.iter().flat_map(|write| &write.ops).any(|op| matches!(op, Op::Delete(_)));
+        let adds_data = |write: &Write| {
+            write.bytes() > SMALL_WRITE_BYTES && !write.ops.iter().any(|op| matches!(op, Op::Delete(_)))
+        };
+        if !writes.iter().any(adds_data) {
+            return Ok(());
+        }
         let needed = RESERVED_BYTES + 2 * writes.iter().map(Write::bytes).sum::<usize>() as u64;
         match rustix::fs::statvfs(&self.folder) {
-            Ok(disk) if !deletes && disk.f_bavail.saturating_mul(disk.f_frsize) < needed => {
-                Err(StoreError::Refused(format!(
-                    "the disk is full; free some space at {}",
-                    self.folder.display()
-                )))
-            }
+            Ok(disk) if disk.f_bavail.saturating_mul(disk.f_frsize) < needed => Err(StoreError::Refused(
+                format!("the disk is full; free some space at {}", self.folder.display()),
+            )),
             _ => Ok(()),
         }
     }

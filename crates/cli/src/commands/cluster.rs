@@ -1,0 +1,78 @@
+use std::io::IsTerminal;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use pagefold_cluster::{Local, Plan, Supervisor};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Run a replicated cluster on this machine
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Start every node, each as its own process, and keep them running until interrupted
+    Up(Up),
+}
+
+#[derive(clap::Args)]
+struct Up {
+    /// The folder for all data and logs. Name it again to restart the same cluster
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// The first of the ports to use, or 0 for any that are free
+    #[arg(long, value_name = "FIRST", default_value_t = 7433)]
+    port: u16,
+    /// How many page servers to run
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
+    servers: u16,
+    /// How many etcd groups to run, of three members each
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    groups: u16,
+    /// Use your own etcd group instead of starting any. Repeat for each group
+    #[arg(long, value_name = "URL,URL,URL", conflicts_with = "groups")]
+    etcd: Vec<String>,
+    /// Keep packs in this folder or s3://BUCKET/PREFIX instead of starting Ceph
+    #[arg(long, value_name = "DIR|s3://…")]
+    packs: Option<String>,
+    /// Tell clients each server's port plus this, for a relay that listens there
+    #[arg(long, default_value_t = 0, hide = true)]
+    advertise_offset: u16,
+}
+
+pub fn run(Args { action: Action::Up(up) }: Args) -> Result<()> {
+    let _ = tracing_subscriber::fmt()
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .with_target(false)
+        .try_init();
+    let Up { data, port, servers, groups, etcd, packs, advertise_offset } = up;
+    // A database cannot yet move between servers.
+    let servers = servers.min(1);
+    let local =
+        Local { data, port, servers: servers.into(), groups: groups.into(), etcd, packs, advertise_offset };
+    supervise(local.plan()?, Local::MACHINE)
+}
+
+/// Runs one machine's nodes until a signal says to stop.
+#[tokio::main(flavor = "current_thread")]
+pub async fn supervise(plan: Plan, machine: &str) -> Result<()> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let url = plan.url();
+    let supervisor = Supervisor::start(plan, machine, &std::env::current_exe()?).await?;
+    let announce = async {
+        supervisor.ready().await;
+        println!("PAGEFOLD_URL={url}");
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = announce => {}
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+    }
+    supervisor.stop().await;
+    Ok(())
+}

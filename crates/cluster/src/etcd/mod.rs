@@ -1,0 +1,171 @@
+//! Running an etcd member.
+//!
+//! One with an empty or unusable disk never comes back as itself. It leaves the group, joins again
+//! as a learner under a new identity, and gets its vote when it has caught up.
+
+mod wal;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use async_trait::async_trait;
+use pagefold_store::etcd::MemberClient;
+use pagefold_store::{CommitStore, Etcd, MAX_WRITE_BYTES, MAX_WRITE_OPS, Write};
+use tokio::process::Command;
+
+use crate::node::{Node, Service};
+use crate::plan::{NodePlan, Plan};
+use crate::rejoin::{Admission, Position};
+use crate::{files, process};
+
+/// journal/engines.md has the measurements behind these.
+const SETTINGS: &[&str] = &[
+    "--logger=zap",
+    "--log-level=warn",
+    "--enable-grpc-gateway=false",
+    // A new leader within 0.6 s, and no election forced by a member that was merely cut off.
+    "--heartbeat-interval=30",
+    "--election-timeout=300",
+    "--pre-vote",
+    // The store is a log that is trimmed, and nobody reads its old revisions.
+    "--auto-compaction-mode=periodic",
+    "--auto-compaction-retention=5s",
+    "--quota-backend-bytes=8589934592",
+    "--experimental-backend-bbolt-freelist-type=map",
+    // Raft's log stays in memory between snapshots.
+    "--snapshot-count=5000",
+    // etcd's own check wants five quiet seconds. Ours is a write that the other two have just made.
+    "--strict-reconfig-check=false",
+];
+
+pub struct Member;
+
+#[async_trait]
+impl Service for Member {
+    async fn prepare(&self, node: &Node, failed: bool) -> Result<Command> {
+        let others = Etcd::new(&node.plan.client_urls(node.plan.peers(&node.me)))?;
+        // A write that changes nothing still goes through the log, after every earlier one.
+        let admission =
+            node.admission(|| async { Ok(others.write(vec![Write::default()]).await.map(drop)?) }).await?;
+        let empty = is_empty(node)?;
+        match admission {
+            Admission::Covered if empty || failed => replace_identity(node).await?,
+            Admission::Founding => files::clear_folder(&node.folder())?,
+            Admission::Covered | Admission::Needed => {}
+        }
+        Ok(command(node, admission == Admission::Founding))
+    }
+
+    async fn check(&self, node: &Node) -> Result<()> {
+        let member = client(&node.plan, &node.me)?;
+        let status = member.status().await?;
+        ensure!(status.errors.is_empty(), "{}", status.errors.join("; "));
+        member.confirm_current().await.context("it is behind, or its group has no majority")
+    }
+
+    async fn settle(&self, node: &Node) -> Result<()> {
+        if joining_mark(node).exists() {
+            ask_for_vote(node).await?;
+            client(&node.plan, &node.me)?.confirm_current().await?;
+            files::remove(&joining_mark(node))?;
+        }
+        client(&node.plan, &node.me)?.confirm_current().await?;
+        node.mark_founded()
+    }
+
+    /// Long enough to copy the largest store that we allow.
+    fn patience(&self) -> Duration {
+        Duration::from_secs(120)
+    }
+
+    async fn position(&self, node: &Node) -> Result<Position> {
+        if is_empty(node)? {
+            return Ok(Position::Empty);
+        }
+        let folder = node.folder();
+        Ok(tokio::task::spawn_blocking(move || wal::position(&folder)).await??)
+    }
+}
+
+/// Exists from the moment that the disk is given up until the member has its vote again.
+fn joining_mark(node: &Node) -> PathBuf {
+    node.folder().join("joining")
+}
+
+fn is_empty(node: &Node) -> Result<bool> {
+    Ok(joining_mark(node).exists() || wal::segments(&node.folder())?.is_empty())
+}
+
+async fn replace_identity(node: &Node) -> Result<()> {
+    tracing::warn!("{} has an empty or unusable disk, and joins its group as a new member", node.me.name);
+    let url = peer_url(&node.plan, &node.me);
+    let (peer, members) = group(node).await?;
+    for old in members.iter().filter(|member| member.peer_urls.contains(&url)) {
+        peer.remove(old.id).await?;
+    }
+    files::clear_folder(&node.folder())?;
+    files::replace(&joining_mark(node), b"")?;
+    peer.add_learner(&url).await?;
+    // The newcomer asks either of the others for the list of members, and must find itself there.
+    for peer in node.plan.peers(&node.me) {
+        client(&node.plan, peer)?.confirm_current().await?;
+    }
+    Ok(())
+}
+
+async fn ask_for_vote(node: &Node) -> Result<()> {
+    // It answers only once it has applied the log up to its own arrival.
+    client(&node.plan, &node.me)?.status().await?;
+    let url = peer_url(&node.plan, &node.me);
+    let (peer, members) = group(node).await?;
+    let me = members
+        .iter()
+        .find(|member| member.peer_urls.contains(&url))
+        .context("its group does not list it")?;
+    if me.is_learner {
+        peer.promote(me.id).await?;
+    }
+    Ok(())
+}
+
+/// Another member that is up to date, and its list of the group.
+async fn group(node: &Node) -> Result<(MemberClient, Vec<pagefold_store::etcd::Member>)> {
+    let attempts = node.plan.peers(&node.me).map(|peer| {
+        Box::pin(async move {
+            let peer = client(&node.plan, peer)?;
+            let members = peer.members().await?;
+            anyhow::Ok((peer, members))
+        })
+    });
+    Ok(futures::future::select_ok(attempts).await?.0)
+}
+
+fn command(node: &Node, founding: bool) -> Command {
+    let (plan, me) = (&node.plan, &node.me);
+    let group: Vec<_> =
+        plan.with_role(me.role).map(|it| format!("{}={}", it.name, peer_url(plan, it))).collect();
+    let mut command = process::command("etcd");
+    command.args(SETTINGS).args(["--name", &me.name, "--data-dir"]).arg(node.folder());
+    for flag in ["--listen-client-urls", "--advertise-client-urls"] {
+        command.args([flag, &plan.client_urls([me])]);
+    }
+    for flag in ["--listen-peer-urls", "--initial-advertise-peer-urls"] {
+        command.args([flag, &peer_url(plan, me)]);
+    }
+    command.args(["--initial-cluster", &group.join(","), "--initial-cluster-token", &plan.id.to_string()]);
+    command.args(["--initial-cluster-state", if founding { "new" } else { "existing" }]);
+    // With room for the encoding.
+    command.arg(format!("--max-request-bytes={}", MAX_WRITE_BYTES + (1 << 20)));
+    command.arg(format!("--max-txn-ops={MAX_WRITE_OPS}"));
+    command.stdout(process::log_to(&node.log()));
+    command
+}
+
+fn client(plan: &Plan, member: &NodePlan) -> Result<MemberClient> {
+    Ok(MemberClient::new(&plan.client_urls([member]))?)
+}
+
+fn peer_url(plan: &Plan, member: &NodePlan) -> String {
+    format!("http://{}:{}", plan.host(member), member.port + 1)
+}

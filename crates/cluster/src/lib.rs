@@ -1,0 +1,24 @@
+//! Starting and supervising the nodes of a cluster.
+//!
+//! A [`Plan`] says which node runs where. Each machine has one [`Supervisor`], which keeps that
+//! machine's nodes running, each as a process of its own. `pagefold cluster up` is the case of a
+//! plan with a single machine.
+//!
+//! A supervisor is more than a restarter: any replica that it starts may have an old or empty
+//! disk, and neither etcd nor Ceph is safe from that alone. The `rejoin` module has the rule.
+
+mod etcd;
+mod files;
+mod local;
+mod node;
+mod plan;
+mod process;
+mod rejoin;
+mod report;
+mod server;
+mod supervisor;
+
+pub use local::Local;
+pub use plan::Plan;
+pub use report::{Health, survey};
+pub use supervisor::Supervisor;

@@ -1,0 +1,234 @@
+//! One supervised node: waiting until it may start, starting it, and starting it again.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use async_trait::async_trait;
+use futures::future::join_all;
+use tokio::process::{Child, Command};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::plan::{Machine, NodePlan, Plan, Role};
+use crate::rejoin::{self, Admission, Position, Standing};
+use crate::{etcd, files, process, report, server};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const RESTART_DELAY: Duration = Duration::from_millis(500);
+const LONGEST_DELAY: Duration = Duration::from_secs(4);
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(30);
+
+/// What differs from role to role.
+#[async_trait]
+pub trait Service: Send + Sync {
+    /// Readies the node's folder and gives its command, or says what it must wait for.
+    /// `failed` means that its last start came to nothing.
+    async fn prepare(&self, node: &Node, failed: bool) -> Result<Command>;
+
+    /// Succeeds if the running node answers and has caught up. Changes nothing.
+    async fn check(&self, node: &Node) -> Result<()>;
+
+    /// Takes whatever steps remain after a start. Called until it succeeds.
+    async fn settle(&self, node: &Node) -> Result<()> {
+        self.check(node).await
+    }
+
+    /// How long it may take to settle before the start counts as failed.
+    fn patience(&self) -> Duration {
+        Duration::MAX
+    }
+
+    /// For a voter, how far the log on its disk reaches, whether it is running or not.
+    async fn position(&self, node: &Node) -> Result<Position> {
+        bail!("{} does not vote", node.me.name)
+    }
+}
+
+/// What is going on with a node.
+#[derive(Clone, Debug, Default)]
+pub struct State {
+    /// Its latest process.
+    pub pid: Option<u32>,
+    /// Whether that process exists.
+    pub alive: bool,
+    /// Whether it has leave to start, or has started.
+    pub admitted: bool,
+    /// Whether it has caught up since it started.
+    pub settled: bool,
+    /// What it is waiting for.
+    pub waiting: Option<String>,
+}
+
+pub struct Node {
+    pub plan: Arc<Plan>,
+    pub me: NodePlan,
+    pub state: watch::Sender<State>,
+    service: Box<dyn Service>,
+}
+
+impl Node {
+    pub fn new(plan: Arc<Plan>, me: NodePlan, pagefold: PathBuf) -> Self {
+        let service: Box<dyn Service> = match me.role {
+            Role::Server => Box::new(server::Server { pagefold }),
+            Role::Etcd { .. } => Box::new(etcd::Member),
+        };
+        Self { plan, me, state: watch::Sender::default(), service }
+    }
+
+    pub fn machine(&self) -> &Machine {
+        &self.plan.machines[self.me.machine]
+    }
+
+    /// The node's disk, which may come back old or empty.
+    pub fn folder(&self) -> PathBuf {
+        self.machine().data.join(&self.me.name)
+    }
+
+    pub fn log(&self) -> PathBuf {
+        self.machine().data.join("logs").join(format!("{}.log", self.me.name))
+    }
+
+    /// Keeps the node running until `stop` ends, and then stops it.
+    pub async fn run(&self, stop: impl Future<Output = ()>) {
+        let mut child = None;
+        tokio::select! {
+            () = self.keep_running(&mut child) => {}
+            () = stop => {}
+        }
+        if let Some(child) = &mut child {
+            // A server hands over its databases first. The stores are built to be killed.
+            let grace = Duration::from_secs(if self.me.role == Role::Server { 15 } else { 2 });
+            process::stop(child, grace).await;
+        }
+        self.went_down();
+    }
+
+    /// Says in plain words what is wrong with the node, if anything.
+    pub async fn trouble(&self) -> Option<String> {
+        let state = self.state.borrow().clone();
+        let waiting = state.waiting.unwrap_or_else(|| "it is about to be started".into());
+        match (state.alive, state.settled) {
+            (false, _) => Some(format!("is down: {waiting}")),
+            (true, false) => Some(format!("is catching up: {waiting}")),
+            (true, true) => self.service.check(self).await.err().map(|why| format!("is not well: {why:#}")),
+        }
+    }
+
+    pub async fn standing(&self) -> Result<Standing> {
+        let position = self.service.position(self).await?;
+        let running = self.state.borrow().admitted;
+        Ok(Standing { name: self.me.name.clone(), position, running, founded: self.founded_mark().exists() })
+    }
+
+    /// Applies the rule of [`rejoin`] to a voter. `covered` proves that the group works without it.
+    pub async fn admission<F: Future<Output = Result<()>>>(
+        &self,
+        covered: impl Fn() -> F,
+    ) -> Result<Admission> {
+        self.decide(&covered).await?;
+        // The others' decisions depend on who is running. By saying so first and deciding again,
+        // we cannot start on grounds that have gone stale without their knowing.
+        self.state.send_modify(|state| state.admitted = true);
+        self.decide(&covered).await
+    }
+
+    /// Records, away from the node's own disk, that its group has worked.
+    pub fn mark_founded(&self) -> Result<()> {
+        if self.founded_mark().exists() { Ok(()) } else { files::replace(&self.founded_mark(), b"") }
+    }
+
+    fn founded_mark(&self) -> PathBuf {
+        self.folder().with_extension("founded")
+    }
+
+    async fn decide<F: Future<Output = Result<()>>>(&self, covered: impl Fn() -> F) -> Result<Admission> {
+        let others = join_all(self.plan.peers(&self.me).map(|peer| report::standing(&self.plan, peer))).await;
+        let one_is_down = others.iter().flatten().any(|other| !other.running);
+        if !one_is_down && covered().await.is_ok() {
+            return Ok(Admission::Covered);
+        }
+        let others: Vec<Standing> = (others.into_iter().collect::<Result<_>>())
+            .context("its disk may be old and its group has no majority, so all three must be present")?;
+        rejoin::admit(&self.standing().await?, [&others[0], &others[1]])
+    }
+
+    async fn keep_running(&self, slot: &mut Option<Child>) {
+        let mut failures = 0;
+        loop {
+            let child = slot.insert(self.start(failures > 0).await);
+            let (ending, gave_up) = tokio::select! {
+                status = child.wait() => match status {
+                    Ok(status) => (status.to_string(), status.code().is_some()),
+                    Err(error) => (error.to_string(), true),
+                },
+                () = self.attend() => ("it did not catch up in time".into(), true),
+            };
+            process::stop(child, Duration::ZERO).await;
+            failures = if gave_up && !self.state.borrow().settled { failures + 1 } else { 0 };
+            self.went_down();
+            tracing::warn!("{} stopped ({ending}); its log is {}", self.me.name, self.log().display());
+            self.wait_for(format!("it stopped ({ending}); see {}", self.log().display()));
+            sleep((RESTART_DELAY * (failures + 1)).min(LONGEST_DELAY)).await;
+        }
+    }
+
+    async fn start(&self, failed: bool) -> Child {
+        let began = Instant::now();
+        loop {
+            match self.try_start(failed).await {
+                Ok(child) => {
+                    let pid = child.id();
+                    self.state.send_replace(State { pid, alive: true, admitted: true, ..State::default() });
+                    return child;
+                }
+                Err(why) => {
+                    self.went_down();
+                    self.wait_for(format!("{why:#}"));
+                    sleep(backoff(began)).await;
+                }
+            }
+        }
+    }
+
+    async fn try_start(&self, failed: bool) -> Result<Child> {
+        files::create_folder(&self.folder())?;
+        process::trim_log(&self.log());
+        let mut command = self.service.prepare(self, failed).await?;
+        command.current_dir(&self.machine().data).stderr(process::log_to(&self.log()));
+        command.spawn().context("it cannot be started")
+    }
+
+    /// Looks after a running process. Ends only if that fails to settle.
+    async fn attend(&self) {
+        let began = Instant::now();
+        let settle = async {
+            while let Err(why) = self.service.settle(self).await {
+                self.wait_for(format!("{why:#}"));
+                sleep(backoff(began)).await;
+            }
+        };
+        if timeout(self.service.patience(), settle).await.is_ok() {
+            self.state.send_modify(|state| (state.settled, state.waiting) = (true, None));
+            tracing::info!("{} is up", self.me.name);
+            loop {
+                sleep(UPKEEP_INTERVAL).await;
+                process::trim_log(&self.log());
+            }
+        }
+    }
+
+    fn went_down(&self) {
+        self.state.send_modify(|state| (state.alive, state.admitted, state.settled) = (false, false, false));
+    }
+
+    fn wait_for(&self, why: String) {
+        self.state.send_modify(|state| state.waiting = Some(why));
+    }
+}
+
+/// The longer we have waited, the less often we look.
+fn backoff(began: Instant) -> Duration {
+    (began.elapsed() / 20).clamp(POLL_INTERVAL, LONGEST_DELAY / 2)
+}

@@ -1,0 +1,117 @@
+//! Which node runs where.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+/// How many members vote in an etcd group, or among Ceph's monitors.
+pub const VOTERS: usize = 3;
+
+/// Every machine and node of one cluster. All supervisors work from the same plan.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Plan {
+    /// Keeps this cluster's replicas from joining another's that has the same addresses.
+    pub(crate) id: Uuid,
+    pub(crate) machines: Vec<Machine>,
+    pub(crate) nodes: Vec<NodePlan>,
+    /// The client URLs of each etcd group that someone else runs.
+    pub(crate) own_etcd: Vec<String>,
+    /// A folder or bucket that someone else provides, instead of Ceph.
+    pub(crate) own_packs: Option<String>,
+    /// Added to a server's port in the address that clients are told.
+    pub(crate) advertise_offset: u16,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Machine {
+    pub name: String,
+    pub host: String,
+    /// Where its supervisor answers.
+    pub port: u16,
+    pub data: PathBuf,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodePlan {
+    pub name: String,
+    pub role: Role,
+    /// An index into [`Plan::machines`].
+    pub machine: usize,
+    /// The first of its [`Role::ports`].
+    pub port: u16,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Server,
+    Etcd { group: usize },
+}
+
+impl Role {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Server => "server",
+            Self::Etcd { .. } => "etcd",
+        }
+    }
+
+    /// How many ports in a row it needs.
+    pub fn ports(self) -> u16 {
+        match self {
+            Self::Server => 1,
+            Self::Etcd { .. } => 2,
+        }
+    }
+}
+
+impl Plan {
+    /// The value of `PAGEFOLD_URL` that leads to this cluster.
+    pub fn url(&self) -> String {
+        let servers: Vec<_> = self.with_role(Role::Server).map(|node| self.advertised(node)).collect();
+        format!("pagefold://{}", servers.join(","))
+    }
+
+    /// For each etcd group, its members' client URLs, separated by commas.
+    pub fn etcd_groups(&self) -> Vec<String> {
+        let ours = (0..).map(|group| self.client_urls(self.with_role(Role::Etcd { group })));
+        self.own_etcd.iter().cloned().chain(ours.take_while(|urls| !urls.is_empty())).collect()
+    }
+
+    /// Where packs go, as [`pagefold_store::Objects::open`] takes it.
+    pub fn packs(&self, _machine: usize) -> String {
+        self.own_packs.clone().unwrap_or_default()
+    }
+
+    pub(crate) fn with_role(&self, role: Role) -> impl Iterator<Item = &NodePlan> {
+        self.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    /// The other nodes with the same role: for a voter, the rest of its group.
+    pub(crate) fn peers<'a>(&'a self, node: &'a NodePlan) -> impl Iterator<Item = &'a NodePlan> {
+        self.with_role(node.role).filter(|other| other.name != node.name)
+    }
+
+    pub(crate) fn host(&self, node: &NodePlan) -> &str {
+        &self.machines[node.machine].host
+    }
+
+    pub(crate) fn address(&self, node: &NodePlan) -> String {
+        format!("{}:{}", self.host(node), node.port)
+    }
+
+    pub(crate) fn advertised(&self, server: &NodePlan) -> String {
+        format!("{}:{}", self.host(server), server.port.saturating_add(self.advertise_offset))
+    }
+
+    pub(crate) fn client_urls<'a>(&self, members: impl IntoIterator<Item = &'a NodePlan>) -> String {
+        members.into_iter().map(|node| format!("http://{}", self.address(node))).collect::<Vec<_>>().join(",")
+    }
+}
+
+impl Machine {
+    pub fn address(&self) -> String {
+        format!("{}:{}", self.host, self.port)
+    }
+}

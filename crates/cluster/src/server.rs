@@ -1,0 +1,45 @@
+//! Running a page server.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use async_trait::async_trait;
+use pagefold_store::{CommitStore, Etcd};
+use tokio::process::Command;
+
+use crate::node::{Node, Service};
+use crate::process;
+
+pub struct Server {
+    /// The `pagefold` program.
+    pub pagefold: PathBuf,
+}
+
+/// Where the server's standard output goes, on which it says that it is ready.
+fn output(node: &Node) -> PathBuf {
+    node.log().with_extension("out")
+}
+
+#[async_trait]
+impl Service for Server {
+    async fn prepare(&self, node: &Node, _failed: bool) -> Result<Command> {
+        let plan = &node.plan;
+        let groups = plan.etcd_groups();
+        let first = groups.first().context("the cluster has no etcd group")?;
+        Etcd::new(first)?.get("probe".into()).await.context("it needs the first etcd group")?;
+
+        let mut command = process::command(&self.pagefold);
+        command.arg("serve").arg("--data").arg(node.folder());
+        command.args(["--listen", &plan.address(&node.me), "--advertise", &plan.advertised(&node.me)]);
+        command.args(groups.iter().flat_map(|group| ["--etcd", group]));
+        command.args(["--packs", &plan.packs(node.me.machine)]);
+        command.stdout(File::create(output(node))?);
+        Ok(command)
+    }
+
+    async fn check(&self, node: &Node) -> Result<()> {
+        ensure!(fs::read_to_string(output(node))?.contains("PAGEFOLD_URL="), "it is starting");
+        Ok(())
+    }
+}

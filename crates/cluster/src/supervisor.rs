@@ -1,0 +1,145 @@
+//! One machine's supervisor.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::{join_all, select_all};
+use serde_json::json;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::node::Node;
+use crate::plan::{Plan, Role};
+use crate::{files, process, report};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+/// After this, running servers are enough to call a machine ready, whatever else is missing.
+const STRAGGLER_LIMIT: Duration = Duration::from_secs(120);
+
+/// Keeps one machine's nodes running. Dropping it kills them.
+pub struct Supervisor {
+    nodes: Arc<[Node]>,
+    /// Servers stop first, since they need the stores to hand over their databases.
+    servers: Stage,
+    stores: Stage,
+    _chores: JoinSet<()>,
+    _lock: File,
+}
+
+/// Nodes that stop together.
+#[derive(Default)]
+struct Stage {
+    tasks: JoinSet<()>,
+    stop: watch::Sender<bool>,
+}
+
+impl Supervisor {
+    /// Begins to run the share of a plan that belongs to one machine.
+    /// `pagefold` is the program that serves pages.
+    pub async fn start(plan: Plan, machine: &str, pagefold: &Path) -> Result<Self> {
+        let plan = Arc::new(plan);
+        let index = plan.machines.iter().position(|it| it.name == machine).with_context(|| {
+            let names: Vec<_> = plan.machines.iter().map(|it| it.name.as_str()).collect();
+            format!("no machine is named {machine}; there are {}", names.join(", "))
+        })?;
+        let machine = &plan.machines[index];
+        process::find_programs(&plan, index)?;
+        files::create_folder(&machine.data)?;
+        files::create_folder(&machine.data.join("logs"))?;
+        let lock = files::lock(&machine.data)?;
+        let listener = TcpListener::bind(machine.address())
+            .await
+            .with_context(|| format!("cannot listen on {}", machine.address()))?;
+
+        let mine = plan.nodes.iter().filter(|node| node.machine == index);
+        let nodes: Arc<[Node]> =
+            mine.map(|node| Node::new(plan.clone(), node.clone(), pagefold.into())).collect();
+        let mut chores = JoinSet::new();
+        chores.spawn(report::answer_all(listener, plan.clone(), nodes.clone()));
+        chores.spawn(keep_list(nodes.clone()));
+        let (mut servers, mut stores) = (Stage::default(), Stage::default());
+        for (index, node) in nodes.iter().enumerate() {
+            let stage = if node.me.role == Role::Server { &mut servers } else { &mut stores };
+            let (nodes, mut stop) = (nodes.clone(), stage.stop.subscribe());
+            stage.tasks.spawn(async move { nodes[index].run(async { drop(stop.changed().await) }).await });
+        }
+        Ok(Self { nodes, servers, stores, _chores: chores, _lock: lock })
+    }
+
+    /// Waits until the nodes are up and have caught up, and meanwhile logs what they wait for.
+    pub async fn ready(&self) {
+        let servers = self.nodes.iter().filter(|node| node.me.role == Role::Server);
+        let settled = async {
+            if timeout(STRAGGLER_LIMIT, all_settled(self.nodes.iter())).await.is_err() {
+                all_settled(servers).await;
+            }
+        };
+        let progress = async {
+            loop {
+                sleep(PROGRESS_INTERVAL).await;
+                for node in self.nodes.iter() {
+                    if let Some(why) = &node.state.borrow().waiting {
+                        tracing::info!("{} is not ready: {why}", node.me.name);
+                    }
+                }
+            }
+        };
+        tokio::select! {
+            () = settled => write_list(&self.nodes),
+            () = progress => {}
+        }
+    }
+
+    /// Stops every node, and waits until they are gone.
+    pub async fn stop(self) {
+        for stage in [self.servers, self.stores] {
+            stage.stop.send_replace(true);
+            stage.tasks.join_all().await;
+        }
+        write_list(&self.nodes);
+    }
+}
+
+async fn all_settled(nodes: impl Iterator<Item = &Node>) {
+    join_all(nodes.map(async |node| drop(node.state.subscribe().wait_for(|state| state.settled).await)))
+        .await;
+}
+
+async fn keep_list(nodes: Arc<[Node]>) {
+    let mut states: Vec<_> = nodes.iter().map(|node| node.state.subscribe()).collect();
+    while !states.is_empty() {
+        write_list(&nodes);
+        drop(select_all(states.iter_mut().map(|state| Box::pin(state.changed()))).await);
+    }
+}
+
+/// Writes `nodes.json`. A node that is down keeps the id of its last process, and is not `running`.
+fn write_list(nodes: &[Node]) {
+    let Some(data) = nodes.first().map(|node| &node.machine().data) else { return };
+    let entries = nodes.iter().map(|node| {
+        let state = node.state.borrow();
+        json!({
+            "name": node.me.name,
+            "role": node.me.role.name(),
+            "pid": state.pid,
+            "data": node.folder().to_string_lossy(),
+            "address": node.plan.address(&node.me),
+            "running": state.alive,
+            "ready": state.settled,
+        })
+    });
+    let list = format!("{:#}\n", serde_json::Value::from_iter(entries));
+    let (path, draft) = (data.join("nodes.json"), data.join("nodes.new"));
+    if fs::read_to_string(&path).is_ok_and(|old| old == list) {
+        return;
+    }
+    // Not synced: it describes processes, which no power loss spares.
+    if let Err(error) = fs::write(&draft, list).and_then(|()| fs::rename(&draft, &path)) {
+        tracing::warn!("cannot write {}: {error}", path.display());
+    }
+}

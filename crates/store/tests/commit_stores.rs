@@ -1,0 +1,154 @@
+//! What every commit store promises. Each check runs on each engine.
+
+use std::any::Any;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use pagefold_cluster::{Local, Supervisor};
+use pagefold_store::{
+    CommitStore, Embedded, Etcd, Guard, MAX_WRITE_BYTES, MAX_WRITE_OPS, Memory, Op, StoreError, Write,
+};
+
+/// A fresh store, and whatever must live as long as it does.
+type Fixture = (Arc<dyn CommitStore>, Box<dyn Any>);
+
+async fn memory() -> Fixture {
+    (Arc::new(Memory::default()), Box::new(()))
+}
+
+async fn embedded() -> Fixture {
+    let folder = tempfile::tempdir().unwrap();
+    (Arc::new(Embedded::open(folder.path()).unwrap()), Box::new(folder))
+}
+
+async fn etcd() -> Fixture {
+    let folder = tempfile::tempdir().unwrap();
+    let packs = Some(folder.path().join("packs").display().to_string());
+    let plan = Local { data: folder.path().into(), groups: 1, packs, ..Local::default() }.plan().unwrap();
+    let store = Etcd::new(&plan.etcd_groups()[0]).unwrap();
+    let supervisor = Supervisor::start(plan, Local::MACHINE, "pagefold".as_ref()).await.unwrap();
+    supervisor.ready().await;
+    (Arc::new(store), Box::new((supervisor, folder)))
+}
+
+macro_rules! conformance {
+    ($($engine:ident),* => $checks:tt) => { $(conformance!($engine $checks);)* };
+    ($engine:ident [$($check:ident,)*]) => {
+        mod $engine {$(
+            #[tokio::test]
+            async fn $check() {
+                let (store, _keep) = super::$engine().await;
+                super::$check(&*store).await;
+            }
+        )*}
+    };
+}
+
+conformance!(memory, embedded, etcd => [
+    a_write_happens_only_if_all_its_guards_hold,
+    writes_in_one_step_are_independent,
+    ranges_are_ordered_and_half_open,
+    of_racing_writers_exactly_one_wins,
+    the_limits_are_the_same_everywhere,
+]);
+
+fn bytes(text: &str) -> Bytes {
+    Bytes::copy_from_slice(text.as_bytes())
+}
+
+fn range(start: &str, end: &str) -> Range<Bytes> {
+    bytes(start)..bytes(end)
+}
+
+fn put(key: &str, value: &str) -> Op {
+    Op::Put(bytes(key), bytes(value))
+}
+
+fn write(guards: &[(&str, Option<&str>)], ops: &[Op]) -> Write {
+    let guards = guards.iter().map(|(key, value)| Guard { key: bytes(key), value: value.map(bytes) });
+    Write { guards: guards.collect(), ops: ops.to_vec() }
+}
+
+async fn held(store: &dyn CommitStore, guards: &[(&str, Option<&str>)], ops: &[Op]) -> bool {
+    store.write(vec![write(guards, ops)]).await.unwrap()[0]
+}
+
+async fn keys(store: &dyn CommitStore, range: Range<Bytes>, limit: usize) -> Vec<Bytes> {
+    store.scan(range, limit).await.unwrap().into_iter().map(|(key, _)| key).collect()
+}
+
+async fn a_write_happens_only_if_all_its_guards_hold(store: &dyn CommitStore) {
+    assert!(!held(store, &[("a", Some(""))], &[]).await, "absent is not empty");
+    assert!(held(store, &[("a", None)], &[put("a", ""), put("b", "1")]).await);
+    assert!(!held(store, &[("a", None)], &[put("b", "2")]).await, "empty is not absent");
+    assert!(!held(store, &[("a", Some("")), ("b", Some("0"))], &[put("b", "2"), put("c", "2")]).await);
+    assert_eq!(store.scan(range("b", "z"), 9).await.unwrap(), [(bytes("b"), bytes("1"))]);
+    assert!(held(store, &[("a", Some("")), ("b", Some("1"))], &[Op::Delete(range("a", "b"))]).await);
+    assert_eq!(store.get(bytes("a")).await.unwrap(), None);
+    assert!(held(store, &[("a", None)], &[]).await, "deleted is absent");
+}
+
+async fn writes_in_one_step_are_independent(store: &dyn CommitStore) {
+    let writes = vec![
+        write(&[("a", None)], &[put("a", "1")]),
+        write(&[("b", Some("x"))], &[put("b", "1")]),
+        write(&[], &[put("c", "1")]),
+    ];
+    assert_eq!(store.write(writes).await.unwrap(), [true, false, true]);
+    assert_eq!(keys(store, range("a", "z"), 9).await, ["a", "c"]);
+    assert_eq!(store.write(Vec::new()).await.unwrap(), [false; 0]);
+}
+
+async fn ranges_are_ordered_and_half_open(store: &dyn CommitStore) {
+    held(store, &[], &["d", "b", "a", "a\0", "c", "\0"].map(|key| put(key, "1"))).await;
+    assert_eq!(keys(store, range("a", "d"), usize::MAX).await, ["a", "a\0", "b", "c"]);
+    assert_eq!(keys(store, range("", "z"), 2).await, ["\0", "a"]);
+    assert!(keys(store, range("a", "z"), 0).await.is_empty());
+    for empty in [range("b", "b"), range("c", "a"), range("b", ""), range("b", "\0"), range("", "\0")] {
+        assert!(keys(store, empty.clone(), 9).await.is_empty());
+        held(store, &[], &[Op::Delete(empty)]).await;
+    }
+    held(store, &[], &[Op::Delete(range("a\0", "c"))]).await;
+    assert_eq!(keys(store, range("", "z"), 9).await, ["\0", "a", "c", "d"]);
+}
+
+async fn of_racing_writers_exactly_one_wins(store: &dyn CommitStore) {
+    let attempts =
+        (0..16).map(async |n| held(store, &[("owner", None)], &[put("owner", &n.to_string())]).await);
+    let winners: Vec<_> = join_all(attempts).await.into_iter().enumerate().filter(|(_, won)| *won).collect();
+    assert_eq!(winners.len(), 1);
+    assert_eq!(store.get(bytes("owner")).await.unwrap(), Some(bytes(&winners[0].0.to_string())));
+}
+
+async fn the_limits_are_the_same_everywhere(store: &dyn CommitStore) {
+    let large = |size: usize| vec![write(&[], &[Op::Put(bytes("k"), vec![7; size - 1].into())])];
+    let many = |count: usize| vec![write(&[], &Vec::from_iter((1..count).map(|n| put(&n.to_string(), ""))))];
+    store.write(large(MAX_WRITE_BYTES)).await.unwrap();
+    store.write(many(MAX_WRITE_OPS)).await.unwrap();
+    let put_twice = vec![write(&[], &[put("k", "1")]), write(&[], &[put("k", "2")])];
+    let put_and_deleted = vec![write(&[], &[put("k", "1"), Op::Delete(range("a", "z"))])];
+    for bad in [large(MAX_WRITE_BYTES + 1), many(MAX_WRITE_OPS + 1), put_twice, put_and_deleted] {
+        assert!(matches!(store.write(bad).await, Err(StoreError::Refused(_))));
+    }
+    assert_eq!(store.get(bytes("k")).await.unwrap().unwrap().len(), MAX_WRITE_BYTES - 1);
+}
+
+#[tokio::test]
+async fn the_embedded_store_keeps_its_data_and_has_one_user_at_a_time() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Embedded::open(folder.path()).unwrap();
+    held(&store, &[], &[put("a", "1")]).await;
+    assert!(Embedded::open(folder.path()).is_err());
+    let copy = tempfile::tempdir().unwrap();
+    std::fs::copy(folder.path().join("commits.redb"), copy.path().join("commits.redb")).unwrap();
+    // A copy of a file that is still open is what a crash leaves.
+    assert_eq!(Embedded::open(copy.path()).unwrap().get(bytes("a")).await.unwrap(), Some(bytes("1")));
+}
+
+#[tokio::test]
+async fn a_write_that_never_left_is_refused_rather_than_unknown() {
+    let outcome = Etcd::new("http://127.0.0.1:1").unwrap().write(vec![write(&[], &[put("a", "1")])]).await;
+    assert!(matches!(outcome, Err(StoreError::Refused(_))), "{outcome:?}");
+}
