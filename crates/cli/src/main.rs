@@ -1,12 +1,20 @@
 //! The `pagefold` command. Each subcommand is one file in [`commands`].
 
 mod commands;
+mod daemon;
+mod options;
+mod output;
+mod rig;
+mod source;
 
 use std::process::ExitCode;
 
 use clap::Parser;
 
 /// One SQLite database, written by many machines at once.
+///
+/// Commands find the cluster through PAGEFOLD_URL (by default pagefold://127.0.0.1:7433), and show it
+/// the token in PAGEFOLD_TOKEN.
 #[derive(Parser)]
 #[command(name = "pagefold", version)]
 struct Cli {
@@ -17,6 +25,8 @@ struct Cli {
 fn main() -> ExitCode {
     match Cli::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,
+        // As in `pagefold log shop | head`: the reader has what it wanted.
+        Err(error) if error.is::<output::Closed>() => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("pagefold: {error:#}");
             ExitCode::FAILURE

@@ -1,11 +1,27 @@
 //! The subcommands. Each module has an `Args`, whose doc comment is its help, and a `run`.
 
 mod cluster;
+mod bench;
 mod completions;
+mod drop;
+mod export;
+mod import;
+mod info;
+mod list;
+mod log;
+mod serve;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     Cluster(cluster::Args),
+    Serve(serve::Args),
+    Import(import::Args),
+    Export(export::Args),
+    List(list::Args),
+    Info(info::Args),
+    Log(log::Args),
+    Drop(drop::Args),
+    Bench(Box<bench::Args>),
     Completions(completions::Args),
 }
 
@@ -13,6 +29,14 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Cluster(args) => cluster::run(args),
+            Self::Serve(args) => serve::run(args),
+            Self::Import(args) => import::run(args),
+            Self::Export(args) => export::run(args),
+            Self::List(args) => list::run(args),
+            Self::Info(args) => info::run(args),
+            Self::Log(args) => log::run(args),
+            Self::Drop(args) => drop::run(args),
+            Self::Bench(args) => bench::run(*args),
             Self::Completions(args) => completions::run(args),
         }
     }

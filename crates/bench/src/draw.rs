@@ -1,0 +1,123 @@
+//! Random arguments for transactions.
+
+use std::fmt::Write;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+/// The numbers that a database's arguments depend on, such as its count of customers.
+pub(crate) type Sizes = [i64; 3];
+
+const WORDS: [&str; 24] = [
+    "balcony",
+    "birthday",
+    "bicycle",
+    "cat",
+    "check",
+    "courtyard",
+    "early",
+    "extra",
+    "family",
+    "garden",
+    "gluten",
+    "harbour",
+    "keys",
+    "lift",
+    "luggage",
+    "no",
+    "office",
+    "pillow",
+    "receipt",
+    "stairs",
+    "taxi",
+    "towels",
+    "upper",
+    "window",
+];
+
+/// A source of arguments. A clone gives the same ones again.
+#[derive(Clone)]
+pub(crate) struct Draw {
+    rng: fastrand::Rng,
+    pub sizes: Sizes,
+}
+
+impl Draw {
+    pub fn new(seed: u64, sizes: Sizes) -> Self {
+        Self { rng: fastrand::Rng::with_seed(seed), sizes }
+    }
+
+    pub fn below(&mut self, bound: i64) -> i64 {
+        self.rng.i64(0..bound)
+    }
+
+    /// One of `1..=count`, uniformly.
+    pub fn any_of(&mut self, count: i64) -> i64 {
+        self.rng.i64(1..=count)
+    }
+
+    /// One of `1..=count` by Zipf, with the popular ones scattered. The most popular is 1.
+    pub fn popular_of(&mut self, count: i64) -> i64 {
+        const LARGE_PRIME: i64 = 2_654_435_761;
+        1 + zipf_rank(self.rng.f64(), count) * LARGE_PRIME % count
+    }
+
+    /// A positive 62-bit key.
+    pub fn id(&mut self) -> i64 {
+        self.any_of(1 << 62)
+    }
+
+    pub fn word(&mut self) -> &'static str {
+        WORDS[self.rng.usize(..WORDS.len())]
+    }
+
+    /// Words and some numbers, cut to a length.
+    pub fn text(&mut self, length: usize) -> String {
+        let mut text = String::with_capacity(length + 12);
+        while text.len() < length {
+            match self.below(5) {
+                0 => write!(text, "{}", self.below(100_000)).expect("a String takes any text"),
+                _ => text.push_str(self.word()),
+            }
+            text.push(' ');
+        }
+        text.truncate(length);
+        text
+    }
+
+    pub fn note(&mut self) -> String {
+        let length = self.rng.usize(20..=120);
+        self.text(length)
+    }
+}
+
+/// Turns a uniform number into a rank in `0..count` whose weight is near `(rank + 1)^-0.9`, by
+/// inverting the integral of the weights. That needs no table, whatever the count.
+pub(crate) fn zipf_rank(uniform: f64, count: i64) -> i64 {
+    let (first, last) = (0.5_f64.powf(0.1), (count as f64 + 0.5).powf(0.1));
+    let place = (first + uniform * (last - first)).powi(10);
+    (place.round() as i64 - 1).clamp(0, count - 1)
+}
+
+/// Microseconds since 1970.
+pub(crate) fn micros_now() -> i64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as i64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranks_follow_zipf() {
+        let (count, samples) = (2000, 1_000_000);
+        let mut seen = vec![0; count as usize];
+        for sample in 0..samples {
+            seen[zipf_rank(f64::from(sample) / f64::from(samples), count) as usize] += 1;
+        }
+        let weight = |rank: usize| (rank as f64 + 1.0).powf(-0.9);
+        let total: f64 = (0..seen.len()).map(weight).sum();
+        for rank in [0, 1, 10, 1000] {
+            let ratio = f64::from(seen[rank]) / f64::from(samples) / (weight(rank) / total);
+            assert!((0.9..1.1).contains(&ratio), "rank {rank} came {ratio} times as often as it should");
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! The settings of one run, which the driver and all its workers share.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::db::Db;
+use crate::scenario::{Begin, Kind};
+use crate::{SCENARIOS, Scenario};
+
+/// Who chooses the ids of new rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Keys {
+    /// The application, at random.
+    Random,
+    /// SQLite: the last id plus one.
+    Serial,
+    /// SQLite, with `AUTOINCREMENT`.
+    Autoincrement,
+}
+
+impl Keys {
+    /// The name that the command line uses.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Random => "random",
+            Self::Serial => "serial",
+            Self::Autoincrement => "autoincrement",
+        }
+    }
+}
+
+/// One scenario, with every choice made.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Job {
+    /// The name of one of [`SCENARIOS`].
+    pub scenario: String,
+    /// The databases are local files in this folder. Without it, they are Pagefold's.
+    pub folder: Option<PathBuf>,
+    /// Who chooses ids, where the scenario leaves that open.
+    pub keys: Keys,
+    /// The nominal size of the largest database.
+    pub mb: f64,
+    /// How many databases. Their sizes fall to 1/400 of the largest, which is the busiest.
+    pub databases: usize,
+    /// A local database to copy, in place of generating rows.
+    pub from: Option<PathBuf>,
+    /// How many application processes.
+    pub processes: usize,
+    /// How many threads in each, with connections of their own.
+    pub threads: usize,
+    /// Transactions offered a second. Without it, each thread runs them back to back.
+    pub rate: Option<f64>,
+    /// Run this kind of transaction alone.
+    pub only: Option<String>,
+    /// Start writes with plain `BEGIN` in place of `BEGIN IMMEDIATE`.
+    pub deferred: bool,
+    /// The application's own time in each write, just before `COMMIT`.
+    pub app_time: Duration,
+    /// SQLite's busy timeout.
+    pub busy_timeout: Duration,
+    /// Traffic that is not counted, before the part that is.
+    pub warmup: Duration,
+    /// How long traffic is counted.
+    pub duration: Duration,
+}
+
+impl Job {
+    /// A scenario as it is defined.
+    pub fn new(scenario: &Scenario) -> Self {
+        Self {
+            scenario: scenario.name.into(),
+            folder: None,
+            keys: Keys::Random,
+            mb: scenario.mb,
+            databases: scenario.databases,
+            from: None,
+            processes: scenario.processes,
+            threads: 1,
+            rate: scenario.rate,
+            only: None,
+            deferred: false,
+            app_time: scenario.app_time,
+            busy_timeout: Duration::from_secs(5),
+            warmup: Duration::from_secs(3),
+            duration: Duration::from_secs(20),
+        }
+    }
+
+    pub(crate) fn scenario(&self) -> anyhow::Result<&'static Scenario> {
+        let found = SCENARIOS.iter().find(|scenario| scenario.name == self.scenario);
+        found.with_context(|| format!("no scenario is called {}", self.scenario))
+    }
+
+    /// The transactions that ordinary workers draw from.
+    pub(crate) fn kinds(&self) -> anyhow::Result<Vec<Kind>> {
+        let all = self.scenario()?.kinds;
+        let kinds: Vec<Kind> = all
+            .iter()
+            .filter(|kind| self.only.as_ref().is_none_or(|only| only == kind.name))
+            .map(|&kind| match kind.begin {
+                Begin::Immediate if self.deferred => kind.begin(Begin::Deferred),
+                _ => kind,
+            })
+            .collect();
+        let names: Vec<_> = all.iter().map(|kind| kind.name).collect();
+        ensure!(!kinds.is_empty(), "the transactions of {} are: {}", self.scenario, names.join(", "));
+        Ok(kinds)
+    }
+
+    pub(crate) fn mb_of(&self, number: usize) -> f64 {
+        let place = number as f64 / (self.databases - 1).max(1) as f64;
+        self.mb * (1.0 - place.powi(3) * 399.0 / 400.0)
+    }
+
+    /// A database's name says what it was loaded with, so that a later run can use it again.
+    pub fn database_name(&self, number: usize) -> anyhow::Result<String> {
+        let data = self.scenario()?.data;
+        let keys = if data.takes_keys { format!("-{}", self.keys.name()) } else { String::new() };
+        Ok(format!("bench-{}{keys}-{:.0}kb-{number}", data.name, self.mb_of(number) * 1000.0))
+    }
+
+    pub(crate) fn open(&self, number: usize) -> anyhow::Result<Db> {
+        const EVERYWHERE: &str = "PRAGMA foreign_keys = ON;";
+        let name = self.database_name(number)?;
+        match &self.folder {
+            None => Db::open(&format!("file:{name}?vfs=pagefold"), self.busy_timeout, EVERYWHERE),
+            Some(folder) => Db::open(
+                &folder.join(name).to_string_lossy(),
+                self.busy_timeout,
+                &format!("{EVERYWHERE} PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"),
+            ),
+        }
+    }
+}

@@ -1,0 +1,26 @@
+//! Workloads that measure a database through stock SQLite, from many processes, and check its answers.
+//!
+//! A [`Scenario`] is plain SQL that knows nothing of what stores it. A [`Driver`] never opens a
+//! database itself: it hands a [`Job`] to worker processes, which load, run and check, and it adds
+//! up their counts into a [`Report`].
+
+mod cost;
+mod db;
+mod draw;
+mod driver;
+mod job;
+mod relay;
+mod report;
+mod scenario;
+mod scenarios;
+mod tally;
+mod traffic;
+pub mod worker;
+
+pub use cost::Process;
+pub use driver::{Driver, Run};
+pub use job::{Job, Keys};
+pub use relay::Relay;
+pub use report::Report;
+pub use scenario::Scenario;
+pub use scenarios::SCENARIOS;

@@ -1,0 +1,149 @@
+//! A run's figures. `docs/workload.md` defines them.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use crate::tally::Counts;
+use crate::worker::Survey;
+use crate::{Keys, Run, cost};
+
+/// The figures of one checked run.
+#[derive(Serialize)]
+#[expect(missing_docs, reason = "the names are those of the JSON output, which docs/workload.md defines")]
+pub struct Report {
+    pub scenario: String,
+    pub keys: Option<Keys>,
+    pub mb: f64,
+    pub databases: usize,
+    pub processes: usize,
+    pub threads: usize,
+    pub offered: Option<f64>,
+    pub seconds: f64,
+
+    pub goodput: f64,
+    pub write_goodput: f64,
+    pub abort_rate: f64,
+    pub aborts: u64,
+    pub write_mean_ms: f64,
+    pub write_p50_ms: f64,
+    pub write_p99_ms: f64,
+    pub write_max_ms: f64,
+    pub read_p50_ms: f64,
+    pub read_p99_ms: f64,
+    pub read_max_ms: f64,
+    pub busy_reads: u64,
+    pub fewest_commits: u64,
+    pub mean_commits: f64,
+    pub kinds: BTreeMap<String, KindReport>,
+
+    pub server_cpu_us: f64,
+    pub client_cpu_us: f64,
+    pub cpu_us_by_role: BTreeMap<String, f64>,
+    pub round_trips: f64,
+    pub bytes_sent: f64,
+    pub bytes_received: f64,
+    pub file_mb_before: f64,
+    pub file_mb_after: f64,
+    pub free_mb_after: f64,
+
+    pub errors: u64,
+    pub unknown: u64,
+    pub unfinished: u64,
+    pub violations: u64,
+    pub complaints: Vec<String>,
+}
+
+/// The figures of one kind of transaction.
+#[derive(Serialize)]
+pub struct KindReport {
+    pub commits: u64,
+    pub aborts: u64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub max_ms: f64,
+}
+
+impl Report {
+    pub(crate) fn new(run: Run, after: &[Survey]) -> anyhow::Result<Self> {
+        let Run { job, before, tally, cpu_seconds } = run;
+        let (mut reads, mut writes) = (Counts::default(), Counts::default());
+        for kind in job.kinds()? {
+            if let Some(counts) = tally.kinds.get(kind.name) {
+                if kind.writes() { &mut writes } else { &mut reads }.add(counts);
+            }
+        }
+        let seconds = job.duration.as_secs_f64();
+        let commits = (reads.commits + writes.commits) as f64;
+        let each = |total: f64| rounded(total / commits.max(1.0), 2);
+        let cpu_us = |wanted: &dyn Fn(&str) -> bool| {
+            each(
+                cpu_seconds
+                    .iter()
+                    .filter(|(role, _)| wanted(role))
+                    .fold(0.0, |sum, (_, used)| sum + used * 1e6),
+            )
+        };
+        let mb = |surveys: &[Survey], bytes: fn(&Survey) -> i64| {
+            rounded(surveys.iter().map(bytes).sum::<i64>() as f64 / 1e6, 2)
+        };
+        Ok(Self {
+            keys: job.scenario()?.takes_keys().then_some(job.keys),
+            scenario: job.scenario,
+            mb: job.mb,
+            databases: job.databases,
+            processes: job.processes,
+            threads: job.threads,
+            offered: job.rate,
+            seconds,
+
+            goodput: rounded(commits / seconds, 1),
+            write_goodput: rounded(writes.commits as f64 / seconds, 1),
+            abort_rate: rounded(writes.aborts as f64 / writes.attempts.max(1) as f64, 4),
+            aborts: writes.aborts,
+            write_mean_ms: writes.latency.mean_ms(),
+            write_p50_ms: writes.latency.quantile_ms(0.5),
+            write_p99_ms: writes.latency.quantile_ms(0.99),
+            write_max_ms: writes.latency.quantile_ms(1.0),
+            read_p50_ms: reads.latency.quantile_ms(0.5),
+            read_p99_ms: reads.latency.quantile_ms(0.99),
+            read_max_ms: reads.latency.quantile_ms(1.0),
+            busy_reads: reads.aborts,
+            fewest_commits: tally.commits_by_thread.iter().copied().min().unwrap_or(0),
+            mean_commits: rounded(commits / tally.commits_by_thread.len().max(1) as f64, 1),
+            kinds: tally.kinds.into_iter().map(|(name, counts)| (name, KindReport::new(&counts))).collect(),
+
+            server_cpu_us: cpu_us(&|role| role != cost::CLIENT),
+            client_cpu_us: cpu_us(&|role| role == cost::CLIENT),
+            cpu_us_by_role: cpu_seconds.iter().map(|(role, used)| (role.clone(), each(used * 1e6))).collect(),
+            round_trips: each(tally.wire.round_trips as f64),
+            bytes_sent: each(tally.wire.bytes_sent as f64),
+            bytes_received: each(tally.wire.bytes_received as f64),
+            file_mb_before: mb(&before, |survey| survey.file_bytes),
+            file_mb_after: mb(after, |survey| survey.file_bytes),
+            free_mb_after: mb(after, |survey| survey.free_bytes),
+
+            errors: tally.errors,
+            unknown: tally.unknown,
+            unfinished: tally.unfinished,
+            violations: tally.violations,
+            complaints: tally.complaints,
+        })
+    }
+}
+
+impl KindReport {
+    fn new(counts: &Counts) -> Self {
+        Self {
+            commits: counts.commits,
+            aborts: counts.aborts,
+            p50_ms: counts.latency.quantile_ms(0.5),
+            p99_ms: counts.latency.quantile_ms(0.99),
+            max_ms: counts.latency.quantile_ms(1.0),
+        }
+    }
+}
+
+fn rounded(value: f64, decimals: i32) -> f64 {
+    (value * 10_f64.powi(decimals)).round() / 10_f64.powi(decimals)
+}

@@ -1,0 +1,135 @@
+//! What a workload consists of. To add one, write a file in `scenarios/` and list it there.
+
+use std::time::Duration;
+
+use crate::Keys;
+use crate::db::Db;
+use crate::draw::Draw;
+
+/// Data, the transactions that run on it, and what must hold afterwards.
+pub struct Scenario {
+    /// What the command line calls it.
+    pub name: &'static str,
+    /// One line for the help.
+    pub about: &'static str,
+    pub(crate) data: &'static Data,
+    pub(crate) kinds: &'static [Kind],
+    pub(crate) companion: Option<Companion>,
+    pub(crate) mb: f64,
+    pub(crate) databases: usize,
+    pub(crate) processes: usize,
+    /// Transactions offered a second. Without it, each worker starts one as soon as its last has ended.
+    pub(crate) rate: Option<f64>,
+    pub(crate) app_time: Duration,
+}
+
+impl Scenario {
+    /// 200 writers on one small database, with no pause.
+    pub(crate) const fn new(
+        name: &'static str,
+        about: &'static str,
+        data: &'static Data,
+        kinds: &'static [Kind],
+    ) -> Self {
+        Self {
+            name,
+            about,
+            data,
+            kinds,
+            companion: None,
+            mb: 50.0,
+            databases: 1,
+            processes: 200,
+            rate: None,
+            app_time: Duration::ZERO,
+        }
+    }
+
+    /// Whether it can be run with each style of [`Keys`]. The others have chosen their own.
+    pub fn takes_keys(&self) -> bool {
+        self.data.takes_keys
+    }
+}
+
+/// A schema with its rows and its invariants. Scenarios that share it share their databases.
+pub(crate) struct Data {
+    pub name: &'static str,
+    pub takes_keys: bool,
+    /// Fills an empty database to about this many megabytes.
+    pub load: fn(&Db, &mut Draw, f64, Keys) -> Step,
+    /// Selects the numbers that transactions draw their arguments from: [`Draw::sizes`].
+    pub sizes: &'static str,
+    /// Selects a number that each commit moves by its kind's `change`, which exposes lost commits.
+    pub balance: &'static str,
+    /// Each is a complaint, and a query that counts the rows that deserve it.
+    pub rules: &'static [(&'static str, &'static str)],
+}
+
+/// One kind of transaction.
+#[derive(Clone, Copy)]
+pub(crate) struct Kind {
+    pub name: &'static str,
+    pub share: u32,
+    pub begin: Begin,
+    /// What a commit adds to [`Data::balance`].
+    pub change: i64,
+    /// The statements between `BEGIN` and `COMMIT`. A retry draws the same arguments again.
+    pub body: Body,
+}
+
+type Body = fn(&Db, &mut Draw) -> Step;
+
+impl Kind {
+    pub const fn read(name: &'static str, share: u32, body: Body) -> Self {
+        Self { name, share, begin: Begin::Read, change: 0, body }
+    }
+
+    pub const fn write(name: &'static str, share: u32, change: i64, body: Body) -> Self {
+        Self { name, share, begin: Begin::Immediate, change, body }
+    }
+
+    pub const fn begin(self, begin: Begin) -> Self {
+        Self { begin, ..self }
+    }
+
+    pub fn writes(&self) -> bool {
+        self.begin != Begin::Read
+    }
+}
+
+/// How a transaction starts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Begin {
+    Read,
+    Immediate,
+    Deferred,
+    /// No `BEGIN` at all: the body is one statement.
+    Autocommit,
+}
+
+/// One more process that does something else, such as a migration, with a pause after each time.
+/// It has its own line in the report and stays out of the totals, which show what the others felt.
+#[derive(Clone, Copy)]
+pub(crate) struct Companion {
+    pub kind: Kind,
+    pub pause: Duration,
+}
+
+/// The result of a part of a transaction.
+pub(crate) type Step<T = ()> = Result<T, Stop>;
+
+/// Why a transaction's body ended early.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Stop {
+    #[error(transparent)]
+    Sqlite(#[from] rusqlite::Error),
+    #[error("found nothing to do")]
+    NothingToDo,
+    #[error("wrong answer: {0}")]
+    Wrong(&'static str),
+}
+
+/// Checks an answer.
+pub(crate) fn expect(holds: bool, complaint: &'static str) -> Step {
+    if holds { Ok(()) } else { Err(Stop::Wrong(complaint)) }
+}

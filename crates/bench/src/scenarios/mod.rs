@@ -1,0 +1,48 @@
+//! The scenarios, one file for each schema.
+
+mod autocommit;
+mod bank;
+mod blobs;
+mod full_text;
+mod log;
+mod migration;
+mod orm;
+mod quayline;
+mod queue;
+mod text_keys;
+mod triggers;
+
+/// Every scenario: Quayline's four, then the mixes that show whether a gain is general.
+pub const SCENARIOS: &[crate::Scenario] = &[
+    quayline::HOT,
+    quayline::SLOW,
+    quayline::PEAK,
+    quayline::FLEET,
+    text_keys::SCENARIO,
+    blobs::SCENARIO,
+    triggers::SCENARIO,
+    queue::SCENARIO,
+    full_text::SCENARIO,
+    migration::SCENARIO,
+    orm::SCENARIO,
+    autocommit::SCENARIO,
+    log::SCENARIO,
+    bank::TRANSFERS,
+    bank::STALL,
+    bank::CRASH,
+];
+
+/// What most scenario files need.
+mod prelude {
+    pub(super) use rusqlite::params;
+
+    pub(super) use crate::Keys;
+    pub(super) use crate::db::Db;
+    pub(super) use crate::draw::Draw;
+    pub(super) use crate::scenario::{Data, Kind, Scenario, Step, expect};
+
+    /// How many rows of about this size fill that many megabytes.
+    pub(super) fn rows(mb: f64, bytes_each: i64) -> i64 {
+        ((mb * 1e6) as i64 / bytes_each).max(10)
+    }
+}

@@ -1,0 +1,189 @@
+//! A worker process, and the driver's handle on one. They exchange lines of JSON over pipes.
+
+use std::io::{self, BufRead, BufReader, Write};
+use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
+use std::thread;
+use std::time::{Instant, SystemTime};
+
+use anyhow::{Context, anyhow, ensure};
+use rusqlite::backup::{Backup, StepResult};
+use rusqlite::{Connection, OpenFlags};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Job;
+use crate::db::Db;
+use crate::draw::{Draw, Sizes};
+use crate::tally::Tally;
+use crate::traffic::Traffic;
+
+/// The exit status of a worker whose scenario made it die inside a transaction.
+pub(crate) const DIED_ON_PURPOSE: i32 = 86;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Load a database unless it has tables already, and answer with its [`Survey`].
+    Prepare(usize),
+    /// Answer with a database's [`Survey`] and the invariants that it breaks.
+    Check(usize),
+    /// Connect and say so; be told when counting starts; run; answer with a [`Tally`].
+    Run { sizes: Vec<Sizes>, as_companion: bool },
+}
+
+/// A database at rest.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Survey {
+    pub sizes: Sizes,
+    pub balance: i64,
+    pub file_bytes: i64,
+    pub free_bytes: i64,
+}
+
+/// Serves a driver on standard input and output. The VFS must be registered already.
+pub fn serve() -> anyhow::Result<()> {
+    let (mut input, mut output) = (io::stdin().lock(), io::stdout().lock());
+    let job: Job = receive(&mut input)?.context("this command is only for `pagefold bench` to run")?;
+    while let Some(request) = receive(&mut input)? {
+        match request {
+            Request::Prepare(number) => send(&mut output, &prepare(&job, number)?)?,
+            Request::Check(number) => send(&mut output, &check(&job, number)?)?,
+            Request::Run { sizes, as_companion } => {
+                let connect = |_| Traffic::connect(&job, &sizes, as_companion);
+                let count = if as_companion { 1 } else { job.threads };
+                let threads = (0..count).map(connect).collect::<anyhow::Result<_>>()?;
+                send(&mut output, &())?;
+                let start = receive(&mut input)?.context("the driver has gone")?;
+                send(&mut output, &run(threads, instant_of(start))?)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn prepare(job: &Job, number: usize) -> anyhow::Result<Survey> {
+    let mut db = job.open(number)?;
+    if db.number("SELECT count(*) FROM sqlite_schema")? == 0 {
+        // Rows go into a private database first, whose pages are then copied as they are. That
+        // leaves them as full as use would, and the history free of a million commits of loading.
+        let source = match &job.from {
+            Some(file) => Connection::open_with_flags(file, OpenFlags::SQLITE_OPEN_READ_ONLY)?,
+            None => generate(job, number)?,
+        };
+        let copied = Backup::new(&source, &mut db.0)?.step(-1)?;
+        ensure!(copied == StepResult::Done, "database {number} is busy: is another driver loading it?");
+    }
+    survey(job, &db)
+}
+
+fn generate(job: &Job, number: usize) -> anyhow::Result<Connection> {
+    let db = Db(Connection::open("")?);
+    db.script("PRAGMA page_size = 4096; PRAGMA cache_size = -262144; PRAGMA journal_mode = OFF; BEGIN")?;
+    let mut draw = Draw::new(number as u64, Sizes::default());
+    (job.scenario()?.data.load)(&db, &mut draw, job.mb_of(number), job.keys)?;
+    db.script("COMMIT")?;
+    Ok(db.0)
+}
+
+fn survey(job: &Job, db: &Db) -> anyhow::Result<Survey> {
+    let data = job.scenario()?.data;
+    let mut sizes = Sizes::default();
+    db.0.query_row(data.sizes, [], |row| {
+        let columns = 0..row.as_ref().column_count();
+        sizes.iter_mut().zip(columns).try_for_each(|(size, column)| row.get(column).map(|n| *size = n))
+    })?;
+    let page_size = db.number("PRAGMA page_size")?;
+    Ok(Survey {
+        sizes,
+        balance: db.number(data.balance)?,
+        file_bytes: page_size * db.number("PRAGMA page_count")?,
+        free_bytes: page_size * db.number("PRAGMA freelist_count")?,
+    })
+}
+
+fn check(job: &Job, number: usize) -> anyhow::Result<(Survey, Vec<String>)> {
+    const INTEGRITY: (&str, &str) = (
+        "integrity_check failed",
+        "SELECT count(*) FROM pragma_integrity_check WHERE integrity_check != 'ok'",
+    );
+    let db = job.open(number)?;
+    db.script("PRAGMA cache_size = -262144; BEGIN")?;
+    let mut broken = Vec::new();
+    for (complaint, sql) in [INTEGRITY].iter().chain(job.scenario()?.data.rules) {
+        match db.number(sql) {
+            Ok(0) => {}
+            Ok(count) => broken.push(format!("{complaint} ({count})")),
+            Err(error) => broken.push(format!("could not learn whether {complaint}: {error}")),
+        }
+    }
+    Ok((survey(job, &db)?, broken))
+}
+
+fn run(threads: Vec<Traffic>, start: Instant) -> anyhow::Result<Tally> {
+    thread::scope(|scope| {
+        let running: Vec<_> =
+            threads.into_iter().map(|traffic| scope.spawn(move || traffic.run(start))).collect();
+        let mut total = Tally::default();
+        for thread in running {
+            total.add(thread.join().map_err(|_| anyhow!("a thread panicked"))??);
+        }
+        Ok(total)
+    })
+}
+
+/// Processes, and machines, agree on a moment by the wall clock, and then measure on their own.
+pub(crate) fn instant_of(time: SystemTime) -> Instant {
+    match time.duration_since(SystemTime::now()) {
+        Ok(ahead) => Instant::now() + ahead,
+        Err(behind) => Instant::now() - behind.duration(),
+    }
+}
+
+/// A running worker. It is killed when this is dropped.
+pub(crate) struct Worker {
+    pub child: Child,
+    input: ChildStdin,
+    output: BufReader<ChildStdout>,
+}
+
+impl Worker {
+    pub fn spawn(mut command: Command, job: &Job) -> anyhow::Result<Self> {
+        let spawned = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
+        let mut child = spawned.context("cannot start a worker; is `ulimit -n` or `ulimit -u` too low?")?;
+        let input = child.stdin.take().expect("it was piped");
+        let output = BufReader::new(child.stdout.take().expect("it was piped"));
+        let mut worker = Self { child, input, output };
+        worker.tell(job)?;
+        Ok(worker)
+    }
+
+    pub fn tell(&mut self, message: &impl Serialize) -> anyhow::Result<()> {
+        send(&mut self.input, message).context("a worker failed")
+    }
+
+    pub fn answer<T: DeserializeOwned>(&mut self) -> anyhow::Result<T> {
+        match receive(&mut self.output)? {
+            Some(answer) => Ok(answer),
+            None => Err(anyhow!("a worker failed ({})", self.child.wait()?)),
+        }
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        // Both fail only if it has ended already.
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+fn send(to: &mut impl Write, message: &impl Serialize) -> anyhow::Result<()> {
+    let mut line = serde_json::to_vec(message)?;
+    line.push(b'\n');
+    to.write_all(&line)?;
+    Ok(to.flush()?)
+}
+
+fn receive<T: DeserializeOwned>(from: &mut impl BufRead) -> anyhow::Result<Option<T>> {
+    let line = from.lines().next().transpose()?;
+    Ok(line.map(|line| serde_json::from_str(&line)).transpose()?)
+}

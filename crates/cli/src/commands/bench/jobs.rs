@@ -1,0 +1,108 @@
+//! From the command line to the runs that it asks for.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::builder::{PossibleValue, PossibleValuesParser};
+use pagefold_bench::{Job, Keys, SCENARIOS, Scenario};
+
+// An option that is left out keeps the scenario's own value.
+#[derive(clap::Args)]
+#[group(id = "jobs")]
+pub struct Args {
+    /// What to run
+    #[arg(default_value = "hot", value_name = "SCENARIO", value_parser = scenario_names())]
+    scenarios: Vec<String>,
+    /// Who chooses the ids of new bookings; several may be given, with commas
+    #[arg(long, value_delimiter = ',', default_value = "random")]
+    keys: Vec<Keys>,
+    /// How many application processes; several counts may be given, with commas
+    #[arg(long, value_delimiter = ',')]
+    processes: Vec<NonZeroUsize>,
+    /// How many threads in each process
+    #[arg(long, default_value = "1")]
+    threads: NonZeroUsize,
+    /// How many databases
+    #[arg(long)]
+    databases: Option<NonZeroUsize>,
+    /// The nominal size of the largest database
+    #[arg(long, value_parser = positive)]
+    mb: Option<f64>,
+    /// Copy this local database in place of generating rows
+    #[arg(long, value_name = "FILE")]
+    from: Option<PathBuf>,
+    /// Offer this many transactions a second, whether or not earlier ones have finished
+    #[arg(long, value_parser = positive)]
+    rate: Option<f64>,
+    /// Run one kind of transaction alone, such as edit
+    #[arg(long, value_name = "KIND")]
+    only: Option<String>,
+    /// How writes begin
+    #[arg(long, default_value = "immediate", value_parser = ["immediate", "deferred"])]
+    begin: String,
+    /// The application's own time inside each write, just before COMMIT
+    #[arg(long, value_name = "MS", value_parser = seconds)]
+    app_ms: Option<Duration>,
+    /// SQLite's busy timeout
+    #[arg(long, value_name = "MS", default_value_t = 5000)]
+    busy_timeout: u16,
+    /// Seconds of traffic before counting starts
+    #[arg(long, default_value = "3", value_name = "SECONDS", value_parser = seconds)]
+    warmup: Duration,
+    /// Seconds of counted traffic
+    #[arg(long, default_value = "20", value_parser = positive)]
+    seconds: f64,
+}
+
+fn scenario_names() -> PossibleValuesParser {
+    SCENARIOS.iter().map(|scenario| PossibleValue::new(scenario.name).help(scenario.about)).into()
+}
+
+fn positive(text: &str) -> anyhow::Result<f64> {
+    let number = text.parse()?;
+    ensure!((1e-3..1e9).contains(&number), "give a number between 0.001 and a billion");
+    Ok(number)
+}
+
+fn seconds(text: &str) -> anyhow::Result<Duration> {
+    let time = Duration::try_from_secs_f64(text.parse()?).ok();
+    time.filter(|time| time.as_secs() <= 86_400).context("give a number between 0 and 86400")
+}
+
+impl Args {
+    pub fn expand(&self) -> Vec<Job> {
+        let named = |name| SCENARIOS.iter().filter(move |scenario| scenario.name == name);
+        let mut jobs = Vec::new();
+        for scenario in self.scenarios.iter().map(String::as_str).flat_map(named) {
+            let job = self.job(scenario);
+            let mut counts: Vec<_> = self.processes.iter().map(|count| count.get()).collect();
+            if counts.is_empty() {
+                counts.push(job.processes);
+            }
+            for &keys in if scenario.takes_keys() { &self.keys } else { &self.keys[..1] } {
+                jobs.extend(counts.iter().map(|&processes| Job { keys, processes, ..job.clone() }));
+            }
+        }
+        jobs
+    }
+
+    fn job(&self, scenario: &Scenario) -> Job {
+        let defined = Job::new(scenario);
+        Job {
+            mb: self.mb.unwrap_or(defined.mb),
+            databases: self.databases.map_or(defined.databases, NonZeroUsize::get),
+            from: self.from.clone(),
+            threads: self.threads.get(),
+            rate: self.rate.or(defined.rate),
+            only: self.only.clone(),
+            deferred: self.begin == "deferred",
+            app_time: self.app_ms.map_or(defined.app_time, |as_seconds| as_seconds / 1000),
+            busy_timeout: Duration::from_millis(self.busy_timeout.into()),
+            warmup: self.warmup,
+            duration: Duration::from_secs_f64(self.seconds),
+            ..defined
+        }
+    }
+}

@@ -1,0 +1,53 @@
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use pagefold_client::{At, Connection, Name, Purpose, Target};
+
+use crate::options::patience;
+use crate::output;
+use crate::source::Source;
+
+/// Copy a SQLite file into a new database, in one commit
+///
+/// The file is checked first, and is never changed. Its write-ahead log is taken along, and
+/// auto_vacuum is turned off in the copy.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The SQLite file
+    file: PathBuf,
+    /// The database, which must be new or empty
+    name: Name,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    import(&args).with_context(|| format!("cannot import {}", args.file.display()))
+}
+
+fn import(Args { file, name }: &Args) -> anyhow::Result<()> {
+    let checking = output::spinner("checking");
+    let source = Source::prepare(file)?;
+    drop(checking);
+    let file = File::open(&source.path)?;
+    let mut page = vec![0; source.page_size];
+
+    let mut db =
+        Connection::open(Target { name: name.to_string(), at: At::Latest, create: true, read_only: false })?;
+    db.begin(Purpose::Bulk, &mut patience())?;
+    // Reading, as against asking for the size, makes the commit fail if someone else fills it first.
+    let is_empty = db.read(&mut page, 0, &mut patience())? == 0;
+    ensure!(is_empty, "{name} exists already; choose another name, or `pagefold drop {name}` first");
+    db.begin_write()?;
+
+    let progress = output::progress("importing", source.length);
+    for offset in (0..source.length).step_by(page.len()) {
+        file.read_exact_at(&mut page, offset)?;
+        db.write(&page, offset)?;
+        progress.set_position(offset);
+    }
+    source.ensure_unchanged()?;
+    db.commit(&mut patience())?;
+    drop(progress);
+    output::print(format!("Imported {} as {name}, version {}.", output::size(source.length), db.version()))
+}

@@ -1,0 +1,34 @@
+use pagefold_client::{Info, Name};
+use serde_json::json;
+
+use crate::options::admin;
+use crate::output::{self, Format};
+
+/// Describe a database
+#[derive(clap::Args)]
+pub struct Args {
+    /// The database
+    name: Name,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let Info { listing, owner, epoch, head, oldest, retention, .. } = admin()?.info(args.name.as_str())?;
+    args.format.record(json!({
+        "name": listing.name,
+        "id": listing.id.to_string(),
+        "created": output::time(listing.created),
+        "version": head.version,
+        "time": output::time(head.time),
+        "size": head.shape.file_size(),
+        "page_size": head.shape.page_size.bytes(),
+        "pages": head.shape.page_count,
+        "checksum": head.checksum.to_string(),
+        "oldest_version": oldest,
+        "retention": output::duration(retention),
+        "owner": owner,
+        "epoch": epoch,
+        "group": listing.group,
+    }))
+}

@@ -1,0 +1,68 @@
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Context;
+use pagefold_server::{Config, Server};
+use pagefold_store::{CommitStore, Embedded, Etcd, Objects};
+
+use crate::{daemon, output};
+
+/// Run one page server
+///
+/// With no other options it needs nothing installed, and keeps everything under --data. It prints a
+/// line PAGEFOLD_URL=... when it is ready, and stops on SIGINT or SIGTERM.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder for this server's data
+    #[arg(long, value_name = "DIR", default_value = "pagefold-data")]
+    data: PathBuf,
+    /// Where to accept clients; port 0 picks a free one
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7433", value_parser = resolve)]
+    listen: SocketAddr,
+    /// The host:port at which others reach this server, if that is not where it listens
+    #[arg(long, value_name = "ADDR")]
+    advertise: Option<String>,
+    /// Keep commits in this etcd group; repeat it for each group, in the same order on every server
+    #[arg(long, value_name = "URL,URL,URL")]
+    etcd: Vec<String>,
+    /// Where to keep packs, which all servers must share [default: DIR/packs]
+    #[arg(long, value_name = "PATH|s3://BUCKET")]
+    packs: Option<String>,
+}
+
+pub fn resolve(address: &str) -> anyhow::Result<SocketAddr> {
+    let resolved = address.to_socket_addrs().ok().and_then(|mut all| all.next());
+    resolved.context("write a host and a port, such as 127.0.0.1:7433")
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    daemon::run(async {
+        let stop = daemon::stop_signal()?;
+        let server = Server::start(args.config()?).await?;
+        output::print(format!("PAGEFOLD_URL=pagefold://{}", server.address()))?;
+        stop.await;
+        server.shutdown().await;
+        Ok(())
+    })
+}
+
+impl Args {
+    fn config(self) -> anyhow::Result<Config> {
+        std::fs::create_dir_all(&self.data)
+            .with_context(|| format!("cannot use {} for --data", self.data.display()))?;
+        let mut groups: Vec<Arc<dyn CommitStore>> = Vec::new();
+        for group in &self.etcd {
+            groups.push(Arc::new(Etcd::new(group)?));
+        }
+        if groups.is_empty() {
+            groups.push(Arc::new(Embedded::open(&self.data.join("commits"))?));
+        }
+        let packs = match &self.packs {
+            Some(location) => Objects::open(location)?,
+            None => Objects::folder(&self.data.join("packs"))?,
+        };
+        drop(packs);
+        Ok(Config { listen: self.listen, advertise: self.advertise, groups })
+    }
+}

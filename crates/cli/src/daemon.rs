@@ -1,0 +1,41 @@
+//! What the commands that stay in the foreground share: a runtime, a log, and a way to be stopped.
+
+use std::io::IsTerminal;
+
+use anyhow::Context;
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+/// Runs a long-lived task. `PAGEFOLD_LOG` chooses what it logs, such as `debug`.
+pub fn run(task: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let filter = EnvFilter::try_from_env("PAGEFOLD_LOG").unwrap_or_else(|_| "warn,pagefold=info".into());
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    if std::env::var("PAGEFOLD_LOG_FORMAT").is_ok_and(|format| format == "json") {
+        log.json().init();
+    } else {
+        log.with_ansi(std::io::stderr().is_terminal()).init();
+    }
+    allow_many_files();
+    tokio::runtime::Runtime::new()?.block_on(task)
+}
+
+/// The usual soft limit of 1,024 descriptors is too few for hundreds of clients.
+pub fn allow_many_files() {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    // If this is refused, the limit that we had may still do.
+    let _ = setrlimit(Resource::Nofile, limit);
+}
+
+/// Catches SIGINT and SIGTERM from now on, and returns a future that waits for either.
+pub fn stop_signal() -> anyhow::Result<impl Future<Output = ()>> {
+    let catch = |kind| signal(kind).context("cannot catch signals");
+    let (mut interrupt, mut terminate) = (catch(SignalKind::interrupt())?, catch(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

@@ -1,0 +1,42 @@
+//! Arguments that several commands take.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use pagefold_client::{Admin, At, Client, Patience};
+use pagefold_format::{Timestamp, Version};
+
+/// The cluster that the environment names.
+pub fn admin() -> anyhow::Result<Admin> {
+    Ok(Admin::new(Client::from_env()?))
+}
+
+/// Waits a minute for a turn, which is as long as a person at a terminal will.
+pub fn patience() -> impl Patience {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    move || deadline.checked_duration_since(Instant::now())
+}
+
+// Which version of a database is meant: the newest, unless one of these is given.
+#[derive(clap::Args)]
+pub struct When {
+    /// The database as it was at this time, such as 2027-01-04T09:00:00Z
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    at: Option<Timestamp>,
+    /// The database as it was at this version
+    #[arg(long, conflicts_with = "at")]
+    version: Option<u64>,
+}
+
+impl When {
+    pub fn at(&self) -> At {
+        let version = self.version.map(|version| At::Version(Version(version)));
+        self.at.map(At::Time).or(version).unwrap_or_default()
+    }
+}
+
+fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
+    let time: jiff::Timestamp =
+        text.parse().ok().context("write a time with its offset, such as 2027-01-04T09:00:00Z")?;
+    Ok(Timestamp(time.as_microsecond().try_into().context("no database is older than 1970")?))
+}

@@ -1,0 +1,117 @@
+//! How commands show their answers and their progress.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::time::Duration;
+
+use comfy_table::{Table, presets};
+use indicatif::{ProgressBar, ProgressStyle};
+use pagefold_client::LogEntry;
+use pagefold_format::Timestamp;
+use serde_json::{Value, json};
+
+/// Nobody reads standard output any more.
+#[derive(Debug, thiserror::Error)]
+#[error("standard output was closed")]
+pub struct Closed;
+
+/// Prints a line. Unlike `println!`, it does not panic when the reader has gone.
+pub fn print(text: impl Display) -> anyhow::Result<()> {
+    writeln!(io::stdout(), "{text}").map_err(|error| match error.kind() {
+        io::ErrorKind::BrokenPipe => Closed.into(),
+        _ => error.into(),
+    })
+}
+
+// A table for people, or JSON for programs. Both show the same fields under the same names.
+#[derive(clap::Args)]
+pub struct Format {
+    /// Print JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl Format {
+    /// Shows objects that have the same fields, one in each row.
+    pub fn rows(&self, rows: Vec<Value>) -> anyhow::Result<()> {
+        if self.json {
+            return print(Value::Array(rows));
+        }
+        let Some(first) = rows.first() else { return Ok(()) };
+        let header = fields(first).map(|(name, _)| name.replace('_', " ").to_uppercase()).collect();
+        let body = rows.iter().map(|row| fields(row).map(|(name, value)| cell(name, value)).collect());
+        print(table([header].into_iter().chain(body)))
+    }
+
+    /// Shows one object, with a field in each row.
+    pub fn record(&self, record: Value) -> anyhow::Result<()> {
+        if self.json {
+            return print(record);
+        }
+        print(table(fields(&record).map(|(name, value)| vec![name.replace('_', " "), cell(name, value)])))
+    }
+}
+
+fn fields(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
+    object.as_object().into_iter().flatten()
+}
+
+fn cell(name: &str, value: &Value) -> String {
+    match (value, value.as_u64()) {
+        (_, Some(bytes)) if name == "size" => size(bytes),
+        (Value::String(text), _) => text.clone(),
+        (Value::Null, _) => "-".into(),
+        _ => value.to_string(),
+    }
+}
+
+/// Aligned columns with no lines between them.
+pub fn table(rows: impl IntoIterator<Item = Vec<String>>) -> String {
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING).add_rows(rows);
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt()
+}
+
+/// RFC 3339 in UTC with microseconds, which `--at` and `at=` take back.
+pub fn time(time: Timestamp) -> String {
+    let time = i64::try_from(time.0).ok().and_then(|micros| jiff::Timestamp::from_microsecond(micros).ok());
+    format!("{:.6}", time.unwrap_or(jiff::Timestamp::MAX))
+}
+
+/// In whole days where possible, as `retention` takes it, since months differ in length.
+pub fn duration(duration: Duration) -> String {
+    const DAY: u64 = 86_400;
+    match duration.as_secs() {
+        seconds if seconds > 0 && seconds % DAY == 0 => format!("{}d", seconds / DAY),
+        _ => humantime::format_duration(duration).to_string(),
+    }
+}
+
+pub fn size(bytes: u64) -> String {
+    bytesize::ByteSize(bytes).display().si().to_string()
+}
+
+pub fn commit(entry: &LogEntry) -> Value {
+    json!({
+        "version": entry.version,
+        "time": time(entry.time),
+        "pages_changed": entry.pages,
+        "size": entry.shape.file_size(),
+        "checksum": entry.checksum.to_string(),
+    })
+}
+
+/// A bar that counts bytes. It shows only on a terminal, and vanishes when it is dropped.
+pub fn progress(doing: &'static str, bytes: u64) -> ProgressBar {
+    let template = "{msg} {bar:40} {decimal_bytes}/{decimal_total_bytes}, {eta} left";
+    let style = ProgressStyle::with_template(template).expect("the template is valid");
+    ProgressBar::new(bytes).with_style(style).with_message(doing)
+}
+
+/// The same, for work of unknown length.
+pub fn spinner(doing: &'static str) -> ProgressBar {
+    let spinner = ProgressBar::new_spinner().with_message(doing);
+    spinner.enable_steady_tick(Duration::from_millis(100));
+    spinner
+}

@@ -1,0 +1,125 @@
+//! A user's SQLite file, made ready to import without changing it or anything beside it.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, ensure};
+use pagefold_format::header::{self, Header};
+use rusqlite::{Connection, OpenFlags};
+use tempfile::TempDir;
+
+/// Files in which SQLite keeps a part of the truth about the file that they are named after.
+pub const SIDE_FILES: [&str; 2] = ["-wal", "-journal"];
+
+/// A checked database in one file, with no log, no journal and no pointer maps.
+pub struct Source {
+    /// The user's file, or a private copy if it needed work.
+    pub path: PathBuf,
+    /// How much of it is the database.
+    pub length: u64,
+    pub page_size: usize,
+    original: PathBuf,
+    seen: Vec<Option<(u64, SystemTime)>>,
+    _scratch: Option<TempDir>,
+}
+
+impl Source {
+    pub fn prepare(file: &Path) -> anyhow::Result<Self> {
+        // SQLite looks for side files beside a link's target.
+        let original = file.canonicalize()?;
+        ensure!(original.is_file(), "it is not a file");
+        let seen = fingerprint(&original);
+        let mut start = Vec::new();
+        File::open(&original)?.take(header::LENGTH as u64).read_to_end(&mut start)?;
+        let header = Header::parse(&start)
+            .context("it is not a SQLite database; if it is SQL text, load it into one with sqlite3 first")?;
+
+        let has_side_files = seen[1..].iter().flatten().any(|&(length, _)| length > 0);
+        let scratch = (header.wal || header.auto_vacuum || has_side_files).then(TempDir::new).transpose()?;
+        let path = scratch.as_ref().map_or_else(|| original.clone(), |folder| folder.path().join("copy"));
+        let mut source = Self { path, length: 0, page_size: 0, original, seen, _scratch: scratch };
+        let checked = source.settle().and_then(|()| check(&source.path));
+        // A file that is being written to may look damaged, and this is the better explanation.
+        source.ensure_unchanged()?;
+        (source.length, source.page_size) = checked?;
+        Ok(source)
+    }
+
+    /// We take no locks, since even a reader of a write-ahead log writes beside it. We look instead.
+    pub fn ensure_unchanged(&self) -> anyhow::Result<()> {
+        ensure!(
+            fingerprint(&self.original) == self.seen,
+            "it changed while it was being read; stop its writers, or import a copy made by `VACUUM INTO`"
+        );
+        Ok(())
+    }
+
+    /// Lets SQLite replay the log or the journal, and drop the pointer maps, in the private copy.
+    fn settle(&self) -> anyhow::Result<()> {
+        if self.path == self.original {
+            return Ok(());
+        }
+        for suffix in [""].into_iter().chain(SIDE_FILES) {
+            let from = with_suffix(&self.original, suffix);
+            if from.exists() {
+                io::copy(&mut File::open(from)?, &mut File::create(with_suffix(&self.path, suffix))?)
+                    .context("cannot make a working copy; set TMPDIR to a folder with room for it")?;
+            }
+        }
+        let db = Connection::open(&self.path)?;
+        db.execute_batch("PRAGMA synchronous = OFF; PRAGMA journal_mode = DELETE").context(DAMAGED)?;
+        if db.query_row("PRAGMA auto_vacuum", [], |row| row.get::<_, bool>(0))? {
+            // VACUUM could paper over damage, so look first.
+            check(&self.path)?;
+            db.execute_batch("PRAGMA auto_vacuum = NONE; VACUUM")
+                .context("cannot turn auto_vacuum off; run `PRAGMA auto_vacuum = NONE; VACUUM` on a copy")?;
+        }
+        Ok(())
+    }
+}
+
+const DAMAGED: &str = "it is damaged; restore it from a backup, or try sqlite3's .recover";
+
+/// Checks the file's structure, and returns the database's length and page size.
+fn check(path: &Path) -> anyhow::Result<(u64, usize)> {
+    let db = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+    db.execute_batch("PRAGMA ignore_check_constraints = ON")?;
+    let verdict = |pragma| db.query_row(pragma, [], |row| row.get::<_, String>(0));
+    let verdict = match verdict("PRAGMA integrity_check(1)") {
+        // Comparing indexes with their tables takes the application's own functions and collations.
+        Err(error) if error.sqlite_error_code() == Some(rusqlite::ErrorCode::Unknown) => {
+            stand_in_for_collations(&db)?;
+            verdict("PRAGMA quick_check(1)")
+        }
+        verdict => verdict,
+    };
+    let verdict = verdict.context(DAMAGED)?;
+    ensure!(verdict == "ok", "{DAMAGED}: {}", verdict.replace('\n', " "));
+    let number = |pragma| db.query_row(pragma, [], |row| row.get::<_, u32>(0));
+    let page_size = number("PRAGMA page_size")?;
+    let length = u64::from(page_size) * u64::from(number("PRAGMA page_count")?);
+    ensure!(fs::metadata(path)?.len() >= length, "{DAMAGED}: its last page is cut short");
+    Ok((length, page_size as usize))
+}
+
+/// `quick_check` opens every index, which takes a collation of the right name, but compares no keys.
+fn stand_in_for_collations(db: &Connection) -> rusqlite::Result<()> {
+    db.collation_needed(|db, name| db.create_collation(name, |a: &str, b: &str| a.cmp(b)))
+}
+
+/// The length and the time of change of a database and of each side file.
+fn fingerprint(path: &Path) -> Vec<Option<(u64, SystemTime)>> {
+    let stamp = |suffix| {
+        let metadata = fs::metadata(with_suffix(path, suffix)).ok()?;
+        Some((metadata.len(), metadata.modified().ok()?))
+    };
+    [""].into_iter().chain(SIDE_FILES).map(stamp).collect()
+}
+
+pub fn with_suffix(path: &Path, suffix: &str) -> PathBuf {
+    let mut name = path.as_os_str().to_owned();
+    name.push(suffix);
+    name.into()
+}
