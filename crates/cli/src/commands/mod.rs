@@ -3,6 +3,7 @@
 mod cluster;
 mod bench;
 mod completions;
+mod demo;
 mod drop;
 mod export;
 mod import;
@@ -14,6 +15,7 @@ mod serve;
 #[derive(clap::Subcommand)]
 pub enum Command {
     Cluster(cluster::Args),
+    Demo(demo::Args),
     Serve(serve::Args),
     Import(import::Args),
     Export(export::Args),
@@ -29,6 +31,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Cluster(args) => cluster::run(args),
+            Self::Demo(args) => demo::run(args),
             Self::Serve(args) => serve::run(args),
             Self::Import(args) => import::run(args),
             Self::Export(args) => export::run(args),
