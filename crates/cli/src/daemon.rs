@@ -3,9 +3,12 @@
 use std::io::IsTerminal;
 
 use anyhow::Context;
-use rustix::process::{Resource, getrlimit, setrlimit};
+use rustix::process::{Resource, Signal, getrlimit, set_parent_process_death_signal, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
+
+/// Set for a daemon that must not outlive the command that started it, even if that one is killed.
+pub const STOP_WITH_PARENT: &str = "PAGEFOLD_STOP_WITH_PARENT";
 
 /// Runs a long-lived task. `PAGEFOLD_LOG` chooses what it logs, such as `debug`.
 pub fn run(task: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
@@ -15,6 +18,9 @@ pub fn run(task: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()>
         log.json().init();
     } else {
         log.with_ansi(std::io::stderr().is_terminal()).init();
+    }
+    if std::env::var_os(STOP_WITH_PARENT).is_some() {
+        set_parent_process_death_signal(Some(Signal::TERM))?;
     }
     allow_many_files();
     tokio::runtime::Runtime::new()?.block_on(task)

@@ -10,14 +10,13 @@ use anyhow::{Context, ensure};
 use pagefold_bench::{Process, Relay};
 use rustix::process::{Pid, Signal, kill_process};
 
-/// How many ports a rig may use. Its relay uses as many again, just above them.
-const PORTS: u16 = 200;
+use crate::daemon;
 
 /// What to start.
 #[derive(Clone, Copy)]
 pub enum Layout {
     Server,
-    Cluster { servers: usize, groups: usize },
+    Cluster { servers: u16, groups: u16 },
 }
 
 /// It stops when this is dropped.
@@ -25,33 +24,32 @@ pub struct Rig {
     pub url: String,
     child: Child,
     data: PathBuf,
-    _relay: Option<Relay>,
+    relay: Option<Relay>,
 }
 
 impl Rig {
     pub fn start(layout: Layout, data: &Path, round_trip: Option<Duration>) -> anyhow::Result<Self> {
         let relay = round_trip.map(Relay::new).transpose()?;
-        let offset = if relay.is_some() { PORTS } else { 0 };
-        let first = free_ports()?;
         let mut command = this_program()?;
-        match layout {
-            Layout::Server => command.args([
-                "serve".into(),
-                format!("--listen={}", loopback(first)),
-                format!("--advertise={}", loopback(first + offset)),
-            ]),
-            Layout::Cluster { servers, groups } => command.args(["cluster", "up"]).args([
-                format!("--port={first}"),
-                format!("--servers={servers}"),
-                format!("--groups={groups}"),
-                format!("--advertise-offset={offset}"),
-            ]),
-        };
-        if let Some(relay) = &relay {
-            for port in first..first + PORTS {
-                relay.forward(loopback(port + offset), loopback(port))?;
+        let mut offset = 0;
+        match (layout, &relay) {
+            (Layout::Server, None) => _ = command.args(["serve", "--listen=127.0.0.1:0"]),
+            (Layout::Server, Some(relay)) => {
+                let listen = TcpListener::bind(loopback(0))?.local_addr()?;
+                let advertise = relay.forward(loopback(0), listen)?;
+                command.arg("serve").args([format!("--listen={listen}"), format!("--advertise={advertise}")]);
+            }
+            (Layout::Cluster { servers, groups }, relay) => {
+                // The relay listens above the ports that the cluster uses itself.
+                offset = if relay.is_some() { servers + 10 * groups + 50 } else { 0 };
+                command.args(["cluster", "up", "--port=0"]).args([
+                    format!("--servers={servers}"),
+                    format!("--groups={groups}"),
+                    format!("--advertise-offset={offset}"),
+                ]);
             }
         }
+        command.env(daemon::STOP_WITH_PARENT, "1");
         if std::env::var_os("PAGEFOLD_LOG").is_none() {
             command.env("PAGEFOLD_LOG", "warn");
         }
@@ -60,8 +58,15 @@ impl Rig {
             BufReader::new(child.stdout.take().expect("it was piped")).lines().map_while(Result::ok);
         let url = lines.find_map(|line| line.strip_prefix("PAGEFOLD_URL=").map(String::from));
         std::thread::spawn(move || lines.count());
-        let rig = Self { url: url.unwrap_or_default(), child, data: data.into(), _relay: relay };
+        let rig = Self { url: url.unwrap_or_default(), child, data: data.into(), relay };
         ensure!(!rig.url.is_empty(), "the servers did not start; the lines above say why");
+        if let Some(relay) = rig.relay.as_ref().filter(|_| offset > 0) {
+            for address in rig.url.trim_start_matches("pagefold://").split(',') {
+                let advertised: SocketAddr = address.parse()?;
+                let forwarded = relay.forward(advertised, loopback(advertised.port() - offset));
+                forwarded.with_context(|| format!("the relay cannot listen on {advertised}"))?;
+            }
+        }
         Ok(rig)
     }
 
@@ -88,11 +93,4 @@ pub fn this_program() -> anyhow::Result<Command> {
 
 fn loopback(port: u16) -> SocketAddr {
     (Ipv4Addr::LOCALHOST, port).into()
-}
-
-/// The first of a range of free ports, below those that the kernel gives to outgoing connections.
-fn free_ports() -> anyhow::Result<u16> {
-    let is_free =
-        |&first: &u16| (first..first + 2 * PORTS).all(|port| TcpListener::bind(loopback(port)).is_ok());
-    (0..100).map(|_| fastrand::u16(10_000..32_000)).find(is_free).context("cannot find a range of free ports")
 }

@@ -1,7 +1,7 @@
 //! The subcommands. Each module has an `Args`, whose doc comment is its help, and a `run`.
 
-mod cluster;
 mod bench;
+mod cluster;
 mod completions;
 mod demo;
 mod drop;
@@ -14,9 +14,9 @@ mod serve;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    Cluster(cluster::Args),
     Demo(demo::Args),
     Serve(serve::Args),
+    Cluster(cluster::Args),
     Import(import::Args),
     Export(export::Args),
     List(list::Args),
@@ -30,9 +30,9 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Cluster(args) => cluster::run(args),
             Self::Demo(args) => demo::run(args),
             Self::Serve(args) => serve::run(args),
+            Self::Cluster(args) => cluster::run(args),
             Self::Import(args) => import::run(args),
             Self::Export(args) => export::run(args),
             Self::List(args) => list::run(args),

@@ -63,10 +63,10 @@ struct Place {
     data: Option<PathBuf>,
     /// How many page servers a new cluster has
     #[arg(long, default_value_t = 3)]
-    servers: usize,
+    servers: u16,
     /// How many etcd groups a new cluster has
     #[arg(long, default_value_t = 1)]
-    groups: usize,
+    groups: u16,
     /// Put this round trip, such as 1ms, between the clients and the new servers
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     round_trip: Option<Duration>,
