@@ -1,17 +1,25 @@
 //! What the commands that stay in the foreground share: a runtime, a log, and a way to be stopped.
 
 use std::io::IsTerminal;
+use std::os::unix::process::parent_id;
 
 use anyhow::Context;
 use rustix::process::{Resource, Signal, getrlimit, set_parent_process_death_signal, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-/// Set for a daemon that must not outlive the command that started it, even if that one is killed.
+/// Holds the id of a parent that its daemon must not outlive, even if that parent is killed.
 pub const STOP_WITH_PARENT: &str = "PAGEFOLD_STOP_WITH_PARENT";
 
-/// Runs a long-lived task. `PAGEFOLD_LOG` chooses what it logs, such as `debug`.
+/// Runs a long-lived task on every core.
 pub fn run(task: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    prepare()?;
+    tokio::runtime::Runtime::new()?.block_on(task)
+}
+
+/// Starts the log and raises limits. `PAGEFOLD_LOG` chooses what is logged, such as `debug`, and
+/// `PAGEFOLD_LOG_FORMAT=json` makes each line an object.
+pub fn prepare() -> anyhow::Result<()> {
     let filter = EnvFilter::try_from_env("PAGEFOLD_LOG").unwrap_or_else(|_| "warn,pagefold=info".into());
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     if std::env::var("PAGEFOLD_LOG_FORMAT").is_ok_and(|format| format == "json") {
@@ -19,11 +27,11 @@ pub fn run(task: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()>
     } else {
         log.with_ansi(std::io::stderr().is_terminal()).init();
     }
-    if std::env::var_os(STOP_WITH_PARENT).is_some() {
+    if std::env::var(STOP_WITH_PARENT).is_ok_and(|id| id == parent_id().to_string()) {
         set_parent_process_death_signal(Some(Signal::TERM))?;
     }
     allow_many_files();
-    tokio::runtime::Runtime::new()?.block_on(task)
+    Ok(())
 }
 
 /// The usual soft limit of 1,024 descriptors is too few for hundreds of clients.

@@ -49,7 +49,7 @@ impl Rig {
                 ]);
             }
         }
-        command.env(daemon::STOP_WITH_PARENT, "1");
+        command.env(daemon::STOP_WITH_PARENT, std::process::id().to_string());
         if std::env::var_os("PAGEFOLD_LOG").is_none() {
             command.env("PAGEFOLD_LOG", "warn");
         }

@@ -1,9 +1,9 @@
-use std::io::IsTerminal;
 use std::path::PathBuf;
 
 use anyhow::Result;
 use pagefold_cluster::{Local, Plan, Supervisor};
-use tokio::signal::unix::{SignalKind, signal};
+
+use crate::daemon;
 
 /// Run a replicated cluster on this machine
 #[derive(clap::Args)]
@@ -44,11 +44,7 @@ struct Up {
 }
 
 pub fn run(Args { action: Action::Up(up) }: Args) -> Result<()> {
-    let _ = tracing_subscriber::fmt()
-        .with_writer(std::io::stderr)
-        .with_ansi(std::io::stderr().is_terminal())
-        .with_target(false)
-        .try_init();
+    daemon::prepare()?;
     let Up { data, port, servers, groups, etcd, packs, advertise_offset } = up;
     // A database cannot yet move between servers.
     let servers = servers.min(1);
@@ -60,7 +56,7 @@ pub fn run(Args { action: Action::Up(up) }: Args) -> Result<()> {
 /// Runs one machine's nodes until a signal says to stop.
 #[tokio::main(flavor = "current_thread")]
 pub async fn supervise(plan: Plan, machine: &str) -> Result<()> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let stop = daemon::stop_signal()?;
     let url = plan.url();
     let supervisor = Supervisor::start(plan, machine, &std::env::current_exe()?).await?;
     let announce = async {
@@ -70,8 +66,7 @@ pub async fn supervise(plan: Plan, machine: &str) -> Result<()> {
     };
     tokio::select! {
         () = announce => {}
-        _ = interrupt.recv() => {}
-        _ = terminate.recv() => {}
+        () = stop => {}
     }
     supervisor.stop().await;
     Ok(())
