@@ -1,0 +1,180 @@
+//! What all of a server's histories share, and how one is taken over.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use pagefold_format::{DatabaseId, Epoch};
+use pagefold_store::{CommitStore, Guard, Op, PackStore, Write};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::Semaphore;
+
+use crate::cache::PageCache;
+use crate::claims::Claims;
+use crate::history::State;
+use crate::keys::{self, Fence, Head, Keys};
+use crate::layer::Packs;
+use crate::manifest::{Manifest, Publisher};
+use crate::pins::Pins;
+use crate::time::Timeline;
+use crate::upkeep::Upkeep;
+use crate::{Clock, Error, History, SystemClock, commits, log};
+
+/// The longest that one commit is held back before commits are refused altogether.
+const LONGEST_DELAY: Duration = Duration::from_millis(200);
+/// These bound the memory and the cores that background work takes, however many databases there are.
+const CONCURRENT_FOLDS: usize = 8;
+const CONCURRENT_REWRITES: usize = 2;
+
+/// Which commit store holds a database's keys.
+pub type Placement = Arc<dyn Fn(DatabaseId) -> Arc<dyn CommitStore> + Send + Sync>;
+
+/// How a server keeps history.
+#[derive(Clone)]
+pub struct Options {
+    /// The memory for pages and for blocks of packs.
+    pub cache_bytes: u64,
+    /// A tail is folded once it is this large. It bounds what a takeover has to replay.
+    pub fold_bytes: u64,
+    /// A smaller tail is folded after this long.
+    pub fold_after: Duration,
+    /// Commits slow down when all tails together are half this large, and are refused at this size.
+    pub log_bytes: u64,
+    /// Collection waits this long after a takeover, for readers to pin their versions again.
+    pub pin_grace: Duration,
+    /// Where the time comes from.
+    pub clock: Arc<dyn Clock>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            cache_bytes: 1 << 30,
+            fold_bytes: 16 << 20,
+            fold_after: Duration::from_secs(60),
+            log_bytes: 256 << 20,
+            pin_grace: Duration::from_secs(15),
+            clock: Arc::new(SystemClock),
+        }
+    }
+}
+
+/// How the owner should treat new commits, so that the log cannot fill the commit store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pressure {
+    /// Fold is keeping up.
+    None,
+    /// Wait this long before each commit.
+    Slow(Duration),
+    /// Save nothing until fold has caught up.
+    Refuse,
+}
+
+/// The stores and the caches that all of a server's histories share.
+pub struct Archive {
+    pub(crate) placement: Placement,
+    pub(crate) packs: Packs,
+    pub(crate) pages: PageCache,
+    pub(crate) options: Options,
+    /// The weight of all that this server's databases have not folded yet.
+    pub(crate) unfolded: AtomicU64,
+    pub(crate) folds: Semaphore,
+    pub(crate) rewrites: Semaphore,
+}
+
+impl Archive {
+    /// An archive with empty caches.
+    pub fn new(placement: Placement, packs: Arc<dyn PackStore>, options: Options) -> Arc<Self> {
+        let block_bytes = options.cache_bytes / 6;
+        Arc::new(Self {
+            placement,
+            packs: Packs::new(packs, block_bytes),
+            pages: PageCache::new(options.cache_bytes - block_bytes),
+            options,
+            unfolded: AtomicU64::new(0),
+            folds: Semaphore::new(CONCURRENT_FOLDS),
+            rewrites: Semaphore::new(CONCURRENT_REWRITES),
+        })
+    }
+
+    /// Fences out every earlier owner, and opens the history under the next epoch. An id that was never
+    /// used is an empty database.
+    pub async fn take_over(self: &Arc<Self>, id: DatabaseId) -> Result<Arc<History>, Error> {
+        let (store, keys) = ((self.placement)(id), Keys::of(id));
+        let epoch = self.raise_fence(&*store, &keys).await?;
+        let opened = self.open(store.clone(), id, epoch).await;
+        // A successor may have folded, trimmed and swept while this owner was reading.
+        if keys::get(&*store, &keys.fence).await? != Some(Fence::Owned(epoch)) {
+            return Err(Error::Deposed);
+        }
+        let history = Arc::new(opened?);
+        history.start_upkeep();
+        Ok(history)
+    }
+
+    /// An unknown outcome is an error: two rivals that each assumed success would share an epoch.
+    async fn raise_fence(&self, store: &dyn CommitStore, keys: &Keys) -> Result<Epoch, Error> {
+        let fence = store.get(keys.fence.clone()).await?;
+        let epoch = match fence.as_deref().map(keys::decode).transpose()? {
+            Some(Fence::Dropped) => return Err(Error::Dropped),
+            Some(Fence::Owned(epoch)) => epoch.next(),
+            None => Epoch(1),
+        };
+        let mut ops = vec![
+            Op::Put(keys.fence.clone(), keys::encode(&Fence::Owned(epoch))),
+            Op::Put(keys.head.clone(), keys::encode(&Head { epoch, last: None })),
+        ];
+        if fence.is_none() {
+            ops.push(Op::Put(keys.manifest.clone(), keys::encode(&Manifest::new(self.options.clock.wall()))));
+        }
+        let guards = vec![Guard { key: keys.fence.clone(), value: fence }];
+        keys::write(store, Write { guards, ops }).await?.then_some(epoch).ok_or(Error::Deposed)
+    }
+
+    async fn open(
+        self: &Arc<Self>,
+        store: Arc<dyn CommitStore>,
+        id: DatabaseId,
+        epoch: Epoch,
+    ) -> Result<History, Error> {
+        let (keys, claims) = (Keys::of(id), Claims::default());
+        let stored = store.get(keys.manifest.clone()).await?;
+        let stored = stored.ok_or_else(|| Error::Damaged("the database has no manifest".into()))?;
+        let mut manifest: Manifest = keys::decode(&stored)?;
+        for layer in &mut manifest.layers {
+            layer.claim = claims.claim(layer.id);
+        }
+        let free = commits::free_in_layers(&self.packs, &manifest, manifest.folded.version).await?;
+        let mut state = State::new(Arc::new(manifest), free, self.pages.new_shelf());
+        log::replay(self, &*store, &keys, &claims, &mut state).await?;
+
+        self.unfolded.fetch_add(state.unfolded, Ordering::Relaxed);
+        Ok(History {
+            archive: self.clone(),
+            store,
+            id,
+            epoch,
+            keys,
+            inherited: state.head.version,
+            timeline: Mutex::new(Timeline::new(&state.manifest, &state.head, self.options.clock.steady())),
+            publisher: tokio::sync::Mutex::new(Publisher { stored, unsettled: None }),
+            pins: Pins::above(state.manifest.floor.version),
+            claims,
+            upkeep: Upkeep::new(if epoch > Epoch(1) { self.options.pin_grace } else { Duration::ZERO }),
+            state: RwLock::new(state),
+        })
+    }
+
+    /// The share of its allowance that the log has used.
+    pub(crate) fn fullness(&self) -> f64 {
+        self.unfolded.load(Ordering::Relaxed) as f64 / self.options.log_bytes as f64
+    }
+
+    pub(crate) fn pressure(&self) -> Pressure {
+        match self.fullness() {
+            ..0.5 => Pressure::None,
+            fullness @ ..1.0 => Pressure::Slow(LONGEST_DELAY.mul_f64((2.0 * fullness - 1.0).powi(2))),
+            _ => Pressure::Refuse,
+        }
+    }
+}

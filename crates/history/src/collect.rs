@@ -1,0 +1,96 @@
+//! Collection: flattening the layers that have left the window into one image of each page.
+//!
+//! That rewrites the whole database, so it waits until a fixed share of what it would read is garbage or
+//! new. Its work then grows with the churn, whatever the size, and the space stays near the least possible.
+
+use pagefold_format::{PageNo, Version};
+
+use crate::layer::{Kind, Layer, LayerWriter, Scan};
+use crate::manifest::Manifest;
+use crate::record::{Footprint, Runs};
+use crate::revision::{Chain, Revision};
+use crate::{Error, History};
+
+/// Expired layers are flattened once they take this many times the space that is known to be needed.
+const WASTE: f64 = 1.2;
+
+impl History {
+    /// The oldest layers, as far as neither the window nor a reader needs any version in them but the last.
+    pub(crate) fn expired<'a>(&self, manifest: &'a Manifest) -> &'a [Layer] {
+        let (horizon, pinned) = (self.horizon(), self.pins.oldest().unwrap_or(Version(u64::MAX)));
+        let layers = &manifest.layers;
+        let mut count = layers.partition_point(|layer| layer.last_time <= horizon && layer.last <= pinned);
+        // Staged pages cannot be parted from the rest of their commit, which begins the next layer.
+        while count > 0 && layers.get(count).is_some_and(|next| next.first == layers[count - 1].last) {
+            count -= 1;
+        }
+        &layers[..count]
+    }
+
+    /// Whether flattening these layers would free enough to pay for itself.
+    pub(crate) async fn is_wasteful(&self, layers: &[Layer]) -> Result<bool, Error> {
+        let Some(last) = layers.last() else { return Ok(false) };
+        let flat = layers.iter().enumerate().filter(|(_, layer)| layer.kind != Kind::Changes);
+        let Some((at, largest)) = flat.max_by_key(|(_, layer)| layer.bytes) else { return Ok(true) };
+
+        let root = self.archive.packs.root(largest).await?;
+        let mut needed = &root.pages - &root.freed;
+        let stored = needed.len();
+        needed.remove_range(self.commit(last.last).await?.shape.page_count + 1..);
+        for layer in &layers[at + 1..] {
+            needed -= &self.archive.packs.root(layer).await?.replaced;
+        }
+        let needed_bytes = largest.bytes as f64 * needed.len() as f64 / stored.max(1) as f64;
+        let total: u64 = layers.iter().map(|layer| layer.bytes).sum();
+        Ok((layers.len() > 1 || largest.kind != Kind::Base) && total as f64 >= WASTE * needed_bytes)
+    }
+
+    /// Replaces the oldest layers with a base of their last version, unless a reader has come for an older one.
+    pub(crate) async fn flatten(&self, layers: Vec<Layer>) -> Result<(), Error> {
+        let floor = self.commit(layers[layers.len() - 1].last).await?;
+        if !self.pins.raise_floor(floor.version) {
+            return Ok(());
+        }
+        let mut writer = LayerWriter::new(self);
+        let mut scan = Scan::new(&self.archive.packs, &layers).await?;
+        let (mut page, mut revisions) = (PageNo::FIRST, Vec::new());
+        while let Some(((next, version), revision)) = scan.next().await?
+            && next.0 <= floor.shape.page_count
+        {
+            if next != page {
+                write_image(&mut writer, page, &mut revisions).await?;
+                page = next;
+            } else if revision.stands_alone() {
+                revisions.clear();
+            }
+            revisions.push((version, revision));
+        }
+        write_image(&mut writer, page, &mut revisions).await?;
+
+        // With nothing before it, the floor has written every page.
+        let touched = Runs::from_sorted(1..=floor.shape.page_count);
+        let footprint = Footprint { commit: floor, touched, flipped: Runs::default() };
+        writer.push_commits(&*self.free_pages(floor.version).await?, &[footprint]).await?;
+        let (mut base, _) = writer.finish(Kind::Base).await?;
+        base.date(&floor, &floor);
+        self.publish(|manifest| {
+            manifest.layers.splice(manifest.place_of(&layers), [base]);
+            manifest.floor = floor;
+        })
+        .await
+    }
+}
+
+/// Writes what a page's revisions, oldest first, add up to, and empties them.
+async fn write_image(
+    writer: &mut LayerWriter,
+    page: PageNo,
+    revisions: &mut Vec<(Version, Revision)>,
+) -> Result<(), Error> {
+    let mut chain = Chain::default();
+    chain.extend(revisions.drain(..).rev());
+    match chain.build()? {
+        Some(built) => writer.push((page, built.stored.written), &Revision::Image(built.stored.page)).await,
+        None => Ok(()),
+    }
+}

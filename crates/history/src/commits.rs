@@ -1,0 +1,210 @@
+//! Questions about commits: which, when, and what they touched.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use pagefold_format::{CommitId, PageSet, Timestamp, Version};
+
+use crate::layer::{CommitBlock, Layer, Packs};
+use crate::manifest::Manifest;
+use crate::record::Footprint;
+use crate::{Commit, Error, History, Summary};
+
+/// Past this many commits in one layer, `changed` answers with all that the layer changed.
+const MOST_COMMITS_TO_LIST: u64 = 500_000;
+
+impl History {
+    /// The commit that made a version.
+    pub async fn commit(&self, version: Version) -> Result<Commit, Error> {
+        let commit = self.last_commit(|each, _| each <= version).await?;
+        commit.filter(|commit| commit.version == version).ok_or_else(|| self.no_such_version(version))
+    }
+
+    /// Those of the commits that are still kept, oldest first.
+    pub async fn commits(&self, versions: RangeInclusive<Version>) -> Result<Vec<Summary>, Error> {
+        let summary = |each: &Footprint| Summary { commit: each.commit, pages: each.touched.page_count() };
+        let (from, to) = (Version(versions.start().0.saturating_sub(1)), *versions.end());
+        let (mut older, mut newer) = (Vec::new(), Vec::new());
+        let (manifest, to) = self.visit_tail(from, to, |each| newer.push(summary(each)));
+        for layer in &manifest.layers {
+            visit_layer(&self.archive.packs, layer, from, to, |each| older.push(summary(each))).await?;
+        }
+        older.append(&mut newer);
+        Ok(older)
+    }
+
+    /// The commit with this id, if it came after `after`. `OutOfRange` if that can no longer be known.
+    pub async fn find(&self, id: CommitId, after: Version) -> Result<Option<Commit>, Error> {
+        let mut found = None;
+        let mut check = |each: &Footprint| {
+            if each.commit.id == id {
+                found = Some(each.commit);
+            }
+        };
+        let (manifest, to) = self.visit_tail(after, Version(u64::MAX), &mut check);
+        for layer in &manifest.layers {
+            visit_layer(&self.archive.packs, layer, after, to, &mut check).await?;
+        }
+        if found.is_none() && after < manifest.floor.version {
+            Err(self.no_such_version(after))
+        } else {
+            Ok(found)
+        }
+    }
+
+    /// What [`changed`](Self::changed) would say, exactly, if that takes no I/O.
+    pub fn changed_lately(&self, from: Version, to: Version) -> Option<PageSet> {
+        let state = self.state.read();
+        state.tail.covers(from).then(|| {
+            let mut pages = PageSet::new();
+            state.tail.commits(from, to).for_each(|each| each.touched.add_to(&mut pages));
+            pages
+        })
+    }
+
+    /// At least the pages written, freed or dropped after `from`, up to `to`. `None` if `from` has been
+    /// collected.
+    pub async fn changed(&self, from: Version, to: Version) -> Result<Option<PageSet>, Error> {
+        if let Some(pages) = self.changed_lately(from, to) {
+            return Ok(Some(pages));
+        }
+        let mut pages = PageSet::new();
+        let (manifest, to) = self.visit_tail(from, to, |each| each.touched.add_to(&mut pages));
+        if from < manifest.floor.version {
+            return Ok(None);
+        }
+        for layer in manifest.layers.iter().filter(|layer| layer.last > from && layer.first <= to) {
+            let overlap = to.min(layer.last).0 - from.max(layer.first).0.min(to.0);
+            if (from < layer.first && layer.last <= to) || overlap > MOST_COMMITS_TO_LIST {
+                pages |= &self.archive.packs.root(layer).await?.touched;
+            } else {
+                visit_layer(&self.archive.packs, layer, from, to, |each| each.touched.add_to(&mut pages))
+                    .await?;
+            }
+        }
+        Ok(Some(pages))
+    }
+
+    /// The free pages of a version. At or near the head this takes no I/O.
+    pub async fn free_pages(&self, version: Version) -> Result<Arc<PageSet>, Error> {
+        let manifest = {
+            let state = self.state.read();
+            if state.has(version) && state.tail.covers(version) {
+                let mut free = state.free.clone();
+                for each in
+                    state.tail.commits(version, state.head.version).filter(|each| !each.flipped.is_empty())
+                {
+                    each.flipped.flip_in(Arc::make_mut(&mut free));
+                }
+                return Ok(free);
+            }
+            state.has(version).then(|| state.manifest.clone())
+        };
+        let manifest = manifest.ok_or_else(|| self.no_such_version(version))?;
+        Ok(Arc::new(free_in_layers(&self.archive.packs, &manifest, version).await?))
+    }
+
+    /// The last commit that is `early`, which must hold for all commits up to some point and for no others.
+    /// `None` if that commit is not kept.
+    pub(crate) async fn last_commit(
+        &self,
+        early: impl Fn(Version, Timestamp) -> bool,
+    ) -> Result<Option<Commit>, Error> {
+        let is_early = |commit: &Commit| early(commit.version, commit.time);
+        let manifest = {
+            let state = self.state.read();
+            if let Some(commit) = state.tail.last_commit(is_early) {
+                return Ok(Some(commit).filter(|commit| state.has(commit.version)));
+            }
+            state.manifest.clone()
+        };
+        if is_early(&manifest.folded) {
+            return Ok(Some(manifest.folded));
+        }
+        // Times rise by at least a microsecond, so this spares a read when the floor itself is asked for.
+        let floor = Some(manifest.floor).filter(is_early);
+        if !early(manifest.floor.version.next(), Timestamp(manifest.floor.time.0 + 1)) {
+            return Ok(floor);
+        }
+        let Some((block, count)) = block_with_last(&self.archive.packs, &manifest, &early).await? else {
+            return Ok(floor);
+        };
+        Ok(block.commits[..count].last().map(|each| each.commit))
+    }
+
+    /// Shows `visit` the tail's commits after `from`, up to `to`. Returns where the others are, and the
+    /// last of them to look at.
+    fn visit_tail(
+        &self,
+        from: Version,
+        to: Version,
+        visit: impl FnMut(&Footprint),
+    ) -> (Arc<Manifest>, Version) {
+        let state = self.state.read();
+        let in_layers = state.tail.start().max(state.manifest.floor.version);
+        state.tail.commits(from.max(in_layers), to).for_each(visit);
+        (state.manifest.clone(), to.min(in_layers))
+    }
+}
+
+/// The free pages of a version that has been folded.
+pub(crate) async fn free_in_layers(
+    packs: &Packs,
+    manifest: &Manifest,
+    version: Version,
+) -> Result<PageSet, Error> {
+    let Some((block, count)) = block_with_last(packs, manifest, &|each, _| each <= version).await? else {
+        return Ok(PageSet::new());
+    };
+    let mut free = block.free.clone();
+    block.commits[..count].iter().for_each(|each| each.flipped.flip_in(&mut free));
+    Ok(free)
+}
+
+/// The block with the last folded commit that is `early`, and how many of its commits are.
+async fn block_with_last(
+    packs: &Packs,
+    manifest: &Manifest,
+    early: &impl Fn(Version, Timestamp) -> bool,
+) -> Result<Option<(Arc<CommitBlock>, usize)>, Error> {
+    let Some(layer) = manifest.layers.iter().rfind(|layer| early(layer.first, layer.first_time)) else {
+        return Ok(None);
+    };
+    let early = |version, time| version <= layer.last && early(version, time);
+    let root = packs.root(layer).await?;
+    let Some((.., extent)) = root.commits[..root.commits.partition_point(|(v, t, _)| early(*v, *t))].last()
+    else {
+        return Err(Error::Damaged(format!("the layer {} lacks its first commit", layer.id)));
+    };
+    let block: Arc<CommitBlock> = packs.block(layer.id, *extent).await?;
+    let count = block.commits.partition_point(|each| early(each.commit.version, each.commit.time));
+    Ok(Some((block, count)))
+}
+
+/// Shows `visit` a layer's commits after `from`, up to `to`.
+async fn visit_layer(
+    packs: &Packs,
+    layer: &Layer,
+    from: Version,
+    to: Version,
+    mut visit: impl FnMut(&Footprint),
+) -> Result<(), Error> {
+    let to = to.min(layer.last);
+    if from >= to || layer.first > to {
+        return Ok(());
+    }
+    let root = packs.root(layer).await?;
+    let start = root.commits.partition_point(|(first, ..)| *first <= from.next()).saturating_sub(1);
+    for (first, _, extent) in &root.commits[start..] {
+        if *first > to {
+            break;
+        }
+        let block: Arc<CommitBlock> = packs.block(layer.id, *extent).await?;
+        block
+            .commits
+            .iter()
+            .filter(|each| (from.next()..=to).contains(&each.commit.version))
+            .for_each(&mut visit);
+    }
+    Ok(())
+}

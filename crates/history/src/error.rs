@@ -1,0 +1,54 @@
+//! Why a history gave no answer.
+
+use pagefold_format::BadDelta;
+use pagefold_store::{PackError, StoreError};
+
+/// Why a history gave no answer, sorted by what the caller should do.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// Close this history and find the new owner.
+    #[error("another server has taken over the database")]
+    Deposed,
+    /// Tell the user.
+    #[error("the database has been dropped")]
+    Dropped,
+    /// Tell the user: the time or version is expired or in the future.
+    #[error("{0}")]
+    OutOfRange(String),
+    /// Try again later.
+    #[error("{0}")]
+    Unavailable(String),
+    /// Tell the operator.
+    #[error("stored data is damaged: {0}")]
+    Damaged(String),
+    /// The request makes no sense.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+impl From<PackError> for Error {
+    fn from(error: PackError) -> Self {
+        match error {
+            PackError::Missing(_) => Self::Damaged(error.to_string()),
+            PackError::Unavailable(_) => Self::Unavailable(error.to_string()),
+        }
+    }
+}
+
+impl From<BadDelta> for Error {
+    fn from(error: BadDelta) -> Self {
+        Self::Damaged(error.to_string())
+    }
+}
+
+impl From<tokio::task::JoinError> for Error {
+    fn from(error: tokio::task::JoinError) -> Self {
+        Self::Unavailable(format!("background work was cut short: {error}"))
+    }
+}

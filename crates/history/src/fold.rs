@@ -1,0 +1,68 @@
+//! Fold: rewriting the tail as layers, so that the log can be trimmed.
+
+use pagefold_format::Version;
+
+use crate::layer::{Kind, Layer, LayerWriter};
+use crate::tail::Segment;
+use crate::{Error, History};
+
+impl History {
+    /// Moves every commit so far from the commit store to the pack store.
+    pub async fn fold(&self) -> Result<(), Error> {
+        self.fold_through(self.head().version).await
+    }
+
+    pub(crate) async fn fold_through(&self, version: Version) -> Result<(), Error> {
+        let _folding = self.upkeep.folding.lock().await;
+        loop {
+            drop(self.settled().await?);
+            let folded = self.manifest().folded.version;
+            if folded >= version {
+                return Ok(());
+            }
+            // Sealing as late as possible keeps an outage from leaving a small segment for each attempt.
+            let segment = {
+                let mut state = self.state.write();
+                if state.tail.sealed_after(folded).is_none() {
+                    state.tail.seal();
+                }
+                state.tail.sealed_after(folded).expect("what is not folded is in the tail")
+            };
+            let _permit = self.archive.folds.acquire().await;
+            let mut layer = self.write_segment(&segment).await?;
+            let (first, last) =
+                (segment.commits[0].commit, segment.commits[segment.commits.len() - 1].commit);
+            layer.date(&first, &last);
+            self.publish(|manifest| {
+                manifest.layers.extend(segment.staged.as_ref().map(|staged| staged.layer.clone()));
+                manifest.layers.push(layer);
+                manifest.folded = last;
+            })
+            .await?;
+            self.forget_tail_through(folded).await?;
+        }
+    }
+
+    async fn write_segment(&self, segment: &Segment) -> Result<Layer, Error> {
+        let mut pages: Vec<_> = segment.pages.iter().collect();
+        pages.sort_unstable_by_key(|(page, _)| **page);
+        let mut writer = LayerWriter::new(self);
+        for (page, revisions) in pages {
+            for (version, revision) in revisions {
+                writer.push((*page, *version), revision).await?;
+            }
+        }
+        writer.push_commits(&segment.free, &segment.commits).await?;
+        Ok(writer.finish(Kind::Changes).await?.0)
+    }
+
+    /// Frees the memory of commits that are folded.
+    pub(crate) async fn forget_tail_through(&self, version: Version) -> Result<(), Error> {
+        let segments = self.state.write().tail.drain_through(version);
+        if !segments.is_empty() {
+            // That takes milliseconds, for which commits should not wait.
+            tokio::task::spawn_blocking(move || drop(segments)).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,100 @@
+//! A database's keys in the commit store, and how their values are encoded.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use pagefold_format::{DatabaseId, Epoch, Version};
+use pagefold_store::{CommitStore, Guard};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+/// The first byte of every value. It changes whenever the layout of a value or of a pack does.
+const FORMAT: u8 = 1;
+
+/// Who may change a database's manifest and delete its packs. It changes only at a takeover, so unlike
+/// the head it can be compared and swapped however busy the old owner is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Fence {
+    Owned(Epoch),
+    /// Kept for good, so that the id cannot come back to life.
+    Dropped,
+}
+
+/// Who may extend the log, and from where.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Head {
+    pub epoch: Epoch,
+    /// `None` until this epoch's first write.
+    pub last: Option<Version>,
+}
+
+/// One database's keys.
+#[derive(Clone)]
+pub(crate) struct Keys {
+    id: DatabaseId,
+    pub fence: Bytes,
+    pub head: Bytes,
+    pub manifest: Bytes,
+}
+
+impl Keys {
+    pub fn of(id: DatabaseId) -> Self {
+        let key = |name| format!("db/{id}/{name}").into();
+        Self { id, fence: key("fence"), head: key("head"), manifest: key("manifest") }
+    }
+
+    /// Records are filed under the last of their versions, so a trim never takes one that is not folded.
+    pub fn log(&self, last: Version) -> Bytes {
+        format!("db/{}/log/{:016x}", self.id, last.0).into()
+    }
+
+    pub fn log_through(&self, last: Version) -> Range<Bytes> {
+        self.log(Version(0))..self.log(last.next())
+    }
+
+    pub fn log_from(&self, first: Version) -> Range<Bytes> {
+        self.log(first)..self.log(Version(u64::MAX))
+    }
+
+    /// The key that lists which of this database's layers `holder` needs.
+    pub fn hold(&self, holder: DatabaseId) -> Bytes {
+        format!("db/{}/hold/{holder}", self.id).into()
+    }
+
+    pub fn holds(&self) -> Range<Bytes> {
+        format!("db/{}/hold/", self.id).into()..format!("db/{}/hold0", self.id).into()
+    }
+
+    pub fn owned_in(&self, epoch: Epoch) -> Guard {
+        Guard { key: self.fence.clone(), value: Some(encode(&Fence::Owned(epoch))) }
+    }
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_extend(value, vec![FORMAT]).expect("our own types can be encoded").into()
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    match bytes.split_first() {
+        Some((&FORMAT, rest)) => postcard::from_bytes(rest)
+            .map_err(|error| Error::Damaged(format!("a value in the commit store: {error}"))),
+        other => Err(Error::Invalid(format!(
+            "the database is stored in format {}, and this server reads format {FORMAT}: upgrade it",
+            other.map_or(0, |(format, _)| *format)
+        ))),
+    }
+}
+
+pub(crate) async fn get<T: DeserializeOwned>(
+    store: &dyn CommitStore,
+    key: &Bytes,
+) -> Result<Option<T>, Error> {
+    store.get(key.clone()).await?.map(|bytes| decode(&bytes)).transpose()
+}
+
+/// Makes one write, and says whether its guards held.
+pub(crate) async fn write(store: &dyn CommitStore, write: pagefold_store::Write) -> Result<bool, Error> {
+    Ok(store.write(vec![write]).await? == [true])
+}

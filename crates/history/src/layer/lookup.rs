@@ -1,0 +1,105 @@
+//! Finding pages' revisions in layers, with all the requests of one depth in flight together.
+
+use std::sync::Arc;
+
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use pagefold_format::{PageNo, Version};
+
+use super::block::PageBlock;
+use super::packs::spans;
+use super::{Directory, Extent, Key, Layer, Packs, Root};
+use crate::Error;
+use crate::revision::Chain;
+
+/// How many layers one read works on at once, and how many requests it makes at once to each.
+const PARALLEL_LAYERS: usize = 16;
+const PARALLEL_REQUESTS: usize = 16;
+
+impl Packs {
+    /// Completes the chains of distinct pages, in rising order, from `layers`, which are oldest first.
+    pub async fn complete(
+        &self,
+        layers: &[Layer],
+        version: Version,
+        chains: &mut [(PageNo, Chain)],
+    ) -> Result<(), Error> {
+        let mut open: Vec<PageNo> =
+            chains.iter().filter(|(_, chain)| !chain.is_complete()).map(|(page, _)| *page).collect();
+        // The roots say which layers a page needs, so the layers need not be read one after another.
+        let mut lookups = Vec::new();
+        let layers: Vec<_> = layers.iter().rev().filter(|layer| layer.first <= version).collect();
+        for wave in layers.chunks(PARALLEL_LAYERS) {
+            if open.is_empty() {
+                break;
+            }
+            let roots = futures::future::try_join_all(wave.iter().map(|layer| self.root(layer))).await?;
+            for (layer, root) in wave.iter().zip(roots) {
+                let version = version.min(layer.last);
+                let here: Vec<_> = open.iter().copied().filter(|page| root.pages.contains(page.0)).collect();
+                if root.newest <= version {
+                    open.retain(|page| !root.replaced.contains(page.0));
+                }
+                if !here.is_empty() {
+                    lookups.push(self.look_up(layer, root, here, version).boxed());
+                }
+            }
+        }
+        let mut found = stream::iter(lookups).buffered(PARALLEL_LAYERS);
+        while let Some(pieces) = found.try_next().await? {
+            for (page, piece) in pieces {
+                if let Ok(at) = chains.binary_search_by_key(&page, |(page, _)| *page) {
+                    chains[at].1.append(piece);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn look_up(
+        &self,
+        layer: &Layer,
+        root: Arc<Root>,
+        pages: Vec<PageNo>,
+        version: Version,
+    ) -> Result<Vec<(PageNo, Chain)>, Error> {
+        let directories = route(&root.directories, &pages, version).into_iter().map(|(extent, pages)| {
+            async move {
+                Ok::<_, Error>(route(&self.block::<Directory>(layer.id, extent).await?.0, pages, version))
+            }
+            .boxed()
+        });
+        let directories: Vec<_> = directories.collect();
+        let blocks: Vec<_> = stream::iter(directories).buffered(PARALLEL_REQUESTS).try_concat().await?;
+
+        let mut rest = &blocks[..];
+        let mut reads = Vec::new();
+        for span in spans(blocks.iter().map(|(extent, _)| *extent)) {
+            let wanted = rest.split_off(..span.len()).unwrap_or_default();
+            let read = async move {
+                let mut chains = Vec::new();
+                for (block, (_, pages)) in self.span::<PageBlock>(layer.id, &span).await?.iter().zip(wanted) {
+                    chains.extend(
+                        pages
+                            .iter()
+                            .map(|page| (*page, block.chain(*page, version, |v| layer.version_of(v)))),
+                    );
+                }
+                Ok::<_, Error>(chains)
+            };
+            reads.push(read.boxed());
+        }
+        stream::iter(reads).buffer_unordered(PARALLEL_REQUESTS).try_concat().await
+    }
+}
+
+/// Shares out sorted pages among the children of an index: to each the last that starts at or before it.
+fn route<'a>(
+    children: &[(Key, Extent)],
+    pages: &'a [PageNo],
+    version: Version,
+) -> Vec<(Extent, &'a [PageNo])> {
+    let child =
+        |page: &PageNo| children.partition_point(|(first, _)| *first <= (*page, version)).checked_sub(1);
+    let groups = pages.chunk_by(|a, b| child(a) == child(b));
+    groups.filter_map(|pages| Some((children[child(&pages[0])?].1, pages))).collect()
+}

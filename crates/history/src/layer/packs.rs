@@ -1,0 +1,135 @@
+//! Reading blocks from packs, through a cache.
+
+use std::any::Any;
+use std::sync::Arc;
+
+use pagefold_store::PackStore;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::block::Block;
+use super::{Extent, Layer, LayerId, Root};
+use crate::Error;
+use crate::cache::{Bounded, Weighed, bounded};
+
+/// Blocks this close together are fetched in one request, with whatever lies between them.
+const MAX_GAP: u32 = 64 << 10;
+/// The most that one request fetches, and the most that it may decompress to.
+const MAX_SPAN: u32 = 1 << 20;
+const MAX_RAW_SPAN: u32 = 2 << 20;
+
+/// The pack store, and the blocks lately read from it.
+pub(crate) struct Packs {
+    pub store: Arc<dyn PackStore>,
+    blocks: Bounded<(LayerId, Extent), Cached>,
+}
+
+#[derive(Clone)]
+struct Cached {
+    block: Arc<dyn Any + Send + Sync>,
+    weight: usize,
+}
+
+impl Cached {
+    fn new<B: Block>(block: B, extent: &Extent) -> Self {
+        Self { weight: block.weight(extent.raw_length as usize), block: Arc::new(block) }
+    }
+
+    fn block<B: Block>(self) -> Arc<B> {
+        self.block.downcast().expect("an extent names one kind of block")
+    }
+}
+
+impl Weighed for Cached {
+    fn weight(&self) -> usize {
+        self.weight
+    }
+}
+
+impl Packs {
+    pub fn new(store: Arc<dyn PackStore>, cache_bytes: u64) -> Self {
+        Self { store, blocks: bounded(cache_bytes, 128 << 10, 0.7) }
+    }
+
+    pub async fn root(&self, layer: &Layer) -> Result<Arc<Root>, Error> {
+        self.block(layer.id, layer.root).await
+    }
+
+    /// Readers that want the same block at once share one request.
+    pub async fn block<B: Block>(&self, layer: LayerId, extent: Extent) -> Result<Arc<B>, Error> {
+        let fetch = async {
+            Ok::<_, Error>(Cached::new(self.fetch::<B>(layer, &[extent]).await?.remove(0), &extent))
+        };
+        Ok(self.blocks.get_or_insert_async(&(layer, extent), fetch).await?.block())
+    }
+
+    /// The blocks of one of [`spans`], in at most one request.
+    pub(super) async fn span<B: Block>(&self, layer: LayerId, span: &[Extent]) -> Result<Vec<Arc<B>>, Error> {
+        let mut found: Vec<_> = span.iter().map(|extent| self.blocks.get(&(layer, *extent))).collect();
+        let missing: Vec<_> = (0..span.len()).filter(|at| found[*at].is_none()).collect();
+        let extents: Vec<_> = missing.iter().map(|at| span[*at]).collect();
+        if let [extent] = extents[..] {
+            let block: Arc<B> = self.block(layer, extent).await?;
+            found[missing[0]] = Some(Cached { block, weight: 0 });
+        } else {
+            for (at, block) in missing.into_iter().zip(self.fetch::<B>(layer, &extents).await?) {
+                let cached = Cached::new(block, &span[at]);
+                self.blocks.insert((layer, span[at]), cached.clone());
+                found[at] = Some(cached);
+            }
+        }
+        Ok(found.into_iter().flatten().map(Cached::block).collect())
+    }
+
+    /// Reads blocks of one pack in one request, past the cache.
+    pub(crate) async fn fetch<B: Block>(&self, layer: LayerId, span: &[Extent]) -> Result<Vec<B>, Error> {
+        let (Some(first), Some(last)) = (span.first().copied(), span.last()) else { return Ok(Vec::new()) };
+        let name = layer.pack_name(first.pack);
+        let bytes = self.store.get_range(&name, first.offset.into()..last.end().into()).await?;
+        let extents = span.to_vec();
+        let decode_all = move || {
+            let blocks = extents.iter().map(|extent| {
+                let stored = bytes
+                    .get((extent.offset - first.offset) as usize..(extent.end() - first.offset) as usize);
+                stored.and_then(|stored| decode(stored, extent)).ok_or_else(|| {
+                    Error::Damaged(format!("the pack {name} fails its checksum at byte {}", extent.offset))
+                })
+            });
+            blocks.collect()
+        };
+        if span.len() == 1 { decode_all() } else { tokio::task::spawn_blocking(decode_all).await? }
+    }
+}
+
+fn decode<B: Block>(stored: &[u8], extent: &Extent) -> Option<B> {
+    (xxh3_64(stored) == extent.hash).then_some(())?;
+    B::decode(zstd::bulk::decompress(stored, extent.raw_length as usize).ok()?.into())
+}
+
+impl Extent {
+    fn end(&self) -> u32 {
+        self.offset + self.length
+    }
+}
+
+/// Splits extents, which are in the order of their packs and offsets, into groups for one request each.
+pub(super) fn spans(extents: impl IntoIterator<Item = Extent>) -> Vec<Vec<Extent>> {
+    let mut spans: Vec<Vec<Extent>> = Vec::new();
+    let mut raw = 0;
+    for extent in extents {
+        let joins = |span: &[Extent]| {
+            let (first, last) = (span[0], span[span.len() - 1]);
+            first.pack == extent.pack
+                && extent.offset - last.end() <= MAX_GAP
+                && extent.end() - first.offset <= MAX_SPAN
+        };
+        raw += extent.raw_length;
+        match spans.last_mut() {
+            Some(span) if raw <= MAX_RAW_SPAN && joins(span) => span.push(extent),
+            _ => {
+                raw = extent.raw_length;
+                spans.push(vec![extent]);
+            }
+        }
+    }
+    spans
+}

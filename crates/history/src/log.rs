@@ -1,0 +1,112 @@
+//! The log: records in the commit store, from the last fold to the head.
+
+use std::borrow::Cow;
+
+use pagefold_format::{Page, PageNo, Version};
+use pagefold_store::{CommitStore, Guard, Op, Write};
+use serde::{Deserialize, Serialize};
+
+use crate::claims::Claims;
+use crate::history::State;
+use crate::keys::{self, Head, Keys};
+use crate::layer::Layer;
+use crate::{Archive, Change, Commit, Error, History, Record, Staged};
+
+/// How many log writes are read back at a time.
+const REPLAY_BATCH: usize = 1024;
+
+/// A record as it is stored.
+#[derive(Serialize, Deserialize)]
+struct Logged<'a> {
+    commit: Commit,
+    changes: Cow<'a, [(PageNo, Change)]>,
+    staged: Option<Cow<'a, Layer>>,
+}
+
+impl History {
+    /// The write that makes these consecutive records durable. It is safe to send again.
+    ///
+    /// It succeeds only in this epoch and only directly after the record before, so a late or reordered
+    /// write leaves neither a gap nor a fork.
+    pub fn log_write(&self, records: &[Record]) -> Write {
+        let (Some(first), Some(last)) = (records.first(), records.last()) else { return Write::default() };
+        let (previous, last) = (Version(first.commit.version.0 - 1), last.commit.version);
+        let head = |last| {
+            keys::encode(&Head { epoch: self.epoch, last: Some(last).filter(|v| *v > self.inherited) })
+        };
+        let mut logged = Vec::with_capacity(records.len());
+        for Record { commit, changes, staged } in records {
+            let staged = staged.as_ref().map(|staged| &staged.layer);
+            if let Some(layer) = staged {
+                self.claims.offer(commit.version, layer.claim.clone());
+            }
+            logged.push(Logged {
+                commit: *commit,
+                changes: changes.into(),
+                staged: staged.map(Cow::Borrowed),
+            });
+        }
+        Write {
+            guards: vec![Guard { key: self.keys.head.clone(), value: Some(head(previous)) }],
+            ops: vec![
+                Op::Put(self.keys.head.clone(), head(last)),
+                Op::Put(self.keys.log(last), keys::encode(&logged)),
+            ],
+        }
+    }
+
+    /// The last version in the durable log, or `Deposed`. Ask when a log write's guard has failed.
+    pub async fn logged(&self) -> Result<Version, Error> {
+        match keys::get(&*self.store, &self.keys.head).await? {
+            Some(Head { epoch, last }) if epoch == self.epoch => Ok(last.unwrap_or(self.inherited)),
+            Some(_) => Err(Error::Deposed),
+            None => Err(Error::Dropped),
+        }
+    }
+}
+
+/// Appends to `state` all that the log has after its head.
+pub(crate) async fn replay(
+    archive: &Archive,
+    store: &dyn CommitStore,
+    keys: &Keys,
+    claims: &Claims,
+    state: &mut State,
+) -> Result<(), Error> {
+    loop {
+        let writes = store.scan(keys.log_from(state.head.version.next()), REPLAY_BATCH).await?;
+        for (_, value) in &writes {
+            for Logged { commit, changes, staged } in keys::decode::<Vec<Logged>>(value)? {
+                let expected = state.head.version.next();
+                if commit.version < expected {
+                    continue;
+                } else if commit.version > expected {
+                    return Err(Error::Damaged(format!("the log lacks version {expected}")));
+                }
+                let staged = match staged.map(Cow::into_owned) {
+                    Some(layer) => Some(
+                        Staged::recover(Layer { claim: claims.claim(layer.id), ..layer }, archive).await?,
+                    ),
+                    None => None,
+                };
+                let record = Record { commit, changes: changes.into_owned(), staged };
+                let images = expand_images(&record)?;
+                state.append(record, images, &archive.pages);
+            }
+            tokio::task::consume_budget().await;
+        }
+        if writes.len() < REPLAY_BATCH {
+            return Ok(());
+        }
+    }
+}
+
+fn expand_images(record: &Record) -> Result<Vec<(PageNo, Page)>, Error> {
+    let mut images = Vec::new();
+    for (page, change) in &record.changes {
+        if let Change::Image(image) = change {
+            images.push((*page, image.expand(record.commit.shape.page_size)?));
+        }
+    }
+    Ok(images)
+}

@@ -1,0 +1,126 @@
+//! The list of a database's layers, and how a new one is published.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pagefold_format::{DatabaseId, Timestamp};
+use pagefold_store::{Guard, Op, Write};
+use serde::{Deserialize, Serialize};
+
+use crate::keys::{self, Fence};
+use crate::layer::Layer;
+use crate::time::Believed;
+use crate::{Commit, Error, History};
+
+const DEFAULT_RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
+
+/// All that is durable about a database, apart from its log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    /// Makes each manifest differ from all before it, so that a late write's guard cannot hold again.
+    pub sequence: u64,
+    pub retention: Duration,
+    /// A time up to this one may have been answered, so every later commit gets a later one.
+    pub sealed: Timestamp,
+    pub believed: Believed,
+    /// The oldest commit that is kept.
+    pub floor: Commit,
+    /// The last commit in the layers. The log has the rest.
+    pub folded: Commit,
+    /// Oldest first.
+    pub layers: Vec<Layer>,
+    /// The databases whose layers this one was given when it was forked.
+    pub lenders: Vec<DatabaseId>,
+}
+
+impl Manifest {
+    pub fn new(created: Timestamp) -> Self {
+        let creation = Commit { time: created, ..Commit::default() };
+        Self {
+            sequence: 0,
+            retention: DEFAULT_RETENTION,
+            sealed: created,
+            believed: Believed::new(created),
+            floor: creation,
+            folded: creation,
+            layers: Vec::new(),
+            lenders: Vec::new(),
+        }
+    }
+
+    /// Where these layers are. Whoever rewrites layers has reserved them, so they have not been replaced.
+    pub fn place_of(&self, layers: &[Layer]) -> Range<usize> {
+        let start = self.layers.iter().position(|layer| layer.id == layers[0].id);
+        let start = start.expect("reserved layers stay in the manifest");
+        start..start + layers.len()
+    }
+}
+
+/// The manifest as the commit store has it.
+pub(crate) struct Publisher {
+    pub stored: Bytes,
+    /// A manifest whose write has no known outcome yet. It keeps its layers claimed, and is written again
+    /// before any other is.
+    pub unsettled: Option<Arc<Manifest>>,
+}
+
+impl History {
+    /// Changes the manifest, and trims the log to match. After an error the change may still be made.
+    pub(crate) async fn publish(&self, change: impl FnOnce(&mut Manifest)) -> Result<(), Error> {
+        let mut publisher = self.settled().await?;
+        let mut manifest = Manifest::clone(&self.manifest());
+        change(&mut manifest);
+        manifest.sequence += 1;
+        manifest.believed = self.believed();
+        publisher.unsettled = Some(Arc::new(manifest));
+        self.settle(&mut publisher).await
+    }
+
+    /// While the guard is held, the manifest in memory is the one in the store.
+    pub(crate) async fn settled(&self) -> Result<tokio::sync::MutexGuard<'_, Publisher>, Error> {
+        let mut publisher = self.publisher.lock().await;
+        self.settle(&mut publisher).await?;
+        Ok(publisher)
+    }
+
+    async fn settle(&self, publisher: &mut Publisher) -> Result<(), Error> {
+        let Some(manifest) = publisher.unsettled.clone() else { return Ok(()) };
+        let (key, value) = (&self.keys.manifest, keys::encode(&*manifest));
+        let unchanged = Guard { key: key.clone(), value: Some(publisher.stored.clone()) };
+        let trim = Op::Delete(self.keys.log_through(manifest.folded.version));
+        let write = Write {
+            guards: vec![self.keys.owned_in(self.epoch), unchanged],
+            ops: vec![Op::Put(key.clone(), value.clone()), trim],
+        };
+        if !keys::write(&*self.store, write).await?
+            && self.store.get(key.clone()).await?.as_ref() != Some(&value)
+        {
+            self.confirm_ownership().await?;
+            return Err(Error::Damaged("the manifest has changed under its owner".into()));
+        }
+        *publisher = Publisher { stored: value, unsettled: None };
+
+        let mut state = self.state.write();
+        let weight_after = |manifest: &Manifest| -> u64 {
+            state.tail.segments_after(manifest.folded.version).map(|segment| segment.weight).sum()
+        };
+        let folded = weight_after(&state.manifest) - weight_after(&manifest);
+        state.unfolded -= folded;
+        state.manifest = manifest;
+        self.archive.unfolded.fetch_sub(folded, Ordering::Relaxed);
+        self.upkeep.tidy_soon();
+        Ok(())
+    }
+
+    /// Succeeds if nobody had taken over at some moment during the call.
+    pub(crate) async fn confirm_ownership(&self) -> Result<(), Error> {
+        match keys::get(&*self.store, &self.keys.fence).await? {
+            Some(Fence::Owned(epoch)) if epoch == self.epoch => Ok(()),
+            Some(Fence::Dropped) => Err(Error::Dropped),
+            _ => Err(Error::Deposed),
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Reading pages as of any version: from the cache, else from the tail and the layers.
+
+use pagefold_format::{Checksum, PageNo, Version};
+
+use crate::history::State;
+use crate::layer::Packs;
+use crate::revision::Built;
+use crate::{Commit, Error, History, Stored};
+
+/// How much a pass over many pages reads at a time.
+const BATCH_BYTES: usize = 8 << 20;
+/// `verify` has a cache of its own, so that it really reads the packs.
+const VERIFY_CACHE_BYTES: u64 = 64 << 20;
+
+impl History {
+    /// What [`read`](Self::read) would say, if the cache knows.
+    pub fn cached(&self, page: PageNo, version: Version) -> Option<Option<Stored>> {
+        let (state, cache) = (self.state.read(), &self.archive.pages);
+        if version > state.head.version {
+            return None;
+        }
+        let old_enough = |stored: &Stored| stored.written <= version;
+        if let Some(live) = cache.live(state.shelf, page).map(|built| built.stored).filter(old_enough) {
+            return Some(Some(live));
+        }
+        match state.tail.next_change(page, version) {
+            Some(by) => cache.superseded(state.shelf, page, by).filter(old_enough).map(Some),
+            None => {
+                let absent = page.0 > state.head.shape.page_count || state.free.contains(page.0);
+                (absent && state.is_quiet_since(version)).then_some(None)
+            }
+        }
+    }
+
+    /// A page as of a version. `None` if it is free or past the end.
+    pub async fn read(&self, page: PageNo, version: Version) -> Result<Option<Stored>, Error> {
+        Ok(self.read_many(&[page], version).await?.pop().flatten())
+    }
+
+    /// Many pages as of one version, in about the time of one.
+    pub async fn read_many(&self, pages: &[PageNo], version: Version) -> Result<Vec<Option<Stored>>, Error> {
+        let cached: Vec<_> = pages.iter().map(|page| self.cached(*page, version)).collect();
+        let mut missing: Vec<_> =
+            pages.iter().zip(&cached).filter(|(_, hit)| hit.is_none()).map(|(page, _)| *page).collect();
+        if missing.is_empty() {
+            return Ok(cached.into_iter().flatten().collect());
+        }
+        missing.sort_unstable();
+        missing.dedup();
+        let built = Box::pin(self.build(&self.archive.packs, &missing, version)).await?;
+        for (page, built) in &built {
+            let state = self.state.read();
+            if state.is_quiet_since(version) && state.tail.next_change(*page, version).is_none() {
+                self.archive.pages.set_live(state.shelf, *page, built.clone());
+            }
+        }
+        let find = |page| {
+            built.binary_search_by_key(page, |(page, _)| *page).ok().map(|at| built[at].1.stored.clone())
+        };
+        Ok(pages.iter().zip(cached).map(|(page, hit)| hit.unwrap_or_else(|| find(page))).collect())
+    }
+
+    /// Reads a whole version back from the pack store, and compares it with the checksum of its commit.
+    pub async fn verify(&self, version: Version) -> Result<Commit, Error> {
+        let _pin = self.pin(version)?;
+        let commit = self.commit(version).await?;
+        self.fold_through(version).await?;
+        let packs = Packs::new(self.archive.packs.store.clone(), VERIFY_CACHE_BYTES);
+        let found = self.checksum(&packs, 1..=commit.shape.page_count, &commit).await?;
+        if found != commit.checksum {
+            let recorded = commit.checksum;
+            return Err(Error::Damaged(format!(
+                "version {version} has the checksum {found}, not {recorded}"
+            )));
+        }
+        Ok(commit)
+    }
+
+    /// The checksum of some of a commit's pages, which are in rising order. It leaves the page cache alone.
+    pub(crate) async fn checksum(
+        &self,
+        packs: &Packs,
+        pages: impl Iterator<Item = u32>,
+        commit: &Commit,
+    ) -> Result<Checksum, Error> {
+        let mut checksum = Checksum::default();
+        for batch in batches(pages, commit) {
+            for (page, built) in self.build(packs, &batch, commit.version).await? {
+                checksum.toggle(page, &built.stored.page);
+            }
+        }
+        Ok(checksum)
+    }
+
+    /// Those that have content, of distinct pages in rising order.
+    pub(crate) async fn build(
+        &self,
+        packs: &Packs,
+        pages: &[PageNo],
+        version: Version,
+    ) -> Result<Vec<(PageNo, Built)>, Error> {
+        let shape = self.commit(version).await?.shape;
+        let (layers, mut chains) = {
+            let state = self.state.read();
+            if !state.has(version) {
+                drop(state);
+                return Err(self.no_such_version(version));
+            }
+            let folded = state.manifest.folded.version;
+            let staged = state.tail.segments_after(folded).filter_map(|segment| segment.staged.as_ref());
+            let layers = state.manifest.layers.iter().chain(staged.map(|staged| &staged.layer));
+            let in_file = pages.iter().filter(|page| (1..=shape.page_count).contains(&page.0));
+            let chains = in_file.map(|page| (*page, state.tail.chain(*page, version, folded)));
+            (layers.cloned().collect::<Vec<_>>(), chains.collect::<Vec<_>>())
+        };
+        packs.complete(&layers, version, &mut chains).await?;
+        let mut pages = Vec::with_capacity(chains.len());
+        for (page, chain) in chains {
+            pages.extend(chain.build()?.map(|built| (page, built)));
+            tokio::task::consume_budget().await;
+        }
+        Ok(pages)
+    }
+}
+
+impl State {
+    /// Whether the tail has a revision for every change to a page since `version`.
+    fn is_quiet_since(&self, version: Version) -> bool {
+        self.tail.covers(version) && self.reshaped <= version
+    }
+}
+
+/// Splits a pass over a commit's pages into parts that fit in memory.
+pub(crate) fn batches<I: Iterator<Item = u32>>(
+    mut pages: I,
+    commit: &Commit,
+) -> impl Iterator<Item = Vec<PageNo>> + use<I> {
+    let size = BATCH_BYTES / commit.shape.page_size.bytes();
+    std::iter::from_fn(move || {
+        Some(pages.by_ref().take(size).map(PageNo).collect::<Vec<_>>()).filter(|batch| !batch.is_empty())
+    })
+}

@@ -1,0 +1,93 @@
+//! The versions of one page, and how they add up to its content.
+
+use pagefold_format::{Delta, Page, Version};
+
+use crate::{Error, Stored};
+
+/// A page is stored whole again once the deltas since its last image weigh this many pages.
+const CHAIN_PAGES: usize = 4;
+/// What a delta weighs on top of its bytes. It bounds a chain's length as well as its size.
+const LINK_WEIGHT: usize = 32;
+
+/// One version of one page.
+#[derive(Clone, Debug)]
+pub(crate) enum Revision {
+    Image(Page),
+    /// Against the revision before it.
+    Delta(Delta),
+    Free,
+}
+
+impl Revision {
+    /// Whether a reader needs nothing older.
+    pub fn stands_alone(&self) -> bool {
+        !matches!(self, Self::Delta(_))
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        match self {
+            Self::Image(page) => page,
+            Self::Delta(delta) => delta.as_bytes(),
+            Self::Free => &[],
+        }
+    }
+
+    pub fn weight(&self) -> usize {
+        LINK_WEIGHT + self.bytes().len()
+    }
+}
+
+/// A page's content, and what it would cost to read back.
+#[derive(Clone)]
+pub(crate) struct Built {
+    pub stored: Stored,
+    /// The weight of the deltas since the last image.
+    pub chain: usize,
+}
+
+impl Built {
+    pub fn has_room_for(&self, revision: &Revision) -> bool {
+        self.chain + revision.weight() <= CHAIN_PAGES * self.stored.page.len()
+    }
+}
+
+/// The revisions that make up one version of a page, gathered newest first.
+#[derive(Default)]
+pub(crate) struct Chain(Vec<(Version, Revision)>);
+
+impl Chain {
+    pub fn is_complete(&self) -> bool {
+        self.0.last().is_some_and(|(_, revision)| revision.stands_alone())
+    }
+
+    /// Takes older and older revisions until it needs no more.
+    pub fn extend(&mut self, revisions: impl IntoIterator<Item = (Version, Revision)>) {
+        let mut revisions = revisions.into_iter();
+        while !self.is_complete()
+            && let Some(revision) = revisions.next()
+        {
+            self.0.push(revision);
+        }
+    }
+
+    pub fn append(&mut self, older: Self) {
+        self.extend(older.0);
+    }
+
+    /// The page, or `None` if it is free.
+    pub fn build(mut self) -> Result<Option<Built>, Error> {
+        let (mut written, mut page) = match self.0.pop() {
+            Some((version, Revision::Image(page))) => (version, page),
+            Some((_, Revision::Free)) | None if self.0.is_empty() => return Ok(None),
+            _ => return Err(Error::Damaged("a page's deltas have no image under them".into())),
+        };
+        let mut chain = 0;
+        for (version, revision) in self.0.iter().rev() {
+            if let Revision::Delta(delta) = revision {
+                (written, page) = (*version, delta.apply(&page)?);
+                chain += revision.weight();
+            }
+        }
+        Ok(Some(Built { stored: Stored { written, page }, chain }))
+    }
+}

@@ -1,0 +1,130 @@
+//! Commits too large for the log. Their pages go straight to packs, and one small record publishes them.
+
+use std::sync::Arc;
+
+use pagefold_format::{Checksum, Page, PageNo, PageSet, PageSize, Version};
+
+use crate::layer::{Kind, Layer, LayerWriter, Root};
+use crate::read::batches;
+use crate::revision::Revision;
+use crate::{Archive, Commit, Error, History, Pin};
+
+/// A large commit on its way to the pack store. Dropping it abandons it, and its packs are swept.
+pub struct Staging {
+    history: Arc<History>,
+    base: Commit,
+    _pin: Pin,
+    page_size: PageSize,
+    writer: LayerWriter,
+    last: PageNo,
+    checksum_change: Checksum,
+}
+
+/// Pages that are durable in the pack store, and invisible until a record names them.
+#[derive(Clone, Debug)]
+pub struct Staged {
+    pub(crate) layer: Layer,
+    root: Arc<Root>,
+    checksum_change: Checksum,
+}
+
+impl History {
+    /// Starts a large commit on top of `base`. It may be logged only if none of its pages has changed since.
+    pub async fn stage(self: &Arc<Self>, base: Version, page_size: PageSize) -> Result<Staging, Error> {
+        let _pin = self.pin(base)?;
+        let base = self.commit(base).await?;
+        // A new page size replaces every page, so there is no need to read them.
+        let checksum_change =
+            if page_size == base.shape.page_size { Checksum::default() } else { base.checksum };
+        let writer = LayerWriter::new(self);
+        Ok(Staging { history: self.clone(), base, _pin, page_size, writer, last: PageNo(0), checksum_change })
+    }
+
+    /// Stages what turns `base` back into the older commit `target`, whose shape and checksum it then has.
+    pub async fn stage_restore(self: &Arc<Self>, base: Version, target: &Commit) -> Result<Staged, Error> {
+        let _pin = self.pin(target.version)?;
+        let mut staging = self.stage(base, target.shape.page_size).await?;
+        let mut pages =
+            self.changed(target.version, base).await?.ok_or_else(|| self.no_such_version(target.version))?;
+
+        pages.remove_range(target.shape.page_count + 1..);
+        for batch in batches(pages.into_iter(), target) {
+            let mut built =
+                self.build(&self.archive.packs, &batch, target.version).await?.into_iter().peekable();
+            let content =
+                |page| (page, built.next_if(|(next, _)| *next == page).map(|(_, built)| built.stored.page));
+            let pages = batch.into_iter().map(content).collect();
+            staging.push(pages).await?;
+        }
+        staging.finish(target.shape.page_count).await
+    }
+}
+
+impl Staging {
+    /// Adds pages, in rising order over all calls. `None` frees the page.
+    pub async fn push(&mut self, pages: Vec<(PageNo, Option<Page>)>) -> Result<(), Error> {
+        for (page, content) in &pages {
+            if *page <= self.last
+                || content.as_ref().is_some_and(|content| content.len() != self.page_size.bytes())
+            {
+                return Err(Error::Invalid(format!(
+                    "staged page {page} is out of order or of the wrong size"
+                )));
+            }
+            self.last = *page;
+        }
+        let replaced: Vec<u32> =
+            pages.iter().map(|(page, _)| page.0).filter(|page| *page <= self.kept()).collect();
+        self.take_out(replaced.into_iter()).await?;
+        for (page, content) in pages {
+            if let Some(content) = &content {
+                self.checksum_change.toggle(page, content);
+            }
+            self.writer.push((page, Version(0)), &content.map_or(Revision::Free, Revision::Image)).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes the pages durable. `page_count` is the database's length after the commit.
+    pub async fn finish(mut self, page_count: u32) -> Result<Staged, Error> {
+        if self.last.0 > page_count {
+            return Err(Error::Invalid(format!("staged page {} is past the database's end", self.last)));
+        }
+        self.take_out((page_count..self.kept()).map(|page| page + 1)).await?;
+        let (layer, root) = self.writer.finish(Kind::Staged).await?;
+        Ok(Staged { layer, root: Arc::new(root), checksum_change: self.checksum_change })
+    }
+
+    /// How many of the base's pages stay unless they are replaced or dropped.
+    fn kept(&self) -> u32 {
+        if self.page_size == self.base.shape.page_size { self.base.shape.page_count } else { 0 }
+    }
+
+    async fn take_out(&mut self, pages: impl Iterator<Item = u32>) -> Result<(), Error> {
+        self.checksum_change.0 ^=
+            self.history.checksum(&self.history.archive.packs, pages, &self.base).await?.0;
+        Ok(())
+    }
+}
+
+impl Staged {
+    /// The staged pages of a record that was found in the log.
+    pub(crate) async fn recover(layer: Layer, archive: &Archive) -> Result<Self, Error> {
+        Ok(Self { root: archive.packs.root(&layer).await?, layer, checksum_change: Checksum::default() })
+    }
+
+    /// The pages written or freed.
+    pub fn pages(&self) -> &PageSet {
+        &self.root.pages
+    }
+
+    /// The pages freed.
+    pub fn freed(&self) -> &PageSet {
+        &self.root.freed
+    }
+
+    /// XOR this into the checksum: it takes out what was replaced or dropped, and puts in the new pages.
+    pub fn checksum_change(&self) -> Checksum {
+        self.checksum_change
+    }
+}

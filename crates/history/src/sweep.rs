@@ -1,0 +1,151 @@
+//! Deleting packs that nobody needs.
+//!
+//! A layer is needed while its home's owner claims it, or while a fork *holds* it: a key beside the home's
+//! own lists the layers that each fork uses. Whoever lets go of a layer looks for other users afterwards,
+//! so of two that let go at once at least one finds none.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use pagefold_format::{DatabaseId, Version};
+use pagefold_store::{Guard, Op, Write};
+
+use crate::keys::{self, Fence, Keys};
+use crate::layer::LayerId;
+use crate::manifest::Manifest;
+use crate::{Archive, Error, History};
+
+const PARALLEL_DELETES: usize = 8;
+/// More forks of one database than this would make its sweep wrong, so it stops instead.
+const MOST_HOLDS: usize = 100_000;
+
+impl History {
+    /// Looks in the stores for what earlier owners left behind, and marks it for the sweep.
+    pub(crate) async fn find_orphans(&self) -> Result<(), Error> {
+        // A later epoch's packs are a successor's, which this owner knows nothing about.
+        let mut layers = self.archive.stored_layers(self.id).await?;
+        layers.retain(|layer| layer.epoch <= self.epoch);
+        for lender in &self.manifest().lenders {
+            layers.extend(self.archive.held(*lender, self.id).await?);
+        }
+        layers.into_iter().for_each(|layer| self.claims.discover(layer));
+        Ok(())
+    }
+
+    /// Deletes the layers that this owner has finished with, unless a fork or their home needs them.
+    pub(crate) async fn sweep(&self) -> Result<(), Error> {
+        let _sweeping = self.upkeep.sweeping.lock().await;
+        let abandoned = self.claims.abandoned();
+        if abandoned.is_empty() {
+            return Ok(());
+        }
+        // The manifest and the log lack these layers, and so will any that a successor starts from.
+        self.confirm_ownership().await?;
+        for home in abandoned.iter().map(|layer| layer.home).collect::<BTreeSet<_>>() {
+            let layers = abandoned.iter().copied().filter(|layer| layer.home == home).collect();
+            if home == self.id {
+                self.archive.delete_unused(home, &layers, None).await?;
+            } else {
+                self.archive.give_back(home, self.id, &layers).await?;
+            }
+        }
+        self.claims.forget(&abandoned);
+        Ok(())
+    }
+}
+
+impl Archive {
+    /// Fences out the owner and deletes all that no fork needs. Call it again until it succeeds.
+    pub async fn destroy(self: &Arc<Self>, id: DatabaseId) -> Result<(), Error> {
+        let (store, keys) = ((self.placement)(id), Keys::of(id));
+        // An emptied manifest stays until the end, to say who the lenders are.
+        let mut emptied = Manifest::new(self.options.clock.wall());
+        let fence = store.get(keys.fence.clone()).await?;
+        emptied.lenders =
+            keys::get::<Manifest>(&*store, &keys.manifest).await?.map_or(Vec::new(), |old| old.lenders);
+        let ops = vec![
+            Op::Put(keys.fence.clone(), keys::encode(&Fence::Dropped)),
+            Op::Put(keys.manifest.clone(), keys::encode(&emptied)),
+            Op::Delete(only(&keys.head)),
+            Op::Delete(keys.log_from(Version(0))),
+        ];
+        if !keys::write(&*store, Write { guards: vec![Guard { key: keys.fence.clone(), value: fence }], ops })
+            .await?
+        {
+            return Err(Error::Unavailable(
+                "the database changed owner while it was being dropped; try again".into(),
+            ));
+        }
+
+        self.delete_unused(id, &self.stored_layers(id).await?, None).await?;
+        for lender in emptied.lenders {
+            self.give_back(lender, id, &self.held(lender, id).await?).await?;
+        }
+        keys::write(&*store, Write { guards: Vec::new(), ops: vec![Op::Delete(only(&keys.manifest))] })
+            .await?;
+        Ok(())
+    }
+
+    async fn stored_layers(&self, home: DatabaseId) -> Result<BTreeSet<LayerId>, Error> {
+        let packs = self.packs.store.list(&home.to_string()).await?;
+        Ok(packs.iter().filter_map(|pack| LayerId::of_pack(home, &pack.name)).collect())
+    }
+
+    async fn held(&self, home: DatabaseId, holder: DatabaseId) -> Result<BTreeSet<LayerId>, Error> {
+        Ok(keys::get(&*(self.placement)(home), &Keys::of(home).hold(holder)).await?.unwrap_or_default())
+    }
+
+    /// Ends a hold on some layers, and deletes those for which it was the last use.
+    async fn give_back(
+        &self,
+        home: DatabaseId,
+        holder: DatabaseId,
+        layers: &BTreeSet<LayerId>,
+    ) -> Result<(), Error> {
+        // Once the hold is gone nothing remembers these layers, so a crash then must find them deleted.
+        self.delete_unused(home, layers, Some(holder)).await?;
+        let (key, rest) = (Keys::of(home).hold(holder), &self.held(home, holder).await? - layers);
+        let op = if rest.is_empty() { Op::Delete(only(&key)) } else { Op::Put(key, keys::encode(&rest)) };
+        keys::write(&*(self.placement)(home), Write { guards: Vec::new(), ops: vec![op] }).await?;
+        self.delete_unused(home, layers, None).await
+    }
+
+    /// Deletes those of `layers` that neither their home's manifest nor a hold lists, `holder`'s aside.
+    async fn delete_unused(
+        &self,
+        home: DatabaseId,
+        layers: &BTreeSet<LayerId>,
+        holder: Option<DatabaseId>,
+    ) -> Result<(), Error> {
+        let (store, keys) = ((self.placement)(home), Keys::of(home));
+        let mut unused = layers.clone();
+        // In this order: a new hold is only ever on a layer that the manifest or another hold lists.
+        for layer in
+            keys::get::<Manifest>(&*store, &keys.manifest).await?.iter().flat_map(|manifest| &manifest.layers)
+        {
+            unused.remove(&layer.id);
+        }
+        let holds = store.scan(keys.holds(), MOST_HOLDS).await?;
+        if holds.len() == MOST_HOLDS {
+            return Err(Error::Invalid(format!(
+                "packs cannot be deleted while a database has {MOST_HOLDS} forks"
+            )));
+        }
+        for (_, hold) in holds.iter().filter(|(key, _)| holder.is_none_or(|holder| *key != keys.hold(holder)))
+        {
+            unused = &unused - &keys::decode(hold)?;
+        }
+        for layer in unused {
+            let packs = self.packs.store.list(&layer.to_string()).await?;
+            let deletes: Vec<_> = packs.iter().map(|pack| self.packs.store.delete(&pack.name)).collect();
+            stream::iter(deletes).buffer_unordered(PARALLEL_DELETES).try_collect::<()>().await?;
+        }
+        Ok(())
+    }
+}
+
+/// The range that has only this key.
+fn only(key: &bytes::Bytes) -> std::ops::Range<bytes::Bytes> {
+    key.clone()..[key, &b"\0"[..]].concat().into()
+}

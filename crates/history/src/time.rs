@@ -1,0 +1,169 @@
+//! Commit times, time travel, and how far back the window reaches.
+
+use std::time::Duration;
+
+use pagefold_format::{Timestamp, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::clock::micros;
+use crate::manifest::Manifest;
+use crate::{Commit, Error, History};
+
+/// The shortest window. A reader needs a moment between learning the head and pinning it.
+const MIN_RETENTION: Duration = Duration::from_secs(1);
+/// How far the wall clock is taken at its word when a time is refused. That can be undone, unlike
+/// collection, and an ordinary restart should not reopen times that had expired.
+const SMALL_STEP: Duration = Duration::from_secs(300);
+/// How long a question about the present waits for commits that are on their way to the log.
+const SETTLE_LIMIT: Duration = Duration::from_secs(10);
+
+/// The time as far as collection believes it.
+///
+/// It advances with the steady clock, and never past the wall clock. When the wall clock is found ahead,
+/// nobody can tell a wrong clock from a long outage, so the step is believed only once a whole window has
+/// been seen to pass. By then all that came before the step has expired either way.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Believed {
+    time: Timestamp,
+    /// When a step was noticed, and its size in microseconds.
+    step: Option<(Timestamp, u64)>,
+}
+
+impl Believed {
+    pub fn new(time: Timestamp) -> Self {
+        Self { time, step: None }
+    }
+
+    fn advance(&mut self, elapsed: Duration, wall: Timestamp, retention: Duration) {
+        self.time = self.time.max(wall.min(Timestamp(self.time.0 + micros(elapsed))));
+        let lead = wall.0.saturating_sub(self.time.0);
+        self.step = match self.step {
+            _ if lead < micros(MIN_RETENTION) / 10 => None,
+            None => Some((self.time, lead)),
+            Some((noticed, size)) if self.time.0 - noticed.0 < micros(retention) => {
+                Some((noticed, size.min(lead)))
+            }
+            Some((_, size)) => {
+                self.time.0 += size.min(lead);
+                None
+            }
+        };
+    }
+}
+
+/// What this owner has said about time.
+pub(crate) struct Timeline {
+    /// No later commit gets this time or an earlier one.
+    spent: Timestamp,
+    /// The last version that was given a time.
+    stamped: Version,
+    believed: Believed,
+    /// The steady clock when `believed` was last advanced.
+    believed_at: Duration,
+}
+
+impl Timeline {
+    pub fn new(manifest: &Manifest, head: &Commit, steady: Duration) -> Self {
+        let spent = manifest.sealed.max(head.time);
+        Self { spent, stamped: head.version, believed: manifest.believed, believed_at: steady }
+    }
+}
+
+impl History {
+    /// The time for the commit that will be `version`. It must then be appended, or the history closed.
+    pub fn stamp(&self, version: Version) -> Timestamp {
+        let wall = self.archive.options.clock.wall();
+        let mut timeline = self.timeline.lock();
+        timeline.spent = wall.max(Timestamp(timeline.spent.0 + 1));
+        timeline.stamped = version;
+        timeline.spent
+    }
+
+    /// The last commit at or before a time inside the window. The answer never changes.
+    pub async fn version_at(&self, time: Timestamp) -> Result<Commit, Error> {
+        let (start, end) = self.window().await?;
+        if !(start..=end).contains(&time) {
+            let why = match time > end {
+                true => "is in the future",
+                false if start == self.manifest().floor.time && self.pins.floor() == Version(0) => {
+                    "is before the database was created"
+                }
+                false => "has expired",
+            };
+            let [time, start, end] = [time, start, end].map(display);
+            return Err(Error::OutOfRange(format!(
+                "{time} {why}; times from {start} to {end} can be opened"
+            )));
+        }
+        self.seal(time).await?;
+        let commit = self.last_commit(|_, at| at <= time).await?;
+        commit.ok_or_else(|| Error::OutOfRange(format!("{} has just expired", display(time))))
+    }
+
+    /// The oldest commit that the window lets a user open.
+    pub async fn oldest(&self) -> Result<Commit, Error> {
+        let (start, _) = self.window().await?;
+        Ok(self.last_commit(|_, at| at <= start).await?.unwrap_or_else(|| self.manifest().floor))
+    }
+
+    /// Sets how long a version stays open to users after it has been superseded.
+    pub async fn set_retention(&self, retention: Duration) -> Result<(), Error> {
+        if retention < MIN_RETENTION {
+            return Err(Error::Invalid("the retention must be at least one second".into()));
+        }
+        self.publish(|manifest| manifest.retention = retention).await
+    }
+
+    /// The first and last times that can be opened.
+    async fn window(&self) -> Result<(Timestamp, Timestamp), Error> {
+        let wall = self.archive.options.clock.wall();
+        let now = wall.0.min(self.believed().time.0 + micros(SMALL_STEP));
+        let start = Timestamp(now.saturating_sub(micros(self.retention())));
+        let floor = self.pins.floor();
+        let floor =
+            self.last_commit(|version, _| version <= floor).await?.unwrap_or_else(|| self.manifest().floor);
+        Ok((start.max(floor.time), wall.max(self.timeline.lock().spent)))
+    }
+
+    /// Collection need not keep what was superseded at or before this time.
+    pub(crate) fn horizon(&self) -> Timestamp {
+        Timestamp(self.believed().time.0.saturating_sub(micros(self.retention())))
+    }
+
+    pub(crate) fn believed(&self) -> Believed {
+        let (clock, retention) = (&self.archive.options.clock, self.retention());
+        let mut timeline = self.timeline.lock();
+        // Whole microseconds, so that no remainder is lost however often this is called.
+        let steady = Duration::from_micros(micros(clock.steady()));
+        let elapsed = steady.saturating_sub(std::mem::replace(&mut timeline.believed_at, steady));
+        timeline.believed.advance(elapsed, clock.wall(), retention);
+        timeline.believed
+    }
+
+    /// Makes sure that every commit at or before `time` has been appended, under any owner, for ever.
+    async fn seal(&self, time: Timestamp) -> Result<(), Error> {
+        let stamped = {
+            let mut timeline = self.timeline.lock();
+            timeline.spent = timeline.spent.max(time);
+            timeline.stamped
+        };
+        // Polling keeps this rare question off the path of every commit.
+        let settled = async {
+            while self.head().version < stamped && self.head().time < time {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        };
+        tokio::time::timeout(SETTLE_LIMIT, settled).await.map_err(|_| {
+            Error::Unavailable("commits made before that time are still being saved; try again".into())
+        })?;
+        if self.head().time < time && self.manifest().sealed < time {
+            self.publish(|manifest| manifest.sealed = manifest.sealed.max(time)).await?;
+        }
+        Ok(())
+    }
+}
+
+fn display(time: Timestamp) -> String {
+    let time = i64::try_from(time.0).ok().and_then(|micros| jiff::Timestamp::from_microsecond(micros).ok());
+    format!("{:.6}", time.unwrap_or(jiff::Timestamp::MAX))
+}

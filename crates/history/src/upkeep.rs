@@ -1,0 +1,212 @@
+//! When the background work runs.
+//!
+//! Each history has two loops, so that the log keeps being trimmed while a large rewrite goes on. One folds
+//! and merges small layers; the other merges large ones and collects. Both look only at memory until there
+//! is work, so an idle database costs no requests.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use pagefold_format::{Epoch, Version};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::layer::LayerId;
+use crate::{Error, History, merge};
+
+/// How often the loops look for work, when they are busy and when they are idle.
+const TICK: Duration = Duration::from_secs(1);
+const IDLE_TICK: Duration = Duration::from_secs(60);
+/// The longest pause after a failure.
+const LONGEST_BACKOFF: Duration = Duration::from_secs(8);
+/// `collect_now` returns after this many rewrites, even if writers keep making more work.
+const MOST_REWRITES: usize = 32;
+/// The largest merge that may delay a fold, and the largest of all, which bounds the size of a root.
+const SMALL_MERGE: u64 = 64 << 20;
+const LARGE_MERGE: u64 = 16 << 30;
+/// When the log is this full, every tail of some size is folded early.
+const CROWDED: f64 = 0.25;
+const WORTH_FOLDING: u64 = 16 << 10;
+/// How often a busy database's packs are listed, for what a deposed owner may have written late.
+const ORPHAN_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+
+/// What keeps one history's background jobs out of each other's way.
+pub(crate) struct Upkeep {
+    /// Held to fold or to merge small layers. It guards the newest layer that the other loop is rewriting.
+    pub folding: tokio::sync::Mutex<Option<LayerId>>,
+    /// Held for a large rewrite. It guards the last expired version that was not worth collecting.
+    rewriting: tokio::sync::Mutex<Option<Version>>,
+    pub sweeping: tokio::sync::Mutex<()>,
+    /// Until then, readers of the previous owner may not have pinned their versions here.
+    grace_ends: Instant,
+    fold_now: Arc<Notify>,
+    tidy_now: Arc<Notify>,
+    loops: Mutex<JoinSet<()>>,
+}
+
+impl Upkeep {
+    pub fn new(grace: Duration) -> Self {
+        Self {
+            folding: Default::default(),
+            rewriting: Default::default(),
+            sweeping: Default::default(),
+            grace_ends: Instant::now() + grace,
+            fold_now: Default::default(),
+            tidy_now: Default::default(),
+            loops: Default::default(),
+        }
+    }
+
+    pub fn fold_soon(&self) {
+        self.fold_now.notify_one();
+    }
+
+    pub fn tidy_soon(&self) {
+        self.tidy_now.notify_one();
+    }
+
+    pub fn stop(&self) {
+        self.loops.lock().abort_all();
+    }
+}
+
+impl History {
+    /// Folds, collects and sweeps all that can be now, and waits for it.
+    pub async fn collect_now(&self) -> Result<(), Error> {
+        self.fold().await?;
+        self.forget_tail_through(self.manifest().folded.version).await?;
+        if !self.expired(&self.manifest()).is_empty() {
+            tokio::time::sleep_until(self.upkeep.grace_ends).await;
+        }
+        for _ in 0..MOST_REWRITES {
+            if !self.rewrite().await? {
+                break;
+            }
+        }
+        self.find_orphans().await?;
+        self.sweep().await
+    }
+
+    pub(crate) fn start_upkeep(self: &Arc<Self>) {
+        let mut loops = self.upkeep.loops.lock();
+        loops.spawn(fold_loop(Pacer::new(self, &self.upkeep.fold_now)));
+        loops.spawn(tidy_loop(Pacer::new(self, &self.upkeep.tidy_now)));
+    }
+
+    async fn fold_and_merge(&self) -> Result<(), Error> {
+        self.fold().await?;
+        let reserved = self.upkeep.folding.lock().await;
+        let manifest = self.settled().await.map(|_| self.manifest())?;
+        let skip =
+            manifest.layers.iter().position(|layer| Some(layer.id) == *reserved).map_or(0, |at| at + 1);
+        let Some(layers) = merge::choose(&manifest, skip, SMALL_MERGE, self.horizon()) else { return Ok(()) };
+        drop(manifest);
+        let _permit = self.archive.folds.acquire().await;
+        self.merge(layers).await
+    }
+
+    /// Collects, or else merges, if either is worthwhile. Says whether it was.
+    async fn rewrite(&self) -> Result<bool, Error> {
+        let mut judged = self.upkeep.rewriting.lock().await;
+        let (layers, collect) = {
+            let mut reserved = self.upkeep.folding.lock().await;
+            *reserved = None;
+            let manifest = self.settled().await.map(|_| self.manifest())?;
+            let expired = if Instant::now() < self.upkeep.grace_ends { &[] } else { self.expired(&manifest) };
+            let last = expired.last().map(|layer| layer.last);
+            let collect = last != *judged && self.is_wasteful(expired).await?;
+            let layers = if collect {
+                Some(expired.to_vec())
+            } else {
+                *judged = last;
+                merge::choose(&manifest, 0, LARGE_MERGE, self.horizon())
+            };
+            let Some(layers) = layers else { return Ok(false) };
+            *reserved = layers.last().map(|layer| layer.id);
+            (layers, collect)
+        };
+        let _permit = self.archive.rewrites.acquire().await;
+        if collect { self.flatten(layers).await } else { self.merge(layers).await }.map(|()| true)
+    }
+}
+
+async fn fold_loop(mut pacer: Pacer) {
+    let mut waiting_since = None;
+    while let Some(history) = pacer.next().await {
+        let (options, unfolded) = (&history.archive.options, history.state.read().unfolded);
+        waiting_since = (unfolded > 0).then(|| waiting_since.unwrap_or_else(Instant::now));
+        // A commit must be folded before it can be collected, so a short window calls for early folds.
+        let patience = options.fold_after.min(history.retention() / 4);
+        let due = unfolded >= options.fold_bytes
+            || (unfolded >= WORTH_FOLDING && history.archive.fullness() > CROWDED)
+            || waiting_since.is_some_and(|since| since.elapsed() >= patience);
+        let outcome = if due {
+            Box::pin(history.fold_and_merge()).await.inspect(|()| waiting_since = None)
+        } else {
+            // What was folded before this pause has lingered long enough.
+            history.forget_tail_through(history.manifest().folded.version).await
+        };
+        pacer.note("fold", outcome.map(|()| if unfolded > 0 { TICK } else { IDLE_TICK }));
+    }
+}
+
+async fn tidy_loop(mut pacer: Pacer) {
+    // When the packs were last listed, and the manifest then. A new database has no orphans.
+    let mut listed: Option<(Instant, u64)> = None;
+    while let Some(history) = pacer.next().await {
+        let sequence = history.manifest().sequence;
+        let list = match listed {
+            None => Instant::now() >= history.upkeep.grace_ends,
+            Some((at, then)) => then != sequence && at.elapsed() > ORPHAN_INTERVAL,
+        };
+        let round = async {
+            if list {
+                if listed.is_some() || history.epoch > Epoch(1) {
+                    history.find_orphans().await?;
+                }
+                listed = Some((Instant::now(), sequence));
+            }
+            history.sweep().await?;
+            history.rewrite().await?;
+            Ok((history.retention() / 32).clamp(TICK, IDLE_TICK))
+        };
+        let outcome = Box::pin(round).await;
+        pacer.note("collection", outcome);
+    }
+}
+
+/// Paces one loop, without keeping its history alive in between.
+struct Pacer {
+    history: Weak<History>,
+    wake: Arc<Notify>,
+    /// `None` once the history has another owner.
+    pause: Option<Duration>,
+    failures: u32,
+}
+
+impl Pacer {
+    fn new(history: &Arc<History>, wake: &Arc<Notify>) -> Self {
+        Self { history: Arc::downgrade(history), wake: wake.clone(), pause: Some(TICK), failures: 0 }
+    }
+
+    async fn next(&mut self) -> Option<Arc<History>> {
+        _ = tokio::time::timeout(self.pause?, self.wake.notified()).await;
+        self.history.upgrade()
+    }
+
+    /// Takes a round's outcome, which is the pause before the next.
+    fn note(&mut self, work: &str, outcome: Result<Duration, Error>) {
+        self.failures = if outcome.is_ok() { 0 } else { self.failures.saturating_add(1) };
+        self.pause = match outcome {
+            Ok(pause) => Some(pause),
+            Err(Error::Deposed | Error::Dropped) => None,
+            Err(error) => {
+                let database = self.history.upgrade().map(|history| history.id.to_string());
+                tracing::warn!(database, %error, "{work} failed and will be tried again");
+                Some(LONGEST_BACKOFF.min(TICK * self.failures))
+            }
+        };
+    }
+}
