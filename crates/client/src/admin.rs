@@ -1,67 +1,157 @@
 //! Managing databases and their history.
 
+use std::thread;
 use std::time::Duration;
 
 use pagefold_format::Version;
+use pagefold_protocol::admin::{self, Cluster, MAX_ENTRIES, Manage};
+use pagefold_protocol::{Answer, Request};
 
-use crate::{At, Client, Error, Info, Listing, LogEntry, Status};
+use crate::net::{Deadline, Network, Outcome, Remote};
+use crate::{At, Client, Error, Info, Listing, LogEntry, NodeStatus, Status};
+
+/// Work on a whole database takes as long as it takes, while its owner stays well, up to this.
+const LONGEST_WORK: Duration = Duration::from_secs(6 * 3600);
+/// How many servers `status` probes at a time.
+const PROBES_AT_ONCE: usize = 64;
 
 /// The operations behind the `pagefold` command.
-pub struct Admin {}
+pub struct Admin {
+    client: Client,
+}
 
 impl Admin {
     /// Manages the cluster that `client` leads to.
     pub fn new(client: Client) -> Self {
-        todo!()
+        Self { client }
     }
 
     /// Every database, in order of name.
     pub fn list(&self) -> Result<Vec<Listing>, Error> {
-        todo!()
+        let mut all: Vec<Listing> = Vec::new();
+        loop {
+            let request = Cluster::List { after: all.last().map(|last| last.name.clone()) };
+            match self.client.process()?.network.ask_any(request)?? {
+                admin::Answer::Listed(more) if more.is_empty() => return Ok(all),
+                admin::Answer::Listed(more) => all.extend(more),
+                _ => return Err(Error::unexpected_answer()),
+            }
+        }
     }
 
     /// What a database's owner knows of it.
     pub fn info(&self, name: &str) -> Result<Info, Error> {
-        todo!()
+        match self.manage(name, Manage::Info)? {
+            Answer::Admin(admin::Answer::Info(info)) => Ok(info),
+            _ => Err(Error::unexpected_answer()),
+        }
     }
 
     /// Up to `limit` retained commits, newest first, starting at `from`.
-    pub fn log(&self, name: &str, from: At, limit: usize) -> Result<Vec<LogEntry>, Error> {
-        todo!()
+    pub fn log(&self, name: &str, mut from: At, limit: usize) -> Result<Vec<LogEntry>, Error> {
+        let mut all = Vec::new();
+        loop {
+            let request = Manage::Log { from, limit: limit.saturating_sub(all.len()) };
+            let more = match self.manage(name, request) {
+                Ok(Answer::Admin(admin::Answer::Log(more))) => more,
+                Ok(_) => return Err(Error::unexpected_answer()),
+                // The previous answer ended with the oldest commit that is kept.
+                Err(Error::NotFound(_)) if !all.is_empty() => return Ok(all),
+                Err(error) => return Err(error),
+            };
+            all.extend_from_slice(&more);
+            match more.get(MAX_ENTRIES - 1).and_then(|last| last.version.0.checked_sub(1)) {
+                Some(next) => from = At::Version(Version(next)),
+                None => return Ok(all),
+            }
+        }
     }
 
     /// Deletes a database and its history.
     pub fn drop(&self, name: &str) -> Result<(), Error> {
-        todo!()
+        self.manage(name, Manage::Drop).map(drop)
     }
 
     /// Makes a new database that starts as one version of another.
     pub fn fork(&self, name: &str, new: &str, at: At) -> Result<(), Error> {
-        todo!()
+        let nonce = self.client.process()?.commit_id().0 as u64;
+        self.manage(name, Manage::Fork { name: new.parse()?, at, nonce }).map(drop)
     }
 
     /// Makes a new commit that equals an old one, and returns its version.
     pub fn restore(&self, name: &str, at: At) -> Result<Version, Error> {
-        todo!()
+        Ok(commit_in(self.manage(name, Manage::Restore(at))?)?.version)
     }
 
     /// Reads a version back and holds it against the checksum recorded at its commit.
     pub fn verify(&self, name: &str, at: At) -> Result<LogEntry, Error> {
-        todo!()
+        commit_in(self.manage(name, Manage::Verify(at))?)
     }
 
     /// Sets how long history is kept.
     pub fn set_retention(&self, name: &str, window: Duration) -> Result<(), Error> {
-        todo!()
+        self.manage(name, Manage::Retain(window)).map(drop)
     }
 
     /// Folds and collects now, and waits for that.
     pub fn collect(&self, name: &str) -> Result<(), Error> {
-        todo!()
+        self.manage(name, Manage::Collect).map(drop)
     }
 
-    /// The cluster's health.
+    /// The cluster's health. Each server is probed from here, as an application would reach it.
     pub fn status(&self) -> Result<Status, Error> {
-        todo!()
+        let network = &self.client.process()?.network;
+        let admin::Answer::Status(mut status, servers) = network.ask_any(Cluster::Status)?? else {
+            return Err(Error::unexpected_answer());
+        };
+        for servers in servers.chunks(PROBES_AT_ONCE) {
+            thread::scope(|scope| {
+                let probes: Vec<_> =
+                    servers.iter().map(|server| scope.spawn(|| probe(network, server))).collect();
+                status
+                    .nodes
+                    .extend(probes.into_iter().map(|probe| probe.join().expect("a probe does not panic")));
+            });
+        }
+        Ok(status)
     }
+
+    fn manage(&self, name: &str, request: Manage) -> Result<Answer, Error> {
+        let network = &self.client.process()?.network;
+        Remote::open(network, &name.parse()?, false, |mut remote| {
+            let (mut retries, mut lost) = (network.deadline(), false);
+            loop {
+                let outcome = remote.manage(request.clone(), &mut retries, Deadline::after(LONGEST_WORK));
+                match (outcome, &request) {
+                    (Outcome::Answered(answer), _) => return Ok(answer),
+                    (Outcome::Failed(Error::NotFound(_)), Manage::Drop) if lost => return Ok(Answer::Done),
+                    (Outcome::Failed(error), _) => return Err(error),
+                    (Outcome::Lost(reason), Manage::Restore(_)) => return Err(Error::Unknown(reason)),
+                    (Outcome::Lost(reason), _) => {
+                        lost = true;
+                        retries.retry(&reason)?;
+                    }
+                    (Outcome::Again(reason), _) => retries.retry(&reason)?,
+                }
+            }
+        })
+    }
+}
+
+fn commit_in(answer: Answer) -> Result<LogEntry, Error> {
+    match answer {
+        Answer::Admin(admin::Answer::Commit(entry)) => Ok(entry),
+        _ => Err(Error::unexpected_answer()),
+    }
+}
+
+fn probe(network: &Network, server: &str) -> NodeStatus {
+    let (healthy, detail) =
+        match network.ask_at(server, &Request::Cluster(Cluster::Describe), &mut network.deadline()) {
+            Ok(Ok(Answer::Admin(admin::Answer::Described(detail)))) => (true, detail),
+            Ok(Ok(_)) => (false, Error::unexpected_answer().to_string()),
+            Ok(Err(refusal)) => (false, refusal.to_string()),
+            Err(reason) => (false, reason),
+        };
+    NodeStatus { name: server.into(), role: "server".into(), healthy, detail }
 }

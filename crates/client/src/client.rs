@@ -1,47 +1,98 @@
 //! What a process's connections share.
 
-use crate::Error;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-/// Where the cluster is and how much memory to use.
-#[derive(Clone)]
-pub struct Settings {
-    /// One or more servers, as in `pagefold://a:7433,b:7433`.
-    pub url: String,
-    /// The access token.
-    pub token: Option<String>,
-    /// The size of the page cache.
-    pub cache_bytes: u64,
-}
+use arc_swap::{ArcSwap, ArcSwapOption};
+use pagefold_format::CommitId;
 
-impl Settings {
-    /// The default settings for the cluster at `url`.
-    pub fn new(url: &str) -> Self {
-        todo!()
-    }
+use crate::cache::Cache;
+use crate::net::Network;
+use crate::{Error, Settings};
 
-    /// Reads `PAGEFOLD_URL`, `PAGEFOLD_TOKEN` and `PAGEFOLD_CACHE`.
-    pub fn from_env() -> Result<Self, Error> {
-        todo!()
-    }
-}
+/// How many different settings a process keeps clients for.
+const MAX_SHARED: usize = 16;
 
 /// Sockets, routes and the page cache. Cloning is cheap.
 #[derive(Clone)]
-pub struct Client {}
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    settings: Settings,
+    process: ArcSwap<Process>,
+}
+
+/// All of a client that a forked child must not use: its parent's sockets and commit ids, and locks that
+/// were held by threads which the child does not have.
+pub(crate) struct Process {
+    pid: u32,
+    pub network: Arc<Network>,
+    pub cache: Cache,
+    random: u128,
+    commits: AtomicU64,
+}
 
 impl Client {
     /// A client of its own. It connects when first used.
     pub fn new(settings: Settings) -> Result<Self, Error> {
-        todo!()
-    }
-
-    /// The client that this process shares for `settings`.
-    pub fn shared(settings: Settings) -> Result<Self, Error> {
-        todo!()
+        let process = ArcSwap::from_pointee(Process::new(&settings)?);
+        Ok(Self(Arc::new(Shared { settings, process })))
     }
 
     /// The client that this process shares for the settings now in its environment.
     pub fn from_env() -> Result<Self, Error> {
-        todo!()
+        Self::shared(Settings::from_env()?)
+    }
+
+    /// The client that this process shares for these settings.
+    pub fn shared(settings: Settings) -> Result<Self, Error> {
+        // Not a mutex, which a fork could leave locked for ever.
+        static CLIENTS: ArcSwapOption<Vec<Client>> = ArcSwapOption::const_empty();
+        loop {
+            let before = CLIENTS.load_full();
+            let known = before.as_deref().map_or(&[][..], Vec::as_slice);
+            if let Some(client) = known.iter().find(|client| client.0.settings == settings) {
+                return Ok(client.clone());
+            }
+            let after = [Self::new(settings.clone())?].into_iter().chain(known.iter().cloned());
+            CLIENTS.compare_and_swap(&before, Some(Arc::new(after.take(MAX_SHARED).collect())));
+        }
+    }
+
+    /// The state for the calling process, made afresh after a `fork`.
+    pub(crate) fn process(&self) -> Result<Arc<Process>, Error> {
+        let process = self.0.process.load_full();
+        if process.is_current() {
+            return Ok(process);
+        }
+        self.0.process.compare_and_swap(&process, Arc::new(Process::new(&self.0.settings)?));
+        // The fork may have caught another thread halfway through changing it, so it is not safe to drop.
+        std::mem::forget(process);
+        Ok(self.0.process.load_full())
+    }
+}
+
+impl Process {
+    fn new(settings: &Settings) -> Result<Self, Error> {
+        let mut random = [0; 16];
+        getrandom::fill(&mut random)
+            .map_err(|error| Error::Unavailable(format!("the system gave no random numbers: {error}")))?;
+        Ok(Self {
+            pid: std::process::id(),
+            network: Network::new(settings.servers()?, settings.timeout),
+            cache: Cache::new(settings.cache_bytes),
+            random: u128::from_le_bytes(random),
+            commits: AtomicU64::new(0),
+        })
+    }
+
+    /// Whether this is the caller's own, and not inherited from a parent.
+    pub fn is_current(&self) -> bool {
+        self.pid == std::process::id()
+    }
+
+    /// An id that no other attempt has.
+    pub fn commit_id(&self) -> CommitId {
+        CommitId(self.random.wrapping_add(self.commits.fetch_add(1, Ordering::Relaxed).into()))
     }
 }

@@ -1,6 +1,7 @@
 //! Errors, sorted by what the caller should do next.
 
 use pagefold_format::PageNo;
+use pagefold_protocol::{BadName, Name, Refusal};
 
 /// Why an operation failed. Only [`Error::Unknown`] leaves any doubt about what was saved.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,4 +35,39 @@ pub enum Error {
     /// The request or the settings are wrong, and repeating them will not help.
     #[error("{0}")]
     Invalid(String),
+}
+
+impl Error {
+    pub(crate) fn unexpected_answer() -> Self {
+        Self::Unavailable("the server's answer does not fit the request; check that versions match".into())
+    }
+
+    pub(crate) fn no_database(name: &Name) -> Self {
+        Self::NotFound(format!("there is no database named {name}; `pagefold list` shows those there are"))
+    }
+
+    /// The error for a refusal that concerns the database `name`.
+    pub(crate) fn refused(refusal: Refusal, name: &Name) -> Self {
+        match refusal {
+            Refusal::NoDatabase => Self::no_database(name),
+            other => other.into(),
+        }
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        let reason = refusal.to_string();
+        match refusal {
+            Refusal::NoDatabase | Refusal::OutOfRange(_) => Self::NotFound(reason),
+            Refusal::Invalid(_) => Self::Invalid(reason),
+            _ => Self::Unavailable(reason),
+        }
+    }
+}
+
+impl From<BadName> for Error {
+    fn from(error: BadName) -> Self {
+        Self::Invalid(error.to_string())
+    }
 }

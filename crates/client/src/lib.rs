@@ -1,18 +1,29 @@
 //! Transactions on a Pagefold database, for a blocking caller.
 //!
 //! This crate runs inside other people's processes, so it has no async runtime, survives `fork`, and
-//! bounds every wait.
-
-#![allow(unused_variables, clippy::todo)]
+//! bounds every wait. A [`Connection`] keeps a transaction's snapshot, read set and write buffer; `net`
+//! gets its messages to whichever server owns the database.
 
 mod admin;
+mod buffer;
+mod cache;
 mod client;
+mod commit;
 mod connection;
 mod error;
+mod net;
+mod settings;
 
 pub use admin::Admin;
-pub use client::{Client, Settings};
+pub use client::Client;
 pub use connection::{Connection, Patience, Purpose, Stats, Target};
 pub use error::Error;
 pub use pagefold_protocol::admin::{Info, Listing, LogEntry, NodeStatus, Status};
 pub use pagefold_protocol::{At, Name};
+pub use settings::Settings;
+
+/// Locks a mutex even if a thread panicked in it, so that one caught panic does not take every other
+/// connection with it. The standard mutex is used because it has no global table for `fork` to freeze.
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}

@@ -5,7 +5,112 @@ use std::time::Duration;
 use pagefold_format::{Checksum, DatabaseId, Epoch, Shape, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::Name;
+use crate::{At, Name};
+
+/// The most entries in one answer to [`Cluster::List`] or [`Manage::Log`].
+pub const MAX_ENTRIES: usize = 1000;
+
+/// What any server can do. Each is safe to repeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Cluster {
+    /// Looks a name up.
+    Open {
+        /// The database's name.
+        name: Name,
+        /// Whether to create it if it is missing.
+        create: bool,
+    },
+    /// Finds a database's owner, and replaces one that is gone.
+    Route {
+        /// Which database.
+        database: DatabaseId,
+        /// Servers that have just failed this client.
+        suspects: Vec<String>,
+        /// Whether this server was named as the [`Destination::Candidate`].
+        chosen: bool,
+    },
+    /// Lists databases in order of name.
+    List {
+        /// The last name of the previous answer.
+        after: Option<Name>,
+    },
+    /// Reports on the stores, and names the servers.
+    Status,
+    /// Says what this one server is doing, or refuses if it is unwell.
+    Describe,
+}
+
+/// What only a database's owner can do. Each but `Restore` is safe to repeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Manage {
+    /// Describes it.
+    Info,
+    /// Lists commits, newest first.
+    Log {
+        /// The first to list.
+        from: At,
+        /// The most to list.
+        limit: usize,
+    },
+    /// Deletes it.
+    Drop,
+    /// Makes a new database that starts as one of its versions.
+    Fork {
+        /// The new database's name.
+        name: Name,
+        /// The version.
+        at: At,
+        /// A random number, by which a repeat knows its own work.
+        nonce: u64,
+    },
+    /// Makes a new commit that equals an old one.
+    Restore(At),
+    /// Holds a version against its checksum.
+    Verify(At),
+    /// Sets how long history is kept.
+    Retain(Duration),
+    /// Folds and collects now.
+    Collect,
+}
+
+/// What those requests return.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    /// For `Open`.
+    Opened(DatabaseId, Directions),
+    /// For `Route`.
+    Routed(Directions),
+    /// For `List`.
+    Listed(Vec<Listing>),
+    /// For `Status`: the stores' health, and the address of every server.
+    Status(Status, Vec<String>),
+    /// For `Describe`, in words.
+    Described(String),
+    /// For `Info`.
+    Info(Info),
+    /// For `Log`.
+    Log(Vec<LogEntry>),
+    /// For `Restore` and `Verify`.
+    Commit(LogEntry),
+}
+
+/// Where a client should go.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Directions {
+    /// For this database.
+    pub destination: Destination,
+    /// A few servers to ask when that fails.
+    pub others: Vec<String>,
+}
+
+/// A server's address, and its part in a database.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Destination {
+    /// It owns the database.
+    Owner(String),
+    /// The database has no owner, and this server should be asked to become it.
+    Candidate(String),
+}
 
 /// A database's entry in the catalog.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

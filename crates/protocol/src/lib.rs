@@ -1,21 +1,13 @@
 //! The messages between a client and a page server, and how they are framed.
+//!
+//! A process has one connection to each server that it uses. Requests carry ids, and are answered in any
+//! order.
 
 pub mod admin;
+pub mod frame;
+mod message;
 mod name;
+pub mod transaction;
 
+pub use message::{Answer, At, Handle, Refusal, Request, Response};
 pub use name::{BadName, Name};
-
-use pagefold_format::{Timestamp, Version};
-use serde::{Deserialize, Serialize};
-
-/// Which version of a database is meant.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum At {
-    /// The newest one.
-    #[default]
-    Latest,
-    /// The last one committed at or before a time.
-    Time(Timestamp),
-    /// This one.
-    Version(Version),
-}

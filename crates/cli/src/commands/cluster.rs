@@ -46,8 +46,6 @@ struct Up {
 pub fn run(Args { action: Action::Up(up) }: Args) -> Result<()> {
     daemon::prepare()?;
     let Up { data, port, servers, groups, etcd, packs, advertise_offset } = up;
-    // A database cannot yet move between servers.
-    let servers = servers.min(1);
     let local =
         Local { data, port, servers: servers.into(), groups: groups.into(), etcd, packs, advertise_offset };
     supervise(local.plan()?, Local::MACHINE)

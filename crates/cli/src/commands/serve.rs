@@ -3,8 +3,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
-use pagefold_server::{Config, Server};
-use pagefold_store::{CommitStore, Embedded, Etcd, Objects};
+use pagefold_server::{CommitStores, Config, Options, Server};
+use pagefold_store::{Embedded, Objects};
 
 use crate::{daemon, output};
 
@@ -51,18 +51,21 @@ impl Args {
     fn config(self) -> anyhow::Result<Config> {
         std::fs::create_dir_all(&self.data)
             .with_context(|| format!("cannot use {} for --data", self.data.display()))?;
-        let mut groups: Vec<Arc<dyn CommitStore>> = Vec::new();
-        for group in &self.etcd {
-            groups.push(Arc::new(Etcd::new(group)?));
-        }
-        if groups.is_empty() {
-            groups.push(Arc::new(Embedded::open(&self.data.join("commits"))?));
-        }
+        let commits = if self.etcd.is_empty() {
+            CommitStores::Given(vec![Arc::new(Embedded::open(&self.data.join("commits"))?)])
+        } else {
+            CommitStores::Etcd(self.etcd)
+        };
         let packs = match &self.packs {
             Some(location) => Objects::open(location)?,
             None => Objects::folder(&self.data.join("packs"))?,
         };
-        drop(packs);
-        Ok(Config { listen: self.listen, advertise: self.advertise, groups })
+        Ok(Config {
+            listen: self.listen,
+            advertise: self.advertise,
+            commits,
+            packs: Arc::new(packs),
+            options: Options::default(),
+        })
     }
 }

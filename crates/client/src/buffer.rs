@@ -1,0 +1,35 @@
+//! A transaction's unsaved writes.
+
+use std::collections::BTreeMap;
+
+use pagefold_format::{PageNo, PageSize, Shape};
+
+/// Blocks laid over a snapshot. A block is as large as the snapshot's pages, whatever the size of the pages
+/// being written: `VACUUM` and backups can change that.
+pub struct Buffer {
+    pub block_size: PageSize,
+    pub blocks: BTreeMap<PageNo, Vec<u8>>,
+    /// The file's length.
+    pub size: u64,
+    /// How many of the snapshot's pages have not been truncated away.
+    pub inherited: u32,
+}
+
+impl Buffer {
+    pub fn over(shape: Shape) -> Self {
+        let (block_size, inherited) = (shape.page_size, shape.page_count);
+        Self { block_size, blocks: BTreeMap::new(), size: shape.file_size(), inherited }
+    }
+
+    /// The block that holds `offset`, and the place in it.
+    pub fn locate(&self, offset: u64) -> Option<(PageNo, usize)> {
+        let size = self.block_size.bytes() as u64;
+        Some((PageNo(u32::try_from(offset / size + 1).ok()?), (offset % size) as usize))
+    }
+
+    pub fn truncate(&mut self, size: u64) {
+        let count = u32::try_from(size.div_ceil(self.block_size.bytes() as u64)).unwrap_or(u32::MAX);
+        self.blocks.split_off(&PageNo(count.saturating_add(1)));
+        (self.size, self.inherited) = (size, self.inherited.min(count));
+    }
+}

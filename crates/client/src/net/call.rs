@@ -1,0 +1,104 @@
+//! One request on its way, and the watch on the server that should answer it.
+//!
+//! A paused or cut-off server closes no socket, and a healthy one may keep a request for long. Probes tell
+//! the two apart.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pagefold_format::DatabaseId;
+use pagefold_protocol::frame::Frame;
+use pagefold_protocol::{Refusal, Request, Response};
+use serde::Serialize;
+
+use super::link::Link;
+use crate::Error;
+
+const PROBE_EVERY: Duration = Duration::from_millis(200);
+/// This, one probe's delay and an owner's lease add up to the time that a failover takes.
+const SUSPECT_AFTER: Duration = Duration::from_millis(400);
+/// TCP retransmits ever more rarely, so after a partition a new connection is quicker than the old one.
+const RECONNECT_AFTER: Duration = Duration::from_secs(5);
+
+/// A request that has been sent. Dropping it discards the response.
+pub struct Call {
+    pub link: Arc<Link>,
+    /// The request's length in bytes.
+    pub length: usize,
+    id: u32,
+    database: Option<DatabaseId>,
+    probe: Option<u32>,
+    next_probe: Instant,
+}
+
+/// What came of waiting.
+pub enum Progress {
+    Responded(Frame<Response>),
+    /// The server seems well, and has not responded yet.
+    Waiting,
+    /// The server seems unwell, but may still respond.
+    Suspect(String),
+    /// No response will come.
+    Broken(String),
+}
+
+impl Call {
+    /// Sends a request. If it is for the owner of a `database`, that ownership is watched too.
+    pub fn send(
+        link: Arc<Link>,
+        database: Option<DatabaseId>,
+        request: &impl Serialize,
+    ) -> Result<Self, Error> {
+        let (id, next_probe) = (link.expect(), Instant::now() + PROBE_EVERY);
+        let mut call = Self { link, length: 0, id, database, probe: None, next_probe };
+        call.length = call.link.send(id, request).map_err(|error| Error::Invalid(error.to_string()))?;
+        Ok(call)
+    }
+
+    /// Waits for at most about `slice`.
+    pub fn wait(&mut self, slice: Duration) -> Progress {
+        match self.link.receive(self.id, Instant::now() + slice.min(PROBE_EVERY / 4)) {
+            Ok(Some(frame)) => Progress::Responded(frame),
+            Ok(None) => self.watch(),
+            Err(reason) => Progress::Broken(reason),
+        }
+    }
+
+    /// The reason to give when the caller stops waiting.
+    pub fn overdue(&self) -> String {
+        format!("{} is slow to answer", self.link.address)
+    }
+
+    fn watch(&mut self) -> Progress {
+        let silence = self.link.silence();
+        if silence > RECONNECT_AFTER {
+            self.link.fail("the server does not answer");
+        }
+        if silence > SUSPECT_AFTER {
+            return Progress::Suspect(format!("{} does not answer", self.link.address));
+        }
+        match self.probe {
+            Some(id) => {
+                let Some(frame) = self.link.take(id) else { return Progress::Waiting };
+                self.link.forget(id);
+                (self.probe, self.next_probe) = (None, Instant::now() + PROBE_EVERY);
+                if let Err(Refusal::Ailing(reason)) = frame.message {
+                    return Progress::Suspect(reason);
+                }
+            }
+            None if Instant::now() >= self.next_probe => {
+                let id = *self.probe.insert(self.link.expect());
+                self.link.probed();
+                self.link.send(id, &<Request>::Probe(self.database)).expect("a probe fits in a frame");
+            }
+            None => {}
+        }
+        Progress::Waiting
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        [Some(self.id), self.probe].into_iter().flatten().for_each(|id| self.link.forget(id));
+    }
+}

@@ -1,0 +1,50 @@
+//! The bound on one operation's waits and retries.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use crate::Error;
+
+/// A longer gap between two checks means that this process was stopped. It says nothing of the cluster,
+/// and counting it would turn a commit that can be resolved at once into an unknown one.
+const LONGEST_STEP: Duration = Duration::from_secs(2);
+const FIRST_PAUSE: Duration = Duration::from_micros(500);
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+
+/// How much longer an operation may go on.
+pub struct Deadline {
+    left: Duration,
+    checked: Instant,
+    pause: Duration,
+}
+
+impl Deadline {
+    pub fn after(left: Duration) -> Self {
+        Self { left, checked: Instant::now(), pause: Duration::ZERO }
+    }
+
+    /// Brings the deadline forward.
+    pub fn shorten(&mut self, most: Duration) {
+        self.left = self.left.min(most);
+    }
+
+    pub fn passed(&mut self) -> bool {
+        let now = Instant::now();
+        self.left = self.left.saturating_sub((now - self.checked).min(LONGEST_STEP));
+        self.checked = now;
+        self.left.is_zero()
+    }
+
+    /// Pauses before another try, a little longer each time, or gives up for `reason`.
+    pub fn retry(&mut self, reason: &str) -> Result<(), Error> {
+        if self.passed() {
+            let advice = "check PAGEFOLD_URL and `pagefold status`";
+            return Err(Error::Unavailable(format!(
+                "the cluster did not serve in time ({reason}); {advice}"
+            )));
+        }
+        thread::sleep(self.pause);
+        self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+        Ok(())
+    }
+}

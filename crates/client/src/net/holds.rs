@@ -1,0 +1,79 @@
+//! Keeping open snapshots pinned.
+//!
+//! An owner lets go of a pin that is not renewed, and a new owner has none. An application may sit inside a
+//! transaction for hours without calling us, so this takes the client's only background thread.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, Weak};
+use std::thread;
+use std::time::Duration;
+
+use pagefold_format::Version;
+use pagefold_protocol::Handle;
+
+use super::route::Route;
+use super::{Network, Remote};
+use crate::lock;
+
+const RENEW_EVERY: Duration = Duration::from_secs(2);
+
+/// The snapshots that a process has open.
+pub struct Holds {
+    network: Weak<Network>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    open: HashMap<Handle, Hold>,
+    running: bool,
+}
+
+#[derive(Clone)]
+struct Hold {
+    route: Arc<Route>,
+    snapshot: Version,
+    /// Whether it has lasted through one round. Short transactions never cost a message.
+    old: bool,
+}
+
+impl Holds {
+    pub fn new(network: Weak<Network>) -> Self {
+        Self { network, state: Mutex::default() }
+    }
+
+    pub fn set(&self, handle: Handle, route: &Arc<Route>, snapshot: Option<Version>) {
+        let mut state = lock(&self.state);
+        let Some(snapshot) = snapshot else {
+            state.open.remove(&handle);
+            return;
+        };
+        state.open.insert(handle, Hold { route: route.clone(), snapshot, old: false });
+        if !state.running {
+            let network = self.network.clone();
+            state.running = thread::Builder::new().name("pagefold".into()).spawn(|| run(network)).is_ok();
+        }
+    }
+
+    /// The holds to renew, or `None` if there are none at all and the thread should end.
+    fn due(&self) -> Option<Vec<(Handle, Hold)>> {
+        let mut state = lock(&self.state);
+        state.running = !state.open.is_empty();
+        let due =
+            state.open.iter().filter(|(_, hold)| hold.old).map(|(handle, hold)| (*handle, hold.clone()));
+        let due = due.collect();
+        state.open.values_mut().for_each(|hold| hold.old = true);
+        state.running.then_some(due)
+    }
+}
+
+fn run(network: Weak<Network>) {
+    loop {
+        thread::sleep(RENEW_EVERY);
+        let Some(network) = network.upgrade() else { return };
+        let Some(due) = network.holds.due() else { return };
+        for (handle, hold) in due {
+            Remote::renew(network.clone(), hold.route, handle, hold.snapshot);
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! One socket to one server, shared by all of a process's threads.
+//!
+//! No thread is set aside for reading. One of the threads that wait for a response reads the socket, hands
+//! the others theirs, and passes the job on when it has its own. A lone caller never changes threads.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::{Shutdown, TcpStream, ToSocketAddrs};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, MutexGuard};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use pagefold_protocol::Response;
+use pagefold_protocol::frame::{self, Decoder, Frame, FrameError};
+use serde::Serialize;
+
+use crate::lock;
+
+/// The longest that one read blocks. It is fixed, because changing it would cost a system call.
+const READ_SLICE: Duration = Duration::from_millis(10);
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(700);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A connection to a server. Once broken it stays broken.
+pub struct Link {
+    pub address: String,
+    socket: TcpStream,
+    writing: Mutex<()>,
+    state: Mutex<State>,
+    broken: AtomicBool,
+}
+
+struct State {
+    /// Absent while a thread is reading.
+    decoder: Option<Decoder>,
+    calls: BTreeMap<u32, Slot>,
+    last_id: u32,
+    /// When the first probe was sent since anything was last heard.
+    probed: Option<Instant>,
+    failure: Option<String>,
+}
+
+#[derive(Default)]
+struct Slot {
+    response: Option<Frame<Response>>,
+    sleeper: Option<Thread>,
+}
+
+impl Link {
+    pub fn connect(address: &str) -> Result<Self, String> {
+        let socket = open(address).map_err(|error| format!("cannot connect to {address}: {error}"))?;
+        let decoder = Some(Decoder::default());
+        let state = State { decoder, calls: BTreeMap::new(), last_id: 0, probed: None, failure: None };
+        Ok(Self {
+            address: address.into(),
+            socket,
+            writing: Mutex::new(()),
+            state: Mutex::new(state),
+            broken: AtomicBool::new(false),
+        })
+    }
+
+    pub fn is_broken(&self) -> bool {
+        self.broken.load(Ordering::Relaxed)
+    }
+
+    /// Makes room for a response, and returns its id. Follow it with [`Link::forget`].
+    pub fn expect(&self) -> u32 {
+        let mut state = lock(&self.state);
+        let id = state.last_id.checked_add(1).unwrap_or(frame::ONE_WAY + 1);
+        state.last_id = id;
+        state.calls.insert(id, Slot::default());
+        id
+    }
+
+    pub fn forget(&self, id: u32) {
+        lock(&self.state).calls.remove(&id);
+    }
+
+    /// Sends a request, and returns its length. If the socket fails, whoever waits will be told.
+    pub fn send(&self, id: u32, request: &impl Serialize) -> Result<usize, FrameError> {
+        let frame = frame::encode(id, request)?;
+        let _writing = lock(&self.writing);
+        if let Err(error) = (&self.socket).write_all(&frame) {
+            self.fail(&error.to_string());
+        }
+        Ok(frame.len())
+    }
+
+    /// Waits for a response until `until`, or up to one read's slice longer.
+    pub fn receive(&self, id: u32, until: Instant) -> Result<Option<Frame<Response>>, String> {
+        let mut state = lock(&self.state);
+        let result = loop {
+            if let Some(response) = state.take(id) {
+                break Ok(Some(response));
+            }
+            if let Some(failure) = &state.failure {
+                break Err(failure.clone());
+            }
+            let left = until.saturating_duration_since(Instant::now());
+            if left.is_zero() {
+                break Ok(None);
+            }
+            if let Some(decoder) = state.decoder.take() {
+                drop(state);
+                state = self.read(decoder);
+            } else {
+                state.calls.entry(id).or_default().sleeper = Some(thread::current());
+                drop(state);
+                thread::park_timeout(left);
+                state = lock(&self.state);
+                state.calls.entry(id).or_default().sleeper = None;
+            }
+        };
+        if state.decoder.is_some()
+            && let Some(next_reader) = state.calls.values_mut().find_map(|slot| slot.sleeper.take())
+        {
+            next_reader.unpark();
+        }
+        result
+    }
+
+    /// A response, if it has already been read.
+    pub fn take(&self, id: u32) -> Option<Frame<Response>> {
+        lock(&self.state).take(id)
+    }
+
+    /// Notes that the server has been asked something that it should answer at once.
+    pub fn probed(&self) {
+        lock(&self.state).probed.get_or_insert_with(Instant::now);
+    }
+
+    /// How long the server has said nothing at all since it was probed.
+    pub fn silence(&self) -> Duration {
+        lock(&self.state).probed.map_or(Duration::ZERO, |probed| probed.elapsed())
+    }
+
+    /// Breaks the link, and tells everyone who waits on it.
+    pub fn fail(&self, reason: &str) {
+        self.broken.store(true, Ordering::Relaxed);
+        // An error means that it is closed already.
+        let _ = self.socket.shutdown(Shutdown::Both);
+        let mut state = lock(&self.state);
+        state.failure.get_or_insert_with(|| format!("lost the connection to {}: {reason}", self.address));
+        state.calls.values_mut().filter_map(|slot| slot.sleeper.take()).for_each(|thread| thread.unpark());
+    }
+
+    /// Reads once, hands out what arrived, and gives the decoder back.
+    fn read(&self, mut decoder: Decoder) -> MutexGuard<'_, State> {
+        let quiet = [ErrorKind::WouldBlock, ErrorKind::TimedOut, ErrorKind::Interrupted];
+        let mut heard = false;
+        match (&self.socket).read(decoder.space()) {
+            Ok(0) => self.fail("the server closed it"),
+            Ok(count) => {
+                heard = true;
+                decoder.filled(count);
+                if let Err(error) = self.deliver(&mut decoder) {
+                    self.fail(&error.to_string());
+                }
+            }
+            Err(error) if quiet.contains(&error.kind()) => {}
+            Err(error) => self.fail(&error.to_string()),
+        }
+        let mut state = lock(&self.state);
+        state.probed = state.probed.filter(|_| !heard);
+        state.decoder = Some(decoder);
+        state
+    }
+
+    fn deliver(&self, decoder: &mut Decoder) -> Result<(), FrameError> {
+        while let Some(frame) = decoder.frame()? {
+            let sleeper = lock(&self.state).calls.get_mut(&frame.id).and_then(|slot| {
+                slot.response = Some(frame);
+                slot.sleeper.take()
+            });
+            if let Some(thread) = sleeper {
+                thread.unpark();
+            }
+        }
+        Ok(())
+    }
+}
+
+impl State {
+    fn take(&mut self, id: u32) -> Option<Frame<Response>> {
+        self.calls.get_mut(&id)?.response.take()
+    }
+}
+
+fn open(address: &str) -> io::Result<TcpStream> {
+    let mut result = Err(io::Error::other("the name has no address"));
+    for address in address.to_socket_addrs()? {
+        result = result.or_else(|_| TcpStream::connect_timeout(&address, CONNECT_TIMEOUT));
+    }
+    let mut socket = result?;
+    socket.set_nodelay(true)?;
+    socket.set_read_timeout(Some(READ_SLICE))?;
+    socket.set_write_timeout(Some(WRITE_TIMEOUT))?;
+    socket.write_all(&frame::GREETING)?;
+    Ok(socket)
+}

@@ -1,0 +1,16 @@
+//! Getting a message to a database's owner, wherever that is now.
+//!
+//! A [`Remote`] is one connection's line to its database. It follows a `Route`, which the process shares,
+//! to a `Link`, the process's one socket to that server.
+
+mod call;
+mod deadline;
+mod holds;
+mod link;
+mod network;
+mod remote;
+mod route;
+
+pub use deadline::Deadline;
+pub use network::Network;
+pub use remote::{Outcome, Remote};

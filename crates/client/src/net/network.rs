@@ -1,0 +1,185 @@
+//! The servers that a process knows of, and its links to them.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use pagefold_protocol::admin::{self, Cluster};
+use pagefold_protocol::{Answer, Handle, Name, Refusal, Request, Response};
+
+use super::Deadline;
+use super::call::{Call, Progress};
+use super::holds::Holds;
+use super::link::Link;
+use super::route::Route;
+use crate::{Error, lock};
+
+/// How many servers to remember, beyond those of the URL.
+const MAX_LEARNED: usize = 16;
+/// How long a server that failed is passed over.
+const SUSPECT_FOR: Duration = Duration::from_secs(5);
+/// A cluster that has never been reached is more likely misnamed than restarting.
+const FIRST_CONTACT: Duration = Duration::from_secs(2);
+
+/// One process's view of the cluster.
+pub struct Network {
+    pub timeout: Duration,
+    pub(super) holds: Holds,
+    links: Mutex<HashMap<String, Arc<Link>>>,
+    servers: Mutex<Servers>,
+    routes: Mutex<HashMap<Name, Arc<Route>>>,
+    handles: AtomicU32,
+    reached: AtomicBool,
+}
+
+struct Servers {
+    seeds: Vec<String>,
+    /// Those to ask, best first. One that fails goes to the back.
+    queue: VecDeque<String>,
+    suspects: HashMap<String, Instant>,
+}
+
+impl Network {
+    pub fn new(seeds: Vec<String>, timeout: Duration) -> Arc<Self> {
+        let mut queue = VecDeque::from(seeds.clone());
+        // Processes with one URL should not all start with one server.
+        queue.rotate_left(std::process::id() as usize % seeds.len());
+        Arc::new_cyclic(|network| Self {
+            timeout,
+            holds: Holds::new(network.clone()),
+            links: Mutex::default(),
+            servers: Mutex::new(Servers { seeds, queue, suspects: HashMap::new() }),
+            routes: Mutex::default(),
+            handles: AtomicU32::new(0),
+            reached: AtomicBool::new(false),
+        })
+    }
+
+    pub fn deadline(&self) -> Deadline {
+        Deadline::after(self.timeout)
+    }
+
+    /// Asks whichever server will answer.
+    pub fn ask_any(&self, request: Cluster) -> Result<Result<admin::Answer, Refusal>, Error> {
+        let (request, mut deadline) = (Request::Cluster(request), self.deadline());
+        loop {
+            match self.ask_at(&self.any_server(), &request, &mut deadline) {
+                Ok(Ok(Answer::Admin(answer))) => return Ok(Ok(answer)),
+                Ok(Ok(_)) => return Err(Error::unexpected_answer()),
+                Ok(Err(refusal)) => return Ok(Err(refusal)),
+                Err(reason) => deadline.retry(&reason)?,
+            }
+        }
+    }
+
+    /// Asks one server something that is safe to repeat. An error means that another may do better.
+    pub fn ask_at(
+        &self,
+        address: &str,
+        request: &Request,
+        deadline: &mut Deadline,
+    ) -> Result<Response, String> {
+        let link = self.link(address).inspect_err(|_| {
+            if !self.reached.load(Ordering::Relaxed) {
+                deadline.shorten(FIRST_CONTACT);
+            }
+        })?;
+        let mut call = Call::send(link, None, request).map_err(|error| error.to_string())?;
+        let reason = loop {
+            match call.wait(self.timeout) {
+                Progress::Responded(frame) => {
+                    self.reached.store(true, Ordering::Relaxed);
+                    match frame.message {
+                        Err(Refusal::Later(reason) | Refusal::Ailing(reason)) => break reason,
+                        Err(refusal @ Refusal::Abandoned) => break refusal.to_string(),
+                        response => {
+                            self.trust(address);
+                            return Ok(response);
+                        }
+                    }
+                }
+                Progress::Suspect(reason) | Progress::Broken(reason) => break reason,
+                Progress::Waiting if deadline.passed() => break call.overdue(),
+                Progress::Waiting => {}
+            }
+        };
+        self.suspect(address);
+        Err(reason)
+    }
+
+    /// The route to a database, and whether it was remembered and so may be to a dropped one.
+    pub(super) fn route(&self, name: &Name, create: bool) -> Result<(Arc<Route>, bool), Error> {
+        if let Some(route) = lock(&self.routes).get(name) {
+            return Ok((route.clone(), true));
+        }
+        let answer = self.ask_any(Cluster::Open { name: name.clone(), create })?;
+        let admin::Answer::Opened(id, directions) = answer.map_err(|why| Error::refused(why, name))? else {
+            return Err(Error::unexpected_answer());
+        };
+        self.learn(directions.others);
+        let route = Arc::new(Route::new(name.clone(), id, directions.destination));
+        lock(&self.routes).insert(name.clone(), route.clone());
+        Ok((route, false))
+    }
+
+    /// Forgets a database that no longer exists, so that its name is looked up again.
+    pub(super) fn forget(&self, route: &Route) {
+        let mut routes = lock(&self.routes);
+        if routes.get(&route.name).is_some_and(|known| known.id == route.id) {
+            routes.remove(&route.name);
+        }
+    }
+
+    pub(super) fn handle(&self) -> Handle {
+        Handle(self.handles.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// The link to a server, connected afresh if need be.
+    pub(super) fn link(&self, address: &str) -> Result<Arc<Link>, String> {
+        if let Some(link) = lock(&self.links).get(address).filter(|link| !link.is_broken()) {
+            return Ok(link.clone());
+        }
+        let link = Link::connect(address).inspect_err(|_| self.suspect(address))?;
+        let mut links = lock(&self.links);
+        links.retain(|_, link| !link.is_broken());
+        Ok(links.entry(address.into()).or_insert_with(|| Arc::new(link)).clone())
+    }
+
+    /// The server that has gone longest without failing.
+    pub(super) fn any_server(&self) -> String {
+        lock(&self.servers).queue[0].clone()
+    }
+
+    pub(super) fn learn(&self, addresses: Vec<String>) {
+        let Servers { seeds, queue, .. } = &mut *lock(&self.servers);
+        for address in addresses.into_iter().take(MAX_LEARNED) {
+            if queue.contains(&address) {
+                continue;
+            }
+            if queue.len() >= seeds.len() + MAX_LEARNED
+                && let Some(worst) = queue.iter().rposition(|known| !seeds.contains(known))
+            {
+                queue.remove(worst);
+            }
+            queue.insert(1, address);
+        }
+    }
+
+    pub(super) fn suspect(&self, address: &str) {
+        let mut servers = lock(&self.servers);
+        servers.suspects.insert(address.into(), Instant::now());
+        servers.queue.make_contiguous().sort_by_key(|known| known == address);
+    }
+
+    /// The servers that have failed lately.
+    pub(super) fn suspects(&self) -> Vec<String> {
+        let mut servers = lock(&self.servers);
+        servers.suspects.retain(|_, since| since.elapsed() < SUSPECT_FOR);
+        servers.suspects.keys().cloned().collect()
+    }
+
+    fn trust(&self, address: &str) {
+        lock(&self.servers).suspects.remove(address);
+    }
+}

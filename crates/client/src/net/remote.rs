@@ -1,0 +1,211 @@
+//! One connection's line to its database's owner.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagefold_format::{DatabaseId, Version};
+use pagefold_protocol::admin::Manage;
+use pagefold_protocol::{Answer, Handle, Name, Refusal, Request, frame, transaction};
+
+use super::call::{Call, Progress};
+use super::route::Route;
+use super::{Deadline, Network};
+use crate::Error;
+
+/// What a line has carried.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub round_trips: u64,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+}
+
+/// How a request ended, sorted by what the caller should do.
+pub enum Outcome<A = transaction::Answer> {
+    Answered(A),
+    /// It had no effect, and may be sent again.
+    Again(String),
+    /// It may have had its effect, or may yet.
+    Lost(String),
+    /// It had no effect, and sending it again will not help.
+    Failed(Error),
+}
+
+/// Sends requests to whoever owns one database.
+pub struct Remote {
+    pub traffic: Traffic,
+    network: Arc<Network>,
+    route: Arc<Route>,
+    handle: Handle,
+}
+
+impl Remote {
+    /// Finds a database by name, and does `first` with it.
+    ///
+    /// A name is looked up once for each process, which keeps the catalog off the path of applications that
+    /// connect for every transaction. If `first` finds that database gone, the name is looked up again.
+    pub fn open<T>(
+        network: &Arc<Network>,
+        name: &Name,
+        create: bool,
+        mut first: impl FnMut(Self) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let line = |route| Self {
+            traffic: Traffic::default(),
+            network: network.clone(),
+            route,
+            handle: network.handle(),
+        };
+        let (route, remembered) = network.route(name, create)?;
+        match first(line(route)) {
+            Err(Error::NotFound(_)) if remembered => first(line(network.route(name, create)?.0)),
+            result => result,
+        }
+    }
+
+    /// A line to the same database for a forked child.
+    pub fn reopen(&self, network: &Arc<Network>) -> Self {
+        let route = Arc::new(Route::unknown(self.route.name.clone(), self.route.id));
+        Self { traffic: self.traffic, network: network.clone(), route, handle: network.handle() }
+    }
+
+    pub fn database(&self) -> DatabaseId {
+        self.route.id
+    }
+
+    /// Sends a request that is safe to repeat until it is answered.
+    pub fn ask(&mut self, request: &transaction::Request) -> Result<transaction::Answer, Error> {
+        self.ask_until(request, &mut self.network.deadline())
+    }
+
+    /// As [`Remote::ask`], with a deadline of the caller's.
+    pub fn ask_until(
+        &mut self,
+        request: &transaction::Request,
+        deadline: &mut Deadline,
+    ) -> Result<transaction::Answer, Error> {
+        loop {
+            match self.ask_once(request, deadline) {
+                Outcome::Answered(answer) => return Ok(answer),
+                Outcome::Again(reason) | Outcome::Lost(reason) => deadline.retry(&reason)?,
+                Outcome::Failed(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Sends a request once, and waits for it until the deadline.
+    pub fn ask_once(&mut self, request: &transaction::Request, deadline: &mut Deadline) -> Outcome {
+        let call = self.send(request, deadline);
+        self.finish(call, deadline).of_transaction()
+    }
+
+    /// Finds the owner and sends it a request. After an error nothing was sent.
+    pub fn send(&mut self, request: &transaction::Request, deadline: &mut Deadline) -> Result<Call, Error> {
+        self.send_any(&Request::Transaction(self.route.id, self.handle, request), deadline)
+    }
+
+    /// Waits for at most about `slice`, unless the owner has to be replaced. `None` if the call goes on.
+    #[expect(dead_code, reason = "plain page checks never wait for a turn")]
+    pub fn wait(&mut self, call: &mut Call, slice: Duration) -> Option<Outcome> {
+        self.wait_any(call, slice).map(Outcome::of_transaction)
+    }
+
+    /// Sends a request that needs no answer. It is dropped if there is no link to the owner.
+    pub fn tell(&mut self, request: &transaction::Request) {
+        if let Some(link) = self.route.current() {
+            let request = Request::Transaction(self.route.id, self.handle, request);
+            self.traffic.bytes_sent += link.send(frame::ONE_WAY, &request).unwrap_or(0) as u64;
+        }
+    }
+
+    /// Has the owner look after the database, with one deadline for finding it and one for the work.
+    pub fn manage(&mut self, request: Manage, finding: &mut Deadline, mut work: Deadline) -> Outcome<Answer> {
+        let call = self.send_any(&Request::Manage(self.route.id, request), finding);
+        self.finish(call, &mut work)
+    }
+
+    /// Keeps a snapshot pinned in the background, under any owner, until it is replaced or `None`.
+    pub fn hold(&self, snapshot: Option<Version>) {
+        self.network.holds.set(self.handle, &self.route, snapshot);
+    }
+
+    /// Pins a snapshot at the owner once more, for a [`Remote::hold`].
+    pub(super) fn renew(network: Arc<Network>, route: Arc<Route>, handle: Handle, snapshot: Version) {
+        let (request, mut deadline) =
+            (Request::Hold(route.id, handle, snapshot), Deadline::after(Duration::from_secs(4)));
+        let mut remote = Self { traffic: Traffic::default(), network, route, handle };
+        while let call = remote.send_any(&request, &mut deadline)
+            && let Outcome::Again(reason) | Outcome::Lost(reason) = remote.finish(call, &mut deadline)
+            && deadline.retry(&reason).is_ok()
+        {}
+    }
+
+    fn finish(&mut self, call: Result<Call, Error>, deadline: &mut Deadline) -> Outcome<Answer> {
+        let mut call = match call {
+            Ok(call) => call,
+            Err(error) => return Outcome::Failed(error),
+        };
+        loop {
+            if let Some(outcome) = self.wait_any(&mut call, self.network.timeout) {
+                return outcome;
+            }
+            if deadline.passed() {
+                return Outcome::Lost(call.overdue());
+            }
+        }
+    }
+
+    fn send_any(
+        &mut self,
+        request: &Request<&transaction::Request>,
+        deadline: &mut Deadline,
+    ) -> Result<Call, Error> {
+        let call = Call::send(self.route.link(&self.network, deadline)?, Some(self.route.id), request)?;
+        self.traffic.round_trips += 1;
+        self.traffic.bytes_sent += call.length as u64;
+        Ok(call)
+    }
+
+    fn wait_any(&mut self, call: &mut Call, slice: Duration) -> Option<Outcome<Answer>> {
+        let frame = match call.wait(slice) {
+            Progress::Responded(frame) => frame,
+            Progress::Waiting => return None,
+            Progress::Broken(reason) => return Some(Outcome::Lost(reason)),
+            Progress::Suspect(reason) => {
+                return self.route.replace(&self.network, &call.link).then_some(Outcome::Lost(reason));
+            }
+        };
+        self.traffic.bytes_received += frame.length as u64;
+        Some(match frame.message {
+            Ok(answer) => Outcome::Answered(answer),
+            Err(Refusal::Later(reason)) => Outcome::Again(reason),
+            Err(Refusal::Ailing(reason)) => {
+                self.route.replace(&self.network, &call.link);
+                Outcome::Again(reason)
+            }
+            Err(refusal @ Refusal::NotOwner) => {
+                self.route.disown(&call.link);
+                Outcome::Again(refusal.to_string())
+            }
+            Err(refusal @ Refusal::Abandoned) => Outcome::Lost(refusal.to_string()),
+            Err(refusal) => {
+                if refusal == Refusal::NoDatabase {
+                    self.network.forget(&self.route);
+                }
+                Outcome::Failed(Error::refused(refusal, &self.route.name))
+            }
+        })
+    }
+}
+
+impl Outcome<Answer> {
+    fn of_transaction(self) -> Outcome {
+        match self {
+            Self::Answered(Answer::Transaction(answer)) => Outcome::Answered(answer),
+            Self::Answered(_) => Outcome::Lost(Error::unexpected_answer().to_string()),
+            Self::Again(reason) => Outcome::Again(reason),
+            Self::Lost(reason) => Outcome::Lost(reason),
+            Self::Failed(error) => Outcome::Failed(error),
+        }
+    }
+}

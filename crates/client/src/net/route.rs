@@ -1,0 +1,127 @@
+//! Finding a database's owner, and finding it again.
+
+use std::sync::{Arc, Mutex};
+
+use pagefold_format::DatabaseId;
+use pagefold_protocol::admin::{self, Cluster, Destination};
+use pagefold_protocol::{Answer, Name, Request};
+
+use super::link::Link;
+use super::{Deadline, Network};
+use crate::{Error, lock};
+
+/// Where one database is, as far as this process knows.
+pub struct Route {
+    pub name: Name,
+    pub id: DatabaseId,
+    step: Mutex<Step>,
+}
+
+/// The next thing to do to reach the owner.
+#[derive(Clone)]
+enum Step {
+    Use(Arc<Link>),
+    Follow(Destination),
+    /// Ask this server, or any.
+    Ask(Option<String>),
+}
+
+impl Route {
+    pub fn new(name: Name, id: DatabaseId, destination: Destination) -> Self {
+        Self { name, id, step: Mutex::new(Step::Follow(destination)) }
+    }
+
+    pub fn unknown(name: Name, id: DatabaseId) -> Self {
+        Self { name, id, step: Mutex::new(Step::Ask(None)) }
+    }
+
+    /// The link to the owner, if there is one already.
+    pub fn current(&self) -> Option<Arc<Link>> {
+        match &*lock(&self.step) {
+            Step::Use(link) if !link.is_broken() => Some(link.clone()),
+            _ => None,
+        }
+    }
+
+    /// The link to the owner.
+    pub fn link(&self, network: &Network, deadline: &mut Deadline) -> Result<Arc<Link>, Error> {
+        loop {
+            if let Some(link) = self.current() {
+                return Ok(link);
+            }
+            let step = lock(&self.step).clone();
+            let mut ask = |server: &str, chosen| self.ask(network, server, chosen, deadline);
+            let next = match step {
+                Step::Use(broken) => network.link(&broken.address).map(Step::Use),
+                Step::Follow(Destination::Owner(owner)) => network.link(&owner).map(Step::Use),
+                Step::Follow(Destination::Candidate(server)) => ask(&server, true)?.map(Step::Follow),
+                Step::Ask(server) => {
+                    ask(&server.unwrap_or_else(|| network.any_server()), false)?.map(Step::Follow)
+                }
+            };
+            *lock(&self.step) = next.clone().unwrap_or(Step::Ask(None));
+            match next {
+                Ok(Step::Use(link)) => return Ok(link),
+                Ok(_) if !deadline.passed() => {}
+                Ok(_) => deadline.retry("the database has no owner")?,
+                Err(reason) => deadline.retry(&reason)?,
+            }
+        }
+    }
+
+    /// Notes that the server on `link` does not own the database. It will know who does.
+    pub fn disown(&self, link: &Arc<Link>) {
+        self.leave(link, Step::Ask(Some(link.address.clone())));
+    }
+
+    /// Has another server look into the owner on `link`, which seems unwell, and says if it was replaced.
+    /// That takes until the owner next renews its lease, or until the lease has run out.
+    pub fn replace(&self, network: &Network, link: &Arc<Link>) -> bool {
+        network.suspect(&link.address);
+        if self.current().is_none_or(|current| current.address != link.address) {
+            return true;
+        }
+        let server = network.any_server();
+        if server == link.address {
+            return false;
+        }
+        match self.ask(network, &server, false, &mut network.deadline()) {
+            Ok(Ok(Destination::Owner(owner))) if owner == link.address => return false,
+            Ok(Ok(destination)) => self.leave(link, Step::Follow(destination)),
+            Ok(Err(_)) => return false,
+            Err(_) => self.leave(link, Step::Ask(None)),
+        }
+        true
+    }
+
+    /// Stops using `link`, unless another thread already has.
+    fn leave(&self, link: &Arc<Link>, next: Step) {
+        let mut step = lock(&self.step);
+        if matches!(&*step, Step::Use(current) if current.address == link.address) {
+            *step = next;
+        }
+    }
+
+    /// The inner error is the server's failure, and the outer one is final.
+    fn ask(
+        &self,
+        network: &Network,
+        server: &str,
+        chosen: bool,
+        deadline: &mut Deadline,
+    ) -> Result<Result<Destination, String>, Error> {
+        let request = Cluster::Route { database: self.id, suspects: network.suspects(), chosen };
+        match network.ask_at(server, &Request::Cluster(request), deadline) {
+            Ok(Ok(Answer::Admin(admin::Answer::Routed(directions)))) => {
+                network.learn(directions.others);
+                Ok(Ok(directions.destination))
+            }
+            Ok(Ok(_)) => Err(Error::unexpected_answer()),
+            Ok(Err(refusal)) => {
+                network.forget(self);
+                Err(Error::refused(refusal, &self.name))
+            }
+            Err(reason) => Ok(Err(reason)),
+        }
+    }
+}

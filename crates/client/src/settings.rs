@@ -1,0 +1,77 @@
+//! Where the cluster is, and how much memory and time to spend on it.
+
+use std::env;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+
+use crate::Error;
+
+const DEFAULT_URL: &str = "pagefold://127.0.0.1:7433";
+const DEFAULT_PORT: u16 = 7433;
+
+/// A client's settings. It has no `Debug`, which would print the token.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Settings {
+    /// One or more servers, as in `pagefold://a:7433,b:7433`.
+    pub url: String,
+    /// The access token.
+    pub token: Option<String>,
+    /// The size of the page cache.
+    pub cache_bytes: u64,
+    /// How long one request may wait for the cluster. A commit in doubt gets three times as long again.
+    pub timeout: Duration,
+}
+
+impl Settings {
+    /// The default settings for the cluster at `url`.
+    pub fn new(url: &str) -> Self {
+        Self { url: url.into(), token: None, cache_bytes: 256_000_000, timeout: Duration::from_secs(20) }
+    }
+
+    /// Reads `PAGEFOLD_URL`, `PAGEFOLD_TOKEN`, `PAGEFOLD_CACHE` and `PAGEFOLD_TIMEOUT`.
+    pub fn from_env() -> Result<Self, Error> {
+        let variable = |name| env::var(name).ok().filter(|value| !value.is_empty());
+        let mut settings = Self::new(variable("PAGEFOLD_URL").as_deref().unwrap_or(DEFAULT_URL));
+        settings.token = variable("PAGEFOLD_TOKEN");
+        if let Some(text) = variable("PAGEFOLD_CACHE") {
+            let wrong = |_| Error::Invalid(format!("PAGEFOLD_CACHE is {text:?}; give a size such as 256MB"));
+            settings.cache_bytes = text.parse::<ByteSize>().map_err(wrong)?.as_u64();
+        }
+        if let Some(text) = variable("PAGEFOLD_TIMEOUT") {
+            let wrong = || Error::Invalid(format!("PAGEFOLD_TIMEOUT is {text:?}; give seconds, such as 20s"));
+            let seconds: u32 = text.trim_end_matches('s').parse().map_err(|_| wrong())?;
+            settings.timeout = Duration::from_secs(seconds.max(1).into());
+        }
+        Ok(settings)
+    }
+
+    /// The URL's servers, each as `host:port`.
+    pub(crate) fn servers(&self) -> Result<Vec<String>, Error> {
+        let wrong =
+            || Error::Invalid(format!("{:?} is not a URL like pagefold://host:7433,other:7433", self.url));
+        let server = |part: &str| {
+            let part = part.trim().trim_start_matches("pagefold://").trim_end_matches('/');
+            let (host, port) = match part.rsplit_once(':').filter(|_| !part.ends_with(']')) {
+                Some((host, port)) => (host, port.parse().ok()?),
+                None => (part, DEFAULT_PORT),
+            };
+            (!host.is_empty() && !host.contains('/')).then(|| format!("{host}:{port}"))
+        };
+        self.url.split(',').map(|part| server(part).ok_or_else(wrong)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_url_names_one_or_more_servers() {
+        let servers = |url| Settings::new(url).servers();
+        assert_eq!(servers("pagefold://a:1,b,pagefold://[::1]/").unwrap(), ["a:1", "b:7433", "[::1]:7433"]);
+        for wrong in ["", "http://a:1", "pagefold://a:port", "pagefold://a:1,,b:2", "pagefold://a:1/shop"] {
+            assert!(matches!(servers(wrong), Err(Error::Invalid(_))), "{wrong}");
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! How messages are laid on a byte stream.
+//!
+//! Each side first sends [`GREETING`], without waiting for the other's. Frames follow: the body's length
+//! and a request id, each four bytes in little-endian order, and then the body in postcard's encoding.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The protocol's version. Peers must agree on it.
+pub const VERSION: u8 = 1;
+
+/// What each side sends first.
+pub const GREETING: [u8; 9] = [b'p', b'a', b'g', b'e', b'f', b'o', b'l', b'd', VERSION];
+
+/// The longest body.
+pub const MAX_BODY: usize = 16 << 20;
+
+/// The id of a request that wants no response.
+pub const ONE_WAY: u32 = 0;
+
+const HEADER: usize = 8;
+/// What an idle connection keeps for reading.
+const IDLE_BUFFER: usize = 16 << 10;
+/// A connection that carries large frames keeps this much, rather than allocate for each.
+const BUSY_BUFFER: usize = 2 << 20;
+
+/// Why a stream cannot be understood. The connection must be closed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FrameError {
+    /// The greeting is not Pagefold's.
+    #[error("the other side is not Pagefold; check the address and port")]
+    Stranger,
+    /// The greeting names another version.
+    #[error("the other side speaks protocol version {0} and this one {VERSION}; upgrade the older")]
+    Version(u8),
+    /// A body is over the limit.
+    #[error("a message of {0} bytes is over the limit of {MAX_BODY}")]
+    Oversized(usize),
+    /// A body is not a message.
+    #[error("a message is malformed: {0}")]
+    Malformed(#[from] postcard::Error),
+}
+
+/// Makes one frame.
+pub fn encode(id: u32, message: &impl Serialize) -> Result<Vec<u8>, FrameError> {
+    let mut frame = Vec::with_capacity(512);
+    frame.resize(HEADER, 0);
+    postcard::to_io(message, &mut frame)?;
+    let length = frame.len() - HEADER;
+    if length > MAX_BODY {
+        return Err(FrameError::Oversized(length));
+    }
+    frame[..4].copy_from_slice(&(length as u32).to_le_bytes());
+    frame[4..HEADER].copy_from_slice(&id.to_le_bytes());
+    Ok(frame)
+}
+
+/// One message that was received.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Frame<T> {
+    /// The request's id.
+    pub id: u32,
+    /// How many bytes it took.
+    pub length: usize,
+    /// The message.
+    pub message: T,
+}
+
+/// Cuts a stream into frames. Its buffer grows with the bytes that arrive, not with what a header claims.
+#[derive(Debug, Default)]
+pub struct Decoder {
+    buffer: Vec<u8>,
+    start: usize,
+    end: usize,
+    greeted: bool,
+}
+
+impl Decoder {
+    /// Where to put the next bytes. Follow it with [`Decoder::filled`].
+    pub fn space(&mut self) -> &mut [u8] {
+        if self.start > 0 {
+            self.buffer.copy_within(self.start..self.end, 0);
+            (self.start, self.end) = (0, self.end - self.start);
+        }
+        if self.end == self.buffer.len() {
+            self.buffer.resize(IDLE_BUFFER.max(2 * self.end), 0);
+        } else if self.end == 0 && self.buffer.len() > BUSY_BUFFER {
+            self.buffer = vec![0; IDLE_BUFFER];
+        }
+        &mut self.buffer[self.end..]
+    }
+
+    /// Says how many bytes were put in [`Decoder::space`].
+    pub fn filled(&mut self, count: usize) {
+        self.end += count;
+    }
+
+    /// The next frame, if all of it has arrived.
+    pub fn frame<T: DeserializeOwned>(&mut self) -> Result<Option<Frame<T>>, FrameError> {
+        if !self.greeted && !self.greeting()? {
+            return Ok(None);
+        }
+        let Some((&[a, b, c, d, id @ ..], rest)) =
+            self.buffer[self.start..self.end].split_first_chunk::<HEADER>()
+        else {
+            return Ok(None);
+        };
+        let length = u32::from_le_bytes([a, b, c, d]) as usize;
+        if length > MAX_BODY {
+            return Err(FrameError::Oversized(length));
+        }
+        let Some(body) = rest.get(..length) else { return Ok(None) };
+        let message = postcard::from_bytes(body)?;
+        self.start += HEADER + length;
+        Ok(Some(Frame { id: u32::from_le_bytes(id), length: HEADER + length, message }))
+    }
+
+    fn greeting(&mut self) -> Result<bool, FrameError> {
+        let Some(&[ref magic @ .., version]) = self.buffer[..self.end].first_chunk::<{ GREETING.len() }>()
+        else {
+            return Ok(false);
+        };
+        if !GREETING.starts_with(magic) {
+            return Err(FrameError::Stranger);
+        }
+        if version != VERSION {
+            return Err(FrameError::Version(version));
+        }
+        (self.start, self.greeted) = (GREETING.len(), true);
+        Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{Request, Response};
+
+    fn decode<T: DeserializeOwned>(mut stream: &[u8], step: usize) -> Result<Vec<T>, FrameError> {
+        let (mut decoder, mut messages) = (Decoder::default(), Vec::new());
+        while !stream.is_empty() {
+            let space = decoder.space();
+            let count = step.min(space.len()).min(stream.len());
+            space[..count].copy_from_slice(stream.split_off(..count).unwrap());
+            decoder.filled(count);
+            while let Some(frame) = decoder.frame()? {
+                messages.push(frame.message);
+            }
+        }
+        Ok(messages)
+    }
+
+    proptest! {
+        #[test]
+        fn messages_survive_any_cutting_of_the_stream(sizes in vec(0..40_000usize, 0..6), step in 1..50_000usize) {
+            let messages: Vec<String> = sizes.into_iter().map(|size| "x".repeat(size)).collect();
+            let mut stream = GREETING.to_vec();
+            messages.iter().for_each(|message| stream.extend(encode(1, message).unwrap()));
+            prop_assert_eq!(decode::<String>(&stream, step).unwrap(), messages);
+        }
+
+        #[test]
+        fn any_body_gives_a_message_or_an_error(body in vec(prop_oneof![0..6u8, any::<u8>()], 0..64)) {
+            let stream = [&GREETING[..], &[body.len() as u8, 0, 0, 0, 1, 0, 0, 0], &body].concat();
+            let _ = (decode::<Request>(&stream, 100), decode::<Response>(&stream, 100));
+        }
+    }
+
+    #[test]
+    fn strangers_other_versions_and_huge_frames_are_refused() {
+        assert_eq!(decode::<()>(b"GET / HTTP/1.1\r\n", 100), Err(FrameError::Stranger));
+        assert_eq!(decode::<()>(b"pagefold\xff", 100), Err(FrameError::Version(255)));
+        let huge = [&GREETING[..], &[0xff; HEADER]].concat();
+        assert_eq!(decode::<()>(&huge, 100), Err(FrameError::Oversized(u32::MAX as usize)));
+    }
+}

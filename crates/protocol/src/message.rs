@@ -1,0 +1,94 @@
+//! The outermost layer of every request and response.
+
+use pagefold_format::{DatabaseId, Timestamp, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::{admin, transaction};
+
+/// Tells apart the SQLite connections that share a socket. The client chooses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Handle(pub u32);
+
+/// Which version of a database is meant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum At {
+    /// The newest one.
+    #[default]
+    Latest,
+    /// The last one committed at or before a time.
+    Time(Timestamp),
+    /// This one.
+    Version(Version),
+}
+
+/// What a client sends. `T` lets it encode a transaction's message from a reference.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request<T = transaction::Request> {
+    /// To a database's owner: one step of a transaction.
+    Transaction(DatabaseId, Handle, T),
+    /// To a database's owner: keep this handle's snapshot readable for a while longer.
+    Hold(DatabaseId, Handle, Version),
+    /// To a database's owner: look after the database.
+    Manage(DatabaseId, admin::Manage),
+    /// To any server.
+    Cluster(admin::Cluster),
+    /// Sent during a long wait, and answered at once: is the server alive, and fit to serve this database?
+    Probe(Option<DatabaseId>),
+}
+
+/// What a server sends.
+pub type Response = Result<Answer, Refusal>;
+
+/// The response to a request that was carried out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    /// There is nothing more to say.
+    Done,
+    /// For [`Request::Transaction`].
+    Transaction(transaction::Answer),
+    /// For [`Request::Manage`] and [`Request::Cluster`].
+    Admin(admin::Answer),
+}
+
+impl From<transaction::Answer> for Answer {
+    fn from(answer: transaction::Answer) -> Self {
+        Self::Transaction(answer)
+    }
+}
+
+impl From<admin::Answer> for Answer {
+    fn from(answer: admin::Answer) -> Self {
+        Self::Admin(answer)
+    }
+}
+
+/// Why a request has no answer, sorted by what the client should do.
+///
+/// Only [`Refusal::Abandoned`] leaves open whether the request took effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Find the owner, and ask there.
+    #[error("the database has moved to another server")]
+    NotOwner,
+    /// Ask another server to take the database over.
+    #[error("{0}")]
+    Ailing(String),
+    /// Ask again in a moment.
+    #[error("{0}")]
+    Later(String),
+    /// Treat it like a response that was lost on the way.
+    #[error("the server stopped working on the request")]
+    Abandoned,
+    /// Tell the user to try later.
+    #[error("{0}")]
+    Unavailable(String),
+    /// Tell the user that there is no such database.
+    #[error("the database does not exist")]
+    NoDatabase,
+    /// Tell the user that the time or version is expired or in the future.
+    #[error("{0}")]
+    OutOfRange(String),
+    /// Tell the user that the request is wrong.
+    #[error("{0}")]
+    Invalid(String),
+}

@@ -1,0 +1,161 @@
+//! The commit store's groups. Each stands alone: a database's commits, its deed and its owner's lease are
+//! all in one, so the loss of any other does not touch it.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use pagefold_format::DatabaseId;
+use pagefold_protocol::Refusal;
+use pagefold_store::{CommitStore, Etcd, StoreError};
+use parking_lot::RwLock;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::keys::Key;
+use crate::log::Log;
+use crate::ownership::Leases;
+
+/// A database's id starts with the number of its group, so that finding it needs no catalog.
+const GROUP_SHIFT: u32 = 48;
+
+/// The commit store's groups, in the same order on every server. The first also holds the catalog.
+pub enum CommitStores {
+    /// Stores in this process.
+    Given(Vec<Arc<dyn CommitStore>>),
+    /// Each etcd group's client URLs. A server learns of any further groups from the servers that name them.
+    Etcd(Vec<String>),
+}
+
+/// What a simulation replaces.
+#[derive(Clone, Copy)]
+pub struct Host {
+    /// A clock that runs while the process is stopped and while the machine sleeps.
+    pub uptime: fn() -> Duration,
+    /// Starts a group's log writer.
+    pub start_log: fn(Arc<dyn CommitStore>) -> Log,
+}
+
+impl Host {
+    pub const REAL: Self = Self {
+        uptime: || clock_gettime(ClockId::Boottime).try_into().expect("uptime is not negative"),
+        start_log: Log::on_own_thread,
+    };
+}
+
+/// One group, as this server uses it.
+pub struct Group {
+    pub number: u16,
+    pub store: Arc<dyn CommitStore>,
+    pub leases: Leases,
+    /// The same store, over a connection that nothing else delays.
+    log_store: Arc<dyn CommitStore>,
+    log: OnceLock<Log>,
+    host: Host,
+}
+
+impl Group {
+    fn new(number: u16, [store, log_store]: [Arc<dyn CommitStore>; 2], host: Host) -> Arc<Self> {
+        let leases = Leases::new(store.clone(), host.uptime);
+        Arc::new(Self { number, store, leases, log_store, log: OnceLock::new(), host })
+    }
+
+    fn etcd(number: u16, urls: &str, host: Host) -> Result<Arc<Self>, StoreError> {
+        Ok(Self::new(number, [Arc::new(Etcd::new(urls)?), Arc::new(Etcd::new(urls)?)], host))
+    }
+
+    /// The log writer, which is started by the first database that needs it.
+    pub fn log(&self) -> Log {
+        self.log.get_or_init(|| (self.host.start_log)(self.log_store.clone())).clone()
+    }
+
+    /// An id in this group.
+    pub fn database_id(&self, random: u64) -> DatabaseId {
+        DatabaseId(u64::from(self.number) << GROUP_SHIFT | random & ((1 << GROUP_SHIFT) - 1))
+    }
+
+    /// Fails if another server has given this group another number.
+    pub async fn check_number(&self) -> Result<(), Refusal> {
+        let key = Key::new(&*self.store, "number".into());
+        let number = match key.get().await? {
+            None if key.swap(None, Some(&self.number)).await? => return Ok(()),
+            None => key.get().await?,
+            number => number,
+        };
+        match number {
+            Some(other) if other != self.number => Err(Refusal::Unavailable(format!(
+                "this server's group {} is the others' group {other}; list the groups in one order everywhere",
+                self.number
+            ))),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// The groups that this server knows of.
+pub struct Groups {
+    known: RwLock<BTreeMap<u16, Arc<Group>>>,
+    /// Where the configured groups are, until the catalog has been told.
+    unpublished: RwLock<Vec<String>>,
+    host: Host,
+}
+
+impl Groups {
+    pub fn new(stores: CommitStores, host: Host) -> Result<Arc<Self>, StoreError> {
+        let (groups, unpublished): (Vec<_>, _) = match stores {
+            CommitStores::Given(stores) => {
+                let group =
+                    |(number, store): (u16, Arc<_>)| Group::new(number, [Arc::clone(&store), store], host);
+                ((0..).zip(stores).map(group).collect(), Vec::new())
+            }
+            CommitStores::Etcd(urls) => {
+                let groups = (0..).zip(&urls).map(|(number, urls)| Group::etcd(number, urls, host));
+                (groups.collect::<Result<_, _>>()?, urls)
+            }
+        };
+        if groups.is_empty() {
+            return Err(StoreError::Refused("no group was named".into()));
+        }
+        let known = RwLock::new(groups.into_iter().map(|group| (group.number, group)).collect());
+        Ok(Arc::new(Self { known, unpublished: RwLock::new(unpublished), host }))
+    }
+
+    /// The group that holds the catalog and the list of servers.
+    pub fn first(&self) -> Arc<Group> {
+        self.known.read()[&0].clone()
+    }
+
+    pub fn all(&self) -> Vec<Arc<Group>> {
+        self.known.read().values().cloned().collect()
+    }
+
+    /// A database's group, if this server has heard of it.
+    pub fn known(&self, database: DatabaseId) -> Option<Arc<Group>> {
+        self.known.read().get(&((database.0 >> GROUP_SHIFT) as u16)).cloned()
+    }
+
+    /// A database's group, which may have been added since this server started.
+    pub async fn of(&self, database: DatabaseId) -> Result<Arc<Group>, Refusal> {
+        if self.known(database).is_none() {
+            self.refresh().await?;
+        }
+        self.known(database).ok_or(Refusal::NoDatabase)
+    }
+
+    /// Tells the catalog of this server's groups, once, and learns of those after them.
+    pub async fn refresh(&self) -> Result<(), Refusal> {
+        let (first, unpublished) = (self.first(), self.unpublished.read().clone());
+        let key = |number: u16| Key::<(u16, String)>::new(&*first.store, format!("group/{number:05}"));
+        for entry in (0..).zip(unpublished) {
+            first.check_number().await?;
+            key(entry.0).set(Some(&entry)).await?;
+        }
+        self.unpublished.write().clear();
+        let last = self.known.read().keys().next_back().copied().unwrap_or(0);
+        for (number, urls) in key(last).following(u16::MAX.into()).await? {
+            let group =
+                Group::etcd(number, &urls, self.host).map_err(|error| Refusal::Later(error.to_string()))?;
+            self.known.write().entry(number).or_insert(group);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,138 @@
+//! The requests behind the `pagefold` command, and those that find a database.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use pagefold_format::Version;
+use pagefold_history::{Commit, History, Summary};
+use pagefold_protocol::admin::{self, Cluster, Destination, Directions, Info, LogEntry, MAX_ENTRIES, Manage};
+use pagefold_protocol::admin::{NodeStatus, Status};
+use pagefold_protocol::{Answer, At, Refusal};
+
+use crate::groups::Group;
+use crate::node::Node;
+use crate::owner::Owner;
+use crate::ownership::Title;
+use crate::{members, refusal};
+
+impl Node {
+    /// Does what any server can.
+    pub async fn answer(&self, request: Cluster) -> Result<admin::Answer, Refusal> {
+        Ok(match request {
+            Cluster::Open { name, create } => {
+                let first = self.groups.first();
+                // The client may have been given no address but ours, so those we give it should be current.
+                let (found, _) = tokio::join!(self.look_up(&name), self.members.refresh(&first));
+                let database = match found? {
+                    Some(database) => database,
+                    None if create => self.create(&name).await?,
+                    None => return Err(Refusal::NoDatabase),
+                };
+                admin::Answer::Opened(
+                    database,
+                    self.directions(self.route(database, Vec::new(), false).await?),
+                )
+            }
+            Cluster::Route { database, suspects, chosen } => {
+                admin::Answer::Routed(self.directions(self.route(database, suspects, chosen).await?))
+            }
+            Cluster::List { after } => admin::Answer::Listed(self.list(after.as_ref()).await?),
+            Cluster::Status => self.status().await,
+            Cluster::Describe => admin::Answer::Described(self.describe()?),
+        })
+    }
+
+    /// Does what only a database's owner can.
+    pub async fn manage(&self, owner: &Arc<Owner>, request: Manage) -> Result<Answer, Refusal> {
+        owner.lease().check()?;
+        let (history, listing) = (owner.history(), &owner.deed().listing);
+        Ok(match request {
+            Manage::Info => admin::Answer::Info(Info {
+                listing: listing.clone(),
+                owner: self.address.clone(),
+                epoch: history.epoch(),
+                head: describe(history, history.head()).await?,
+                oldest: history.oldest().await.map_err(refusal::of)?.version,
+                retention: history.retention(),
+            })
+            .into(),
+            Manage::Log { from, limit } => admin::Answer::Log(log(history, from, limit).await?).into(),
+            Manage::Drop => {
+                if !self.release(owner, Title::Dropping).await? {
+                    return Err(Refusal::NotOwner);
+                }
+                self.finish_drop(listing).await.map_err(|_| Refusal::Abandoned)?;
+                Answer::Done
+            }
+            Manage::Fork { .. }
+            | Manage::Restore(_)
+            | Manage::Verify(_)
+            | Manage::Retain(_)
+            | Manage::Collect => {
+                return Err(Refusal::Invalid("this server cannot do that yet".into()));
+            }
+        })
+    }
+
+    fn directions(&self, destination: Destination) -> Directions {
+        Directions { destination, others: self.members.addresses() }
+    }
+
+    async fn status(&self) -> admin::Answer {
+        let (first, groups) = (self.groups.first(), self.groups.all());
+        let (members, nodes) =
+            tokio::join!(members::all(&first), join_all(groups.iter().map(|it| health(it))));
+        let mut servers = match members {
+            Ok(members) => members.into_iter().map(|member| member.address).collect(),
+            Err(_) => self.members.addresses(),
+        };
+        servers.sort();
+        admin::Answer::Status(Status { nodes: nodes.concat() }, servers)
+    }
+}
+
+/// The commit that a user means by `at`.
+pub async fn locate(history: &History, at: At) -> Result<Commit, Refusal> {
+    let head = history.head();
+    match at {
+        At::Latest => Ok(head),
+        At::Time(time) => history.version_at(time).await.map_err(refusal::of),
+        At::Version(version) => {
+            let oldest = history.oldest().await.map_err(refusal::of)?.version;
+            if !(oldest..=head.version).contains(&version) {
+                let why = if version < oldest { "has expired" } else { "is in the future" };
+                let range = format!("versions {oldest} to {} can be opened", head.version);
+                return Err(Refusal::OutOfRange(format!("version {version} {why}; {range}")));
+            }
+            history.commit(version).await.map_err(refusal::of)
+        }
+    }
+}
+
+async fn log(history: &History, from: At, limit: usize) -> Result<Vec<LogEntry>, Refusal> {
+    let last = locate(history, from).await?.version;
+    let oldest = history.oldest().await.map_err(refusal::of)?.version.max(Version(1));
+    let first = Version(last.next().0.saturating_sub(limit.min(MAX_ENTRIES) as u64)).max(oldest);
+    if first > last {
+        return Ok(Vec::new());
+    }
+    Ok(history.commits(first..=last).await.map_err(refusal::of)?.into_iter().rev().map(entry).collect())
+}
+
+async fn describe(history: &History, commit: Commit) -> Result<LogEntry, Refusal> {
+    let listed = history.commits(commit.version..=commit.version).await.map_err(refusal::of)?.pop();
+    Ok(entry(listed.unwrap_or(Summary { commit, pages: 0 })))
+}
+
+fn entry(Summary { commit, pages }: Summary) -> LogEntry {
+    let Commit { version, time, shape, checksum, .. } = commit;
+    LogEntry { version, time, shape, checksum, pages: pages.into() }
+}
+
+async fn health(group: &Group) -> Vec<NodeStatus> {
+    let (healthy, detail) = match group.check_number().await {
+        Ok(()) => (true, "answers".into()),
+        Err(refusal) => (false, refusal.to_string()),
+    };
+    vec![NodeStatus { name: format!("group {}", group.number), role: "commit store".into(), healthy, detail }]
+}

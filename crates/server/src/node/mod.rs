@@ -1,0 +1,212 @@
+//! A page server without its sockets: the databases that it owns, and its chores.
+
+mod visitor;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::join_all;
+use pagefold_format::{DatabaseId, Version};
+use pagefold_history::{Archive, Options};
+use pagefold_protocol::Refusal;
+use pagefold_store::PackStore;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+pub use self::visitor::Visitor;
+use crate::flight::Flights;
+use crate::groups::Groups;
+use crate::members::{self, HEARTBEAT, Members};
+use crate::owner::Owner;
+
+/// One server's state.
+pub struct Node {
+    pub address: String,
+    pub groups: Arc<Groups>,
+    pub archive: Arc<Archive>,
+    pub members: Members,
+    pub claims: Flights<DatabaseId, Result<bool, Refusal>>,
+    table: Mutex<Table>,
+    leaving: AtomicBool,
+    /// Held while reporting, so that a heartbeat cannot put back a server that has left.
+    reporting: tokio::sync::Mutex<()>,
+    /// Requests a second, at the last heartbeat.
+    load: AtomicU64,
+    visitors: AtomicU64,
+}
+
+#[derive(Default)]
+struct Table {
+    owners: BTreeMap<DatabaseId, Arc<Seat>>,
+    /// The last version of each database that was owned before. The store must never be behind it.
+    former: BTreeMap<DatabaseId, Version>,
+}
+
+/// An owner, and the requests that it has had since the last heartbeat.
+struct Seat {
+    owner: Arc<Owner>,
+    requests: AtomicU64,
+}
+
+impl Seat {
+    fn is_serving(&self) -> bool {
+        self.owner.is_serving() && !self.owner.lease().is_lost()
+    }
+}
+
+impl Node {
+    pub fn new(
+        address: String,
+        groups: Arc<Groups>,
+        packs: Arc<dyn PackStore>,
+        options: Options,
+    ) -> Arc<Self> {
+        let placed = groups.clone();
+        let placement =
+            move |id| placed.known(id).expect("a database is opened through its group").store.clone();
+        Arc::new(Self {
+            address,
+            groups,
+            archive: Archive::new(Arc::new(placement), packs, options),
+            members: Members::default(),
+            claims: Flights::default(),
+            table: Mutex::default(),
+            leaving: AtomicBool::new(false),
+            reporting: tokio::sync::Mutex::default(),
+            load: AtomicU64::new(0),
+            visitors: AtomicU64::new(0),
+        })
+    }
+
+    /// A database's owner, if it is here and serving.
+    pub fn owner(&self, database: DatabaseId) -> Option<Arc<Owner>> {
+        self.seat(database).map(|seat| seat.owner.clone())
+    }
+
+    fn seat(&self, database: DatabaseId) -> Option<Arc<Seat>> {
+        self.table.lock().owners.get(&database).filter(|seat| seat.is_serving()).cloned()
+    }
+
+    fn seats(&self) -> Vec<Arc<Seat>> {
+        self.table.lock().owners.values().cloned().collect()
+    }
+
+    /// Starts serving a database, unless this server is leaving.
+    pub fn install(&self, owner: Arc<Owner>) -> bool {
+        let mut table = self.table.lock();
+        let accepted = self.accepting().is_ok();
+        if accepted {
+            table.former.remove(&owner.deed().listing.id);
+            table
+                .owners
+                .insert(owner.deed().listing.id, Arc::new(Seat { owner, requests: AtomicU64::new(0) }));
+        }
+        accepted
+    }
+
+    /// Stops any owner of a database here, and returns the last version that this server knew of it.
+    pub fn evict(&self, database: DatabaseId) -> Option<Version> {
+        let mut table = self.table.lock();
+        table.evict(database);
+        table.former.get(&database).copied()
+    }
+
+    /// Fails once this server has begun to leave.
+    pub fn accepting(&self) -> Result<(), Refusal> {
+        if self.leaving.load(Relaxed) {
+            return Err(Refusal::Later(format!("{} is shutting down", self.address)));
+        }
+        Ok(())
+    }
+
+    /// What this server is doing, in words, or what is wrong with it.
+    pub fn describe(&self) -> Result<String, Refusal> {
+        self.accepting()?;
+        self.groups
+            .all()
+            .iter()
+            .filter_map(|group| group.leases.own())
+            .try_for_each(|lease| lease.health())?;
+        let databases = self.seats().iter().filter(|seat| seat.is_serving()).count();
+        Ok(format!("databases: {databases}, requests a second: {}", self.load.load(Relaxed)))
+    }
+
+    /// Reports to the cluster, and learns of other servers and groups.
+    pub async fn announce(&self) -> Result<(), Refusal> {
+        let (_reporting, first) = (self.reporting.lock().await, self.groups.first());
+        self.accepting()?;
+        self.groups.refresh().await?;
+        members::report(&first, &self.address, Some(self.load.load(Relaxed))).await?;
+        self.members.refresh(&first).await
+    }
+
+    /// Does the chores until it is cancelled.
+    pub async fn keep_house(self: Arc<Self>) {
+        tokio::join!(self.keep_ticking(), self.keep_reporting());
+    }
+
+    async fn keep_ticking(&self) {
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            self.seats().iter().for_each(|seat| seat.owner.tick());
+            let mut table = self.table.lock();
+            let over = |seat: &Seat| seat.owner.is_stopped() || seat.owner.lease().is_lost();
+            let over: Vec<_> =
+                table.owners.iter().filter(|(_, seat)| over(seat)).map(|(id, _)| *id).collect();
+            over.into_iter().for_each(|database| table.evict(database));
+        }
+    }
+
+    async fn keep_reporting(&self) {
+        let mut since = Instant::now();
+        loop {
+            // The jitter keeps servers that started together from reporting, and rebalancing, in step.
+            sleep(HEARTBEAT.mul_f64(0.75 + fastrand::f64() / 2.0)).await;
+            let millis = std::mem::replace(&mut since, Instant::now()).elapsed().as_millis() as u64;
+            let load = |seat: Arc<Seat>| (seat.owner.clone(), seat.requests.swap(0, Relaxed) * 1000 / millis);
+            let loads: Vec<_> = self.seats().into_iter().map(load).collect();
+            self.load.store(loads.iter().map(|(_, load)| load).sum(), Relaxed);
+            match self.announce().await {
+                Ok(()) => self.balance(loads).await,
+                Err(refusal) => tracing::debug!(%refusal, "could not report to the cluster"),
+            }
+        }
+    }
+
+    /// Gives up every database, so that others can take them at once.
+    pub async fn drain(&self) {
+        self.leaving.store(true, Relaxed);
+        let leave = async {
+            let _reporting = self.reporting.lock().await;
+            members::report(&self.groups.first(), &self.address, None).await
+        };
+        let hand_over = async {
+            join_all(self.seats().iter().map(|seat| Self::retire(&seat.owner))).await;
+            join_all(self.groups.all().iter().map(|group| group.leases.surrender())).await
+        };
+        let (left, surrendered) = tokio::join!(leave, hand_over);
+        if let Some(refusal) = surrendered.into_iter().chain([left]).find_map(Result::err) {
+            tracing::warn!(%refusal, "left without saying so; others will wait for the lease to run out");
+        }
+    }
+
+    /// Stops at once, and tells nobody.
+    pub fn halt(&self) {
+        self.leaving.store(true, Relaxed);
+        self.seats().iter().for_each(|seat| seat.owner.stop());
+        for group in self.groups.all() {
+            group.leases.abandon();
+        }
+    }
+}
+
+impl Table {
+    fn evict(&mut self, database: DatabaseId) {
+        if let Some(seat) = self.owners.remove(&database) {
+            seat.owner.stop();
+            self.former.insert(database, seat.owner.history().head().version);
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! One database's owner: it serves snapshots and pages, and validates and orders commits.
+//!
+//! An owner lives for one epoch. When anything goes wrong it stops, and a new one starts from the log.
+
+mod commit;
+mod read;
+mod stage;
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::sync::Arc;
+
+use pagefold_format::{CommitId, Version};
+use pagefold_history::{Commit, History};
+use pagefold_protocol::Refusal;
+use pagefold_protocol::transaction::{Request, Snapshot};
+use pagefold_sequencer::Sequencer;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Notify;
+
+use self::commit::Pending;
+use crate::log::Log;
+use crate::ownership::{Deed, Lease};
+use crate::pins::Pins;
+use crate::refusal;
+use crate::reply::{Caller, PeerId, Reply};
+
+/// The owner of one database for one epoch.
+pub struct Owner {
+    deed: Deed,
+    history: Arc<History>,
+    lease: Arc<Lease>,
+    log: Log,
+    state: Mutex<State>,
+    settled: Notify,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Serving,
+    /// It takes no new requests, and finishes the commits that it has ordered.
+    Draining,
+    Stopped,
+}
+
+struct State {
+    phase: Phase,
+    sequencer: Sequencer,
+    /// The last commit that was ordered, durable or not.
+    last: Commit,
+    /// Commits that are ordered and not yet durable. The log writer has been told if there are any.
+    pending: VecDeque<Pending>,
+    /// Ids that were said not to be saved, and so must never be.
+    barred: HashSet<CommitId>,
+    pins: Pins,
+    uploads: HashMap<Caller, stage::Upload>,
+}
+
+impl Owner {
+    pub fn new(deed: Deed, history: Arc<History>, lease: Arc<Lease>, log: Log) -> Arc<Self> {
+        let last = history.head();
+        let state = Mutex::new(State {
+            phase: Phase::Serving,
+            sequencer: Sequencer::new(last.version),
+            last,
+            pending: VecDeque::new(),
+            barred: HashSet::new(),
+            pins: Pins::default(),
+            uploads: HashMap::new(),
+        });
+        Arc::new(Self { deed, history, lease, log, state, settled: Notify::new() })
+    }
+
+    pub fn deed(&self) -> &Deed {
+        &self.deed
+    }
+
+    pub fn history(&self) -> &Arc<History> {
+        &self.history
+    }
+
+    pub fn lease(&self) -> &Lease {
+        &self.lease
+    }
+
+    /// Carries out a request, or starts to. It does not wait.
+    pub fn handle(self: &Arc<Self>, caller: Caller, request: Request, reply: Reply) {
+        match request {
+            Request::Begin { at, seen } => self.begin(caller, at, seen, reply),
+            Request::Fetch { snapshot, page } => self.fetch(snapshot, page, reply),
+            Request::Stage(batch) => self.later(reply, async move |owner| owner.stage(caller, batch).await),
+            Request::Commit(commit) => self.commit(caller, commit, reply),
+            Request::Resolve { id, snapshot, epoch } => self.resolve(id, snapshot, epoch, reply),
+            Request::End => {
+                let mut state = self.state.lock();
+                state.pins.release(&caller);
+                state.uploads.remove(&caller);
+            }
+        }
+    }
+
+    /// Pins a caller's snapshot, or renews the pin.
+    pub fn hold(&self, caller: Caller, snapshot: Version) -> Result<(), Refusal> {
+        let pin = self.history.pin(snapshot).map_err(refusal::of)?;
+        self.serving()?.pins.hold(caller, pin);
+        Ok(())
+    }
+
+    /// Forgets a client process whose connection has closed.
+    pub fn disconnected(&self, peer: PeerId) {
+        let mut state = self.state.lock();
+        state.pins.disconnected(peer);
+        state.uploads.retain(|caller, _| caller.peer != peer);
+    }
+
+    /// Lets go of what silent clients have left behind. It is called every second.
+    pub fn tick(&self) {
+        let State { pins, uploads, .. } = &mut *self.state.lock();
+        pins.tick();
+        uploads.retain(|caller, _| pins.holds(caller));
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.state.lock().phase == Phase::Serving
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.state.lock().phase == Phase::Stopped
+    }
+
+    /// Turns new requests away, and waits until the commits already ordered are settled.
+    pub async fn drain(&self) {
+        if let Ok(mut state) = self.serving() {
+            state.phase = Phase::Draining;
+        }
+        loop {
+            let settled = self.settled.notified();
+            if self.state.lock().pending.is_empty() {
+                return;
+            }
+            settled.await;
+        }
+    }
+
+    /// Stops for good. Commits under way are abandoned, and their clients ask the next owner.
+    pub fn stop(&self) {
+        self.stop_locked(&mut self.state.lock());
+    }
+
+    fn stop_locked(&self, state: &mut State) {
+        (state.phase, state.pins) = (Phase::Stopped, Pins::default());
+        state.pending.clear();
+        state.uploads.clear();
+        self.history.close();
+        self.settled.notify_waiters();
+    }
+
+    /// The state, unless the owner has stopped taking requests.
+    fn serving(&self) -> Result<MutexGuard<'_, State>, Refusal> {
+        Some(self.state.lock()).filter(|state| state.phase == Phase::Serving).ok_or(Refusal::NotOwner)
+    }
+
+    /// The refusal for an error of the history, which may also be the end of this owner.
+    fn failed(&self, error: pagefold_history::Error) -> Refusal {
+        let refusal = refusal::of(error);
+        if refusal == Refusal::NotOwner {
+            self.stop();
+        }
+        refusal
+    }
+
+    /// Answers from a task of its own, for a request that needs I/O.
+    fn later<F>(self: &Arc<Self>, reply: Reply, work: impl FnOnce(Arc<Self>) -> F)
+    where
+        F: Future<Output = Result<pagefold_protocol::transaction::Answer, Refusal>> + Send + 'static,
+    {
+        let work = work(self.clone());
+        tokio::spawn(async move { reply.send(work.await) });
+    }
+}
+
+fn snapshot_of(commit: &Commit) -> Snapshot {
+    Snapshot { version: commit.version, time: commit.time, shape: commit.shape }
+}
+
+/// For a client that has seen a later version or epoch than this owner has.
+fn behind() -> Refusal {
+    Refusal::Ailing("the server is behind what this client has already seen".into())
+}

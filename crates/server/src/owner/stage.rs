@@ -1,0 +1,80 @@
+//! Commits that are too large for one record of the log. Their pages go to the pack store first.
+
+use pagefold_format::{PageSize, Version};
+use pagefold_history::{Staged, Staging};
+use pagefold_protocol::Refusal;
+use pagefold_protocol::transaction::{Answer, BATCH_BYTES, Batch, Commit};
+
+use super::{Owner, behind};
+use crate::reply::Caller;
+
+/// How many large commits one database takes in at a time. At most one of them can be saved.
+const MAX_UPLOADS: usize = 8;
+
+/// The batches that one caller has sent so far.
+pub struct Upload {
+    staging: Staging,
+    batches: u32,
+    snapshot: Version,
+    page_size: PageSize,
+}
+
+impl Owner {
+    pub(super) async fn stage(&self, caller: Caller, batch: Batch) -> Result<Answer, Refusal> {
+        let Batch { number, snapshot, page_size, pages } = batch;
+        if snapshot > self.history.head().version {
+            return Err(behind());
+        }
+        if pages.len() * page_size.bytes() > BATCH_BYTES {
+            return Err(Refusal::Invalid("a batch has too many pages".into()));
+        }
+        if let Err(page) = self.serving()?.sequencer.validate(snapshot, &Default::default()) {
+            return Ok(Answer::Conflict(page));
+        }
+        self.hold(caller, snapshot)?;
+        let mut upload = match self.take_upload(caller, number, snapshot, page_size) {
+            Some(upload) => upload,
+            None if number > 0 => return Ok(Answer::NotSaved(self.history.epoch())),
+            None if self.state.lock().uploads.len() >= MAX_UPLOADS => {
+                return Err(Refusal::Later("too many large commits are under way".into()));
+            }
+            None => {
+                let staging =
+                    self.history.stage(snapshot, page_size).await.map_err(|error| self.failed(error))?;
+                Upload { staging, batches: 0, snapshot, page_size }
+            }
+        };
+        let pages =
+            pages.into_iter().map(|(number, image)| image.expand(page_size).map(|page| (number, Some(page))));
+        let pages = pages.collect::<Result<_, _>>().map_err(|error| Refusal::Invalid(error.to_string()))?;
+        upload.staging.push(pages).await.map_err(|error| self.failed(error))?;
+        upload.batches += 1;
+        self.serving()?.uploads.insert(caller, upload);
+        Ok(Answer::Staged)
+    }
+
+    /// Makes a commit's batches durable, or returns `None` if they are not all here.
+    pub(super) async fn finish_upload(
+        &self,
+        caller: Caller,
+        commit: &Commit,
+        batches: u32,
+    ) -> Result<Option<Staged>, Refusal> {
+        let Some(upload) = self.take_upload(caller, batches, commit.snapshot, commit.page_size) else {
+            return Ok(None);
+        };
+        upload.staging.finish(commit.page_count).await.map(Some).map_err(|error| self.failed(error))
+    }
+
+    fn take_upload(
+        &self,
+        caller: Caller,
+        batches: u32,
+        snapshot: Version,
+        page_size: PageSize,
+    ) -> Option<Upload> {
+        let upload = self.state.lock().uploads.remove(&caller)?;
+        ((upload.batches, upload.snapshot, upload.page_size) == (batches, snapshot, page_size))
+            .then_some(upload)
+    }
+}

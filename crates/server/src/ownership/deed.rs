@@ -1,0 +1,164 @@
+//! Finding, claiming and giving up a database. Servers never call each other: a client carries the news
+//! that an owner is unwell, and the commit store settles who comes next.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagefold_format::DatabaseId;
+use pagefold_protocol::Refusal;
+use pagefold_protocol::admin::{Destination, Listing};
+use serde::{Deserialize, Serialize};
+
+use super::LeaseId;
+use crate::groups::Group;
+use crate::keys::Key;
+use crate::node::Node;
+use crate::owner::Owner;
+use crate::refusal;
+
+/// How often to look at a deed again after losing a race for it.
+const RACES: usize = 3;
+/// How long an owner that is leaving waits for its commits to become durable.
+const DRAIN_LIMIT: Duration = Duration::from_secs(3);
+
+/// The record of who owns a database. It exists for as long as the database does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deed {
+    pub listing: Listing,
+    pub title: Title,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Title {
+    /// Nobody's, though its last owner may have suggested a successor.
+    Vacant { heir: Option<String> },
+    /// This server's, for as long as the lease exists.
+    Held {
+        server: String,
+        lease: LeaseId,
+        /// Random for each claim, so that a write delayed from an earlier one cannot match this deed.
+        claim: u64,
+    },
+    /// On its way out.
+    Dropping,
+}
+
+impl Deed {
+    pub fn key(group: &Group, database: DatabaseId) -> Key<'_, Self> {
+        Key::new(&*group.store, format!("deed/{database}"))
+    }
+
+    fn with(&self, title: Title) -> Self {
+        Self { listing: self.listing.clone(), title }
+    }
+}
+
+impl Node {
+    /// Where a client should go for a database. If it has no live owner, this finds it one.
+    pub async fn route(
+        &self,
+        database: DatabaseId,
+        mut suspects: Vec<String>,
+        chosen: bool,
+    ) -> Result<Destination, Refusal> {
+        let group = self.groups.of(database).await?;
+        for _ in 0..RACES {
+            self.accepting()?;
+            if self.owner(database).is_some_and(|owner| owner.lease().check().is_ok()) {
+                return Ok(Destination::Owner(self.address.clone()));
+            }
+            let deed = Deed::key(&group, database).get().await?.ok_or(Refusal::NoDatabase)?;
+            let heir = match &deed.title {
+                Title::Dropping => {
+                    return self.finish_drop(&deed.listing).await.and(Err(Refusal::NoDatabase));
+                }
+                Title::Vacant { heir } => heir.clone().filter(|heir| !suspects.contains(heir)),
+                Title::Held { lease, .. } if self.may_keep(&group, *lease).await? => {
+                    Some(self.address.clone())
+                }
+                Title::Held { server, lease, .. } => {
+                    // Under our own address and another lease, it was ours before a restart.
+                    let doubted = suspects.contains(server) || *server == self.address;
+                    let leases = &group.leases;
+                    if !if doubted { leases.outlive(*lease).await? } else { leases.is_over(*lease).await? } {
+                        return Ok(Destination::Owner(server.clone()));
+                    }
+                    suspects.push(server.clone());
+                    None
+                }
+            };
+            let candidate = heir.or_else(|| self.members.choose(database, &suspects));
+            if let Some(other) = candidate.filter(|candidate| !chosen && *candidate != self.address) {
+                return Ok(Destination::Candidate(other));
+            }
+            if self.claims.share(database, self.claim(&group, deed)).await? {
+                return Ok(Destination::Owner(self.address.clone()));
+            }
+        }
+        Err(Refusal::Later("servers are racing for the database".into()))
+    }
+
+    /// Whether `lease` is this server's, and still stands.
+    async fn may_keep(&self, group: &Group, lease: LeaseId) -> Result<bool, Refusal> {
+        Ok(group.leases.own().is_some_and(|own| own.id == lease) && !group.leases.is_over(lease).await?)
+    }
+
+    /// Takes a deed that is vacant, or whose lease is over or is ours. Says whether it won.
+    async fn claim(&self, group: &Group, old: Deed) -> Result<bool, Refusal> {
+        let database = old.listing.id;
+        if self.owner(database).is_some_and(|owner| owner.deed() == &old && !owner.lease().is_lost()) {
+            return Ok(true);
+        }
+        // Only a stopped owner is sure not to have a newer version than the one remembered.
+        let remembered = self.evict(database);
+        let (lease, key) = (group.leases.take().await?, Deed::key(group, database));
+        lease.note_use();
+        let deed =
+            old.with(Title::Held { server: self.address.clone(), lease: lease.id, claim: fastrand::u64(..) });
+        if !key.swap(Some(&old), Some(&deed)).await? {
+            return Ok(false);
+        }
+        let history = self.archive.take_over(database).await.map_err(refusal::of)?;
+        let (head, epoch) = (history.head().version, history.epoch());
+        let owner = Owner::new(deed.clone(), history, lease, group.log());
+        let confirm = async {
+            if let Some(remembered) = remembered.filter(|remembered| head < *remembered) {
+                return Err(Refusal::Unavailable(format!(
+                    "the commit store has gone back from version {remembered} of {} to {head}, so this server \
+                     will not serve it; see docs/operations.md on recovering a lost majority",
+                    deed.listing.name
+                )));
+            }
+            // Had we been paused since the swap, our epoch could be newer than the rightful owner's. We
+            // would then commit behind its back while it answered reads under a good lease.
+            Ok(key.get().await?.as_ref() == Some(&deed) && self.install(owner.clone()))
+        };
+        let result = confirm.await;
+        match result {
+            Ok(true) => tracing::info!(database = %deed.listing.name, %epoch, %head, "took over"),
+            _ => owner.stop(),
+        }
+        result
+    }
+
+    /// Stops owning a database, and leaves `title` on its deed. Says whether the deed was still ours.
+    pub async fn release(&self, owner: &Arc<Owner>, title: Title) -> Result<bool, Refusal> {
+        let (deed, mut released) = (owner.deed(), false);
+        let group = self.groups.of(deed.listing.id).await?;
+        // Clients that are turned away come to claim it again. They wait for this, and then look afresh.
+        let work = async {
+            Self::retire(owner).await;
+            released = Deed::key(&group, deed.listing.id).swap(Some(deed), Some(&deed.with(title))).await?;
+            Ok(false)
+        };
+        self.claims.share(deed.listing.id, work).await?;
+        Ok(released)
+    }
+
+    /// Lets an owner finish the commits that it has ordered, and stops it.
+    pub async fn retire(owner: &Owner) {
+        // Past the limit, its clients learn their commits' fate from the next owner.
+        let _ = tokio::time::timeout(DRAIN_LIMIT, owner.drain()).await;
+        owner.stop();
+    }
+}

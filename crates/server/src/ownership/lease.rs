@@ -1,0 +1,219 @@
+//! A server's lease in one group, which covers all of its databases there.
+//!
+//! The lease is a counter. Its holder trusts it for [`TERM`] from *before* it last raised it. Anyone else
+//! may delete it once it has stood still for longer than that, counted from *after* they read it. So the
+//! two clocks need to agree only in rate, and never on the time.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use pagefold_protocol::Refusal;
+use pagefold_store::CommitStore;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::flight::Flights;
+use crate::keys::Key;
+
+/// Longer than the commit store takes to replace its leader, and most of what a failover takes.
+const TERM: Duration = Duration::from_millis(2000);
+/// Allows for one clock running a tenth faster than another.
+const WAIT_OUT: Duration = Duration::from_millis(2200);
+const RENEW_EVERY: Duration = Duration::from_millis(400);
+/// A holder that has failed to renew for this long sends its clients to look for another server.
+const AILING_AFTER: Duration = Duration::from_millis(600);
+const POLL_EVERY: Duration = Duration::from_millis(50);
+/// A lease that is not used for this many renewals is left to lapse, so that an idle server costs nothing.
+/// It is still the holder's, and can be renewed again, until somebody revokes it.
+const IDLE_RENEWALS: u32 = 25;
+const NEVER: u64 = u64::MAX;
+
+/// Names one lease. It is never used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LeaseId(u64);
+
+fn key(store: &dyn CommitStore, id: LeaseId) -> Key<'_, u64> {
+    Key::new(store, format!("lease/{:016x}", id.0))
+}
+
+/// A lease, as its holder sees it. Times are microseconds of uptime.
+pub struct Lease {
+    pub id: LeaseId,
+    uptime: fn() -> Duration,
+    valid_until: AtomicU64,
+    /// When the renewal now being tried was first tried.
+    trying_since: AtomicU64,
+    lost: AtomicBool,
+    used: AtomicBool,
+    wake: Arc<Notify>,
+}
+
+impl Lease {
+    /// Succeeds only if no other server can yet have taken over a database whose deed names this lease.
+    pub fn check(&self) -> Result<(), Refusal> {
+        self.note_use();
+        if self.is_lost() {
+            return Err(Refusal::NotOwner);
+        }
+        if self.now() < self.valid_until.load(Relaxed) {
+            return Ok(());
+        }
+        self.health().and(Err(Refusal::Later("the owner is renewing its lease".into())))
+    }
+
+    /// Fails if the holder has lost touch with the commit store.
+    pub fn health(&self) -> Result<(), Refusal> {
+        if self.now().saturating_sub(self.trying_since.load(Relaxed)) > AILING_AFTER.as_micros() as u64 {
+            return Err(Refusal::Ailing("the server cannot write to the commit store".into()));
+        }
+        Ok(())
+    }
+
+    /// Keeps the lease from lapsing.
+    pub fn note_use(&self) {
+        if !self.used.load(Relaxed) && !self.used.swap(true, Relaxed) {
+            self.wake.notify_one();
+        }
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.lost.load(Relaxed)
+    }
+
+    fn now(&self) -> u64 {
+        (self.uptime)().as_micros() as u64
+    }
+
+    /// Tries once to raise the counter from `count`, and says whether it did.
+    async fn renew(&self, store: &dyn CommitStore, count: &mut u64) -> Result<bool, Refusal> {
+        let (key, started) = (key(store, self.id), self.now());
+        self.trying_since.fetch_min(started, Relaxed);
+        if key.swap(Some(count), Some(&(*count + 1))).await? {
+            *count += 1;
+            self.valid_until.store(started + TERM.as_micros() as u64, Relaxed);
+            self.trying_since.store(NEVER, Relaxed);
+            return Ok(true);
+        }
+        match key.get().await? {
+            // An earlier try arrived after all.
+            Some(stored) if stored > *count => *count = stored,
+            _ => {
+                tracing::warn!("a lease was revoked, and its databases are given up");
+                self.lost.store(true, Relaxed);
+            }
+        }
+        Ok(false)
+    }
+}
+
+async fn keep_renewed(lease: Weak<Lease>, store: Arc<dyn CommitStore>, wake: Arc<Notify>) {
+    let (mut count, mut idle, mut pause) = (0, 0, RENEW_EVERY);
+    loop {
+        sleep(pause).await;
+        if idle >= IDLE_RENEWALS {
+            // The timeout only lets this task see that the lease is gone.
+            let _ = timeout(Duration::from_secs(600), wake.notified()).await;
+        }
+        let Some(lease) = lease.upgrade().filter(|lease| !lease.is_lost()) else { return };
+        idle = if lease.used.swap(false, Relaxed) { 0 } else { idle.saturating_add(1) };
+        pause = if idle >= IDLE_RENEWALS {
+            Duration::ZERO
+        } else if lease.renew(&*store, &mut count).await == Ok(true) {
+            RENEW_EVERY
+        } else {
+            idle = 0;
+            POLL_EVERY
+        };
+    }
+}
+
+/// This server's lease in one group, and its watch on others'.
+pub struct Leases {
+    store: Arc<dyn CommitStore>,
+    uptime: fn() -> Duration,
+    own: Mutex<Option<Arc<Lease>>>,
+    taking: Flights<(), Result<Arc<Lease>, Refusal>>,
+    watching: Flights<LeaseId, Result<bool, Refusal>>,
+}
+
+impl Leases {
+    pub fn new(store: Arc<dyn CommitStore>, uptime: fn() -> Duration) -> Self {
+        Self {
+            store,
+            uptime,
+            own: Mutex::default(),
+            taking: Flights::default(),
+            watching: Flights::default(),
+        }
+    }
+
+    /// This server's lease, if it has one.
+    pub fn own(&self) -> Option<Arc<Lease>> {
+        self.own.lock().clone().filter(|lease| !lease.is_lost())
+    }
+
+    /// This server's lease, taken afresh if need be.
+    pub async fn take(&self) -> Result<Arc<Lease>, Refusal> {
+        let work = async {
+            if let Some(lease) = self.own() {
+                return Ok(lease);
+            }
+            let lease = Arc::new(Lease {
+                id: LeaseId(fastrand::u64(..)),
+                uptime: self.uptime,
+                valid_until: AtomicU64::new(((self.uptime)() + TERM).as_micros() as u64),
+                trying_since: AtomicU64::new(NEVER),
+                lost: AtomicBool::new(false),
+                used: AtomicBool::new(false),
+                wake: Arc::default(),
+            });
+            if !key(&*self.store, lease.id).swap(None, Some(&0)).await? {
+                return Err(Refusal::Later("two leases drew the same id".into()));
+            }
+            tokio::spawn(keep_renewed(Arc::downgrade(&lease), self.store.clone(), lease.wake.clone()));
+            Ok(self.own.lock().insert(lease).clone())
+        };
+        self.taking.share((), work).await
+    }
+
+    /// Stops trusting and renewing this server's lease.
+    pub fn abandon(&self) -> Option<LeaseId> {
+        let lease = self.own.lock().take()?;
+        lease.lost.store(true, Relaxed);
+        lease.wake.notify_one();
+        Some(lease.id)
+    }
+
+    /// Gives up this server's lease, which frees all of its databases in one write.
+    pub async fn surrender(&self) -> Result<(), Refusal> {
+        let Some(id) = self.abandon() else { return Ok(()) };
+        key(&*self.store, id).set(None).await
+    }
+
+    /// Whether a lease has been revoked or given up, which is for good.
+    pub async fn is_over(&self, id: LeaseId) -> Result<bool, Refusal> {
+        Ok(key(&*self.store, id).get().await?.is_none())
+    }
+
+    /// Watches a lease until it is renewed, or else revokes it. Says whether it is over.
+    pub async fn outlive(&self, id: LeaseId) -> Result<bool, Refusal> {
+        let key = key(&*self.store, id);
+        let work = async {
+            let Some(count) = key.get().await? else { return Ok(true) };
+            let run_out = Instant::now() + WAIT_OUT;
+            while Instant::now() < run_out {
+                sleep(POLL_EVERY).await;
+                // A failed look costs nothing: the deletion below checks the count again.
+                match key.get().await {
+                    Ok(now) if now != Some(count) => return Ok(now.is_none()),
+                    _ => {}
+                }
+            }
+            Ok(key.swap(Some(&count), None).await? || self.is_over(id).await?)
+        };
+        self.watching.share(id, work).await
+    }
+}

@@ -1,0 +1,12 @@
+//! Which server owns which database.
+//!
+//! Two separate things keep one owner from another. The *epoch* fences writes, and needs no clock. The
+//! *lease* keeps reads fresh: a database's deed names a lease, and passes to another server only when its
+//! holder gives it up or that lease has been waited out and revoked.
+
+mod balance;
+mod deed;
+mod lease;
+
+pub use deed::{Deed, Title};
+pub use lease::{Lease, LeaseId, Leases};

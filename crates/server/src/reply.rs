@@ -1,0 +1,68 @@
+//! The right, and the duty, to answer one request.
+
+use std::sync::Arc;
+
+use pagefold_protocol::{Answer, Handle, Refusal, Response, frame};
+
+/// The way back to one client process.
+pub trait Peer: Send + Sync {
+    /// Sends a frame without blocking. If the client is gone, or too far behind, it is dropped.
+    fn send(&self, frame: Vec<u8>);
+}
+
+/// Names one client process's connection, for as long as this server runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PeerId(pub u64);
+
+/// One SQLite connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Caller {
+    pub peer: PeerId,
+    pub handle: Handle,
+}
+
+/// Answers a request, now or later, from any thread.
+///
+/// Dropping it says [`Refusal::Abandoned`], which promises nothing. So an owner that stops, or a task that
+/// is cancelled, neither leaves a client waiting nor tells it anything untrue.
+pub struct Reply {
+    peer: Arc<dyn Peer>,
+    id: u32,
+}
+
+impl Reply {
+    pub fn new(peer: Arc<dyn Peer>, id: u32) -> Self {
+        Self { peer, id }
+    }
+
+    pub fn answer(self, answer: impl Into<Answer>) {
+        self.send(Ok(answer));
+    }
+
+    pub fn refuse(self, refusal: Refusal) {
+        self.send(Err::<Answer, _>(refusal));
+    }
+
+    pub fn send(mut self, result: Result<impl Into<Answer>, Refusal>) {
+        self.respond(&result.map(Into::into));
+    }
+
+    fn respond(&mut self, response: &Response) {
+        if self.id == frame::ONE_WAY {
+            return;
+        }
+        match frame::encode(self.id, response) {
+            Ok(frame) => {
+                self.id = frame::ONE_WAY;
+                self.peer.send(frame);
+            }
+            Err(error) => tracing::warn!(%error, "an answer was not sent"),
+        }
+    }
+}
+
+impl Drop for Reply {
+    fn drop(&mut self) {
+        self.respond(&Err(Refusal::Abandoned));
+    }
+}

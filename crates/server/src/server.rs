@@ -1,0 +1,100 @@
+//! Starting and stopping a page server.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagefold_history::Options;
+use pagefold_store::PackStore;
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use crate::groups::{CommitStores, Groups, Host};
+use crate::net;
+use crate::node::Node;
+
+/// Long enough for a commit store that was started at the same moment to elect a leader.
+const START_PATIENCE: Duration = Duration::from_secs(30);
+
+/// What a server needs to run.
+pub struct Config {
+    /// Where to accept clients. Port 0 picks a free one.
+    pub listen: SocketAddr,
+    /// The `host:port` at which others reach this server, if that is not where it listens.
+    pub advertise: Option<String>,
+    /// Where commits are kept.
+    pub commits: CommitStores,
+    /// Where packs are kept. All servers must share it.
+    pub packs: Arc<dyn PackStore>,
+    /// The sizes of the caches.
+    pub options: Options,
+}
+
+/// Why a server could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The address is taken, or is not this machine's.
+    #[error("cannot listen on {0}: {1}; choose another address or port")]
+    Listen(SocketAddr, io::Error),
+    /// The commit store is misnamed or down.
+    #[error("cannot use the commit store: {0}")]
+    Store(String),
+}
+
+/// A running page server. Dropping it stops it as a crash would.
+pub struct Server {
+    node: Arc<Node>,
+    tasks: JoinSet<()>,
+}
+
+impl Server {
+    /// Starts serving on the current tokio runtime.
+    pub async fn start(config: Config) -> Result<Self, StartError> {
+        let cannot_listen = |error| StartError::Listen(config.listen, error);
+        let listener = net::listen(config.listen).map_err(cannot_listen)?;
+        let address = config.advertise.map_or_else(|| own_address(&listener), Ok).map_err(cannot_listen)?;
+        let groups =
+            Groups::new(config.commits, Host::REAL).map_err(|error| StartError::Store(error.to_string()))?;
+        let node = Node::new(address, groups, config.packs, config.options);
+
+        let give_up = Instant::now() + START_PATIENCE;
+        while let Err(refusal) = node.announce().await {
+            if Instant::now() > give_up {
+                return Err(StartError::Store(refusal.to_string()));
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+        let mut tasks = JoinSet::new();
+        tasks.spawn(node.clone().keep_house());
+        tasks.spawn(net::accept(listener, node.clone()));
+        Ok(Self { node, tasks })
+    }
+
+    /// The address that clients are given, as `host:port`.
+    pub fn address(&self) -> &str {
+        &self.node.address
+    }
+
+    /// Finishes the commits under way, gives up every database, and stops.
+    pub async fn shutdown(mut self) {
+        self.node.drain().await;
+        self.tasks.shutdown().await;
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.node.halt();
+    }
+}
+
+/// Where a listener can be reached. One that listens everywhere is given the machine's name.
+fn own_address(listener: &TcpListener) -> io::Result<String> {
+    let address = listener.local_addr()?;
+    if !address.ip().is_unspecified() {
+        return Ok(address.to_string());
+    }
+    Ok(format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), address.port()))
+}
