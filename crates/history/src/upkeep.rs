@@ -153,20 +153,20 @@ async fn fold_loop(mut pacer: Pacer) {
 }
 
 async fn tidy_loop(mut pacer: Pacer) {
-    // When the packs were last listed, and the manifest then. A new database has no orphans.
-    let mut listed: Option<(Instant, u64)> = None;
+    let (mut listed, mut sequence) = (None::<Instant>, 0);
     while let Some(history) = pacer.next().await {
-        let sequence = history.manifest().sequence;
+        let busy = std::mem::replace(&mut sequence, history.manifest().sequence) != sequence;
         let list = match listed {
             None => Instant::now() >= history.upkeep.grace_ends,
-            Some((at, then)) => then != sequence && at.elapsed() > ORPHAN_INTERVAL,
+            Some(listed) => busy && listed.elapsed() > ORPHAN_INTERVAL,
         };
         let round = async {
             if list {
+                // A new database has no orphans.
                 if listed.is_some() || history.epoch > Epoch(1) {
                     history.find_orphans().await?;
                 }
-                listed = Some((Instant::now(), sequence));
+                listed = Some(Instant::now());
             }
             history.sweep().await?;
             history.rewrite().await?;

@@ -1,0 +1,155 @@
+//! Collection frees what nobody needs, and nothing else.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use pagefold_format::{PageNo, PageSize, Version};
+use pagefold_history::Error;
+
+use crate::world::{DAY, World};
+
+#[tokio::test]
+async fn space_levels_off_and_ends_near_that_of_a_fresh_load() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.history.set_retention(5 * DAY).await.unwrap();
+    db.load(1000).await;
+    let fresh = world.pack_bytes().await;
+    let mut space = Vec::new();
+    for day in 0..40 {
+        for commit in 0..20 {
+            db.edit((1..=50).map(|n| (day * 7 + commit * 50 + n) % 1000 + 1)).await;
+            world.clock.pass(DAY / 20);
+        }
+        db.history.collect_now().await.unwrap();
+        space.push(world.pack_bytes().await);
+    }
+    assert!(space[20..].iter().max().unwrap() * 10 <= space[..10].iter().max().unwrap() * 11, "{space:?}");
+    db.check_window().await;
+
+    world.clock.pass(6 * DAY);
+    db.history.collect_now().await.unwrap();
+    assert!(world.pack_bytes().await * 10 <= fresh * 13);
+    db.check_window().await;
+}
+
+#[tokio::test]
+async fn a_little_churn_does_not_rewrite_a_large_database() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.load(20_000).await;
+    let loaded = world.stores.bytes_put.load(SeqCst);
+    for page in 1..50 {
+        db.edit([page]).await;
+        world.clock.pass(40 * DAY);
+        db.history.collect_now().await.unwrap();
+    }
+    assert!(world.stores.bytes_put.load(SeqCst) - loaded < loaded / 50);
+    assert!(db.history.usage().layers < 12);
+}
+
+#[tokio::test]
+async fn a_pinned_version_outlives_the_window_and_then_gives_an_error() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.load(100).await;
+    let pin = db.history.pin(Version(1)).unwrap();
+    db.load(100).await;
+    world.clock.pass(40 * DAY);
+    db.history.collect_now().await.unwrap();
+    db.check(Version(1)).await;
+
+    drop(pin);
+    db.history.collect_now().await.unwrap();
+    assert!(matches!(db.history.read(PageNo(1), Version(1)).await, Err(Error::OutOfRange(_))));
+    assert_eq!(db.history.changed(Version(1), Version(2)).await.unwrap(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_owner_gives_readers_time_to_pin_again() {
+    let mut world = World::new();
+    world.options.pin_grace = Duration::from_secs(15);
+    let mut db = world.create(1).await;
+    db.load(100).await;
+    db.load(100).await;
+    let _pin = db.history.pin(Version(1)).unwrap();
+    world.clock.pass(40 * DAY);
+    db.history.fold().await.unwrap();
+
+    db.move_to(world.server()).await;
+    let history = db.history.clone();
+    let collection = tokio::spawn(async move { history.collect_now().await });
+    tokio::time::sleep(Duration::from_secs(14)).await;
+    let _pin = db.history.pin(Version(1)).unwrap();
+    collection.await.unwrap().unwrap();
+    db.check(Version(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn upkeep_runs_by_itself_and_then_makes_no_requests() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.load(1000).await;
+    let fresh = world.pack_bytes().await;
+    db.load(1000).await;
+    world.clock.pass(40 * DAY);
+    tokio::time::sleep(Duration::from_secs(600)).await;
+    assert!(world.pack_bytes().await * 10 <= fresh * 13);
+
+    let requests = world.stores.requests.load(SeqCst);
+    world.clock.pass(40 * DAY);
+    tokio::time::sleep(DAY).await;
+    assert_eq!(world.stores.requests.load(SeqCst), requests);
+}
+
+#[tokio::test]
+async fn forks_share_packs_and_outlive_their_parents() {
+    let world = World::new();
+    let mut parent = world.create(1).await;
+    parent.load(1000).await;
+    for page in 1..5 {
+        parent.edit([page]).await;
+    }
+    parent.history.fold().await.unwrap();
+    let written = world.stores.bytes_put.load(SeqCst);
+    let child = parent.fork(Version(3), 2, world.server()).await;
+    let mut grandchild = child.fork(Version(2), 3, world.server()).await;
+    assert_eq!(world.stores.bytes_put.load(SeqCst), written);
+
+    world.server().destroy(parent.id).await.unwrap();
+    child.check_window().await;
+    world.server().destroy(child.id).await.unwrap();
+    grandchild.edit([3, 4]).await;
+    grandchild.move_to(world.server()).await;
+    grandchild.check_window().await;
+
+    // Once it has rewritten what it borrowed, nothing of its ancestors is left.
+    grandchild.load(1000).await;
+    world.clock.pass(40 * DAY);
+    grandchild.history.collect_now().await.unwrap();
+    assert!(world.packs().await.iter().all(|pack| pack.name.starts_with(&grandchild.id.to_string())));
+    assert!(!world.keys().await.iter().any(|key| key.contains("/hold/")));
+}
+
+#[tokio::test]
+async fn abandoned_staging_is_swept_but_not_while_it_may_be_logged() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    let size = PageSize::new(512).unwrap();
+    let mut staging = db.history.stage(Version(0), size).await.unwrap();
+    staging.push(vec![(PageNo(1), Some(db.random_page(size)))]).await.unwrap();
+    let staged = staging.finish(1).await.unwrap();
+    db.history.collect_now().await.unwrap();
+    assert_eq!(world.packs().await.len(), 1);
+    drop(staged);
+    db.history.collect_now().await.unwrap();
+    assert_eq!(world.packs().await.len(), 0);
+
+    let pages = [(1, Some(db.random_page(size)))].into();
+    let _in_flight = db.clone().history.log_write(&[db.prepare(size, 1, pages, [].into()).await.record]);
+    db.history.collect_now().await.unwrap();
+    assert_eq!(world.packs().await.len(), 1);
+    db.move_to(world.server()).await;
+    db.history.collect_now().await.unwrap();
+    assert_eq!(world.packs().await.len(), 0);
+}

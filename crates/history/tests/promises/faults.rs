@@ -1,0 +1,140 @@
+//! Crashes, outages and damage cost time, never a right answer.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use pagefold_format::{PageNo, Version};
+use pagefold_history::{Error, Pressure};
+use pagefold_store::PackStore;
+
+use crate::world::{DAY, Database, World};
+
+/// A database with something to fold, to merge and to collect, and a fork that borrows from it.
+async fn untidy(world: &World) -> (Database, Database) {
+    let mut db = world.create(1).await;
+    db.history.close();
+    db.load(200).await;
+    db.load(200).await;
+    let fork = db.fork(Version(1), 2, world.server()).await;
+    fork.history.close();
+    db.history.fold().await.unwrap();
+    world.clock.pass(40 * DAY);
+    for page in 1..10 {
+        db.edit([page]).await;
+        db.history.fold().await.unwrap();
+    }
+    db.edit([1]).await;
+    (db, fork)
+}
+
+#[tokio::test]
+async fn fold_and_collection_survive_a_failure_at_every_step() {
+    for restart in [false, true] {
+        for step in 1.. {
+            let world = World::new();
+            let (mut db, fork) = untidy(&world).await;
+            world.stores.changes_left.store(step, SeqCst);
+            let finished = db.history.collect_now().await.is_ok();
+            world.stores.changes_left.store(i64::MAX, SeqCst);
+            if restart {
+                db.move_to(world.server()).await;
+            }
+            db.check_window().await;
+            db.edit([2]).await;
+            db.history.collect_now().await.unwrap();
+            db.move_to(world.server()).await;
+            db.check_window().await;
+            fork.check_window().await;
+            world.server().destroy(fork.id).await.unwrap();
+            assert_eq!(world.pack_bytes().await, db.history.usage().pack_bytes, "step {step}");
+            if finished {
+                assert!(step > 15 && db.history.pin(Version(1)).is_err(), "nothing was collected");
+                break;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_drop_that_fails_at_any_step_is_finished_by_the_next() {
+    for step in 1.. {
+        let world = World::new();
+        let (db, fork) = untidy(&world).await;
+        world.stores.changes_left.store(step, SeqCst);
+        let finished =
+            world.server().destroy(db.id).await.is_ok() && world.server().destroy(fork.id).await.is_ok();
+        world.stores.changes_left.store(i64::MAX, SeqCst);
+        world.server().destroy(db.id).await.unwrap();
+        world.server().destroy(fork.id).await.unwrap();
+        assert_eq!(world.pack_bytes().await, 0);
+        assert!(world.keys().await.iter().all(|key| key.ends_with("/fence")));
+        if finished {
+            break;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_deposed_owner_deletes_nothing_that_its_successor_needs() {
+    let world = World::new();
+    let (old, _fork) = untidy(&world).await;
+    old.history.fold().await.unwrap();
+    let mut new = old.clone();
+    new.move_to(world.server()).await;
+    new.load(200).await;
+    new.history.fold().await.unwrap();
+
+    assert!(matches!(old.history.collect_now().await, Err(Error::Deposed)));
+    new.move_to(world.server()).await;
+    new.check_window().await;
+}
+
+#[tokio::test]
+async fn without_the_pack_store_commits_go_on_then_slow_down_then_stop() {
+    let mut world = World::new();
+    world.options.log_bytes = 100_000;
+    let mut db = world.create(1).await;
+    db.load(10).await;
+    world.stores.packs_down.store(true, SeqCst);
+    let mut pressures = Vec::new();
+    while db.history.pressure() != Pressure::Refuse {
+        pressures.push(db.history.pressure());
+        db.edit([1, 2]).await;
+    }
+    assert!(matches!(pressures[..], [Pressure::None, .., Pressure::Slow(_)]));
+    assert!(matches!(db.history.fold().await, Err(Error::Unavailable(_))));
+
+    world.stores.packs_down.store(false, SeqCst);
+    db.history.fold().await.unwrap();
+    assert_eq!(db.history.pressure(), Pressure::None);
+    db.move_to(world.server()).await;
+    db.check_window().await;
+}
+
+#[tokio::test]
+async fn a_damaged_pack_gives_an_error_and_never_a_wrong_page() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.load(4).await;
+    db.edit([1, 2]).await;
+    db.history.fold().await.unwrap();
+    let (head, pages) = db.versions.last().unwrap();
+
+    for pack in world.packs().await {
+        let whole = world.stores.packs.get(&pack.name).await.unwrap();
+        // The first eight bytes only label the file.
+        for at in (8..whole.len()).step_by(7) {
+            let mut damaged = whole.to_vec();
+            damaged[at] ^= 1;
+            world.stores.packs.put(&pack.name, damaged.into()).await.unwrap();
+            let outcome = async {
+                let history = world.server().take_over(db.id).await?;
+                for (page, content) in pages {
+                    assert_eq!(history.read(PageNo(*page), head.version).await?.unwrap().page, content);
+                }
+                history.verify(head.version).await
+            };
+            assert!(matches!(outcome.await, Err(Error::Damaged(_))), "byte {at} of {}", pack.name);
+        }
+        world.stores.packs.put(&pack.name, whole).await.unwrap();
+    }
+}

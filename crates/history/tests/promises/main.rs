@@ -1,0 +1,8 @@
+//! What a history promises, checked against an independent record of every version.
+
+mod collection;
+mod faults;
+mod log;
+mod model;
+mod time;
+mod world;

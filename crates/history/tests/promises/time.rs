@@ -1,0 +1,97 @@
+//! A time always opens the same version, whatever the clocks do.
+
+use std::time::Duration;
+
+use pagefold_format::{Timestamp, Version};
+use pagefold_history::{Clock, Error};
+
+use crate::world::{DAY, HOUR, World};
+
+const HOUR_IN_MICROS: i64 = HOUR.as_micros() as i64;
+
+#[tokio::test]
+async fn an_answered_time_stays_answered_under_an_owner_whose_clock_is_behind() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.load(10).await;
+    world.clock.pass(HOUR);
+    let time = world.clock.wall();
+    let answer = db.history.version_at(time).await.unwrap();
+
+    world.clock.jump(-2 * HOUR_IN_MICROS);
+    db.move_to(world.server()).await;
+    assert!(db.edit([1]).await.time > time);
+    assert_eq!(db.history.version_at(time).await.unwrap(), answer);
+}
+
+#[tokio::test]
+async fn a_question_about_the_present_waits_for_commits_that_have_their_time() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.load(10).await;
+    world.clock.pass(HOUR);
+    let prepared = db.prepare_edit([1]).await;
+    world.clock.pass(HOUR);
+
+    let (history, time) = (db.history.clone(), world.clock.wall());
+    let answer = tokio::spawn(async move { history.version_at(time).await });
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    let commit = db.log(prepared).await;
+    assert_eq!(answer.await.unwrap().unwrap(), commit);
+}
+
+#[tokio::test]
+async fn expired_and_future_times_are_refused_with_the_range_that_can_be_opened() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.load(10).await;
+    world.clock.pass(31 * DAY);
+    let range = "times from 2027-01-16T08:00:00.000000Z to 2027-02-15T08:00:00.000000Z can be opened";
+    for (time, why) in [(db.head().time, "has expired"), (Timestamp(u64::MAX), "is in the future")] {
+        let Err(Error::OutOfRange(message)) = db.history.version_at(time).await else { panic!("{why}") };
+        assert!(message.contains(why) && message.ends_with(range), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn a_database_idle_for_longer_than_the_window_opens_at_any_time_inside_it() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.load(10).await;
+    db.edit(1..=10).await;
+    world.clock.pass(100 * DAY);
+    db.history.collect_now().await.unwrap();
+    for days in [0, 15, 30] {
+        let time = Timestamp(world.clock.wall().0 - (days * DAY).as_micros() as u64);
+        assert_eq!(db.history.version_at(time).await.unwrap(), db.head());
+    }
+    db.check_window().await;
+}
+
+#[tokio::test]
+async fn a_clock_that_jumps_forward_does_not_eat_the_window() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    for _ in 0..5 {
+        world.clock.pass(DAY);
+        db.load(100).await;
+        db.history.fold().await.unwrap();
+    }
+    world.clock.jump(10_000 * HOUR_IN_MICROS);
+    for _ in 0..3 {
+        db.edit([1]).await;
+        db.history.collect_now().await.unwrap();
+        db.move_to(world.server()).await;
+    }
+    let first = db.versions[1].0;
+    assert_eq!(db.history.version_at(first.time).await.unwrap(), first);
+    db.check(Version(1)).await;
+
+    // A step that lasts is believed in the end, or the commits made since would never expire.
+    for _ in 0..2 {
+        world.clock.pass(31 * DAY);
+        db.history.collect_now().await.unwrap();
+    }
+    assert_eq!(db.history.oldest().await.unwrap(), db.head());
+    assert!(db.history.pin(Version(7)).is_err());
+}

@@ -1,0 +1,388 @@
+//! Stores that can fail, a clock that can jump, and a database kept twice: in a history and in a plain map.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use fastrand::Rng;
+use pagefold_format::*;
+use pagefold_history::*;
+use pagefold_store::*;
+
+pub const HOUR: Duration = Duration::from_secs(3600);
+pub const DAY: Duration = Duration::from_secs(24 * 3600);
+
+pub struct TestClock {
+    wall: AtomicI64,
+    steady: AtomicU64,
+}
+
+impl TestClock {
+    pub fn pass(&self, time: Duration) {
+        self.jump(time.as_micros() as i64);
+        self.steady.fetch_add(time.as_micros() as u64, SeqCst);
+    }
+
+    pub fn jump(&self, micros: i64) {
+        self.wall.fetch_add(micros, SeqCst);
+    }
+}
+
+impl Clock for TestClock {
+    fn wall(&self) -> Timestamp {
+        Timestamp(self.wall.load(SeqCst) as u64)
+    }
+
+    fn steady(&self) -> Duration {
+        Duration::from_micros(self.steady.load(SeqCst))
+    }
+}
+
+/// Both stores, with meters and faults.
+pub struct Stores {
+    pub commits: Memory,
+    pub packs: Objects,
+    pub packs_down: AtomicBool,
+    /// The change that takes this to zero is made but reported as failed. Later ones just fail.
+    pub changes_left: AtomicI64,
+    pub requests: AtomicU64,
+    pub bytes_put: AtomicU64,
+}
+
+impl Stores {
+    /// Whether to make a change, and whether to say so.
+    fn change(&self) -> (bool, bool) {
+        self.requests.fetch_add(1, SeqCst);
+        let left = self.changes_left.fetch_sub(1, SeqCst);
+        (left > 0, left > 1)
+    }
+
+    fn reach_packs(&self) -> Result<&Objects, PackError> {
+        self.requests.fetch_add(1, SeqCst);
+        if self.packs_down.load(SeqCst) {
+            Err(PackError::Unavailable("down".into()))
+        } else {
+            Ok(&self.packs)
+        }
+    }
+
+    async fn change_packs(
+        &self,
+        change: impl Future<Output = Result<(), PackError>>,
+    ) -> Result<(), PackError> {
+        let (made, answered) = self.change();
+        if made {
+            change.await?;
+        }
+        answered.then_some(()).ok_or(PackError::Unavailable("crashed".into()))
+    }
+}
+
+#[async_trait]
+impl CommitStore for Stores {
+    async fn get(&self, key: Bytes) -> Result<Option<Bytes>, StoreError> {
+        self.requests.fetch_add(1, SeqCst);
+        self.commits.get(key).await
+    }
+
+    async fn scan(&self, range: Range<Bytes>, limit: usize) -> Result<Vec<(Bytes, Bytes)>, StoreError> {
+        self.requests.fetch_add(1, SeqCst);
+        self.commits.scan(range, limit).await
+    }
+
+    async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
+        let (made, answered) = self.change();
+        let outcome = if made { self.commits.write(writes).await? } else { Vec::new() };
+        answered.then_some(outcome).ok_or(StoreError::Unknown("crashed".into()))
+    }
+}
+
+#[async_trait]
+impl PackStore for Stores {
+    async fn put(&self, name: &str, content: Bytes) -> Result<(), PackError> {
+        self.bytes_put.fetch_add(content.len() as u64, SeqCst);
+        self.change_packs(self.reach_packs()?.put(name, content)).await
+    }
+
+    async fn get(&self, name: &str) -> Result<Bytes, PackError> {
+        self.reach_packs()?.get(name).await
+    }
+
+    async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, PackError> {
+        self.reach_packs()?.get_range(name, range).await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
+        self.reach_packs()?.list(folder).await
+    }
+
+    async fn delete(&self, name: &str) -> Result<(), PackError> {
+        self.change_packs(self.reach_packs()?.delete(name)).await
+    }
+}
+
+pub struct World {
+    pub stores: Arc<Stores>,
+    pub clock: Arc<TestClock>,
+    pub options: Options,
+}
+
+impl World {
+    pub fn new() -> Self {
+        let clock = Arc::new(TestClock { wall: 1_800_000_000_000_000.into(), steady: 0.into() });
+        let stores = Arc::new(Stores {
+            commits: Memory::default(),
+            packs: Objects::memory(),
+            packs_down: false.into(),
+            changes_left: i64::MAX.into(),
+            requests: 0.into(),
+            bytes_put: 0.into(),
+        });
+        let options = Options {
+            cache_bytes: 32 << 20,
+            pin_grace: Duration::ZERO,
+            clock: clock.clone(),
+            ..Options::default()
+        };
+        Self { stores, clock, options }
+    }
+
+    /// A server that has just started.
+    pub fn server(&self) -> Arc<Archive> {
+        let stores = self.stores.clone();
+        Archive::new(Arc::new(move |_| stores.clone()), self.stores.clone(), self.options.clone())
+    }
+
+    pub async fn create(&self, id: u64) -> Database {
+        let history = self.server().take_over(DatabaseId(id)).await.unwrap();
+        let versions = vec![(history.head(), BTreeMap::new())];
+        Database {
+            id: DatabaseId(id),
+            history,
+            versions,
+            stores: self.stores.clone(),
+            rng: Rng::with_seed(id),
+        }
+    }
+
+    pub async fn packs(&self) -> Vec<PackEntry> {
+        let mut packs = Vec::new();
+        for id in 0..16 {
+            packs.extend(self.stores.packs.list(&DatabaseId(id).to_string()).await.unwrap());
+        }
+        packs
+    }
+
+    pub async fn pack_bytes(&self) -> u64 {
+        self.packs().await.iter().map(|pack| pack.size).sum()
+    }
+
+    pub async fn keys(&self) -> Vec<String> {
+        let entries = self.stores.commits.scan("db/".into().."db0".into(), usize::MAX).await.unwrap();
+        entries.iter().map(|(key, _)| String::from_utf8_lossy(key).into()).collect()
+    }
+}
+
+pub type Pages = BTreeMap<u32, Page>;
+
+#[derive(Clone)]
+pub struct Database {
+    pub id: DatabaseId,
+    pub history: Arc<History>,
+    /// The independent record: every version, whole.
+    pub versions: Vec<(Commit, Pages)>,
+    pub rng: Rng,
+    stores: Arc<Stores>,
+}
+
+/// A commit that is ready for the log.
+pub struct Prepared {
+    pub record: Record,
+    images: Vec<(PageNo, Page)>,
+    after: Pages,
+}
+
+impl Database {
+    pub fn head(&self) -> Commit {
+        self.versions.last().unwrap().0
+    }
+
+    pub async fn move_to(&mut self, server: Arc<Archive>) {
+        self.history = server.take_over(self.id).await.unwrap();
+    }
+
+    pub async fn fork(&self, version: Version, id: u64, server: Arc<Archive>) -> Self {
+        self.history.fork(version, DatabaseId(id)).await.unwrap();
+        let mut child = Self { id: DatabaseId(id), rng: Rng::with_seed(id), ..self.clone() };
+        child.versions.truncate(version.0 as usize + 1);
+        child.move_to(server).await;
+        child
+    }
+
+    pub fn random_page(&mut self, size: PageSize) -> Page {
+        let mut page = vec![0; size.bytes()];
+        self.rng.fill(&mut page);
+        page.into()
+    }
+
+    /// The page with a few bytes changed, or a new one if it has no content.
+    fn edited(&mut self, page: u32, size: PageSize) -> Page {
+        let Some(old) = self.versions.last().unwrap().1.get(&page).filter(|old| old.len() == size.bytes())
+        else {
+            return self.random_page(size);
+        };
+        let (mut new, at) = (old.to_vec(), self.rng.usize(..size.bytes() - 60));
+        self.rng.fill(&mut new[at..at + 60]);
+        new.into()
+    }
+
+    /// Stages new contents for the first `count` pages.
+    pub async fn load(&mut self, count: u32) {
+        let size = PageSize::new(512).unwrap();
+        let pages = (1..=count).map(|page| (page, Some(self.random_page(size)))).collect();
+        let prepared = self.prepare(size, count, pages, BTreeMap::new()).await;
+        self.log(prepared).await;
+    }
+
+    pub async fn prepare_edit(&mut self, pages: impl IntoIterator<Item = u32>) -> Prepared {
+        let Shape { page_size, page_count, .. } = self.head().shape;
+        let edits = pages.into_iter().map(|page| (page, Some(self.edited(page, page_size)))).collect();
+        self.prepare(page_size, page_count, BTreeMap::new(), edits).await
+    }
+
+    pub async fn edit(&mut self, pages: impl IntoIterator<Item = u32>) -> Commit {
+        let prepared = self.prepare_edit(pages).await;
+        self.log(prepared).await
+    }
+
+    /// Makes any sort of commit.
+    pub async fn churn(&mut self) {
+        let Shape { mut page_size, mut page_count, .. } = self.head().shape;
+        match self.rng.u32(..100) {
+            0 => page_size = PageSize::new(512 << self.rng.u32(..3)).unwrap(),
+            1..5 => page_count = self.rng.u32(..=page_count),
+            5..20 => page_count += self.rng.u32(..40),
+            _ => {}
+        }
+        let staged = if self.rng.u32(..30) == 0 { 200 } else { 0 };
+        let [staged, inline] = [staged, 5].map(|most| {
+            let mut writes = BTreeMap::new();
+            for _ in 0..most.min(page_count) {
+                let among = if self.rng.bool() { page_count.min(3) } else { page_count };
+                let page = self.rng.u32(1..=among);
+                let free = page > 2 && self.rng.u32(..10) == 0;
+                writes.insert(page, (!free).then(|| self.edited(page, page_size)));
+            }
+            writes
+        });
+        let prepared = self.prepare(page_size, page_count, staged, inline).await;
+        self.log(prepared).await;
+    }
+
+    pub async fn prepare(
+        &mut self,
+        page_size: PageSize,
+        page_count: u32,
+        staged: BTreeMap<u32, Option<Page>>,
+        inline: BTreeMap<u32, Option<Page>>,
+    ) -> Prepared {
+        let (head, mut after) = self.versions.last().unwrap().clone();
+        after.retain(|page, content| *page <= page_count && content.len() == page_size.bytes());
+        let mut staging = None;
+        if !staged.is_empty() {
+            let mut stage = self.history.stage(head.version, page_size).await.unwrap();
+            stage
+                .push(staged.iter().map(|(page, new)| (PageNo(*page), new.clone())).collect())
+                .await
+                .unwrap();
+            let stage = stage.finish(page_count).await.unwrap();
+            staged.iter().for_each(|(page, new)| drop(set(&mut after, *page, new)));
+            assert_eq!(head.checksum.0 ^ stage.checksum_change().0, checksum(&after).0);
+            staging = Some(stage);
+        }
+        let (mut changes, mut images) = (Vec::new(), Vec::new());
+        for (page, new) in inline.iter().rev() {
+            let change = match (set(&mut after, *page, new), new) {
+                (_, None) => Change::Free,
+                (Some(old), Some(new)) if !staged.contains_key(page) => {
+                    Change::Delta(Delta::between(&old, new))
+                }
+                (_, Some(new)) => Change::Image(Delta::image(new)),
+            };
+            changes.push((PageNo(*page), change));
+            images.extend(new.clone().map(|new| (PageNo(*page), new)));
+        }
+        let commit = self.next_commit(Shape { page_size, page_count, ..Shape::default() }, checksum(&after));
+        Prepared { record: Record { commit, changes, staged: staging }, images, after }
+    }
+
+    pub async fn restore(&mut self, version: Version) {
+        let (target, after) = self.versions[version.0 as usize].clone();
+        let staged = self.history.stage_restore(self.head().version, &target).await.unwrap();
+        assert_eq!(self.head().checksum.0 ^ staged.checksum_change().0, target.checksum.0);
+        let commit = self.next_commit(target.shape, target.checksum);
+        let record = Record { commit, changes: Vec::new(), staged: Some(staged) };
+        self.log(Prepared { record, images: Vec::new(), after }).await;
+    }
+
+    fn next_commit(&mut self, shape: Shape, checksum: Checksum) -> Commit {
+        let version = self.head().version.next();
+        Commit {
+            version,
+            time: self.history.stamp(version),
+            id: CommitId(self.rng.u128(..)),
+            shape,
+            checksum,
+        }
+    }
+
+    pub async fn log(&mut self, Prepared { record, images, after }: Prepared) -> Commit {
+        let write = self.history.log_write(std::slice::from_ref(&record));
+        assert_eq!(self.stores.commits.write(vec![write]).await.unwrap(), [true]);
+        self.versions.push((record.commit, after));
+        self.history.append(record, images);
+        self.head()
+    }
+
+    /// Compares all that the history says of a version with the independent record.
+    pub async fn check(&self, version: Version) {
+        let (commit, pages) = &self.versions[version.0 as usize];
+        assert_eq!(self.history.commit(version).await.unwrap(), *commit);
+        let numbers: Vec<_> = (1..commit.shape.page_count + 3).rev().map(PageNo).collect();
+        for (page, stored) in numbers.iter().zip(self.history.read_many(&numbers, version).await.unwrap()) {
+            assert_eq!(
+                stored.as_ref().map(|stored| &stored.page),
+                pages.get(&page.0),
+                "page {page} at {version}"
+            );
+            if let Some(Stored { written, page: content }) = stored {
+                assert!(written <= version && self.versions[written.0 as usize].1[&page.0] == content);
+            }
+        }
+        let free: PageSet = (1..=commit.shape.page_count).filter(|page| !pages.contains_key(page)).collect();
+        assert_eq!(*self.history.free_pages(version).await.unwrap(), free, "free pages at {version}");
+    }
+
+    pub async fn check_window(&self) {
+        for version in self.history.oldest().await.unwrap().version.0..=self.head().version.0 {
+            self.check(Version(version)).await;
+        }
+    }
+}
+
+fn set(pages: &mut Pages, page: u32, new: &Option<Page>) -> Option<Page> {
+    match new {
+        Some(new) => pages.insert(page, new.clone()),
+        None => pages.remove(&page),
+    }
+}
+
+fn checksum(pages: &Pages) -> Checksum {
+    let mut checksum = Checksum::default();
+    pages.iter().for_each(|(page, content)| checksum.toggle(PageNo(*page), content));
+    checksum
+}
