@@ -58,7 +58,7 @@ fn fields(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
 
 fn cell(name: &str, value: &Value) -> String {
     match (value, value.as_u64()) {
-        (_, Some(bytes)) if name == "size" => size(bytes),
+        (_, Some(bytes)) if ["size", "stored"].contains(&name) => size(bytes),
         (Value::String(text), _) => text.clone(),
         (Value::Null, _) => "-".into(),
         _ => value.to_string(),

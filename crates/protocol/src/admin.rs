@@ -155,6 +155,8 @@ pub struct Info {
     pub oldest: Version,
     /// How long history is kept.
     pub retention: Duration,
+    /// The size of its packs, those shared with forks included.
+    pub stored_bytes: u64,
 }
 
 /// The cluster's health, as one server sees it.

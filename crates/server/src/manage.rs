@@ -7,7 +7,7 @@ use pagefold_format::Version;
 use pagefold_history::{Commit, History, Summary};
 use pagefold_protocol::admin::{self, Cluster, Destination, Directions, Info, LogEntry, MAX_ENTRIES, Manage};
 use pagefold_protocol::admin::{NodeStatus, Status};
-use pagefold_protocol::{Answer, At, Refusal};
+use pagefold_protocol::{Answer, At, Name, Refusal};
 
 use crate::groups::Group;
 use crate::node::Node;
@@ -54,6 +54,7 @@ impl Node {
                 head: describe(history, history.head()).await?,
                 oldest: history.oldest().await.map_err(refusal::of)?.version,
                 retention: history.retention(),
+                stored_bytes: history.usage().pack_bytes,
             })
             .into(),
             Manage::Log { from, limit } => admin::Answer::Log(log(history, from, limit).await?).into(),
@@ -64,14 +65,43 @@ impl Node {
                 self.finish_drop(listing).await.map_err(|_| Refusal::Abandoned)?;
                 Answer::Done
             }
-            Manage::Fork { .. }
-            | Manage::Restore(_)
-            | Manage::Verify(_)
-            | Manage::Retain(_)
-            | Manage::Collect => {
-                return Err(Refusal::Invalid("this server cannot do that yet".into()));
+            Manage::Fork { name, at, nonce } => {
+                self.fork(owner, &name, at, nonce).await?;
+                Answer::Done
             }
+            Manage::Restore(_) => return Err(Refusal::Invalid("this server cannot do that yet".into())),
+            Manage::Verify(at) => {
+                let commit = history.verify(locate(history, at).await?.version).await.map_err(refusal::of)?;
+                admin::Answer::Commit(describe(history, commit).await?).into()
+            }
+            Manage::Retain(window) => {
+                history.set_retention(window).await.map(|()| Answer::Done).map_err(refusal::of)?
+            }
+            Manage::Collect => history.collect_now().await.map(|()| Answer::Done).map_err(refusal::of)?,
         })
+    }
+
+    /// The child is made whole before it gets its name, so nobody can open a part of it.
+    async fn fork(&self, parent: &Owner, name: &Name, at: At, nonce: u64) -> Result<(), Refusal> {
+        // Each attempt needs an unused id. All of one request's differ only in these bits.
+        const ATTEMPT_BITS: u32 = 12;
+        let group = self.groups.of(parent.deed().listing.id).await?;
+        let child = group.database_id(nonce << ATTEMPT_BITS | fastrand::u64(..1 << ATTEMPT_BITS));
+        let is_done = async || match self.look_up(name).await? {
+            Some(named) if named.0 >> ATTEMPT_BITS == child.0 >> ATTEMPT_BITS => Ok(true),
+            Some(_) => Err(Refusal::Invalid(format!("{name} exists already; choose another name"))),
+            None => Ok(false),
+        };
+        if is_done().await? {
+            return Ok(());
+        }
+        let version = locate(parent.history(), at).await?.version;
+        let forked = parent.history().fork(version, child).await;
+        if forked.is_ok() && self.register(name, &group, child).await? {
+            return Ok(());
+        }
+        self.archive.destroy(child).await.and(forked).map_err(refusal::of)?;
+        is_done().await?.then_some(()).ok_or(Refusal::Later("the name is being created and dropped".into()))
     }
 
     fn directions(&self, destination: Destination) -> Directions {

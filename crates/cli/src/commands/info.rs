@@ -14,7 +14,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Info { listing, owner, epoch, head, oldest, retention, .. } = admin()?.info(args.name.as_str())?;
+    let Info { listing, owner, epoch, head, oldest, retention, stored_bytes, .. } =
+        admin()?.info(args.name.as_str())?;
     args.format.record(json!({
         "name": listing.name,
         "id": listing.id.to_string(),
@@ -27,6 +28,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "checksum": head.checksum.to_string(),
         "oldest_version": oldest,
         "retention": output::duration(retention),
+        "stored": stored_bytes,
         "owner": owner,
         "epoch": epoch,
         "group": listing.group,

@@ -6,11 +6,16 @@ mod completions;
 mod demo;
 mod drop;
 mod export;
+mod fork;
+mod gc;
 mod import;
 mod info;
 mod list;
 mod log;
+mod restore;
+mod retention;
 mod serve;
+mod verify;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -22,6 +27,11 @@ pub enum Command {
     List(list::Args),
     Info(info::Args),
     Log(log::Args),
+    Verify(verify::Args),
+    Fork(fork::Args),
+    Restore(restore::Args),
+    Retention(retention::Args),
+    Gc(gc::Args),
     Drop(drop::Args),
     Bench(Box<bench::Args>),
     Completions(completions::Args),
@@ -38,6 +48,11 @@ impl Command {
             Self::List(args) => list::run(args),
             Self::Info(args) => info::run(args),
             Self::Log(args) => log::run(args),
+            Self::Verify(args) => verify::run(args),
+            Self::Fork(args) => fork::run(args),
+            Self::Restore(args) => restore::run(args),
+            Self::Retention(args) => retention::run(args),
+            Self::Gc(args) => gc::run(args),
             Self::Drop(args) => drop::run(args),
             Self::Bench(args) => bench::run(*args),
             Self::Completions(args) => completions::run(args),
