@@ -1,10 +1,7 @@
-use pagefold_client::{At, Name};
-use pagefold_format::Version;
+use pagefold_client::Name;
 
 use crate::options::{When, admin};
 use crate::output::{self, Format};
-
-const COMMITS_PER_REQUEST: usize = 1000;
 
 /// List a database's commits, newest first
 #[derive(clap::Args)]
@@ -21,17 +18,6 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let (admin, name) = (admin()?, args.name.as_str());
-    let oldest = admin.info(name)?.oldest.max(Version(1));
-    let mut rows = Vec::new();
-    let mut from = args.from.at();
-    while rows.len() < args.limit {
-        let commits = admin.log(name, from, COMMITS_PER_REQUEST.min(args.limit - rows.len()))?;
-        rows.extend(commits.iter().map(output::commit));
-        match commits.last() {
-            Some(last) if last.version > oldest => from = At::Version(Version(last.version.0 - 1)),
-            _ => break,
-        }
-    }
-    args.format.rows(rows)
+    let commits = admin()?.log(args.name.as_str(), args.from.at(), args.limit)?;
+    args.format.rows(commits.iter().map(output::commit).collect())
 }

@@ -1,0 +1,61 @@
+//! `pagefold bench`: every scenario keeps its invariants, and the checks notice when one is broken.
+
+use std::process::Command;
+
+use pagefold_tests::*;
+use serde_json::Value;
+
+const BRIEFLY: [&str; 4] = ["--mb=1", "--processes=4", "--warmup=0", "--json"];
+
+/// Runs the benchmark, which must find nothing wrong, and returns how many runs it made.
+fn bench(arguments: &str) -> usize {
+    let printed = output(Command::new(binary()).arg("bench").args(arguments.split(' ')).args(BRIEFLY));
+    for line in printed.lines() {
+        let report: Value = line.parse().unwrap();
+        assert_eq!([&report["violations"], &report["errors"], &report["unknown"]], [0; 3], "{report}");
+    }
+    printed.lines().count()
+}
+
+#[test]
+fn quayline_keeps_its_invariants_with_every_style_of_keys() {
+    assert_eq!(bench("hot slow peak --keys=random,serial,autoincrement --on=server --seconds=1"), 9);
+}
+
+#[test]
+fn the_general_mixes_keep_their_invariants() {
+    assert_eq!(bench("text-keys blobs triggers queue fts5 orm autocommit log --on=server --seconds=1"), 8);
+}
+
+#[test]
+fn invariants_hold_beside_a_migration_an_auditor_and_a_writer_that_stalls_or_dies() {
+    assert_eq!(bench("migration bank stall crash --on=server --seconds=4.5"), 4);
+}
+
+#[test]
+fn a_fleet_keeps_its_invariants_on_a_distant_cluster() {
+    assert_eq!(bench("fleet --databases=6 --rate=300 --round-trip=1ms --seconds=2"), 1);
+}
+
+#[test]
+fn the_same_work_runs_on_a_local_file() {
+    assert_eq!(bench("hot --on=file --begin=deferred --seconds=1"), 1);
+}
+
+#[test]
+fn a_broken_invariant_or_an_unexplained_commit_fails_the_check() {
+    let pagefold = Pagefold::serve();
+    pagefold.command(
+        &[&["bench", "hot", "--on", &pagefold.url, "--save=run", "--seconds=1"], &BRIEFLY[..]].concat(),
+    );
+    pagefold.command(&["bench", "merge", "run"]);
+
+    let db = pagefold.open("bench-quayline-random-1000kb-0");
+    db.run("DELETE FROM bookings WHERE id = (SELECT min(booking_id) FROM payments)");
+    let result = pagefold.client(binary()).args(["bench", "merge", "run"]).output().unwrap();
+    let complaints = String::from_utf8_lossy(&result.stderr);
+    assert!(!result.status.success());
+    for words in ["slots disagree", "payments disagree", "were acknowledged"] {
+        assert!(complaints.contains(words), "{complaints}");
+    }
+}

@@ -1,0 +1,219 @@
+//! The commands that move and describe databases, with good input and with bad.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use pagefold_tests::*;
+use rusqlite::Connection;
+use serde_json::Value;
+
+const ROWS: &str = "CREATE TABLE t(id INTEGER PRIMARY KEY, body); CREATE INDEX by_body ON t(body);
+    WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 500)
+    INSERT INTO t SELECT i, hex(randomblob(i * 5)) FROM n;
+    DELETE FROM t WHERE id % 5 = 0;";
+
+fn local(pagefold: &Pagefold, file: &str, pragmas: &str) -> Connection {
+    let db = Connection::open(pagefold.path(file)).unwrap();
+    db.run(pragmas);
+    db.run(ROWS);
+    db
+}
+
+fn assert_same_rows(left: &Connection, right: &Connection) {
+    let content = "SELECT group_concat(id || body) FROM t";
+    assert!(left.text(content) == right.text(content), "the rows differ");
+    right.check();
+}
+
+/// Runs a command that must fail cleanly, with these words in its message.
+#[track_caller]
+fn assert_refused(command: &mut Command, words: &str) {
+    let result = command.output().unwrap();
+    let message = String::from_utf8_lossy(&result.stderr);
+    assert!(
+        matches!(result.status.code(), Some(1 | 2)),
+        "{command:?} ended with {}: {message}",
+        result.status
+    );
+    assert!(message.contains(words), "{command:?} said: {message}");
+}
+
+fn json(pagefold: &Pagefold, arguments: &[&str]) -> Value {
+    pagefold.command(&[arguments, &["--json"]].concat()).parse().unwrap()
+}
+
+/// The bytes of a database and of the files beside it.
+fn files_of(database: &Path) -> Vec<Option<Vec<u8>>> {
+    let read = |suffix| fs::read(format!("{}{suffix}", database.display())).ok();
+    ["", "-wal", "-shm", "-journal"].map(read).into()
+}
+
+#[test]
+fn a_file_comes_back_from_import_and_export_with_the_same_rows() {
+    let pagefold = Pagefold::serve();
+    for size in [512, 4096, 65536] {
+        let (name, copy) = (format!("db{size}"), format!("copy{size}"));
+        let original = local(&pagefold, &name, &format!("PRAGMA page_size = {size}"));
+        pagefold.command(&["import", &name, &name]);
+        assert_same_rows(&original, &pagefold.open(&name));
+        pagefold.command(&["export", &name, &copy]);
+        let copy = Connection::open(pagefold.path(&copy)).unwrap();
+        assert_same_rows(&original, &copy);
+        assert_eq!(copy.number("PRAGMA page_size"), size);
+    }
+}
+
+#[test]
+fn import_takes_the_write_ahead_log_along_and_touches_nothing() {
+    let pagefold = Pagefold::serve();
+    let original = local(&pagefold, "file", "PRAGMA journal_mode = WAL; PRAGMA wal_autocheckpoint = 0");
+    let before = files_of(&pagefold.path("file"));
+    pagefold.command(&["import", "file", "shop"]);
+    assert!(files_of(&pagefold.path("file")) == before);
+    assert_same_rows(&original, &pagefold.open("shop"));
+    pagefold.open("shop").run("DELETE FROM t WHERE id = 1");
+}
+
+#[test]
+fn import_leaves_out_a_transaction_that_never_committed() {
+    let pagefold = Pagefold::serve();
+    let original = local(&pagefold, "file", "PRAGMA cache_size = 5");
+    original.run("BEGIN; UPDATE t SET body = 'spilled'");
+    pagefold.command(&["import", "file", "shop"]);
+    original.run("ROLLBACK");
+    assert_same_rows(&original, &pagefold.open("shop"));
+}
+
+#[test]
+fn import_turns_auto_vacuum_off_in_the_copy_alone() {
+    let pagefold = Pagefold::serve();
+    let original = local(&pagefold, "file", "PRAGMA auto_vacuum = FULL");
+    let before = files_of(&pagefold.path("file"));
+    pagefold.command(&["import", "file", "shop"]);
+    assert!(files_of(&pagefold.path("file")) == before);
+    assert_same_rows(&original, &pagefold.open("shop"));
+    assert_eq!(pagefold.open("shop").number("PRAGMA auto_vacuum"), 0);
+}
+
+#[test]
+fn import_accepts_an_applications_own_collations_and_functions() {
+    let pagefold = Pagefold::serve();
+    let original = local(&pagefold, "file", "");
+    original.create_collation("backwards", |a: &str, b: &str| b.cmp(a)).unwrap();
+    let pure = rusqlite::functions::FunctionFlags::SQLITE_DETERMINISTIC;
+    original.create_scalar_function("twice", 1, pure, |call| Ok(2 * call.get::<i64>(0)?)).unwrap();
+    original.run("CREATE INDEX a ON t(body COLLATE backwards); CREATE INDEX b ON t(twice(id))");
+    pagefold.command(&["import", "file", "shop"]);
+    assert_eq!(pagefold.open("shop").number("SELECT count(*) FROM t NOT INDEXED"), 400);
+}
+
+#[test]
+fn import_refuses_what_is_not_a_sound_database_and_creates_nothing() {
+    let pagefold = Pagefold::serve();
+    drop(local(&pagefold, "good", ""));
+    let good = fs::read(pagefold.path("good")).unwrap();
+    fs::write(pagefold.path("text"), "CREATE TABLE t(a);\n".repeat(50)).unwrap();
+    fs::write(pagefold.path("short"), &good[..good.len() / 2]).unwrap();
+    fs::write(pagefold.path("torn"), &good[..good.len() - 1]).unwrap();
+    fs::write(pagefold.path("holed"), [&good[..8192], &[7; 4096], &good[12288..]].concat()).unwrap();
+
+    let cases = [
+        ("missing", "No such file"),
+        (".", "not a file"),
+        ("text", "not a SQLite database"),
+        ("short", "damaged"),
+        ("torn", "damaged"),
+        ("holed", "damaged"),
+    ];
+    for (file, words) in cases {
+        assert_refused(pagefold.client(binary()).args(["import", file, "shop"]), words);
+    }
+    assert_refused(pagefold.client(binary()).args(["import", "good", "no spaces"]), "cannot name a database");
+    assert_eq!(json(&pagefold, &["list"]), Value::Array(Vec::new()));
+}
+
+#[test]
+fn neither_import_nor_export_replaces_what_exists() {
+    let pagefold = Pagefold::serve();
+    drop(local(&pagefold, "file", ""));
+    let before = files_of(&pagefold.path("file"));
+    pagefold.open("shop").run("CREATE TABLE precious(a)");
+    assert_refused(pagefold.client(binary()).args(["import", "file", "shop"]), "exists already");
+    assert_refused(pagefold.client(binary()).args(["export", "shop", "file"]), "--force");
+    assert!(files_of(&pagefold.path("file")) == before);
+
+    pagefold.command(&["export", "shop", "file", "--force"]);
+    assert_eq!(
+        Connection::open(pagefold.path("file")).unwrap().text("SELECT name FROM sqlite_schema"),
+        "precious"
+    );
+}
+
+#[test]
+fn the_log_lists_every_commit_and_each_can_be_exported() {
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    db.run("CREATE TABLE t(a); INSERT INTO t VALUES (1); INSERT INTO t VALUES (2)");
+    let log = json(&pagefold, &["log", "shop"]);
+    let versions: Vec<_> = log.as_array().unwrap().iter().map(|commit| commit["version"].clone()).collect();
+    assert_eq!(versions, [3, 2, 1]);
+    assert_eq!(log[0]["time"], db.text("PRAGMA pagefold_time"));
+    assert_eq!(json(&pagefold, &["log", "shop", "--limit", "1", "--version", "2"])[0], log[1]);
+
+    pagefold.command(&["export", "shop", "past", "--at", log[1]["time"].as_str().unwrap()]);
+    assert_eq!(Connection::open(pagefold.path("past")).unwrap().number("SELECT count(*) FROM t"), 1);
+}
+
+#[test]
+fn a_database_is_listed_and_described_until_it_is_dropped() {
+    let pagefold = Pagefold::serve();
+    pagefold.open("shop").run("CREATE TABLE t(a)");
+    assert_eq!(json(&pagefold, &["list"])[0]["name"], "shop");
+    assert!(pagefold.command(&["list"]).contains("shop"));
+    let info = json(&pagefold, &["info", "shop"]);
+    assert_eq!([&info["version"], &info["size"]], [1, 8192]);
+
+    pagefold.command(&["drop", "shop"]);
+    assert_eq!(json(&pagefold, &["list"]), Value::Array(Vec::new()));
+    for command in [&["info", "shop"][..], &["log", "shop"], &["drop", "shop"], &["export", "shop", "file"]] {
+        assert_refused(pagefold.client(binary()).args(command), "shop");
+    }
+    assert!(!pagefold.path("file").exists());
+}
+
+#[test]
+fn a_bad_time_or_place_is_explained() {
+    let pagefold = Pagefold::serve();
+    pagefold.open("shop").run("CREATE TABLE t(a)");
+    let export = ["export", "shop", "file", "--at"];
+    assert_refused(pagefold.client(binary()).args(export).arg("yesterday"), "such as");
+    assert_refused(pagefold.client(binary()).args(export).arg("2999-01-01T00:00:00Z"), "future");
+    assert_refused(pagefold.client(binary()).args(["export", "shop", "nowhere/file"]), "nowhere");
+    assert!(!pagefold.path("file").exists());
+}
+
+#[test]
+fn an_unreachable_server_is_named() {
+    let mut pagefold = Pagefold::serve();
+    pagefold.stop();
+    assert_refused(pagefold.client(binary()).arg("list"), pagefold.url.trim_start_matches("pagefold://"));
+    assert_refused(pagefold.client(binary()).arg("list").env("PAGEFOLD_URL", "http://x"), "pagefold://");
+}
+
+#[test]
+fn a_second_server_takes_neither_the_folder_nor_the_port() {
+    let pagefold = Pagefold::serve();
+    let address = pagefold.url.trim_start_matches("pagefold://");
+    assert_refused(pagefold.client(binary()).args(["serve", "--data=data", "--listen=127.0.0.1:0"]), "data");
+    assert_refused(pagefold.client(binary()).args(["serve", "--data=other", "--listen", address]), address);
+    pagefold.open("shop").run("CREATE TABLE t(a)");
+}
+
+#[test]
+fn the_demo_needs_nothing_but_the_program() {
+    let folder = tempfile::tempdir().unwrap();
+    let alone = folder.path().join("pagefold");
+    output(Command::new("cp").arg(binary()).arg(&alone));
+    assert!(output(Command::new(alone).arg("demo").env_clear()).contains("The past is still there"));
+}
