@@ -1,0 +1,73 @@
+//! Several databases on one connection.
+
+use pagefold_tests::{Sql, code, connect};
+use rusqlite::ffi::{SQLITE_BUSY, SQLITE_ERROR};
+
+use crate::{add, count, counter};
+
+#[test]
+fn a_transaction_reads_one_database_and_writes_another() {
+    let (pagefold, db, other) = counter();
+    db.run(&format!("ATTACH '{}' AS second; CREATE TABLE second.copy(n)", pagefold.uri("second")));
+    for begin in ["BEGIN", "BEGIN IMMEDIATE"] {
+        db.run(&format!("{begin}; UPDATE counter SET n = n + 1 + (SELECT count(*) FROM copy); COMMIT"));
+        db.run(&format!("{begin}; INSERT INTO copy SELECT n FROM counter; COMMIT"));
+    }
+    assert_eq!(count(&other), 3);
+    assert_eq!(pagefold.open("second").text("SELECT group_concat(n) FROM copy"), "1,3");
+}
+
+#[test]
+fn writing_two_databases_is_refused_before_either_commits() {
+    let (pagefold, _, first) = counter();
+    let second = pagefold.open("second");
+    second.run("CREATE TABLE copy(n)");
+    let settings = [
+        "PRAGMA journal_mode = DELETE",
+        "PRAGMA journal_mode = MEMORY",
+        "PRAGMA journal_mode = OFF",
+        "PRAGMA second.journal_mode = OFF",
+        "PRAGMA journal_mode = OFF; PRAGMA first.journal_mode = DELETE",
+        "PRAGMA first.synchronous = OFF; PRAGMA second.synchronous = OFF",
+    ];
+    let local = pagefold.path("local.db").display().to_string();
+    for main in [&pagefold.uri("db"), ":memory:", &local] {
+        for setting in settings {
+            let db = connect(main).unwrap();
+            let name = if main.starts_with("file:") { "main" } else { "first" };
+            if name == "first" {
+                db.run(&format!("ATTACH '{}' AS first", pagefold.uri("db")));
+            }
+            db.run(&format!("ATTACH '{}' AS second; {}", pagefold.uri("second"), setting.replace("first", name)));
+            db.run("BEGIN; INSERT INTO copy VALUES (1); UPDATE counter SET n = 1");
+            assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_ERROR, "{main}: {setting}");
+            assert!(db.text(&format!("PRAGMA {name}.pagefold_error")).contains("two Pagefold databases"));
+            for (first, second) in [(&first, &second), (&db, &db)] {
+                assert_eq!((count(first), second.number("SELECT count(*) FROM copy")), (0, 0));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_local_file_commits_and_rolls_back_with_a_pagefold_database() {
+    let (pagefold, _, other) = counter();
+    let (uri, path) = (pagefold.uri("db"), pagefold.path("local.db").display().to_string());
+    let local = connect(&path).unwrap();
+    local.run("CREATE TABLE log(n)");
+    for (round, (main, attached)) in (1..).zip([(&uri, &path), (&path, &uri)]) {
+        let db = connect(main).unwrap();
+        db.run(&format!("ATTACH '{attached}' AS attached"));
+        let both = "BEGIN; UPDATE counter SET n = n + 1; INSERT INTO log VALUES (1)";
+        db.run(both);
+        add(&other, 10);
+        assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_BUSY);
+        db.run(&format!("ROLLBACK; {both}; COMMIT"));
+        assert_eq!((count(&other), local.number("SELECT count(*) FROM log")), (round * 11, round));
+        db.check();
+    }
+    for folder in [pagefold.path(""), ".".into()] {
+        let mut names = folder.read_dir().unwrap().map(|entry| entry.unwrap().file_name());
+        assert_eq!(names.find(|name| name.to_string_lossy().contains("-mj")), None);
+    }
+}

@@ -1,0 +1,50 @@
+//! Threads, forks, and the lifetime of the extension.
+
+use std::thread;
+
+use pagefold_tests::{Sql, extension, output, retry};
+
+use crate::{count, counter};
+
+#[test]
+fn threads_with_their_own_connections_lose_no_update() {
+    let (pagefold, db, _) = counter();
+    db.run("CREATE TABLE log(id INTEGER PRIMARY KEY, body); CREATE INDEX by_body ON log(body)");
+    let insert = "INSERT INTO log(body) VALUES (randomblob(abs(random()) % 6000))";
+    thread::scope(|scope| {
+        for begin in ["BEGIN", "BEGIN IMMEDIATE", "BEGIN EXCLUSIVE", "SAVEPOINT s"].repeat(2) {
+            // Opened here and used there, as a pool would.
+            let db = pagefold.open("db");
+            scope.spawn(move || {
+                for _ in 0..25 {
+                    retry(&db, || {
+                        db.execute_batch(begin)?;
+                        let n: i64 = db.query_row("SELECT n FROM counter", [], |row| row.get(0))?;
+                        db.execute_batch(&format!("UPDATE counter SET n = {n} + 1; {insert}; COMMIT"))
+                    });
+                    retry(&db, || db.execute_batch(insert));
+                }
+            });
+        }
+    });
+    assert_eq!((count(&db), db.number("SELECT count(*) FROM log")), (200, 400));
+    db.check();
+}
+
+#[test]
+fn a_process_can_fork_after_using_the_extension() {
+    let (pagefold, db, _) = counter();
+    output(pagefold.client("/usr/bin/python3").args(["-c", include_str!("fork.py")]).arg(extension()));
+    assert_eq!(count(&db), 1000 + 4 * 20 + 20);
+}
+
+#[test]
+fn the_extension_stays_loaded_and_can_be_loaded_again() {
+    let (pagefold, db, _) = counter();
+    let load = format!(".load {}", extension().with_extension("").display());
+    let open = ".open file:db?vfs=pagefold";
+    let update = "UPDATE counter SET n = n + 1";
+    let arguments = ["-bail", ":memory:", &load, open, update, &load, open, update, ".vfsname"];
+    assert_eq!(output(pagefold.client("sqlite3").args(arguments)), "pagefold\n");
+    assert_eq!(count(&db), 2);
+}

@@ -1,0 +1,109 @@
+//! An autocommit statement that meets a conflict is run again unseen, where that is safe.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use pagefold_tests::{Pagefold, Sql, code};
+use rusqlite::Connection;
+use rusqlite::ffi::SQLITE_BUSY;
+use rusqlite::functions::FunctionFlags;
+
+use crate::{add, count, counter};
+
+/// Defines `spoil(x)`, which returns `x`. Its first `times` calls make another connection add 10 to the
+/// counter, so a statement that has read the counter must conflict. Returns the number of calls.
+fn spoil(db: &Connection, other: Connection, times: u32) -> Arc<AtomicU32> {
+    let calls = Arc::new(AtomicU32::new(0));
+    let counted = Arc::clone(&calls);
+    db.busy_timeout(Duration::from_secs(600)).unwrap();
+    db.create_scalar_function("spoil", 1, FunctionFlags::SQLITE_UTF8, move |call| {
+        if counted.fetch_add(1, Ordering::Relaxed) < times {
+            add(&other, 10);
+        }
+        call.get::<i64>(0)
+    })
+    .unwrap();
+    calls
+}
+
+fn spoiled(times: u32) -> (Pagefold, Connection, Arc<AtomicU32>) {
+    let (pagefold, db, other) = counter();
+    let calls = spoil(&db, other, times);
+    (pagefold, db, calls)
+}
+
+#[test]
+fn it_takes_effect_once_with_its_parameters() {
+    let (_pagefold, db, calls) = spoiled(3);
+    assert_eq!(db.execute("UPDATE counter SET n = spoil(n) + ?", [1]).unwrap(), 1);
+    assert_eq!((count(&db), calls.load(Ordering::Relaxed)), (31, 4));
+}
+
+#[test]
+fn it_gives_a_busy_error_in_the_end() {
+    let (_pagefold, db, calls) = spoiled(u32::MAX);
+    let mut update = db.prepare("UPDATE counter SET n = spoil(n) + 1").unwrap();
+    for round in 1..=2 {
+        assert_eq!(code(update.execute([])), SQLITE_BUSY);
+        assert_eq!((count(&db), calls.load(Ordering::Relaxed)), (round * 170, round as u32 * 17));
+    }
+}
+
+#[test]
+fn triggers_and_full_text_indexes_take_effect_once() {
+    let (_pagefold, db, _) = spoiled(2);
+    db.run(
+        "CREATE TABLE notes(id INTEGER PRIMARY KEY AUTOINCREMENT, n);
+         CREATE VIRTUAL TABLE words USING fts5(body);
+         CREATE TRIGGER indexed AFTER INSERT ON notes BEGIN INSERT INTO words VALUES ('seen' || new.n); END;
+         INSERT INTO notes(n) SELECT spoil(n) FROM counter",
+    );
+    assert_eq!(db.text("SELECT group_concat(id || ':' || n) FROM notes"), "1:20");
+    assert_eq!(db.text("SELECT group_concat(body) FROM words WHERE words MATCH 'seen*'"), "seen20");
+    db.run("INSERT INTO words(words) VALUES ('integrity-check')");
+    db.check();
+}
+
+#[test]
+fn it_sees_the_same_last_insert_rowid_each_time() {
+    let (_pagefold, db, _) = spoiled(2);
+    db.run(
+        "CREATE TABLE parent(id INTEGER PRIMARY KEY); CREATE TABLE child(parent, n);
+         INSERT INTO parent VALUES (77);
+         INSERT INTO child SELECT last_insert_rowid(), spoil(n) FROM counter",
+    );
+    assert_eq!(db.text("SELECT group_concat(parent || ':' || n) FROM child"), "77:20");
+    assert_eq!(db.last_insert_rowid(), 1);
+}
+
+#[test]
+fn what_cannot_be_repeated_is_busy_at_once() {
+    let (pagefold, db, calls) = spoiled(u32::MAX);
+    db.run(&format!(
+        "ATTACH '{}' AS local; PRAGMA local.journal_mode = OFF; CREATE TABLE local.log(n);
+         CREATE TEMP VIEW both AS SELECT 0 AS n;
+         CREATE TEMP TRIGGER split INSTEAD OF INSERT ON both
+         BEGIN INSERT INTO log VALUES (new.n); UPDATE counter SET n = n + 1; END",
+        pagefold.path("local.db").display()
+    ));
+    let statements = [
+        "UPDATE counter SET n = spoil(n) + 1 RETURNING n",
+        "UPDATE counter SET n = spoil(n) + changes() + 1",
+        "INSERT INTO both SELECT spoil(n) FROM counter",
+    ];
+    for (sql, runs) in statements.into_iter().zip(1..) {
+        let rows = db.prepare(sql).unwrap().query_map([], |_| Ok(())).unwrap().collect::<Result<Vec<_>, _>>();
+        assert_eq!(code(rows), SQLITE_BUSY, "{sql}");
+        assert_eq!((count(&db), calls.load(Ordering::Relaxed)), (i64::from(runs) * 10, runs), "{sql}");
+    }
+}
+
+#[test]
+fn an_explicit_transaction_is_never_run_again() {
+    let (_pagefold, db, calls) = spoiled(1);
+    db.run("BEGIN IMMEDIATE; UPDATE counter SET n = spoil(n) + 1");
+    assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_BUSY);
+    db.run("ROLLBACK");
+    assert_eq!((count(&db), calls.load(Ordering::Relaxed)), (10, 1));
+}

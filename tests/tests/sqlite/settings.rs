@@ -1,0 +1,120 @@
+//! Pragmas and open flags that change how SQLite treats its file.
+
+use pagefold_tests::{Pagefold, Sql, code, connect};
+use rusqlite::Connection;
+use rusqlite::ffi::{SQLITE_BUSY, SQLITE_CANTOPEN};
+
+use crate::{add, count, counter, fill, why};
+
+fn commits_and_conflicts(db: &Connection, other: &Connection, settings: &str) {
+    let before = count(other);
+    add(db, 1);
+    db.run("BEGIN; UPDATE counter SET n = n + 1; COMMIT; BEGIN; UPDATE counter SET n = -1; ROLLBACK");
+    assert_eq!(count(other), before + 2, "{settings}");
+    db.run("BEGIN; UPDATE counter SET n = n + 1");
+    add(other, 10);
+    assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_BUSY, "{settings}");
+    db.run("ROLLBACK");
+    assert_eq!(count(db), before + 12, "{settings}");
+}
+
+#[test]
+fn every_journal_mode_and_synchronous_setting_is_as_safe() {
+    let (pagefold, _, other) = counter();
+    for mode in ["delete", "truncate", "persist", "memory", "wal", "off"] {
+        for synchronous in ["off", "normal", "full", "extra"] {
+            let settings = format!("PRAGMA journal_mode = {mode}; PRAGMA synchronous = {synchronous}");
+            let db = pagefold.open("db");
+            db.run(&settings);
+            commits_and_conflicts(&db, &other, &settings);
+        }
+    }
+    other.check();
+}
+
+#[test]
+fn what_frameworks_send_on_connecting_never_weakens_durability() {
+    let (mut pagefold, db, other) = counter();
+    let settings = "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA mmap_size = 134217728;
+        PRAGMA busy_timeout = 5000; PRAGMA foreign_keys = ON; PRAGMA journal_size_limit = 67108864;
+        PRAGMA wal_autocheckpoint = 1000; PRAGMA wal_checkpoint(TRUNCATE); PRAGMA auto_vacuum = NONE;
+        PRAGMA locking_mode = NORMAL; PRAGMA secure_delete = ON; PRAGMA optimize";
+    db.run(settings);
+    assert_eq!(db.text("PRAGMA journal_mode"), "delete");
+    commits_and_conflicts(&db, &other, settings);
+    add(&db, 100);
+    pagefold.kill();
+    pagefold.start();
+    assert_eq!(count(&pagefold.open("db")), 112);
+}
+
+#[test]
+fn exclusive_locking_is_refused() {
+    let (_pagefold, db, other) = counter();
+    for sql in ["PRAGMA locking_mode = EXCLUSIVE", "PRAGMA main.Locking_Mode('exclusive')"] {
+        assert!(db.execute_batch(sql).unwrap_err().to_string().contains("leave it NORMAL"));
+    }
+    commits_and_conflicts(&db, &other, "");
+}
+
+#[test]
+fn exclusive_locking_is_refused_when_only_a_local_main_database_hears_of_it() {
+    let (pagefold, _, other) = counter();
+    let attach = format!("ATTACH '{}' AS remote", pagefold.uri("db"));
+    let db = connect(":memory:").unwrap();
+    db.run("PRAGMA locking_mode = EXCLUSIVE");
+    db.execute_batch(&attach).unwrap_err();
+
+    let db = connect(":memory:").unwrap();
+    db.run(&format!("{attach}; PRAGMA locking_mode = EXCLUSIVE"));
+    db.execute_batch("UPDATE counter SET n = 1").unwrap_err();
+    assert!(db.text("PRAGMA remote.pagefold_error").contains("locking_mode"));
+
+    // Begun inside a transaction, it is noticed only when SQLite fails to let go.
+    let db = connect(":memory:").unwrap();
+    db.run(&format!("{attach}; BEGIN; UPDATE counter SET n = 1; PRAGMA locking_mode = EXCLUSIVE; COMMIT"));
+    db.execute_batch("UPDATE counter SET n = 2").unwrap_err();
+    assert_eq!(count(&other), 1);
+}
+
+#[test]
+fn opening_without_locks_is_refused() {
+    let (pagefold, ..) = counter();
+    for parameter in ["nolock=1", "nolock=true", "immutable=1"] {
+        assert_eq!(code(connect(&format!("{}&{parameter}", pagefold.uri("db")))), SQLITE_CANTOPEN);
+    }
+}
+
+#[test]
+fn auto_vacuum_is_refused() {
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("db");
+    for mode in ["FULL", "INCREMENTAL", "1", "2"] {
+        let error = db.execute_batch(&format!("PRAGMA auto_vacuum = {mode}")).unwrap_err();
+        assert!(error.to_string().contains("pagefold import"));
+    }
+    fill(&db, 10);
+    // A spelling that only SQLite understands gets as far as the commit.
+    db.execute_batch("PRAGMA auto_vacuum = 01; VACUUM").unwrap_err();
+    assert!(why(&db).contains("auto_vacuum"));
+    assert_eq!(pagefold.open("db").number("PRAGMA auto_vacuum"), 0);
+    assert_eq!(db.number("SELECT count(*) FROM big"), 10);
+}
+
+#[test]
+fn a_shared_cache_is_as_safe() {
+    let (pagefold, _, other) = counter();
+    let uri = format!("{}&cache=shared", pagefold.uri("db"));
+    let (first, second) = (connect(&uri).unwrap(), connect(&uri).unwrap());
+    commits_and_conflicts(&first, &other, "");
+    drop(first);
+    commits_and_conflicts(&second, &other, "");
+}
+
+#[test]
+fn a_shared_cache_never_mixes_up_two_versions() {
+    let (pagefold, db, _) = counter();
+    let past = connect(&format!("{}&cache=shared&version={}", pagefold.uri("db"), db.version()));
+    add(&db, 1);
+    assert_eq!(code(past), SQLITE_CANTOPEN);
+}

@@ -1,0 +1,57 @@
+//! Opening the past, and the pragmas that say where a connection is.
+
+use pagefold_tests::{Sql, code, connect};
+use rusqlite::ffi::SQLITE_READONLY;
+
+use crate::{add, count, counter, why};
+
+#[test]
+fn each_version_opens_by_its_number_and_by_its_time() {
+    let (pagefold, db, _) = counter();
+    let commits = [1, 2, 3].map(|n| {
+        add(&db, 1);
+        (n, db.version(), db.text("PRAGMA pagefold_time"))
+    });
+    for (n, version, time) in commits {
+        assert_eq!(time.len(), "2027-01-04T09:00:00.000001Z".len());
+        for parameter in [format!("version={version}"), format!("at={time}")] {
+            let past = connect(&format!("{}&{parameter}", pagefold.uri("db"))).unwrap();
+            assert_eq!((count(&past), past.version()), (n, version));
+            assert_eq!(past.text("PRAGMA pagefold_time"), time);
+            assert_eq!(code(past.execute_batch("UPDATE counter SET n = 0")), SQLITE_READONLY);
+            past.check();
+        }
+    }
+}
+
+#[test]
+fn a_read_only_connection_follows_the_newest_version() {
+    let (pagefold, db, _) = counter();
+    let reader = connect(&format!("{}&mode=ro", pagefold.uri("db"))).unwrap();
+    add(&db, 1);
+    assert_eq!(count(&reader), 1);
+    assert_eq!(code(reader.execute_batch("UPDATE counter SET n = 0")), SQLITE_READONLY);
+}
+
+#[test]
+fn the_past_can_be_attached_to_mend_the_present() {
+    let (pagefold, db, other) = counter();
+    add(&db, 42);
+    let version = db.version();
+    db.run("DELETE FROM counter");
+    db.run(&format!("ATTACH '{}&version={version}' AS past", pagefold.uri("db")));
+    db.run("INSERT INTO counter SELECT * FROM past.counter");
+    assert_eq!(count(&other), 42);
+}
+
+#[test]
+fn a_prepared_pragma_gives_a_fresh_answer_each_time() {
+    let (_pagefold, db, _) = counter();
+    let mut pragma = db.prepare("PRAGMA pagefold_version").unwrap();
+    let mut version = || pragma.query_row([], |row| row.get::<_, String>(0)).unwrap().parse::<u64>().unwrap();
+    let (before, commits) = (version(), db.stat("commits"));
+    add(&db, 1);
+    assert_eq!((version(), db.stat("commits")), (before + 1, commits + 1));
+    assert_eq!(why(&db), "");
+    db.execute_batch("PRAGMA pagefold_verison").unwrap_err();
+}
