@@ -51,7 +51,6 @@ pub struct Database {
     pub host: Option<Host>,
     pub waiter: Waiter,
     pub last_error: String,
-    read_only: bool,
     lock: c_int,
     write: Write,
     /// Why a write could not be buffered. SQLite hears of it from the commit, where a busy error is safe.
@@ -78,13 +77,12 @@ enum Write {
 }
 
 impl Database {
-    pub fn new(connection: Connection, read_only: bool) -> Self {
+    pub fn new(connection: Connection) -> Self {
         Self {
             connection,
             host: None,
             waiter: Waiter::default(),
             last_error: String::new(),
-            read_only,
             lock: ffi::LOCK_NONE,
             write: Write::Nothing,
             lost: None,
@@ -119,7 +117,7 @@ impl Database {
             if host.schemas().next().is_some_and(|main| !main.is_pagefold()) && host.locks_exclusively() {
                 return Err(Failure::new(ffi::IOERR_LOCK, NO_EXCLUSIVE_MODE));
             }
-            if !self.read_only {
+            if !self.connection.is_read_only() {
                 purpose = purpose::guess(host);
             }
         }

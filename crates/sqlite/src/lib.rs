@@ -1,18 +1,21 @@
 //! Pagefold as a SQLite VFS, and the loadable extension that registers it.
 //!
 //! This crate turns what SQLite does to a file into calls on a [`pagefold_client::Connection`].
-//! `database` is the heart of it. `api`, `file`, `host` and `vfs` are the border with C: they hold the
-//! project's unsafe code, and let no panic through.
+//! `database` is the heart of it. The modules that allow unsafe code are the border with C: they hold
+//! all of it in the project, and let no panic through.
 
 #![warn(clippy::undocumented_unsafe_blocks)]
 
 #[allow(unsafe_code)]
 mod api;
 mod database;
+#[allow(unsafe_code)]
+mod entry;
 mod failure;
 mod ffi;
 #[allow(unsafe_code)]
 mod file;
+mod files;
 #[allow(unsafe_code)]
 mod host;
 mod journal;
@@ -30,4 +33,4 @@ mod vfs;
 
 #[cfg(feature = "rusqlite")]
 pub use register::{load, register};
-pub use vfs::{sqlite3_pagefold_auto_init, sqlite3_pagefold_init};
+pub use entry::{sqlite3_pagefold_auto_init, sqlite3_pagefold_init};

@@ -1,6 +1,7 @@
 //! From a file name and its URI parameters to an open database.
 
 use std::ffi::{CStr, c_int};
+use std::path::Path;
 
 use pagefold_client::{At, Client, Connection, Error, Settings, Target};
 use pagefold_format::{Timestamp, Version};
@@ -8,6 +9,7 @@ use pagefold_format::{Timestamp, Version};
 use crate::database::Database;
 use crate::failure::{During, Failure};
 use crate::ffi;
+use crate::files::{Files, Place};
 
 /// The parameters of the URI that is being opened.
 pub trait Parameters {
@@ -23,16 +25,26 @@ pub fn is_path(name: &[u8]) -> bool {
     [&b"/"[..], b"./", b"../"].iter().any(|start| name.starts_with(start))
 }
 
-/// Opens the database `name`, and says whether it is read-only.
-pub fn database(name: &str, parameters: &dyn Parameters, flags: c_int) -> Result<(Database, bool), Failure> {
+/// Whether the main database `name` is a local file. A mistake must never make one.
+pub fn stays_local(name: &str, parameters: &dyn Parameters, files: Option<&Files>) -> Result<bool, Failure> {
+    if !is_path(name.as_bytes()) || parameters.text(c"vfs").as_deref() == Some("pagefold") {
+        return Ok(false);
+    }
+    if files.is_some_and(|files| files.place(name) == Place::Unlisted) && !Path::new(name).exists() {
+        let advice = "list it as FILE=DATABASE, or as !FILE to keep it on this machine";
+        return Err(Failure::new(ffi::CANTOPEN, format!("{name} is not in PAGEFOLD_FILES; {advice}")));
+    }
+    Ok(true)
+}
+
+/// Opens the Pagefold database `name`.
+pub fn database(name: &str, parameters: &dyn Parameters, flags: c_int) -> Result<Database, Failure> {
     let open = || {
         let target = target(name, parameters, flags)?;
-        let read_only = target.read_only;
         let mut settings = Settings::from_env()?;
         settings.url = parameters.text(c"url").unwrap_or(settings.url);
         settings.token = parameters.text(c"token").or(settings.token);
-        let connection = Connection::open_with(Client::shared(settings)?, target)?;
-        Ok((Database::new(connection, read_only), read_only))
+        Connection::open_with(Client::shared(settings)?, target).map(Database::new)
     };
     open().map_err(|error| {
         let failure = Failure::of(&error, During::Open);
@@ -48,6 +60,12 @@ fn target(name: &str, parameters: &dyn Parameters, flags: c_int) -> Result<Targe
     if parameters.flag(c"nolock") || parameters.flag(c"immutable") {
         return Err(invalid(
             "with nolock or immutable SQLite does not say where a transaction begins; leave them out",
+        ));
+    }
+    if parameters.text(c"cache").as_deref() == Some("shared") {
+        return Err(invalid(
+            "with cache=shared SQLite takes every version of a database for the same file; leave it out, \
+             since a process's connections share Pagefold's cache anyway",
         ));
     }
     let at = match (parameters.text(c"at"), parameters.text(c"version")) {

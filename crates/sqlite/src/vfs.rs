@@ -1,18 +1,17 @@
-//! The extension's entry points, and the VFS, which decides what each of SQLite's files really is.
+//! The VFS, which decides what each of SQLite's files really is.
 
-use std::ffi::{CStr, c_char, c_int, c_void};
-use std::io::Write;
+use std::ffi::{CStr, c_char, c_int};
+use std::io::{self, Write};
 use std::ptr;
 use std::time::Duration;
 
 use crate::api::{Api, optional};
+use crate::failure::Failure;
 use crate::ffi::{self, Vfs};
 use crate::file::{self, guard};
+use crate::files::{Files, Place};
 use crate::open::{self, Parameters};
 use crate::patience;
-
-const NAME: &CStr = c"pagefold";
-const OLDEST_SQLITE: c_int = 3_040_000;
 
 /// Our subclass of `sqlite3_vfs`.
 #[repr(C)]
@@ -21,80 +20,55 @@ struct Pagefold {
     api: Api,
     /// The operating system's VFS, for temporary and local files.
     local: *mut Vfs,
+    /// If there are any, this VFS is given files' names rather than databases'.
+    files: Option<Files>,
 }
 
-/// What `.load libpagefold` calls. The VFS stays after the connection that loaded it has closed.
-///
-/// # Safety
-///
-/// Only SQLite may call this.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn sqlite3_pagefold_init(
-    db: *mut c_void,
-    error: *mut *mut c_char,
-    routines: *const c_void,
-) -> c_int {
-    // SAFETY: the same contract.
-    match unsafe { sqlite3_pagefold_auto_init(db, error, routines) } {
-        ffi::OK => ffi::OK_LOAD_PERMANENTLY,
-        code => code,
-    }
-}
-
-/// The entry point for `sqlite3_auto_extension`, which takes "stay loaded" for an error.
-///
-/// # Safety
-///
-/// Only SQLite may call this.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn sqlite3_pagefold_auto_init(
-    _db: *mut c_void,
-    error: *mut *mut c_char,
-    routines: *const c_void,
-) -> c_int {
-    // SAFETY: SQLite passes its table and a place for a message.
-    guard(ffi::ERROR, || unsafe {
-        let Some(api) = Api::new(routines) else { return ffi::ERROR };
-        register(api).unwrap_or_else(|message| {
-            *error = api.string(message);
-            ffi::ERROR
-        })
-    })
-}
-
-fn register(api: Api) -> Result<c_int, &'static str> {
-    // SAFETY: the version is checked first. A registered VFS lives for ever, and so does ours.
+/// Registers the VFS `pagefold`, or with `files` the default VFS `pagefold-files`, unless it is there.
+pub fn register(api: Api, files: Option<Files>) -> Result<(), &'static str> {
+    let (name, default) = if files.is_some() { (c"pagefold-files", 1) } else { (c"pagefold", 0) };
+    // SAFETY: a registered VFS lives for ever, and so does ours.
     unsafe {
-        if api.libversion_number() < OLDEST_SQLITE {
-            return Err("Pagefold needs SQLite 3.40 or newer");
-        }
-        if !api.vfs_find(NAME.as_ptr()).is_null() {
-            return Ok(ffi::OK);
-        }
-        let local = api.vfs_find(c"unix".as_ptr());
+        let (mut vfs, local) = (api.vfs_find(name.as_ptr()), api.vfs_find(c"unix".as_ptr()));
         if local.is_null() {
             return Err("Pagefold needs SQLite's \"unix\" VFS for temporary files");
         }
-        // The services that are not named here are copied. The unix VFS's ignore which VFS calls them.
-        let base = Vfs {
-            version: 2,
-            file_bytes: (*local).file_bytes.max(file::BYTES as c_int),
-            name: NAME.as_ptr(),
-            open,
-            delete,
-            access,
-            full_pathname,
-            sleep,
-            ..*local
-        };
-        Ok(api.vfs_register(Box::into_raw(Box::new(Pagefold { base, api, local })).cast(), 0))
+        if vfs.is_null() {
+            // The services that are not named here are copied. They ignore which VFS calls them.
+            let base = Vfs {
+                version: 2,
+                file_bytes: (*local).file_bytes.max(file::BYTES as c_int),
+                name: name.as_ptr(),
+                open,
+                delete,
+                access,
+                full_pathname,
+                sleep,
+                ..*local
+            };
+            vfs = Box::into_raw(Box::new(Pagefold { base, api, local, files })).cast();
+        }
+        // `sqlite3_shutdown` makes the unix VFS the default again, so even an old one is registered.
+        match api.vfs_register(vfs, default) {
+            ffi::OK => Ok(()),
+            _ => Err("SQLite refused to register Pagefold's VFS"),
+        }
     }
 }
 
-/// The VFS that SQLite is calling, which must be ours.
-unsafe fn parts(vfs: *mut Vfs) -> (Api, *mut Vfs) {
-    // SAFETY: the caller's promise.
-    unsafe { ((*vfs.cast::<Pagefold>()).api, (*vfs.cast::<Pagefold>()).local) }
+/// Runs one of SQLite's calls on `vfs`, which must be ours.
+unsafe fn enter(vfs: *mut Vfs, call: impl FnOnce(Api, *mut Vfs, Option<&Files>) -> Result<c_int, Failure>) -> c_int {
+    let this = vfs.cast::<Pagefold>();
+    // SAFETY: the caller's promise. SQLite changes only `base`.
+    let (api, local, files) = unsafe { ((*this).api, (*this).local, (*this).files.as_ref()) };
+    guard(ffi::IOERR, || {
+        call(api, local, files).unwrap_or_else(|failure| {
+            // There is no connection yet to ask for `pagefold_error`.
+            api.log(failure.code, &failure.message);
+            let _ = writeln!(io::stderr(), "pagefold: {}", failure.message);
+            failure.code
+        })
+    })
 }
 
 /// Whether `name` is a file on this machine, rather than a Pagefold database or its journal.
@@ -133,80 +107,80 @@ unsafe extern "C" fn open(
     granted: *mut c_int,
 ) -> c_int {
     // SAFETY: SQLite passes our VFS, a name or null, `file_bytes` of room, and a place or null.
-    guard(ffi::CANTOPEN, || unsafe {
-        let (api, local) = parts(vfs);
+    unsafe {
         (*file).methods = ptr::null();
-        let uri = Uri(api, path);
-        let asked_for_pagefold = || uri.text(c"vfs").is_some_and(|name| name.as_bytes() == NAME.to_bytes());
-        match optional(path) {
-            Some(name)
-                if flags & ffi::OPEN_MAIN_DB != 0
-                    && (asked_for_pagefold() || !open::is_path(name.to_bytes())) =>
-            {
-                match open::database(&name.to_string_lossy(), &uri, flags) {
-                    Ok((database, read_only)) => {
-                        file::open_database(file, api, database);
-                        if read_only {
-                            flags = flags & !(ffi::OPEN_READWRITE | ffi::OPEN_CREATE) | ffi::OPEN_READONLY;
-                        }
-                    }
-                    Err(failure) => {
-                        // There is no connection to ask for `pagefold_error`.
-                        api.log(failure.code, &failure.message);
-                        let _ = writeln!(std::io::stderr(), "pagefold: {}", failure.message);
-                        return failure.code;
-                    }
+        enter(vfs, |api, local, files| {
+            let open_locally = || Ok(((*local).open)(local, path, file, flags, granted));
+            let Some(name) = optional(path) else { return open_locally() };
+            if flags & ffi::OPEN_MAIN_DB != 0 {
+                let (name, uri) = (name.to_string_lossy(), Uri(api, path));
+                if open::stays_local(&name, &uri, files)? {
+                    return open_locally();
                 }
+                let database = open::database(&name, &uri, flags)?;
+                if database.connection.is_read_only() {
+                    flags = flags & !(ffi::OPEN_READWRITE | ffi::OPEN_CREATE) | ffi::OPEN_READONLY;
+                }
+                file::open_database(file, api, database);
+            } else if is_local(name) {
+                return open_locally();
+            } else if flags & ffi::OPEN_MAIN_JOURNAL != 0 {
+                file::open_journal(file, api);
+            } else {
+                return Err(Failure::new(ffi::CANTOPEN, "a Pagefold database cannot have a write-ahead log"));
             }
-            Some(name) if !is_local(name) && flags & ffi::OPEN_MAIN_JOURNAL != 0 => {
-                file::open_journal(file, api)
+            if !granted.is_null() {
+                *granted = flags;
             }
-            // A write-ahead log, which only locking_mode=EXCLUSIVE could have let SQLite try.
-            Some(name) if !is_local(name) => return ffi::CANTOPEN,
-            _ => return ((*local).open)(local, path, file, flags, granted),
-        }
-        if !granted.is_null() {
-            *granted = flags;
-        }
-        ffi::OK
-    })
+            Ok(ffi::OK)
+        })
+    }
 }
 
 unsafe extern "C" fn delete(vfs: *mut Vfs, path: *const c_char, sync_folder: c_int) -> c_int {
     // SAFETY: SQLite passes our VFS and a name.
     unsafe {
-        let (_, local) = parts(vfs);
-        if is_local(CStr::from_ptr(path)) { ((*local).delete)(local, path, sync_folder) } else { ffi::OK }
+        enter(vfs, |_, local, _| {
+            Ok(if is_local(CStr::from_ptr(path)) { ((*local).delete)(local, path, sync_folder) } else { ffi::OK })
+        })
     }
 }
 
 unsafe extern "C" fn access(vfs: *mut Vfs, path: *const c_char, kind: c_int, exists: *mut c_int) -> c_int {
     // SAFETY: SQLite passes our VFS, a name and a place for the answer.
     unsafe {
-        let (_, local) = parts(vfs);
         *exists = 0;
-        if is_local(CStr::from_ptr(path)) { ((*local).access)(local, path, kind, exists) } else { ffi::OK }
+        enter(vfs, |_, local, _| {
+            Ok(if is_local(CStr::from_ptr(path)) { ((*local).access)(local, path, kind, exists) } else { ffi::OK })
+        })
     }
 }
 
-unsafe extern "C" fn full_pathname(
-    vfs: *mut Vfs,
-    path: *const c_char,
-    room: c_int,
-    full: *mut c_char,
-) -> c_int {
+/// Gives a local file its absolute path and a Pagefold database its name, so that every later call can
+/// tell them apart.
+unsafe extern "C" fn full_pathname(vfs: *mut Vfs, path: *const c_char, room: c_int, full: *mut c_char) -> c_int {
     // SAFETY: SQLite passes our VFS, a name and `room` writable bytes.
     unsafe {
-        let (_, local) = parts(vfs);
-        let name = CStr::from_ptr(path).to_bytes_with_nul();
-        if open::is_path(name) {
-            return ((*local).full_pathname)(local, path, room, full);
-        }
-        if name.len() > room as usize {
-            return ffi::CANTOPEN;
-        }
-        ptr::copy_nonoverlapping(path, full, name.len());
-        ffi::OK
+        enter(vfs, |_, local, files| {
+            let answer = |name: &[u8]| {
+                if name.len() >= room as usize {
+                    return Err(Failure::new(ffi::CANTOPEN, "that name is too long for a database"));
+                }
+                ptr::copy_nonoverlapping(name.as_ptr().cast(), full, name.len());
+                *full.add(name.len()) = 0;
+                Ok(ffi::OK)
+            };
+            let given = CStr::from_ptr(path).to_bytes();
+            if files.is_none() && !open::is_path(given) {
+                return answer(given);
+            }
+            let code = ((*local).full_pathname)(local, path, room, full);
+            let files = files.filter(|_| code & 0xff == ffi::OK);
+            match files.map(|files| files.place(&CStr::from_ptr(full).to_string_lossy())) {
+                Some(Place::Pagefold(name)) => answer(name.as_bytes()),
+                _ => Ok(code),
+            }
+        })
     }
 }
 
@@ -215,8 +189,5 @@ unsafe extern "C" fn sleep(vfs: *mut Vfs, microseconds: c_int) -> c_int {
         return microseconds;
     }
     // SAFETY: SQLite passes our VFS.
-    unsafe {
-        let (_, local) = parts(vfs);
-        ((*local).sleep)(local, microseconds)
-    }
+    unsafe { enter(vfs, |_, local, _| Ok(((*local).sleep)(local, microseconds))) }
 }

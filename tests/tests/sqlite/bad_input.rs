@@ -37,6 +37,7 @@ fn a_bad_name_or_time_is_refused_with_its_reason() {
         ("db", "&version=-1", "not a number"),
         ("db", "&version=999", "999"),
         ("db", "&version=1&at=2020-01-01T00:00:00Z", "not both"),
+        ("db", "&cache=shared", "leave it out"),
         ("db", "&nolock=1", "leave them out"),
     ] {
         let uri = pagefold.uri(name) + parameters;

@@ -1,7 +1,7 @@
 //! Pragmas and open flags that change how SQLite treats its file.
 
-use pagefold_tests::{Pagefold, Sql, code, connect};
-use rusqlite::Connection;
+use pagefold_tests::{Pagefold, Sql, code, connect, extension};
+use rusqlite::{Connection, OpenFlags};
 use rusqlite::ffi::{SQLITE_BUSY, SQLITE_CANTOPEN};
 
 use crate::{add, count, counter, fill, why};
@@ -102,19 +102,31 @@ fn auto_vacuum_is_refused() {
 }
 
 #[test]
-fn a_shared_cache_is_as_safe() {
+fn a_shared_cache_that_is_asked_for_by_flag_is_as_safe() {
     let (pagefold, _, other) = counter();
-    let uri = format!("{}&cache=shared", pagefold.uri("db"));
-    let (first, second) = (connect(&uri).unwrap(), connect(&uri).unwrap());
+    let flags = OpenFlags::default() | OpenFlags::SQLITE_OPEN_SHARED_CACHE;
+    let [first, second] = [(); 2].map(|()| Connection::open_with_flags(pagefold.uri("db"), flags).unwrap());
     commits_and_conflicts(&first, &other, "");
     drop(first);
     commits_and_conflicts(&second, &other, "");
 }
 
 #[test]
-fn a_shared_cache_never_mixes_up_two_versions() {
+fn chosen_files_become_databases_and_a_mistake_makes_no_file() {
     let (pagefold, db, _) = counter();
-    let past = connect(&format!("{}&cache=shared&version={}", pagefold.uri("db"), db.version()));
-    add(&db, 1);
-    assert_eq!(code(past), SQLITE_CANTOPEN);
+    let shell = |files: &str, file: &str, sql: &str| {
+        let (load, open) = (format!(".load {}", extension().display()), format!(".open {file}"));
+        let mut shell = pagefold.client("sqlite3");
+        let output = shell.env("PAGEFOLD_FILES", files).args(["-bail", ":memory:", &load, &open, sql]).output();
+        String::from_utf8(output.unwrap().stderr).unwrap()
+    };
+    let files = "app.db=db,tenant-*.db=tenants/*,!*.cache";
+    let sql = "UPDATE counter SET n = 1; ATTACH 'tenant-ann.db' AS ann; CREATE TABLE ann.t AS SELECT 2";
+    assert_eq!(shell(files, "app.db", sql), "");
+    assert_eq!((count(&db), pagefold.open("tenants/ann").number("SELECT * FROM t")), (1, 2));
+    assert_eq!(shell(files, "my.cache", "PRAGMA journal_mode = WAL; CREATE TABLE t(a)"), "");
+    assert!(shell(files, "ap.db", "CREATE TABLE t(a)").contains("not in PAGEFOLD_FILES"));
+    assert!(shell("app.db", "app.db", "CREATE TABLE t(a)").contains("FILE=DATABASE"));
+    let exists = ["app.db", "tenant-ann.db", "ap.db", "my.cache"].map(|name| pagefold.path(name).exists());
+    assert_eq!(exists, [false, false, false, true]);
 }

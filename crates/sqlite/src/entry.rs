@@ -1,0 +1,63 @@
+//! The extension's entry points.
+
+use std::env;
+use std::ffi::{c_char, c_int, c_void};
+
+use crate::api::Api;
+use crate::file::guard;
+use crate::{ffi, vfs};
+
+const OLDEST_SQLITE: c_int = 3_040_000;
+
+/// What `.load libpagefold` calls. The VFS stays after the connection that loaded it has closed.
+///
+/// # Safety
+///
+/// Only SQLite may call this.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn sqlite3_pagefold_init(
+    db: *mut c_void,
+    error: *mut *mut c_char,
+    routines: *const c_void,
+) -> c_int {
+    // SAFETY: the same contract.
+    match unsafe { sqlite3_pagefold_auto_init(db, error, routines) } {
+        ffi::OK => ffi::OK_LOAD_PERMANENTLY,
+        code => code,
+    }
+}
+
+/// The entry point for `sqlite3_auto_extension`, which takes "stay loaded" for an error.
+///
+/// # Safety
+///
+/// Only SQLite may call this.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn sqlite3_pagefold_auto_init(
+    _db: *mut c_void,
+    error: *mut *mut c_char,
+    routines: *const c_void,
+) -> c_int {
+    // SAFETY: SQLite passes its table and a place for a message.
+    guard(ffi::ERROR, || unsafe {
+        let Some(api) = Api::new(routines) else { return ffi::ERROR };
+        register(api).unwrap_or_else(|message| {
+            *error = api.string(&message);
+            ffi::ERROR
+        })
+    })
+}
+
+fn register(api: Api) -> Result<c_int, String> {
+    // SAFETY: every version has this function.
+    if unsafe { api.libversion_number() } < OLDEST_SQLITE {
+        return Err("Pagefold needs SQLite 3.40 or newer".into());
+    }
+    let setting = env::var_os("PAGEFOLD_FILES").filter(|setting| !setting.is_empty());
+    let files = setting.map(|setting| setting.to_string_lossy().parse()).transpose()?;
+    vfs::register(api, None)?;
+    if files.is_some() {
+        vfs::register(api, files)?;
+    }
+    Ok(ffi::OK)
+}

@@ -1,0 +1,102 @@
+//! `PAGEFOLD_FILES`: Pagefold databases in place of chosen files, for programs that cannot pass a URI.
+//!
+//! The setting is a list such as `shop.db=shop,/var/tenants/*.db=tenants/*,!*.cache`. The first pattern
+//! that matches decides, and one that starts with `!` leaves a file on this machine.
+
+use std::str::FromStr;
+
+use pagefold_client::Name;
+
+use crate::open;
+
+pub struct Files(Vec<Rule>);
+
+struct Rule {
+    /// Matches a whole path if it starts with `/`, and otherwise the last part of one.
+    pattern: String,
+    /// A `*` in it stands for what the pattern's `*` matched.
+    database: Option<String>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Place {
+    Pagefold(String),
+    Local,
+    /// A mistyped pattern ends here, so such a file may be opened but never created.
+    Unlisted,
+}
+
+impl Files {
+    /// Where the file with this absolute path belongs.
+    pub fn place(&self, path: &str) -> Place {
+        let found = self.0.iter().find_map(|rule| Some((rule, rule.matched(path)?)));
+        match found {
+            Some((Rule { database: Some(name), .. }, part)) => Place::Pagefold(name.replace('*', part)),
+            Some(_) => Place::Local,
+            None => Place::Unlisted,
+        }
+    }
+}
+
+impl Rule {
+    /// What the pattern's `*` stands for, if the pattern matches.
+    fn matched<'a>(&self, path: &'a str) -> Option<&'a str> {
+        let text = if self.pattern.starts_with('/') { path } else { path.rsplit('/').next()? };
+        match self.pattern.split_once('*') {
+            Some((start, end)) => text.strip_prefix(start)?.strip_suffix(end),
+            None => (text == self.pattern).then_some(""),
+        }
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let (pattern, database) = match text.strip_prefix('!') {
+            Some(pattern) => (pattern, None),
+            None => text.split_once('=').map(|(pattern, name)| (pattern, Some(name)))?,
+        };
+        let stars = |text: &str| text.matches('*').count();
+        let is_name = |name: &str| !open::is_path(name.as_bytes()) && name.replace('*', "x").parse::<Name>().is_ok();
+        let sound = !pattern.is_empty()
+            && (pattern.starts_with('/') || !pattern.contains('/'))
+            && stars(pattern) <= 1
+            // Otherwise several files would share one database.
+            && database.is_none_or(|name| is_name(name) && stars(name) == stars(pattern));
+        sound.then(|| Self { pattern: pattern.into(), database: database.map(Into::into) })
+    }
+}
+
+impl FromStr for Files {
+    type Err = String;
+
+    fn from_str(setting: &str) -> Result<Self, String> {
+        let rule = |text: &str| {
+            Rule::parse(text.trim()).ok_or_else(|| {
+                format!(
+                    "PAGEFOLD_FILES cannot have {text:?}: write FILE=DATABASE or !FILE, where FILE is a \
+                     file's name or absolute path, with one * on both sides or on neither"
+                )
+            })
+        };
+        setting.split(',').map(rule).collect::<Result<_, _>>().map(Self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_matching_pattern_decides() {
+        let files: Files = "shop.db=shop, !/var/t/old.db, /var/t/*.db=tenants/*".parse().unwrap();
+        assert_eq!(files.place("/srv/shop.db"), Place::Pagefold("shop".into()));
+        assert_eq!(files.place("/var/t/old.db"), Place::Local);
+        assert_eq!(files.place("/var/t/ann.db"), Place::Pagefold("tenants/ann".into()));
+        assert_eq!(files.place("/srv/myshop.db"), Place::Unlisted);
+    }
+
+    #[test]
+    fn a_setting_that_cannot_mean_what_it_says_is_refused() {
+        for setting in ["shop", "=shop", "a=", "*.db=shop", "a=*", "a/b=c", "a=/b", "a=b c", "**=**", "a=b,"] {
+            assert!(setting.parse::<Files>().is_err(), "{setting}");
+        }
+    }
+}
