@@ -6,12 +6,15 @@ use std::process::Command;
 use std::sync::LazyLock;
 
 /// Cargo builds neither for another package's tests, so this does, once for each test program.
-static FOLDER: LazyLock<PathBuf> = LazyLock::new(|| {
+static FOLDER: LazyLock<PathBuf> = LazyLock::new(|| build(&[]));
+
+/// Builds in the profile of this test program, and returns that profile's folder.
+fn build(targets: &[&str]) -> PathBuf {
     let program = env::current_exe().unwrap();
     let parent = program.parent().unwrap();
     let folder = if parent.ends_with("deps") { parent.parent().unwrap() } else { parent };
     let mut cargo = Command::new(env!("CARGO"));
-    cargo.args(["build", "--quiet", "--workspace"]).current_dir(repository());
+    cargo.args(["build", "--quiet", "--workspace"]).args(targets).current_dir(repository());
     if folder.ends_with("release") {
         cargo.arg("--release");
     }
@@ -23,7 +26,7 @@ static FOLDER: LazyLock<PathBuf> = LazyLock::new(|| {
     }
     assert!(cargo.status().unwrap().success(), "the workspace does not build");
     folder.into()
-});
+}
 
 /// The root of the repository.
 pub fn repository() -> &'static Path {
@@ -38,4 +41,9 @@ pub fn binary() -> PathBuf {
 /// `libpagefold.so`.
 pub fn extension() -> PathBuf {
     FOLDER.join("libpagefold.so")
+}
+
+/// A program from examples/ that is written in Rust.
+pub fn rust_example(name: &str) -> PathBuf {
+    build(&["--example", name]).join("examples").join(name)
 }

@@ -16,7 +16,7 @@ mod ports;
 mod running;
 mod sql;
 
-pub use built::{binary, extension, repository};
+pub use built::{binary, extension, repository, rust_example};
 pub use ports::Ports;
 pub use running::{Pagefold, output};
 pub use sql::{Sql, code, connect, is_busy, retry};

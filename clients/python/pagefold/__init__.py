@@ -1,0 +1,84 @@
+"""One SQLite database, written from many machines at once.
+
+Importing this registers Pagefold's VFS with Python's own `sqlite3`.
+
+    db = pagefold.connect("shop")
+    pagefold.transaction(db, lambda: db.execute("UPDATE stock SET n = n - 1"))
+"""
+
+import functools
+import random
+import sqlite3
+import time
+from datetime import datetime
+from urllib.parse import quote, urlencode
+
+from ._load import EXTENSION, load
+
+__all__ = ["EXTENSION", "connect", "is_busy", "retry", "transaction", "uri"]
+
+load()
+
+
+def uri(name, *, at=None, version=None, url=None, token=None, mode=None):
+    """The SQLite URI of a database. `at`, a datetime or RFC 3339 text, and `version` open the past."""
+    if isinstance(at, datetime):
+        at = at.astimezone().isoformat()
+    given = {"vfs": "pagefold", "at": at, "version": version, "url": url, "token": token, "mode": mode}
+    query = urlencode({key: value for key, value in given.items() if value is not None}, quote_via=quote)
+    return f"file:{quote(str(name), safe='')}?{query}"
+
+
+def connect(name, *, at=None, version=None, url=None, token=None, mode=None, **options):
+    """An ordinary `sqlite3.Connection` to a database. Other options go to `sqlite3.connect`."""
+    target = uri(name, at=at, version=version, url=url, token=token, mode=mode)
+    return sqlite3.connect(target, uri=True, **options)
+
+
+def is_busy(error):
+    """Whether nothing was saved and trying again may work, even if a framework has wrapped the error."""
+    while error is not None and not isinstance(error, sqlite3.Error):
+        error = error.__cause__
+    return getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_BUSY
+
+
+def retry(function=None, *, timeout=30.0):
+    """Decorates a function that is one whole transaction, to run it again while it gets busy errors.
+
+    The function must roll back when it fails, as Django's `atomic` and SQLAlchemy's `begin` do. A commit
+    whose outcome is unknown is never repeated.
+    """
+    if function is None:
+        return functools.partial(retry, timeout=timeout)
+
+    @functools.wraps(function)
+    def retried(*arguments, **options):
+        deadline, longest_pause = time.monotonic() + timeout, 0.0
+        while True:
+            try:
+                return function(*arguments, **options)
+            except Exception as error:
+                if not is_busy(error) or time.monotonic() > deadline:
+                    raise
+            # The server gives a loser priority, so the first retry does not pause.
+            time.sleep(random.uniform(0, longest_pause))
+            longest_pause = min(2 * longest_pause + 0.001, 0.1)
+
+    return retried
+
+
+def transaction(db, work, *, timeout=30.0):
+    """Calls `work()` in a transaction on `db` until that commits, and returns what it returned."""
+
+    @retry(timeout=timeout)
+    def attempt():
+        db.execute("BEGIN IMMEDIATE")
+        try:
+            result = work()
+            db.execute("COMMIT")
+            return result
+        finally:
+            if db.in_transaction:
+                db.execute("ROLLBACK")
+
+    return attempt()

@@ -1,0 +1,1 @@
+"""Django's SQLite backend on Pagefold: `{"ENGINE": "pagefold.django", "NAME": "shop"}`."""

@@ -1,0 +1,51 @@
+import sqlite3
+from contextlib import closing
+
+from django.db.backends.base.creation import BaseDatabaseCreation
+from django.db.backends.sqlite3 import base
+
+import pagefold
+
+
+class DatabaseCreation(BaseDatabaseCreation):
+    """Tests run on the database `test_NAME`, as with Django's other servers, and leave it empty."""
+
+    def _create_test_db(self, verbosity, autoclobber, keepdb=False):
+        name = self._get_test_db_name()
+        if not keepdb:
+            if not (autoclobber or self._is_empty(name) or input(f"Type 'yes' to empty {name}: ") == "yes"):
+                raise SystemExit("Tests cancelled.")
+            self._destroy_test_db(name, verbosity)
+        return name
+
+    def _clone_test_db(self, suffix, verbosity, keepdb=False):
+        with self._open(self.connection.settings_dict["NAME"]) as source:
+            with self._open(self.get_test_db_clone_settings(suffix)["NAME"]) as clone:
+                source.backup(clone)
+
+    def _destroy_test_db(self, test_database_name, verbosity):
+        with closing(sqlite3.connect(":memory:")) as empty, self._open(test_database_name) as db:
+            empty.backup(db)
+
+    def _is_empty(self, name):
+        with self._open(name) as db:
+            return db.execute("SELECT 1 FROM sqlite_schema").fetchall() == []
+
+    def _open(self, name):
+        return closing(sqlite3.connect(self.connection.uri(name), uri=True))
+
+
+class DatabaseWrapper(base.DatabaseWrapper):
+    """HOST stands for PAGEFOLD_URL and PASSWORD for PAGEFOLD_TOKEN. OPTIONS are those of SQLite's backend."""
+
+    creation_class = DatabaseCreation
+
+    def uri(self, name):
+        settings = self.settings_dict
+        return pagefold.uri(name, url=settings["HOST"] or None, token=settings["PASSWORD"] or None)
+
+    def get_connection_params(self):
+        return super().get_connection_params() | {"database": self.uri(self.settings_dict["NAME"])}
+
+    def is_in_memory_db(self):
+        return False

@@ -1,0 +1,80 @@
+//! Each example, run as a new user would run it.
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::process::Command;
+
+use pagefold_tests::{Pagefold, Sql, binary, extension, output, repository};
+
+fn example(name: &str) -> PathBuf {
+    repository().join("examples").join(name)
+}
+
+fn visits(pagefold: &Pagefold) -> String {
+    pagefold.open("shop").text("SELECT group_concat(client) FROM visits")
+}
+
+/// The folder with other people's Python and Node packages.
+fn packages() -> PathBuf {
+    output(&mut Command::new(repository().join("scripts/install-clients")));
+    repository().join("target/clients")
+}
+
+/// Builds our wheel, installs it in the test's folder, and returns a way to run a Python that has it.
+fn install_wheel(pagefold: &Pagefold) -> impl Fn() -> Command {
+    let python = packages().join("python/bin/python");
+    let mut pip = pagefold.client(&python);
+    pip.args(["-m", "pip", "install", "--no-index", "--no-build-isolation", "--target", "site"]);
+    output(pip.arg(repository().join("clients/python")).env("PAGEFOLD_BUILT", binary().parent().unwrap()));
+    move || {
+        let mut command = pagefold.client(&python);
+        command.env("PYTHONPATH", pagefold.path("site")).env("PYTHONDONTWRITEBYTECODE", "1");
+        command
+    }
+}
+
+#[test]
+fn the_shell_example_runs() {
+    let pagefold = Pagefold::serve();
+    let mut shell = pagefold.client("sqlite3");
+    shell.args(["-bail", "-cmd", &format!(".load {}", extension().display())]);
+    assert!(output(shell.stdin(File::open(example("shop.sql")).unwrap())).starts_with("1 visits\n"));
+    assert_eq!(visits(&pagefold), "shell");
+}
+
+#[test]
+fn the_c_example_runs() {
+    let pagefold = Pagefold::serve();
+    output(pagefold.client("cc").arg(example("shop.c")).args(["-Wall", "-Werror", "-lsqlite3", "-o", "shop"]));
+    output(pagefold.client(pagefold.path("shop")).arg(extension()));
+    assert_eq!(visits(&pagefold), "c");
+}
+
+#[test]
+fn the_rust_example_runs() {
+    let pagefold = Pagefold::serve();
+    output(&mut pagefold.client(pagefold_tests::rust_example("shop")));
+    assert_eq!(visits(&pagefold), "rust");
+}
+
+#[test]
+fn the_node_example_runs() {
+    let pagefold = Pagefold::serve();
+    let mut node = pagefold.client("node");
+    output(node.env("NODE_PATH", packages().join("node_modules")).arg(example("shop.js")).arg(extension()));
+    assert_eq!(visits(&pagefold), "node");
+}
+
+#[test]
+fn the_python_examples_run_from_the_wheel() {
+    let pagefold = Pagefold::serve();
+    let python = install_wheel(&pagefold);
+    for name in ["shop.py", "shop_sqlalchemy.py", "shop_django.py"] {
+        output(python().arg(example(name)));
+    }
+    assert_eq!(visits(&pagefold), "python,sqlalchemy");
+    assert_eq!(pagefold.open("shop").text("SELECT client FROM shop_visit"), "django");
+    assert!(output(pagefold.client(pagefold.path("site/bin/pagefold")).arg("list")).contains("shop"));
+
+    output(python().arg(repository().join("tests/tests/clients/package.py")));
+}
