@@ -151,6 +151,11 @@ impl Connection {
     /// Says that a statement which writes much of the database has begun inside the open transaction.
     pub fn expect_bulk(&mut self) {}
 
+    /// Whether writes are refused.
+    pub fn is_read_only(&self) -> bool {
+        self.read_only
+    }
+
     /// The file's length, as this transaction sees it.
     pub fn size(&self) -> u64 {
         self.buffer.size

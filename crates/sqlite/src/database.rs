@@ -12,6 +12,7 @@
 //! journal/commit-point.md says why.
 
 use std::ffi::c_int;
+use std::process;
 use std::time::Instant;
 
 use pagefold_client::{Connection, Error, Purpose};
@@ -30,6 +31,7 @@ pub const NO_AUTO_VACUUM: &str = "Pagefold does not support auto_vacuum, which m
     conflict; free pages take no space here, and `pagefold import` converts a file that has it";
 const TWO_DATABASES: &str = "one transaction cannot write two Pagefold databases atomically; nothing \
     was saved, so write each in a transaction of its own";
+const FORKED: &str = "this transaction began before a fork, and only the parent can commit it";
 const NOT_SAVED: &str = "the transaction went on after its commit was refused; nothing was saved, so \
     roll back and run it again";
 const ALREADY_SAVED: &str = "this database's part of the transaction is saved and cannot be undone, \
@@ -55,6 +57,8 @@ pub struct Database {
     write: Write,
     /// Why a write could not be buffered. SQLite hears of it from the commit, where a busy error is safe.
     lost: Option<Error>,
+    /// The process that began writing. After a `fork` two have the writes, and only one may commit them.
+    writer: u32,
     /// The change counter that a rollback would restore.
     counter: u32,
     /// Whether SQLite's cache may hold something that was never saved.
@@ -86,6 +90,7 @@ impl Database {
             lock: ffi::LOCK_NONE,
             write: Write::Nothing,
             lost: None,
+            writer: 0,
             counter: 0,
             cache_is_suspect: false,
             may_lack_journal: false,
@@ -104,6 +109,7 @@ impl Database {
                 return Err(Failure::new(ffi::IOERR_LOCK, NOT_SAVED));
             }
             self.connection.begin_write().map_err(|error| Failure::of(&error, During::Lock))?;
+            self.writer = process::id();
             self.look_for_bulk();
         }
         self.lock = self.lock.max(level);
@@ -171,6 +177,9 @@ impl Database {
     fn commit(&mut self, header: Header) -> Result<(), Failure> {
         if let Some(error) = &self.lost {
             return Err(Failure::of(error, During::Commit));
+        }
+        if self.writer != process::id() {
+            return Err(Failure::new(ffi::ERROR, FORKED));
         }
         if header.auto_vacuum {
             return Err(Failure::new(ffi::ERROR, NO_AUTO_VACUUM));
