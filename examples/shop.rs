@@ -10,7 +10,7 @@ fn visit(db: &mut Connection) -> Result<()> {
 }
 
 fn main() -> Result<()> {
-    pagefold::register()?;
+    pagefold_sqlite::register()?;
     let mut db = Connection::open("file:shop?vfs=pagefold")?;
     for _ in 0..100 {
         match visit(&mut db) {

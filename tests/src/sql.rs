@@ -11,7 +11,7 @@ use crate::extension;
 /// Opens a URI or a path, with rusqlite's usual busy timeout of 5 seconds.
 pub fn connect(uri: &str) -> Result<Connection> {
     static LOAD: Once = Once::new();
-    LOAD.call_once(|| pagefold::load(extension()).unwrap());
+    LOAD.call_once(|| pagefold_sqlite::load(extension()).unwrap());
     Connection::open(uri)
 }
 

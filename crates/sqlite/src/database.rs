@@ -32,10 +32,9 @@ pub const NO_AUTO_VACUUM: &str = "Pagefold does not support auto_vacuum, which m
 const TWO_DATABASES: &str = "one transaction cannot write two Pagefold databases atomically; nothing \
     was saved, so write each in a transaction of its own";
 const FORKED: &str = "this transaction began before a fork, and only the parent can commit it";
-const NOT_SAVED: &str = "the transaction went on after its commit was refused; nothing was saved, so \
-    roll back and run it again";
-const ALREADY_SAVED: &str = "this database's part of the transaction is saved and cannot be undone, \
-    although an attached file's part failed";
+const NOT_SAVED: &str = "SQLite ended a commit that Pagefold did not recognize; nothing was saved";
+const ALREADY_SAVED: &str = "the last commit is saved, but SQLite has not ended its transaction: \
+    either an attached file failed to commit with it, or locking_mode is EXCLUSIVE";
 
 /// The header's bytes from the change counter on. SQLite reads them as each transaction begins, and
 /// keeps its cache if they are as it left them.
@@ -76,8 +75,6 @@ enum Write {
     /// Writes are buffered, page 1 among them if there is a header.
     Buffered(Option<Header>),
     Saved,
-    /// SQLite has ended a commit that we did not make, and its cache shows it until the snapshot goes.
-    Abandoned,
 }
 
 impl Database {
@@ -105,9 +102,6 @@ impl Database {
             self.lock = ffi::LOCK_SHARED;
         }
         if level >= ffi::LOCK_RESERVED && self.lock < ffi::LOCK_RESERVED {
-            if let Write::Abandoned = self.write {
-                return Err(Failure::new(ffi::IOERR_LOCK, NOT_SAVED));
-            }
             self.connection.begin_write().map_err(|error| Failure::of(&error, During::Lock))?;
             self.writer = process::id();
             self.look_for_bulk();
@@ -149,27 +143,21 @@ impl Database {
         if self.lock <= level {
             return;
         }
-        self.cache_is_suspect |= !matches!(self.write, Write::Nothing | Write::Saved);
-        if level == ffi::LOCK_NONE {
-            self.connection.end();
-            self.write = Write::Nothing;
-        } else {
-            self.connection.rollback();
-            if !matches!(self.write, Write::Abandoned) {
-                self.write = Write::Nothing;
-            }
+        self.cache_is_suspect |= matches!(self.write, Write::Buffered(_));
+        match level {
+            ffi::LOCK_NONE => self.connection.end(),
+            _ => self.connection.rollback(),
         }
+        self.write = Write::Nothing;
         self.lock = level;
         self.lost = None;
         self.waiter.renew();
     }
 
-    /// SQLite has written all that it has, for a commit or for a rollback. Only a commit across several
-    /// files comes `with_super_journal`.
-    pub fn sync(&mut self, with_super_journal: bool) -> Result<(), Failure> {
+    /// SQLite has written all that it has, for a commit or for a rollback.
+    pub fn sync(&mut self) -> Result<(), Failure> {
         match self.write {
             Write::Buffered(Some(header)) if header.change_counter != self.counter => self.commit(header),
-            Write::Buffered(_) if with_super_journal => Err(Failure::new(ffi::ABORT, NOT_SAVED)),
             _ => Ok(()),
         }
     }
@@ -228,17 +216,12 @@ impl Database {
     }
 
     /// The last chance to keep SQLite from reporting a commit that was not made.
-    ///
-    /// `ROLLBACK TO` after a refused commit restores the change counter, and SQLite does not raise it a
-    /// second time, so the next attempt looks like a rollback to [`Database::sync`].
-    pub fn confirm(&mut self) -> Result<(), Failure> {
-        if let Write::Nothing | Write::Saved = self.write {
-            return Ok(());
+    /// No known path gets here with writes, but a faked commit is the worst thing that a VFS can do.
+    pub fn confirm(&self) -> Result<(), Failure> {
+        match self.write {
+            Write::Nothing | Write::Saved => Ok(()),
+            Write::Buffered(_) => Err(Failure::new(ffi::IOERR_WRITE, NOT_SAVED)),
         }
-        self.write = Write::Abandoned;
-        // Only an I/O error keeps an open cursor from reading what was not saved.
-        let alone = self.host.is_some_and(|host| host.only_running().is_some());
-        Err(Failure::new(if alone { ffi::ABORT } else { ffi::IOERR_WRITE }, NOT_SAVED))
     }
 
     /// Buffers a change to the file. `header` is what it leaves in page 1, if it touches that.
@@ -251,7 +234,6 @@ impl Database {
             Write::Nothing => None,
             Write::Buffered(header) => header,
             Write::Saved => return Err(Failure::new(ffi::IOERR_WRITE, ALREADY_SAVED)),
-            Write::Abandoned => return Err(Failure::new(ffi::IOERR_WRITE, NOT_SAVED)),
         };
         self.write = Write::Buffered(header.unwrap_or(before));
         if self.lost.is_some() {

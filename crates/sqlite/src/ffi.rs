@@ -7,7 +7,6 @@ use std::ffi::{c_char, c_int, c_void};
 
 pub const OK: c_int = 0;
 pub const ERROR: c_int = 1;
-pub const ABORT: c_int = 4;
 pub const BUSY: c_int = 5;
 pub const READONLY: c_int = 8;
 pub const IOERR: c_int = 10;

@@ -174,7 +174,7 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
         let api = (*file.cast::<Open<Database>>()).api;
         enter::<Database>(file, on_panic, |database| {
             match operation {
-                ffi::FCNTL_SYNC => database.sync(!argument.is_null())?,
+                ffi::FCNTL_SYNC => database.sync()?,
                 ffi::FCNTL_COMMIT_PHASETWO => database.confirm()?,
                 ffi::FCNTL_PDB => database.host = Host::new(api, argument.cast(), file),
                 ffi::FCNTL_BUSYHANDLER => database.waiter.handler = Handler(Some(*argument.cast())),

@@ -54,7 +54,8 @@ impl Rule {
             None => text.split_once('=').map(|(pattern, name)| (pattern, Some(name)))?,
         };
         let stars = |text: &str| text.matches('*').count();
-        let is_name = |name: &str| !open::is_path(name.as_bytes()) && name.replace('*', "x").parse::<Name>().is_ok();
+        let is_name =
+            |name: &str| !open::is_path(name.as_bytes()) && name.replace('*', "x").parse::<Name>().is_ok();
         let sound = !pattern.is_empty()
             && (pattern.starts_with('/') || !pattern.contains('/'))
             && stars(pattern) <= 1
@@ -95,7 +96,8 @@ mod tests {
 
     #[test]
     fn a_setting_that_cannot_mean_what_it_says_is_refused() {
-        for setting in ["shop", "=shop", "a=", "*.db=shop", "a=*", "a/b=c", "a=/b", "a=b c", "**=**", "a=b,"] {
+        for setting in ["shop", "=shop", "a=", "*.db=shop", "a=*", "a/b=c", "a=/b", "a=b c", "**=**", "a=b,"]
+        {
             assert!(setting.parse::<Files>().is_err(), "{setting}");
         }
     }

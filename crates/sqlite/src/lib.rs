@@ -31,6 +31,6 @@ mod sql;
 #[allow(unsafe_code)]
 mod vfs;
 
+pub use entry::{sqlite3_pagefold_auto_init, sqlite3_pagefold_init};
 #[cfg(feature = "rusqlite")]
 pub use register::{load, register};
-pub use entry::{sqlite3_pagefold_auto_init, sqlite3_pagefold_init};

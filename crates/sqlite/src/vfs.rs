@@ -57,7 +57,10 @@ pub fn register(api: Api, files: Option<Files>) -> Result<(), &'static str> {
 }
 
 /// Runs one of SQLite's calls on `vfs`, which must be ours.
-unsafe fn enter(vfs: *mut Vfs, call: impl FnOnce(Api, *mut Vfs, Option<&Files>) -> Result<c_int, Failure>) -> c_int {
+unsafe fn enter(
+    vfs: *mut Vfs,
+    call: impl FnOnce(Api, *mut Vfs, Option<&Files>) -> Result<c_int, Failure>,
+) -> c_int {
     let this = vfs.cast::<Pagefold>();
     // SAFETY: the caller's promise. SQLite changes only `base`.
     let (api, local, files) = unsafe { ((*this).api, (*this).local, (*this).files.as_ref()) };
@@ -141,7 +144,11 @@ unsafe extern "C" fn delete(vfs: *mut Vfs, path: *const c_char, sync_folder: c_i
     // SAFETY: SQLite passes our VFS and a name.
     unsafe {
         enter(vfs, |_, local, _| {
-            Ok(if is_local(CStr::from_ptr(path)) { ((*local).delete)(local, path, sync_folder) } else { ffi::OK })
+            Ok(if is_local(CStr::from_ptr(path)) {
+                ((*local).delete)(local, path, sync_folder)
+            } else {
+                ffi::OK
+            })
         })
     }
 }
@@ -151,14 +158,23 @@ unsafe extern "C" fn access(vfs: *mut Vfs, path: *const c_char, kind: c_int, exi
     unsafe {
         *exists = 0;
         enter(vfs, |_, local, _| {
-            Ok(if is_local(CStr::from_ptr(path)) { ((*local).access)(local, path, kind, exists) } else { ffi::OK })
+            Ok(if is_local(CStr::from_ptr(path)) {
+                ((*local).access)(local, path, kind, exists)
+            } else {
+                ffi::OK
+            })
         })
     }
 }
 
 /// Gives a local file its absolute path and a Pagefold database its name, so that every later call can
 /// tell them apart.
-unsafe extern "C" fn full_pathname(vfs: *mut Vfs, path: *const c_char, room: c_int, full: *mut c_char) -> c_int {
+unsafe extern "C" fn full_pathname(
+    vfs: *mut Vfs,
+    path: *const c_char,
+    room: c_int,
+    full: *mut c_char,
+) -> c_int {
     // SAFETY: SQLite passes our VFS, a name and `room` writable bytes.
     unsafe {
         enter(vfs, |_, local, files| {

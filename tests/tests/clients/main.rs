@@ -45,7 +45,13 @@ fn the_shell_example_runs() {
 #[test]
 fn the_c_example_runs() {
     let pagefold = Pagefold::serve();
-    output(pagefold.client("cc").arg(example("shop.c")).args(["-Wall", "-Werror", "-lsqlite3", "-o", "shop"]));
+    output(pagefold.client("cc").arg(example("shop.c")).args([
+        "-Wall",
+        "-Werror",
+        "-lsqlite3",
+        "-o",
+        "shop",
+    ]));
     output(pagefold.client(pagefold.path("shop")).arg(extension()));
     assert_eq!(visits(&pagefold), "c");
 }

@@ -38,7 +38,11 @@ fn writing_two_databases_is_refused_before_either_commits() {
             if name == "first" {
                 db.run(&format!("ATTACH '{}' AS first", pagefold.uri("db")));
             }
-            db.run(&format!("ATTACH '{}' AS second; {}", pagefold.uri("second"), setting.replace("first", name)));
+            db.run(&format!(
+                "ATTACH '{}' AS second; {}",
+                pagefold.uri("second"),
+                setting.replace("first", name)
+            ));
             db.run("BEGIN; INSERT INTO copy VALUES (1); UPDATE counter SET n = 1");
             assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_ERROR, "{main}: {setting}");
             assert!(db.text(&format!("PRAGMA {name}.pagefold_error")).contains("two Pagefold databases"));

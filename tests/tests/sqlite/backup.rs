@@ -58,7 +58,8 @@ fn a_backup_is_one_version_although_the_source_changes() {
 fn a_backup_replaces_a_database_whatever_its_page_size_and_journal() {
     let (pagefold, mut db, other) = counter();
     fill(&db, 500);
-    for (size, rows, mode) in [(4096, 40, "wal"), (1024, 701, "delete"), (16384, 9, "wal"), (512, 33, "wal")] {
+    for (size, rows, mode) in [(4096, 40, "wal"), (1024, 701, "delete"), (16384, 9, "wal"), (512, 33, "wal")]
+    {
         let local = connect(pagefold.path(&format!("source{size}")).to_str().unwrap()).unwrap();
         local.run(&format!("PRAGMA page_size = {size}; PRAGMA journal_mode = {mode}"));
         fill(&local, rows);

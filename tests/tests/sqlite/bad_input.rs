@@ -43,7 +43,10 @@ fn a_bad_name_or_time_is_refused_with_its_reason() {
         let uri = pagefold.uri(name) + parameters;
         assert_eq!(code(connect(&uri)), SQLITE_CANTOPEN, "{uri}");
         let complaint = complaint(&pagefold, &uri);
-        assert!(complaint.lines().any(|line| line.starts_with("pagefold:") && line.contains(reason)), "{complaint}");
+        assert!(
+            complaint.lines().any(|line| line.starts_with("pagefold:") && line.contains(reason)),
+            "{complaint}"
+        );
     }
     assert!(!pagefold.command(&["list"]).contains("missing"));
 }

@@ -1,7 +1,7 @@
 //! A transaction whose reads went stale gets a busy error and leaves no trace.
 
 use pagefold_tests::{Sql, code};
-use rusqlite::ffi::{SQLITE_ABORT, SQLITE_BUSY};
+use rusqlite::ffi::SQLITE_BUSY;
 
 use crate::{add, count, counter, digest, fill, why};
 
@@ -41,8 +41,8 @@ fn a_partial_rollback_after_a_refused_commit_does_not_fake_one() {
     add(&other, 10);
     assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_BUSY);
     db.run("ROLLBACK TO x");
-    assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_ABORT);
-    assert!(db.is_autocommit());
+    assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_BUSY);
+    db.run("ROLLBACK");
     assert_eq!((count(&db), count(&other)), (10, 10));
     add(&db, 1);
     assert_eq!(count(&other), 11);

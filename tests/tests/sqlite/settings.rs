@@ -1,8 +1,8 @@
 //! Pragmas and open flags that change how SQLite treats its file.
 
 use pagefold_tests::{Pagefold, Sql, code, connect, extension};
-use rusqlite::{Connection, OpenFlags};
 use rusqlite::ffi::{SQLITE_BUSY, SQLITE_CANTOPEN};
+use rusqlite::{Connection, OpenFlags};
 
 use crate::{add, count, counter, fill, why};
 
@@ -117,7 +117,8 @@ fn chosen_files_become_databases_and_a_mistake_makes_no_file() {
     let shell = |files: &str, file: &str, sql: &str| {
         let (load, open) = (format!(".load {}", extension().display()), format!(".open {file}"));
         let mut shell = pagefold.client("sqlite3");
-        let output = shell.env("PAGEFOLD_FILES", files).args(["-bail", ":memory:", &load, &open, sql]).output();
+        let output =
+            shell.env("PAGEFOLD_FILES", files).args(["-bail", ":memory:", &load, &open, sql]).output();
         String::from_utf8(output.unwrap().stderr).unwrap()
     };
     let files = "app.db=db,tenant-*.db=tenants/*,!*.cache";

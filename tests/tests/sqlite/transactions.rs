@@ -108,7 +108,9 @@ fn commits_under_an_open_cursor_are_all_saved() {
     let mut seen = 0;
     while rows.next().unwrap().is_some() {
         seen += 1;
-        db.run("BEGIN; UPDATE counter SET n = n + 1; INSERT INTO big(body) VALUES (randomblob(9000)); COMMIT");
+        db.run(
+            "BEGIN; UPDATE counter SET n = n + 1; INSERT INTO big(body) VALUES (randomblob(9000)); COMMIT",
+        );
         db.run("BEGIN; UPDATE counter SET n = -1; INSERT INTO big(body) VALUES (randomblob(9000)); ROLLBACK");
         db.run("DELETE FROM big WHERE id > 50 AND id % 3 = 0 AND id < (SELECT max(id) FROM big)");
         assert_eq!(count(&other), seen);

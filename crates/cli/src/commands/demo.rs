@@ -28,7 +28,7 @@ pub fn run(_: Args) -> anyhow::Result<()> {
     };
     let driver = Driver { worker: &|| worker_command(Some(&rig.url), None), servers: Vec::new() };
     driver.load(&job)?;
-    pagefold::register()?;
+    pagefold_sqlite::register()?;
     let uri = format!("file:{}?vfs=pagefold", job.database_name(0)?);
     let open = |uri: &str| Connection::open(format!("{uri}&url={}", rig.url));
     let db = open(&uri)?;

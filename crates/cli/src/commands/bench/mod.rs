@@ -95,7 +95,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Some(Tool::Merge { files, format }) => merge(&files, &format),
         Some(Tool::Relay(args)) => relay::run(args),
         Some(Tool::Worker { extension }) => {
-            extension.map_or_else(pagefold::register, pagefold::load).context("cannot load the extension")?;
+            extension
+                .map_or_else(pagefold_sqlite::register, pagefold_sqlite::load)
+                .context("cannot load the extension")?;
             pagefold_bench::worker::serve()
         }
     }
