@@ -1,0 +1,43 @@
+//! Errors are the documented ones, and no outcome is unknown while a majority has stayed up.
+
+use rusqlite::ffi::{SQLITE_AUTH, SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_IOERR, SQLITE_IOERR_FSYNC};
+
+use super::history::History;
+use crate::record::{Failure, Mark, Mode, Outcome, Transaction};
+
+pub fn check(history: &History) -> Vec<String> {
+    let mut violations = Vec::new();
+    for &transaction in &history.transactions {
+        let answer = &transaction.answer;
+        let unreported_read = !answer.reads.is_empty() && answer.saw.is_none();
+        if unreported_read || (answer.outcome == Outcome::Committed && answer.committed.is_none()) {
+            violations.push(format!("{transaction} was not told its version"));
+        }
+        let Some(failure) = &answer.failure else { continue };
+        let overlaps = |mark: &&Mark| {
+            mark.start <= answer.end.unwrap_or(i64::MAX) && transaction.request.start <= mark.recovered
+        };
+        let marks: Vec<_> = history.record.marks.iter().filter(overlaps).collect();
+        if let Some(wrong) = objection(transaction, failure, &marks) {
+            let kinds: Vec<_> = marks.iter().flat_map(|mark| &mark.kinds).collect();
+            violations.push(format!("{transaction} got {wrong}, during {kinds:?}: {failure:?}"));
+        }
+    }
+    violations
+}
+
+fn objection(transaction: &Transaction, failure: &Failure, marks: &[&Mark]) -> Option<&'static str> {
+    let from_commit_alone = failure.from_commit && transaction.request.mode != Mode::Autocommit;
+    match failure.code & 0xff {
+        SQLITE_BUSY => None,
+        _ if failure.code == SQLITE_IOERR_FSYNC && !failure.from_commit => {
+            Some("an unknown outcome before its commit")
+        }
+        _ if failure.code == SQLITE_IOERR_FSYNC => (!marks.iter().any(|mark| mark.outage))
+            .then_some("an unknown outcome though a majority stayed up"),
+        SQLITE_IOERR if from_commit_alone => Some("an I/O error from its commit"),
+        SQLITE_CANTOPEN | SQLITE_AUTH if transaction.is_snapshot() => None,
+        SQLITE_IOERR | SQLITE_CANTOPEN => marks.is_empty().then_some("an error from a healthy cluster"),
+        _ => Some("an error that is not documented"),
+    }
+}

@@ -1,0 +1,146 @@
+//! Starts client processes, replaces those that are killed, and notices those that crash or hang.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
+use std::{env, thread};
+
+use anyhow::{Result, bail};
+use rustix::process::Signal;
+
+use super::{DATABASES, Orders, Task, log_path};
+use crate::cluster::{Cluster, Node, wait_until};
+use crate::record::{Micros, now};
+
+/// A client that takes longer than this over one transaction on a healthy cluster has hung.
+const HUNG: Duration = Duration::from_secs(120);
+
+struct Client {
+    process: Child,
+    orders: Orders,
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        _ = self.process.kill();
+        _ = self.process.wait();
+    }
+}
+
+pub struct Pool {
+    /// The orders of the last client started.
+    orders: Orders,
+    environment: Vec<(&'static str, String)>,
+    workers: Vec<Client>,
+    /// For each database, the start of the latest write that was acknowledged.
+    last_writes: Arc<[AtomicI64; DATABASES.len()]>,
+}
+
+impl Pool {
+    pub fn new(cluster: &Cluster, record: &std::path::Path, seed: u64) -> Self {
+        let orders = Orders {
+            task: Task::Create,
+            client: 0,
+            database: 0,
+            extension: cluster.extension(),
+            record: record.into(),
+            seed,
+            round_start: now(),
+        };
+        Self { orders, environment: cluster.environment(), workers: Vec::new(), last_writes: Arc::default() }
+    }
+
+    fn spawn(&mut self, task: Task, database: usize) -> Result<Client> {
+        self.orders = Orders { task, database, client: self.orders.client + 1, ..self.orders.clone() };
+        let mut process = Command::new(env::current_exe()?)
+            .args(["client", &serde_json::to_string(&self.orders)?])
+            .envs(self.environment.clone())
+            // Some clients get a cache too small for the database, so that they keep asking the servers.
+            .env("PAGEFOLD_CACHE", if self.orders.client % 5 < 2 { "1MB" } else { "64MB" })
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .stderr(File::create(log_path(&self.orders.record, self.orders.client))?)
+            .spawn()?;
+        let (output, last_writes) = (process.stdout.take(), self.last_writes.clone());
+        thread::spawn(move || {
+            for line in
+                output.into_iter().flat_map(|output| BufReader::new(output).lines().map_while(Result::ok))
+            {
+                last_writes[database].fetch_max(line.parse().unwrap_or_default(), Ordering::Relaxed);
+            }
+        });
+        Ok(Client { process, orders: self.orders.clone() })
+    }
+
+    /// Runs a task on each database, to its end.
+    pub fn run_on_each(&mut self, task: Task) -> Result<()> {
+        let clients: Result<Vec<_>> =
+            (0..DATABASES.len()).map(|database| self.spawn(task, database)).collect();
+        clients?.iter_mut().try_for_each(Client::finish)
+    }
+
+    pub fn start_workers(&mut self, count: usize) -> Result<()> {
+        for worker in 0..count {
+            let client = self.spawn(Task::Work, worker % DATABASES.len())?;
+            self.workers.push(client);
+        }
+        Ok(())
+    }
+
+    /// Replaces the workers that have been killed. Any other end is an error.
+    pub fn replace_killed(&mut self) -> Result<()> {
+        for worker in 0..self.workers.len() {
+            match self.workers[worker].process.try_wait()? {
+                None => {}
+                Some(status) if status.signal() == Some(Signal::KILL.as_raw()) => {
+                    self.workers[worker] = self.spawn(Task::Work, worker % DATABASES.len())?;
+                }
+                Some(_) => self.workers.remove(worker).finish()?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Lets each worker end its transaction and leave.
+    pub fn dismiss_workers(&mut self) -> Result<()> {
+        let mut workers = std::mem::take(&mut self.workers);
+        workers.iter_mut().for_each(|worker| drop(worker.process.stdin.take()));
+        workers.iter_mut().try_for_each(Client::finish)
+    }
+
+    pub fn nodes(&self) -> Vec<Node> {
+        let node = |worker: &Client| Node {
+            name: format!("client-{}", worker.orders.client),
+            role: "client".into(),
+            pid: Some(worker.process.id()),
+            data: Default::default(),
+        };
+        self.workers.iter().map(node).collect()
+    }
+
+    /// The databases that have acknowledged no write begun after `moment`.
+    pub fn idle_since(&self, moment: Micros) -> Vec<&'static str> {
+        let databases = DATABASES.iter().zip(self.last_writes.iter());
+        databases.filter(|(_, last)| last.load(Ordering::Relaxed) < moment).map(|(db, _)| db.name).collect()
+    }
+}
+
+impl Client {
+    fn finish(&mut self) -> Result<()> {
+        let Orders { client, task, database, ref record, .. } = self.orders;
+        let name = format!("client {client} ({task:?} on {})", DATABASES[database].name);
+        if !wait_until(HUNG, || !matches!(self.process.try_wait(), Ok(None))) {
+            bail!("{name} hangs");
+        }
+        let status = self.process.wait()?;
+        if !status.success() {
+            let log = fs::read_to_string(log_path(record, client))?;
+            bail!("{name} ended with {status}: {}", log.lines().last().unwrap_or_default());
+        }
+        Ok(())
+    }
+}

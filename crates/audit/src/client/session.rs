@@ -1,0 +1,147 @@
+//! Runs planned transactions through SQLite, and records them.
+
+use std::path::PathBuf;
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use anyhow::Result;
+use jiff::Timestamp;
+use rusqlite::{Connection, ErrorCode, OpenFlags, ffi, types::Value};
+
+use super::lists;
+use super::workload::{Ending, Plan};
+use crate::record::{Answer, Event, Failure, Mode, Op, Outcome, Recorder, Request, Stamp, Transaction, now};
+
+pub struct Session {
+    client: u32,
+    database: &'static str,
+    connection: Option<Connection>,
+    recorder: Recorder,
+    /// This process's standard error, where the extension says why it refused to open something.
+    complaints: fs::File,
+}
+
+impl Session {
+    pub fn new(client: u32, database: &'static str, recorder: Recorder, log: PathBuf) -> Result<Self> {
+        Ok(Self { client, database, connection: None, recorder, complaints: fs::File::open(log)? })
+    }
+
+    /// Fails only if the record cannot be written.
+    pub fn run(&mut self, plan: Plan) -> Result<Transaction> {
+        let Plan { mode, ops, ending } = plan;
+        let request =
+            Request { client: self.client, database: self.database.into(), mode, ops, start: now() };
+        self.recorder.write(&Event::Request(request.clone()))?;
+        let mut transaction = Transaction { request, answer: Answer::default() };
+
+        let kept = if transaction.is_snapshot() { None } else { self.connection.take() };
+        match kept.map_or_else(|| self.open(mode), Ok) {
+            Ok(db) => {
+                self.attempt(&db, &mut transaction, ending)?;
+                let reusable =
+                    ending != Ending::Close && (db.is_autocommit() || db.execute_batch("ROLLBACK").is_ok());
+                if reusable && !transaction.is_snapshot() {
+                    self.connection = Some(db);
+                }
+            }
+            Err(error) => {
+                fail(&mut transaction.answer, &error, false, &io::read_to_string(&self.complaints)?)
+            }
+        }
+        transaction.answer.end = Some(now());
+        self.recorder.write(&Event::Answer(transaction.answer.clone()))?;
+        Ok(transaction)
+    }
+
+    fn open(&mut self, mode: Mode) -> rusqlite::Result<Connection> {
+        _ = io::copy(&mut self.complaints, &mut io::sink());
+        let past = match mode {
+            Mode::AtVersion(version) => format!("&version={version}"),
+            Mode::AtTime(time) => format!("&at={:.6}", Timestamp::from_microsecond(time).unwrap_or_default()),
+            _ => String::new(),
+        };
+        // Without the create flag, a database that the cluster has lost is an error and not an empty one.
+        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_URI;
+        let db = Connection::open_with_flags(format!("file:{}?vfs=pagefold{past}", self.database), flags)?;
+        db.busy_timeout(Duration::from_millis([2000, 0, 200][self.client as usize % 3]))?;
+        Ok(db)
+    }
+
+    fn attempt(&mut self, db: &Connection, transaction: &mut Transaction, ending: Ending) -> Result<()> {
+        let Transaction { request, answer } = transaction;
+        let autocommit = request.mode == Mode::Autocommit;
+        if !autocommit {
+            let begin = if request.mode == Mode::Immediate { "BEGIN IMMEDIATE" } else { "BEGIN" };
+            if let Err(error) = db.execute_batch(begin).and_then(|()| steps(db, &request.ops, answer)) {
+                fail(answer, &error, false, &explanation(db));
+                return Ok(());
+            }
+            if matches!(ending, Ending::Rollback | Ending::Close) {
+                return Ok(());
+            }
+        }
+        self.recorder.write(&Event::Committing)?;
+        let mut result =
+            if autocommit { steps(db, &request.ops, answer) } else { db.execute_batch("COMMIT") };
+        let busy =
+            result.as_ref().is_err_and(|error| error.sqlite_error_code() == Some(ErrorCode::DatabaseBusy));
+        if busy && ending == Ending::CommitTwice && !db.is_autocommit() {
+            result = db.execute_batch("COMMIT");
+        }
+        match result {
+            Ok(()) => (answer.outcome, answer.committed) = (Outcome::Committed, stamp(db)),
+            Err(error) => fail(answer, &error, true, &explanation(db)),
+        }
+        Ok(())
+    }
+}
+
+fn steps(db: &Connection, ops: &[Op], answer: &mut Answer) -> rusqlite::Result<()> {
+    for (position, op) in ops.iter().enumerate() {
+        match *op {
+            Op::Append(key, element, pad) => lists::append(db, key, &[element], pad)?,
+            Op::Undone(key, element, pad) => {
+                db.execute_batch("SAVEPOINT undone")?;
+                lists::append(db, key, &[element], pad)?;
+                db.execute_batch("ROLLBACK TO undone; RELEASE undone")?;
+            }
+            Op::Read(from, to) | Op::Repack(from, to) => {
+                let found = lists::read(db, from, to)?;
+                answer.saw = stamp(db);
+                let repacked = if matches!(op, Op::Repack(..)) { lists::repack(db, &found) } else { Ok(()) };
+                answer.reads.push((position, found));
+                repacked?;
+            }
+            Op::Wait(milliseconds) => thread::sleep(Duration::from_millis(milliseconds)),
+            Op::Maintain(ref sql) => db.execute_batch(sql)?,
+            Op::CheckIntegrity => lists::check_integrity(db)?,
+        }
+    }
+    Ok(())
+}
+
+/// Takes the interface at its word: every error but one means that nothing was saved.
+fn fail(answer: &mut Answer, error: &rusqlite::Error, from_commit: bool, explanation: &str) {
+    let code = error.sqlite_error().map_or(ffi::SQLITE_ERROR, |error| error.extended_code.into());
+    let unknown = from_commit && code == ffi::SQLITE_IOERR_FSYNC;
+    answer.outcome = if unknown { Outcome::Unknown } else { Outcome::Failed };
+    answer.failure = Some(Failure { code, from_commit, text: format!("{error}: {}", explanation.trim()) });
+}
+
+fn pragma(db: &Connection, name: &str) -> Option<String> {
+    match db.pragma_query_value(None, name, |row| row.get(0)).ok()? {
+        Value::Text(text) => Some(text),
+        Value::Integer(number) => Some(number.to_string()),
+        _ => None,
+    }
+}
+
+fn explanation(db: &Connection) -> String {
+    pragma(db, "pagefold_error").unwrap_or_default()
+}
+
+fn stamp(db: &Connection) -> Option<Stamp> {
+    let version = pragma(db, "pagefold_version")?.parse().ok()?;
+    let time = pragma(db, "pagefold_time")?.parse::<Timestamp>().ok()?.as_microsecond();
+    Some(Stamp { version, time })
+}

@@ -1,0 +1,226 @@
+//! Which transactions a client runs.
+
+use std::collections::VecDeque;
+
+use fastrand::Rng;
+
+use super::lists::{KEYS, KEYS_PER_TABLE};
+use crate::record::{Element, Key, Micros, Mode, Op, SECOND, Stamp, now};
+
+/// A database, and the way that its clients use it.
+#[derive(Debug)]
+pub struct Database {
+    /// Its name.
+    pub name: &'static str,
+    /// Small pages make deep trees, whose interior pages split often.
+    pub page_size: u32,
+    /// How many lists are appended to at any moment.
+    active_lists: u64,
+    /// Its retention, if short enough for collection to run during a round.
+    pub window: Option<Micros>,
+    /// Whether it gets large transactions, schema changes and `VACUUM`, which stall other writers by design.
+    pub bulk: bool,
+}
+
+/// The databases of every round.
+pub const DATABASES: [Database; 4] = [
+    Database { name: "hot", page_size: 4096, active_lists: 8, window: None, bulk: false },
+    Database { name: "wide", page_size: 512, active_lists: 1000, window: None, bulk: false },
+    Database { name: "brief", page_size: 1024, active_lists: 100, window: Some(10 * SECOND), bulk: false },
+    Database { name: "bulk", page_size: 4096, active_lists: 100, window: Some(20 * SECOND), bulk: true },
+];
+
+/// The active lists change at this rate, so that none grows long.
+const NEW_LISTS_PER_SECOND: i64 = 100;
+/// How many old versions a client keeps in mind, to open them later.
+const REMEMBERED: usize = 2000;
+
+/// What a client does once its steps have succeeded.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Ending {
+    Commit,
+    /// Sends `COMMIT` again if it is busy, as SQLite's documentation allows.
+    CommitTwice,
+    Rollback,
+    /// Closes the connection with the transaction open.
+    Close,
+}
+
+pub struct Plan {
+    pub mode: Mode,
+    pub ops: Vec<Op>,
+    pub ending: Ending,
+}
+
+impl Plan {
+    fn commit(mode: Mode, ops: Vec<Op>) -> Self {
+        Self { mode, ops, ending: Ending::Commit }
+    }
+
+    /// Reads everything.
+    pub fn survey() -> Self {
+        let tables = (0..KEYS).step_by(KEYS_PER_TABLE as usize);
+        let reads = tables.map(|first| Op::Read(first, first + KEYS_PER_TABLE - 1));
+        Self::commit(Mode::Survey, reads.chain([Op::CheckIntegrity]).collect())
+    }
+}
+
+pub struct Workload {
+    database: &'static Database,
+    rng: Rng,
+    round_start: Micros,
+    last_element: Element,
+    /// Versions that this client made, each with a list that it changed.
+    past: VecDeque<(Stamp, Key)>,
+}
+
+impl Workload {
+    pub fn new(database: &'static Database, client: u32, seed: u64, round_start: Micros) -> Self {
+        let rng = Rng::with_seed(seed ^ u64::from(client) << 32);
+        Self {
+            database,
+            rng,
+            round_start,
+            last_element: u64::from(client) * 10_000_000,
+            past: VecDeque::new(),
+        }
+    }
+
+    pub fn remember(&mut self, stamp: Stamp, key: Key) {
+        // Forgetting at random keeps a few very old versions among many recent ones.
+        if self.past.len() == REMEMBERED {
+            self.past.remove(self.rng.usize(..REMEMBERED));
+        }
+        self.past.push_back((stamp, key));
+    }
+
+    pub fn next(&mut self) -> Plan {
+        match self.rng.u32(..10_000) {
+            0..2 => Plan::commit(Mode::Deferred, vec![self.read(), Op::CheckIntegrity]),
+            2 if self.database.window.is_some() => self.long_reader(),
+            10..25 if self.database.bulk => self.large(),
+            25..35 if self.database.bulk => self.maintenance(),
+            100..500 => self.snapshot(),
+            500..1500 => Plan::commit(Mode::Autocommit, vec![self.append()]),
+            1500..2200 => Plan::commit(Mode::Autocommit, vec![self.read()]),
+            2200..3500 => Plan::commit(Mode::Deferred, (0..self.rng.u8(2..6)).map(|_| self.read()).collect()),
+            _ => {
+                let ops = (0..self.rng.u8(1..6)).map(|_| self.step()).collect();
+                self.writer(ops)
+            }
+        }
+    }
+
+    fn writer(&mut self, ops: Vec<Op>) -> Plan {
+        let mode = if self.rng.bool() { Mode::Immediate } else { Mode::Deferred };
+        let ending = match self.rng.u8(..100) {
+            0 => Ending::Close,
+            1..4 => Ending::Rollback,
+            4..20 => Ending::CommitTwice,
+            _ => Ending::Commit,
+        };
+        Plan { mode, ops, ending }
+    }
+
+    fn step(&mut self) -> Op {
+        match self.rng.u8(..100) {
+            0..2 => Op::Undone(self.active_key(), self.element(), self.pad()),
+            2..4 => Op::Wait(self.rng.u64(1..10)),
+            4..10 => {
+                let (from, to) = self.range();
+                Op::Repack(from, to)
+            }
+            10..50 => self.read(),
+            _ => self.append(),
+        }
+    }
+
+    /// Writes up to 25 MB, which is more than SQLite's cache or one etcd request holds.
+    fn large(&mut self) -> Plan {
+        let mut ops = vec![self.read(), self.append()];
+        let pad = self.rng.usize(4_000..100_000);
+        // These keys are in the table whose padding is replaced, so the database does not grow for ever.
+        ops.extend((0..250).map(|n| Op::Append(n * (KEYS_PER_TABLE / 250), self.element(), pad)));
+        ops.extend([self.append(), self.read()]);
+        self.writer(ops)
+    }
+
+    fn maintenance(&mut self) -> Plan {
+        let sql = match self.rng.u8(..5) {
+            0 => "VACUUM",
+            1 | 2 => "CREATE INDEX IF NOT EXISTS scattered_by_elements ON scattered(elements)",
+            _ => "DROP INDEX IF EXISTS scattered_by_elements",
+        };
+        Plan::commit(Mode::Autocommit, vec![Op::Maintain(sql.into())])
+    }
+
+    /// Outlasts the window, then reads pages that it has not touched before.
+    fn long_reader(&mut self) -> Plan {
+        let wait = self.database.window.unwrap_or_default() as u64 / 1000 + 5000;
+        let mut ops = vec![self.read(), Op::Wait(wait)];
+        ops.extend((0..20).map(|_| self.scan()));
+        Plan::commit(Mode::Deferred, ops)
+    }
+
+    fn snapshot(&mut self) -> Plan {
+        let Some(&(stamp, key)) = self.rng.choice(&self.past) else {
+            return Plan::commit(Mode::Autocommit, vec![self.append()]);
+        };
+        let mode = match self.rng.u8(..6) {
+            0 => Mode::AtVersion(stamp.version),
+            1 => Mode::AtTime(stamp.time),
+            2 => Mode::AtTime(stamp.time - 1),
+            3 => Mode::AtTime(stamp.time + self.rng.i64(..).rem_euclid(SECOND)),
+            // A time this close to the present races with commits that are stamped but not yet saved.
+            _ => Mode::AtTime(jiff::Timestamp::now().as_microsecond() + self.rng.i64(-3000..1000)),
+        };
+        Plan::commit(mode, vec![Op::Read(key, key), self.read(), self.scan()])
+    }
+
+    fn append(&mut self) -> Op {
+        Op::Append(self.active_key(), self.element(), self.pad())
+    }
+
+    fn read(&mut self) -> Op {
+        if self.rng.u8(..8) == 0 {
+            return self.scan();
+        }
+        let key = self.active_key();
+        Op::Read(key, key)
+    }
+
+    fn scan(&mut self) -> Op {
+        let (from, to) = self.range();
+        Op::Read(from, to)
+    }
+
+    /// A range that holds about six lists, often an active one among them.
+    fn range(&mut self) -> (Key, Key) {
+        let from = if self.rng.bool() { self.active_key() } else { self.rng.u64(..KEYS) };
+        let width = 6 * KEYS / (self.retired_lists() + 2000);
+        (from, (from + width).min(from | (KEYS_PER_TABLE - 1)))
+    }
+
+    fn retired_lists(&self) -> u64 {
+        ((now() - self.round_start) * NEW_LISTS_PER_SECOND / SECOND) as u64
+    }
+
+    fn active_key(&mut self) -> Key {
+        let list = self.retired_lists() + self.rng.u64(..self.database.active_lists);
+        Rng::with_seed(list).u64(..KEYS)
+    }
+
+    fn element(&mut self) -> Element {
+        self.last_element += 1;
+        self.last_element
+    }
+
+    fn pad(&mut self) -> usize {
+        let page = self.database.page_size as usize;
+        match self.rng.u8(..100) {
+            0..3 => self.rng.usize(page..3 * page),
+            3..20 => self.rng.usize(..page / 3),
+            _ => self.rng.usize(..40),
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! The fault injector.
+
+pub mod isolation;
+pub(crate) mod schedule;
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+use std::{fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use fastrand::Rng;
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
+
+use crate::client::pool::Pool;
+use crate::cluster::{Cluster, Node, PATIENCE, run, wait_until};
+use crate::record::{Mark, now};
+use isolation::{Direction, Isolation};
+use schedule::{Action, Episode, Fault, Target};
+
+/// How far a wrong clock is off, in seconds.
+const SKEW: i32 = 300;
+
+/// All that faults act on.
+pub(crate) struct Injector {
+    pub clients: Pool,
+    pub cluster: Cluster,
+    pub isolation: Option<Isolation>,
+    /// Where a copy of a disk waits until it is old.
+    pub old_disks: PathBuf,
+}
+
+impl Injector {
+    /// Injects an episode's faults, lets them last, and lifts them.
+    pub fn play(&mut self, mut episode: Episode, mark: &mut Mark) -> Result<()> {
+        // Victims are chosen first, while the leader can still be asked who it is.
+        let mut plan = Vec::new();
+        for &fault in &episode.faults {
+            plan.push((fault, self.choose(fault.1, &mut episode.rng)?));
+        }
+        let is_clock = |action| matches!(action, Action::ClockForward | Action::ClockBack);
+        *mark = Mark {
+            kinds: episode.faults.iter().map(Fault::to_string).collect(),
+            victims: plan.iter().flat_map(|(_, victims)| victims).map(|node| node.name.clone()).collect(),
+            start: now(),
+            outage: episode.is_outage(),
+            lost_disk: episode.faults.iter().any(|fault| fault.loses_disk()),
+            wrong_clock: episode.faults.iter().any(|fault| is_clock(fault.0) && fault.1.role() == "server"),
+            ..Mark::default()
+        };
+        for (fault, victims) in &plan {
+            self.inject(*fault, victims).with_context(|| format!("during {fault}"))?;
+        }
+        thread::sleep(episode.length);
+        for (fault, victims) in plan.iter().rev() {
+            self.lift(*fault, victims).with_context(|| format!("after {fault}"))?;
+        }
+        Ok(())
+    }
+
+    fn with_role(&self, role: &str) -> Vec<Node> {
+        self.cluster
+            .nodes()
+            .into_iter()
+            .chain(self.clients.nodes())
+            .filter(|node| node.role == role)
+            .collect()
+    }
+
+    fn choose(&self, target: Target, rng: &mut Rng) -> Result<Vec<Node>> {
+        let mut nodes = Vec::new();
+        let found = wait_until(PATIENCE, || {
+            nodes = self.with_role(target.role());
+            if matches!(target, Target::EtcdLeader | Target::EtcdFollower) {
+                nodes.retain(|node| node.leads_etcd() == (target == Target::EtcdLeader));
+            }
+            !nodes.is_empty()
+        });
+        ensure!(found, "the cluster has no {target:?}");
+        rng.shuffle(&mut nodes);
+        nodes.truncate(match target {
+            Target::AllServers | Target::AllEtcd | Target::AllOsds | Target::Everything => nodes.len(),
+            Target::EtcdMajority => nodes.len() - 1,
+            Target::Clients => nodes.len().div_ceil(4),
+            _ => 1,
+        });
+        Ok(nodes)
+    }
+
+    fn isolation(&mut self) -> Result<&mut Isolation> {
+        self.isolation.as_mut().context("this fault needs an isolated round")
+    }
+
+    fn inject(&mut self, Fault(action, target): Fault, victims: &[Node]) -> Result<()> {
+        match action {
+            Action::Kill if target == Target::Everything => self.cluster.kill(),
+            Action::Restart if target == Target::Everything => self.cluster.stop()?,
+            Action::Kill => signal(victims, Signal::KILL),
+            Action::Restart => signal(victims, Signal::TERM),
+            Action::Pause => signal(victims, Signal::STOP),
+            Action::KeepDown => {
+                self.cluster.supervisor().signal(Signal::STOP);
+                signal(victims, Signal::KILL);
+            }
+            Action::EmptyDisk => victims.iter().try_for_each(|node| self.swap_disk(node))?,
+            Action::OldDisk => victims.iter().try_for_each(|node| self.copy_disk(node))?,
+            Action::FullDisk => limit_files(victims, Some(0)),
+            Action::Cut(direction) => self.isolation()?.partition(victims, None, direction)?,
+            Action::CutFromEtcd | Action::LoseAnswers => {
+                let (role, direction) = if action == Action::CutFromEtcd {
+                    ("etcd", Direction::Both)
+                } else {
+                    ("client", Direction::Out)
+                };
+                let others = self.with_role(role);
+                if !others.is_empty() {
+                    self.isolation()?.partition(victims, Some(&others), direction)?;
+                }
+            }
+            Action::ResetConnections => {
+                for _ in 0..10 {
+                    self.isolation()?.reset_connections(None)?;
+                    thread::sleep(Duration::from_millis(300));
+                }
+            }
+            Action::ClockForward => self.set_clocks(victims, SKEW)?,
+            Action::ClockBack => self.set_clocks(victims, -SKEW)?,
+            Action::OldMajority | Action::EmptyMajority => {
+                let [current, forgetful, absent, ..] = victims else {
+                    anyhow::bail!("it takes three replicas")
+                };
+                if action == Action::OldMajority {
+                    self.copy_disk(forgetful)?;
+                }
+                self.isolation()?.partition(std::slice::from_ref(absent), None, Direction::Both)?;
+                // Ceph must first notice the absence, and then be given packs to store.
+                thread::sleep(Duration::from_secs(if target == Target::AllOsds { 15 } else { 3 }));
+                current.signal(Signal::STOP);
+                self.swap_disk(forgetful)?;
+                self.isolation()?.heal()?;
+                thread::sleep(Duration::from_secs(5));
+            }
+        }
+        Ok(())
+    }
+
+    fn lift(&mut self, Fault(action, target): Fault, victims: &[Node]) -> Result<()> {
+        match action {
+            Action::Kill | Action::Restart if target == Target::Everything => self.cluster.start()?,
+            Action::Kill | Action::Restart | Action::EmptyDisk | Action::ResetConnections => {}
+            Action::Pause | Action::OldMajority | Action::EmptyMajority => signal(victims, Signal::CONT),
+            Action::KeepDown => self.cluster.supervisor().signal(Signal::CONT),
+            Action::OldDisk => victims.iter().try_for_each(|node| self.swap_disk(node))?,
+            Action::FullDisk => limit_files(victims, None),
+            Action::Cut(_) | Action::CutFromEtcd => self.isolation()?.heal()?,
+            Action::LoseAnswers => {
+                // Without the reset, the kernel would still deliver the dead server's answers.
+                signal(victims, Signal::STOP);
+                self.isolation()?.reset_connections(Some(victims))?;
+                signal(victims, Signal::KILL);
+                self.isolation()?.heal()?;
+            }
+            Action::ClockForward | Action::ClockBack => self.set_clocks(victims, 0)?,
+        }
+        Ok(())
+    }
+
+    fn set_clocks(&mut self, victims: &[Node], skew: i32) -> Result<()> {
+        victims.iter().try_for_each(|node| self.isolation()?.set_clock(node, skew))
+    }
+
+    /// Copies a disk as a crash at this moment would leave it.
+    fn copy_disk(&self, node: &Node) -> Result<()> {
+        fs::create_dir_all(&self.old_disks)?;
+        self.while_unsupervised(node, |node| {
+            node.signal(Signal::STOP);
+            let copied =
+                run(Command::new("cp").arg("-a").arg(&node.data).arg(self.old_disks.join(&node.name)));
+            node.signal(Signal::CONT);
+            copied.map(drop)
+        })
+    }
+
+    /// Kills a node, and has it come back with the copy of its disk, or an empty one if no copy was made.
+    fn swap_disk(&self, node: &Node) -> Result<()> {
+        self.while_unsupervised(node, |node| {
+            node.signal(Signal::KILL);
+            ensure!(wait_until(PATIENCE, || !node.is_alive()), "{} survives SIGKILL", node.name);
+            if node.data.exists() {
+                fs::remove_dir_all(&node.data)?;
+            }
+            let copy = self.old_disks.join(&node.name);
+            Ok(if copy.exists() { fs::rename(copy, &node.data) } else { fs::create_dir(&node.data) }?)
+        })
+    }
+
+    /// Acts on a node's present process, with the supervisor held so that it starts no other.
+    fn while_unsupervised(&self, node: &Node, act: impl FnOnce(&Node) -> Result<()>) -> Result<()> {
+        self.cluster.supervisor().signal(Signal::STOP);
+        let present = self.cluster.nodes().into_iter().find(|present| present.name == node.name);
+        let result = act(present.as_ref().unwrap_or(node));
+        self.cluster.supervisor().signal(Signal::CONT);
+        result
+    }
+}
+
+fn signal(victims: &[Node], signal: Signal) {
+    victims.iter().for_each(|node| node.signal(signal));
+}
+
+/// With a limit of nothing every write to a file fails, which needs no file system of the node's own.
+fn limit_files(victims: &[Node], bytes: Option<u64>) {
+    for pid in victims.iter().filter_map(|node| Pid::from_raw(node.pid? as i32)) {
+        _ = prlimit(Some(pid), Resource::Fsize, Rlimit { current: bytes, maximum: None });
+    }
+}

@@ -1,0 +1,207 @@
+//! Which faults come, in what order and for how long: a function of the seed alone.
+
+use std::fmt;
+use std::time::Duration;
+
+use fastrand::Rng;
+
+use super::isolation::Direction;
+use Action::*;
+use Target::*;
+
+/// What is done to a victim.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Action {
+    /// SIGKILL. The supervisor restarts it at once.
+    Kill,
+    /// SIGKILL, and no restart until the fault is lifted.
+    KeepDown,
+    /// SIGTERM.
+    Restart,
+    Pause,
+    EmptyDisk,
+    /// It comes back with a copy of its disk from the start of the fault.
+    OldDisk,
+    /// Every write to a file fails.
+    FullDisk,
+    /// Cut off from everyone.
+    Cut(Direction),
+    /// Cut off from etcd alone, so that clients still reach an owner that is being replaced.
+    CutFromEtcd,
+    /// Clients' requests arrive but no answer does, and then the victim is killed.
+    LoseAnswers,
+    /// Every connection is reset, again and again.
+    ResetConnections,
+    ClockForward,
+    ClockBack,
+    /// Two replicas acknowledge writes that the third misses. Then one of the two is paused, the other
+    /// comes back with an old disk, and the third returns: a majority that knows nothing of those writes.
+    OldMajority,
+    /// The same with an empty disk.
+    EmptyMajority,
+}
+
+/// Who it is done to.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Target {
+    Server,
+    AllServers,
+    EtcdLeader,
+    EtcdFollower,
+    /// All members but one.
+    EtcdMajority,
+    AllEtcd,
+    Osd,
+    AllOsds,
+    Mon,
+    Mgr,
+    Gateway,
+    /// One client in four.
+    Clients,
+    /// Every node and the supervisor.
+    Everything,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Fault(pub Action, pub Target);
+
+const CUTS: [Action; 3] = [Cut(Direction::Both), Cut(Direction::Out), Cut(Direction::In)];
+const REPLICA: [Action; 7] = [Kill, KeepDown, Restart, Pause, EmptyDisk, OldDisk, FullDisk];
+
+/// Every kind of fault. etcd has no clock fault, because Go reads the clock without the C library.
+const CATALOGUE: &[(Target, &[Action])] = &[
+    (Server, &REPLICA),
+    (Server, &CUTS),
+    (Server, &[CutFromEtcd, LoseAnswers, ClockForward, ClockBack]),
+    (AllServers, &[Kill, EmptyDisk, LoseAnswers, ClockForward, ClockBack]),
+    (EtcdLeader, &REPLICA),
+    (EtcdLeader, &CUTS),
+    (EtcdFollower, &REPLICA),
+    (EtcdFollower, &CUTS),
+    (EtcdMajority, &[Kill, KeepDown, Pause, Cut(Direction::Both)]),
+    (AllEtcd, &[OldMajority, EmptyMajority]),
+    (Osd, &[Kill, KeepDown, Pause, EmptyDisk, OldDisk, FullDisk, Cut(Direction::Both), ClockForward]),
+    (AllOsds, &[Pause, OldMajority, EmptyMajority]),
+    (Mon, &[Kill, Pause, EmptyDisk, OldDisk, Cut(Direction::Both)]),
+    (Mgr, &[Kill]),
+    (Gateway, &[Kill, Pause, Cut(Direction::Out)]),
+    (Clients, &[Kill, Pause, Cut(Direction::Both), Cut(Direction::In), ClockForward, ClockBack]),
+    (Everything, &[Kill, Restart, ResetConnections]),
+];
+
+impl Target {
+    /// The role in `nodes.json`.
+    pub fn role(self) -> &'static str {
+        match self {
+            Server | AllServers | Everything => "server",
+            EtcdLeader | EtcdFollower | EtcdMajority | AllEtcd => "etcd",
+            Osd | AllOsds => "osd",
+            Mon => "mon",
+            Mgr => "mgr",
+            Gateway => "gateway",
+            Clients => "client",
+        }
+    }
+}
+
+impl Fault {
+    pub fn needs_isolation(self) -> bool {
+        self.partitions() || matches!(self.0, FullDisk | ResetConnections | ClockForward | ClockBack)
+    }
+
+    fn partitions(self) -> bool {
+        matches!(self.0, Cut(_) | CutFromEtcd | LoseAnswers | OldMajority | EmptyMajority)
+    }
+
+    pub fn loses_disk(self) -> bool {
+        matches!(self.0, EmptyDisk | OldDisk | OldMajority | EmptyMajority)
+    }
+
+    /// Whether it lasts until it is lifted.
+    fn lasts(self) -> bool {
+        !matches!(self.0, Kill | Restart | EmptyDisk)
+    }
+
+    fn is_scripted(self) -> bool {
+        self.1 == Everything || matches!(self.0, OldMajority | EmptyMajority)
+    }
+
+    /// Nothing is promised if two replicas lose their disks at once, and there is one partition at a time.
+    fn goes_with(self, other: Self) -> bool {
+        let both = |property: fn(Self) -> bool| property(self) && property(other);
+        !(both(Self::loses_disk) || both(Self::partitions) || self.is_scripted() || other.is_scripted())
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}:{:?}", self.1, self.0)
+    }
+}
+
+/// Faults that are injected together and lifted together.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Episode {
+    pub faults: Vec<Fault>,
+    pub length: Duration,
+    /// Chooses the victims.
+    pub rng: Rng,
+}
+
+impl Episode {
+    /// Whether commits may be impossible for its whole length, so that an outcome may stay unknown.
+    pub fn is_outage(&self) -> bool {
+        let count = |role| self.faults.iter().filter(|fault| fault.1.role() == role).count();
+        let total = |&Fault(action, target): &Fault| match target {
+            EtcdMajority | AllEtcd => true,
+            Everything => action != ResetConnections,
+            _ => false,
+        };
+        count("etcd") > 1 || self.faults.iter().any(total)
+    }
+}
+
+/// Deals the kinds of fault like cards, so that each comes once before any comes again.
+pub(crate) struct Schedule {
+    kinds: Vec<Fault>,
+    deck: Vec<Fault>,
+    rng: Rng,
+}
+
+impl Schedule {
+    pub fn new(seed: u64, wanted: impl Fn(Fault) -> bool) -> Self {
+        let all = CATALOGUE
+            .iter()
+            .flat_map(|&(target, actions)| actions.iter().map(move |&action| Fault(action, target)));
+        Self {
+            kinds: all.filter(|&fault| wanted(fault)).collect(),
+            deck: Vec::new(),
+            rng: Rng::with_seed(seed),
+        }
+    }
+}
+
+impl Iterator for Schedule {
+    type Item = Episode;
+
+    fn next(&mut self) -> Option<Episode> {
+        if self.deck.is_empty() {
+            self.deck.clone_from(&self.kinds);
+            self.rng.shuffle(&mut self.deck);
+        }
+        let mut faults = vec![self.deck.pop()?];
+        for _ in 0..[0, 0, 0, 1, 1, 2][self.rng.usize(..6)] {
+            let extra = self.kinds[self.rng.usize(..self.kinds.len())];
+            if faults.iter().all(|&fault| fault != extra && fault.goes_with(extra)) {
+                faults.push(extra);
+            }
+        }
+        let milliseconds = match self.rng.u8(..10) {
+            _ if !faults.iter().any(|fault| fault.lasts()) => 500,
+            0..3 => self.rng.u64(200..2_000),
+            3..9 => self.rng.u64(4_000..7_000),
+            _ => 12_000,
+        };
+        Some(Episode { faults, length: Duration::from_millis(milliseconds), rng: self.rng.fork() })
+    }
+}

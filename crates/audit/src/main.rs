@@ -1,0 +1,55 @@
+//! `pagefold-audit`: runs clients and faults against a cluster, and checks every promise.
+
+use std::env;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use pagefold_audit::fault::isolation::isolated;
+use pagefold_audit::{client, report, round};
+
+/// Checks Pagefold's promises from outside, under load and faults
+#[derive(Parser)]
+enum Command {
+    /// Runs a round from a seed, draws it, and checks its record
+    Run(round::Options),
+    /// Checks the record of an earlier round again
+    Check {
+        /// That round's output folder
+        folder: PathBuf,
+    },
+    /// Runs a round inside the namespaces that `run` made for it
+    #[command(hide = true)]
+    Isolated(round::Options),
+    /// Is one of a round's client processes
+    #[command(hide = true)]
+    Client { orders: String },
+}
+
+fn main() -> Result<ExitCode> {
+    let kept = match Command::parse() {
+        Command::Run(options) => run(&options)?,
+        Command::Check { folder } => report::judge(&folder)?,
+        Command::Isolated(options) => round::run(&options).map(|()| true)?,
+        Command::Client { orders } => client::main(&orders).map(|()| true)?,
+    };
+    // An error gives 1, so a script can tell a broken promise from a check that could not run.
+    Ok(if kept { ExitCode::SUCCESS } else { ExitCode::from(3) })
+}
+
+fn run(options: &round::Options) -> Result<bool> {
+    if options.unprivileged {
+        round::run(options)?;
+    } else {
+        let mut command = isolated(&env::current_exe()?);
+        let status =
+            command.arg("isolated").args(env::args_os().skip(2)).status().context("cannot run unshare")?;
+        ensure!(status.success(), "the round could not run; without root, pass --unprivileged");
+    }
+    let kept = report::judge(&options.out)?;
+    if kept {
+        std::fs::remove_dir_all(options.out.join("cluster"))?;
+    }
+    Ok(kept)
+}

@@ -1,0 +1,282 @@
+//! What clients sent and got back, and which faults were in force.
+//!
+//! Each process appends [`Event`]s to a file of its own, one line in one write, and announces a step
+//! before taking it. So the record stays true when the process is killed.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+
+/// Names a list.
+pub type Key = u64;
+/// A member of a list. No element is ever appended twice.
+pub type Element = u64;
+/// What one read returned.
+pub type Lists = Vec<(Key, Vec<Element>)>;
+/// A point or a length of time, in microseconds.
+pub type Micros = i64;
+/// One second.
+pub const SECOND: Micros = 1_000_000;
+
+/// The machine's monotonic clock, which all processes share and no fault changes.
+pub fn now() -> Micros {
+    let time = clock_gettime(ClockId::Monotonic);
+    time.tv_sec * SECOND + time.tv_nsec / 1000
+}
+
+/// One step of a transaction.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Op {
+    /// Appends an element, beside this many bytes of padding.
+    Append(Key, Element, usize),
+    /// Appends inside a savepoint, and rolls back to it.
+    Undone(Key, Element, usize),
+    /// Reads every list from the first key to the second. Which lists are absent is checked too.
+    Read(Key, Key),
+    /// Reads likewise, then deletes the rows and stores the same lists in less space.
+    Repack(Key, Key),
+    /// Keeps the transaction open for this many milliseconds.
+    Wait(u64),
+    /// Runs SQL that changes no list, such as `VACUUM`.
+    Maintain(String),
+    /// Runs `PRAGMA integrity_check`.
+    CheckIntegrity,
+}
+
+/// How a transaction begins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Mode {
+    /// `BEGIN IMMEDIATE`.
+    #[default]
+    Immediate,
+    /// Plain `BEGIN`.
+    Deferred,
+    /// One statement on its own.
+    Autocommit,
+    /// On a connection opened with `version=`.
+    AtVersion(u64),
+    /// On a connection opened with `at=`.
+    AtTime(Micros),
+    /// The reading of a whole database that ends a round.
+    Survey,
+}
+
+/// How a transaction ended, as far as its client was told.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The commit was acknowledged.
+    Committed,
+    /// It got an error that means "nothing was saved".
+    Failed,
+    /// It was rolled back, closed or killed before it asked to commit.
+    #[default]
+    Abandoned,
+    /// It was killed while committing, or told that the outcome could not be learned.
+    Unknown,
+}
+
+/// The answers of `PRAGMA pagefold_version` and `PRAGMA pagefold_time`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The version.
+    pub version: u64,
+    /// Its commit time, since 1970.
+    pub time: Micros,
+}
+
+/// An error from SQLite.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Failure {
+    /// The extended result code.
+    pub code: i32,
+    /// Whether it came from a statement that commits.
+    pub from_commit: bool,
+    /// What SQLite and the extension said about it.
+    pub text: String,
+}
+
+/// What a client set out to do.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Request {
+    /// The client process, which runs one transaction at a time.
+    pub client: u32,
+    /// The database's name.
+    pub database: String,
+    /// How it begins.
+    pub mode: Mode,
+    /// Its steps.
+    pub ops: Vec<Op>,
+    /// A moment before its first call to SQLite.
+    pub start: Micros,
+}
+
+/// What came back.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Answer {
+    /// How it ended.
+    pub outcome: Outcome,
+    /// The lists returned by each read that succeeded, by the position of its step.
+    pub reads: Vec<(usize, Lists)>,
+    /// The version reported after the last of those reads.
+    pub saw: Option<Stamp>,
+    /// The version reported after an acknowledged commit.
+    pub committed: Option<Stamp>,
+    /// The error that ended it.
+    pub failure: Option<Failure>,
+    /// A moment after its last call to SQLite, unless the client was killed first.
+    pub end: Option<Micros>,
+}
+
+/// A request and its answer.
+#[derive(Clone, Debug, Default)]
+pub struct Transaction {
+    /// What was sent.
+    pub request: Request,
+    /// What came back.
+    pub answer: Answer,
+}
+
+impl Transaction {
+    /// The appends that a commit would save.
+    pub fn appends(&self) -> impl Iterator<Item = (Key, Element)> {
+        self.request.ops.iter().filter_map(|op| match *op {
+            Op::Append(key, element, _) => Some((key, element)),
+            _ => None,
+        })
+    }
+
+    /// The version that it made, if it appended and was acknowledged.
+    pub fn made(&self) -> Option<Stamp> {
+        self.appends().next().and(self.answer.committed)
+    }
+
+    /// Whether it asked for the past rather than the present.
+    pub fn is_snapshot(&self) -> bool {
+        matches!(self.request.mode, Mode::AtVersion(_) | Mode::AtTime(_))
+    }
+}
+
+impl std::fmt::Display for Transaction {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Request { client, database, mode, start, .. } = &self.request;
+        write!(f, "[{database}, client {client}, start {start}, {mode:?}, {:?}]", self.answer.outcome)
+    }
+}
+
+/// Faults that were injected together.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Mark {
+    /// Their kinds, such as `pause etcd-leader`.
+    pub kinds: Vec<String>,
+    /// The nodes that they hit.
+    pub victims: Vec<String>,
+    /// When the first began.
+    pub start: Micros,
+    /// When the last was lifted.
+    pub end: Micros,
+    /// When the cluster was healthy again, and every database had taken a write.
+    pub recovered: Micros,
+    /// Whether a majority of replicas, or every server, may have been out of reach.
+    pub outage: bool,
+    /// Whether a node came back with an old or empty disk.
+    pub lost_disk: bool,
+    /// Whether a server's clock was wrong.
+    pub wrong_clock: bool,
+}
+
+/// One line of the record.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Event {
+    /// A transaction is about to begin.
+    Request(Request),
+    /// It is about to commit.
+    Committing,
+    /// It has ended.
+    Answer(Answer),
+    /// Faults came and went.
+    Mark(Mark),
+    /// A database was given this retention window.
+    Window(String, Micros),
+    /// What to add to [`now`] for the true time since 1970.
+    WallClock(Micros),
+    /// Something crashed, hung or did not recover.
+    Trouble(String),
+}
+
+/// One process's file of events.
+pub struct Recorder(File);
+
+impl Recorder {
+    /// Creates the file for the process called `name`.
+    pub fn create(folder: &Path, name: &str) -> Result<Self> {
+        let path = folder.join(format!("{name}.jsonl"));
+        Ok(Self(File::create(&path).with_context(|| format!("cannot create {}", path.display()))?))
+    }
+
+    /// Hands the event to the kernel before returning.
+    pub fn write(&mut self, event: &Event) -> Result<()> {
+        let mut line = serde_json::to_vec(event)?;
+        line.push(b'\n');
+        self.0.write_all(&line).context("cannot write the record")
+    }
+}
+
+/// Everything recorded in one round.
+#[derive(Clone, Debug, Default)]
+pub struct Record {
+    /// In the order that they began.
+    pub transactions: Vec<Transaction>,
+    /// In the order that they began.
+    pub marks: Vec<Mark>,
+    /// The retention window of each database that has a short one.
+    pub windows: BTreeMap<String, Micros>,
+    /// What to add to [`now`] for the true time since 1970.
+    pub wall_clock: Micros,
+    /// What crashed, hung or did not recover.
+    pub troubles: Vec<String>,
+}
+
+impl Record {
+    /// Reads the files of all processes.
+    pub fn load(folder: &Path) -> Result<Self> {
+        let mut record = Self::default();
+        for entry in fs::read_dir(folder).with_context(|| format!("no record in {}", folder.display()))? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == "jsonl") {
+                record.load_file(&path).with_context(|| format!("cannot read {}", path.display()))?;
+            }
+        }
+        record.transactions.sort_by_key(|transaction| transaction.request.start);
+        Ok(record)
+    }
+
+    fn load_file(&mut self, path: &Path) -> Result<()> {
+        let mut file = BufReader::new(File::open(path)?);
+        let mut line = Vec::new();
+        // A line without its end was cut short by a kill, so the step that it announces was never taken.
+        while file.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
+            match serde_json::from_slice(&line)? {
+                Event::Request(request) => {
+                    self.transactions.push(Transaction { request, answer: Answer::default() })
+                }
+                Event::Committing => self.last_answer()?.outcome = Outcome::Unknown,
+                Event::Answer(answer) => *self.last_answer()? = answer,
+                Event::Mark(mark) => self.marks.push(mark),
+                Event::Window(database, window) => _ = self.windows.insert(database, window),
+                Event::WallClock(offset) => self.wall_clock = offset,
+                Event::Trouble(trouble) => self.troubles.push(trouble),
+            }
+            line.clear();
+        }
+        Ok(())
+    }
+
+    fn last_answer(&mut self) -> Result<&mut Answer> {
+        Ok(&mut self.transactions.last_mut().context("an answer without a request")?.answer)
+    }
+}

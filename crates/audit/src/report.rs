@@ -1,0 +1,107 @@
+//! What a round did and what it found, in words and as a chart.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::fs;
+use std::path::Path;
+
+use anyhow::Result;
+
+use crate::check::check;
+use crate::client::DATABASES;
+use crate::record::{Mark, Micros, Mode, Op, Outcome, Record, SECOND, Transaction};
+
+/// How many violations of one promise are printed, and how much of each. `violations.txt` has them all.
+const SHOWN: (usize, usize) = (3, 700);
+
+type Filter<'a> = &'a dyn Fn(&Transaction) -> bool;
+
+/// Checks the record of the round in `folder`, prints a report, and says whether every promise was kept.
+///
+/// It leaves `report.txt`, `chart.svg` and `violations.txt` there.
+pub fn judge(folder: &Path) -> Result<bool> {
+    let record = Record::load(&folder.join("record"))?;
+    crate::chart::draw(&record, &folder.join("chart.svg"))?;
+    let (mut report, mut all) = (counts(&record)? + &stalls(&record)?, String::new());
+    for verdict in check(&record) {
+        match verdict.violations.len() {
+            0 => writeln!(report, "kept      {}", verdict.promise)?,
+            count => writeln!(report, "VIOLATED  {}, {count} times", verdict.promise)?,
+        }
+        for (position, violation) in verdict.violations.iter().enumerate() {
+            writeln!(all, "{}: {violation}", verdict.promise)?;
+            if position < SHOWN.0 {
+                writeln!(report, "          {violation:.0$}", SHOWN.1)?;
+            }
+        }
+    }
+    print!("{report}");
+    fs::write(folder.join("report.txt"), report)?;
+    fs::write(folder.join("violations.txt"), &all)?;
+    Ok(all.is_empty())
+}
+
+/// How much of each thing there was to check, so that an empty check cannot pass for a clean one.
+fn counts(record: &Record) -> Result<String> {
+    let ended = |transaction: &Transaction, outcome| transaction.answer.outcome == outcome;
+    let has = |transaction: &Transaction, op: fn(&Op) -> bool| transaction.request.ops.iter().any(op);
+    let kinds: [(&str, Filter); 12] = [
+        ("transactions", &|_| true),
+        ("acknowledged writes", &|t| t.made().is_some()),
+        ("refused", &|t| ended(t, Outcome::Failed)),
+        ("refused or abandoned after reading", &|t| !ended(t, Outcome::Committed) && t.answer.saw.is_some()),
+        ("killed while committing", &|t| ended(t, Outcome::Unknown) && t.answer.end.is_none()),
+        ("told that the outcome is unknown", &|t| ended(t, Outcome::Unknown) && t.answer.end.is_some()),
+        ("snapshots by version", &|t| matches!(t.request.mode, Mode::AtVersion(_)) && t.answer.saw.is_some()),
+        ("snapshots by time", &|t| matches!(t.request.mode, Mode::AtTime(_)) && t.answer.saw.is_some()),
+        ("snapshots refused as expired", &|t| {
+            t.answer.failure.as_ref().is_some_and(|f| f.text.contains("expired"))
+        }),
+        ("readers that outlasted the window", &|t| {
+            ended(t, Outcome::Committed) && has(t, |op| matches!(op, Op::Wait(1000..)))
+        }),
+        ("large commits", &|t| t.made().is_some() && t.appends().count() > 100),
+        ("schema changes and vacuums", &|t| {
+            ended(t, Outcome::Committed) && has(t, |op| matches!(op, Op::Maintain(_)))
+        }),
+    ];
+    let faults: usize = record.marks.iter().map(|mark| mark.kinds.len()).sum();
+    let mut text = format!("{faults:9} faults\n");
+    for (name, is) in kinds {
+        writeln!(text, "{:9} {name}", record.transactions.iter().filter(|t| is(t)).count())?;
+    }
+    Ok(text + "\n")
+}
+
+/// For each kind of fault, the longest time that any one database acknowledged no write.
+fn stalls(record: &Record) -> Result<String> {
+    let acknowledgements = |name: &str| {
+        let writes = record.transactions.iter().filter(|t| t.request.database == name && t.made().is_some());
+        let mut ends: Vec<Micros> = writes.filter_map(|transaction| transaction.answer.end).collect();
+        ends.sort_unstable();
+        ends
+    };
+    let databases: Vec<_> =
+        DATABASES.iter().filter(|db| !db.bulk).map(|db| acknowledgements(db.name)).collect();
+    let stall = |mark: &Mark| {
+        let gaps = databases.iter().flat_map(|ends| {
+            let first = ends.partition_point(|&end| end < mark.start).saturating_sub(1);
+            ends[first..].windows(2).take_while(|pair| pair[0] < mark.recovered).map(|pair| pair[1] - pair[0])
+        });
+        gaps.max().unwrap_or_default()
+    };
+    let mut kinds: BTreeMap<&str, Vec<&Mark>> = BTreeMap::new();
+    for mark in &record.marks {
+        let kind = if let [alone] = mark.kinds.as_slice() { alone } else { "several together" };
+        kinds.entry(kind).or_default().push(mark);
+    }
+    let mut text = format!("{:32} times  longest stall  fault lasted  longest recovery\n", "fault");
+    for (kind, marks) in kinds {
+        let Some(worst) = marks.iter().max_by_key(|mark| stall(mark)) else { continue };
+        let recovery = marks.iter().map(|mark| mark.recovered - mark.end).max().unwrap_or_default();
+        let [stall, lasted, recovery] =
+            [stall(worst), worst.end - worst.start, recovery].map(|t| t as f64 / SECOND as f64);
+        writeln!(text, "{kind:32} {:5} {stall:12.2} s {lasted:11.1} s {recovery:15.1} s", marks.len())?;
+    }
+    Ok(text + "\n")
+}
