@@ -9,6 +9,7 @@ pub mod free_list;
 pub mod header;
 mod ids;
 mod page;
+pub mod schema;
 
 pub use checksum::Checksum;
 pub use delta::{BadDelta, Delta};
