@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use pagefold_format::{PageNo, PageSize, Shape};
+use pagefold_format::{Page, PageNo, PageSize, Shape};
 
 /// Blocks laid over a snapshot. A block is as large as the snapshot's pages, whatever the size of the pages
 /// being written: `VACUUM` and backups can change that.
 pub struct Buffer {
     pub block_size: PageSize,
-    pub blocks: BTreeMap<PageNo, Vec<u8>>,
+    pub blocks: BTreeMap<PageNo, Page>,
     /// The file's length.
     pub size: u64,
     /// How many of the snapshot's pages have not been truncated away.
@@ -25,6 +25,23 @@ impl Buffer {
     pub fn locate(&self, offset: u64) -> Option<(PageNo, usize)> {
         let size = self.block_size.bytes() as u64;
         Some((PageNo(u32::try_from(offset / size + 1).ok()?), (offset % size) as usize))
+    }
+
+    /// What has been written at the place of a page of any size, and zeros for the rest.
+    pub fn page(&self, number: PageNo, size: PageSize) -> Page {
+        if let Some(block) = self.blocks.get(&number).filter(|_| size == self.block_size) {
+            return block.clone();
+        }
+        let (mut page, step) = (vec![0; size.bytes()], size.bytes().min(self.block_size.bytes()));
+        let offsets = (u64::from(number.0 - 1) * size.bytes() as u64..).step_by(step);
+        for (part, offset) in page.chunks_mut(step).zip(offsets) {
+            if let Some((number, start)) = self.locate(offset)
+                && let Some(block) = self.blocks.get(&number)
+            {
+                part.copy_from_slice(&block[start..][..step]);
+            }
+        }
+        page.into()
     }
 
     pub fn truncate(&mut self, size: u64) {

@@ -1,12 +1,13 @@
 //! The process's page cache.
 //!
 //! It holds each database's pages as of the newest version that the process has seen. Moving on to a newer
-//! one removes the pages that changed, which costs in proportion to the change.
+//! one removes or mends the pages that changed, which costs in proportion to the change.
 
-use std::collections::HashMap;
 use std::sync::Mutex;
 
-use pagefold_format::{DatabaseId, Page, PageNo, PageSet, Version};
+use foldhash::HashMap;
+use pagefold_format::{DatabaseId, Page, PageNo, Version};
+use pagefold_protocol::transaction::{Changes, Fetched, Patch};
 use quick_cache::Weighter;
 
 use crate::lock;
@@ -29,7 +30,7 @@ impl Weighter<Key, Entry> for ByLength {
 pub struct Cache(Mutex<State>);
 
 struct State {
-    pages: quick_cache::unsync::Cache<Key, Entry, ByLength>,
+    pages: quick_cache::unsync::Cache<Key, Entry, ByLength, foldhash::fast::RandomState>,
     databases: HashMap<DatabaseId, Known>,
 }
 
@@ -41,8 +42,14 @@ struct Known {
 
 impl Cache {
     pub fn new(bytes: u64) -> Self {
-        let pages = quick_cache::unsync::Cache::with_weighter((bytes / 4096) as usize, bytes, ByLength);
-        Self(Mutex::new(State { pages, databases: HashMap::new() }))
+        let pages = quick_cache::unsync::Cache::with(
+            (bytes / 4096) as usize,
+            bytes,
+            ByLength,
+            Default::default(),
+            Default::default(),
+        );
+        Self(Mutex::new(State { pages, databases: HashMap::default() }))
     }
 
     /// The highest version of a database that this process has seen.
@@ -50,34 +57,54 @@ impl Cache {
         lock(&self.0).databases.get(&database).map(|known| known.version)
     }
 
-    /// Moves on to `version`, given the pages that changed since a version already seen, if that is known.
-    pub fn advance(&self, database: DatabaseId, version: Version, changed: Option<&PageSet>) {
+    /// Notes that a version has been seen, by a process that has no pages of the database yet.
+    pub fn start_at(&self, database: DatabaseId, version: Version) {
+        self.advance(database, &Changes { to: version, ..Changes::default() });
+    }
+
+    /// Moves on to a newer version, unless another thread already has.
+    pub fn advance(&self, database: DatabaseId, changes: &Changes) {
         let State { pages, databases } = &mut *lock(&self.0);
-        let known = databases.entry(database).or_insert(Known { version, generation: 0 });
-        if version <= known.version {
+        let known = databases.entry(database).or_insert(Known { version: changes.to, generation: 0 });
+        if changes.to <= known.version {
             return;
         }
-        known.version = version;
-        match changed.filter(|changed| changed.len() <= 16 * pages.len() as u64) {
-            Some(changed) => changed
-                .iter()
-                .for_each(|page| drop(pages.remove(&(database, known.generation, PageNo(page))))),
-            None => known.generation += 1,
+        let before = std::mem::replace(&mut known.version, changes.to);
+        if changes.from.is_none_or(|from| from > before) {
+            known.generation += 1;
+            return;
+        }
+        let key = |page| (database, known.generation, page);
+        for page in &changes.pages {
+            pages.remove(&key(*page));
+        }
+        for Patch { page, version, delta } in changes.patches.iter().filter(|patch| patch.version > before) {
+            match pages.peek(&key(*page)).map(|(_, content)| delta.apply(content)) {
+                Some(Ok(content)) => drop(pages.replace(key(*page), (*version, content), true)),
+                Some(Err(_)) => drop(pages.remove(&key(*page))),
+                None => {}
+            }
         }
     }
 
-    pub fn get(&self, database: DatabaseId, page: PageNo, snapshot: Version) -> Option<Page> {
+    /// A page as of a snapshot, and the version that wrote it.
+    pub fn get(&self, database: DatabaseId, page: PageNo, snapshot: Version) -> Option<Entry> {
         let state = lock(&self.0);
         let known = state.databases.get(&database).filter(|known| snapshot <= known.version)?;
-        let (written, content) = state.pages.get(&(database, known.generation, page))?;
-        (*written <= snapshot).then(|| content.clone())
+        state
+            .pages
+            .get(&(database, known.generation, page))
+            .filter(|(written, _)| *written <= snapshot)
+            .cloned()
     }
 
-    /// Keeps a page that was read at `snapshot`, unless it may have changed since.
-    pub fn insert(&self, database: DatabaseId, page: PageNo, snapshot: Version, entry: Entry) {
+    /// Keeps a page, if it is right for the version that the cache is at.
+    pub fn insert(&self, database: DatabaseId, page: PageNo, Fetched { written, until, content }: Fetched) {
         let State { pages, databases } = &mut *lock(&self.0);
-        if let Some(known) = databases.get(&database).filter(|known| known.version == snapshot) {
-            pages.insert((database, known.generation, page), entry);
+        if let Some(known) =
+            databases.get(&database).filter(|known| (written..=until).contains(&known.version))
+        {
+            pages.insert((database, known.generation, page), (written, content));
         }
     }
 }

@@ -7,6 +7,7 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use pagefold_format::CommitId;
 
 use crate::cache::Cache;
+use crate::habits::Habits;
 use crate::net::Network;
 use crate::{Error, Settings};
 
@@ -28,6 +29,7 @@ pub(crate) struct Process {
     pid: u32,
     pub network: Arc<Network>,
     pub cache: Cache,
+    pub habits: Habits,
     random: u128,
     commits: AtomicU64,
 }
@@ -81,6 +83,7 @@ impl Process {
             pid: std::process::id(),
             network: Network::new(settings.servers()?, settings.timeout),
             cache: Cache::new(settings.cache_bytes),
+            habits: Habits::default(),
             random: u128::from_le_bytes(random),
             commits: AtomicU64::new(0),
         })

@@ -3,37 +3,50 @@
 //! An attempt is sent once. If its answer is lost, the client asks what became of it, and only when it is
 //! sure that nothing was saved does it make another attempt, under a new id.
 
-use pagefold_format::header::{self, Header};
-use pagefold_format::{CommitId, Delta, PageNo, PageSet, PageSize};
-use pagefold_protocol::transaction::{Answer, BATCH_BYTES, Batch, Commit, Edit, Request, Snapshot, Writes};
+use pagefold_format::btree::Node;
+use pagefold_format::{CommitId, Delta, PageNo, PageSet};
+use pagefold_protocol::transaction::{
+    Answer, BATCH_BYTES, BATCH_PAGES, Batch, Changes, Commit, Fetched, Request, Snapshot,
+};
 
+use crate::buffer::Buffer;
 use crate::net::{Deadline, Outcome};
-use crate::{Connection, Error};
+use crate::plan::Plan;
+use crate::{Connection, Error, Patience};
 
-/// What a commit writes, in the page size that its header names.
-struct Plan {
-    page_size: PageSize,
-    page_count: u32,
-    pages: PageSet,
-    staged: bool,
+/// How many interior pages a staged commit keeps back, in case the owner has to merge them.
+const MERGEABLE: usize = 8;
+
+/// A commit's pages, sorted by how they travel.
+struct Parcel {
+    inline: Vec<(PageNo, Delta)>,
+    /// Those written or freed in batches.
+    staged: PageSet,
 }
 
 impl Connection {
-    /// Commits the write buffer, and moves the snapshot to the new version.
-    pub(crate) fn save(&mut self) -> Result<(), Error> {
-        let mut start = [0; header::LENGTH];
-        self.read_file(&mut start, 0)?;
-        let header =
-            Header::parse(&start).ok_or_else(|| Error::Invalid("page 1 has no SQLite header".into()))?;
-        let plan = self.plan(&header)?;
+    /// Commits the write buffer.
+    pub(crate) fn save(&mut self, patience: &mut dyn Patience) -> Result<(), Error> {
+        let plan = self.plan()?;
+        let parcel = self.pack(&plan)?;
+        if parcel.inline.is_empty() && parcel.staged.is_empty() && plan.footprint.freed.is_empty() {
+            // It changed nothing, so it is as good as a reader of its snapshot.
+            self.release_turn();
+            self.carry_on(plan, self.snapshot, true);
+            return Ok(());
+        }
         let mut retries = self.process.network.deadline();
-        let saved = loop {
-            match self.attempt(&plan)? {
-                Outcome::Answered(Answer::Saved(snapshot)) => break snapshot,
-                Outcome::Answered(Answer::Conflict(page)) => {
-                    self.stats.conflicts += 1;
-                    return Err(Error::Conflict { page, what: format!("page {page}") });
+        loop {
+            match self.attempt(&plan, &parcel, patience)? {
+                Outcome::Answered(Answer::Saved { snapshot, changes, altered }) => {
+                    self.stats.commits += 1;
+                    self.remember(&plan, &parcel, &changes, altered.as_ref());
+                    let is_successor = snapshot.version == self.snapshot.version.next()
+                        && altered.map_or(plan.footprint.exact, |pages| pages.is_empty());
+                    self.carry_on(plan, snapshot, is_successor);
+                    return Ok(());
                 }
+                Outcome::Answered(Answer::Lost(loss)) => return Err(self.lose(loss)),
                 Outcome::Answered(Answer::NotSaved(epoch)) => {
                     self.epoch = epoch;
                     retries.retry("the commit was interrupted")?;
@@ -42,54 +55,73 @@ impl Connection {
                 Outcome::Again(reason) | Outcome::Lost(reason) => retries.retry(&reason)?,
                 Outcome::Failed(error) => return Err(error),
             }
-        };
-        self.remember(&plan, saved);
-        self.adopt(saved);
-        self.change_counter = header.change_counter;
-        self.stats.commits += 1;
-        Ok(())
+        }
     }
 
-    fn plan(&self, header: &Header) -> Result<Plan, Error> {
-        // SQLite shrinks the file only after the commit, so the header knows the size better than we do.
-        let (page_size, page_count) = (header.page_size, header.page_count);
-        if page_count == 0 || u64::from(page_count - 1) * page_size.bytes() as u64 >= self.buffer.size {
-            return Err(Error::Invalid("the page count in the header does not fit the file".into()));
+    fn pack(&mut self, plan: &Plan) -> Result<Parcel, Error> {
+        let Plan { footprint, written, .. } = plan;
+        let drops_pages = footprint.reshapes && self.snapshot.shape.page_count > 0;
+        if !drops_pages && written.len() + footprint.freed.len() <= BATCH_PAGES {
+            let inline = self.encode(plan, written)?;
+            if inline.iter().map(|(_, delta)| delta.as_bytes().len()).sum::<usize>() <= BATCH_BYTES {
+                return Ok(Parcel { inline, staged: PageSet::new() });
+            }
         }
-        let before = self.snapshot.shape;
-        let resized = page_size != before.page_size;
-        let mut pages: PageSet = self.buffer.blocks.keys().map(|number| number.0).collect();
-        pages.insert_range(if resized { 1 } else { self.buffer.inherited.saturating_add(1) }..=page_count);
-        pages.remove_range(page_count.saturating_add(1)..);
-        pages.remove(page_size.lock_page().0);
-        let drops_pages = page_count < before.page_count || (resized && before.page_count > 0);
-        let staged = drops_pages || pages.len() as usize * page_size.bytes() > BATCH_BYTES;
-        Ok(Plan { page_size, page_count, pages, staged })
+        self.turn.is_large = true;
+        self.turn.stay();
+        self.protect();
+        self.failure.clone().map_or(Ok(()), Err)?;
+        let is_mergeable = |page: &u32| {
+            let read = self
+                .trail
+                .page(PageNo(*page))
+                .filter(|_| !drops_pages && !footprint.allocated.contains(*page));
+            read.is_some_and(|content| Node::new(PageNo(*page), content, PageNo(0)).is_interior())
+        };
+        let mergeable: PageSet = written.iter().filter(is_mergeable).take(MERGEABLE).collect();
+        let mut staged = (written - &mergeable) | &footprint.freed;
+        staged.remove_range(footprint.page_count.saturating_add(1)..);
+        Ok(Parcel { inline: self.encode(plan, &mergeable)?, staged })
+    }
+
+    /// Those of `pages` that changed, as the owner wants them.
+    fn encode(&mut self, plan: &Plan, pages: &PageSet) -> Result<Vec<(PageNo, Delta)>, Error> {
+        let mut writes = Vec::new();
+        for number in pages.iter().map(PageNo) {
+            let page = self.planned_page(plan, number);
+            if plan.footprint.allocated.contains(number.0) {
+                writes.push((number, Delta::image(&page)));
+            } else if let Some(base) = self.stored_page(number)? {
+                writes.extend((base != page).then(|| (number, Delta::between(&base, &page))));
+            } else {
+                self.inspect()?;
+                return Err(Error::unexpected_answer());
+            }
+        }
+        Ok(writes)
     }
 
     /// Makes one attempt. Whatever is returned but `Saved` or [`Error::Unknown`], nothing was saved.
-    fn attempt(&mut self, plan: &Plan) -> Result<Outcome, Error> {
-        let writes = if plan.staged {
-            match self.stage(plan)? {
-                Ok(batches) => Writes::Staged(batches),
-                Err(outcome) => return Ok(outcome),
-            }
-        } else {
-            Writes::Inline(
-                plan.pages.iter().map(|page| self.edit(plan, PageNo(page))).collect::<Result<_, _>>()?,
-            )
+    fn attempt(
+        &mut self,
+        plan: &Plan,
+        parcel: &Parcel,
+        patience: &mut dyn Patience,
+    ) -> Result<Outcome, Error> {
+        let batches = match self.stage(plan, &parcel.staged) {
+            Ok(batches) => batches,
+            Err(interruption) => return Ok(*interruption),
         };
         let id = self.process.commit_id();
         let request = Request::Commit(Commit {
             id,
             epoch: self.epoch,
-            snapshot: self.snapshot.version,
-            reads: self.reads.clone(),
-            page_size: plan.page_size,
-            page_count: plan.page_count,
-            writes,
+            seen: self.process.cache.seen(self.remote.database()),
+            footprint: plan.footprint.clone(),
+            writes: parcel.inline.clone(),
+            batches,
         });
-        match self.remote.ask_once(&request, &mut self.process.network.deadline()) {
+        match self.await_once(&request, patience, &mut self.process.network.deadline()) {
             Outcome::Lost(_) => self.resolve(id).map(Outcome::Answered),
             outcome => Ok(outcome),
         }
@@ -101,54 +133,49 @@ impl Connection {
         self.remote.ask_until(&request, &mut deadline).map_err(|error| Error::Unknown(error.to_string()))
     }
 
-    /// Sends the pages ahead, and returns the number of batches, or else what interrupted them.
-    fn stage(&mut self, plan: &Plan) -> Result<Result<u32, Outcome>, Error> {
-        let (snapshot, page_size) = (self.snapshot.version, plan.page_size);
-        let (mut numbers, mut batches) = (plan.pages.iter().map(PageNo).peekable(), 0);
+    /// Sends pages ahead, and returns the number of batches, or else what interrupted them.
+    fn stage(&mut self, plan: &Plan, pages: &PageSet) -> Result<u32, Box<Outcome>> {
+        let (snapshot, page_size) = (self.snapshot.version, plan.header.page_size);
+        let (mut numbers, mut batches) = (pages.iter().map(PageNo).peekable(), 0);
         while numbers.peek().is_some() {
-            let pages = numbers.by_ref().take(BATCH_BYTES / page_size.bytes());
-            let pages = pages.map(|number| Ok((number, Delta::image(&self.written(plan, number)?))));
-            let batch =
-                Batch { number: batches, snapshot, page_size, pages: pages.collect::<Result<_, Error>>()? };
+            let image = |page: PageNo| {
+                plan.written.contains(page.0).then(|| Delta::image(&self.planned_page(plan, page)))
+            };
+            let pages =
+                numbers.by_ref().take(BATCH_BYTES / page_size.bytes()).map(|page| (page, image(page)));
+            let batch = Batch { number: batches, snapshot, page_size, pages: pages.collect() };
             match self.remote.ask_once(&Request::Stage(batch), &mut self.process.network.deadline()) {
                 Outcome::Answered(Answer::Staged) => batches += 1,
-                outcome => return Ok(Err(outcome)),
+                outcome => return Err(outcome.into()),
             }
         }
-        Ok(Ok(batches))
-    }
-
-    fn edit(&mut self, plan: &Plan, number: PageNo) -> Result<(PageNo, Edit), Error> {
-        let page = self.written(plan, number)?;
-        Ok(match self.process.cache.get(self.remote.database(), number, self.snapshot.version) {
-            Some(base) if number.0 <= self.snapshot.shape.page_count => {
-                (number, Edit::Delta(Delta::between(&base, &page)))
-            }
-            _ => (number, Edit::Image(Delta::image(&page))),
-        })
-    }
-
-    fn written(&mut self, plan: &Plan, number: PageNo) -> Result<Vec<u8>, Error> {
-        let mut page = vec![0; plan.page_size.bytes()];
-        self.read_file(&mut page, u64::from(number.0 - 1) * plan.page_size.bytes() as u64)?;
-        Ok(page)
+        Ok(batches)
     }
 
     /// Brings the cache up to the version just saved, so that the next transaction need not fetch it.
-    fn remember(&mut self, plan: &Plan, saved: Snapshot) {
-        let (cache, database) = (&self.process.cache, self.remote.database());
-        let known = !plan.staged
-            && plan.page_size == self.buffer.block_size
-            && saved.version == self.snapshot.version.next();
-        cache.advance(database, saved.version, known.then_some(&plan.pages));
-        if known {
-            for (number, page) in std::mem::take(&mut self.buffer.blocks) {
-                if plan.pages.contains(number.0) {
-                    cache.insert(database, number, saved.version, (saved.version, page.into()));
-                }
+    fn remember(&self, plan: &Plan, parcel: &Parcel, changes: &Changes, altered: Option<&PageSet>) {
+        let (cache, database, version) = (&self.process.cache, self.remote.database(), changes.to);
+        cache.advance(database, changes);
+        for (number, _) in &parcel.inline {
+            if altered.is_some_and(|altered| !altered.contains(number.0)) {
+                let content = self.planned_page(plan, *number);
+                cache.insert(database, *number, Fetched { written: version, until: version, content });
             }
         }
-        // SQLite keeps these pages, and a cursor that stays open across the commit may use them again.
-        self.reads |= &plan.pages;
+    }
+
+    /// Leaves things right for a cursor that stays open, and so keeps SQLite's cache.
+    fn carry_on(&mut self, plan: Plan, saved: Snapshot, is_successor: bool) {
+        self.turn.finish();
+        self.streak.won();
+        let first_page = self.buffer.page(PageNo::FIRST, plan.header.page_size);
+        self.view.keep(&plan.header, first_page, plan.free_list);
+        self.trail.keep(plan.footprint.reads | plan.written);
+        let writes = std::mem::replace(&mut self.buffer, Buffer::over(self.view.shape()));
+        if is_successor {
+            self.adopt(saved);
+        } else {
+            self.stranded = Some((saved, writes));
+        }
     }
 }

@@ -3,14 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagefold_format::header::Header;
-use pagefold_format::{Epoch, Page, PageNo, PageSet, Timestamp, Version};
-use pagefold_protocol::transaction::{Answer, Request, Snapshot};
+use pagefold_format::{Epoch, Timestamp, Version};
+use pagefold_protocol::transaction::{Answer, Loss, Request, Snapshot, Standing};
 use serde::Serialize;
 
 use crate::buffer::Buffer;
 use crate::client::Process;
+use crate::habits::Streak;
 use crate::net::Remote;
+use crate::trail::Trail;
+use crate::turn::Turn;
+use crate::view::View;
 use crate::{At, Client, Error};
 
 /// What to open.
@@ -83,14 +86,22 @@ pub struct Connection {
     /// Whether it was opened in the past, and so keeps one snapshot for life.
     fixed: bool,
     read_only: bool,
-    in_transaction: bool,
+    /// What the open transaction is for.
+    pub(crate) purpose: Option<Purpose>,
+    /// The version that it reads.
     pub(crate) snapshot: Snapshot,
     pub(crate) epoch: Epoch,
-    pub(crate) reads: PageSet,
+    pub(crate) view: View,
+    pub(crate) trail: Trail,
     pub(crate) buffer: Buffer,
+    pub(crate) turn: Turn,
+    /// A commit that couldn't become the snapshot, and its writes. See [`Connection::commit`].
+    pub(crate) stranded: Option<(Snapshot, Buffer)>,
     /// Why this transaction can no longer commit.
-    failure: Option<Error>,
-    pub(crate) change_counter: u32,
+    pub(crate) failure: Option<Error>,
+    pub(crate) streak: Streak,
+    /// Whether the next transaction needs the file's true length and free list.
+    pub(crate) wants_exact_view: bool,
     pub(crate) stats: Stats,
 }
 
@@ -112,44 +123,54 @@ impl Connection {
                 remote,
                 fixed,
                 read_only,
-                in_transaction: false,
+                purpose: None,
                 snapshot,
                 epoch: Epoch::default(),
-                reads: PageSet::new(),
+                view: View::exact(snapshot.shape, 0),
+                trail: Trail::default(),
                 buffer: Buffer::over(snapshot.shape),
+                turn: Turn::default(),
+                stranded: None,
                 failure: None,
-                change_counter: 0,
+                streak: Streak::default(),
+                wants_exact_view: false,
                 stats: Stats::default(),
             };
-            connection.take_snapshot(target.at)?;
+            connection.take_snapshot(target.at, Purpose::Read, None, &mut || None)?;
             connection.end();
             Ok(connection)
         })
     }
 
     /// Takes a snapshot.
-    pub fn begin(&mut self, _: Purpose, _: &mut dyn Patience) -> Result<(), Error> {
+    pub fn begin(&mut self, purpose: Purpose, patience: &mut dyn Patience) -> Result<(), Error> {
         self.follow_fork()?;
-        self.rollback();
-        self.reads.clear();
-        if !self.fixed {
-            self.take_snapshot(At::Latest)?;
+        self.end();
+        if self.fixed {
+            self.purpose = Some(Purpose::Read);
+            return Ok(());
         }
-        self.in_transaction = true;
-        Ok(())
+        let standing = self.streak.standing(purpose, &self.process.habits).filter(|_| !self.read_only);
+        self.take_snapshot(At::Latest, purpose, standing, patience)
     }
 
     /// Says that the transaction is about to write.
     pub fn begin_write(&mut self) -> Result<(), Error> {
-        match (self.read_only, self.in_transaction) {
+        match (self.read_only, self.purpose) {
             (true, _) => Err(Error::ReadOnly),
-            (_, false) => Err(Error::Invalid("a write needs a transaction; do not turn locking off".into())),
-            _ => Ok(()),
+            (_, None) => Err(Error::Invalid("a write needs a transaction; do not turn locking off".into())),
+            _ => {
+                self.turn.is_large |= !self.turn.is_writing && self.streak.needs_protection();
+                self.turn.is_writing = true;
+                Ok(())
+            }
         }
     }
 
-    /// Says that a statement which writes much of the database has begun inside the open transaction.
-    pub fn expect_bulk(&mut self) {}
+    /// Says that the open transaction is about to write much of the database.
+    pub fn expect_bulk(&mut self) {
+        self.turn.is_large = true;
+    }
 
     /// Whether writes are refused.
     pub fn is_read_only(&self) -> bool {
@@ -171,11 +192,12 @@ impl Connection {
         offset: u64,
         patience: &mut dyn Patience,
     ) -> Result<usize, Error> {
-        if self.in_transaction {
+        if self.purpose.is_some() {
             self.follow_fork()?;
-            return self.read_file(buffer, offset);
+            return self.read_file(buffer, offset, patience);
         }
-        let result = self.begin(Purpose::Read, patience).and_then(|()| self.read_file(buffer, offset));
+        let result =
+            self.begin(Purpose::Read, patience).and_then(|()| self.read_file(buffer, offset, patience));
         self.end();
         result
     }
@@ -184,16 +206,17 @@ impl Connection {
     pub fn write(&mut self, mut bytes: &[u8], mut offset: u64) -> Result<(), Error> {
         self.begin_write()?;
         self.follow_fork()?;
+        self.keep_turn();
         let block_size = self.buffer.block_size.bytes();
         while !bytes.is_empty() {
-            let (number, start) = self.buffer.locate(offset).ok_or_else(too_large)?;
+            let (number, start) = self.buffer.locate(offset).ok_or_else(Error::too_large)?;
             let (part, rest) = bytes.split_at(bytes.len().min(block_size - start));
             let mut block = vec![0; block_size];
             if part.len() < block_size {
-                self.read_file(&mut block, offset - start as u64)?;
+                self.read_file(&mut block, offset - start as u64, &mut || None)?;
             }
             block[start..][..part.len()].copy_from_slice(part);
-            self.buffer.blocks.insert(number, block);
+            self.buffer.blocks.insert(number, block.into());
             (bytes, offset) = (rest, offset + part.len() as u64);
             self.buffer.size = self.buffer.size.max(offset);
         }
@@ -207,43 +230,76 @@ impl Connection {
         Ok(())
     }
 
-    /// Saves the buffered writes. A failure repeats until [`Connection::rollback`].
-    pub fn commit(&mut self, _: &mut dyn Patience) -> Result<(), Error> {
-        if let Some(failure) = &self.failure {
-            return Err(failure.clone());
-        }
+    /// Saves the buffered writes. A failure repeats until [`Connection::end`], or at least the rollback.
+    ///
+    /// SQLite keeps its cache across a commit while a cursor is open. If the commit directly followed its
+    /// snapshot, that cache is the new version, and the connection carries on from there. Otherwise it is
+    /// *stranded*: the cursor goes on seeing the old snapshot with the writes, and can't commit again.
+    pub fn commit(&mut self, patience: &mut dyn Patience) -> Result<(), Error> {
         if self.buffer.blocks.is_empty() {
             return Ok(());
         }
-        self.follow_fork().and_then(|()| self.save()).inspect_err(|error| self.failure = Some(error.clone()))
+        let result = match &self.failure {
+            Some(failure) => Err(failure.clone()),
+            None if self.stranded.is_some() => {
+                Err(Error::Busy("others have committed since a statement that is still open began".into()))
+            }
+            None => self.follow_fork().and_then(|()| self.save(patience)),
+        };
+        result.inspect_err(|error| {
+            if let (Error::Conflict { .. } | Error::Busy(_), Some(purpose)) = (error, self.purpose)
+                && !std::mem::replace(&mut self.turn.has_lost, true)
+            {
+                self.stats.conflicts += 1;
+                self.streak.lost(purpose, self.turn.is_large);
+            }
+            self.failure = Some(error.clone());
+        })
     }
 
     /// Drops the buffered writes, and keeps the snapshot and the read set.
     pub fn rollback(&mut self) {
-        (self.buffer, self.failure) = (Buffer::over(self.snapshot.shape), None);
+        self.buffer = Buffer::over(self.view.shape());
+        // A conflict stands for as long as the snapshot does.
+        self.failure.take_if(|failure| !matches!(failure, Error::Conflict { .. }));
+        self.release_turn();
     }
 
     /// Drops the buffered writes and the snapshot.
     pub fn end(&mut self) {
+        let Some(purpose) = self.purpose.take() else { return };
+        if self.process.is_current() {
+            if let Purpose::Unsure { statement } = purpose {
+                self.process.habits.learn(statement, self.turn.is_writing);
+            }
+            self.remote.hold(self.fixed.then_some(self.snapshot.version));
+        }
         self.rollback();
-        if std::mem::take(&mut self.in_transaction) && !self.fixed {
-            self.release();
+        self.failure = None;
+        self.trail.release();
+        if let Some((saved, _)) = self.stranded.take() {
+            self.snapshot = saved;
+            self.view = View::open(saved.shape, 0, self.view.change_counter());
         }
     }
 
-    /// Fails if this transaction's view would not pass SQLite's integrity check.
+    /// Fails if this transaction's view would not pass SQLite's integrity check. The next one's then will.
     pub fn inspect(&mut self) -> Result<(), Error> {
-        Ok(())
+        if self.purpose.is_none() || self.view.is_exact() {
+            return Ok(());
+        }
+        self.wants_exact_view = true;
+        Err(Error::Busy("a transaction that writes beside others cannot see the free list".into()))
     }
 
     /// The version that this connection last read or committed.
     pub fn version(&self) -> Version {
-        self.snapshot.version
+        self.latest().version
     }
 
     /// When that version was committed.
     pub fn time(&self) -> Timestamp {
-        self.snapshot.time
+        self.latest().time
     }
 
     /// What this connection has cost so far.
@@ -255,87 +311,66 @@ impl Connection {
 
     /// The change counter in page 1 as SQLite last read or committed it; 0 for an empty database.
     pub fn change_counter(&self) -> u32 {
-        self.change_counter
+        if self.view.shape().page_count == 0 { 0 } else { self.view.change_counter() }
     }
 
-    /// Makes `snapshot` what this connection sees.
+    /// Makes `snapshot` the version that this connection reads.
     pub(crate) fn adopt(&mut self, snapshot: Snapshot) {
-        (self.snapshot, self.buffer) = (snapshot, Buffer::over(snapshot.shape));
+        self.snapshot = snapshot;
         self.remote.hold(Some(snapshot.version));
     }
 
-    /// Reads the snapshot as the buffered writes leave it.
-    pub(crate) fn read_file(&mut self, buffer: &mut [u8], mut offset: u64) -> Result<usize, Error> {
-        let length = self.buffer.size.saturating_sub(offset).min(buffer.len() as u64) as usize;
-        let (mut wanted, past_end) = buffer.split_at_mut(length);
-        past_end.fill(0);
-        while !wanted.is_empty() {
-            let (number, start) = self.buffer.locate(offset).ok_or_else(too_large)?;
-            let (part, rest) = wanted.split_at_mut(wanted.len().min(self.buffer.block_size.bytes() - start));
-            if let Some(block) = self.buffer.blocks.get(&number) {
-                part.copy_from_slice(&block[start..][..part.len()]);
-            } else if let Some(page) = self.page(number)? {
-                part.copy_from_slice(&page[start..][..part.len()]);
-            } else {
-                part.fill(0);
-            }
-            (offset, wanted) = (offset + part.len() as u64, rest);
-        }
-        Ok(length)
+    fn latest(&self) -> Snapshot {
+        self.stranded.as_ref().map_or(self.snapshot, |(saved, _)| *saved)
     }
 
-    /// One of the snapshot's pages, which joins the read set.
-    fn page(&mut self, number: PageNo) -> Result<Option<Page>, Error> {
-        if number.0 > self.buffer.inherited {
-            return Ok(None);
-        }
-        self.reads.insert(number.0);
-        let page = match self.process.cache.get(self.remote.database(), number, self.snapshot.version) {
-            Some(page) => {
-                self.stats.cache_hits += 1;
-                Some(page)
-            }
-            // SQLite does not always undo a statement whose read failed, so the commit must fail too.
-            None => self.fetch(number).inspect_err(|error| self.failure = Some(error.clone()))?,
-        };
-        if number == PageNo::FIRST {
-            self.change_counter = page.as_deref().and_then(Header::parse).map_or(0, |it| it.change_counter);
-        }
-        Ok(page)
-    }
-
-    fn fetch(&mut self, page: PageNo) -> Result<Option<Page>, Error> {
-        self.stats.cache_misses += 1;
-        let snapshot = self.snapshot.version;
-        match self.remote.ask(&Request::Fetch { snapshot, page })? {
-            Answer::Page(None) => Ok(None),
-            Answer::Page(Some((written, content)))
-                if content.len() == self.snapshot.shape.page_size.bytes() =>
-            {
-                self.process.cache.insert(self.remote.database(), page, snapshot, (written, content.clone()));
-                Ok(Some(content))
-            }
-            _ => Err(Error::unexpected_answer()),
-        }
-    }
-
-    fn take_snapshot(&mut self, at: At) -> Result<(), Error> {
+    fn take_snapshot(
+        &mut self,
+        at: At,
+        purpose: Purpose,
+        standing: Option<Standing>,
+        patience: &mut dyn Patience,
+    ) -> Result<(), Error> {
         let database = self.remote.database();
-        let request = Request::Begin { at, seen: self.process.cache.seen(database) };
-        let Answer::Begun { snapshot, epoch, changed } = self.remote.ask(&request)? else {
-            return Err(Error::unexpected_answer());
+        let request = Request::Begin { at, seen: self.process.cache.seen(database), standing };
+        let answer = match standing {
+            Some(_) => self.await_turn(&request, patience)?,
+            None => self.remote.ask(&request)?,
         };
-        self.process.cache.advance(database, snapshot.version, changed.as_ref());
-        (self.epoch, self.in_transaction) = (epoch, true);
+        let (snapshot, advice) = match answer {
+            Answer::Begun { snapshot, epoch, changes, advice } => {
+                self.process.cache.advance(database, &changes);
+                self.epoch = epoch;
+                (snapshot, advice)
+            }
+            Answer::Lost(Loss::NoTurn) => return Err(Error::no_turn()),
+            _ => return Err(Error::unexpected_answer()),
+        };
+        let wants_exact_view = standing.is_some() && std::mem::take(&mut self.wants_exact_view);
+        let advice = advice.filter(|_| snapshot.shape.page_count > 0 && !wants_exact_view);
+
+        // SQLite drops its cache when the change counter differs, and we must see every page that a writer
+        // reads. Between plain reads of one version the cache may stay, as the read set does: a backup that
+        // is made in steps starts over whenever it is dropped.
+        let is_unchanged = snapshot == self.snapshot && self.view.is_exact();
+        if !is_unchanged || purpose != Purpose::Read || self.turn.is_writing {
+            // SQLite may have added 1 itself, in a commit that failed.
+            let change_counter = self.view.change_counter().wrapping_add(2);
+            let view = match &advice {
+                Some(advice) => View::open(snapshot.shape, advice.headroom, change_counter),
+                None => View::exact(snapshot.shape, change_counter),
+            };
+            let earlier = std::mem::replace(&mut self.view, view);
+            if let Some(free) = earlier.free_pages().filter(|_| is_unchanged && advice.is_none()) {
+                self.view.set_free_pages(free.clone());
+            }
+            self.trail = Trail::default();
+        }
+        self.turn = Turn::new(standing, advice);
+        self.buffer = Buffer::over(self.view.shape());
+        self.purpose = Some(purpose);
         self.adopt(snapshot);
         Ok(())
-    }
-
-    fn release(&mut self) {
-        if self.process.is_current() {
-            self.remote.hold(None);
-            self.remote.tell(&Request::End);
-        }
     }
 
     /// Lets a connection that was inherited through `fork` go on with sockets and a cache of the child's own.
@@ -343,8 +378,8 @@ impl Connection {
         if !self.process.is_current() {
             self.process = self.client.process()?;
             self.remote = self.remote.reopen(&self.process.network);
-            self.process.cache.advance(self.remote.database(), self.snapshot.version, None);
-            self.remote.hold((self.fixed || self.in_transaction).then_some(self.snapshot.version));
+            self.process.cache.start_at(self.remote.database(), self.latest().version);
+            self.remote.hold((self.fixed || self.purpose.is_some()).then_some(self.snapshot.version));
         }
         Ok(())
     }
@@ -352,12 +387,10 @@ impl Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        if self.fixed || self.in_transaction {
-            self.release();
+        self.end();
+        if self.fixed && self.process.is_current() {
+            self.remote.hold(None);
+            self.remote.tell(&Request::End { blamed: None });
         }
     }
-}
-
-fn too_large() -> Error {
-    Error::Invalid("the offset is beyond the largest database that SQLite allows".into())
 }

@@ -38,6 +38,14 @@ pub enum Error {
 }
 
 impl Error {
+    pub(crate) fn no_turn() -> Self {
+        Self::Busy("other writers were ahead for longer than the busy timeout allows".into())
+    }
+
+    pub(crate) fn too_large() -> Self {
+        Self::Invalid("the offset is beyond the largest database that SQLite allows".into())
+    }
+
     pub(crate) fn unexpected_answer() -> Self {
         Self::Unavailable("the server's answer does not fit the request; check that versions match".into())
     }

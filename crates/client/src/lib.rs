@@ -11,8 +11,14 @@ mod client;
 mod commit;
 mod connection;
 mod error;
+mod habits;
 mod net;
+mod plan;
+mod read;
 mod settings;
+mod trail;
+mod turn;
+mod view;
 
 pub use admin::Admin;
 pub use client::Client;

@@ -1,31 +1,42 @@
 //! The messages of a transaction.
 
+use std::time::Duration;
+
 use pagefold_format::{CommitId, Delta, Epoch, Page, PageNo, PageSet, PageSize, Shape, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::At;
 
 /// The most bytes of pages in one message. A commit of more is staged.
-pub const BATCH_BYTES: usize = 512 << 10;
+pub const BATCH_BYTES: usize = 896 << 10;
+
+/// The most pages that a commit may write and free without being staged.
+pub const BATCH_PAGES: u64 = 4096;
 
 /// What a client asks of an owner.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// Takes a snapshot, and pins it.
+    /// Takes a snapshot, which stays readable until the client has had time to ask for a hold.
     Begin {
         /// Which.
         at: At,
         /// The highest version that this process has seen, up to which its cache is right. An owner that
         /// is behind it refuses, so that seeing one's own commits does not rest on a lease.
         seen: Option<Version>,
+        /// Present if the transaction expects to write.
+        standing: Option<Standing>,
     },
-    /// Reads a page.
+    /// Reads a page. It never waits for a writer.
     Fetch {
         /// As of when.
         snapshot: Version,
         /// Which.
         page: PageNo,
     },
+    /// Lists a snapshot's free pages.
+    FreePages(Version),
+    /// Waits for a writer's turn, and moves its snapshot forward if it can't tell the difference.
+    Claim(Claim),
     /// Sends part of a commit ahead of it.
     Stage(Batch),
     /// Saves a transaction, unless its reads are stale. It must never be sent twice with one id.
@@ -39,11 +50,88 @@ pub enum Request {
         /// The epoch that it was meant for.
         epoch: Epoch,
     },
-    /// Lets go of the snapshot and of anything staged. It needs no answer.
-    End,
+    /// Says that a writer is still at work. It needs no answer.
+    Renew,
+    /// Has a request that waits for its turn answered at once. It needs no answer of its own.
+    GiveUp,
+    /// Gives up a writer's turns, its hold and anything staged. It needs no answer.
+    End {
+        /// The root of the tree in which it lost, if it did.
+        blamed: Option<PageNo>,
+    },
 }
 
-/// Some pages of a commit that is too large for one message, or that shrinks the file.
+/// What a writer says of itself.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Standing {
+    /// How many attempts in a row it has lost.
+    pub losses: u8,
+    /// Whether it wants other writers to wait for it.
+    pub alone: bool,
+}
+
+/// What an owner tells a writer that has company.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Advice {
+    /// How many pages the file may grow by while the transaction runs.
+    pub headroom: u32,
+    /// Leaves written after this version are worth claiming even if they are cached.
+    pub recent: Version,
+    /// The classes that should ask for admission.
+    pub crowded: Vec<PageNo>,
+    /// The interior pages that are worth claiming.
+    pub gates: Vec<PageNo>,
+}
+
+/// A writer's request for a turn. It says all that the owner needs, so that any owner can answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    /// What for.
+    pub want: Want,
+    /// The version that it reads.
+    pub snapshot: Version,
+    /// The pages that it has read.
+    pub reads: PageSet,
+    /// The longest file that it could move to.
+    pub ceiling: u32,
+    /// As in [`Request::Begin`].
+    pub seen: Option<Version>,
+    /// The root of the first tree that it read. Transactions that start alike tend to collide alike.
+    pub class: PageNo,
+    /// As in [`Standing`].
+    pub losses: u8,
+}
+
+/// What a writer can claim.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Want {
+    /// To start reading.
+    Admission,
+    /// A page.
+    Page {
+        /// Which, and how it was reached.
+        route: Route,
+        /// Whether the writer has its content as of its snapshot.
+        is_cached: bool,
+    },
+    /// That nobody else commits before it does.
+    Protection,
+}
+
+/// A page's place in its tree.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Route {
+    /// The page.
+    pub page: PageNo,
+    /// The tree's root.
+    pub tree: PageNo,
+    /// The page above it.
+    pub parent: Option<PageNo>,
+    /// Whether it holds its parent's highest keys.
+    pub is_last_child: bool,
+}
+
+/// Some pages of a commit that is too large for one message, or that reshapes the file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Batch {
     /// How many batches came before. 0 starts afresh.
@@ -52,8 +140,8 @@ pub struct Batch {
     pub snapshot: Version,
     /// The page size after the commit.
     pub page_size: PageSize,
-    /// Images, in rising order over all batches.
-    pub pages: Vec<(PageNo, Delta)>,
+    /// Images, or `None` for a page that is freed, in rising order over all batches.
+    pub pages: Vec<(PageNo, Option<Delta>)>,
 }
 
 /// A transaction's reads and writes.
@@ -63,34 +151,37 @@ pub struct Commit {
     pub id: CommitId,
     /// No owner but this epoch's may save it, so a later one can be sure of its fate.
     pub epoch: Epoch,
+    /// As in [`Request::Begin`].
+    pub seen: Option<Version>,
+    /// Which pages it touched.
+    pub footprint: Footprint,
+    /// In rising order: an image of each allocated page, and a delta from the snapshot of each other.
+    pub writes: Vec<(PageNo, Delta)>,
+    /// How many batches were sent before, with the rest of its writes and all of its frees.
+    pub batches: u32,
+}
+
+/// Everything about a commit but the content of its pages.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Footprint {
     /// The version that it read.
     pub snapshot: Version,
-    /// The pages that it read.
+    /// The pages that it read, overwrote or freed.
     pub reads: PageSet,
+    /// The pages that it wrote which had no content.
+    pub allocated: PageSet,
+    /// The pages that had content and no longer do.
+    pub freed: PageSet,
     /// The page size that it leaves.
     pub page_size: PageSize,
     /// The page count that it leaves.
     pub page_count: u32,
-    /// The pages that it wrote.
-    pub writes: Writes,
-}
-
-/// Where a commit's pages are.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Writes {
-    /// Here, in rising order.
-    Inline(Vec<(PageNo, Edit)>),
-    /// In this many batches, sent before.
-    Staged(u32),
-}
-
-/// One written page.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Edit {
-    /// All of it.
-    Image(Delta),
-    /// Its differences from the snapshot's page.
-    Delta(Delta),
+    /// Whether it saw the file's true length and free list.
+    pub exact: bool,
+    /// Whether it shrinks the file or changes the page size.
+    pub reshapes: bool,
+    /// Whether its pages have reserved bytes, such as a checksum, and so must not be altered.
+    pub opaque: bool,
 }
 
 /// One committed version.
@@ -104,6 +195,50 @@ pub struct Snapshot {
     pub shape: Shape,
 }
 
+/// What brings a cache from one version to another.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Changes {
+    /// Since when; `None` if any page may have changed.
+    pub from: Option<Version>,
+    /// Until when.
+    pub to: Version,
+    /// The pages to forget.
+    pub pages: Vec<PageNo>,
+    /// All other changes, oldest first.
+    pub patches: Vec<Patch>,
+}
+
+/// A change to an interior page. Every transaction needs those, so they are mended instead of forgotten.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Patch {
+    /// Which page.
+    pub page: PageNo,
+    /// The commit that changed it.
+    pub version: Version,
+    /// From its previous version.
+    pub delta: Delta,
+}
+
+/// A page's content, and the versions that it is known to be right for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fetched {
+    /// The first.
+    pub written: Version,
+    /// The last.
+    pub until: Version,
+    /// Its bytes.
+    pub content: Page,
+}
+
+/// Why a transaction can't commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Loss {
+    /// Another commit got to this page first.
+    Stale(PageNo),
+    /// It gave up waiting.
+    NoTurn,
+}
+
 /// What an owner answers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Answer {
@@ -113,17 +248,50 @@ pub enum Answer {
         snapshot: Snapshot,
         /// The owner's epoch.
         epoch: Epoch,
-        /// The pages changed between `seen` and the snapshot, if that is known.
-        changed: Option<PageSet>,
+        /// Up to the snapshot.
+        changes: Changes,
+        /// Absent for a reader, and for a writer that has the database to itself.
+        advice: Option<Advice>,
     },
-    /// A page and the version that wrote it, or `None` if it has no content.
-    Page(Option<(Version, Page)>),
+    /// A page, or `None` if it has no content.
+    Page(Option<Fetched>),
+    /// The pages that have no content.
+    FreePages(PageSet),
+    /// It is the writer's turn.
+    Granted {
+        /// Its new snapshot, if that has moved, and the changes up to it.
+        moved: Option<(Snapshot, Changes)>,
+        /// The page that it wanted, unless that has no content or its own copy is still right.
+        page: Option<Fetched>,
+    },
     /// The batch was taken.
     Staged,
     /// The commit is durable.
-    Saved(Snapshot),
-    /// The commit will never be saved, because this page changed after its snapshot.
-    Conflict(PageNo),
+    Saved {
+        /// The version that it made.
+        snapshot: Snapshot,
+        /// Up to that version.
+        changes: Changes,
+        /// Those of its pages that were not saved as they were sent, if that is known.
+        altered: Option<PageSet>,
+    },
+    /// The transaction will never be saved.
+    Lost(Loss),
     /// The commit will never be saved, but a new attempt under this epoch may be.
     NotSaved(Epoch),
+}
+
+/// What one table or index has cost its writers.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TreeReport {
+    /// Its root.
+    pub root: PageNo,
+    /// How often a writer waited for one of its pages.
+    pub waits: u64,
+    /// How many of those waits were to add a row at its end.
+    pub waits_to_append: u64,
+    /// How long the waits took together.
+    pub waited: Duration,
+    /// How many transactions lost in it.
+    pub conflicts: u64,
 }

@@ -1,48 +1,247 @@
-//! Decides which commits may be saved, with no I/O and no clock.
+//! Orders one database's commits. It does no I/O and reads no clock: requests and the time go in, and
+//! answers come out.
 //!
-//! These are plain page checks: a commit is stale if any page that it read has changed since its snapshot.
-//! Every transaction reads page 1, and every commit changes the counter in it. So one rule covers them all,
-//! and with it the pages that SQLite takes from its own cache, which the storage layer never sees read.
+//! [`validation`] decides what may commit. [`scheduling`] decides who goes when, so that little is refused.
+//! They know nothing of each other, and meet only here.
 
-use pagefold_format::{PageNo, PageSet, Version};
+mod scheduling;
+mod validation;
 
-/// Orders one database's commits.
-pub struct Sequencer {
-    last: Version,
-    last_writes: PageSet,
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use pagefold_format::btree::Node;
+use pagefold_format::{PageNo, Version};
+use pagefold_protocol::transaction::{Advice, Claim, Loss, Standing, TreeReport, Want};
+
+pub use self::scheduling::WriterId;
+use self::scheduling::{Ending, Scheduler};
+pub use self::validation::{Effects, Ledger, Past, Proposal, Rejection, Rewrite};
+
+/// How many changed pages the ledger remembers while there are writers, and how many in between.
+const BUSY_MEMORY: usize = 128 * 1024;
+const IDLE_MEMORY: usize = 512;
+
+/// Something that a writer may have to wait for.
+#[derive(Debug)]
+pub enum Request {
+    /// To start a transaction.
+    Begin(Standing),
+    /// To go on with one.
+    Claim {
+        /// What it wants, and what it has read.
+        claim: Claim,
+        /// Whether it wants a leaf.
+        is_leaf: bool,
+    },
+    /// To finish one.
+    Commit(Box<Proposal>),
 }
 
-impl Sequencer {
-    /// Goes on from the newest version.
-    pub fn new(last: Version) -> Self {
-        Self { last, last_writes: PageSet::new() }
-    }
+/// The answer to a [`Request`].
+#[derive(Debug)]
+pub enum Answer {
+    /// Start at the saved version.
+    Begin(Option<Advice>),
+    /// Go on, at this snapshot: the writer's own, or the saved version.
+    Proceed(Version),
+    /// Make this durable, and then call [`Sequencer::saved`].
+    Save(Effects),
+    /// The transaction can't commit.
+    Lost(Loss),
+    /// The commit makes no sense.
+    Malformed(&'static str),
+}
 
-    /// Passes a commit, or names a page that it read and that has changed.
-    pub fn validate(&self, snapshot: Version, reads: &PageSet) -> Result<(), PageNo> {
-        if snapshot == self.last {
-            return Ok(());
+/// One database's ledger and scheduler, and the requests that wait on them. A `T` says whom to answer.
+pub struct Sequencer<T> {
+    ledger: Ledger,
+    scheduler: Scheduler,
+    waiting: HashMap<WriterId, (Request, T)>,
+    refused: VecDeque<(T, Answer)>,
+}
+
+impl<T> Sequencer<T> {
+    /// Starts with nobody writing.
+    pub fn new(ledger: Ledger) -> Self {
+        Self {
+            ledger,
+            scheduler: Scheduler::default(),
+            waiting: HashMap::default(),
+            refused: VecDeque::new(),
         }
-        Err((reads & &self.last_writes).max().map_or(PageNo::FIRST, PageNo))
     }
 
-    /// Gives a commit that has just passed its version.
-    pub fn order(&mut self, writes: PageSet) -> Version {
-        (self.last, self.last_writes) = (self.last.next(), writes);
-        self.last
+    /// What has been ordered so far.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+    /// Takes a request. Each gets exactly one answer from [`Sequencer::poll`], now or later.
+    pub fn submit(&mut self, id: WriterId, request: Request, token: T, past: &impl Past, now: Instant) {
+        self.give_up(id, now);
+        match &request {
+            Request::Begin(standing) => self.scheduler.begin(id, *standing, now),
+            Request::Commit(_) => self.scheduler.ask_to_commit(id, now),
+            Request::Claim { claim, is_leaf } => match claim.want {
+                Want::Admission => self.scheduler.admit(id, claim.class, claim.losses, now),
+                // It would only keep others waiting.
+                _ if let Err(page) = self.snapshot_for(claim, *is_leaf, past) => {
+                    self.scheduler.end(id, Ending::Lost, now);
+                    return self.refused.push_back((token, Answer::Lost(Loss::Stale(page))));
+                }
+                Want::Page { route, .. } => {
+                    self.scheduler.claim(id, claim.class, claim.losses, route, *is_leaf, now)
+                }
+                Want::Protection => self.scheduler.protect(id, claim.losses, now),
+            },
+        }
+        self.waiting.insert(id, (request, token));
+    }
 
-    #[test]
-    fn of_two_commits_from_one_snapshot_only_the_first_passes() {
-        let mut sequencer = Sequencer::new(Version(7));
-        assert_eq!(sequencer.validate(Version(7), &[1, 4].into()), Ok(()));
-        assert_eq!(sequencer.order([1, 4].into()), Version(8));
-        assert_eq!(sequencer.validate(Version(7), &[1, 4].into()), Err(PageNo(4)));
-        assert_eq!(sequencer.validate(Version(7), &[5].into()), Err(PageNo::FIRST));
+    /// The next answer that is due. Call it until there is none, after every other call.
+    pub fn poll(&mut self, past: &impl Past, now: Instant) -> Option<(T, Answer)> {
+        while let Some(id) = self.scheduler.next_ready() {
+            if self.waiting.get(&id).is_some_and(|(request, _)| self.needs_log(id, request)) {
+                self.scheduler.await_log(id, now);
+            } else if let Some((request, token)) = self.waiting.remove(&id) {
+                return Some((token, self.answer(id, request, past, now)));
+            }
+        }
+        self.refused.pop_front()
+    }
+
+    /// Every version up to this one is durable, and in the [`Past`].
+    pub fn saved(&mut self, version: Version, now: Instant) {
+        self.ledger.mark_saved(version);
+        self.ledger.trim(BUSY_MEMORY);
+        self.scheduler.saved(version, now);
+    }
+
+    /// A writer is still at work.
+    pub fn renew(&mut self, id: WriterId, now: Instant) {
+        self.scheduler.renew(id, now);
+    }
+
+    /// A writer has run out of patience. If it still waits, it loses.
+    pub fn give_up(&mut self, id: WriterId, now: Instant) {
+        if let Some((_, token)) = self.waiting.remove(&id) {
+            self.scheduler.end(id, Ending::Left, now);
+            self.refused.push_back((token, Answer::Lost(Loss::NoTurn)));
+        }
+    }
+
+    /// Has the waiting requests that fit a description give up.
+    pub fn turn_away(&mut self, fits: impl Fn(&T) -> bool, now: Instant) {
+        let ids: Vec<_> =
+            self.waiting.iter().filter(|(_, (_, token))| fits(token)).map(|(id, _)| *id).collect();
+        ids.into_iter().for_each(|id| self.give_up(id, now));
+    }
+
+    /// A writer has finished without a commit, and perhaps blames a tree for that.
+    pub fn end(&mut self, id: WriterId, blamed: Option<PageNo>, now: Instant) {
+        self.give_up(id, now);
+        self.scheduler.end(id, Ending::Left, now);
+        blamed.inspect(|tree| self.scheduler.blame(*tree));
+    }
+
+    /// A client has gone.
+    pub fn disconnect(&mut self, link: u64, now: Instant) {
+        for id in self.scheduler.writers_of(link) {
+            self.end(id, None, now);
+        }
+    }
+
+    /// Takes their turns from writers that have fallen silent. Call it every few milliseconds unless idle.
+    pub fn tick(&mut self, now: Instant) {
+        self.scheduler.tick(now);
+    }
+
+    /// Whether nobody is writing.
+    pub fn is_idle(&self) -> bool {
+        self.scheduler.is_idle()
+    }
+
+    /// Gives back memory, for a database that has been idle a while.
+    pub fn shrink(&mut self) {
+        self.ledger.trim(IDLE_MEMORY);
+    }
+
+    /// If commits are on their way that others are queueing behind: how long such a commit usually takes.
+    pub fn heirs_expected(&self) -> Option<Duration> {
+        self.scheduler.heirs_expected()
+    }
+
+    /// The waits and conflicts of each tree so far.
+    pub fn report(&self) -> Vec<TreeReport> {
+        self.scheduler.report()
+    }
+
+    /// Every request that still waits, for an owner that is stopping.
+    pub fn abandon(&mut self) -> impl Iterator<Item = T> {
+        self.scheduler = Scheduler::default();
+        self.waiting
+            .drain()
+            .map(|(_, (_, token))| token)
+            .chain(self.refused.drain(..).map(|(token, _)| token))
+    }
+
+    /// Nobody reads a commit that isn't durable, so one who needs it has to wait.
+    fn needs_log(&self, id: WriterId, request: &Request) -> bool {
+        let saved = self.ledger.saved();
+        match request {
+            Request::Begin(_) => self.scheduler.is_sole(id) && saved < self.ledger.head(),
+            Request::Claim { claim: Claim { want: Want::Page { route, .. }, .. }, is_leaf: true } => {
+                self.ledger.lately_changed(route.page, saved)
+            }
+            Request::Claim { .. } | Request::Commit(_) => false,
+        }
+    }
+
+    fn answer(&mut self, id: WriterId, request: Request, past: &impl Past, now: Instant) -> Answer {
+        let outcome = match request {
+            Request::Begin(_) => Ok(Answer::Begin(self.scheduler.advice(id, now))),
+            Request::Claim { claim, is_leaf } => {
+                self.snapshot_for(&claim, is_leaf, past).map(Answer::Proceed).map_err(Rejection::Stale)
+            }
+            Request::Commit(proposal) => {
+                let new_pages = proposal.footprint.allocated.len();
+                self.ledger.commit(*proposal, past).map(|effects| {
+                    let wrote: Vec<PageNo> = effects.writes.iter().map(|write| write.number).collect();
+                    self.scheduler.sequenced(id, effects.version, &wrote, new_pages, now);
+                    Answer::Save(effects)
+                })
+            }
+        };
+        outcome.unwrap_or_else(|rejection| {
+            self.scheduler.end(id, Ending::Lost, now);
+            match rejection {
+                Rejection::Stale(page) => Answer::Lost(Loss::Stale(page)),
+                Rejection::Malformed(complaint) => Answer::Malformed(complaint),
+            }
+        })
+    }
+
+    /// The newest snapshot that a writer can go on at, or the page to blame if it is sure to lose.
+    fn snapshot_for(&self, claim: &Claim, is_leaf: bool, past: &impl Past) -> Result<Version, PageNo> {
+        let Claim { snapshot, reads, ceiling, want, .. } = claim;
+        self.ledger.advance(*snapshot, reads, *ceiling, past).or_else(|obstacle| {
+            // Behind changed interior pages it stays where it is, and may well commit all the same.
+            let is_hopeless = |page: &PageNo| {
+                let content = past.page(*page, *snapshot);
+                *page == PageNo::FIRST
+                    || content.is_some_and(|content| !Node::new(*page, &content, PageNo(0)).is_interior())
+            };
+            match (self.ledger.stale(*snapshot, reads, past).into_iter().find(is_hopeless), want) {
+                (Some(page), _) => Err(page),
+                (None, Want::Page { route, .. })
+                    if is_leaf && self.ledger.lately_changed(route.page, *snapshot) =>
+                {
+                    Err(if obstacle == PageNo::FIRST { route.page } else { obstacle })
+                }
+                (None, _) => Ok(*snapshot),
+            }
+        })
     }
 }

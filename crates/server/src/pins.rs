@@ -1,41 +1,58 @@
 //! The snapshots that clients have open on one database.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 
 use pagefold_history::Pin;
 
 use crate::reply::{Caller, PeerId};
 
-/// How many seconds a pin lasts without being renewed.
+/// How many seconds a caller's pin lasts without being renewed.
 const LIFETIME: u8 = 30;
+/// How many seconds a new snapshot is kept unasked. A client asks within half of that.
+const GRACE: u8 = 8;
 
-/// Each caller's pin, and its age in ticks.
+/// Pins, each with its age in ticks.
 #[derive(Default)]
-pub struct Pins(HashMap<Caller, (Pin, u8)>);
+pub struct Pins {
+    held: HashMap<Caller, (Pin, u8)>,
+    /// The first snapshot handed out in each tick. A pin keeps later versions too, so that covers the rest.
+    recent: VecDeque<(Pin, u8)>,
+}
 
 impl Pins {
     /// Replaces or renews a caller's pin.
     pub fn hold(&mut self, caller: Caller, pin: Pin) {
-        self.0.insert(caller, (pin, 0));
+        self.held.insert(caller, (pin, 0));
+    }
+
+    /// Keeps the newest version for a few seconds.
+    pub fn hold_briefly<E>(&mut self, pin: impl FnOnce() -> Result<Pin, E>) -> Result<(), E> {
+        if self.recent.back().is_none_or(|(_, age)| *age > 0) {
+            self.recent.push_back((pin()?, 0));
+        }
+        Ok(())
     }
 
     pub fn holds(&self, caller: &Caller) -> bool {
-        self.0.contains_key(caller)
+        self.held.contains_key(caller)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.held.is_empty() && self.recent.is_empty()
     }
 
     pub fn release(&mut self, caller: &Caller) {
-        self.0.remove(caller);
+        self.held.remove(caller);
     }
 
     pub fn disconnected(&mut self, peer: PeerId) {
-        self.0.retain(|caller, _| caller.peer != peer);
+        self.held.retain(|caller, _| caller.peer != peer);
     }
 
     /// Call it every second. Counting ticks, not time, spares the pins when it is the server that stalls.
     pub fn tick(&mut self) {
-        self.0.retain(|_, (_, age)| {
-            *age += 1;
-            *age <= LIFETIME
-        });
+        self.held.values_mut().chain(&mut self.recent).for_each(|(_, age)| *age += 1);
+        self.held.retain(|_, (_, age)| *age <= LIFETIME);
+        self.recent.retain(|(_, age)| *age <= GRACE);
     }
 }

@@ -105,7 +105,6 @@ impl Remote {
     }
 
     /// Waits for at most about `slice`, unless the owner has to be replaced. `None` if the call goes on.
-    #[expect(dead_code, reason = "plain page checks never wait for a turn")]
     pub fn wait(&mut self, call: &mut Call, slice: Duration) -> Option<Outcome> {
         self.wait_any(call, slice).map(Outcome::of_transaction)
     }

@@ -1,167 +1,128 @@
-//! A commit's way: validated and ordered in memory, written by the log, and only then answered.
+//! A commit's way from being ordered to being durable. Only then is it answered.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use pagefold_format::{Checksum, CommitId, Epoch, Page, PageNo, PageSet, Shape, Version};
-use pagefold_history::{self as history, Change, Pressure, Record, Staged, Stored};
+use pagefold_format::{CommitId, Epoch, Page, PageNo, PageSet, Version};
+use pagefold_history::{Change, Commit, Record, Staged};
 use pagefold_protocol::Refusal;
-use pagefold_protocol::transaction::{Answer, BATCH_BYTES, Commit, Edit, Writes};
-use pagefold_store::Write;
+use pagefold_protocol::transaction::{Answer, Changes, Snapshot};
+use pagefold_sequencer::{Effects, Rewrite};
+use pagefold_store::{MAX_WRITE_BYTES, Write};
 
+use super::turns::{Errand, now};
 use super::{Owner, State, behind, snapshot_of};
 use crate::log::Fate;
-use crate::reply::{Caller, Reply};
+use crate::reply::Reply;
 
 /// Rather than remember more barred ids than this, an owner stops. The next epoch bars them all.
 const MAX_BARRED: usize = 10_000;
 
-/// A commit that is ordered, and waits to be durable.
-pub struct Pending {
-    record: Record,
-    images: Vec<(PageNo, Page)>,
-    replies: Vec<Reply>,
+/// The commits that are ordered and not yet durable. The log writer has been told if there are any.
+#[derive(Default)]
+pub struct Unsaved {
+    records: VecDeque<Record>,
+    /// One for each record.
+    receipts: VecDeque<Receipt>,
+    /// How many of them the log writer has taken.
+    taken: usize,
 }
 
-/// A commit's writes, in the form that the history takes.
-#[derive(Default)]
-struct Prepared {
-    changes: Vec<(PageNo, Change)>,
+/// What is needed once a commit is durable.
+struct Receipt {
     images: Vec<(PageNo, Page)>,
-    staged: Option<Staged>,
-    pages: PageSet,
-    checksum_change: Checksum,
+    altered: PageSet,
+    /// Whom to tell, and how far their caches are right.
+    askers: Vec<(Reply, Option<Version>)>,
+}
+
+impl Unsaved {
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty()
+    }
 }
 
 impl Owner {
-    pub(super) fn commit(self: &Arc<Self>, caller: Caller, commit: Commit, reply: Reply) {
-        if let Err(verdict) = self.serving().map_err(Err).and_then(|state| self.admit(&state, &commit)) {
-            return reply.send(verdict);
+    /// Puts a commit that has just been ordered in line for the log.
+    pub(super) fn enqueue(
+        self: &Arc<Self>,
+        state: &mut State,
+        id: CommitId,
+        effects: Effects,
+        staged: Option<Staged>,
+        asker: (Reply, Option<Version>),
+    ) {
+        let Effects { version, shape, checksum, writes, freed, altered } = effects;
+        let (mut changes, mut images) = (Vec::with_capacity(writes.len()), Vec::with_capacity(writes.len()));
+        for Rewrite { number, before, after, delta } in writes {
+            changes
+                .push((number, if before.is_some() { Change::Delta(delta) } else { Change::Image(delta) }));
+            images.push((number, after));
         }
-        let pause = match self.history.pressure() {
-            Pressure::None => None,
-            Pressure::Slow(pause) => Some(pause),
-            Pressure::Refuse => {
-                let reason = "commits are refused until the pack store takes the log; see `pagefold status`";
-                return reply.refuse(Refusal::Unavailable(reason.into()));
-            }
-        };
-        if let (Writes::Inline(edits), None) = (&commit.writes, pause)
-            && let Some(bases) =
-                edits.iter().map(|(page, _)| self.history.cached(*page, commit.snapshot)).collect()
-        {
-            return self.order(&commit, apply(&commit, edits, bases), reply);
+        if staged.is_none() {
+            changes.extend(freed.range(..=shape.page_count).map(|page| (PageNo(page), Change::Free)));
         }
-        let owner = self.clone();
-        tokio::spawn(async move {
-            if let Some(pause) = pause {
-                tokio::time::sleep(pause).await;
-            }
-            match owner.prepare(caller, &commit).await.transpose() {
-                Some(prepared) => owner.order(&commit, prepared, reply),
-                None => reply.answer(Answer::NotSaved(owner.history.epoch())),
-            }
-        });
-    }
-
-    /// Checks all that could keep a commit from being the next one. The error is the verdict on it.
-    fn admit(&self, state: &State, commit: &Commit) -> Result<(), Result<Answer, Refusal>> {
-        let epoch = self.history.epoch();
-        if commit.epoch > epoch || commit.snapshot > self.history.head().version {
-            return Err(Err(behind()));
-        }
-        state
-            .sequencer
-            .validate(commit.snapshot, &commit.reads)
-            .map_err(|page| Ok(Answer::Conflict(page)))?;
-        if commit.epoch < epoch || state.barred.contains(&commit.id) {
-            return Err(Ok(Answer::NotSaved(epoch)));
-        }
-        let (before, Writes::Inline(edits)) = (state.last.shape, &commit.writes) else { return Ok(()) };
-        let keeps_pages = commit.page_count >= before.page_count
-            && (commit.page_size == before.page_size || before.page_count == 0);
-        let well_formed = edits.len() * commit.page_size.bytes() <= BATCH_BYTES
-            && edits.is_sorted_by(|a, b| a.0 < b.0)
-            && edits.iter().all(|(page, _)| (1..=commit.page_count).contains(&page.0));
-        if keeps_pages && well_formed {
-            return Ok(());
-        }
-        Err(Err(Refusal::Invalid("the commit's pages do not fit the database".into())))
-    }
-
-    /// Does the I/O that a commit needs. `None` if its staged pages are not here.
-    async fn prepare(&self, caller: Caller, commit: &Commit) -> Result<Option<Prepared>, Refusal> {
-        match &commit.writes {
-            Writes::Inline(edits) => {
-                let pages: Vec<_> = edits.iter().map(|(page, _)| *page).collect();
-                let bases = self.history.read_many(&pages, commit.snapshot).await;
-                apply(commit, edits, bases.map_err(|error| self.failed(error))?).map(Some)
-            }
-            Writes::Staged(batches) => {
-                Ok(self.finish_upload(caller, commit, *batches).await?.map(|staged| Prepared {
-                    pages: staged.pages().clone(),
-                    checksum_change: staged.checksum_change(),
-                    staged: Some(staged),
-                    ..Prepared::default()
-                }))
-            }
-        }
-    }
-
-    fn order(self: &Arc<Self>, commit: &Commit, prepared: Result<Prepared, Refusal>, reply: Reply) {
-        let (prepared, mut state) = match prepared.and_then(|prepared| Ok((prepared, self.serving()?))) {
-            Ok(both) => both,
-            Err(refusal) => return reply.refuse(refusal),
-        };
-        if let Err(verdict) = self.admit(&state, commit) {
-            return reply.send(verdict);
-        }
-        let Prepared { changes, images, staged, pages, checksum_change } = prepared;
-        let version = state.sequencer.order(pages);
-        state.last = history::Commit {
-            version,
-            time: self.history.stamp(version),
-            id: commit.id,
-            shape: Shape { page_size: commit.page_size, page_count: commit.page_count, ..Shape::default() },
-            checksum: Checksum(state.last.checksum.0 ^ checksum_change.0),
-        };
-        let record = Record { commit: state.last, changes, staged };
-        state.pending.push_back(Pending { record, images, replies: vec![reply] });
-        if state.pending.len() == 1 {
+        let commit = Commit { version, time: self.history.stamp(version), id, shape, checksum };
+        if state.unsaved.is_empty() {
             self.log.submit(self.clone());
         }
+        state.unsaved.records.push_back(Record { commit, changes, staged });
+        state.unsaved.receipts.push_back(Receipt { images, altered, askers: vec![asker] });
     }
 
-    /// The write for the log to make. Plain page checks never let a second commit be pending.
+    /// The write for the log to make: all that has been ordered since the last, within reason.
     pub fn next_write(&self) -> Option<Write> {
-        let state = self.state.lock();
-        state.pending.front().map(|pending| self.history.log_write(std::slice::from_ref(&pending.record)))
+        let unsaved = &mut self.state.lock().unsaved;
+        let (records, mut bytes) = (unsaved.records.make_contiguous(), 0);
+        let has_room = |record: &&Record| {
+            let before = bytes;
+            bytes += record.changes.iter().map(|(_, change)| change.weight()).sum::<usize>();
+            before < MAX_WRITE_BYTES / 8
+        };
+        unsaved.taken = records.iter().take_while(has_room).count();
+        (unsaved.taken > 0).then(|| self.history.log_write(&records[..unsaved.taken]))
     }
 
     /// Takes the fate of the last [`Owner::next_write`].
     pub fn settle(self: &Arc<Self>, fate: Fate) {
         let mut state = self.state.lock();
-        let Some(Pending { record, images, replies }) = state.pending.pop_front() else { return };
-        let verdict = match fate {
-            Fate::Durable => {
-                let saved = snapshot_of(&record.commit);
-                self.history.append(record, images);
-                Ok(Answer::Saved(saved))
-            }
-            Fate::Refused(reason) => Err(Refusal::Unavailable(format!("nothing was saved: {reason}"))),
-            Fate::Unknown => Err(Refusal::Abandoned),
-        };
-        if verdict.is_err() {
-            self.stop_locked(&mut state);
+        let Unsaved { records, receipts, taken } = &mut state.unsaved;
+        if let Fate::Refused(reason) = &fate {
+            let refusal = Refusal::Unavailable(format!("nothing was saved: {reason}"));
+            receipts
+                .drain(..)
+                .flat_map(|receipt| receipt.askers)
+                .for_each(|(reply, _)| reply.refuse(refusal.clone()));
         }
-        drop(state);
-        replies.into_iter().for_each(|reply| reply.send(verdict.clone()));
+        if !matches!(fate, Fate::Durable) || *taken == 0 {
+            return self.stop_locked(&mut state);
+        }
+        let (taken, mut answers) = (std::mem::take(taken), Vec::new());
+        for (record, Receipt { images, altered, askers }) in
+            records.drain(..taken).zip(receipts.drain(..taken))
+        {
+            answers.push((snapshot_of(&record.commit), altered, askers));
+            self.history.append(record, images);
+        }
+        if !state.unsaved.is_empty() {
+            self.log.submit(self.clone());
+        }
+        state.sequencer.saved(self.history.head().version, now());
+        // Those who wait for these commits' pages come first: everyone behind them waits too.
+        self.proceed(state);
+        for (snapshot, altered, askers) in answers {
+            for (reply, seen) in askers {
+                let changes = self.changes(seen, snapshot.version);
+                reply.answer(Answer::Saved { snapshot, changes, altered: Some(altered.clone()) });
+            }
+        }
         self.settled.notify_waiters();
     }
 
     /// Settles a write whose guard failed: either an earlier try had made it, or this owner is fenced.
     pub async fn investigate(self: Arc<Self>) {
-        let ordered = self.state.lock().last.version;
-        let landed = self.history.logged().await.is_ok_and(|logged| logged >= ordered);
+        let wanted = self.history.head().version.0 + self.state.lock().unsaved.taken as u64;
+        let landed = self.history.logged().await.is_ok_and(|logged| logged.0 >= wanted);
         self.settle(if landed { Fate::Durable } else { Fate::Unknown });
     }
 
@@ -173,41 +134,25 @@ impl Owner {
             Ok(state) => state,
             Err(refusal) => return reply.refuse(refusal),
         };
-        if let Some(pending) = state.pending.iter_mut().find(|pending| pending.record.commit.id == id) {
-            return pending.replies.push(reply);
+        if let Some(place) = state.unsaved.records.iter().position(|record| record.commit.id == id) {
+            return state.unsaved.receipts[place].askers.push((reply, None));
         }
         if epoch == self.history.epoch() && state.barred.insert(id) && state.barred.len() > MAX_BARRED {
             return self.stop_locked(&mut state);
         }
-        drop(state);
+        state
+            .sequencer
+            .turn_away(|waiter| matches!(waiter.errand, Errand::Commit { id: its, .. } if its == id), now());
+        self.proceed(state);
         self.later(reply, async move |owner| match owner.history.find(id, snapshot).await {
-            Ok(Some(commit)) => Ok(Answer::Saved(snapshot_of(&commit))),
+            Ok(Some(commit)) => Ok(found(snapshot_of(&commit))),
             Ok(None) => Ok(Answer::NotSaved(owner.history.epoch())),
             Err(error) => Err(owner.failed(error)),
         });
     }
 }
 
-/// Applies a commit's edits to the snapshot's pages.
-fn apply(commit: &Commit, edits: &[(PageNo, Edit)], bases: Vec<Option<Stored>>) -> Result<Prepared, Refusal> {
-    let mut prepared = Prepared::default();
-    for ((number, edit), base) in edits.iter().zip(bases) {
-        let (image, change) = match (edit, &base) {
-            (Edit::Image(delta), _) => (delta.expand(commit.page_size), Change::Image(delta.clone())),
-            (Edit::Delta(delta), Some(base)) => (delta.apply(&base.page), Change::Delta(delta.clone())),
-            (Edit::Delta(_), None) => {
-                return Err(Refusal::Invalid(format!("page {number} has no content to edit")));
-            }
-        };
-        let image = image.map_err(|error| Refusal::Invalid(error.to_string()))?;
-        base.iter().for_each(|base| prepared.checksum_change.toggle(*number, &base.page));
-        prepared.checksum_change.toggle(*number, &image);
-        prepared.pages.insert(number.0);
-        prepared.changes.push((*number, change));
-        prepared.images.push((*number, image));
-    }
-    if prepared.changes.iter().map(|(_, change)| change.weight()).sum::<usize>() > history::MAX_INLINE_BYTES {
-        return Err(Refusal::Invalid("the commit's edits are larger than its pages".into()));
-    }
-    Ok(prepared)
+/// The answer for a commit of which only the log knows.
+fn found(snapshot: Snapshot) -> Answer {
+    Answer::Saved { snapshot, changes: Changes { to: snapshot.version, ..Changes::default() }, altered: None }
 }

@@ -1,23 +1,27 @@
 //! One database's owner: it serves snapshots and pages, and validates and orders commits.
 //!
-//! An owner lives for one epoch. When anything goes wrong it stops, and a new one starts from the log.
+//! A commit passes through `prepare`, waits in `turns` for the sequencer to order it, and is made durable by
+//! `commit`. An owner lives for one epoch. When anything goes wrong it stops, and a new one starts from the log.
 
 mod commit;
+mod prepare;
 mod read;
 mod stage;
+mod turns;
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use pagefold_format::{CommitId, Version};
+use pagefold_format::{CommitId, PageSet, Version};
 use pagefold_history::{Commit, History};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::transaction::{Request, Snapshot};
-use pagefold_sequencer::Sequencer;
+use pagefold_sequencer::{Ledger, Sequencer};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use self::commit::Pending;
+use self::commit::Unsaved;
+use self::turns::{Waiter, now};
 use crate::log::Log;
 use crate::ownership::{Deed, Lease};
 use crate::pins::Pins;
@@ -44,11 +48,10 @@ enum Phase {
 
 struct State {
     phase: Phase,
-    sequencer: Sequencer,
-    /// The last commit that was ordered, durable or not.
-    last: Commit,
-    /// Commits that are ordered and not yet durable. The log writer has been told if there are any.
-    pending: VecDeque<Pending>,
+    sequencer: Sequencer<Waiter>,
+    /// Whether a task is letting the sequencer's leases run out.
+    is_ticking: bool,
+    unsaved: Unsaved,
     /// Ids that were said not to be saved, and so must never be.
     barred: HashSet<CommitId>,
     pins: Pins,
@@ -56,13 +59,13 @@ struct State {
 }
 
 impl Owner {
-    pub fn new(deed: Deed, history: Arc<History>, lease: Arc<Lease>, log: Log) -> Arc<Self> {
-        let last = history.head();
+    pub fn new(deed: Deed, history: Arc<History>, free: PageSet, lease: Arc<Lease>, log: Log) -> Arc<Self> {
+        let head = history.head();
         let state = Mutex::new(State {
             phase: Phase::Serving,
-            sequencer: Sequencer::new(last.version),
-            last,
-            pending: VecDeque::new(),
+            sequencer: Sequencer::new(Ledger::new(head.version, head.shape, free, head.checksum)),
+            is_ticking: false,
+            unsaved: Unsaved::default(),
             barred: HashSet::new(),
             pins: Pins::default(),
             uploads: HashMap::new(),
@@ -85,15 +88,27 @@ impl Owner {
     /// Carries out a request, or starts to. It does not wait.
     pub fn handle(self: &Arc<Self>, caller: Caller, request: Request, reply: Reply) {
         match request {
-            Request::Begin { at, seen } => self.begin(caller, at, seen, reply),
+            Request::Begin { at, seen, standing } => self.begin(caller, at, seen, standing, reply),
             Request::Fetch { snapshot, page } => self.fetch(snapshot, page, reply),
+            Request::FreePages(snapshot) => {
+                self.later(reply, async move |owner| owner.free_pages(snapshot).await)
+            }
+            Request::Claim(claim) => self.claim(caller, claim, reply),
             Request::Stage(batch) => self.later(reply, async move |owner| owner.stage(caller, batch).await),
             Request::Commit(commit) => self.commit(caller, commit, reply),
             Request::Resolve { id, snapshot, epoch } => self.resolve(id, snapshot, epoch, reply),
-            Request::End => {
+            Request::Renew => self.state.lock().sequencer.renew(caller.into(), now()),
+            Request::GiveUp => {
+                let mut state = self.state.lock();
+                state.sequencer.give_up(caller.into(), now());
+                self.proceed(state);
+            }
+            Request::End { blamed } => {
                 let mut state = self.state.lock();
                 state.pins.release(&caller);
                 state.uploads.remove(&caller);
+                state.sequencer.end(caller.into(), blamed, now());
+                self.proceed(state);
             }
         }
     }
@@ -106,16 +121,21 @@ impl Owner {
     }
 
     /// Forgets a client process whose connection has closed.
-    pub fn disconnected(&self, peer: PeerId) {
+    pub fn disconnected(self: &Arc<Self>, peer: PeerId) {
         let mut state = self.state.lock();
         state.pins.disconnected(peer);
         state.uploads.retain(|caller, _| caller.peer != peer);
+        state.sequencer.disconnect(peer.0, now());
+        self.proceed(state);
     }
 
     /// Lets go of what silent clients have left behind. It is called every second.
     pub fn tick(&self) {
-        let State { pins, uploads, .. } = &mut *self.state.lock();
+        let State { pins, uploads, sequencer, .. } = &mut *self.state.lock();
         pins.tick();
+        if pins.is_empty() {
+            sequencer.shrink();
+        }
         uploads.retain(|caller, _| pins.holds(caller));
     }
 
@@ -131,10 +151,11 @@ impl Owner {
     pub async fn drain(&self) {
         if let Ok(mut state) = self.serving() {
             state.phase = Phase::Draining;
+            turn_all_away(&mut state);
         }
         loop {
             let settled = self.settled.notified();
-            if self.state.lock().pending.is_empty() {
+            if self.state.lock().unsaved.is_empty() {
                 return;
             }
             settled.await;
@@ -148,7 +169,8 @@ impl Owner {
 
     fn stop_locked(&self, state: &mut State) {
         (state.phase, state.pins) = (Phase::Stopped, Pins::default());
-        state.pending.clear();
+        state.unsaved = Unsaved::default();
+        turn_all_away(state);
         state.uploads.clear();
         self.history.close();
         self.settled.notify_waiters();
@@ -176,6 +198,11 @@ impl Owner {
         let work = work(self.clone());
         tokio::spawn(async move { reply.send(work.await) });
     }
+}
+
+/// Sends those who wait for a turn to the next owner.
+fn turn_all_away(state: &mut State) {
+    state.sequencer.abandon().for_each(|waiter| waiter.reply.refuse(Refusal::NotOwner));
 }
 
 fn snapshot_of(commit: &Commit) -> Snapshot {

@@ -5,10 +5,11 @@ use pagefold_history::{Staged, Staging};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::transaction::{Answer, BATCH_BYTES, Batch, Commit};
 
+use super::turns::now;
 use super::{Owner, behind};
 use crate::reply::Caller;
 
-/// How many large commits one database takes in at a time. At most one of them can be saved.
+/// How many large commits one database takes in at a time.
 const MAX_UPLOADS: usize = 8;
 
 /// The batches that one caller has sent so far.
@@ -28,9 +29,7 @@ impl Owner {
         if pages.len() * page_size.bytes() > BATCH_BYTES {
             return Err(Refusal::Invalid("a batch has too many pages".into()));
         }
-        if let Err(page) = self.serving()?.sequencer.validate(snapshot, &Default::default()) {
-            return Ok(Answer::Conflict(page));
-        }
+        self.serving()?.sequencer.renew(caller.into(), now());
         self.hold(caller, snapshot)?;
         let mut upload = match self.take_upload(caller, number, snapshot, page_size) {
             Some(upload) => upload,
@@ -44,8 +43,9 @@ impl Owner {
                 Upload { staging, batches: 0, snapshot, page_size }
             }
         };
-        let pages =
-            pages.into_iter().map(|(number, image)| image.expand(page_size).map(|page| (number, Some(page))));
+        let pages = pages.into_iter().map(|(number, image)| {
+            image.map(|image| image.expand(page_size)).transpose().map(|page| (number, page))
+        });
         let pages = pages.collect::<Result<_, _>>().map_err(|error| Refusal::Invalid(error.to_string()))?;
         upload.staging.push(pages).await.map_err(|error| self.failed(error))?;
         upload.batches += 1;
@@ -58,12 +58,12 @@ impl Owner {
         &self,
         caller: Caller,
         commit: &Commit,
-        batches: u32,
     ) -> Result<Option<Staged>, Refusal> {
-        let Some(upload) = self.take_upload(caller, batches, commit.snapshot, commit.page_size) else {
+        let Commit { footprint, batches, .. } = commit;
+        let Some(upload) = self.take_upload(caller, *batches, footprint.snapshot, footprint.page_size) else {
             return Ok(None);
         };
-        upload.staging.finish(commit.page_count).await.map(Some).map_err(|error| self.failed(error))
+        upload.staging.finish(footprint.page_count).await.map(Some).map_err(|error| self.failed(error))
     }
 
     fn take_upload(

@@ -120,7 +120,8 @@ impl Node {
         }
         let history = self.archive.take_over(database).await.map_err(refusal::of)?;
         let (head, epoch) = (history.head().version, history.epoch());
-        let owner = Owner::new(deed.clone(), history, lease, group.log());
+        let free = history.free_pages(head).await.inspect_err(|_| history.close()).map_err(refusal::of)?;
+        let owner = Owner::new(deed.clone(), history, Arc::unwrap_or_clone(free), lease, group.log());
         let confirm = async {
             if let Some(remembered) = remembered.filter(|remembered| head < *remembered) {
                 return Err(Refusal::Unavailable(format!(

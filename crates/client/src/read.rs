@@ -1,0 +1,110 @@
+//! Finding the bytes that SQLite asks for: in the transaction's own writes, the view, the cache or the owner.
+
+use std::sync::Arc;
+
+use pagefold_format::{Page, PageNo};
+use pagefold_protocol::transaction::{Answer, Fetched, Request};
+
+use crate::{Connection, Error, Patience};
+
+impl Connection {
+    /// Reads the snapshot as the buffered writes leave it.
+    pub(crate) fn read_file(
+        &mut self,
+        buffer: &mut [u8],
+        mut offset: u64,
+        patience: &mut dyn Patience,
+    ) -> Result<usize, Error> {
+        let length = self.buffer.size.saturating_sub(offset).min(buffer.len() as u64) as usize;
+        let (mut wanted, past_end) = buffer.split_at_mut(length);
+        past_end.fill(0);
+        while !wanted.is_empty() {
+            let (number, start) = self.buffer.locate(offset).ok_or_else(Error::too_large)?;
+            let (part, rest) = wanted.split_at_mut(wanted.len().min(self.buffer.block_size.bytes() - start));
+            // SQLite does not always undo a statement whose read failed, so the commit must fail too.
+            match self.block(number, patience).inspect_err(|error| self.failure = Some(error.clone()))? {
+                Some(block) => part.copy_from_slice(&block[start..][..part.len()]),
+                None => part.fill(0),
+            }
+            (offset, wanted) = (offset + part.len() as u64, rest);
+        }
+        Ok(length)
+    }
+
+    /// What the file holds at a page's place; `None` for zeros.
+    fn block(&mut self, number: PageNo, patience: &mut dyn Patience) -> Result<Option<Page>, Error> {
+        for buffer in [&self.buffer].into_iter().chain(self.stranded.as_ref().map(|(_, writes)| writes)) {
+            if let Some(block) = buffer.blocks.get(&number) {
+                return Ok(Some(block.clone()));
+            }
+        }
+        if number.0 > self.buffer.inherited || number == self.buffer.block_size.lock_page() {
+            return Ok(None);
+        }
+        if Some(number) == self.view.shape().first_free {
+            self.load_free_pages()?;
+        }
+        if let Some(page) = self.view.own_page(number) {
+            return Ok(Some(page));
+        }
+        self.keep_turn();
+        let page = match self.claim_page(number, patience)? {
+            Some(page) => Some(page),
+            None => self.stored_page(number)?,
+        };
+        let Some(page) = page else { return self.page_without_content(number) };
+        self.trail.add(number, &page);
+        Ok(Some(if number == PageNo::FIRST { self.view.first_page(&page) } else { page }))
+    }
+
+    /// A page as it is stored for the snapshot. `None` if it is free.
+    pub(crate) fn stored_page(&mut self, number: PageNo) -> Result<Option<Page>, Error> {
+        if let Some(page) = self.page_at_hand(number) {
+            self.stats.cache_hits += 1;
+            return Ok(Some(page));
+        }
+        match self.remote.ask(&Request::Fetch { snapshot: self.snapshot.version, page: number })? {
+            Answer::Page(fetched) => fetched.map(|fetched| self.receive_page(number, fetched)).transpose(),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+
+    /// A page of the snapshot, if that takes no round trip.
+    pub(crate) fn page_at_hand(&self, number: PageNo) -> Option<Page> {
+        self.trail.page(number).cloned().or_else(|| {
+            self.process
+                .cache
+                .get(self.remote.database(), number, self.snapshot.version)
+                .map(|(_, page)| page)
+        })
+    }
+
+    pub(crate) fn receive_page(&mut self, number: PageNo, fetched: Fetched) -> Result<Page, Error> {
+        if fetched.content.len() != self.snapshot.shape.page_size.bytes() {
+            return Err(Error::unexpected_answer());
+        }
+        self.stats.cache_misses += 1;
+        self.process.cache.insert(self.remote.database(), number, fetched.clone());
+        Ok(fetched.content)
+    }
+
+    pub(crate) fn load_free_pages(&mut self) -> Result<(), Error> {
+        if self.view.free_pages().is_none() {
+            let Answer::FreePages(pages) = self.remote.ask(&Request::FreePages(self.snapshot.version))?
+            else {
+                return Err(Error::unexpected_answer());
+            };
+            self.view.set_free_pages(Arc::new(pages));
+        }
+        Ok(())
+    }
+
+    /// Only something that reads the whole file, such as a backup, gets here.
+    fn page_without_content(&mut self, number: PageNo) -> Result<Option<Page>, Error> {
+        if let Err(error) = self.inspect() {
+            self.failure.get_or_insert(error);
+        }
+        self.load_free_pages()?;
+        Ok(self.view.own_page(number))
+    }
+}

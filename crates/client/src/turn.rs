@@ -1,0 +1,211 @@
+//! Taking turns with other writers. Nothing here affects what may commit.
+//!
+//! A writer that has company *claims* a page before it reads it. The owner makes it wait for those ahead of it,
+//! and then moves its snapshot forward, if nothing that it has read has changed. If something has, the
+//! transaction has lost, but reads on from the snapshot that it had and fails only at its commit: SQLite can't
+//! cleanly undo a statement that gets a busy error from a read.
+
+use std::time::{Duration, Instant};
+
+use pagefold_format::btree::{Kind, Node};
+use pagefold_format::{Page, PageNo, schema};
+use pagefold_protocol::transaction::{Advice, Answer, Claim, Fetched, Loss, Request, Standing, Want};
+
+use crate::net::{Deadline, Outcome};
+use crate::{Connection, Error, Patience};
+
+/// An answer that comes this soon doesn't trouble the application's busy handler.
+const GRACE: Duration = Duration::from_millis(10);
+/// Well within the owner's lease on a writer's turns.
+const RENEW_AFTER: Duration = Duration::from_millis(15);
+/// A writer that has read or written this many pages has too much to lose.
+const LARGE: usize = 1024;
+
+/// Where a transaction stands with the owner's scheduler.
+#[derive(Default)]
+pub struct Turn {
+    /// When the owner last heard from it, if the owner counts it as a writer.
+    heard: Option<Instant>,
+    losses: u8,
+    /// Present for as long as it should claim pages.
+    advice: Option<Advice>,
+    class: Option<PageNo>,
+    /// How many pages it has read or written.
+    touched: usize,
+    is_protected: bool,
+    /// The tree in which it lost.
+    blamed: Option<PageNo>,
+    pub is_writing: bool,
+    pub is_large: bool,
+    pub has_lost: bool,
+}
+
+impl Turn {
+    pub fn new(standing: Option<Standing>, advice: Option<Advice>) -> Self {
+        let Standing { losses, alone } = standing.unwrap_or_default();
+        Self {
+            heard: standing.map(|_| Instant::now()),
+            losses,
+            advice,
+            is_protected: alone,
+            ..Self::default()
+        }
+    }
+
+    /// From now on the snapshot must not move.
+    pub fn stay(&mut self) {
+        self.advice = None;
+    }
+
+    /// The owner has let go of all that the transaction held.
+    pub fn finish(&mut self) {
+        *self = Self { is_writing: self.is_writing, has_lost: self.has_lost, ..Self::default() };
+    }
+}
+
+impl Connection {
+    /// Waits for a page's turn if that is worthwhile, and then returns it.
+    pub(crate) fn claim_page(
+        &mut self,
+        number: PageNo,
+        patience: &mut dyn Patience,
+    ) -> Result<Option<Page>, Error> {
+        let is_new =
+            number != PageNo::FIRST && !self.trail.reads().contains(number.0) && self.trail.is_short();
+        let Some(advice) = self.turn.advice.as_ref().filter(|_| is_new) else { return Ok(None) };
+        let (recent, is_gate) = (advice.recent, advice.gates.contains(&number));
+        if self.turn.class.is_none() {
+            self.turn.class = Some(number);
+            if advice.crowded.contains(&number) {
+                self.claim(Want::Admission, patience)?;
+                return self.claim_page(number, patience);
+            }
+        }
+        let cached = self.process.cache.get(self.remote.database(), number, self.snapshot.version);
+        if let Some((written, page)) = &cached {
+            let is_leaf = matches!(Node::new(number, page, PageNo(0)).kind(), Kind::Leaf(_));
+            if !(is_gate || is_leaf && *written > recent) {
+                self.stats.cache_hits += 1;
+                return Ok(Some(page.clone()));
+            }
+        }
+        let want = Want::Page { route: self.trail.route(number), is_cached: cached.is_some() };
+        match self.claim(want, patience)? {
+            Some(fetched) => self.receive_page(number, fetched).map(Some),
+            None => Ok(None),
+        }
+    }
+
+    /// Counts a page, and keeps the owner from taking a busy writer for a stalled one.
+    pub(crate) fn keep_turn(&mut self) {
+        self.turn.touched += 1;
+        self.turn.is_large |= self.turn.touched > LARGE;
+        if self.turn.is_large && self.turn.is_writing {
+            self.protect();
+        }
+        if let Some(heard) = self.turn.heard.as_mut().filter(|heard| heard.elapsed() > RENEW_AFTER) {
+            *heard = Instant::now();
+            self.remote.tell(&Request::Renew);
+        }
+    }
+
+    /// Asks that nobody else commit before this transaction.
+    pub(crate) fn protect(&mut self) {
+        if self.failure.is_none() && !std::mem::replace(&mut self.turn.is_protected, true) {
+            // If the owner can't be reached, the commit will say so.
+            let _ = self.claim(Want::Protection, &mut || Some(GRACE));
+        }
+    }
+
+    /// Tells the owner that the transaction has stopped writing without a commit.
+    pub(crate) fn release_turn(&mut self) {
+        if self.turn.heard.is_some() && self.process.is_current() {
+            self.remote.tell(&Request::End { blamed: self.turn.blamed });
+        }
+        self.turn.finish();
+    }
+
+    /// Notes that the transaction can't commit, and says why in the user's terms.
+    pub(crate) fn lose(&mut self, loss: Loss) -> Error {
+        (self.turn.advice, self.turn.heard) = (None, Some(Instant::now()));
+        let Loss::Stale(page) = loss else { return Error::no_turn() };
+        let tree = *self.turn.blamed.insert(self.trail.route(page).tree);
+        let what = schema::describe(tree, |number| self.page_at_hand(number));
+        Error::Conflict { page, what: what.unwrap_or_else(|| format!("page {page}")) }
+    }
+
+    /// Sends a request that may have to wait its turn, and that is safe to repeat, until it is answered.
+    pub(crate) fn await_turn(
+        &mut self,
+        request: &Request,
+        patience: &mut dyn Patience,
+    ) -> Result<Answer, Error> {
+        let mut deadline = self.process.network.deadline();
+        loop {
+            match self.await_once(request, patience, &mut deadline) {
+                Outcome::Answered(answer) => return Ok(answer),
+                Outcome::Again(reason) | Outcome::Lost(reason) => deadline.retry(&reason)?,
+                Outcome::Failed(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Sends a request once. When patience runs out, it has the owner answer at once.
+    pub(crate) fn await_once(
+        &mut self,
+        request: &Request,
+        patience: &mut dyn Patience,
+        deadline: &mut Deadline,
+    ) -> Outcome {
+        let mut call = match self.remote.send(request, deadline) {
+            Ok(call) => call,
+            Err(error) => return Outcome::Failed(error),
+        };
+        let sent = Instant::now();
+        let mut allowed = Some(GRACE);
+        loop {
+            if let Some(outcome) = self.remote.wait(&mut call, GRACE) {
+                self.stats.waits += u64::from(allowed != Some(GRACE));
+                self.turn.heard = self.turn.heard.map(|_| Instant::now());
+                return outcome;
+            }
+            while let Some(so_far) = allowed.filter(|allowed| *allowed < sent.elapsed()) {
+                allowed = patience.more().map(|more| so_far + more.max(Duration::from_millis(1)));
+                if allowed.is_none() {
+                    self.remote.tell(&Request::GiveUp);
+                }
+            }
+            if allowed.is_none() && deadline.passed() {
+                return Outcome::Lost(call.overdue());
+            }
+        }
+    }
+
+    fn claim(&mut self, want: Want, patience: &mut dyn Patience) -> Result<Option<Fetched>, Error> {
+        let database = self.remote.database();
+        let request = Request::Claim(Claim {
+            want,
+            snapshot: self.snapshot.version,
+            reads: self.trail.reads().clone(),
+            ceiling: if self.turn.advice.is_some() { self.view.shape().page_count } else { 0 },
+            seen: self.process.cache.seen(database),
+            class: self.turn.class.unwrap_or(PageNo::FIRST),
+            losses: self.turn.losses,
+        });
+        self.turn.heard = Some(Instant::now());
+        match self.await_turn(&request, patience)? {
+            Answer::Granted { moved, page } => {
+                if let Some((snapshot, changes)) = moved {
+                    self.process.cache.advance(database, &changes);
+                    self.adopt(snapshot);
+                }
+                Ok(page)
+            }
+            Answer::Lost(loss) => {
+                self.failure = Some(self.lose(loss));
+                Ok(None)
+            }
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+}

@@ -1,0 +1,457 @@
+//! Whose turn it is. All of this is advice: it avoids work that would be wasted, and decides nothing.
+//! Losing all of it costs only conflicts.
+//!
+//! A writer can wait at three places. At the *door*, while another has the database to itself. At its class's
+//! *window*, before it has read anything that can go stale. And for an *intent*, the exclusive use of a leaf,
+//! which passes on when the holder's commit is durable. Whoever falls silent for a lease loses all three.
+
+mod gates;
+mod intents;
+mod line;
+mod trees;
+mod window;
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use pagefold_format::{PageNo, Version};
+use pagefold_protocol::transaction::{Advice, Route, Standing, TreeReport};
+
+use self::gates::Gates;
+use self::intents::Intents;
+use self::trees::Trees;
+use self::window::Window;
+
+/// How long a writer may be silent. Each loss in a row doubles it, so a slow application gets through too.
+const LEASE: Duration = Duration::from_millis(50);
+const MOST_DOUBLINGS: u8 = 5;
+/// The least for one that is alone. It grows with the work done, which a lapse would waste.
+const SOLE_LEASE: Duration = Duration::from_millis(500);
+/// However lively, a writer keeps nothing for longer than this many leases, or than `LONGEST_SOLITUDE`.
+const MOST_LEASES: u32 = 100;
+const LONGEST_SOLITUDE: Duration = Duration::from_secs(3600);
+/// How long one who wants to be alone waits for those inside to finish.
+const DRAIN: Duration = Duration::from_millis(500);
+/// The database counts as contended for this long after two writers overlap.
+const CONTENTION_MEMORY: Duration = Duration::from_secs(2);
+/// A leaf that has not been written for this long is unlikely to be written in the next moment.
+const RECENT: Duration = Duration::from_millis(500);
+/// The head start in a line for each loss, and for holding a page that others may be waiting for.
+const HEAD_START: Duration = Duration::from_millis(100);
+/// Classes are roots of trees, so only a hostile client would name more.
+const MOST_CLASSES: usize = 4096;
+
+/// One connection of one client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct WriterId {
+    /// The client's link to this server.
+    pub link: u64,
+    /// The client's number for the connection.
+    pub handle: u32,
+}
+
+/// How an attempt ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// Its reads went stale.
+    Lost,
+    /// It committed, rolled back or went away.
+    Left,
+}
+
+struct Writer {
+    losses: u8,
+    since: Instant,
+    state: State,
+    /// The class in whose window it has a seat.
+    seat: Option<PageNo>,
+    intents: Vec<PageNo>,
+    /// The leaves that it asked for, each with its tree.
+    leaves: Vec<(PageNo, PageNo)>,
+    /// When it was handed a page that still others are waiting for.
+    heir_since: Option<Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Running { heard: Instant },
+    Waiting { at: Place, since: Instant },
+    Saving(Version),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Place {
+    Door,
+    Window(PageNo),
+    Intent {
+        page: PageNo,
+        tree: PageNo,
+    },
+    /// To commit, for one who is alone to finish.
+    Exit,
+    /// For the next durable write.
+    Log,
+}
+
+/// The turns of one database's writers.
+#[derive(Default)]
+pub struct Scheduler {
+    writers: HashMap<WriterId, Writer>,
+    /// Those whose wait is over.
+    ready: VecDeque<WriterId>,
+    /// Who waits at the door, and whether to be alone.
+    door: VecDeque<(WriterId, bool)>,
+    sole: Option<WriterId>,
+    windows: HashMap<PageNo, Window>,
+    intents: Intents,
+    gates: Gates,
+    trees: Trees,
+    last_overlap: Option<Instant>,
+    /// Those that are `Saving`, and those that wait at `Place::Log`.
+    at_log: Vec<WriterId>,
+    heirs: usize,
+    /// How long an heir usually takes to commit.
+    heir_time: Duration,
+    /// The saved versions of one to two `RECENT` ago and of up to one ago, and when the second was taken.
+    marks: [Version; 2],
+    marked: Option<Instant>,
+    /// How many pages a commit usually allocates.
+    growth: f32,
+}
+
+impl Scheduler {
+    /// The next writer that may go on.
+    pub fn next_ready(&mut self) -> Option<WriterId> {
+        self.ready.pop_front()
+    }
+
+    /// Whether nobody is writing.
+    pub fn is_idle(&self) -> bool {
+        self.writers.is_empty()
+    }
+
+    pub fn is_sole(&self, id: WriterId) -> bool {
+        self.sole == Some(id)
+    }
+
+    /// If writers hold pages that others queue for: how long such a writer usually takes to commit.
+    pub fn heirs_expected(&self) -> Option<Duration> {
+        (self.heirs > 0).then_some(self.heir_time)
+    }
+
+    /// A transaction that means to write is beginning.
+    pub fn begin(&mut self, id: WriterId, standing: Standing, now: Instant) {
+        self.end(id, Ending::Left, now);
+        self.writer(id, standing.losses, now).state = State::Waiting { at: Place::Door, since: now };
+        self.door.push_back((id, standing.alone));
+        self.open_door(now);
+    }
+
+    /// What a writer that has passed the door should do, if it has company.
+    pub fn advice(&self, id: WriterId, now: Instant) -> Option<Advice> {
+        let is_contended = self.last_overlap.is_some_and(|at| now < at + CONTENTION_MEMORY);
+        (is_contended && !self.is_sole(id)).then(|| Advice {
+            // Enough for what a few thousand commits allocate while this writer waits.
+            headroom: 256 + (4096.0 * self.growth).min(65_536.0) as u32,
+            recent: self.marks[0],
+            crowded: self.windows.iter().filter(|(_, w)| w.is_crowded()).map(|(class, _)| *class).collect(),
+            gates: self.gates.pages().collect(),
+        })
+    }
+
+    /// A writer asks for a seat in its class's window, before its first read.
+    pub fn admit(&mut self, id: WriterId, class: PageNo, losses: u8, now: Instant) {
+        let is_seated = self.writer(id, losses, now).seat.is_some();
+        match self.window(class).filter(|_| !is_seated) {
+            Some(window) => {
+                window.line.join(id, now, HEAD_START * 10 * losses.into());
+                self.wait(id, Place::Window(class), now);
+                self.fill_window(class, now);
+            }
+            None => self.wake(id, now),
+        }
+    }
+
+    /// A writer is about to read a page.
+    pub fn claim(
+        &mut self,
+        id: WriterId,
+        class: PageNo,
+        losses: u8,
+        route: Route,
+        is_leaf: bool,
+        now: Instant,
+    ) {
+        let Route { page, tree, parent, is_last_child } = route;
+        if self.writer(id, losses, now).seat.is_none() {
+            self.seat(id, class);
+        }
+        if is_leaf {
+            self.writer(id, losses, now).leaves.push((page, tree));
+            parent.inspect(|parent| self.gates.passed(*parent, is_last_child));
+        }
+        let is_worth_holding =
+            if is_leaf { losses > 0 || self.trees.is_written(tree) } else { self.gates.contains(page) };
+        if !is_worth_holding || self.is_sole(id) {
+            return self.wake(id, now);
+        }
+        match self.intents.holder(page) {
+            None => {
+                self.intents.take(page, id);
+                self.writer(id, losses, now).intents.push(page);
+                self.wake(id, now);
+            }
+            // One of a cycle has to lose. Letting this one go on leaves that to validation.
+            Some(holder) if self.waits_for(holder, id) => self.wake(id, now),
+            Some(_) => {
+                let holds = !self.writer(id, losses, now).intents.is_empty();
+                self.intents.queue(page, id, now, HEAD_START * (u32::from(losses) + u32::from(holds)));
+                self.wait(id, Place::Intent { page, tree }, now);
+                let appends_under = if is_leaf { parent.filter(|_| is_last_child) } else { Some(page) };
+                if let Some(parent) = appends_under {
+                    self.gates.waited(parent, now);
+                }
+            }
+        }
+    }
+
+    /// A running transaction has grown too large to be done twice. It gets the database if nobody else has it.
+    pub fn protect(&mut self, id: WriterId, losses: u8, now: Instant) {
+        self.writer(id, losses, now);
+        self.sole.get_or_insert(id);
+        self.wake(id, now);
+    }
+
+    /// A writer wants to commit.
+    pub fn ask_to_commit(&mut self, id: WriterId, now: Instant) {
+        self.writer(id, 0, now);
+        if self.sole.is_some_and(|sole| sole != id) {
+            self.wait(id, Place::Exit, now)
+        } else {
+            self.wake(id, now)
+        }
+    }
+
+    /// A writer can't go on until more of the log is durable.
+    pub fn await_log(&mut self, id: WriterId, now: Instant) {
+        self.wait(id, Place::Log, now);
+        self.at_log.push(id);
+    }
+
+    /// A writer's commit has a version. It keeps its intents until that is durable.
+    pub fn sequenced(
+        &mut self,
+        id: WriterId,
+        version: Version,
+        wrote: &[PageNo],
+        new_pages: u64,
+        now: Instant,
+    ) {
+        self.growth += (new_pages as f32 - self.growth) / 256.0;
+        let Some(writer) = self.writers.get_mut(&id) else { return };
+        for (page, tree) in writer.leaves.drain(..) {
+            self.trees.claimed(tree, wrote.contains(&page));
+        }
+        if let Some(since) = writer.heir_since {
+            self.heir_time = (self.heir_time * 31 + (now - since).min(LEASE)) / 32;
+        }
+        self.set_state(id, State::Saving(version));
+        self.at_log.push(id);
+        self.unseat(id, Ending::Left, now);
+    }
+
+    /// Every version up to this one is durable.
+    pub fn saved(&mut self, saved: Version, now: Instant) {
+        if self.marked.is_none_or(|marked| now > marked + RECENT) {
+            (self.marks, self.marked) = ([self.marks[1], saved], Some(now));
+        }
+        for id in std::mem::take(&mut self.at_log) {
+            match self.writers.get(&id).map(|writer| writer.state) {
+                Some(State::Saving(version)) if version <= saved => self.end(id, Ending::Left, now),
+                Some(State::Saving(_)) => self.at_log.push(id),
+                Some(State::Waiting { at: Place::Log, .. }) => self.wake(id, now),
+                _ => {}
+            }
+        }
+    }
+
+    /// A writer shows that it is still at work.
+    pub fn renew(&mut self, id: WriterId, now: Instant) {
+        if let Some(Writer { state: State::Running { heard }, .. }) = self.writers.get_mut(&id) {
+            *heard = now;
+        }
+    }
+
+    /// Forgets a writer, and passes on all that it held.
+    pub fn end(&mut self, id: WriterId, ending: Ending, now: Instant) {
+        let Some(state) = self.writers.get(&id).map(|writer| writer.state) else { return };
+        if let State::Waiting { at, .. } = state {
+            match at {
+                Place::Door => self.door.retain(|(other, _)| *other != id),
+                Place::Window(class) => self.windows.entry(class).or_default().line.leave(id),
+                Place::Intent { page, .. } => self.intents.leave(page, id),
+                Place::Exit | Place::Log => {}
+            }
+        }
+        self.set_state(id, State::Running { heard: now });
+        self.unseat(id, ending, now);
+        self.ready.retain(|other| *other != id);
+        for page in self.writers.remove(&id).map(|writer| writer.intents).unwrap_or_default() {
+            self.pass_on(page, now);
+        }
+        if self.sole.take_if(|sole| *sole == id).is_some() {
+            for id in self.find(|_, writer| matches!(writer.state, State::Waiting { at: Place::Exit, .. })) {
+                self.wake(id, now);
+            }
+        }
+        self.open_door(now);
+    }
+
+    /// Ends the leases that have run out.
+    pub fn tick(&mut self, now: Instant) {
+        for id in self.find(|id, writer| writer.has_lapsed(self.is_sole(id), now)) {
+            self.end(id, Ending::Left, now);
+        }
+        self.open_door(now);
+        self.gates.expire(now);
+    }
+
+    /// The writers that came over one link.
+    pub fn writers_of(&self, link: u64) -> Vec<WriterId> {
+        self.find(|id, _| id.link == link)
+    }
+
+    /// Notes the tree that a client blames for a conflict.
+    pub fn blame(&mut self, tree: PageNo) {
+        self.trees.lost(tree);
+    }
+
+    /// The waits and conflicts of each tree so far.
+    pub fn report(&self) -> Vec<TreeReport> {
+        self.trees.report()
+    }
+
+    fn writer(&mut self, id: WriterId, losses: u8, now: Instant) -> &mut Writer {
+        if self.writers.len() > usize::from(self.writers.contains_key(&id)) {
+            self.last_overlap = Some(now);
+        }
+        self.writers.entry(id).or_insert_with(|| Writer {
+            losses,
+            since: now,
+            state: State::Running { heard: now },
+            seat: None,
+            intents: Vec::new(),
+            leaves: Vec::new(),
+            heir_since: None,
+        })
+    }
+
+    fn find(&self, test: impl Fn(WriterId, &Writer) -> bool) -> Vec<WriterId> {
+        self.writers.iter().filter(|(id, writer)| test(**id, writer)).map(|(id, _)| *id).collect()
+    }
+
+    fn wait(&mut self, id: WriterId, at: Place, now: Instant) {
+        self.set_state(id, State::Waiting { at, since: now });
+    }
+
+    fn wake(&mut self, id: WriterId, now: Instant) {
+        let Some(writer) = self.writers.get_mut(&id) else { return };
+        if let State::Waiting { at, since } = writer.state {
+            // Time spent waiting doesn't count against a writer.
+            writer.since += now - since;
+            if let Place::Intent { page, tree } = at {
+                self.trees.waited(tree, now - since, self.gates.contains(page));
+            }
+            self.set_state(id, State::Running { heard: now });
+        }
+        self.renew(id, now);
+        self.ready.push_back(id);
+    }
+
+    /// The one place where a writer's state changes, so that the counts of heirs and of the blocked stay true.
+    fn set_state(&mut self, id: WriterId, state: State) {
+        let Some(writer) = self.writers.get_mut(&id) else { return };
+        let is_blocked = |state| matches!(state, State::Waiting { at: Place::Intent { .. }, .. });
+        if let Some(window) = writer.seat.and_then(|class| self.windows.get_mut(&class)) {
+            window.blocked =
+                window.blocked + usize::from(is_blocked(state)) - usize::from(is_blocked(writer.state));
+        }
+        self.heirs -= usize::from(writer.heir_since.take().is_some());
+        writer.state = state;
+    }
+
+    fn open_door(&mut self, now: Instant) {
+        while let (None, Some(&(id, alone))) = (self.sole, self.door.front()) {
+            if alone {
+                let is_empty = self.writers.len() == self.door.len();
+                if !is_empty && self.writers.get(&id).is_some_and(|writer| now < writer.since + DRAIN) {
+                    break;
+                }
+                self.sole = Some(id);
+            }
+            self.door.pop_front();
+            self.wake(id, now);
+        }
+    }
+
+    fn window(&mut self, class: PageNo) -> Option<&mut Window> {
+        let has_room = self.windows.len() < MOST_CLASSES || self.windows.contains_key(&class);
+        has_room.then(|| self.windows.entry(class).or_default())
+    }
+
+    fn seat(&mut self, id: WriterId, class: PageNo) {
+        if let Some(window) = self.window(class) {
+            window.enter();
+            self.writers.entry(id).and_modify(|writer| writer.seat = Some(class));
+        }
+    }
+
+    fn unseat(&mut self, id: WriterId, ending: Ending, now: Instant) {
+        let Some(class) = self.writers.get_mut(&id).and_then(|writer| writer.seat.take()) else { return };
+        let window = self.windows.entry(class).or_default();
+        window.learn(ending == Ending::Lost);
+        window.exit();
+        self.fill_window(class, now);
+    }
+
+    fn fill_window(&mut self, class: PageNo, now: Instant) {
+        while let Some(id) = self.windows.get_mut(&class).and_then(Window::next) {
+            self.seat(id, class);
+            self.wake(id, now);
+        }
+    }
+
+    fn pass_on(&mut self, page: PageNo, now: Instant) {
+        let Some(id) = self.intents.pass_on(page) else { return };
+        self.wake(id, now);
+        let Some(writer) = self.writers.get_mut(&id) else { return };
+        writer.intents.push(page);
+        if self.intents.has_line(page) {
+            writer.heir_since = Some(now);
+            self.heirs += 1;
+        }
+    }
+
+    /// Whether `from` is `to`, or waits for a page whose holder does, and so on.
+    fn waits_for(&self, from: WriterId, to: WriterId) -> bool {
+        let next = |id: &WriterId| match self.writers.get(id)?.state {
+            State::Waiting { at: Place::Intent { page, .. }, .. } => self.intents.holder(page),
+            _ => None,
+        };
+        std::iter::successors(Some(from), next).take(self.writers.len()).any(|id| id == to)
+    }
+}
+
+impl Writer {
+    fn has_lapsed(&self, is_sole: bool, now: Instant) -> bool {
+        let State::Running { heard } = self.state else { return false };
+        let lease = LEASE * (1 << self.losses.min(MOST_DOUBLINGS));
+        let (lease, longest) = if is_sole {
+            (lease.max(SOLE_LEASE).max(heard - self.since), LONGEST_SOLITUDE)
+        } else {
+            (lease, lease * MOST_LEASES)
+        };
+        now > heard + lease || now > self.since + longest
+    }
+}

@@ -1,0 +1,58 @@
+//! What has been seen of each table and index.
+
+use std::time::Duration;
+
+use foldhash::HashMap;
+use pagefold_format::PageNo;
+use pagefold_protocol::transaction::TreeReport;
+
+/// Below this share of claimed leaves written, a tree is one that writers only look things up in.
+const WRITTEN_SHARE: f32 = 0.05;
+const MEMORY: f32 = 64.0;
+const MOST_TREES: usize = 4096;
+
+/// Trees, by their roots.
+#[derive(Default)]
+pub struct Trees(HashMap<PageNo, Seen>);
+
+struct Seen {
+    written_share: f32,
+    report: TreeReport,
+}
+
+impl Trees {
+    /// Whether a writer that reads one of the tree's leaves may well write it. If not, it can share the leaf.
+    pub fn is_written(&self, root: PageNo) -> bool {
+        self.0.get(&root).is_none_or(|seen| seen.written_share > WRITTEN_SHARE)
+    }
+
+    pub fn claimed(&mut self, root: PageNo, was_written: bool) {
+        self.update(root, |seen| {
+            seen.written_share += (f32::from(was_written) - seen.written_share) / MEMORY
+        });
+    }
+
+    pub fn waited(&mut self, root: PageNo, time: Duration, at_gate: bool) {
+        self.update(root, |Seen { report, .. }| {
+            report.waits += 1;
+            report.waits_to_append += u64::from(at_gate);
+            report.waited += time;
+        });
+    }
+
+    pub fn lost(&mut self, root: PageNo) {
+        self.update(root, |seen| seen.report.conflicts += 1);
+    }
+
+    pub fn report(&self) -> Vec<TreeReport> {
+        self.0.values().map(|seen| seen.report).filter(|report| report.waits + report.conflicts > 0).collect()
+    }
+
+    fn update(&mut self, root: PageNo, change: impl FnOnce(&mut Seen)) {
+        if self.0.len() < MOST_TREES || self.0.contains_key(&root) {
+            let report =
+                TreeReport { root, waits: 0, waits_to_append: 0, waited: Duration::ZERO, conflicts: 0 };
+            change(self.0.entry(root).or_insert(Seen { written_share: 0.5, report }));
+        }
+    }
+}

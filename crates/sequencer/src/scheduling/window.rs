@@ -1,0 +1,72 @@
+//! Admission: how many transactions of one class may be under way.
+//!
+//! A transaction that waits for a page has read others, and loses if one of them changes meanwhile. One that
+//! waits here has read nothing and can't lose. So the window keeps the lines for pages just long enough that
+//! the busiest page is never idle, and everyone else waits outside, in order.
+
+use super::WriterId;
+use super::line::Line;
+
+const FIRST_LIMIT: f32 = 8.0;
+const HIGHEST_LIMIT: f32 = 4096.0;
+/// A class may have this many waiting for pages, or a quarter of those inside if that is more.
+const BLOCKED_ALLOWED: usize = 12;
+const LOSSES_ALLOWED: f32 = 0.035;
+/// Losses come in bursts, as when a whole line had read one page. Reacting to each would shut the window.
+const LOSS_MEMORY: f32 = 256.0;
+const STEP: f32 = 1.004;
+
+/// The window of one class.
+pub struct Window {
+    limit: f32,
+    inside: usize,
+    /// How many of those inside are waiting for a page.
+    pub blocked: usize,
+    loss_rate: f32,
+    pub line: Line,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self { limit: FIRST_LIMIT, inside: 0, blocked: 0, loss_rate: 0.0, line: Line::default() }
+    }
+}
+
+impl Window {
+    pub fn has_room(&self) -> bool {
+        self.inside < self.limit as usize
+    }
+
+    /// Whether newcomers should ask before they start. Otherwise they save the round trip.
+    pub fn is_crowded(&self) -> bool {
+        !self.line.is_empty() || 2 * self.inside >= self.limit as usize
+    }
+
+    pub fn enter(&mut self) {
+        self.inside += 1;
+    }
+
+    pub fn exit(&mut self) {
+        self.inside -= 1;
+    }
+
+    /// The next in line, if there is room.
+    pub fn next(&mut self) -> Option<WriterId> {
+        if self.has_room() { self.line.next() } else { None }
+    }
+
+    /// Adjusts the limit for an attempt that has just ended.
+    pub fn learn(&mut self, lost: bool) {
+        self.loss_rate += (f32::from(lost) - self.loss_rate) / LOSS_MEMORY;
+        if self.loss_rate > LOSSES_ALLOWED || self.blocked > BLOCKED_ALLOWED.max(self.inside / 4) {
+            self.limit /= STEP;
+        } else if self.line.is_empty() {
+            // The limit isn't what holds anyone back.
+        } else if self.blocked == 0 && self.loss_rate < LOSSES_ALLOWED / 2.0 {
+            self.limit += 0.25;
+        } else {
+            self.limit *= STEP;
+        }
+        self.limit = self.limit.clamp(1.0, HIGHEST_LIMIT);
+    }
+}

@@ -1,0 +1,67 @@
+//! Which pages are in use.
+
+use pagefold_format::{PageNo, PageSet, PageSize, Shape};
+
+/// The length of the file and the holes in it.
+#[derive(Clone, Debug, Default)]
+pub struct Space {
+    page_size: PageSize,
+    page_count: u32,
+    free: PageSet,
+}
+
+impl Space {
+    pub fn new(shape: Shape, free: PageSet) -> Self {
+        Self { page_size: shape.page_size, page_count: shape.page_count, free }
+    }
+
+    pub fn shape(&self) -> Shape {
+        Shape {
+            page_size: self.page_size,
+            page_count: self.page_count,
+            free_count: self.free.len() as u32,
+            first_free: self.free.min().map(PageNo),
+        }
+    }
+
+    pub fn page_size(&self) -> PageSize {
+        self.page_size
+    }
+
+    pub fn page_count(&self) -> u32 {
+        self.page_count
+    }
+
+    pub fn is_vacant(&self, page: u32) -> bool {
+        self.free.contains(page) || (page > self.page_count && page != self.page_size.lock_page().0)
+    }
+
+    pub fn is_used(&self, page: u32) -> bool {
+        page != 0 && page != self.page_size.lock_page().0 && !self.is_vacant(page)
+    }
+
+    /// Every page that could be allocated, lowest first.
+    pub fn vacancies(&self) -> impl Iterator<Item = u32> {
+        let beyond = (self.page_count..u32::MAX - 1).map(|page| page + 1);
+        self.free.iter().chain(beyond.filter(|page| self.is_vacant(*page)))
+    }
+
+    /// The pages above `page_count` that have content.
+    pub fn used_above(&self, page_count: u32) -> impl Iterator<Item = u32> {
+        (page_count..self.page_count).map(|page| page + 1).filter(|page| self.is_used(*page))
+    }
+
+    /// Takes and frees pages, and sets the file's length. Pages that it gains without content are free.
+    pub fn update(&mut self, allocated: &PageSet, freed: &PageSet, page_count: u32) {
+        if page_count > self.page_count {
+            self.free.insert_range(self.page_count + 1..=page_count);
+            self.free.remove(self.page_size.lock_page().0);
+        }
+        self.free |= freed;
+        self.free -= allocated;
+        if page_count < self.page_count {
+            self.free.remove_range(page_count + 1..);
+        }
+        self.page_count = page_count;
+    }
+}

@@ -1,0 +1,149 @@
+//! Turning a commit as it arrives into whole pages that the sequencer can judge. This needs no lock: all of it
+//! is about the commit's own snapshot.
+
+use std::sync::Arc;
+
+use pagefold_format::{Checksum, PageNo, PageSet};
+use pagefold_history::{Pressure, Staged, Stored};
+use pagefold_protocol::Refusal;
+use pagefold_protocol::transaction::{Answer, BATCH_BYTES, BATCH_PAGES, Commit};
+use pagefold_sequencer::{Proposal, Request, Rewrite};
+
+use super::turns::{Errand, InMemory, Waiter};
+use super::{Owner, behind};
+use crate::reply::{Caller, Reply};
+
+/// A commit with more stale pages than this isn't worth the reading. It will lose.
+const MOST_TO_RECONCILE: usize = 64;
+
+/// What a commit refers to and doesn't carry.
+#[derive(Default)]
+struct Context {
+    /// The snapshot's version of each of [`replaced`].
+    bases: Vec<Option<Stored>>,
+    staged: Option<Staged>,
+}
+
+impl Owner {
+    pub(super) fn commit(self: &Arc<Self>, caller: Caller, commit: Commit, reply: Reply) {
+        let (epoch, snapshot) = (self.history.epoch(), commit.footprint.snapshot);
+        if commit.epoch > epoch || snapshot > self.history.head().version {
+            return reply.refuse(behind());
+        }
+        if commit.epoch < epoch {
+            return reply.answer(Answer::NotSaved(epoch));
+        }
+        if let Err(complaint) = check_size(&commit) {
+            return reply.refuse(Refusal::Invalid(complaint.into()));
+        }
+        let pause = match self.history.pressure() {
+            Pressure::None => None,
+            Pressure::Slow(pause) => Some(pause),
+            Pressure::Refuse => {
+                let reason = "commits are refused until the pack store takes the log; see `pagefold status`";
+                return reply.refuse(Refusal::Unavailable(reason.into()));
+            }
+        };
+        if (commit.batches, pause) == (0, None)
+            && let Some(bases) = replaced(&commit).map(|page| self.history.cached(page, snapshot)).collect()
+        {
+            return self.propose(caller, commit, Context { bases, ..Context::default() }, reply);
+        }
+        let owner = self.clone();
+        tokio::spawn(async move {
+            if let Some(pause) = pause {
+                tokio::time::sleep(pause).await;
+            }
+            match owner.load(caller, &commit).await {
+                Ok(Some(context)) => owner.propose(caller, commit, context, reply),
+                Ok(None) => reply.answer(Answer::NotSaved(epoch)),
+                Err(refusal) => reply.refuse(refusal),
+            }
+        });
+    }
+
+    /// Does the I/O that a commit needs. `None` if its staged pages are not here.
+    async fn load(&self, caller: Caller, commit: &Commit) -> Result<Option<Context>, Refusal> {
+        let mut context = Context::default();
+        if commit.batches > 0 {
+            let Some(staged) = self.finish_upload(caller, commit).await? else { return Ok(None) };
+            context.staged = Some(staged);
+        }
+        let (snapshot, reads) = (commit.footprint.snapshot, &commit.footprint.reads);
+        let read = async |pages: Vec<PageNo>, version| {
+            self.history.read_many(&pages, version).await.map_err(|error| self.failed(error))
+        };
+        context.bases = read(replaced(commit).collect(), snapshot).await?;
+        // Validation does no I/O, so what it will compare is brought into memory first.
+        let stale = self.state.lock().sequencer.ledger().stale(snapshot, reads, &InMemory(&self.history));
+        if stale.len() <= MOST_TO_RECONCILE {
+            for version in [snapshot, self.history.head().version] {
+                read(stale.clone(), version).await?;
+            }
+        }
+        Ok(Some(context))
+    }
+
+    fn propose(self: &Arc<Self>, caller: Caller, commit: Commit, context: Context, reply: Reply) {
+        let (id, seen) = (commit.id, commit.seen);
+        let Context { bases, staged } = context;
+        match proposal(commit, bases, staged.as_ref()) {
+            Ok(proposal) => {
+                let waiter = Waiter { reply, seen, errand: Errand::Commit { id, staged } };
+                self.submit(caller, Request::Commit(proposal.into()), waiter);
+            }
+            Err(complaint) => reply.refuse(Refusal::Invalid(format!("the commit is malformed: {complaint}"))),
+        }
+    }
+}
+
+fn check_size(Commit { footprint, writes, batches, .. }: &Commit) -> Result<(), &'static str> {
+    let pages = writes.len() as u64 + if *batches == 0 { footprint.freed.len() } else { 0 };
+    let bytes: usize = writes.iter().map(|(_, delta)| delta.as_bytes().len()).sum();
+    if pages > BATCH_PAGES || bytes > BATCH_BYTES {
+        Err("the commit is too large to be sent whole")
+    } else {
+        Ok(())
+    }
+}
+
+/// The pages that a commit rewrites and then those that it frees, apart from what it has staged.
+fn replaced(Commit { footprint, writes, batches, .. }: &Commit) -> impl Iterator<Item = PageNo> {
+    let rewritten = writes.iter().map(|(page, _)| *page).filter(|page| !footprint.allocated.contains(page.0));
+    rewritten.chain((*batches == 0).then_some(&footprint.freed).into_iter().flatten().map(PageNo))
+}
+
+fn proposal(
+    commit: Commit,
+    bases: Vec<Option<Stored>>,
+    staged: Option<&Staged>,
+) -> Result<Proposal, &'static str> {
+    let Commit { footprint, writes: deltas, .. } = commit;
+    let mut bases = bases.into_iter().map(|base| base.map(|stored| stored.page));
+    let mut next_base = || bases.next().flatten().ok_or("it changes a page that has no content");
+    let mut writes = Vec::with_capacity(deltas.len());
+    for (number, delta) in deltas {
+        let before = (!footprint.allocated.contains(number.0)).then(&mut next_base).transpose()?;
+        let after =
+            before.as_ref().map_or_else(|| delta.expand(footprint.page_size), |before| delta.apply(before));
+        writes.push(Rewrite {
+            number,
+            before,
+            after: after.map_err(|_| "a delta doesn't fit its page")?,
+            delta,
+        });
+    }
+    let Some(staged) = staged else {
+        let mut checksum_change = Checksum::default();
+        for page in &footprint.freed {
+            checksum_change.toggle(PageNo(page), &next_base()?);
+        }
+        return Ok(Proposal { footprint, writes, staged: PageSet::new(), checksum_change });
+    };
+    // Pages that are cut off the end are not staged as freed. The new length says so.
+    if !staged.freed().iter().eq(footprint.freed.range(..=footprint.page_count)) {
+        return Err("it frees other pages than it has staged");
+    }
+    let (checksum_change, staged) = (staged.checksum_change(), staged.pages() - staged.freed());
+    Ok(Proposal { footprint, writes, staged, checksum_change })
+}
