@@ -50,7 +50,7 @@ fn log_path(record: &Path, client: u32) -> PathBuf {
 pub fn main(orders: &str) -> Result<()> {
     let orders: Orders = serde_json::from_str(orders)?;
     let database = DATABASES.get(orders.database).context("no such database")?;
-    pagefold::load(&orders.extension).context("cannot load the extension")?;
+    pagefold_sqlite::load(&orders.extension).context("cannot load the extension")?;
     let recorder = Recorder::create(&orders.record, &format!("client-{}", orders.client))?;
     let mut session =
         Session::new(orders.client, database.name, recorder, log_path(&orders.record, orders.client))?;
