@@ -44,6 +44,7 @@ pub struct Node {
     pub role: String,
     pub pid: Option<u32>,
     pub data: PathBuf,
+    pub address: Option<String>,
 }
 
 impl Node {
@@ -157,7 +158,7 @@ impl Cluster {
 
     pub fn supervisor(&self) -> Node {
         let pid = self.supervisor.as_ref().map(Child::id);
-        Node { name: "supervisor".into(), role: "supervisor".into(), pid, data: self.data() }
+        Node { name: "supervisor".into(), role: "supervisor".into(), pid, data: self.data(), address: None }
     }
 
     /// The nodes that are running.
@@ -165,6 +166,13 @@ impl Cluster {
         let listed = fs::read(self.data().join("nodes.json")).unwrap_or_default();
         let nodes: Vec<Node> = serde_json::from_slice(&listed).unwrap_or_default();
         nodes.into_iter().filter(Node::is_alive).collect()
+    }
+
+    /// The address of a database's owner.
+    pub fn owner(&self, database: &str) -> Option<String> {
+        let info: serde_json::Value =
+            serde_json::from_str(&self.command(&["info", database, "--json"]).ok()?).ok()?;
+        Some(info["owner"].as_str()?.into())
     }
 
     pub fn data(&self) -> PathBuf {

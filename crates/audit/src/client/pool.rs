@@ -118,6 +118,7 @@ impl Pool {
             role: "client".into(),
             pid: Some(worker.process.id()),
             data: Default::default(),
+            address: None,
         };
         self.workers.iter().map(node).collect()
     }

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
+use crate::client::DATABASES;
 use crate::client::pool::Pool;
 use crate::cluster::{Cluster, Node, PATIENCE, run, wait_until};
 use crate::record::{Mark, now};
@@ -78,6 +79,11 @@ impl Injector {
         });
         ensure!(found, "the cluster has no {target:?}");
         rng.shuffle(&mut nodes);
+        if target == Target::Server {
+            // Losing a server that owns nothing would prove little.
+            let owner = self.cluster.owner(DATABASES[rng.usize(..DATABASES.len())].name);
+            nodes.sort_by_key(|node| node.address != owner);
+        }
         nodes.truncate(match target {
             Target::AllServers | Target::AllEtcd | Target::AllOsds | Target::Everything => nodes.len(),
             Target::EtcdMajority => nodes.len() - 1,
