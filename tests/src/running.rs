@@ -25,7 +25,7 @@ pub struct Pagefold {
     arguments: Vec<String>,
     child: Option<Child>,
     folder: TempDir,
-    _ports: Ports,
+    ports: Ports,
 }
 
 impl Pagefold {
@@ -49,7 +49,7 @@ impl Pagefold {
     fn launch(arguments: &[&str], ports: Ports) -> Self {
         let folder = tempfile::Builder::new().prefix("pagefold-test-").tempdir().unwrap();
         let arguments = arguments.iter().map(ToString::to_string).collect();
-        let mut this = Self { url: String::new(), arguments, child: None, folder, _ports: ports };
+        let mut this = Self { url: String::new(), arguments, child: None, folder, ports };
         this.start();
         this
     }
@@ -102,6 +102,11 @@ impl Pagefold {
     /// The entries of a cluster's `nodes.json`.
     pub fn nodes(&self) -> Vec<serde_json::Value> {
         serde_json::from_slice(&fs::read(self.data().join("nodes.json")).unwrap()).unwrap()
+    }
+
+    /// The first port that it listens on.
+    pub fn port(&self) -> u16 {
+        self.ports.first
     }
 
     /// Its `--data` folder.

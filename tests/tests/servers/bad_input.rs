@@ -1,0 +1,88 @@
+//! Peers that are not what they should be.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::thread;
+use std::time::Duration;
+
+use pagefold_client::{Admin, Client, Error, Settings};
+use pagefold_protocol::admin::Cluster;
+use pagefold_protocol::{Request, frame};
+use pagefold_tests::{Pagefold, Ports, Sql};
+
+use crate::admin;
+
+fn impatient(url: &str) -> Admin {
+    Admin::new(Client::new(Settings { timeout: Duration::from_secs(2), ..Settings::new(url) }).unwrap())
+}
+
+#[test]
+fn a_bad_message_closes_its_connection_and_nothing_else() {
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    db.run("CREATE TABLE t(x); BEGIN; INSERT INTO t VALUES (1)");
+    let greeted = |rest: &[u8]| [&frame::GREETING, rest].concat();
+    let bad_name = frame::encode(1, &(3u8, 0u8, "no spaces", true)).unwrap();
+    for bad in [
+        b"GET / HTTP/1.1\r\n\r\n".to_vec(),
+        b"pagefold\xff".to_vec(),
+        greeted(&[0xff; 8]),
+        greeted(&[3, 0, 0, 0, 1, 0, 0, 0, 99, 99, 99]),
+        greeted(&bad_name),
+    ] {
+        let mut socket = TcpStream::connect(("127.0.0.1", pagefold.port())).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+        socket.write_all(&bad).unwrap();
+        let mut answer = Vec::new();
+        socket.read_to_end(&mut answer).unwrap();
+        assert_eq!(answer, frame::GREETING);
+    }
+    db.run("COMMIT");
+}
+
+#[test]
+fn a_client_that_never_reads_is_disconnected() {
+    let pagefold = Pagefold::serve();
+    for number in 0..20 {
+        pagefold.open(&format!("{number:0200}"));
+    }
+    let mut socket = TcpStream::connect(("127.0.0.1", pagefold.port())).unwrap();
+    socket.write_all(&frame::GREETING).unwrap();
+    let requests = frame::encode(1, &<Request>::Cluster(Cluster::List { after: None })).unwrap().repeat(100);
+    assert!((0..100_000).any(|_| socket.write_all(&requests).is_err()));
+    assert_eq!(admin(&pagefold.url).list().unwrap().len(), 20);
+}
+
+#[test]
+fn a_server_that_is_absent_silent_or_a_stranger_gives_an_error_that_says_so() {
+    let absent = Ports::claim();
+    let [silent, stranger] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let cases = [
+        (format!("127.0.0.1:{}", absent.first), "cannot connect"),
+        (silent.local_addr().unwrap().to_string(), "answer"),
+        (stranger.local_addr().unwrap().to_string(), "not Pagefold"),
+    ];
+    thread::spawn(move || {
+        let mut kept = Vec::new();
+        for mut socket in stranger.incoming().map_while(Result::ok) {
+            let _ = socket.write_all(b"HTTP/1.1 400 Bad Request\r\n\r\n");
+            kept.push(socket);
+        }
+    });
+    for (address, reason) in cases {
+        let error = impatient(&address).list().unwrap_err();
+        assert!(matches!(&error, Error::Unavailable(why) if why.contains(reason)), "{error}");
+    }
+}
+
+#[test]
+fn a_name_that_is_dropped_and_made_again_serves_no_old_page() {
+    let pagefold = Pagefold::serve();
+    let old = pagefold.open("shop");
+    old.run("CREATE TABLE t(x); INSERT INTO t VALUES ('old')");
+    pagefold.command(&["drop", "shop"]);
+    let elsewhere = pagefold_tests::connect(&crate::uri("shop", &format!("{}/", pagefold.url))).unwrap();
+    elsewhere.run("CREATE TABLE t(x); INSERT INTO t VALUES ('new')");
+    assert_eq!(pagefold.open("shop").text("SELECT x FROM t"), "new");
+    assert!(old.execute("INSERT INTO t VALUES ('lost')", []).is_err());
+}

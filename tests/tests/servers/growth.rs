@@ -1,0 +1,69 @@
+//! A cluster that grows, and ownership that follows load.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread;
+
+use pagefold_tests::{Pagefold, Sql, connect};
+
+use crate::failover::Cluster;
+use crate::rack::Rack;
+use crate::{admin, eventually, uri};
+
+/// The client URLs of a cluster's etcd members, group by group.
+fn etcd(cluster: &Cluster) -> String {
+    let members = cluster.pagefold.nodes().into_iter().filter(|node| node["role"] == "etcd");
+    members.map(|node| format!("http://{}", node["address"].as_str().unwrap())).collect::<Vec<_>>().join(",")
+}
+
+#[test]
+fn a_server_and_a_group_can_be_added_while_running() {
+    let cluster = Cluster::with(&["--servers", "1"]);
+    let old = cluster.pagefold.open("old");
+    old.run("CREATE TABLE t(x)");
+
+    // Another cluster, whose servers have been given no databases, lends its etcd group.
+    let lender = Cluster::with(&["--servers", "1", "--groups", "2"]);
+    let spare = etcd(&lender).splitn(4, ',').last().unwrap().to_owned();
+    let packs = cluster.packs.path().to_str().unwrap();
+    let mut added = Pagefold::serve_with(&["--etcd", &etcd(&cluster), "--etcd", &spare, "--packs", packs]);
+
+    let (admin, mut places, mut names) = (admin(&cluster.pagefold.url), BTreeSet::new(), Vec::new());
+    eventually("both servers had databases in both groups", || {
+        let name = format!("new{}", names.len());
+        cluster.pagefold.open(&name).run("CREATE TABLE t(x); INSERT INTO t VALUES (1)");
+        let info = admin.info(&name).unwrap();
+        places.insert((info.owner, info.listing.group));
+        names.push(name);
+        places.len() == 4
+    });
+    added.stop();
+    for name in names {
+        assert_eq!(cluster.pagefold.open(&name).number("SELECT count(*) FROM t"), 1);
+    }
+    old.run("INSERT INTO t VALUES (1)");
+}
+
+#[test]
+fn busy_databases_on_one_server_spread_out_with_no_failed_transaction() {
+    let rack = Rack::of(2);
+    let names = (0..).map(|number| format!("shop{number}")).filter(|name| {
+        connect(&uri(name, rack.address(0))).unwrap().run("CREATE TABLE t(x)");
+        rack.owner(name) == 0
+    });
+    let (names, done): (Vec<_>, _) = (names.take(6).collect(), AtomicBool::new(false));
+    let (url, owners) = (rack.address(0), admin(rack.address(0)));
+    thread::scope(|scope| {
+        let _stop = crate::ledger::Stop(&done);
+        for name in &names {
+            scope.spawn(|| {
+                let db = connect(&uri(name, url)).unwrap();
+                for count in (0..).take_while(|_| !done.load(SeqCst)) {
+                    (0..20).for_each(|_| assert_eq!(db.number("SELECT count(*) FROM t"), count));
+                    db.run("INSERT INTO t VALUES (1)");
+                }
+            });
+        }
+        eventually("a database moved", || names.iter().any(|name| owners.info(name).unwrap().owner != url));
+    });
+}

@@ -1,0 +1,33 @@
+//! Many page servers: what clients see while they fail, leave and join.
+
+mod bad_input;
+mod cut_off;
+mod failover;
+mod growth;
+mod ledger;
+mod lost_answers;
+mod rack;
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use pagefold_client::{Admin, Client, Settings};
+
+fn admin(url: &str) -> Admin {
+    Admin::new(Client::new(Settings::new(url)).unwrap())
+}
+
+/// A URI for a database. Connections with different `servers` share no socket, route or cache.
+fn uri(name: &str, servers: &str) -> String {
+    format!("file:{name}?vfs=pagefold&url={servers}")
+}
+
+/// Waits for something that should happen, for long enough that a loaded machine does not matter.
+#[track_caller]
+fn eventually(what: &str, mut happened: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !happened() {
+        assert!(Instant::now() < deadline, "it never happened that {what}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
