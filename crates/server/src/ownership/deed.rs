@@ -109,8 +109,6 @@ impl Node {
         if self.owner(database).is_some_and(|owner| owner.deed() == &old && !owner.lease().is_lost()) {
             return Ok(true);
         }
-        // Only a stopped owner is sure not to have a newer version than the one remembered.
-        let remembered = self.evict(database);
         let (lease, key) = (group.leases.take().await?, Deed::key(group, database));
         lease.note_use();
         let deed =
@@ -118,6 +116,8 @@ impl Node {
         if !key.swap(Some(&old), Some(&deed)).await? {
             return Ok(false);
         }
+        // Not before the swap: `old` may have been read just before another claim of ours succeeded.
+        let remembered = self.evict(database);
         let history = self.archive.take_over(database).await.map_err(refusal::of)?;
         let (head, epoch) = (history.head().version, history.epoch());
         let free = history.free_pages(head).await.inspect_err(|_| history.close()).map_err(refusal::of)?;
