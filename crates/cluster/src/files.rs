@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 
@@ -53,9 +54,20 @@ pub fn remove(path: &Path) -> Result<()> {
 pub fn lock(folder: &Path) -> Result<File> {
     let file =
         File::create(folder.join("lock")).with_context(|| format!("cannot write in {}", folder.display()))?;
-    file.try_lock()
+    once_released(|| file.try_lock())
         .map_err(|_| anyhow!("a cluster is already running in {}; stop it first", folder.display()))?;
     Ok(file)
+}
+
+/// Tries for a few seconds to take a lock or a port, which a process that was just killed may still hold.
+pub fn once_released<T, E>(take: impl Fn() -> Result<T, E>) -> Result<T, E> {
+    for _ in 0..60 {
+        if let Ok(taken) = take() {
+            return Ok(taken);
+        }
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    take()
 }
 
 fn sync_folder_of(path: &Path) -> io::Result<()> {

@@ -7,6 +7,8 @@
 //! A supervisor is more than a restarter: any replica that it starts may have an old or empty
 //! disk, and neither etcd nor Ceph is safe from that alone. The `rejoin` module has the rule.
 
+mod ceph;
+mod config;
 mod etcd;
 mod files;
 mod local;

@@ -3,14 +3,17 @@
 use std::fs;
 use std::io::ErrorKind;
 use std::net::TcpListener;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use uuid::Uuid;
 
 use crate::files;
 use crate::plan::{Machine, NodePlan, Plan, Role, VOTERS};
-use crate::process::find_programs;
+use crate::process::{find_programs, has_ceph};
 
 const HOST: &str = "127.0.0.1";
 
@@ -56,7 +59,7 @@ impl Local {
         plan.advertise_offset = self.advertise_offset;
         self.grow(&mut plan)?;
         find_programs(&plan, 0)?;
-        check_ports(&plan)?;
+        files::once_released(|| check_ports(&plan))?;
         files::replace(&saved, &serde_json::to_vec_pretty(&plan)?)?;
         Ok(plan)
     }
@@ -70,21 +73,38 @@ impl Local {
             nodes: Vec::new(),
             own_etcd: self.etcd.clone(),
             own_packs: self.packs()?,
-            advertise_offset: 0,
+            advertise_offset: 0, _claim: None,
         };
         for server in 0..self.servers {
             self.add(&mut plan, format!("server{server}"), Role::Server)?;
         }
         plan.machines[0].port = self.next_port(&plan, 1)?;
-        plan.own_packs.get_or_insert_with(|| "packs".into());
+        if plan.own_packs.is_none() && !has_ceph() {
+            tracing::warn!("Ceph is not installed, so this cluster keeps one copy of its packs, in a folder");
+            plan.own_packs = Some("packs".into());
+        }
+        if plan.own_packs.is_none() {
+            for (role, count) in
+                [(Role::Mon, VOTERS), (Role::Mgr, 1), (Role::Osd, VOTERS), (Role::Gateway, 1)]
+            {
+                for number in 0..count {
+                    self.add(&mut plan, format!("{}{number}", role.name()), role)?;
+                }
+            }
+        }
         Ok(plan)
     }
 
-    /// Tries whole blocks of ports, below those that the kernel gives to outgoing connections.
+    /// Tries whole blocks of ports, on both sides of those that the kernel gives to outgoing connections.
     fn found_anywhere(&self) -> Result<Plan> {
-        for _ in 0..100 {
-            let local = Self { port: fastrand::u16(100..250) * 128, ..self.clone() };
-            let mut plan = local.found()?;
+        let mut blocks: Vec<u16> = (7680..11_900).step_by(128).chain((61_056..65_300).step_by(128)).collect();
+        fastrand::shuffle(&mut blocks);
+        for port in blocks {
+            let Ok(claim) = UnixListener::bind_addr(&SocketAddr::from_abstract_name(format!("pagefold-{port}"))?) else {
+                continue;
+            };
+            let local = Self { port, ..self.clone() };
+            let mut plan = Plan { _claim: Some(Arc::new(claim)), ..local.found()? };
             local.grow(&mut plan)?;
             if check_ports(&plan).is_ok() {
                 return Ok(plan);

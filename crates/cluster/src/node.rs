@@ -13,9 +13,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::plan::{Machine, NodePlan, Plan, Role};
 use crate::rejoin::{self, Admission, Position, Standing};
-use crate::{etcd, files, process, report, server};
+use crate::{ceph, etcd, files, process, report, server};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PROOF_LIMIT: Duration = Duration::from_secs(3);
 const RESTART_DELAY: Duration = Duration::from_millis(500);
 const LONGEST_DELAY: Duration = Duration::from_secs(4);
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(30);
@@ -24,8 +24,8 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(30);
 #[async_trait]
 pub trait Service: Send + Sync {
     /// Readies the node's folder and gives its command, or says what it must wait for.
-    /// `failed` means that its last start came to nothing.
-    async fn prepare(&self, node: &Node, failed: bool) -> Result<Command>;
+    /// `failures` counts the starts in a row that came to nothing.
+    async fn prepare(&self, node: &Node, failures: u32) -> Result<Command>;
 
     /// Succeeds if the running node answers and has caught up. Changes nothing.
     async fn check(&self, node: &Node) -> Result<()>;
@@ -73,6 +73,10 @@ impl Node {
         let service: Box<dyn Service> = match me.role {
             Role::Server => Box::new(server::Server { pagefold }),
             Role::Etcd { .. } => Box::new(etcd::Member),
+            Role::Mon => Box::new(ceph::Monitor),
+            Role::Mgr => Box::new(ceph::Manager),
+            Role::Osd => Box::new(ceph::Osd),
+            Role::Gateway => Box::new(ceph::Gateway),
         };
         Self { plan, me, state: watch::Sender::default(), service }
     }
@@ -111,6 +115,7 @@ impl Node {
         let waiting = state.waiting.unwrap_or_else(|| "it is about to be started".into());
         match (state.alive, state.settled) {
             (false, _) => Some(format!("is down: {waiting}")),
+            _ if state.pid.is_some_and(process::is_paused) => Some("is paused".into()),
             (true, false) => Some(format!("is catching up: {waiting}")),
             (true, true) => self.service.check(self).await.err().map(|why| format!("is not well: {why:#}")),
         }
@@ -139,16 +144,32 @@ impl Node {
         if self.founded_mark().exists() { Ok(()) } else { files::replace(&self.founded_mark(), b"") }
     }
 
+    /// Whether an operator has said that the node must start now, whatever may be lost.
+    pub fn is_overridden(&self) -> bool {
+        self.override_mark().exists()
+    }
+
+    /// Made by an operator, and good for one start.
+    pub fn override_mark(&self) -> PathBuf {
+        self.folder().with_extension("override")
+    }
+
     fn founded_mark(&self) -> PathBuf {
         self.folder().with_extension("founded")
     }
 
     async fn decide<F: Future<Output = Result<()>>>(&self, covered: impl Fn() -> F) -> Result<Admission> {
-        let others = join_all(self.plan.peers(&self.me).map(|peer| report::standing(&self.plan, peer))).await;
-        let one_is_down = others.iter().flatten().any(|other| !other.running);
-        if !one_is_down && covered().await.is_ok() {
+        if self.is_overridden() {
+            return Ok(Admission::Needed);
+        }
+        let peers = || self.plan.peers(&self.me);
+        let settled = join_all(peers().map(|peer| report::is_settled(&self.plan, peer))).await;
+        // After a restart of everything, nobody can give the proof, and asking would only cost time.
+        let worth_asking = settled.into_iter().any(|settled| settled.unwrap_or(true));
+        if worth_asking && let Ok(Ok(())) = timeout(PROOF_LIMIT, covered()).await {
             return Ok(Admission::Covered);
         }
+        let others = join_all(peers().map(|peer| report::standing(&self.plan, peer))).await;
         let others: Vec<Standing> = (others.into_iter().collect::<Result<_>>())
             .context("its disk may be old and its group has no majority, so all three must be present")?;
         rejoin::admit(&self.standing().await?, [&others[0], &others[1]])
@@ -157,10 +178,10 @@ impl Node {
     async fn keep_running(&self, slot: &mut Option<Child>) {
         let mut failures = 0;
         loop {
-            let child = slot.insert(self.start(failures > 0).await);
+            let child = slot.insert(self.start(failures).await);
             let (ending, gave_up) = tokio::select! {
                 status = child.wait() => match status {
-                    Ok(status) => (status.to_string(), status.code().is_some()),
+                    Ok(status) => (status.to_string(), process::gave_up(status)),
                     Err(error) => (error.to_string(), true),
                 },
                 () = self.attend() => ("it did not catch up in time".into(), true),
@@ -174,10 +195,10 @@ impl Node {
         }
     }
 
-    async fn start(&self, failed: bool) -> Child {
+    async fn start(&self, failures: u32) -> Child {
         let began = Instant::now();
         loop {
-            match self.try_start(failed).await {
+            match self.try_start(failures).await {
                 Ok(child) => {
                     let pid = child.id();
                     self.state.send_replace(State { pid, alive: true, admitted: true, ..State::default() });
@@ -186,16 +207,17 @@ impl Node {
                 Err(why) => {
                     self.went_down();
                     self.wait_for(format!("{why:#}"));
-                    sleep(backoff(began)).await;
+                    sleep(self.backoff(began)).await;
                 }
             }
         }
     }
 
-    async fn try_start(&self, failed: bool) -> Result<Child> {
+    async fn try_start(&self, failures: u32) -> Result<Child> {
         files::create_folder(&self.folder())?;
         process::trim_log(&self.log());
-        let mut command = self.service.prepare(self, failed).await?;
+        let mut command = self.service.prepare(self, failures).await?;
+        files::remove(&self.override_mark())?;
         command.current_dir(&self.machine().data).stderr(process::log_to(&self.log()));
         command.spawn().context("it cannot be started")
     }
@@ -206,7 +228,7 @@ impl Node {
         let settle = async {
             while let Err(why) = self.service.settle(self).await {
                 self.wait_for(format!("{why:#}"));
-                sleep(backoff(began)).await;
+                sleep(self.backoff(began)).await;
             }
         };
         if timeout(self.service.patience(), settle).await.is_ok() {
@@ -226,9 +248,10 @@ impl Node {
     fn wait_for(&self, why: String) {
         self.state.send_modify(|state| state.waiting = Some(why));
     }
-}
 
-/// The longer we have waited, the less often we look.
-fn backoff(began: Instant) -> Duration {
-    (began.elapsed() / 20).clamp(POLL_INTERVAL, LONGEST_DELAY / 2)
+    /// The longer we have waited, the less often we look. A look at Ceph costs a process or two.
+    fn backoff(&self, began: Instant) -> Duration {
+        let shortest = if matches!(self.me.role, Role::Server | Role::Etcd { .. }) { 100 } else { 500 };
+        (began.elapsed() / 20).clamp(Duration::from_millis(shortest), LONGEST_DELAY / 2)
+    }
 }

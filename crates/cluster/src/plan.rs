@@ -1,9 +1,13 @@
 //! Which node runs where.
 
+use std::os::unix::net::UnixListener;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
+
+use crate::ceph;
 
 /// How many members vote in an etcd group, or among Ceph's monitors.
 pub const VOTERS: usize = 3;
@@ -21,6 +25,9 @@ pub struct Plan {
     pub(crate) own_packs: Option<String>,
     /// Added to a server's port in the address that clients are told.
     pub(crate) advertise_offset: u16,
+    /// Keeps other clusters that choose their own ports away from ours, while nothing listens on them.
+    #[serde(skip)]
+    pub(crate) _claim: Option<Arc<UnixListener>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,6 +54,10 @@ pub struct NodePlan {
 pub enum Role {
     Server,
     Etcd { group: usize },
+    Mon,
+    Mgr,
+    Osd,
+    Gateway,
 }
 
 impl Role {
@@ -54,14 +65,20 @@ impl Role {
         match self {
             Self::Server => "server",
             Self::Etcd { .. } => "etcd",
+            Self::Mon => "mon",
+            Self::Mgr => "mgr",
+            Self::Osd => "osd",
+            Self::Gateway => "gateway",
         }
     }
 
     /// How many ports in a row it needs.
     pub fn ports(self) -> u16 {
         match self {
-            Self::Server => 1,
-            Self::Etcd { .. } => 2,
+            Self::Server | Self::Mon | Self::Gateway => 1,
+            Self::Etcd { .. } | Self::Mgr => 2,
+            // Four, and as many again to move to when it is wrongly marked down.
+            Self::Osd => 8,
         }
     }
 }
@@ -79,9 +96,22 @@ impl Plan {
         self.own_etcd.iter().cloned().chain(ours.take_while(|urls| !urls.is_empty())).collect()
     }
 
-    /// Where packs go, as [`pagefold_store::Objects::open`] takes it.
-    pub fn packs(&self, _machine: usize) -> String {
-        self.own_packs.clone().unwrap_or_default()
+    /// Where a machine's servers put packs, as [`pagefold_store::Objects::open`] takes it.
+    pub fn packs(&self, machine: &str) -> Option<String> {
+        let index = self.machines.iter().position(|it| it.name == machine)?;
+        match &self.own_packs {
+            Some(bucket) if bucket.contains("://") => Some(bucket.clone()),
+            Some(folder) => Some(self.machines[index].data.join(folder).display().to_string()),
+            None => self
+                .with_role(Role::Gateway)
+                .find(|it| it.machine == index)
+                .map(|it| ceph::bucket_url(self, it)),
+        }
+    }
+
+    /// Where a machine's supervisor answers, as [`crate::survey`] takes it.
+    pub fn supervisor(&self, machine: &str) -> Option<String> {
+        self.machines.iter().find(|it| it.name == machine).map(Machine::address)
     }
 
     pub(crate) fn with_role(&self, role: Role) -> impl Iterator<Item = &NodePlan> {

@@ -2,11 +2,12 @@
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
-use std::process::Stdio;
+use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use tokio::time::timeout;
@@ -17,21 +18,33 @@ const LOG_BYTES: u64 = 32 << 20;
 
 /// Checks that the programs for one machine's nodes are installed.
 pub fn find_programs(plan: &Plan, machine: usize) -> Result<()> {
-    let nodes = plan.nodes.iter().filter(|node| node.machine == machine);
-    for (program, package) in nodes.filter_map(|node| program(node.role)).chain([("setpriv", "util-linux")]) {
-        which::which(program).ok().with_context(|| {
-            format!("{program} is not installed; on Debian, run: sudo apt-get install {package}")
-        })?;
+    let roles = plan.nodes.iter().filter(|node| node.machine == machine).map(|node| node.role);
+    for (program, remedy) in roles.filter_map(program).chain([("setpriv", "util-linux")]) {
+        ensure!(
+            which::which(program).is_ok(),
+            "{program} is not installed; on Debian, run: sudo apt-get install {remedy}"
+        );
     }
     Ok(())
 }
 
-/// The program that a role runs, and its Debian package.
+/// The program that a role runs, and the Debian packages that bring it.
 fn program(role: Role) -> Option<(&'static str, &'static str)> {
+    const CEPH: &str = "ceph-mon ceph-mgr ceph-osd radosgw";
     match role {
         Role::Server => None,
         Role::Etcd { .. } => Some(("etcd", "etcd-server")),
+        Role::Mon => Some(("ceph-mon", CEPH)),
+        Role::Mgr => Some(("ceph-mgr", CEPH)),
+        Role::Osd => Some(("ceph-osd", CEPH)),
+        Role::Gateway => Some(("radosgw", CEPH)),
     }
+}
+
+/// Whether this machine could run all of Ceph.
+pub fn has_ceph() -> bool {
+    let programs = [Role::Mon, Role::Mgr, Role::Osd, Role::Gateway].into_iter().filter_map(program);
+    programs.map(|(program, _)| which::which(program)).all(|found| found.is_ok())
 }
 
 /// A command whose process dies with the thread that starts it, even if that is killed outright.
@@ -42,6 +55,26 @@ pub fn command(program: impl AsRef<OsStr>) -> Command {
     // Ctrl-C then reaches only the supervisor, which stops the nodes in order.
     command.process_group(0);
     command
+}
+
+/// Runs a tool to its end and returns what it printed. If it fails, the error is its last words.
+pub async fn output(command: &mut Command, limit: Duration) -> Result<Vec<u8>> {
+    let output = timeout(limit, command.output()).await.ok().context("no answer in time")??;
+    if !output.status.success() {
+        let words = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
+        bail!("{}", words.trim().lines().last().unwrap_or("it gave no reason"));
+    }
+    Ok(output.stdout)
+}
+
+/// Whether a process has been stopped by a signal.
+pub fn is_paused(pid: u32) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| status.contains("\nState:\tT"))
+}
+
+/// Whether a process ended by its own doing, as by an error or a failed assertion.
+pub fn gave_up(status: ExitStatus) -> bool {
+    ![Signal::KILL, Signal::TERM, Signal::INT].iter().any(|signal| status.signal() == Some(signal.as_raw()))
 }
 
 /// Asks a process to stop, and kills it if it has not after a time.

@@ -21,12 +21,15 @@ use crate::rejoin::Standing;
 
 const LINE_BYTES: u64 = 4 << 20;
 const MAX_CALLERS: usize = 64;
-const STANDING_LIMIT: Duration = Duration::from_secs(3);
+const SETTLED_LIMIT: Duration = Duration::from_secs(1);
+const STANDING_LIMIT: Duration = Duration::from_secs(10);
 const MACHINE_LIMIT: Duration = Duration::from_secs(12);
 const CLUSTER_LIMIT: Duration = Duration::from_secs(15);
 
 #[derive(Serialize, Deserialize)]
 enum Question {
+    /// Answered with whether the node has caught up since it started.
+    Settled { node: String },
     /// Answered with a [`Standing`].
     Standing { cluster: Uuid, node: String },
     /// Answered with the [`Health`] of the supervisor's own nodes.
@@ -67,6 +70,12 @@ pub async fn standing(plan: &Plan, voter: &NodePlan) -> Result<Standing> {
         .with_context(|| format!("there is no word of {}", voter.name))
 }
 
+/// Asks a node's supervisor whether it has caught up since it started.
+pub async fn is_settled(plan: &Plan, node: &NodePlan) -> Result<bool> {
+    ask(&plan.machines[node.machine].address(), &Question::Settled { node: node.name.clone() }, SETTLED_LIMIT)
+        .await
+}
+
 /// Answers questions for ever.
 pub async fn answer_all(listener: TcpListener, plan: Arc<Plan>, nodes: Arc<[Node]>) {
     let mut callers = JoinSet::new();
@@ -85,6 +94,10 @@ pub async fn answer_all(listener: TcpListener, plan: Arc<Plan>, nodes: Arc<[Node
 
 async fn answer(mut socket: TcpStream, plan: &Plan, nodes: &[Node]) -> Result<()> {
     match receive(&mut socket).await? {
+        Question::Settled { node } => {
+            let settled = nodes.iter().any(|it| it.me.name == node && it.state.borrow().settled);
+            send(&mut socket, &Ok::<_, String>(settled)).await
+        }
         Question::Standing { cluster, node } => {
             let standing = async {
                 ensure!(cluster == plan.id, "that supervisor belongs to another cluster");

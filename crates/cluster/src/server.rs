@@ -23,7 +23,7 @@ fn output(node: &Node) -> PathBuf {
 
 #[async_trait]
 impl Service for Server {
-    async fn prepare(&self, node: &Node, _failed: bool) -> Result<Command> {
+    async fn prepare(&self, node: &Node, _failures: u32) -> Result<Command> {
         let plan = &node.plan;
         let groups = plan.etcd_groups();
         let first = groups.first().context("the cluster has no etcd group")?;
@@ -33,7 +33,9 @@ impl Service for Server {
         command.arg("serve").arg("--data").arg(node.folder());
         command.args(["--listen", &plan.address(&node.me), "--advertise", &plan.advertised(&node.me)]);
         command.args(groups.iter().flat_map(|group| ["--etcd", group]));
-        command.args(["--packs", &plan.packs(node.me.machine)]);
+        command
+            .args(["--packs", &plan.packs(&node.machine().name).context("its machine has no pack store")?]);
+        command.args(["--supervisor", &node.machine().address()]);
         command.stdout(File::create(output(node))?);
         Ok(command)
     }

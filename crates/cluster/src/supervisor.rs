@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::node::Node;
 use crate::plan::{Plan, Role};
-use crate::{files, process, report};
+use crate::{ceph, files, process, report};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 /// After this, running servers are enough to call a machine ready, whatever else is missing.
@@ -27,7 +27,7 @@ pub struct Supervisor {
     /// Servers stop first, since they need the stores to hand over their databases.
     servers: Stage,
     stores: Stage,
-    _chores: JoinSet<()>,
+    chores: JoinSet<()>,
     _lock: File,
 }
 
@@ -52,9 +52,11 @@ impl Supervisor {
         files::create_folder(&machine.data)?;
         files::create_folder(&machine.data.join("logs"))?;
         let lock = files::lock(&machine.data)?;
-        let listener = TcpListener::bind(machine.address())
-            .await
+        ceph::configure(&plan, machine)?;
+        let listener = files::once_released(|| std::net::TcpListener::bind(machine.address()))
             .with_context(|| format!("cannot listen on {}", machine.address()))?;
+        listener.set_nonblocking(true)?;
+        let listener = TcpListener::from_std(listener)?;
 
         let mine = plan.nodes.iter().filter(|node| node.machine == index);
         let nodes: Arc<[Node]> =
@@ -68,14 +70,14 @@ impl Supervisor {
             let (nodes, mut stop) = (nodes.clone(), stage.stop.subscribe());
             stage.tasks.spawn(async move { nodes[index].run(async { drop(stop.changed().await) }).await });
         }
-        Ok(Self { nodes, servers, stores, _chores: chores, _lock: lock })
+        Ok(Self { nodes, servers, stores, chores, _lock: lock })
     }
 
     /// Waits until the nodes are up and have caught up, and meanwhile logs what they wait for.
     pub async fn ready(&self) {
         let servers = self.nodes.iter().filter(|node| node.me.role == Role::Server);
         let settled = async {
-            if timeout(STRAGGLER_LIMIT, all_settled(self.nodes.iter())).await.is_err() {
+            if timeout(STRAGGLER_LIMIT, all_well(&self.nodes)).await.is_err() {
                 all_settled(servers).await;
             }
         };
@@ -96,11 +98,12 @@ impl Supervisor {
     }
 
     /// Stops every node, and waits until they are gone.
-    pub async fn stop(self) {
+    pub async fn stop(mut self) {
         for stage in [self.servers, self.stores] {
             stage.stop.send_replace(true);
             stage.tasks.join_all().await;
         }
+        self.chores.shutdown().await;
         write_list(&self.nodes);
     }
 }
@@ -108,6 +111,14 @@ impl Supervisor {
 async fn all_settled(nodes: impl Iterator<Item = &Node>) {
     join_all(nodes.map(async |node| drop(node.state.subscribe().wait_for(|state| state.settled).await)))
         .await;
+}
+
+/// One node's start can unsettle another, as when a gateway gives the OSDs new pools to hold.
+async fn all_well(nodes: &[Node]) {
+    all_settled(nodes.iter()).await;
+    while join_all(nodes.iter().map(Node::trouble)).await.iter().any(Option::is_some) {
+        sleep(Duration::from_millis(500)).await;
+    }
 }
 
 async fn keep_list(nodes: Arc<[Node]>) {

@@ -164,6 +164,8 @@ pub struct Info {
 pub struct Status {
     /// Every node that should be running.
     pub nodes: Vec<NodeStatus>,
+    /// The address of a supervisor, which can check each of the stores' replicas.
+    pub supervisor: Option<String>,
 }
 
 /// One node's health.

@@ -117,7 +117,7 @@ impl Node {
             Err(_) => self.members.addresses(),
         };
         servers.sort();
-        admin::Answer::Status(Status { nodes: nodes.concat() }, servers)
+        admin::Answer::Status(Status { nodes: nodes.concat(), supervisor: self.supervisor.clone() }, servers)
     }
 }
 

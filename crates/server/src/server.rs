@@ -24,6 +24,8 @@ pub struct Config {
     pub listen: SocketAddr,
     /// The `host:port` at which others reach this server, if that is not where it listens.
     pub advertise: Option<String>,
+    /// The `host:port` of the supervisor that started it, which `pagefold status` is pointed to.
+    pub supervisor: Option<String>,
     /// Where commits are kept.
     pub commits: CommitStores,
     /// Where packs are kept. All servers must share it.
@@ -57,7 +59,7 @@ impl Server {
         let address = config.advertise.map_or_else(|| own_address(&listener), Ok).map_err(cannot_listen)?;
         let groups =
             Groups::new(config.commits, Host::REAL).map_err(|error| StartError::Store(error.to_string()))?;
-        let node = Node::new(address, groups, config.packs, config.options);
+        let node = Node::new(address, config.supervisor, groups, config.packs, config.options);
 
         let give_up = Instant::now() + START_PATIENCE;
         while let Err(refusal) = node.announce().await {

@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use pagefold_cluster::{Local, Plan, Supervisor};
 
-use crate::daemon;
+use crate::{daemon, output};
 
 /// Run a replicated cluster on this machine
 #[derive(clap::Args)]
@@ -59,7 +59,8 @@ pub async fn supervise(plan: Plan, machine: &str) -> Result<()> {
     let supervisor = Supervisor::start(plan, machine, &std::env::current_exe()?).await?;
     let announce = async {
         supervisor.ready().await;
-        println!("PAGEFOLD_URL={url}");
+        // The cluster is of use even if nobody reads this.
+        let _ = output::print(format!("PAGEFOLD_URL={url}"));
         std::future::pending().await
     };
     tokio::select! {

@@ -12,9 +12,11 @@ mod import;
 mod info;
 mod list;
 mod log;
+mod node;
 mod restore;
 mod retention;
 mod serve;
+mod status;
 mod verify;
 
 #[derive(clap::Subcommand)]
@@ -22,6 +24,8 @@ pub enum Command {
     Demo(demo::Args),
     Serve(serve::Args),
     Cluster(cluster::Args),
+    Node(node::Args),
+    Status(status::Args),
     Import(import::Args),
     Export(export::Args),
     List(list::Args),
@@ -43,6 +47,8 @@ impl Command {
             Self::Demo(args) => demo::run(args),
             Self::Serve(args) => serve::run(args),
             Self::Cluster(args) => cluster::run(args),
+            Self::Node(args) => node::run(args),
+            Self::Status(args) => status::run(args),
             Self::Import(args) => import::run(args),
             Self::Export(args) => export::run(args),
             Self::List(args) => list::run(args),

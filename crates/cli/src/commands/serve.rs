@@ -29,6 +29,9 @@ pub struct Args {
     /// Where to keep packs, which all servers must share [default: DIR/packs]
     #[arg(long, value_name = "PATH|s3://BUCKET")]
     packs: Option<String>,
+    /// Where the supervisor that started this server answers
+    #[arg(long, hide = true)]
+    supervisor: Option<String>,
 }
 
 pub fn resolve(address: &str) -> anyhow::Result<SocketAddr> {
@@ -63,6 +66,7 @@ impl Args {
         Ok(Config {
             listen: self.listen,
             advertise: self.advertise,
+            supervisor: self.supervisor,
             commits,
             packs: Arc::new(packs),
             options: Options::default(),

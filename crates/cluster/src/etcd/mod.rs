@@ -39,22 +39,43 @@ const SETTINGS: &[&str] = &[
     "--strict-reconfig-check=false",
 ];
 
+/// A write is a chain of some twenty short steps, which collecting garbage and waking idle threads delay.
+const GO_SETTINGS: [(&str, &str); 3] = [("GOGC", "400"), ("GOMEMLIMIT", "2GiB"), ("GOMAXPROCS", "4")];
+
 pub struct Member;
 
 #[async_trait]
 impl Service for Member {
-    async fn prepare(&self, node: &Node, failed: bool) -> Result<Command> {
+    async fn prepare(&self, node: &Node, failures: u32) -> Result<Command> {
         let others = Etcd::new(&node.plan.client_urls(node.plan.peers(&node.me)))?;
         // A write that changes nothing still goes through the log, after every earlier one.
         let admission =
             node.admission(|| async { Ok(others.write(vec![Write::default()]).await.map(drop)?) }).await?;
-        let empty = is_empty(node)?;
+        let mut command = command(node);
+        let mut group: Vec<&NodePlan> = node.plan.with_role(node.me.role).collect();
         match admission {
-            Admission::Covered if empty || failed => replace_identity(node).await?,
+            Admission::Covered if failures > 0 || is_empty(node)? => group = replace_identity(node).await?,
             Admission::Founding => files::clear_folder(&node.folder())?,
+            Admission::Needed if is_sole_survivor(node) => {
+                wal::commit_all(&node.folder())?;
+                command.arg("--force-new-cluster");
+            }
             Admission::Covered | Admission::Needed => {}
         }
-        Ok(command(node, admission == Admission::Founding))
+        // etcd reads these only when its folder is empty.
+        let group: Vec<_> =
+            group.iter().map(|it| format!("{}={}", it.name, peer_url(&node.plan, it))).collect();
+        command.args([
+            "--initial-cluster",
+            &group.join(","),
+            "--initial-cluster-token",
+            &node.plan.id.to_string(),
+        ]);
+        command.args([
+            "--initial-cluster-state",
+            if admission == Admission::Founding { "new" } else { "existing" },
+        ]);
+        Ok(command)
     }
 
     async fn check(&self, node: &Node) -> Result<()> {
@@ -97,21 +118,35 @@ fn is_empty(node: &Node) -> Result<bool> {
     Ok(joining_mark(node).exists() || wal::segments(&node.folder())?.is_empty())
 }
 
-async fn replace_identity(node: &Node) -> Result<()> {
-    tracing::warn!("{} has an empty or unusable disk, and joins its group as a new member", node.me.name);
-    let url = peer_url(&node.plan, &node.me);
+/// Whether an operator has said that the other two are lost for good.
+fn is_sole_survivor(node: &Node) -> bool {
+    std::fs::read_to_string(node.override_mark()).is_ok_and(|word| word.trim() == "alone")
+}
+
+/// Returns the members that the group then has.
+async fn replace_identity(node: &Node) -> Result<Vec<&NodePlan>> {
+    let plan = &node.plan;
+    let planned = |url: &String| plan.with_role(node.me.role).find(|it| peer_url(plan, it) == *url);
+    let url = peer_url(plan, &node.me);
     let (peer, members) = group(node).await?;
-    for old in members.iter().filter(|member| member.peer_urls.contains(&url)) {
+    // A machine with a new address takes the place of the member that the plan no longer has.
+    let old = (members.iter().find(|member| member.peer_urls.contains(&url)))
+        .or_else(|| members.iter().find(|member| !member.peer_urls.iter().any(|url| planned(url).is_some())));
+    if let Some(old) = old {
+        tracing::warn!("{} has an empty or unusable disk, and joins its group as a new member", node.me.name);
         peer.remove(old.id).await?;
     }
     files::clear_folder(&node.folder())?;
     files::replace(&joining_mark(node), b"")?;
     peer.add_learner(&url).await?;
-    // The newcomer asks either of the others for the list of members, and must find itself there.
-    for peer in node.plan.peers(&node.me) {
-        client(&node.plan, peer)?.confirm_current().await?;
+
+    let members: Vec<_> =
+        peer.members().await?.iter().flat_map(|member| &member.peer_urls).filter_map(planned).collect();
+    // The newcomer asks any of the others for the list of members, and must find itself there.
+    for other in members.iter().filter(|it| it.name != node.me.name) {
+        client(plan, other)?.confirm_current().await?;
     }
-    Ok(())
+    Ok(members)
 }
 
 async fn ask_for_vote(node: &Node) -> Result<()> {
@@ -141,20 +176,16 @@ async fn group(node: &Node) -> Result<(MemberClient, Vec<pagefold_store::etcd::M
     Ok(futures::future::select_ok(attempts).await?.0)
 }
 
-fn command(node: &Node, founding: bool) -> Command {
+fn command(node: &Node) -> Command {
     let (plan, me) = (&node.plan, &node.me);
-    let group: Vec<_> =
-        plan.with_role(me.role).map(|it| format!("{}={}", it.name, peer_url(plan, it))).collect();
     let mut command = process::command("etcd");
-    command.args(SETTINGS).args(["--name", &me.name, "--data-dir"]).arg(node.folder());
+    command.envs(GO_SETTINGS).args(SETTINGS).args(["--name", &me.name, "--data-dir"]).arg(node.folder());
     for flag in ["--listen-client-urls", "--advertise-client-urls"] {
         command.args([flag, &plan.client_urls([me])]);
     }
     for flag in ["--listen-peer-urls", "--initial-advertise-peer-urls"] {
         command.args([flag, &peer_url(plan, me)]);
     }
-    command.args(["--initial-cluster", &group.join(","), "--initial-cluster-token", &plan.id.to_string()]);
-    command.args(["--initial-cluster-state", if founding { "new" } else { "existing" }]);
     // With room for the encoding.
     command.arg(format!("--max-request-bytes={}", MAX_WRITE_BYTES + (1 << 20)));
     command.arg(format!("--max-txn-ops={MAX_WRITE_OPS}"));

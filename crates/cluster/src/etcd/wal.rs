@@ -4,7 +4,7 @@
 //! version 3.0: frames of a length and a record, with a checksum that runs through all of them.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, ErrorKind, Read};
+use std::io::{self, BufReader, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 
 use prost::Message;
@@ -36,6 +36,10 @@ struct Entry {
 
 #[derive(Message)]
 struct HardState {
+    #[prost(uint64, tag = 1)]
+    term: u64,
+    #[prost(uint64, tag = 2)]
+    vote: u64,
     #[prost(uint64, tag = 3)]
     commit: u64,
 }
@@ -59,36 +63,76 @@ pub fn segments(folder: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-/// The last entry that the member would find if it started now.
+/// The end of a log, as the member would find it if it started now.
+#[derive(Default)]
+struct Tail {
+    /// The last entry's term and index.
+    last: (u64, u64),
+    state: HardState,
+    /// The newest file, and how far it is sound.
+    segment: PathBuf,
+    length: u64,
+    checksum: u32,
+}
+
 pub fn position(folder: &Path) -> io::Result<Position> {
-    let segments = segments(folder)?;
-    if segments.is_empty() {
-        return Ok(Position::Empty);
+    Ok(match read_tail(folder)?.map(|tail| tail.last) {
+        None => Position::Empty,
+        // Founders begin in term 1, and the first election is in term 2.
+        Some((0 | 1, _)) => Position::Founding,
+        Some((term, index)) => Position::At(term, index),
+    })
+}
+
+/// Marks every entry of a stopped member as committed.
+///
+/// A member hears of a commit only after the client has, and `--force-new-cluster` drops whatever
+/// it has not heard of. Keeping too much is harmless: those writes' outcomes were never reported.
+pub fn commit_all(folder: &Path) -> io::Result<()> {
+    let tail = read_tail(folder)?.ok_or(ErrorKind::NotFound)?;
+    let data = HardState { commit: tail.last.1, ..tail.state }.encode_to_vec();
+    let checksum = crc32c::crc32c_append(tail.checksum, &data);
+    let mut body = Record { kind: HARD_STATE, checksum, data }.encode_to_vec();
+    let mut header = (body.len() as u64).to_le_bytes();
+    let padding = body.len().next_multiple_of(8) - body.len();
+    if padding > 0 {
+        header[7] = 0x80 | padding as u8;
+        body.resize(body.len() + padding, 0);
     }
-    let mut last = (0, 0);
+    let mut file = File::options().append(true).open(tail.segment)?;
+    file.set_len(tail.length)?;
+    file.write_all(&[&header[..], &body].concat())?;
+    file.sync_all()
+}
+
+fn read_tail(folder: &Path) -> io::Result<Option<Tail>> {
+    let segments = segments(folder)?;
+    let mut tail = Tail::default();
     let mut snapshot = Snapshot::default();
     // The newest segment has no entries just after it is begun.
     for segment in &segments[segments.len().saturating_sub(2)..] {
         let mut file = BufReader::new(File::open(segment)?);
-        let mut checksum = 0;
-        while let Some(record) = next_record(&mut file, &mut checksum)? {
+        (tail.segment, tail.length) = (segment.clone(), 0);
+        while let Some((record, length)) = next_record(&mut file, tail.checksum)? {
+            (tail.checksum, tail.length) = (record.checksum, tail.length + length);
             match record.kind {
-                ENTRY => last = Entry::decode(&*record.data).map(|entry| (entry.term, entry.index))?,
+                ENTRY => tail.last = Entry::decode(&*record.data).map(|entry| (entry.term, entry.index))?,
                 SNAPSHOT => snapshot = Snapshot::decode(&*record.data)?,
-                // A leader's snapshot replaces the log, but counts only once it is marked as committed.
-                HARD_STATE if HardState::decode(&*record.data)?.commit >= snapshot.index => {
-                    last = last.max((snapshot.term, snapshot.index));
-                }
+                HARD_STATE => tail.state = HardState::decode(&*record.data)?,
                 _ => {}
+            }
+            // A leader's snapshot replaces the log, but counts only once it is marked as committed.
+            if tail.state.commit >= snapshot.index {
+                tail.last = tail.last.max((snapshot.term, snapshot.index));
             }
         }
     }
-    // Founders begin in term 1, and the first election is in term 2.
-    Ok(if last.0 <= 1 { Position::Founding } else { Position::At(last.0, last.1) })
+    Ok((!segments.is_empty()).then_some(tail))
 }
 
+/// A record, and the length of its frame.
 /// `None` at the end: that of the file, the zeros that pad it, or a write that a crash tore.
-fn next_record(file: &mut impl Read, checksum: &mut u32) -> io::Result<Option<Record>> {
+fn next_record(file: &mut impl Read, checksum: u32) -> io::Result<Option<(Record, u64)>> {
     let mut header = [0; 8];
     match file.read_exact(&mut header) {
         Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(None),
@@ -100,9 +144,6 @@ fn next_record(file: &mut impl Read, checksum: &mut u32) -> io::Result<Option<Re
     file.take(length + padding).read_to_end(&mut frame)?;
     let body = frame.get(..length as usize).filter(|body| !body.is_empty());
     let Some(record) = body.and_then(|body| Record::decode(body).ok()) else { return Ok(None) };
-    *checksum = match record.kind {
-        CHECKSUM => record.checksum,
-        _ => crc32c::crc32c_append(*checksum, &record.data),
-    };
-    Ok((*checksum == record.checksum).then_some(record))
+    let sound = record.kind == CHECKSUM || record.checksum == crc32c::crc32c_append(checksum, &record.data);
+    Ok(sound.then_some((record, 8 + length + padding)))
 }

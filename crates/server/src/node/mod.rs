@@ -24,6 +24,8 @@ use crate::owner::Owner;
 /// One server's state.
 pub struct Node {
     pub address: String,
+    /// The address of the supervisor that started this server, if one did.
+    pub supervisor: Option<String>,
     pub groups: Arc<Groups>,
     pub archive: Arc<Archive>,
     pub members: Members,
@@ -59,6 +61,7 @@ impl Seat {
 impl Node {
     pub fn new(
         address: String,
+        supervisor: Option<String>,
         groups: Arc<Groups>,
         packs: Arc<dyn PackStore>,
         options: Options,
@@ -68,6 +71,7 @@ impl Node {
             move |id| placed.known(id).expect("a database is opened through its group").store.clone();
         Arc::new(Self {
             address,
+            supervisor,
             groups,
             archive: Archive::new(Arc::new(placement), packs, options),
             members: Members::default(),

@@ -46,9 +46,10 @@ impl Leader {
 
     /// Sends a request to the leader, once at most.
     pub async fn call<R: Request>(self: &Arc<Self>, request: &R) -> Result<R::Response, Failure> {
+        let known = self.route().is_some();
         match self.call_once(request).await {
             // The usual way to learn that an idle connection's leader has died.
-            Err(Failure::NotSent(_)) => self.call_once(request).await,
+            Err(Failure::NotSent(_)) if known => self.call_once(request).await,
             outcome => outcome,
         }
     }

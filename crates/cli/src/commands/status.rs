@@ -1,0 +1,61 @@
+use anyhow::{Context, Result, ensure};
+use pagefold_client::NodeStatus;
+use pagefold_cluster::survey;
+use serde_json::json;
+
+use crate::options::admin;
+use crate::output::Format;
+
+/// Check every node, and say what is wrong
+///
+/// Succeeds only if every node is up and every replica has caught up.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Ask this supervisor instead of a server, as when no server is up
+    #[arg(long, value_name = "HOST:PORT")]
+    supervisor: Option<String>,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let nodes = match args.supervisor {
+        Some(supervisor) => supervised(&supervisor)?,
+        None => seen_by_servers()?,
+    };
+    let row = |it: &NodeStatus| json!({"name": it.name, "role": it.role, "healthy": it.healthy, "detail": it.detail});
+    args.format.rows(nodes.iter().map(row).collect())?;
+    let troubles: Vec<_> = nodes.iter().filter(|it| !it.healthy).map(|it| it.name.as_str()).collect();
+    ensure!(troubles.is_empty(), "not well: {}", troubles.join(", "));
+    Ok(())
+}
+
+/// The servers know each other and whether the stores answer. Only a supervisor knows the replicas,
+/// and which servers are missing.
+fn seen_by_servers() -> Result<Vec<NodeStatus>> {
+    let status =
+        admin()?.status().context("no server answers; --supervisor asks a machine's supervisor why")?;
+    let mut nodes = status.nodes;
+    match status.supervisor.as_deref().map(supervised) {
+        None => {}
+        Some(Ok(rest)) => nodes.extend(rest.into_iter().filter(|it| it.role != "server" || !it.healthy)),
+        Some(Err(why)) => nodes.push(NodeStatus {
+            name: "supervisor".into(),
+            role: "supervisor".into(),
+            healthy: false,
+            detail: format!("the replicas cannot be checked: {why:#}"),
+        }),
+    }
+    Ok(nodes)
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn supervised(supervisor: &str) -> Result<Vec<NodeStatus>> {
+    let nodes = survey(supervisor).await?.into_iter().map(|node| NodeStatus {
+        name: node.name,
+        role: node.role,
+        healthy: node.trouble.is_none(),
+        detail: node.trouble.unwrap_or_else(|| format!("is up at {}", node.address)),
+    });
+    Ok(nodes.collect())
+}

@@ -1,0 +1,68 @@
+//! Running Ceph's S3 gateway, and making the bucket that packs go in.
+
+use anyhow::{Context, Result, ensure};
+use async_trait::async_trait;
+use pagefold_store::{Objects, PackError, PackStore};
+use tokio::process::Command;
+use tokio::time::timeout;
+
+use super::map::OsdMap;
+use super::{ASK_LIMIT, SETUP_LIMIT, daemon, program, tell};
+use crate::node::{Node, Service};
+use crate::plan::{NodePlan, Plan};
+use crate::process;
+
+const USER: &str = "pagefold";
+/// The name that the gateway expects. It makes its other pools, which stay small, by itself.
+const DATA_POOL: &str = "default.rgw.buckets.data";
+
+pub struct Gateway;
+
+/// The bucket, as [`Objects::open`] takes it.
+pub fn bucket_url(plan: &Plan, gateway: &NodePlan) -> String {
+    let (address, secret) = (plan.address(gateway), plan.id.simple());
+    format!("s3://packs?endpoint=http://{address}&access_key_id={USER}&secret_access_key={secret}")
+}
+
+#[async_trait]
+impl Service for Gateway {
+    async fn prepare(&self, node: &Node, _failures: u32) -> Result<Command> {
+        let map = OsdMap::fetch(node).await?;
+        ensure!(map.osds.iter().filter(|osd| osd.is_up()).count() >= 2, "it needs two OSDs");
+        if !map.pools.iter().any(|pool| pool.pool_name == DATA_POOL) {
+            tell(node, &format!("osd pool create {DATA_POOL} 32 --autoscale-mode=on")).await?;
+        }
+        let mut command = daemon(node, "radosgw");
+        // Without `tcp_nodelay` a small ranged read takes 50 ms.
+        command.arg(format!("--rgw-frontends=beast endpoint={} tcp_nodelay=1", node.plan.address(&node.me)));
+        command.arg("--rgw-data").arg(node.folder());
+        Ok(command)
+    }
+
+    async fn check(&self, node: &Node) -> Result<()> {
+        let bucket = Objects::open(&bucket_url(&node.plan, &node.me))?;
+        timeout(ASK_LIMIT, bucket.list("probe")).await.context("it does not answer")??;
+        Ok(())
+    }
+
+    async fn settle(&self, node: &Node) -> Result<()> {
+        // It listens only once it has made its pools, which `radosgw-admin` would race to make.
+        tokio::net::TcpStream::connect(node.plan.address(&node.me)).await.context("it is starting")?;
+        if self.check(node).await.is_err() {
+            create_bucket(node).await?;
+        }
+        self.check(node).await
+    }
+}
+
+/// Each step is harmless if it has been taken before.
+async fn create_bucket(node: &Node) -> Result<()> {
+    let mut user = program(node, "radosgw-admin");
+    user.args(["user", "create", "--uid", USER, "--display-name", USER, "--access-key", USER]);
+    process::output(user.args(["--secret-key", &node.plan.id.simple().to_string()]), SETUP_LIMIT).await?;
+    // In S3, putting the object that has no name creates the bucket. The answer lacks an object's
+    // tag, and so counts as a failure.
+    let bucket = Objects::open(&bucket_url(&node.plan, &node.me))?;
+    let _: Result<(), PackError> = bucket.put("", Default::default()).await;
+    Ok(())
+}

@@ -1,0 +1,26 @@
+//! Running a Ceph manager. It keeps nothing, but only it knows the state of the placement groups.
+
+use anyhow::{Result, ensure};
+use async_trait::async_trait;
+use serde_json::Value;
+use tokio::process::Command;
+
+use super::{ask, daemon, tell};
+use crate::node::{Node, Service};
+
+pub struct Manager;
+
+#[async_trait]
+impl Service for Manager {
+    async fn prepare(&self, node: &Node, _failures: u32) -> Result<Command> {
+        tell(node, "mgr stat").await?;
+        let mut command = daemon(node, "ceph-mgr");
+        command.args(["--id", &node.me.name, "--mgr-data"]).arg(node.folder());
+        Ok(command)
+    }
+
+    async fn check(&self, node: &Node) -> Result<()> {
+        ensure!(ask::<Value>(node, "mgr stat").await?["available"] == true, "no manager is active yet");
+        Ok(())
+    }
+}

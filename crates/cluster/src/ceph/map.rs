@@ -1,0 +1,120 @@
+//! What Ceph says about its OSDs and placement groups, and what follows from that.
+
+use anyhow::{Result, ensure};
+use serde::Deserialize;
+use uuid::Uuid;
+
+use super::ask;
+use crate::node::Node;
+
+pub type OsdId = i64;
+
+/// The monitors' record of all OSDs and pools.
+#[derive(Deserialize)]
+pub struct OsdMap {
+    pub osds: Vec<OsdEntry>,
+    pub pools: Vec<Pool>,
+}
+
+#[derive(Deserialize)]
+pub struct OsdEntry {
+    #[serde(rename = "osd")]
+    pub id: OsdId,
+    pub uuid: Uuid,
+    up: u8,
+    #[serde(rename = "in")]
+    holds_data: u8,
+    /// The epoch at which it last came up, or 0.
+    pub up_from: u64,
+    pub down_at: u64,
+}
+
+#[derive(Deserialize)]
+pub struct Pool {
+    pub pool_name: String,
+    /// How many copies a placement group needs before it answers.
+    pub min_size: u8,
+    /// An epoch, as text.
+    last_change: String,
+}
+
+/// The OSDs' latest reports, which lag by a second or two.
+#[derive(Deserialize)]
+pub struct Placement {
+    pg_ready: bool,
+    #[serde(default, rename = "pg_stats")]
+    pub groups: Vec<Group>,
+}
+
+/// A placement group.
+#[derive(Deserialize)]
+pub struct Group {
+    /// Words joined by `+`.
+    state: String,
+    pub reported_epoch: u64,
+    /// The OSDs that should hold it.
+    pub up: Vec<OsdId>,
+    /// The OSDs that take its writes now.
+    pub acting: Vec<OsdId>,
+}
+
+impl OsdMap {
+    pub async fn fetch(node: &Node) -> Result<Self> {
+        ask(node, "osd dump").await
+    }
+
+    pub fn is_up(&self, id: OsdId) -> bool {
+        self.osds.iter().any(|osd| osd.id == id && osd.is_up())
+    }
+
+    /// The epoch of the latest change to any pool.
+    pub fn pools_changed_at(&self) -> Result<u64> {
+        self.pools.iter().try_fold(0, |latest: u64, pool| Ok(latest.max(pool.last_change.parse()?)))
+    }
+}
+
+impl OsdEntry {
+    pub fn is_up(&self) -> bool {
+        self.up == 1
+    }
+
+    pub fn is_in(&self) -> bool {
+        self.holds_data == 1
+    }
+}
+
+impl Placement {
+    pub async fn fetch(node: &Node) -> Result<Self> {
+        let placement: Self = ask(node, "pg dump pgs").await?;
+        ensure!(placement.pg_ready, "the manager has not heard from the OSDs yet");
+        Ok(placement)
+    }
+
+    /// Whether every group has said, at this epoch or later, something that passes the test.
+    pub fn all_since(&self, epoch: u64, test: impl Fn(&Group) -> bool) -> bool {
+        !self.groups.is_empty()
+            && self.groups.iter().all(|group| group.reported_epoch >= epoch && test(group))
+    }
+}
+
+impl Group {
+    /// Its OSDs have agreed on its history, and it answers.
+    pub fn is_active(&self) -> bool {
+        self.is("active") && !self.is("stale")
+    }
+
+    /// It has all three copies.
+    pub fn is_clean(&self) -> bool {
+        self.is_active() && self.is("clean")
+    }
+
+    /// It may lack a copy, but the copies that it has lack nothing.
+    pub fn is_whole(&self) -> bool {
+        let harmless = ["active", "clean", "undersized", "degraded", "remapped", "scrubbing", "deep"];
+        self.is_active() && self.state.split('+').all(|word| harmless.contains(&word))
+    }
+
+    fn is(&self, word: &str) -> bool {
+        self.state.split('+').any(|it| it == word)
+    }
+}

@@ -1,0 +1,89 @@
+//! Running Ceph, which is the pack store of a cluster, through its own command-line tools.
+
+mod gateway;
+mod manager;
+mod map;
+mod monitor;
+mod osd;
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
+use tokio::process::Command;
+
+pub use self::gateway::{Gateway, bucket_url};
+pub use self::manager::Manager;
+pub use self::monitor::Monitor;
+pub use self::osd::Osd;
+use crate::node::Node;
+use crate::plan::{Machine, Plan, Role};
+use crate::{files, process};
+
+const ASK_LIMIT: Duration = Duration::from_secs(5);
+const SETUP_LIMIT: Duration = Duration::from_secs(120);
+
+/// Writes the `ceph.conf` that a machine's daemons and tools read, if it runs any.
+pub fn configure(plan: &Plan, machine: &Machine) -> Result<()> {
+    let monitors: Vec<_> =
+        plan.with_role(Role::Mon).map(|node| format!("v2:{}", plan.address(node))).collect();
+    if monitors.is_empty() {
+        return Ok(());
+    }
+    let hosts = plan.with_role(Role::Osd).map(|node| node.machine).collect::<BTreeSet<_>>().len();
+    // Copies go on different machines, unless there is only one.
+    let (apart, level) = if hosts > 1 { (1, "host") } else { (0, "osd") };
+    let own = [
+        format!("fsid = {}", plan.id),
+        format!("mon_host = {}", monitors.join(",")),
+        format!("run_dir = \"{}\"", machine.data.join("logs").display()),
+        format!("crash_dir = \"{}\"", machine.data.join("logs").display()),
+        format!("crush_location = root=default host={}", machine.name),
+        format!("osd_crush_chooseleaf_type = {apart}"),
+        format!("mon_osd_reporter_subtree_level = {level}"),
+        format!("mon_osd_min_down_reporters = {}", if hosts > 3 { 2 } else { 1 }),
+        format!("osd_pool_default_pg_num = {}", if hosts > 3 { 32 } else { 2 }),
+    ];
+    files::replace(
+        &settings(machine),
+        format!("{}{}\n", include_str!("ceph.conf"), own.join("\n")).as_bytes(),
+    )
+}
+
+fn settings(machine: &Machine) -> PathBuf {
+    machine.data.join("ceph.conf")
+}
+
+/// One of Ceph's programs, set up for this cluster.
+fn program(node: &Node, name: &str) -> Command {
+    let mut command = process::command(name);
+    command.env("CEPH_CONF", settings(node.machine())).env_remove("CEPH_ARGS");
+    command
+}
+
+/// One of Ceph's daemons, kept in the foreground and to the node's own address and ports.
+fn daemon(node: &Node, name: &str) -> Command {
+    let mut command = program(node, name);
+    command.arg("--foreground").stdout(process::log_to(&node.log()));
+    if node.me.role.ports() > 1 {
+        command.args(["--public-addr", &node.machine().host, "--cluster-addr", &node.machine().host]);
+        command.arg(format!("--ms-bind-port-min={}", node.me.port));
+        command.arg(format!("--ms-bind-port-max={}", node.me.port + node.me.role.ports() - 1));
+    }
+    command
+}
+
+/// Runs `ceph` with these words.
+async fn tell(node: &Node, words: &str) -> Result<Vec<u8>> {
+    let mut command = program(node, "ceph");
+    command.args(["--format", "json"]).args(words.split(' '));
+    process::output(&mut command, ASK_LIMIT).await.with_context(|| format!("`ceph {words}` failed"))
+}
+
+/// Runs `ceph` with these words, and reads its answer.
+async fn ask<T: DeserializeOwned>(node: &Node, words: &str) -> Result<T> {
+    serde_json::from_slice(&tell(node, words).await?)
+        .with_context(|| format!("`ceph {words}` gave an odd answer"))
+}

@@ -1,0 +1,194 @@
+//! Running a Ceph OSD, which holds copies of packs.
+//!
+//! Ceph trusts whatever an OSD says about the time when it was last up. One with an old disk, and
+//! one that was down, would together agree on a history without the latest writes. So:
+//!
+//! - An empty disk gets a new id. Ceph then waits for someone who has the data, and the old id is
+//!   forgotten only when all copies have been made again.
+//! - A disk with data starts freely only once every placement group answers without it.
+//! - Otherwise the *guard* goes up first: no placement group answers until all three of its OSDs
+//!   have compared histories. It comes down when they all have.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+
+use anyhow::{Context, Result, ensure};
+use async_trait::async_trait;
+use futures::future::try_join_all;
+use serde::Deserialize;
+use tokio::process::Command;
+use uuid::Uuid;
+
+use super::map::{Group, OsdEntry, OsdId, OsdMap, Placement};
+use super::{SETUP_LIMIT, ask, daemon, program, tell};
+use crate::node::{Node, Service};
+use crate::plan::Role;
+use crate::{files, process};
+
+const USUAL_COPIES: u8 = 2;
+const GUARDED_COPIES: u8 = 3;
+/// After this many failed starts in a row, its disk is given up if the others can spare it.
+const TRIES: u32 = 3;
+/// BlueStore needs this much for itself and a little data.
+const SMALLEST_BYTES: u64 = 5 << 30;
+
+pub struct Osd;
+
+#[async_trait]
+impl Service for Osd {
+    async fn prepare(&self, node: &Node, failures: u32) -> Result<Command> {
+        let mut map = OsdMap::fetch(node).await?;
+        // After a power loss nobody is left to report that it is down.
+        let stale: Vec<OsdId> = identities(node, &map).filter(|osd| osd.is_up()).map(|osd| osd.id).collect();
+        for id in stale {
+            tell(node, &format!("osd down {id}")).await?;
+            map = OsdMap::fetch(node).await?;
+        }
+        let id = match identity(node, &map) {
+            Some(me) if failures < TRIES || !is_spare(node, me).await => {
+                admit(node, &map, me).await?;
+                me.id
+            }
+            _ => format_disk(node, &map).await?,
+        };
+        for osd in identities(node, &map).filter(|osd| osd.is_in() != (osd.id == id)) {
+            tell(node, &format!("osd {} {}", if osd.id == id { "in" } else { "out" }, osd.id)).await?;
+        }
+        let mut command = daemon(node, "ceph-osd");
+        command.args(["--id", &id.to_string(), "--osd-data"]).arg(node.folder());
+        Ok(command)
+    }
+
+    async fn check(&self, node: &Node) -> Result<()> {
+        let (map, placement) = tokio::try_join!(OsdMap::fetch(node), Placement::fetch(node))?;
+        check_copies(node, &map, &placement)
+    }
+
+    async fn settle(&self, node: &Node) -> Result<()> {
+        let map = OsdMap::fetch(node).await?;
+        let me = joined(node, &map)?;
+        let placement = Placement::fetch(node).await?;
+        if map.pools.iter().any(|pool| pool.min_size == GUARDED_COPIES) {
+            ensure!(
+                placement.all_since(map.pools_changed_at()?.max(me.up_from), Group::is_active),
+                "several OSDs were down, and any may have an old disk, so all copies must be compared"
+            );
+            tell(node, "osd unset noout").await?;
+            require_copies(node, &map, USUAL_COPIES).await?;
+        }
+        check_copies(node, &map, &placement)?;
+        for old in identities(node, &map).filter(|osd| osd.id != me.id) {
+            ensure!(
+                placement.all_since(me.up_from, Group::is_clean),
+                "its old disk's data is still being copied"
+            );
+            tell(node, &format!("osd purge {} --yes-i-really-mean-it", old.id)).await?;
+        }
+        Ok(())
+    }
+}
+
+/// The first half of the UUID of every disk that this node has had. The monitors can thus tell us
+/// the old ids of a node whose whole machine was replaced.
+fn family(node: &Node) -> u64 {
+    Uuid::new_v5(&node.plan.id, node.me.name.as_bytes()).as_u64_pair().0
+}
+
+fn identities<'a>(node: &Node, map: &'a OsdMap) -> impl Iterator<Item = &'a OsdEntry> {
+    let family = family(node);
+    map.osds.iter().filter(move |osd| osd.uuid.as_u64_pair().0 == family)
+}
+
+/// Who the disk says it is. `None` if it is empty, or was replaced and forgotten long ago.
+fn identity<'a>(node: &Node, map: &'a OsdMap) -> Option<&'a OsdEntry> {
+    let folder = node.folder();
+    let uuid: Uuid = fs::read_to_string(folder.join("fsid")).ok()?.trim().parse().ok()?;
+    identities(node, map).find(|osd| osd.uuid == uuid && folder.join("ready").exists())
+}
+
+fn joined<'a>(node: &Node, map: &'a OsdMap) -> Result<&'a OsdEntry> {
+    identity(node, map).filter(|me| me.is_up()).context("the monitors do not count it as up")
+}
+
+fn check_copies(node: &Node, map: &OsdMap, placement: &Placement) -> Result<()> {
+    let me = joined(node, map)?;
+    let current = |group: &Group| {
+        group.reported_epoch >= me.up_from && (group.is_clean() || !group.up.contains(&me.id))
+    };
+    let behind = placement.groups.iter().filter(|group| !current(group)).count();
+    ensure!(behind == 0, "{behind} placement groups do not have their three copies yet");
+    Ok(())
+}
+
+/// Returns once it is safe for a disk that may be old to start.
+async fn admit(node: &Node, map: &OsdMap, me: &OsdEntry) -> Result<()> {
+    if me.up_from == 0 || map.pools.is_empty() || node.is_overridden() {
+        return Ok(());
+    }
+    // Without the manager there are no reports, and the guard is the only safe way.
+    let placement = Placement::fetch(node).await.ok();
+    let works_without_me = |group: &Group| group.is_active() && !group.acting.contains(&me.id);
+    if placement.as_ref().is_some_and(|placement| placement.all_since(me.down_at, works_without_me)) {
+        return Ok(());
+    }
+    let has_two =
+        |group: &Group| group.acting.iter().filter(|id| map.is_up(**id)).count() >= USUAL_COPIES.into();
+    let needed = map.pools.iter().any(|pool| pool.min_size == GUARDED_COPIES)
+        || (map.osds.iter().any(|other| other.id != me.id && !other.is_up())
+            && !placement.is_some_and(|placement| placement.all_since(0, has_two)));
+    ensure!(needed, "its disk may be old, so the other OSDs must first take over its share");
+    // Or Ceph would in time replace a missing third copy with one made from the other two.
+    tell(node, "osd set noout").await?;
+    require_copies(node, map, GUARDED_COPIES).await
+}
+
+async fn require_copies(node: &Node, map: &OsdMap, copies: u8) -> Result<()> {
+    let pools = map.pools.iter().filter(|pool| pool.min_size != copies);
+    let changes: Vec<_> =
+        pools.map(|pool| format!("osd pool set {} min_size {copies}", pool.pool_name)).collect();
+    try_join_all(changes.iter().map(|change| tell(node, change))).await.map(drop)
+}
+
+/// Whether two whole copies of everything exist elsewhere.
+async fn is_spare(node: &Node, me: &OsdEntry) -> bool {
+    let elsewhere = |group: &Group| group.is_whole() && !group.acting.contains(&me.id);
+    Placement::fetch(node).await.is_ok_and(|placement| placement.all_since(me.down_at, elsewhere))
+}
+
+async fn format_disk(node: &Node, map: &OsdMap) -> Result<OsdId> {
+    #[derive(Deserialize)]
+    struct Created {
+        osdid: OsdId,
+    }
+    // Ceph 16's monitors have been seen to crash when an OSD is added while all others are down.
+    let founding = map.osds.iter().all(|osd| osd.up_from == 0);
+    ensure!(
+        founding || map.osds.iter().any(OsdEntry::is_up),
+        "its disk is empty, so another OSD must start first"
+    );
+
+    let size = share_of_disk(node)?;
+    files::clear_folder(&node.folder())?;
+    let uuid = Uuid::from_u64_pair(family(node), fastrand::u64(..));
+    let Created { osdid } = ask(node, &format!("osd new {uuid}")).await?;
+    let mut format = program(node, "ceph-osd");
+    format.args(["--mkfs", "--id", &osdid.to_string(), "--osd-uuid", &uuid.to_string()]);
+    format.arg(format!("--bluestore-block-size={size}")).arg("--osd-data").arg(node.folder());
+    if let Err(why) = process::output(&mut format, SETUP_LIMIT).await {
+        tell(node, &format!("osd purge {osdid} --yes-i-really-mean-it")).await?;
+        return Err(why.context("its disk cannot be formatted"));
+    }
+    Ok(osdid)
+}
+
+/// Nine tenths of the file system, divided among the OSDs that are on it.
+fn share_of_disk(node: &Node) -> Result<u64> {
+    let device = fs::metadata(node.folder())?.dev();
+    let sharing = node.plan.with_role(Role::Osd).filter(|osd| {
+        let folder = fs::metadata(node.machine().data.join(&osd.name));
+        osd.machine == node.me.machine && folder.ok().is_none_or(|folder| folder.dev() == device)
+    });
+    let disk = rustix::fs::statvfs(node.folder())?;
+    let share = disk.f_blocks * disk.f_frsize / 10 * 9 / sharing.count() as u64;
+    Ok(share.max(SMALLEST_BYTES).next_multiple_of(1 << 20))
+}

@@ -1,0 +1,200 @@
+//! The plan of a cluster of many machines, from the one file that they all have.
+
+use std::collections::HashSet;
+use std::fs;
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use uuid::Uuid;
+
+use crate::plan::{Machine, NodePlan, Plan, Role, VOTERS};
+
+/// Each node's place among its machine's ports. They are fixed, so that no edit moves a replica.
+const SERVER: u16 = 0;
+const SUPERVISOR: u16 = 1;
+const MONITOR: u16 = 2;
+const GATEWAY: u16 = 3;
+const MANAGER: u16 = 4;
+const FIRST_OSD: u16 = 10;
+const FIRST_ETCD: u16 = 210;
+const MAX_OSDS: u8 = 25;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Config {
+    name: String,
+    #[serde(default = "default_port")]
+    port: u16,
+    #[serde(default = "default_data")]
+    data: PathBuf,
+    #[serde(default)]
+    etcd: Vec<String>,
+    packs: Option<String>,
+    #[serde(rename = "machine")]
+    machines: Vec<MachineConfig>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct MachineConfig {
+    name: String,
+    host: Ipv4Addr,
+    port: Option<u16>,
+    data: Option<PathBuf>,
+    #[serde(default)]
+    server: bool,
+    #[serde(default)]
+    groups: Vec<u8>,
+    #[serde(default)]
+    monitor: bool,
+    #[serde(default)]
+    osds: u8,
+}
+
+fn default_port() -> u16 {
+    7433
+}
+
+fn default_data() -> PathBuf {
+    "/var/lib/pagefold".into()
+}
+
+impl Plan {
+    /// Reads a configuration file, as docs/operations.md describes it.
+    pub fn read(path: &Path) -> Result<Self> {
+        let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        parse(&text).with_context(|| format!("{} is not a usable configuration", path.display()))
+    }
+}
+
+fn parse(text: &str) -> Result<Plan> {
+    let config: Config = toml::from_str(text)?;
+    let mut plan = Plan {
+        id: Uuid::new_v5(&Uuid::NAMESPACE_OID, config.name.as_bytes()),
+        machines: Vec::new(),
+        nodes: Vec::new(),
+        own_etcd: config.etcd,
+        own_packs: config.packs,
+        advertise_offset: 0, _claim: None,
+    };
+    for machine in config.machines {
+        add_machine(&mut plan, machine, config.port, &config.data)?;
+    }
+    check(&plan)?;
+    Ok(plan)
+}
+
+fn add_machine(plan: &mut Plan, machine: MachineConfig, port: u16, data: &Path) -> Result<()> {
+    let name = machine.name;
+    let plain = name.starts_with(|c: char| c.is_ascii_alphabetic())
+        && name.chars().all(|c| c.is_ascii_alphanumeric() || c == '-');
+    ensure!(plain, "the machine name {name:?} must begin with a letter, and have only letters, digits and -");
+    ensure!(machine.osds <= MAX_OSDS, "{name} has more than {MAX_OSDS} OSDs");
+    let port = machine.port.unwrap_or(port);
+    ensure!((1..=64_000).contains(&port), "the port of {name} must be from 1 to 64000");
+    let data = machine.data.unwrap_or_else(|| data.into());
+    ensure!(data.is_absolute(), "the data folder of {name} must be an absolute path");
+
+    let index = plan.machines.len();
+    let mut add = |role: Role, number: String, offset: u16| {
+        let name = format!("{name}-{}{number}", role.name());
+        plan.nodes.push(NodePlan { name, role, machine: index, port: port + offset });
+    };
+    if machine.server {
+        add(Role::Server, String::new(), SERVER);
+        // A server has a gateway beside it, so that it depends on no one other machine.
+        if plan.own_packs.is_none() {
+            add(Role::Gateway, String::new(), GATEWAY);
+        }
+    }
+    for group in machine.groups {
+        let role = Role::Etcd { group: group.into() };
+        add(role, group.to_string(), FIRST_ETCD + u16::from(group) * role.ports());
+    }
+    if machine.monitor {
+        add(Role::Mon, String::new(), MONITOR);
+        add(Role::Mgr, String::new(), MANAGER);
+    }
+    for osd in 0..machine.osds {
+        add(Role::Osd, osd.to_string(), FIRST_OSD + u16::from(osd) * Role::Osd.ports());
+    }
+    plan.machines.push(Machine { name, host: machine.host.to_string(), port: port + SUPERVISOR, data });
+    Ok(())
+}
+
+fn check(plan: &Plan) -> Result<()> {
+    let (mut names, mut addresses) = (HashSet::new(), HashSet::new());
+    for machine in &plan.machines {
+        ensure!(names.insert(&machine.name), "two machines are named {}", machine.name);
+        ensure!(
+            addresses.insert(machine.address()),
+            "{} has the host and port of another machine",
+            machine.name
+        );
+    }
+    let machines_with = |role| plan.with_role(role).map(|node| node.machine).collect::<HashSet<_>>().len();
+    let has_voters = |role| machines_with(role) == VOTERS && plan.with_role(role).count() == VOTERS;
+    ensure!(machines_with(Role::Server) > 0, "no machine has `server = true`");
+
+    let groups = plan.nodes.iter().filter_map(|node| match node.role {
+        Role::Etcd { group } => Some(group),
+        _ => None,
+    });
+    if plan.own_etcd.is_empty() {
+        for group in 0..=groups.max().unwrap_or(0) {
+            ensure!(has_voters(Role::Etcd { group }), "exactly three machines must list {group} in `groups`");
+        }
+    } else {
+        ensure!(groups.count() == 0, "name your own `etcd` or give machines `groups`, not both");
+    }
+
+    if plan.own_packs.is_none() {
+        ensure!(
+            has_voters(Role::Mon),
+            "exactly three machines must have `monitor = true`, unless you name `packs`"
+        );
+        ensure!(machines_with(Role::Osd) >= VOTERS, "at least three machines must have `osds`");
+    } else {
+        let ceph = machines_with(Role::Mon) + machines_with(Role::Osd);
+        ensure!(ceph == 0, "name your own `packs` or give machines `monitor` and `osds`, not both");
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EXAMPLE: &str = include_str!("../../../deploy/cluster.toml");
+
+    #[test]
+    fn the_example_gives_every_node_ports_of_its_own() {
+        let plan = parse(&EXAMPLE.replace("osds = 1", &format!("osds = {MAX_OSDS}"))).unwrap();
+        let mut taken: HashSet<_> =
+            plan.machines.iter().enumerate().map(|(index, it)| (index, it.port)).collect();
+        for node in &plan.nodes {
+            assert!(
+                (node.port..node.port + node.role.ports()).all(|port| taken.insert((node.machine, port)))
+            );
+        }
+        assert_eq!(plan.url(), "pagefold://10.0.0.1:7433,10.0.0.2:7433,10.0.0.3:7433");
+    }
+
+    #[test]
+    fn a_cluster_that_could_not_survive_a_machine_is_refused() {
+        for (from, to, complaint) in [
+            ("groups = [0]", "groups = []", "exactly three machines must list 0"),
+            ("groups = [0]", "groups = [0, 0]", "exactly three machines must list 0"),
+            ("groups = [0]", "groups = [0, 2]", "exactly three machines must list 1"),
+            ("monitor = true", "monitor = false", "must have `monitor = true`"),
+            ("osds = 1", "osds = 0", "at least three machines"),
+            ("10.0.0.1", "10.0.0.2", "of another machine"),
+            ("osds = 1", "odss = 1", "unknown field"),
+        ] {
+            let error = parse(&EXAMPLE.replacen(from, to, 1)).unwrap_err().to_string();
+            assert!(error.contains(complaint), "{error}");
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! What every pack store promises.
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use pagefold_cluster::{Local, Supervisor};
+use pagefold_store::{Objects, PackError, PackStore};
+
+#[tokio::test]
+async fn memory_conforms() {
+    conforms(&Objects::memory()).await;
+}
+
+#[tokio::test]
+async fn a_folder_conforms() {
+    let folder = tempfile::tempdir().unwrap();
+    conforms(&Objects::open(folder.path().join("new/packs").to_str().unwrap()).unwrap()).await;
+}
+
+#[tokio::test]
+async fn ceph_conforms() {
+    let folder = tempfile::tempdir().unwrap();
+    let plan = Local { data: folder.path().into(), ..Local::default() }.plan().unwrap();
+    let bucket = plan.packs(Local::MACHINE).unwrap();
+    assert!(bucket.starts_with("s3://"), "Ceph is not installed; scripts/test installs it");
+    let supervisor = Supervisor::start(plan, Local::MACHINE, "pagefold".as_ref()).await.unwrap();
+    supervisor.ready().await;
+    conforms(&Objects::open(&bucket.replacen('?', "/some/prefix?", 1)).unwrap()).await;
+}
+
+async fn conforms(store: &dyn PackStore) {
+    a_pack_reads_back_whole_and_in_ranges(store).await;
+    a_missing_pack_is_told_from_a_failure(store).await;
+    a_listing_is_whole_and_sorted(store).await;
+}
+
+async fn a_pack_reads_back_whole_and_in_ranges(store: &dyn PackStore) {
+    let content: Bytes = (0..3_000_000_u32).flat_map(u32::to_le_bytes).collect();
+    for _ in 0..2 {
+        store.put("big/1.pack", content.clone()).await.unwrap();
+    }
+    assert!(store.get("big/1.pack").await.unwrap() == content);
+    let end = content.len();
+    for range in [0..1, 9..9, 4_194_000..4_195_000, end - 5..end] {
+        let read = store.get_range("big/1.pack", range.start as u64..range.end as u64).await.unwrap();
+        assert_eq!(read, content[range]);
+    }
+    assert!(store.get_range("big/1.pack", end as u64 - 5..end as u64 + 1).await.is_err());
+}
+
+async fn a_missing_pack_is_told_from_a_failure(store: &dyn PackStore) {
+    store.put("gone/1.pack", "x".into()).await.unwrap();
+    for _ in 0..2 {
+        store.delete("gone/1.pack").await.unwrap();
+    }
+    assert!(matches!(store.get("gone/1.pack").await, Err(PackError::Missing(_))));
+    assert!(matches!(store.get_range("gone/1.pack", 0..1).await, Err(PackError::Missing(_))));
+    assert_eq!(store.list("gone").await.unwrap(), []);
+    assert_eq!(store.list("never").await.unwrap(), []);
+}
+
+async fn a_listing_is_whole_and_sorted(store: &dyn PackStore) {
+    // More than S3 gives in one answer.
+    let names: Vec<_> = (0..1010).map(|n| format!("db/{n:04}.pack")).chain(["db/staged/1".into()]).collect();
+    let puts =
+        names.iter().rev().map(String::as_str).chain(["db2/1"]).map(|name| store.put(name, "abc".into()));
+    stream::iter(puts).buffer_unordered(16).try_collect::<()>().await.unwrap();
+    let listing = store.list("db").await.unwrap();
+    assert!(listing.iter().map(|entry| &entry.name).eq(&names));
+    assert!(listing.iter().all(|entry| entry.size == 3));
+}
