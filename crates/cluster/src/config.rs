@@ -77,7 +77,8 @@ fn parse(text: &str) -> Result<Plan> {
         nodes: Vec::new(),
         own_etcd: config.etcd,
         own_packs: config.packs,
-        advertise_offset: 0, _claim: None,
+        advertise_offset: 0,
+        _claim: None,
     };
     for machine in config.machines {
         add_machine(&mut plan, machine, config.port, &config.data)?;

@@ -73,7 +73,8 @@ impl Local {
             nodes: Vec::new(),
             own_etcd: self.etcd.clone(),
             own_packs: self.packs()?,
-            advertise_offset: 0, _claim: None,
+            advertise_offset: 0,
+            _claim: None,
         };
         for server in 0..self.servers {
             self.add(&mut plan, format!("server{server}"), Role::Server)?;
@@ -100,7 +101,9 @@ impl Local {
         let mut blocks: Vec<u16> = (7680..11_900).step_by(128).chain((61_056..65_300).step_by(128)).collect();
         fastrand::shuffle(&mut blocks);
         for port in blocks {
-            let Ok(claim) = UnixListener::bind_addr(&SocketAddr::from_abstract_name(format!("pagefold-{port}"))?) else {
+            let Ok(claim) =
+                UnixListener::bind_addr(&SocketAddr::from_abstract_name(format!("pagefold-{port}"))?)
+            else {
                 continue;
             };
             let local = Self { port, ..self.clone() };

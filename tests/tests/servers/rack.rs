@@ -68,6 +68,7 @@ impl Rack {
             let (cut, full, database_calls) = Default::default();
             let cable = Arc::new(Cable { store: store.clone(), cut, full, database_calls });
             let config = Config {
+                supervisor: None,
                 listen: ([127, 0, 0, 1], 0).into(),
                 advertise: None,
                 commits: CommitStores::Given(vec![cable.clone()]),

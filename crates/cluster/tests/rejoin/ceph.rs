@@ -1,0 +1,132 @@
+use std::process::Command;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use pagefold_cluster::Local;
+use pagefold_store::{Objects, PackError, PackStore};
+use rustix::process::Signal;
+use tokio::time::timeout;
+
+use crate::rig::{Rig, until};
+
+const PACKS: usize = 40;
+
+fn store(rig: &Rig) -> Objects {
+    Objects::open(&rig.plan.packs(Local::MACHINE).unwrap()).unwrap()
+}
+
+async fn save(rig: &Rig, batch: &str) {
+    let store = store(rig);
+    let put =
+        async |name: String| until(async || store.put(&name, Bytes::from(name.repeat(999))).await).await;
+    join_all((0..PACKS).map(|n| put(format!("{batch}/{n}")))).await;
+}
+
+async fn count(rig: &Rig, batch: &str) -> usize {
+    let store = store(rig);
+    let exists = async |name: String| {
+        until(async || match store.get(&name).await {
+            Ok(content) => Ok(content == name.repeat(999)),
+            Err(PackError::Missing(_)) => Ok(false),
+            Err(error) => Err(error),
+        })
+        .await
+    };
+    join_all((0..PACKS).map(|n| exists(format!("{batch}/{n}")))).await.into_iter().filter(|it| *it).count()
+}
+
+/// Runs `ceph`, and returns what it printed if it worked.
+async fn ceph(rig: &Rig, words: &str) -> Result<String, String> {
+    let mut command = Command::new("timeout");
+    command.args(["5", "ceph", "--conf"]).arg(rig.path("ceph.conf")).args(words.split(' '));
+    let output = tokio::process::Command::from(command).output().await.unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+}
+
+/// Up to the moment when B (osd1) and X (osd2) return, with A (osd0) paused and marked down.
+async fn hard_case(rig: &Rig, batch: &str, old_disk: bool) {
+    if old_disk {
+        rig.back_up("osd1");
+    }
+    rig.signal("osd2", Signal::STOP);
+    save(rig, batch).await;
+    rig.signal("osd0", Signal::STOP);
+    rig.signal("osd1", Signal::STOP);
+    let ids = until(async || ceph(rig, "osd ls").await).await;
+    until(async || ceph(rig, &format!("osd down {}", ids.trim().replace('\n', " "))).await).await;
+    rig.swap_disk("osd1");
+}
+
+#[tokio::test]
+async fn left_alone_an_old_osd_erases_acknowledged_packs() {
+    let rig = Rig::start(false).await;
+    hard_case(&rig, "late", true).await;
+    rig.lift_rule("osd1");
+    rig.lift_rule("osd2");
+    rig.crash(&["osd1", "osd2"]).await;
+    assert_eq!(count(&rig, "late").await, 0);
+}
+
+async fn the_hard_case_waits_and_loses_nothing(old_disk: bool) {
+    let rig = Rig::start(false).await;
+    hard_case(&rig, "late", old_disk).await;
+    rig.crash(&["osd1", "osd2"]).await;
+    for osd in ["osd1", "osd2"] {
+        rig.until_told(osd, "all copies must be compared").await;
+    }
+    let answer = timeout(Duration::from_secs(5), store(&rig).get("late/0")).await;
+    assert!(matches!(answer, Err(_) | Ok(Err(PackError::Unavailable(_)))), "{answer:?}");
+    rig.signal("osd0", Signal::CONT);
+    rig.until_well().await;
+    assert_eq!(ceph(&rig, "osd ls").await.unwrap().lines().count(), 3, "an old id is left");
+    // Now B and X must have them too.
+    rig.signal("osd0", Signal::STOP);
+    assert_eq!(count(&rig, "late").await, PACKS);
+}
+
+#[tokio::test]
+async fn an_old_osd_waits_for_the_one_that_knows() {
+    the_hard_case_waits_and_loses_nothing(true).await;
+}
+
+#[tokio::test]
+async fn an_empty_osd_waits_for_the_one_that_knows() {
+    the_hard_case_waits_and_loses_nothing(false).await;
+}
+
+#[tokio::test]
+async fn everything_restarts_by_itself_after_the_hard_case_for_monitors_and_osds() {
+    let mut rig = Rig::start(false).await;
+    rig.back_up("mon0");
+    rig.signal("mon1", Signal::STOP);
+    until(async || ceph(&rig, "config-key set late kept").await).await;
+    hard_case(&rig, "late", true).await;
+    rig.power_off().await;
+    rig.swap_disk("mon0");
+    rig.power_on().await;
+    rig.until_well().await;
+    assert_eq!(until(async || ceph(&rig, "config-key get late").await).await.trim(), "kept");
+    assert_eq!(count(&rig, "late").await, PACKS);
+}
+
+#[tokio::test]
+async fn single_daemons_return_old_or_empty_while_the_rest_work() {
+    let rig = Rig::start(false).await;
+    for (batch, daemons, old_disk) in [("old", ["osd0", "mon0"], true), ("empty", ["osd1", "mon1"], false)] {
+        if old_disk {
+            daemons.into_iter().for_each(|daemon| rig.back_up(daemon));
+        }
+        save(&rig, batch).await;
+        for daemon in daemons {
+            rig.signal(daemon, Signal::STOP);
+            rig.swap_disk(daemon);
+        }
+        rig.crash(&[daemons[0], daemons[1], if old_disk { "mgr0" } else { "gateway0" }]).await;
+        rig.until_well().await;
+    }
+    rig.signal("osd2", Signal::STOP);
+    rig.signal("mon2", Signal::STOP);
+    assert_eq!(count(&rig, "old").await + count(&rig, "empty").await, 2 * PACKS);
+}

@@ -1,0 +1,133 @@
+//! A cluster's stores under a real supervisor, and ways to hurt them from outside.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+use pagefold_cluster::{Health, Local, Plan, Supervisor, survey};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio::time::{Instant, sleep};
+
+/// Generous, since a loaded machine must not fail a test.
+const PATIENCE: Duration = Duration::from_secs(240);
+
+pub struct Rig {
+    pub plan: Plan,
+    supervisor: Option<Supervisor>,
+    folder: TempDir,
+}
+
+impl Rig {
+    /// Starts one etcd group, or else Ceph, and no server.
+    pub async fn start(etcd: bool) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let packs = etcd.then(|| folder.path().join("packs").display().to_string());
+        let plan = Local { data: folder.path().into(), groups: etcd.into(), packs, ..Local::default() }
+            .plan()
+            .unwrap();
+        let mut rig = Self { plan, supervisor: None, folder };
+        rig.power_on().await;
+        rig.until_well().await;
+        rig
+    }
+
+    pub async fn power_on(&mut self) {
+        let supervisor = Supervisor::start(self.plan.clone(), Local::MACHINE, "pagefold".as_ref());
+        self.supervisor = Some(supervisor.await.unwrap());
+    }
+
+    /// Kills every node at once, and stops the supervisor.
+    pub async fn power_off(&mut self) {
+        self.nodes()
+            .iter()
+            .filter(|node| node["running"] == true)
+            .for_each(|node| signal(node, Signal::KILL));
+        self.supervisor.take().unwrap().stop().await;
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub fn signal(&self, name: &str, which: Signal) {
+        signal(&self.node(name), which);
+    }
+
+    /// Copies a node's disk as it is now.
+    pub fn back_up(&self, name: &str) {
+        self.signal(name, Signal::STOP);
+        let mut copy = Command::new("cp");
+        copy.args(["-a", "--sparse=always"]).arg(self.path(name)).arg(self.path(&format!("{name}.backup")));
+        assert!(copy.status().unwrap().success());
+        self.signal(name, Signal::CONT);
+    }
+
+    /// Gives a node that is paused or down its backup, or an empty disk if it has none.
+    pub fn swap_disk(&self, name: &str) {
+        fs::remove_dir_all(self.path(name)).unwrap();
+        let _ = fs::rename(self.path(&format!("{name}.backup")), self.path(name));
+    }
+
+    /// Lets a node start as its engine would if left alone.
+    pub fn lift_rule(&self, name: &str) {
+        fs::write(self.path(&format!("{name}.override")), "").unwrap();
+    }
+
+    /// Kills nodes, and waits until the supervisor has noticed.
+    pub async fn crash(&self, names: &[&str]) {
+        let before: Vec<_> = names.iter().map(|name| self.node(name)).collect();
+        before.iter().for_each(|node| signal(node, Signal::KILL));
+        for (name, before) in names.iter().zip(before) {
+            until(async || if self.node(name) == before { Err("it lives") } else { Ok(()) }).await;
+        }
+    }
+
+    /// Waits until a node is in trouble that has these words.
+    pub async fn until_told(&self, name: &str, words: &str) {
+        until(async || {
+            let trouble = self.survey().await.into_iter().find(|node| node.name == name).unwrap().trouble;
+            if trouble.as_ref().is_some_and(|it| it.contains(words)) { Ok(()) } else { Err(trouble) }
+        })
+        .await;
+    }
+
+    pub async fn until_well(&self) {
+        until(async || {
+            let troubled: Vec<_> =
+                self.survey().await.into_iter().filter(|node| node.trouble.is_some()).collect();
+            if troubled.is_empty() { Ok(()) } else { Err(troubled) }
+        })
+        .await;
+    }
+
+    async fn survey(&self) -> Vec<Health> {
+        until(async || survey(&self.plan.supervisor(Local::MACHINE).unwrap()).await).await
+    }
+
+    fn node(&self, name: &str) -> Value {
+        self.nodes().into_iter().find(|node| node["name"] == name).unwrap()
+    }
+
+    fn nodes(&self) -> Vec<Value> {
+        serde_json::from_slice(&fs::read(self.path("nodes.json")).unwrap()).unwrap()
+    }
+}
+
+fn signal(node: &Value, signal: Signal) {
+    kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), signal).unwrap();
+}
+
+/// Tries until it works.
+pub async fn until<T, E: std::fmt::Debug>(attempt: impl AsyncFn() -> Result<T, E>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match attempt().await {
+            Ok(value) => return value,
+            Err(why) => assert!(Instant::now() < deadline, "gave up waiting: {why:#?}"),
+        }
+        sleep(Duration::from_millis(200)).await;
+    }
+}
