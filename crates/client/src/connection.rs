@@ -72,6 +72,8 @@ pub struct Stats {
     pub cache_misses: u64,
     /// Waits for a turn.
     pub waits: u64,
+    /// Times that a running transaction's snapshot moved forward.
+    pub snapshot_moves: u64,
     /// Commits that were saved.
     pub commits: u64,
     /// Commits that were refused for a conflict.

@@ -198,6 +198,7 @@ impl Connection {
                 if let Some((snapshot, changes)) = moved {
                     self.process.cache.advance(database, &changes);
                     self.adopt(snapshot);
+                    self.stats.snapshot_moves += 1;
                 }
                 Ok(page)
             }

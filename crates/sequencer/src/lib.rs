@@ -63,11 +63,11 @@ pub struct Sequencer<T> {
 }
 
 impl<T> Sequencer<T> {
-    /// Starts with nobody writing.
-    pub fn new(ledger: Ledger) -> Self {
+    /// Starts with nobody writing. A writer that is silent for `lease` loses its turns.
+    pub fn new(ledger: Ledger, lease: Duration) -> Self {
         Self {
             ledger,
-            scheduler: Scheduler::default(),
+            scheduler: Scheduler::new(lease),
             waiting: HashMap::default(),
             refused: VecDeque::new(),
         }

@@ -32,6 +32,8 @@ pub struct Config {
     pub packs: Arc<dyn PackStore>,
     /// The sizes of the caches.
     pub options: Options,
+    /// How long a silent writer may keep others waiting.
+    pub turn_lease: Duration,
 }
 
 /// Why a server could not start.
@@ -59,7 +61,8 @@ impl Server {
         let address = config.advertise.map_or_else(|| own_address(&listener), Ok).map_err(cannot_listen)?;
         let groups =
             Groups::new(config.commits, Host::REAL).map_err(|error| StartError::Store(error.to_string()))?;
-        let node = Node::new(address, config.supervisor, groups, config.packs, config.options);
+        let node =
+            Node::new(address, config.supervisor, groups, config.packs, config.options, config.turn_lease);
 
         let give_up = Instant::now() + START_PATIENCE;
         while let Err(refusal) = node.announce().await {

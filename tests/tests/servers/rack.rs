@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -69,6 +70,7 @@ impl Rack {
             let cable = Arc::new(Cable { store: store.clone(), cut, full, database_calls });
             let config = Config {
                 supervisor: None,
+                turn_lease: Duration::from_millis(50),
                 listen: ([127, 0, 0, 1], 0).into(),
                 advertise: None,
                 commits: CommitStores::Given(vec![cable.clone()]),

@@ -1,6 +1,7 @@
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use pagefold_server::{CommitStores, Config, Options, Server};
@@ -32,6 +33,15 @@ pub struct Args {
     /// Where the supervisor that started this server answers
     #[arg(long, hide = true)]
     supervisor: Option<String>,
+    /// How long a silent writer may keep others waiting; with 0, writers never wait for each other, and
+    /// conflict instead
+    #[arg(long, value_name = "TIME", default_value = "50ms", value_parser = turn_lease)]
+    turn_lease: Duration,
+}
+
+fn turn_lease(text: &str) -> anyhow::Result<Duration> {
+    let lease = humantime::parse_duration(text).ok().filter(|lease| *lease <= Duration::from_secs(60));
+    lease.context("write a time of at most a minute, such as 200ms")
 }
 
 pub fn resolve(address: &str) -> anyhow::Result<SocketAddr> {
@@ -70,6 +80,7 @@ impl Args {
             commits,
             packs: Arc::new(packs),
             options: Options::default(),
+            turn_lease: self.turn_lease,
         })
     }
 }

@@ -23,8 +23,7 @@ use self::intents::Intents;
 use self::trees::Trees;
 use self::window::Window;
 
-/// How long a writer may be silent. Each loss in a row doubles it, so a slow application gets through too.
-const LEASE: Duration = Duration::from_millis(50);
+/// Each loss in a row doubles a writer's lease, so a slow application gets through too.
 const MOST_DOUBLINGS: u8 = 5;
 /// The least for one that is alone. It grows with the work done, which a lapse would waste.
 const SOLE_LEASE: Duration = Duration::from_millis(500);
@@ -97,6 +96,8 @@ enum Place {
 /// The turns of one database's writers.
 #[derive(Default)]
 pub struct Scheduler {
+    /// How long a writer may be silent. If that is no time at all, nobody holds anything or waits for anyone.
+    lease: Duration,
     writers: HashMap<WriterId, Writer>,
     /// Those whose wait is over.
     ready: VecDeque<WriterId>,
@@ -121,6 +122,10 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
+    pub fn new(lease: Duration) -> Self {
+        Self { lease, ..Self::default() }
+    }
+
     /// The next writer that may go on.
     pub fn next_ready(&mut self) -> Option<WriterId> {
         self.ready.pop_front()
@@ -144,7 +149,7 @@ impl Scheduler {
     pub fn begin(&mut self, id: WriterId, standing: Standing, now: Instant) {
         self.end(id, Ending::Left, now);
         self.writer(id, standing.losses, now).state = State::Waiting { at: Place::Door, since: now };
-        self.door.push_back((id, standing.alone));
+        self.door.push_back((id, standing.alone && !self.lease.is_zero()));
         self.open_door(now);
     }
 
@@ -162,8 +167,8 @@ impl Scheduler {
 
     /// A writer asks for a seat in its class's window, before its first read.
     pub fn admit(&mut self, id: WriterId, class: PageNo, losses: u8, now: Instant) {
-        let is_seated = self.writer(id, losses, now).seat.is_some();
-        match self.window(class).filter(|_| !is_seated) {
+        let needs_seat = self.writer(id, losses, now).seat.is_none() && !self.lease.is_zero();
+        match self.window(class).filter(|_| needs_seat) {
             Some(window) => {
                 window.line.join(id, now, HEAD_START * 10 * losses.into());
                 self.wait(id, Place::Window(class), now);
@@ -193,7 +198,7 @@ impl Scheduler {
         }
         let is_worth_holding =
             if is_leaf { losses > 0 || self.trees.is_written(tree) } else { self.gates.contains(page) };
-        if !is_worth_holding || self.is_sole(id) {
+        if !is_worth_holding || self.is_sole(id) || self.lease.is_zero() {
             return self.wake(id, now);
         }
         match self.intents.holder(page) {
@@ -219,7 +224,9 @@ impl Scheduler {
     /// A running transaction has grown too large to be done twice. It gets the database if nobody else has it.
     pub fn protect(&mut self, id: WriterId, losses: u8, now: Instant) {
         self.writer(id, losses, now);
-        self.sole.get_or_insert(id);
+        if !self.lease.is_zero() {
+            self.sole.get_or_insert(id);
+        }
         self.wake(id, now);
     }
 
@@ -254,7 +261,7 @@ impl Scheduler {
             self.trees.claimed(tree, wrote.contains(&page));
         }
         if let Some(since) = writer.heir_since {
-            self.heir_time = (self.heir_time * 31 + (now - since).min(LEASE)) / 32;
+            self.heir_time = (self.heir_time * 31 + (now - since).min(self.lease)) / 32;
         }
         self.set_state(id, State::Saving(version));
         self.at_log.push(id);
@@ -310,7 +317,7 @@ impl Scheduler {
 
     /// Ends the leases that have run out.
     pub fn tick(&mut self, now: Instant) {
-        for id in self.find(|id, writer| writer.has_lapsed(self.is_sole(id), now)) {
+        for id in self.find(|id, writer| writer.has_lapsed(self.lease, self.is_sole(id), now)) {
             self.end(id, Ending::Left, now);
         }
         self.open_door(now);
@@ -444,9 +451,9 @@ impl Scheduler {
 }
 
 impl Writer {
-    fn has_lapsed(&self, is_sole: bool, now: Instant) -> bool {
+    fn has_lapsed(&self, lease: Duration, is_sole: bool, now: Instant) -> bool {
         let State::Running { heard } = self.state else { return false };
-        let lease = LEASE * (1 << self.losses.min(MOST_DOUBLINGS));
+        let lease = lease * (1 << self.losses.min(MOST_DOUBLINGS));
         let (lease, longest) = if is_sole {
             (lease.max(SOLE_LEASE).max(heard - self.since), LONGEST_SOLITUDE)
         } else {

@@ -29,6 +29,7 @@ pub struct Node {
     pub groups: Arc<Groups>,
     pub archive: Arc<Archive>,
     pub members: Members,
+    pub turn_lease: Duration,
     pub claims: Flights<DatabaseId, Result<bool, Refusal>>,
     table: Mutex<Table>,
     leaving: AtomicBool,
@@ -65,6 +66,7 @@ impl Node {
         groups: Arc<Groups>,
         packs: Arc<dyn PackStore>,
         options: Options,
+        turn_lease: Duration,
     ) -> Arc<Self> {
         let placed = groups.clone();
         let placement =
@@ -75,6 +77,7 @@ impl Node {
             groups,
             archive: Archive::new(Arc::new(placement), packs, options),
             members: Members::default(),
+            turn_lease,
             claims: Flights::default(),
             table: Mutex::default(),
             leaving: AtomicBool::new(false),

@@ -11,6 +11,7 @@ mod turns;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use pagefold_format::{CommitId, PageSet, Version};
 use pagefold_history::{Commit, History};
@@ -59,11 +60,18 @@ struct State {
 }
 
 impl Owner {
-    pub fn new(deed: Deed, history: Arc<History>, free: PageSet, lease: Arc<Lease>, log: Log) -> Arc<Self> {
+    pub fn new(
+        deed: Deed,
+        history: Arc<History>,
+        free: PageSet,
+        lease: Arc<Lease>,
+        log: Log,
+        turn_lease: Duration,
+    ) -> Arc<Self> {
         let head = history.head();
         let state = Mutex::new(State {
             phase: Phase::Serving,
-            sequencer: Sequencer::new(Ledger::new(head.version, head.shape, free, head.checksum)),
+            sequencer: Sequencer::new(Ledger::new(head.version, head.shape, free, head.checksum), turn_lease),
             is_ticking: false,
             unsaved: Unsaved::default(),
             barred: HashSet::new(),

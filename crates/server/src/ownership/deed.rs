@@ -121,7 +121,14 @@ impl Node {
         let history = self.archive.take_over(database).await.map_err(refusal::of)?;
         let (head, epoch) = (history.head().version, history.epoch());
         let free = history.free_pages(head).await.inspect_err(|_| history.close()).map_err(refusal::of)?;
-        let owner = Owner::new(deed.clone(), history, Arc::unwrap_or_clone(free), lease, group.log());
+        let owner = Owner::new(
+            deed.clone(),
+            history,
+            Arc::unwrap_or_clone(free),
+            lease,
+            group.log(),
+            self.turn_lease,
+        );
         let confirm = async {
             if let Some(remembered) = remembered.filter(|remembered| head < *remembered) {
                 return Err(Refusal::Unavailable(format!(
