@@ -196,16 +196,7 @@ impl Cluster {
         command
     }
 
-    /// Whether this build has a subcommand yet.
-    pub fn has(&self, subcommand: &str) -> bool {
-        run(&mut self.subcommand(&[subcommand, "--help"])).is_ok()
-    }
-
-    /// Does nothing if this build lacks the subcommand.
     pub fn command(&self, arguments: &[&str]) -> Result<String> {
-        if !self.has(arguments[0]) {
-            return Ok(String::new());
-        }
         run(&mut self.subcommand(arguments))
     }
 }

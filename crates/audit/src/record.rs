@@ -1,6 +1,6 @@
 //! What clients sent and got back, and which faults were in force.
 //!
-//! Each process appends [`Event`]s to a file of its own, one line in one write, and announces a step
+//! Each client appends [`Event`]s to a file of its own, one line in one write, and announces a step
 //! before taking it. So the record stays true when the process is killed.
 
 use std::collections::BTreeMap;
@@ -103,10 +103,12 @@ pub struct Failure {
 /// What a client set out to do.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Request {
-    /// The client process, which runs one transaction at a time.
+    /// The client, which runs one transaction at a time.
     pub client: u32,
     /// The database's name.
     pub database: String,
+    /// Its `PAGEFOLD_TIMEOUT`, if that is shorter than the default.
+    pub timeout: Option<Micros>,
     /// How it begins.
     pub mode: Mode,
     /// Its steps.

@@ -23,8 +23,8 @@ pub struct Options {
     /// For how long faults keep coming
     #[arg(long, default_value_t = 300)]
     pub seconds: u64,
-    /// How many client processes run, spread over four databases
-    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u16).range(4..))]
+    /// How many client processes run, each with two clients, spread over four databases
+    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u16).range(8..))]
     pub clients: u16,
     /// Inject only the faults whose names contain one of these, such as `Server:Pause,Disk`
     #[arg(long, value_delimiter = ',')]
@@ -80,7 +80,7 @@ impl Round {
     fn prepare(&mut self, options: &Options) -> Result<()> {
         self.injector.clients.run_on_each(Task::Create)?;
         for database in &DATABASES {
-            if let Some(window) = database.window.filter(|_| self.injector.cluster.has("retention")) {
+            if let Some(window) = database.window {
                 self.injector.cluster.command(&[
                     "retention",
                     database.name,

@@ -31,7 +31,14 @@ fn transaction(start: Micros, version: u64, seen: &[Element], append: Option<Ele
         append.into_iter().flat_map(|element| [Op::Append(X, element, 0), Op::Append(Y, element + 1, 0)]);
     let ops = [Op::Read(X, Y)].into_iter().chain(appends).collect();
     let mut transaction = Transaction {
-        request: Request { client: start as u32, database: "db".into(), mode: Mode::Deferred, ops, start },
+        request: Request {
+            client: start as u32,
+            database: "db".into(),
+            timeout: None,
+            mode: Mode::Deferred,
+            ops,
+            start,
+        },
         answer: Answer { outcome: Outcome::Committed, end: Some(start + 50), ..Answer::default() },
     };
     read(&mut transaction, version, seen, seen);

@@ -7,18 +7,7 @@ fn every_promise_is_kept_while_servers_clients_and_etcd_members_are_killed_and_p
     let folder = tempfile::tempdir().unwrap();
     let faults = "Server:Kill,Server:Pause,Clients:Kill,Clients:Pause,Leader:Kill,Leader:Pause,Follower:Kill";
     let round = Command::new(env!("CARGO_BIN_EXE_pagefold-audit"))
-        .args([
-            "run",
-            "--unprivileged",
-            "--seed",
-            "1",
-            "--seconds",
-            "45",
-            "--clients",
-            "12",
-            "--only",
-            faults,
-        ])
+        .args(["run", "--unprivileged", "--seed=1", "--seconds=45", "--clients=8", "--only", faults])
         .arg("--build")
         .arg(pagefold_tests::binary().parent().unwrap())
         .arg("--out")

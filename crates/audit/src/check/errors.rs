@@ -1,4 +1,6 @@
 //! Errors are the documented ones, and no outcome is unknown while a majority has stayed up.
+//!
+//! A client that chose a short timeout may give up, but only after that long.
 
 use rusqlite::ffi::{SQLITE_AUTH, SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_IOERR, SQLITE_IOERR_FSYNC};
 
@@ -28,16 +30,21 @@ pub fn check(history: &History) -> Vec<String> {
 
 fn objection(transaction: &Transaction, failure: &Failure, marks: &[&Mark]) -> Option<&'static str> {
     let from_commit_alone = failure.from_commit && transaction.request.mode != Mode::Autocommit;
+    let Transaction { request, answer } = transaction;
+    let gave_up =
+        request.timeout.zip(answer.end).is_some_and(|(timeout, end)| end - request.start >= timeout);
     match failure.code & 0xff {
         SQLITE_BUSY => None,
         _ if failure.code == SQLITE_IOERR_FSYNC && !failure.from_commit => {
             Some("an unknown outcome before its commit")
         }
-        _ if failure.code == SQLITE_IOERR_FSYNC => (!marks.iter().any(|mark| mark.outage))
+        _ if failure.code == SQLITE_IOERR_FSYNC => (!gave_up && !marks.iter().any(|mark| mark.outage))
             .then_some("an unknown outcome though a majority stayed up"),
         SQLITE_IOERR if from_commit_alone => Some("an I/O error from its commit"),
         SQLITE_CANTOPEN | SQLITE_AUTH if transaction.is_snapshot() => None,
-        SQLITE_IOERR | SQLITE_CANTOPEN => marks.is_empty().then_some("an error from a healthy cluster"),
+        SQLITE_IOERR | SQLITE_CANTOPEN => {
+            (!gave_up && marks.is_empty()).then_some("an error from a healthy cluster")
+        }
         _ => Some("an error that is not documented"),
     }
 }

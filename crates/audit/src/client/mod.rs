@@ -1,11 +1,11 @@
-//! A client process: stock SQLite with the extension loaded, running one transaction at a time.
+//! A client process: stock SQLite with the extension loaded.
 
 mod lists;
 pub(crate) mod pool;
 mod session;
 mod workload;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 use std::{io, thread};
 
@@ -13,10 +13,13 @@ use anyhow::{Context, Result, anyhow};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use crate::record::{Micros, Outcome, Recorder};
+use crate::record::{Micros, Outcome, SECOND};
 use session::Session;
 pub(crate) use workload::DATABASES;
 use workload::{Database, Plan, Workload};
+
+/// How many clients a worker process runs. They share the extension's cache, each at a version of its own.
+const THREADS: u32 = 2;
 
 /// What a client process is for.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,7 +36,7 @@ pub(crate) enum Task {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Orders {
     task: Task,
-    client: u32,
+    process: u32,
     /// A position in [`DATABASES`].
     database: usize,
     extension: PathBuf,
@@ -42,8 +45,15 @@ pub(crate) struct Orders {
     round_start: Micros,
 }
 
-fn log_path(record: &Path, client: u32) -> PathBuf {
-    record.join(format!("client-{client}.log"))
+impl Orders {
+    fn log(&self) -> PathBuf {
+        self.record.join(format!("process-{}.log", self.process))
+    }
+
+    /// One worker in five gives up early, so that an outage of seconds leaves outcomes unknown.
+    fn timeout(&self) -> Option<Micros> {
+        (self.task == Task::Work && self.process.is_multiple_of(5)).then_some(2 * SECOND)
+    }
 }
 
 /// The body of a client process, given its orders in JSON.
@@ -51,14 +61,20 @@ pub fn main(orders: &str) -> Result<()> {
     let orders: Orders = serde_json::from_str(orders)?;
     let database = DATABASES.get(orders.database).context("no such database")?;
     pagefold_sqlite::load(&orders.extension).context("cannot load the extension")?;
-    let recorder = Recorder::create(&orders.record, &format!("client-{}", orders.client))?;
-    let mut session =
-        Session::new(orders.client, database.name, recorder, log_path(&orders.record, orders.client))?;
+    let first = orders.process * THREADS;
     match orders.task {
         Task::Create => create(database),
-        Task::Work => work(session, Workload::new(database, orders.client, orders.seed, orders.round_start)),
+        Task::Work => {
+            let dismissed = thread::spawn(|| io::copy(&mut io::stdin(), &mut io::sink()));
+            thread::scope(|scope| {
+                let (orders, dismissed) = (&orders, &dismissed);
+                let start = |client| scope.spawn(move || work(orders, client, || dismissed.is_finished()));
+                let threads: Vec<_> = (first..first + THREADS).map(start).collect();
+                threads.into_iter().try_for_each(|thread| thread.join().expect("a client panicked"))
+            })
+        }
         Task::Survey => {
-            let failure = session.run(Plan::survey())?.answer.failure;
+            let failure = Session::new(&orders, first)?.run(Plan::survey())?.answer.failure;
             failure.map_or(Ok(()), |failure| Err(anyhow!(failure.text)))
         }
     }
@@ -70,9 +86,10 @@ fn create(database: &Database) -> Result<()> {
     Ok(db.execute_batch(lists::SCHEMA)?)
 }
 
-fn work(mut session: Session, mut workload: Workload) -> Result<()> {
-    let dismissed = thread::spawn(|| io::copy(&mut io::stdin(), &mut io::sink()));
-    while !dismissed.is_finished() {
+fn work(orders: &Orders, client: u32, dismissed: impl Fn() -> bool) -> Result<()> {
+    let mut session = Session::new(orders, client)?;
+    let mut workload = Workload::new(&DATABASES[orders.database], client, orders.seed, orders.round_start);
+    while !dismissed() {
         let transaction = session.run(workload.next())?;
         if let (Some(stamp), Some((key, _))) = (transaction.made(), transaction.appends().next()) {
             workload.remember(stamp, key);

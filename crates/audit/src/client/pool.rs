@@ -12,9 +12,9 @@ use std::{env, thread};
 use anyhow::{Result, bail};
 use rustix::process::Signal;
 
-use super::{DATABASES, Orders, Task, log_path};
+use super::{DATABASES, Orders, Task};
 use crate::cluster::{Cluster, Node, wait_until};
-use crate::record::{Micros, now};
+use crate::record::{Micros, SECOND, now};
 
 /// A client that takes longer than this over one transaction on a healthy cluster has hung.
 const HUNG: Duration = Duration::from_secs(120);
@@ -44,7 +44,7 @@ impl Pool {
     pub fn new(cluster: &Cluster, record: &std::path::Path, seed: u64) -> Self {
         let orders = Orders {
             task: Task::Create,
-            client: 0,
+            process: 0,
             database: 0,
             extension: cluster.extension(),
             record: record.into(),
@@ -55,15 +55,16 @@ impl Pool {
     }
 
     fn spawn(&mut self, task: Task, database: usize) -> Result<Client> {
-        self.orders = Orders { task, database, client: self.orders.client + 1, ..self.orders.clone() };
+        self.orders = Orders { task, database, process: self.orders.process + 1, ..self.orders.clone() };
         let mut process = Command::new(env::current_exe()?)
             .args(["client", &serde_json::to_string(&self.orders)?])
             .envs(self.environment.clone())
             // Some clients get a cache too small for the database, so that they keep asking the servers.
-            .env("PAGEFOLD_CACHE", if self.orders.client % 5 < 2 { "1MB" } else { "64MB" })
+            .env("PAGEFOLD_CACHE", if self.orders.process.is_multiple_of(3) { "1MB" } else { "64MB" })
+            .envs(self.orders.timeout().map(|timeout| ("PAGEFOLD_TIMEOUT", format!("{}s", timeout / SECOND))))
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
-            .stderr(File::create(log_path(&self.orders.record, self.orders.client))?)
+            .stderr(File::create(self.orders.log())?)
             .spawn()?;
         let (output, last_writes) = (process.stdout.take(), self.last_writes.clone());
         thread::spawn(move || {
@@ -114,7 +115,7 @@ impl Pool {
 
     pub fn nodes(&self) -> Vec<Node> {
         let node = |worker: &Client| Node {
-            name: format!("client-{}", worker.orders.client),
+            name: worker.name(),
             role: "client".into(),
             pid: Some(worker.process.id()),
             data: Default::default(),
@@ -131,15 +132,18 @@ impl Pool {
 }
 
 impl Client {
+    fn name(&self) -> String {
+        format!("{}-{}", DATABASES[self.orders.database].name, self.orders.process)
+    }
+
     fn finish(&mut self) -> Result<()> {
-        let Orders { client, task, database, ref record, .. } = self.orders;
-        let name = format!("client {client} ({task:?} on {})", DATABASES[database].name);
+        let name = format!("the client process {} ({:?})", self.name(), self.orders.task);
         if !wait_until(HUNG, || !matches!(self.process.try_wait(), Ok(None))) {
             bail!("{name} hangs");
         }
         let status = self.process.wait()?;
         if !status.success() {
-            let log = fs::read_to_string(log_path(record, client))?;
+            let log = fs::read_to_string(self.orders.log())?;
             bail!("{name} ended with {status}: {}", log.lines().last().unwrap_or_default());
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! Runs planned transactions through SQLite, and records them.
 
-use std::path::PathBuf;
+use std::sync::Mutex;
 use std::time::Duration;
 use std::{fs, io, thread};
 
@@ -8,13 +8,16 @@ use anyhow::Result;
 use jiff::Timestamp;
 use rusqlite::{Connection, ErrorCode, OpenFlags, ffi, types::Value};
 
-use super::lists;
 use super::workload::{Ending, Plan};
-use crate::record::{Answer, Event, Failure, Mode, Op, Outcome, Recorder, Request, Stamp, Transaction, now};
+use super::{DATABASES, Orders, lists};
+use crate::record::{
+    Answer, Event, Failure, Micros, Mode, Op, Outcome, Recorder, Request, Stamp, Transaction, now,
+};
 
 pub struct Session {
     client: u32,
     database: &'static str,
+    timeout: Option<Micros>,
     connection: Option<Connection>,
     recorder: Recorder,
     /// This process's standard error, where the extension says why it refused to open something.
@@ -22,15 +25,28 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(client: u32, database: &'static str, recorder: Recorder, log: PathBuf) -> Result<Self> {
-        Ok(Self { client, database, connection: None, recorder, complaints: fs::File::open(log)? })
+    pub fn new(orders: &Orders, client: u32) -> Result<Self> {
+        Ok(Self {
+            client,
+            database: DATABASES[orders.database].name,
+            timeout: orders.timeout(),
+            connection: None,
+            recorder: Recorder::create(&orders.record, &format!("client-{client}"))?,
+            complaints: fs::File::open(orders.log())?,
+        })
     }
 
     /// Fails only if the record cannot be written.
     pub fn run(&mut self, plan: Plan) -> Result<Transaction> {
         let Plan { mode, ops, ending } = plan;
-        let request =
-            Request { client: self.client, database: self.database.into(), mode, ops, start: now() };
+        let request = Request {
+            client: self.client,
+            database: self.database.into(),
+            timeout: self.timeout,
+            mode,
+            ops,
+            start: now(),
+        };
         self.recorder.write(&Event::Request(request.clone()))?;
         let mut transaction = Transaction { request, answer: Answer::default() };
 
@@ -44,17 +60,22 @@ impl Session {
                     self.connection = Some(db);
                 }
             }
-            Err(error) => {
-                fail(&mut transaction.answer, &error, false, &io::read_to_string(&self.complaints)?)
-            }
+            Err((error, complaint)) => fail(&mut transaction.answer, &error, false, &complaint),
         }
         transaction.answer.end = Some(now());
         self.recorder.write(&Event::Answer(transaction.answer.clone()))?;
         Ok(transaction)
     }
 
-    fn open(&mut self, mode: Mode) -> rusqlite::Result<Connection> {
+    fn open(&mut self, mode: Mode) -> Result<Connection, (rusqlite::Error, String)> {
+        // One thread at a time, or it could take the other's complaint for its own.
+        static OPENING: Mutex<()> = Mutex::new(());
+        let _turn = OPENING.lock();
         _ = io::copy(&mut self.complaints, &mut io::sink());
+        self.connect(mode).map_err(|error| (error, io::read_to_string(&self.complaints).unwrap_or_default()))
+    }
+
+    fn connect(&self, mode: Mode) -> rusqlite::Result<Connection> {
         let past = match mode {
             Mode::AtVersion(version) => format!("&version={version}"),
             Mode::AtTime(time) => format!("&at={:.6}", Timestamp::from_microsecond(time).unwrap_or_default()),

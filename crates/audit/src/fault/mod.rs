@@ -3,6 +3,7 @@
 pub mod isolation;
 pub(crate) mod schedule;
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
@@ -20,7 +21,10 @@ use isolation::{Direction, Isolation};
 use schedule::{Action, Episode, Fault, Target};
 
 /// How far a wrong clock is off, in seconds.
-const SKEW: i32 = 300;
+const SKEW: i32 = 600;
+/// Commit times never go back, so collection rests for as long as an owner's clock was ahead. The commonest
+/// of these faults is therefore a smaller one.
+const OWNER_SKEW: i32 = 120;
 
 /// All that faults act on.
 pub(crate) struct Injector {
@@ -84,10 +88,14 @@ impl Injector {
             let owner = self.cluster.owner(DATABASES[rng.usize(..DATABASES.len())].name);
             nodes.sort_by_key(|node| node.address != owner);
         }
+        if target == Target::Clients {
+            let mut databases = HashSet::new();
+            nodes.retain(|node| databases.insert(node.name.split('-').next().map(str::to_owned)));
+        }
         nodes.truncate(match target {
             Target::AllServers | Target::AllEtcd | Target::AllOsds | Target::Everything => nodes.len(),
             Target::EtcdMajority => nodes.len() - 1,
-            Target::Clients => nodes.len().div_ceil(4),
+            Target::Clients => DATABASES.len(),
             _ => 1,
         });
         Ok(nodes)
@@ -129,6 +137,7 @@ impl Injector {
                     thread::sleep(Duration::from_millis(300));
                 }
             }
+            Action::ClockForward if target == Target::Server => self.set_clocks(victims, OWNER_SKEW)?,
             Action::ClockForward => self.set_clocks(victims, SKEW)?,
             Action::ClockBack => self.set_clocks(victims, -SKEW)?,
             Action::OldMajority | Action::EmptyMajority => {

@@ -56,7 +56,7 @@ pub(crate) enum Target {
     Mon,
     Mgr,
     Gateway,
-    /// One client in four.
+    /// One client process of each database.
     Clients,
     /// Every node and the supervisor.
     Everything,
@@ -196,11 +196,13 @@ impl Iterator for Schedule {
                 faults.push(extra);
             }
         }
-        let milliseconds = match self.rng.u8(..10) {
+        let milliseconds = match self.rng.u8(..40) {
             _ if !faults.iter().any(|fault| fault.lasts()) => 500,
-            0..3 => self.rng.u64(200..2_000),
-            3..9 => self.rng.u64(4_000..7_000),
-            _ => 12_000,
+            0..14 => self.rng.u64(200..2_000),
+            14..37 => self.rng.u64(3_000..6_000),
+            37..39 => 12_000,
+            // Longer than the longest lease, which is a reader's hold on its version.
+            _ => 40_000,
         };
         Some(Episode { faults, length: Duration::from_millis(milliseconds), rng: self.rng.fork() })
     }
