@@ -5,6 +5,7 @@ mod daemon;
 mod options;
 mod output;
 mod rig;
+mod security;
 mod source;
 
 use std::process::ExitCode;

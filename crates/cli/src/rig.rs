@@ -61,7 +61,7 @@ impl Rig {
         let rig = Self { url: url.unwrap_or_default(), child, data: data.into(), relay };
         ensure!(!rig.url.is_empty(), "the servers did not start; the lines above say why");
         if let Some(relay) = rig.relay.as_ref().filter(|_| offset > 0) {
-            for address in rig.url.trim_start_matches("pagefold://").split(',') {
+            for address in rig.url.rsplit("://").next().unwrap_or_default().split(',') {
                 let advertised: SocketAddr = address.parse()?;
                 let forwarded = relay.forward(advertised, loopback(advertised.port() - offset));
                 forwarded.with_context(|| format!("the relay cannot listen on {advertised}"))?;

@@ -8,7 +8,7 @@ use pagefold_format::CommitId;
 
 use crate::cache::Cache;
 use crate::habits::Habits;
-use crate::net::Network;
+use crate::net::{Credentials, Network};
 use crate::{Error, Settings};
 
 /// How many different settings a process keeps clients for.
@@ -81,7 +81,7 @@ impl Process {
             .map_err(|error| Error::Unavailable(format!("the system gave no random numbers: {error}")))?;
         Ok(Self {
             pid: std::process::id(),
-            network: Network::new(settings.servers()?, settings.timeout),
+            network: Network::new(settings.servers()?, Credentials::new(settings)?, settings.timeout),
             cache: Cache::new(settings.cache_bytes),
             habits: Habits::default(),
             random: u128::from_le_bytes(random),

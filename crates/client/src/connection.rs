@@ -122,9 +122,9 @@ impl Connection {
             let mut connection = Self {
                 client: client.clone(),
                 process: process.clone(),
+                read_only: read_only || !remote.is_writable(),
                 remote,
                 fixed,
-                read_only,
                 purpose: None,
                 snapshot,
                 epoch: Epoch::default(),

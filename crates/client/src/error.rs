@@ -30,7 +30,9 @@ pub enum Error {
     #[error("{0}")]
     Denied(String),
     /// The connection cannot write.
-    #[error("this connection is read-only; open the database without `at` or `version` to write")]
+    #[error(
+        "this connection is read-only; to write, open the database without `at` or `version`, and with a token that may"
+    )]
     ReadOnly,
     /// The request or the settings are wrong, and repeating them will not help.
     #[error("{0}")]
@@ -68,6 +70,7 @@ impl From<Refusal> for Error {
         let reason = refusal.to_string();
         match refusal {
             Refusal::NoDatabase | Refusal::OutOfRange(_) => Self::NotFound(reason),
+            Refusal::Denied(_) => Self::Denied(reason),
             Refusal::Invalid(_) => Self::Invalid(reason),
             _ => Self::Unavailable(reason),
         }

@@ -26,7 +26,7 @@ pub use connection::{Connection, Patience, Purpose, Stats, Target};
 pub use error::Error;
 pub use pagefold_protocol::admin::{Info, Listing, LogEntry, NodeStatus, Status};
 pub use pagefold_protocol::{At, Name};
-pub use settings::Settings;
+pub use settings::{SCHEME, Settings, TLS_SCHEME};
 
 /// Locks a mutex even if a thread panicked in it, so that one caught panic does not take every other
 /// connection with it. The standard mutex is used because it has no global table for `fork` to freeze.

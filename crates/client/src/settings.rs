@@ -1,11 +1,17 @@
 //! Where the cluster is, and how much memory and time to spend on it.
 
 use std::env;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
 
 use crate::Error;
+
+/// What a URL starts with.
+pub const SCHEME: &str = "pagefold://";
+/// What it starts with if the servers use TLS.
+pub const TLS_SCHEME: &str = "pagefolds://";
 
 const DEFAULT_URL: &str = "pagefold://127.0.0.1:7433";
 const DEFAULT_PORT: u16 = 7433;
@@ -17,6 +23,8 @@ pub struct Settings {
     pub url: String,
     /// The access token.
     pub token: Option<String>,
+    /// A PEM file of the authorities that may vouch for servers. Without it, they are the system's.
+    pub authorities: Option<PathBuf>,
     /// The size of the page cache.
     pub cache_bytes: u64,
     /// How long one request may wait for the cluster. A commit in doubt gets three times as long again.
@@ -26,14 +34,21 @@ pub struct Settings {
 impl Settings {
     /// The default settings for the cluster at `url`.
     pub fn new(url: &str) -> Self {
-        Self { url: url.into(), token: None, cache_bytes: 256_000_000, timeout: Duration::from_secs(20) }
+        Self {
+            url: url.into(),
+            token: None,
+            authorities: None,
+            cache_bytes: 256_000_000,
+            timeout: Duration::from_secs(20),
+        }
     }
 
-    /// Reads `PAGEFOLD_URL`, `PAGEFOLD_TOKEN`, `PAGEFOLD_CACHE` and `PAGEFOLD_TIMEOUT`.
+    /// Reads `PAGEFOLD_URL`, `PAGEFOLD_TOKEN`, `PAGEFOLD_CA`, `PAGEFOLD_CACHE` and `PAGEFOLD_TIMEOUT`.
     pub fn from_env() -> Result<Self, Error> {
         let variable = |name| env::var(name).ok().filter(|value| !value.is_empty());
         let mut settings = Self::new(variable("PAGEFOLD_URL").as_deref().unwrap_or(DEFAULT_URL));
         settings.token = variable("PAGEFOLD_TOKEN");
+        settings.authorities = variable("PAGEFOLD_CA").map(PathBuf::from);
         if let Some(text) = variable("PAGEFOLD_CACHE") {
             let wrong = |_| Error::Invalid(format!("PAGEFOLD_CACHE is {text:?}; give a size such as 256MB"));
             settings.cache_bytes = text.parse::<ByteSize>().map_err(wrong)?.as_u64();
@@ -46,12 +61,18 @@ impl Settings {
         Ok(settings)
     }
 
+    /// One server with TLS makes it so for all, since any may lead to the others.
+    pub(crate) fn uses_tls(&self) -> bool {
+        self.url.contains(TLS_SCHEME)
+    }
+
     /// The URL's servers, each as `host:port`.
     pub(crate) fn servers(&self) -> Result<Vec<String>, Error> {
         let wrong =
             || Error::Invalid(format!("{:?} is not a URL like pagefold://host:7433,other:7433", self.url));
         let server = |part: &str| {
-            let part = part.trim().trim_start_matches("pagefold://").trim_end_matches('/');
+            let part =
+                part.trim().trim_start_matches(SCHEME).trim_start_matches(TLS_SCHEME).trim_end_matches('/');
             let (host, port) = match part.rsplit_once(':').filter(|_| !part.ends_with(']')) {
                 Some((host, port)) => (host, port.parse().ok()?),
                 None => (part, DEFAULT_PORT),

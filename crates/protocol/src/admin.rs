@@ -25,6 +25,7 @@ pub enum Cluster {
         /// Which database.
         database: DatabaseId,
         /// Servers that have just failed this client.
+        #[serde(deserialize_with = "crate::bounded::list")]
         suspects: Vec<String>,
         /// Whether this server was named as the [`Destination::Candidate`].
         chosen: bool,
@@ -77,7 +78,14 @@ pub enum Manage {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Answer {
     /// For `Open`.
-    Opened(DatabaseId, Directions),
+    Opened {
+        /// The database that has the name.
+        database: DatabaseId,
+        /// Where it is.
+        directions: Directions,
+        /// Whether the client's token lets it write there.
+        writable: bool,
+    },
     /// For `Route`.
     Routed(Directions),
     /// For `List`.

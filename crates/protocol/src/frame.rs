@@ -12,6 +12,9 @@ pub const VERSION: u8 = 1;
 /// What each side sends first.
 pub const GREETING: [u8; 9] = [b'p', b'a', b'g', b'e', b'f', b'o', b'l', b'd', VERSION];
 
+/// What a server that takes only TLS says to a client that has started without it.
+pub const WANTS_TLS: [u8; 9] = *b"pagefold\0";
+
 /// The longest body.
 pub const MAX_BODY: usize = 16 << 20;
 
@@ -33,6 +36,9 @@ pub enum FrameError {
     /// The greeting names another version.
     #[error("the other side speaks protocol version {0} and this one {VERSION}; upgrade the older")]
     Version(u8),
+    /// The greeting is [`WANTS_TLS`].
+    #[error("the server takes only TLS; start the URL with pagefolds://")]
+    WantsTls,
     /// A body is over the limit.
     #[error("a message of {0} bytes is over the limit of {MAX_BODY}")]
     Oversized(usize),
@@ -95,9 +101,27 @@ impl Decoder {
         self.end += count;
     }
 
+    /// Copies bytes in.
+    pub fn extend(&mut self, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            let count = std::io::Read::read(&mut bytes, self.space()).expect("a slice can be read");
+            self.filled(count);
+        }
+    }
+
+    /// How much memory it holds.
+    pub fn capacity(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Whether the other side's greeting has arrived.
+    pub fn is_greeted(&mut self) -> Result<bool, FrameError> {
+        Ok(self.greeted || self.greeting()?)
+    }
+
     /// The next frame, if all of it has arrived.
     pub fn frame<T: DeserializeOwned>(&mut self) -> Result<Option<Frame<T>>, FrameError> {
-        if !self.greeted && !self.greeting()? {
+        if !self.is_greeted()? {
             return Ok(None);
         }
         let Some((&[a, b, c, d, id @ ..], rest)) =
@@ -122,6 +146,9 @@ impl Decoder {
         };
         if !GREETING.starts_with(magic) {
             return Err(FrameError::Stranger);
+        }
+        if self.buffer.starts_with(&WANTS_TLS) {
+            return Err(FrameError::WantsTls);
         }
         if version != VERSION {
             return Err(FrameError::Version(version));

@@ -4,10 +4,11 @@
 //! order.
 
 pub mod admin;
+mod bounded;
 pub mod frame;
 mod message;
 mod name;
 pub mod transaction;
 
-pub use message::{Answer, At, Handle, Refusal, Request, Response};
+pub use message::{Answer, At, Handle, Refusal, Request, Response, Token};
 pub use name::{BadName, Name};

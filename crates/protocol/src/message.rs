@@ -34,6 +34,18 @@ pub enum Request<T = transaction::Request> {
     Cluster(admin::Cluster),
     /// Sent during a long wait, and answered at once: is the server alive, and fit to serve this database?
     Probe(Option<DatabaseId>),
+    /// Sent once, first, by a client that has a token. It needs no answer: each request gets the verdict.
+    Authenticate(Token),
+}
+
+/// A client's proof of what it may do.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Token(pub String);
+
+impl std::fmt::Debug for Token {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Token(..)")
+    }
 }
 
 /// What a server sends.
@@ -91,4 +103,7 @@ pub enum Refusal {
     /// Tell the user that the request is wrong.
     #[error("{0}")]
     Invalid(String),
+    /// Tell the user to get another token.
+    #[error("{0}")]
+    Denied(String),
 }

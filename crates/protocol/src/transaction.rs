@@ -141,6 +141,7 @@ pub struct Batch {
     /// The page size after the commit.
     pub page_size: PageSize,
     /// Images, or `None` for a page that is freed, in rising order over all batches.
+    #[serde(deserialize_with = "crate::bounded::list")]
     pub pages: Vec<(PageNo, Option<Delta>)>,
 }
 
@@ -156,6 +157,7 @@ pub struct Commit {
     /// Which pages it touched.
     pub footprint: Footprint,
     /// In rising order: an image of each allocated page, and a delta from the snapshot of each other.
+    #[serde(deserialize_with = "crate::bounded::list")]
     pub writes: Vec<(PageNo, Delta)>,
     /// How many batches were sent before, with the rest of its writes and all of its frees.
     pub batches: u32,

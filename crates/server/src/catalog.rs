@@ -2,6 +2,7 @@
 //!
 //! A database's deed is made before its name and removed after it, so a name always leads somewhere.
 
+use pagefold_access::Scope;
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
 use pagefold_protocol::{Name, Refusal};
@@ -15,7 +16,7 @@ fn key<'a>(first: &'a Group, name: &str) -> Key<'a, Listing> {
     Key::new(&*first.store, format!("name/{name}"))
 }
 
-/// The wall clock, which is only ever shown or used as advice.
+/// The wall clock, which ends tokens, and is otherwise only shown or used as advice.
 pub fn now() -> Timestamp {
     Timestamp(std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64)
 }
@@ -65,8 +66,19 @@ impl Node {
         Ok(false)
     }
 
-    pub async fn list(&self, after: Option<&Name>) -> Result<Vec<Listing>, Refusal> {
-        key(&self.groups.first(), after.map_or("", Name::as_str)).following(MAX_ENTRIES).await
+    /// Names are in order, so those in a scope are next to each other.
+    pub async fn list(&self, scope: &Scope, after: Option<&Name>) -> Result<Vec<Listing>, Refusal> {
+        let first = self.groups.first();
+        let after = after.map(Name::as_str).filter(|after| *after >= scope.prefix());
+        let from = key(&first, after.unwrap_or(scope.prefix()));
+        let at_prefix = if after.is_none() { from.get().await? } else { None };
+        let listings = at_prefix.into_iter().chain(from.following(MAX_ENTRIES - 1).await?);
+        Ok(listings.filter(|listing| scope.covers(listing.name.as_str())).collect())
+    }
+
+    pub async fn name_of(&self, database: DatabaseId) -> Result<Name, Refusal> {
+        let deed = Deed::key(&*self.groups.of(database).await?, database).get().await?;
+        Ok(deed.ok_or(Refusal::NoDatabase)?.listing.name)
     }
 
     /// Deletes a database whose deed says that it is being dropped. Whoever finds such a deed calls this.

@@ -4,6 +4,7 @@
 //! database's `owner`, all in one call. A commit goes on to its group's `log` writer. `ownership` decides
 //! which server owns what; it, the `catalog` and `members` are off a transaction's path.
 
+mod budget;
 mod catalog;
 mod flight;
 mod groups;
@@ -15,6 +16,7 @@ mod net;
 mod node;
 mod owner;
 mod ownership;
+mod pass;
 mod pins;
 mod refusal;
 mod reply;
@@ -22,4 +24,5 @@ mod server;
 
 pub use groups::CommitStores;
 pub use pagefold_history::Options;
+pub use pass::Security;
 pub use server::{Config, Server, StartError};

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
+use pagefold_access::{Access, Grant};
 use pagefold_format::Version;
 use pagefold_history::{Commit, History, Summary};
 use pagefold_protocol::admin::{self, Cluster, Destination, Directions, Info, LogEntry, MAX_ENTRIES, Manage};
@@ -13,37 +14,51 @@ use crate::groups::Group;
 use crate::node::Node;
 use crate::owner::Owner;
 use crate::ownership::Title;
+use crate::pass::{allow, denied};
 use crate::{members, refusal};
 
 impl Node {
     /// Does what any server can.
-    pub async fn answer(&self, request: Cluster) -> Result<admin::Answer, Refusal> {
+    pub async fn answer(&self, grant: &Grant, request: Cluster) -> Result<admin::Answer, Refusal> {
         Ok(match request {
             Cluster::Open { name, create } => {
+                allow(grant, &name, Access::Read)?;
+                let writable = grant.access >= Access::Write;
                 let first = self.groups.first();
                 // The client may have been given no address but ours, so those we give it should be current.
                 let (found, _) = tokio::join!(self.look_up(&name), self.members.refresh(&first));
                 let database = match found? {
                     Some(database) => database,
-                    None if create => self.create(&name).await?,
+                    None if create && writable => self.create(&name).await?,
                     None => return Err(Refusal::NoDatabase),
                 };
-                admin::Answer::Opened(
-                    database,
-                    self.directions(self.route(database, Vec::new(), false).await?),
-                )
+                let directions = self.directions(self.route(database, Vec::new(), false).await?);
+                admin::Answer::Opened { database, directions, writable }
             }
             Cluster::Route { database, suspects, chosen } => {
+                if !grant.databases.is_everything() {
+                    allow(grant, &self.name_of(database).await?, Access::Read)?;
+                }
                 admin::Answer::Routed(self.directions(self.route(database, suspects, chosen).await?))
             }
-            Cluster::List { after } => admin::Answer::Listed(self.list(after.as_ref()).await?),
+            Cluster::List { after } => {
+                admin::Answer::Listed(self.list(&grant.databases, after.as_ref()).await?)
+            }
+            Cluster::Status | Cluster::Describe if !grant.databases.is_everything() => {
+                return Err(denied("the cluster's status needs a token for all databases, *"));
+            }
             Cluster::Status => self.status().await,
             Cluster::Describe => admin::Answer::Described(self.describe()?),
         })
     }
 
     /// Does what only a database's owner can.
-    pub async fn manage(&self, owner: &Arc<Owner>, request: Manage) -> Result<Answer, Refusal> {
+    pub async fn manage(
+        &self,
+        grant: &Grant,
+        owner: &Arc<Owner>,
+        request: Manage,
+    ) -> Result<Answer, Refusal> {
         owner.lease().check()?;
         let (history, listing) = (owner.history(), &owner.deed().listing);
         Ok(match request {
@@ -66,6 +81,7 @@ impl Node {
                 Answer::Done
             }
             Manage::Fork { name, at, nonce } => {
+                allow(grant, &name, Access::Admin)?;
                 self.fork(owner, &name, at, nonce).await?;
                 Answer::Done
             }

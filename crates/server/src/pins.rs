@@ -3,6 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 
 use pagefold_history::Pin;
+use pagefold_protocol::Refusal;
 
 use crate::reply::{Caller, PeerId};
 
@@ -10,6 +11,8 @@ use crate::reply::{Caller, PeerId};
 const LIFETIME: u8 = 30;
 /// How many seconds a new snapshot is kept unasked. A client asks within half of that.
 const GRACE: u8 = 8;
+/// A client chooses its handles, so without a limit it could make a pin for each of billions.
+const MOST_HELD: usize = 100_000;
 
 /// Pins, each with its age in ticks.
 #[derive(Default)]
@@ -21,8 +24,12 @@ pub struct Pins {
 
 impl Pins {
     /// Replaces or renews a caller's pin.
-    pub fn hold(&mut self, caller: Caller, pin: Pin) {
+    pub fn hold(&mut self, caller: Caller, pin: Pin) -> Result<(), Refusal> {
+        if self.held.len() >= MOST_HELD && !self.holds(&caller) {
+            return Err(Refusal::Later("the database has too many snapshots open".into()));
+        }
         self.held.insert(caller, (pin, 0));
+        Ok(())
     }
 
     /// Keeps the newest version for a few seconds.

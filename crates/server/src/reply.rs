@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use pagefold_protocol::{Answer, Handle, Refusal, Response, frame};
 
+use crate::budget::Charge;
+
 /// The way back to one client process.
 pub trait Peer: Send + Sync {
     /// Sends a frame without blocking. If the client is gone, or too far behind, it is dropped.
@@ -28,11 +30,13 @@ pub struct Caller {
 pub struct Reply {
     peer: Arc<dyn Peer>,
     id: u32,
+    /// The memory that the request holds until it is answered.
+    pub charge: Option<Charge>,
 }
 
 impl Reply {
     pub fn new(peer: Arc<dyn Peer>, id: u32) -> Self {
-        Self { peer, id }
+        Self { peer, id, charge: None }
     }
 
     pub fn answer(self, answer: impl Into<Answer>) {

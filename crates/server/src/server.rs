@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::groups::{CommitStores, Groups, Host};
 use crate::net;
 use crate::node::Node;
+use crate::pass::Security;
 
 /// Long enough for a commit store that was started at the same moment to elect a leader.
 const START_PATIENCE: Duration = Duration::from_secs(30);
@@ -34,6 +35,8 @@ pub struct Config {
     pub options: Options,
     /// How long a silent writer may keep others waiting.
     pub turn_lease: Duration,
+    /// What clients must prove.
+    pub security: Security,
 }
 
 /// Why a server could not start.
@@ -73,7 +76,7 @@ impl Server {
         }
         let mut tasks = JoinSet::new();
         tasks.spawn(node.clone().keep_house());
-        tasks.spawn(net::accept(listener, node.clone()));
+        tasks.spawn(net::accept(listener, node.clone(), config.security));
         Ok(Self { node, tasks })
     }
 

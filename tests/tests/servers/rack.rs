@@ -69,6 +69,7 @@ impl Rack {
             let (cut, full, database_calls) = Default::default();
             let cable = Arc::new(Cable { store: store.clone(), cut, full, database_calls });
             let config = Config {
+                security: Default::default(),
                 supervisor: None,
                 turn_lease: Duration::from_millis(50),
                 listen: ([127, 0, 0, 1], 0).into(),

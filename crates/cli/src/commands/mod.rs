@@ -17,6 +17,7 @@ mod restore;
 mod retention;
 mod serve;
 mod status;
+mod token;
 mod verify;
 
 #[derive(clap::Subcommand)]
@@ -37,6 +38,7 @@ pub enum Command {
     Retention(retention::Args),
     Gc(gc::Args),
     Drop(drop::Args),
+    Token(token::Args),
     Bench(Box<bench::Args>),
     Completions(completions::Args),
 }
@@ -60,6 +62,7 @@ impl Command {
             Self::Retention(args) => retention::run(args),
             Self::Gc(args) => gc::run(args),
             Self::Drop(args) => drop::run(args),
+            Self::Token(args) => token::run(args),
             Self::Bench(args) => bench::run(*args),
             Self::Completions(args) => completions::run(args),
         }

@@ -7,7 +7,7 @@ use anyhow::Context;
 use pagefold_server::{CommitStores, Config, Options, Server};
 use pagefold_store::{Embedded, Objects};
 
-use crate::{daemon, output};
+use crate::{daemon, output, security};
 
 /// Run one page server
 ///
@@ -37,6 +37,8 @@ pub struct Args {
     /// conflict instead
     #[arg(long, value_name = "TIME", default_value = "50ms", value_parser = turn_lease)]
     turn_lease: Duration,
+    #[command(flatten)]
+    security: security::Options,
 }
 
 fn turn_lease(text: &str) -> anyhow::Result<Duration> {
@@ -52,8 +54,9 @@ pub fn resolve(address: &str) -> anyhow::Result<SocketAddr> {
 pub fn run(args: Args) -> anyhow::Result<()> {
     daemon::run(async {
         let stop = daemon::stop_signal()?;
+        let scheme = args.security.scheme();
         let server = Server::start(args.config()?).await?;
-        output::print(format!("PAGEFOLD_URL=pagefold://{}", server.address()))?;
+        output::print(format!("PAGEFOLD_URL={scheme}{}", server.address()))?;
         stop.await;
         server.shutdown().await;
         Ok(())
@@ -62,6 +65,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 impl Args {
     fn config(self) -> anyhow::Result<Config> {
+        let security = self.security.load(self.listen)?;
         std::fs::create_dir_all(&self.data)
             .with_context(|| format!("cannot use {} for --data", self.data.display()))?;
         let commits = if self.etcd.is_empty() {
@@ -78,6 +82,7 @@ impl Args {
             advertise: self.advertise,
             supervisor: self.supervisor,
             commits,
+            security,
             packs: Arc::new(packs),
             options: Options::default(),
             turn_lease: self.turn_lease,

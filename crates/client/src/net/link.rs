@@ -4,8 +4,6 @@
 //! the others theirs, and passes the job on when it has its own. A lone caller never changes threads.
 
 use std::collections::BTreeMap;
-use std::io::{self, ErrorKind, Read, Write};
-use std::net::{Shutdown, TcpStream, ToSocketAddrs};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard};
 use std::thread::{self, Thread};
@@ -15,18 +13,13 @@ use pagefold_protocol::Response;
 use pagefold_protocol::frame::{self, Decoder, Frame, FrameError};
 use serde::Serialize;
 
+use super::wire::{Credentials, Wire};
 use crate::lock;
-
-/// The longest that one read blocks. It is fixed, because changing it would cost a system call.
-const READ_SLICE: Duration = Duration::from_millis(10);
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(700);
-const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A connection to a server. Once broken it stays broken.
 pub struct Link {
     pub address: String,
-    socket: TcpStream,
-    writing: Mutex<()>,
+    wire: Wire,
     state: Mutex<State>,
     broken: AtomicBool,
 }
@@ -48,17 +41,12 @@ struct Slot {
 }
 
 impl Link {
-    pub fn connect(address: &str) -> Result<Self, String> {
-        let socket = open(address).map_err(|error| format!("cannot connect to {address}: {error}"))?;
-        let decoder = Some(Decoder::default());
+    pub fn connect(address: &str, credentials: &Credentials) -> Result<Self, String> {
+        let (wire, decoder) = Wire::open(address, credentials)
+            .map_err(|error| format!("cannot connect to {address}: {error}"))?;
+        let decoder = Some(decoder);
         let state = State { decoder, calls: BTreeMap::new(), last_id: 0, probed: None, failure: None };
-        Ok(Self {
-            address: address.into(),
-            socket,
-            writing: Mutex::new(()),
-            state: Mutex::new(state),
-            broken: AtomicBool::new(false),
-        })
+        Ok(Self { address: address.into(), wire, state: Mutex::new(state), broken: AtomicBool::new(false) })
     }
 
     pub fn is_broken(&self) -> bool {
@@ -81,8 +69,7 @@ impl Link {
     /// Sends a request, and returns its length. If the socket fails, whoever waits will be told.
     pub fn send(&self, id: u32, request: &impl Serialize) -> Result<usize, FrameError> {
         let frame = frame::encode(id, request)?;
-        let _writing = lock(&self.writing);
-        if let Err(error) = (&self.socket).write_all(&frame) {
+        if let Err(error) = self.wire.write(&frame) {
             self.fail(&error.to_string());
         }
         Ok(frame.len())
@@ -139,8 +126,7 @@ impl Link {
     /// Breaks the link, and tells everyone who waits on it.
     pub fn fail(&self, reason: &str) {
         self.broken.store(true, Ordering::Relaxed);
-        // An error means that it is closed already.
-        let _ = self.socket.shutdown(Shutdown::Both);
+        self.wire.close();
         let mut state = lock(&self.state);
         state.failure.get_or_insert_with(|| format!("lost the connection to {}: {reason}", self.address));
         state.calls.values_mut().filter_map(|slot| slot.sleeper.take()).for_each(|thread| thread.unpark());
@@ -148,19 +134,10 @@ impl Link {
 
     /// Reads once, hands out what arrived, and gives the decoder back.
     fn read(&self, mut decoder: Decoder) -> MutexGuard<'_, State> {
-        let quiet = [ErrorKind::WouldBlock, ErrorKind::TimedOut, ErrorKind::Interrupted];
-        let mut heard = false;
-        match (&self.socket).read(decoder.space()) {
-            Ok(0) => self.fail("the server closed it"),
-            Ok(count) => {
-                heard = true;
-                decoder.filled(count);
-                if let Err(error) = self.deliver(&mut decoder) {
-                    self.fail(&error.to_string());
-                }
-            }
-            Err(error) if quiet.contains(&error.kind()) => {}
-            Err(error) => self.fail(&error.to_string()),
+        let heard =
+            self.wire.read(&mut decoder).inspect_err(|error| self.fail(&error.to_string())).unwrap_or(false);
+        if let Err(error) = self.deliver(&mut decoder) {
+            self.fail(&error.to_string());
         }
         let mut state = lock(&self.state);
         state.probed = state.probed.filter(|_| !heard);
@@ -186,17 +163,4 @@ impl State {
     fn take(&mut self, id: u32) -> Option<Frame<Response>> {
         self.calls.get_mut(&id)?.response.take()
     }
-}
-
-fn open(address: &str) -> io::Result<TcpStream> {
-    let mut result = Err(io::Error::other("the name has no address"));
-    for address in address.to_socket_addrs()? {
-        result = result.or_else(|_| TcpStream::connect_timeout(&address, CONNECT_TIMEOUT));
-    }
-    let mut socket = result?;
-    socket.set_nodelay(true)?;
-    socket.set_read_timeout(Some(READ_SLICE))?;
-    socket.set_write_timeout(Some(WRITE_TIMEOUT))?;
-    socket.write_all(&frame::GREETING)?;
-    Ok(socket)
 }

@@ -10,7 +10,9 @@ mod link;
 mod network;
 mod remote;
 mod route;
+mod wire;
 
 pub use deadline::Deadline;
 pub use network::Network;
 pub use remote::{Outcome, Remote};
+pub use wire::Credentials;

@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use pagefold_protocol::admin::{self, Cluster};
 use pagefold_protocol::{Answer, Handle, Name, Refusal, Request, Response};
 
-use super::Deadline;
 use super::call::{Call, Progress};
 use super::holds::Holds;
 use super::link::Link;
 use super::route::Route;
+use super::{Credentials, Deadline};
 use crate::{Error, lock};
 
 /// How many servers to remember, beyond those of the URL.
@@ -26,6 +26,7 @@ const FIRST_CONTACT: Duration = Duration::from_secs(2);
 pub struct Network {
     pub timeout: Duration,
     pub(super) holds: Holds,
+    credentials: Credentials,
     links: Mutex<HashMap<String, Arc<Link>>>,
     servers: Mutex<Servers>,
     routes: Mutex<HashMap<Name, Arc<Route>>>,
@@ -41,13 +42,14 @@ struct Servers {
 }
 
 impl Network {
-    pub fn new(seeds: Vec<String>, timeout: Duration) -> Arc<Self> {
+    pub fn new(seeds: Vec<String>, credentials: Credentials, timeout: Duration) -> Arc<Self> {
         let mut queue = VecDeque::from(seeds.clone());
         // Processes with one URL should not all start with one server.
         queue.rotate_left(std::process::id() as usize % seeds.len());
         Arc::new_cyclic(|network| Self {
             timeout,
             holds: Holds::new(network.clone()),
+            credentials,
             links: Mutex::default(),
             servers: Mutex::new(Servers { seeds, queue, suspects: HashMap::new() }),
             routes: Mutex::default(),
@@ -80,11 +82,7 @@ impl Network {
         request: &Request,
         deadline: &mut Deadline,
     ) -> Result<Response, String> {
-        let link = self.link(address).inspect_err(|_| {
-            if !self.reached.load(Ordering::Relaxed) {
-                deadline.shorten(FIRST_CONTACT);
-            }
-        })?;
+        let link = self.link(address).inspect_err(|_| self.hurry_if_unreached(deadline))?;
         let mut call = Call::send(link, None, request).map_err(|error| error.to_string())?;
         let reason = loop {
             match call.wait(self.timeout) {
@@ -99,7 +97,11 @@ impl Network {
                         }
                     }
                 }
-                Progress::Suspect(reason) | Progress::Broken(reason) => break reason,
+                Progress::Suspect(reason) => break reason,
+                Progress::Broken(reason) => {
+                    self.hurry_if_unreached(deadline);
+                    break reason;
+                }
                 Progress::Waiting if deadline.passed() => break call.overdue(),
                 Progress::Waiting => {}
             }
@@ -114,11 +116,13 @@ impl Network {
             return Ok((route.clone(), true));
         }
         let answer = self.ask_any(Cluster::Open { name: name.clone(), create })?;
-        let admin::Answer::Opened(id, directions) = answer.map_err(|why| Error::refused(why, name))? else {
+        let admin::Answer::Opened { database, directions, writable } =
+            answer.map_err(|why| Error::refused(why, name))?
+        else {
             return Err(Error::unexpected_answer());
         };
         self.learn(directions.others);
-        let route = Arc::new(Route::new(name.clone(), id, directions.destination));
+        let route = Arc::new(Route::new(name.clone(), database, writable, directions.destination));
         lock(&self.routes).insert(name.clone(), route.clone());
         Ok((route, false))
     }
@@ -140,7 +144,7 @@ impl Network {
         if let Some(link) = lock(&self.links).get(address).filter(|link| !link.is_broken()) {
             return Ok(link.clone());
         }
-        let link = Link::connect(address).inspect_err(|_| self.suspect(address))?;
+        let link = Link::connect(address, &self.credentials).inspect_err(|_| self.suspect(address))?;
         let mut links = lock(&self.links);
         links.retain(|_, link| !link.is_broken());
         Ok(links.entry(address.into()).or_insert_with(|| Arc::new(link)).clone())
@@ -177,6 +181,12 @@ impl Network {
         let mut servers = lock(&self.servers);
         servers.suspects.retain(|_, since| since.elapsed() < SUSPECT_FOR);
         servers.suspects.keys().cloned().collect()
+    }
+
+    fn hurry_if_unreached(&self, deadline: &mut Deadline) {
+        if !self.reached.load(Ordering::Relaxed) {
+            deadline.shorten(FIRST_CONTACT);
+        }
     }
 
     fn trust(&self, address: &str) {

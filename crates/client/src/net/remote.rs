@@ -65,8 +65,12 @@ impl Remote {
 
     /// A line to the same database for a forked child.
     pub fn reopen(&self, network: &Arc<Network>) -> Self {
-        let route = Arc::new(Route::unknown(self.route.name.clone(), self.route.id));
+        let route = Arc::new(self.route.afresh());
         Self { traffic: self.traffic, network: network.clone(), route, handle: network.handle() }
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.route.writable
     }
 
     pub fn database(&self) -> DatabaseId {

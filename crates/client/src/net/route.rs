@@ -14,6 +14,8 @@ use crate::{Error, lock};
 pub struct Route {
     pub name: Name,
     pub id: DatabaseId,
+    /// Whether the token allows writing.
+    pub writable: bool,
     step: Mutex<Step>,
 }
 
@@ -27,12 +29,13 @@ enum Step {
 }
 
 impl Route {
-    pub fn new(name: Name, id: DatabaseId, destination: Destination) -> Self {
-        Self { name, id, step: Mutex::new(Step::Follow(destination)) }
+    pub fn new(name: Name, id: DatabaseId, writable: bool, destination: Destination) -> Self {
+        Self { name, id, writable, step: Mutex::new(Step::Follow(destination)) }
     }
 
-    pub fn unknown(name: Name, id: DatabaseId) -> Self {
-        Self { name, id, step: Mutex::new(Step::Ask(None)) }
+    /// A route to the same database that has yet to be found.
+    pub fn afresh(&self) -> Self {
+        Self { name: self.name.clone(), step: Mutex::new(Step::Ask(None)), ..*self }
     }
 
     /// The link to the owner, if there is one already.

@@ -7,20 +7,31 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pagefold_access::tls;
 use pagefold_protocol::frame::{self, Decoder};
 use rustix::net::sockopt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::OwnedReadHalf;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use self::outbox::Outbox;
+use crate::budget::Charge;
 use crate::node::{Node, Visitor};
+use crate::pass::Security;
+use crate::reply::Peer;
 
 /// Every client of a failed server arrives at once.
 const BACKLOG: u32 = 4096;
 /// When the kernel starts to ask whether a silent client's machine is still there.
 const KEEPALIVE: Duration = Duration::from_secs(60);
+/// How long a connection may go without a good token, where one is needed.
+const STRANGERS_STAY: Duration = Duration::from_secs(10);
+/// And how large a buffer it may fill.
+const STRANGERS_BUFFER: usize = 64 << 10;
+/// What a connection is charged apart from its buffers, for its task, its TLS and its small requests.
+const CONNECTION_BYTES: usize = 48 << 10;
 
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -30,14 +41,14 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Serves clients until it is cancelled, which closes their connections.
-pub async fn accept(listener: TcpListener, node: Arc<Node>) {
+pub async fn accept(listener: TcpListener, node: Arc<Node>, security: Security) {
     let mut connections = JoinSet::new();
     loop {
         match listener.accept().await {
             Ok((socket, client)) => {
-                let node = node.clone();
+                let (node, security) = (node.clone(), security.clone());
                 connections.spawn(async move {
-                    if let Err(error) = serve(socket, node).await {
+                    if let Err(error) = serve(socket, node, security).await {
                         tracing::debug!(%client, %error, "closed a connection");
                     }
                 });
@@ -51,31 +62,91 @@ pub async fn accept(listener: TcpListener, node: Arc<Node>) {
     }
 }
 
-async fn serve(mut socket: TcpStream, node: Arc<Node>) -> io::Result<()> {
+async fn serve(mut socket: TcpStream, node: Arc<Node>, security: Security) -> io::Result<()> {
+    let charge = node.budgets.strangers.charge(CONNECTION_BYTES).ok_or_else(no_room)?;
     socket.set_nodelay(true)?;
     sockopt::set_socket_keepalive(&socket, true)?;
     sockopt::set_tcp_keepidle(&socket, KEEPALIVE)?;
-    socket.write_all(&frame::GREETING).await?;
-    let (reader, writer) = socket.into_split();
-    let outbox = Arc::new(Outbox::new(writer));
+    let mut session = None;
+    if let Some(identity) = &security.identity {
+        timeout(STRANGERS_STAY, insist_on_tls(&mut socket)).await??;
+        session = Some(identity.borrow().accept()?);
+    }
+    let (socket, writer) = socket.into_split();
+    let sealed = session.is_some().then(|| vec![0; 16 << 10]);
+    let outbox = Arc::new(Outbox::new(writer, session, node.budgets.strangers.clone()));
+    outbox.send(frame::GREETING.into());
+    let visitor = Visitor::new(node, outbox.clone(), &security);
+    let inbox = Inbox { socket, sealed, decoder: Decoder::default(), charge, visitor, outbox: &outbox };
     let result = tokio::select! {
         biased;
-        result = read(reader, Visitor::new(node, outbox.clone())) => result,
+        result = inbox.read() => result,
         error = outbox.flush() => Err(error),
     };
     outbox.close();
     result
 }
 
-async fn read(mut socket: OwnedReadHalf, mut visitor: Visitor) -> io::Result<()> {
-    let mut decoder = Decoder::default();
-    loop {
-        match socket.read(decoder.space()).await? {
-            0 => return Ok(()),
-            count => decoder.filled(count),
-        }
-        while let Some(frame) = decoder.frame().map_err(io::Error::other)? {
-            visitor.handle(frame.id, frame.message);
+async fn insist_on_tls(socket: &mut TcpStream) -> io::Result<()> {
+    let mut first = [0];
+    socket.peek(&mut first).await?;
+    if first == [tls::FIRST_BYTE] {
+        return Ok(());
+    }
+    socket.write_all(&frame::WANTS_TLS).await?;
+    // Closing with bytes unread would reset the connection, and the client might never see why.
+    tokio::io::copy(&mut socket.take(STRANGERS_BUFFER as u64), &mut tokio::io::sink()).await?;
+    Err(io::Error::other("the client does not use TLS"))
+}
+
+/// The receiving half of a connection.
+struct Inbox<'a> {
+    socket: OwnedReadHalf,
+    /// With TLS, where bytes arrive before they are opened.
+    sealed: Option<Vec<u8>>,
+    decoder: Decoder,
+    charge: Charge,
+    visitor: Visitor,
+    outbox: &'a Outbox,
+}
+
+impl Inbox<'_> {
+    async fn read(mut self) -> io::Result<()> {
+        let introduction = async {
+            while self.visitor.pass.grant().is_err() {
+                if self.decoder.capacity() > STRANGERS_BUFFER {
+                    return Err(io::Error::other("a client without a token sent a long message"));
+                }
+                self.read_once().await?;
+            }
+            Ok(())
+        };
+        timeout(STRANGERS_STAY, introduction).await??;
+        self.outbox.charge_to(self.visitor.pass.budget.clone());
+        loop {
+            self.read_once().await?;
         }
     }
+
+    async fn read_once(&mut self) -> io::Result<()> {
+        // This is what grows or shrinks the buffer.
+        self.decoder.space();
+        if !self.charge.set(&self.visitor.pass.budget, CONNECTION_BYTES + self.decoder.capacity()) {
+            return Err(no_room());
+        }
+        let count = self.socket.read(self.sealed.as_deref_mut().unwrap_or(self.decoder.space())).await?;
+        match &self.sealed {
+            _ if count == 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Some(sealed) => self.outbox.open(&sealed[..count], &mut self.decoder)?,
+            None => self.decoder.filled(count),
+        }
+        while let Some(frame) = self.decoder.frame().map_err(io::Error::other)? {
+            self.visitor.handle(frame);
+        }
+        Ok(())
+    }
+}
+
+fn no_room() -> io::Error {
+    io::Error::other("its tenant has used up its share of memory")
 }

@@ -1,13 +1,16 @@
 //! The sending half of a connection, which any thread may use without waiting.
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 
 use bytes::{Buf, BytesMut};
-use pagefold_protocol::frame::MAX_BODY;
+use pagefold_access::tls::Session;
+use pagefold_protocol::frame::{Decoder, MAX_BODY};
 use parking_lot::Mutex;
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio::sync::Notify;
 
+use crate::budget::{Budget, Charge};
 use crate::reply::Peer;
 
 /// A client that leaves this much unread is disconnected.
@@ -17,13 +20,39 @@ const MAX_OVERFLOW: usize = 2 * MAX_BODY;
 pub struct Outbox {
     socket: OwnedWriteHalf,
     /// `None` once the connection is closed.
-    overflow: Mutex<Option<BytesMut>>,
+    state: Mutex<Option<State>>,
     overflowed: Notify,
 }
 
+struct State {
+    /// It is under the same lock as the overflow, since records must go out in the order of sealing.
+    session: Option<Session>,
+    overflow: BytesMut,
+    budget: Arc<Budget>,
+    charge: Option<Charge>,
+}
+
 impl Outbox {
-    pub fn new(socket: OwnedWriteHalf) -> Self {
-        Self { socket, overflow: Mutex::new(Some(BytesMut::new())), overflowed: Notify::new() }
+    pub fn new(socket: OwnedWriteHalf, session: Option<Session>, budget: Arc<Budget>) -> Self {
+        let state = State { session, overflow: BytesMut::new(), budget, charge: None };
+        Self { socket, state: Mutex::new(Some(state)), overflowed: Notify::new() }
+    }
+
+    /// Says whose memory the overflow is from now on.
+    pub fn charge_to(&self, budget: Arc<Budget>) {
+        if let Some(state) = &mut *self.state.lock() {
+            state.budget = budget;
+        }
+    }
+
+    /// Opens bytes that came over TLS, and sends whatever TLS says in reply.
+    pub fn open(&self, sealed: &[u8], decoder: &mut Decoder) -> io::Result<()> {
+        let opened = match self.state.lock().as_mut().and_then(|state| state.session.as_mut()) {
+            Some(session) => session.open(sealed, |plain| decoder.extend(plain)),
+            None => Err(closed()),
+        };
+        self.send(Vec::new());
+        opened
     }
 
     /// Sends whatever overflows, until the connection fails.
@@ -42,14 +71,13 @@ impl Outbox {
     }
 
     pub fn close(&self) {
-        *self.overflow.lock() = None;
+        *self.state.lock() = None;
     }
 
     /// Says whether all of it has gone.
     fn write_overflow(&self) -> io::Result<bool> {
-        let mut overflow = self.overflow.lock();
-        let overflow =
-            overflow.as_mut().ok_or_else(|| io::Error::other("the client does not read its answers"))?;
+        let mut state = self.state.lock();
+        let State { overflow, charge, .. } = state.as_mut().ok_or_else(closed)?;
         while !overflow.is_empty() {
             match self.socket.try_write(overflow) {
                 Ok(count) => overflow.advance(count),
@@ -57,20 +85,38 @@ impl Outbox {
                 Err(error) => return Err(error),
             }
         }
-        *overflow = BytesMut::new();
+        (*overflow, *charge) = (BytesMut::new(), None);
         Ok(true)
+    }
+
+    /// Returns `None` if the connection has to be closed.
+    fn write(&self, state: &mut State, frame: Vec<u8>) -> Option<()> {
+        let State { session, overflow, budget, charge } = state;
+        let bytes = match session {
+            Some(session) => session.seal(&frame).ok()?,
+            None => frame,
+        };
+        let is_next = overflow.is_empty() && !bytes.is_empty();
+        let sent = if is_next { self.socket.try_write(&bytes).unwrap_or(0) } else { 0 };
+        if sent < bytes.len() {
+            overflow.extend_from_slice(&bytes[sent..]);
+            self.overflowed.notify_one();
+            *charge = None;
+            *charge = Some(budget.charge(overflow.capacity()).filter(|_| overflow.len() <= MAX_OVERFLOW)?);
+        }
+        Some(())
     }
 }
 
 impl Peer for Outbox {
     fn send(&self, frame: Vec<u8>) {
-        let mut guard = self.overflow.lock();
-        let Some(overflow) = &mut *guard else { return };
-        let sent = if overflow.is_empty() { self.socket.try_write(&frame).unwrap_or(0) } else { 0 };
-        if sent < frame.len() {
-            overflow.extend_from_slice(&frame[sent..]);
-            guard.take_if(|overflow| overflow.len() > MAX_OVERFLOW);
+        let mut guard = self.state.lock();
+        if guard.take_if(|state| self.write(state, frame).is_none()).is_some() {
             self.overflowed.notify_one();
         }
     }
+}
+
+fn closed() -> io::Error {
+    io::Error::other("the client does not read its answers")
 }

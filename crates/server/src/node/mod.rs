@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 pub use self::visitor::Visitor;
+use crate::budget::Budgets;
 use crate::flight::Flights;
 use crate::groups::Groups;
 use crate::members::{self, HEARTBEAT, Members};
@@ -30,6 +31,7 @@ pub struct Node {
     pub archive: Arc<Archive>,
     pub members: Members,
     pub turn_lease: Duration,
+    pub budgets: Budgets,
     pub claims: Flights<DatabaseId, Result<bool, Refusal>>,
     table: Mutex<Table>,
     leaving: AtomicBool,
@@ -78,6 +80,7 @@ impl Node {
             archive: Archive::new(Arc::new(placement), packs, options),
             members: Members::default(),
             turn_lease,
+            budgets: Budgets::default(),
             claims: Flights::default(),
             table: Mutex::default(),
             leaving: AtomicBool::new(false),

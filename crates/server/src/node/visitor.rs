@@ -4,63 +4,106 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
+use pagefold_access::Access;
 use pagefold_format::DatabaseId;
-use pagefold_protocol::{Answer, Refusal, Request};
+use pagefold_protocol::frame::Frame;
+use pagefold_protocol::{Answer, Refusal, Request, transaction};
 
 use super::{Node, Seat};
+use crate::owner::Owner;
+use crate::pass::{Pass, Security, allow, needed_to_manage, needed_to_transact};
 use crate::reply::{Caller, Peer, PeerId, Reply};
 
 /// The most requests that one process may have waiting.
 const MAX_UNANSWERED: usize = 4096;
+/// A request that holds less than this is not charged for, which keeps shared counters off the usual path.
+const SMALL_BYTES: usize = 1024;
 
 /// A connected client. Dropping it tells the owners that it has gone.
 pub struct Visitor {
     node: Arc<Node>,
     id: PeerId,
+    pub pass: Pass,
     peer: Arc<dyn Peer>,
     /// The owners that it has used. Looking here first keeps the node's table off a transaction's path.
     seats: BTreeMap<DatabaseId, Weak<Seat>>,
 }
 
 impl Visitor {
-    pub fn new(node: Arc<Node>, peer: Arc<dyn Peer>) -> Self {
-        Self { id: PeerId(node.visitors.fetch_add(1, Relaxed)), node, peer, seats: BTreeMap::new() }
+    pub fn new(node: Arc<Node>, peer: Arc<dyn Peer>, security: &Security) -> Self {
+        let (id, pass) = (PeerId(node.visitors.fetch_add(1, Relaxed)), Pass::new(security, &node.budgets));
+        Self { id, pass, node, peer, seats: BTreeMap::new() }
     }
 
     /// Carries out a request, or starts to. It does not wait.
-    pub fn handle(&mut self, id: u32, request: Request) {
-        let (reply, peer) = (Reply::new(self.peer.clone(), id), self.id);
-        // Every unanswered request holds a reference to the peer.
-        if Arc::strong_count(&self.peer) > MAX_UNANSWERED && !matches!(request, Request::Probe(_)) {
-            return reply.refuse(Refusal::Later("this process has too many requests under way".into()));
-        }
-        match request {
-            Request::Transaction(database, handle, request) => {
-                let Some(seat) = self.seat(database) else { return reply.refuse(Refusal::NotOwner) };
+    pub fn handle(&mut self, Frame { id, length, message: request }: Frame<Request>) {
+        let (mut reply, peer) = (Reply::new(self.peer.clone(), id), self.id);
+        let seat = match self.admit(&request, length, &mut reply) {
+            Ok(seat) => seat,
+            Err(refusal) => return reply.refuse(refusal),
+        };
+        match (request, seat) {
+            (Request::Authenticate(token), _) => self.pass.show(token, &self.node.budgets),
+            (Request::Transaction(_, handle, request), Some(seat)) => {
                 seat.requests.fetch_add(1, Relaxed);
                 seat.owner.handle(Caller { peer, handle }, request, reply);
             }
-            Request::Hold(database, handle, snapshot) => {
-                let Some(seat) = self.seat(database) else { return reply.refuse(Refusal::NotOwner) };
+            (Request::Hold(_, handle, snapshot), Some(seat)) => {
                 // An owner whose clients only read old snapshots must still find out if it is deposed.
                 let held = seat.owner.hold(Caller { peer, handle }, snapshot);
                 reply.send(held.and(seat.owner.lease().check()).map(|()| Answer::Done));
             }
-            Request::Probe(database) => {
-                let seat = database.and_then(|database| self.seat(database));
+            (Request::Probe(_), seat) => {
                 let lease = seat.as_ref().map(|seat| seat.owner.lease()).inspect(|lease| lease.note_use());
                 reply.send(lease.map_or(Ok(()), |lease| lease.health()).map(|()| Answer::Done));
             }
-            Request::Manage(database, request) => {
-                let Some(seat) = self.seat(database) else { return reply.refuse(Refusal::NotOwner) };
-                let (node, owner) = (self.node.clone(), seat.owner.clone());
-                tokio::spawn(async move { reply.send(node.manage(&owner, request).await) });
+            (Request::Manage(_, request), Some(seat)) => {
+                let (node, grant, owner) =
+                    (self.node.clone(), self.pass.grant().cloned(), seat.owner.clone());
+                tokio::spawn(async move {
+                    reply.send(async { node.manage(&*grant?, &owner, request).await }.await)
+                });
             }
-            Request::Cluster(request) => {
-                let node = self.node.clone();
-                tokio::spawn(async move { reply.send(node.answer(request).await) });
+            (Request::Cluster(request), _) => {
+                let (node, grant) = (self.node.clone(), self.pass.grant().cloned());
+                tokio::spawn(async move { reply.send(async { node.answer(&*grant?, request).await }.await) });
+            }
+            (Request::Transaction(..) | Request::Hold(..) | Request::Manage(..), None) => {
+                reply.refuse(Refusal::NotOwner);
             }
         }
+    }
+
+    /// The one way to a database's owner: it checks the token, and that there is room for the request.
+    fn admit(
+        &mut self,
+        request: &Request,
+        length: usize,
+        reply: &mut Reply,
+    ) -> Result<Option<Arc<Seat>>, Refusal> {
+        let (database, needed) = match request {
+            Request::Authenticate(_) => return Ok(None),
+            Request::Transaction(database, _, request) => (Some(*database), needed_to_transact(request)),
+            Request::Hold(database, ..) => (Some(*database), Access::Read),
+            Request::Manage(database, request) => (Some(*database), needed_to_manage(request)),
+            Request::Probe(database) => (*database, Access::Read),
+            Request::Cluster(_) => (None, Access::Read),
+        };
+        let seat = database.and_then(|database| self.seat(database));
+        let grant = self.pass.grant()?;
+        if let Some(seat) = &seat {
+            allow(grant, &seat.owner.deed().listing.name, needed)?;
+        }
+        // Every unanswered request holds a reference to the peer.
+        if Arc::strong_count(&self.peer) > MAX_UNANSWERED && !matches!(request, Request::Probe(_)) {
+            return Err(Refusal::Later("this process has too many requests under way".into()));
+        }
+        let bytes = length + seat.as_ref().map_or(0, |seat| expansion(&seat.owner, request));
+        if bytes >= SMALL_BYTES {
+            let full = || Refusal::Later("the server has no room for more of this tenant's requests".into());
+            reply.charge = Some(self.pass.budget.charge(bytes).ok_or_else(full)?);
+        }
+        Ok(seat)
     }
 
     fn seat(&mut self, database: DatabaseId) -> Option<Arc<Seat>> {
@@ -69,6 +112,20 @@ impl Visitor {
             self.seats.remove(&database);
             self.node.seat(database).inspect(|seat| drop(self.seats.insert(database, Arc::downgrade(seat))))
         })
+    }
+}
+
+/// The bytes of the pages that a request's deltas stand for.
+fn expansion(owner: &Owner, request: &Request) -> usize {
+    match request {
+        Request::Transaction(.., transaction::Request::Commit(commit)) => {
+            let sizes = [commit.footprint.page_size, owner.history().head().shape.page_size];
+            commit.writes.len() * sizes[0].bytes().max(sizes[1].bytes())
+        }
+        Request::Transaction(.., transaction::Request::Stage(batch)) => {
+            batch.pages.len() * batch.page_size.bytes()
+        }
+        _ => 0,
     }
 }
 

@@ -124,8 +124,7 @@ impl Owner {
     /// Pins a caller's snapshot, or renews the pin.
     pub fn hold(&self, caller: Caller, snapshot: Version) -> Result<(), Refusal> {
         let pin = self.history.pin(snapshot).map_err(refusal::of)?;
-        self.serving()?.pins.hold(caller, pin);
-        Ok(())
+        self.serving()?.pins.hold(caller, pin)
     }
 
     /// Forgets a client process whose connection has closed.

@@ -1,0 +1,85 @@
+//! What a token allows.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+/// How much may be done. Each level includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Access {
+    /// Open any retained version, list, describe, export and verify: all that an auditor needs.
+    Read,
+    /// Also create databases and commit.
+    Write,
+    /// Also drop, fork, restore, set retention and collect: all that can destroy or copy history.
+    Admin,
+}
+
+impl fmt::Display for Access {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Read => "read",
+            Self::Write => "write",
+            Self::Admin => "admin",
+        })
+    }
+}
+
+impl FromStr for Access {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let all = [Self::Read, Self::Write, Self::Admin];
+        all.into_iter().find(|access| access.to_string() == text).ok_or("choose read, write or admin")
+    }
+}
+
+/// Which databases: one name, or a prefix followed by `*`. No name can contain that.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Scope(pub String);
+
+impl Scope {
+    /// Whether the database of this name is in scope.
+    pub fn covers(&self, name: &str) -> bool {
+        self.0.strip_suffix('*').map_or(name == self.0, |prefix| name.starts_with(prefix))
+    }
+
+    /// What every name in scope starts with.
+    pub fn prefix(&self) -> &str {
+        self.0.strip_suffix('*').unwrap_or(&self.0)
+    }
+
+    /// Whether it covers all databases, and so the cluster itself.
+    pub fn is_everything(&self) -> bool {
+        self.0 == "*"
+    }
+}
+
+/// A token's claims.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// Which databases.
+    pub databases: Scope,
+    /// What may be done to them.
+    pub access: Access,
+    /// When it ends, in seconds since 1970.
+    #[serde(rename = "exp")]
+    pub expires: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_star_makes_a_name_a_prefix() {
+        let covered =
+            |scope: &str| ["shop", "shop2", "shop/a", "sho"].map(|name| Scope(scope.into()).covers(name));
+        assert_eq!(covered("shop"), [true, false, false, false]);
+        assert_eq!(covered("shop/*"), [false, false, true, false]);
+        assert_eq!(covered("*"), [true; 4]);
+        assert_eq!(covered(""), [false; 4]);
+    }
+}

@@ -1,0 +1,186 @@
+//! Making tokens and checking them. Keys are lines of text, each with a prefix that says what it is.
+
+use std::fmt;
+use std::str::FromStr;
+
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
+use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+
+use crate::Grant;
+
+const SECRET: &str = "pagefold-secret-";
+const PUBLIC: &str = "pagefold-public-";
+/// Far above any token of ours. It bounds what a stranger can make a server parse.
+const MAX_TOKEN_BYTES: usize = 2048;
+
+/// Text that is not the key that was wanted. It never repeats the text, which may be a secret.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("expected a line that starts with {0}, as `pagefold token keygen` makes")]
+pub struct BadKey(&'static str);
+
+/// Why a token proves nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadToken {
+    /// It is not a token at all.
+    #[error("the token is malformed; make one with `pagefold token`")]
+    Malformed,
+    /// It was altered, or its key is not in the keyring, or no longer.
+    #[error("the token is not signed by a key that the server trusts; ask for a new one")]
+    Untrusted,
+}
+
+/// The secret that makes tokens. It has neither `Debug` nor `Display`, so it cannot be logged by accident.
+pub struct SigningKey {
+    pkcs8: Vec<u8>,
+    public: PublicKey,
+}
+
+impl SigningKey {
+    /// A new key, or `None` if the system has no random numbers.
+    pub fn generate() -> Option<Self> {
+        let pkcs8 = Ed25519KeyPair::generate_pkcs8(&aws_lc_rs::rand::SystemRandom::new()).ok()?;
+        Self::from_pkcs8(pkcs8.as_ref().into())
+    }
+
+    fn from_pkcs8(pkcs8: Vec<u8>) -> Option<Self> {
+        let pair = Ed25519KeyPair::from_pkcs8(&pkcs8).ok()?;
+        Some(Self { public: PublicKey(pair.public_key().as_ref().try_into().ok()?), pkcs8 })
+    }
+
+    /// The line to keep in a private file.
+    pub fn reveal(&self) -> String {
+        format!("{SECRET}{}", BASE64.encode(&self.pkcs8))
+    }
+
+    /// What servers need in order to trust this key's tokens.
+    pub fn public(&self) -> PublicKey {
+        self.public
+    }
+
+    /// Makes a token.
+    pub fn sign(&self, grant: &Grant) -> String {
+        let key = EncodingKey::from_ed_der(&self.pkcs8);
+        jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), grant, &key).expect("the key was checked")
+    }
+}
+
+impl FromStr for SigningKey {
+    type Err = BadKey;
+
+    fn from_str(text: &str) -> Result<Self, BadKey> {
+        decode(text, SECRET).and_then(Self::from_pkcs8).ok_or(BadKey(SECRET))
+    }
+}
+
+/// The half of a key that checks tokens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PublicKey([u8; 32]);
+
+impl fmt::Display for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{PUBLIC}{}", BASE64.encode(self.0))
+    }
+}
+
+impl FromStr for PublicKey {
+    type Err = BadKey;
+
+    fn from_str(text: &str) -> Result<Self, BadKey> {
+        decode(text, PUBLIC).and_then(|bytes| bytes.try_into().ok()).map(Self).ok_or(BadKey(PUBLIC))
+    }
+}
+
+fn decode(text: &str, prefix: &str) -> Option<Vec<u8>> {
+    BASE64.decode(text.trim().strip_prefix(prefix)?).ok()
+}
+
+/// The keys that a server trusts: one on each line, with comments after `#`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Keyring(Vec<PublicKey>);
+
+impl Keyring {
+    /// What a token grants. The caller holds the grant against the clock, at every use.
+    pub fn verify(&self, token: &str) -> Result<Grant, BadToken> {
+        if token.len() > MAX_TOKEN_BYTES || jsonwebtoken::decode_header(token).is_err() {
+            return Err(BadToken::Malformed);
+        }
+        let mut validation = Validation::new(Algorithm::EdDSA);
+        validation.validate_exp = false;
+        let verify = |key: &PublicKey| {
+            jsonwebtoken::decode(token, &DecodingKey::from_ed_der(&key.0), &validation).ok()
+        };
+        self.0.iter().find_map(verify).map(|token| token.claims).ok_or(BadToken::Untrusted)
+    }
+}
+
+impl FromStr for Keyring {
+    type Err = BadKey;
+
+    fn from_str(text: &str) -> Result<Self, BadKey> {
+        let keys =
+            text.lines().filter_map(|line| line.split('#').next()).filter(|key| !key.trim().is_empty());
+        keys.map(str::parse).collect::<Result<_, _>>().map(Self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{Access, Scope};
+
+    fn grant(access: Access) -> Grant {
+        Grant { databases: Scope("shop".into()), access, expires: 2_000_000_000 }
+    }
+
+    fn trusted_key() -> (SigningKey, Keyring) {
+        let key: SigningKey = SigningKey::generate().unwrap().reveal().parse().unwrap();
+        let other = SigningKey::generate().unwrap().public();
+        let keyring = format!("# ours\n{other}\n\n{} # the newer\n", key.public()).parse().unwrap();
+        (key, keyring)
+    }
+
+    #[test]
+    fn a_token_is_good_with_any_key_of_the_keyring_and_no_other() {
+        let ((key, keyring), (_, strangers)) = (trusted_key(), trusted_key());
+        let token = key.sign(&grant(Access::Write));
+        assert_eq!(keyring.verify(&token), Ok(grant(Access::Write)));
+        assert_eq!(strangers.verify(&token), Err(BadToken::Untrusted));
+    }
+
+    #[test]
+    fn neither_other_claims_nor_another_algorithm_pass() {
+        let (key, keyring) = trusted_key();
+        let [read, admin] = [Access::Read, Access::Admin].map(|access| key.sign(&grant(access)));
+        let (admin_claims, _) = admin.rsplit_once('.').unwrap();
+        let spliced = format!("{admin_claims}.{}", read.rsplit('.').next().unwrap());
+        let unsigned =
+            format!("{}.{}.", BASE64.encode(r#"{"alg":"none"}"#), admin.split('.').nth(1).unwrap());
+        let public_as_secret = EncodingKey::from_secret(&key.public().0).unwrap();
+        let confused =
+            jsonwebtoken::encode(&Header::default(), &grant(Access::Admin), &public_as_secret).unwrap();
+        for forged in [spliced, unsigned, confused] {
+            assert!(keyring.verify(&forged).is_err(), "{forged}");
+        }
+    }
+
+    #[test]
+    fn a_secret_in_the_keyring_is_refused_and_not_repeated() {
+        let secret = SigningKey::generate().unwrap().reveal();
+        assert!(!secret.parse::<Keyring>().unwrap_err().to_string().contains(&secret));
+    }
+
+    proptest! {
+        #[test]
+        fn no_change_of_a_character_leaves_a_token_good(at: prop::sample::Index, new in "[ -~]") {
+            let (key, keyring) = trusted_key();
+            let token = key.sign(&grant(Access::Read));
+            let (mut changed, at) = (token.clone(), at.index(token.len()));
+            changed.replace_range(at..=at, &new);
+            prop_assert!(changed == token || keyring.verify(&changed).is_err());
+        }
+    }
+}

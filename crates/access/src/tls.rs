@@ -1,0 +1,129 @@
+//! TLS 1.3 between clients and servers.
+//!
+//! Both ends share one socket among threads, with one reading while others write. So a [`Session`] only
+//! turns bytes into bytes, and its lock is never held while anyone waits for the network.
+
+use std::io::{self, BufRead, Write};
+use std::net::TcpStream;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Instant;
+
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection};
+use rustls::{ConfigBuilder, ConfigSide, WantsVerifier, WantsVersions};
+
+/// The first byte that a TLS client sends.
+pub const FIRST_BYTE: u8 = 0x16;
+
+/// A server's certificate and private key.
+#[derive(Clone)]
+pub struct Identity(Arc<ServerConfig>);
+
+impl Identity {
+    /// Reads a chain of certificates and its key, both in PEM.
+    pub fn new(certificates: &[u8], key: &[u8]) -> io::Result<Self> {
+        let chain = CertificateDer::pem_slice_iter(certificates).collect::<Result<_, _>>();
+        let chain = chain.map_err(|_| io::Error::other("the certificate is not in PEM"))?;
+        // The parser's own message could quote the key.
+        let key =
+            PrivateKeyDer::from_pem_slice(key).map_err(|_| io::Error::other("the key is not in PEM"))?;
+        let config = only_tls13(ServerConfig::builder_with_provider)
+            .with_no_client_auth()
+            .with_single_cert(chain, key);
+        let mut config = config.map_err(io::Error::other)?;
+        // Connections last, so there is nothing to gain from resuming one.
+        config.send_tls13_tickets = 0;
+        Ok(Self(Arc::new(config)))
+    }
+
+    /// Starts a server's side. The handshake happens as bytes are opened and sealed.
+    pub fn accept(&self) -> io::Result<Session> {
+        Ok(Session::new(ServerConnection::new(self.0.clone()).map_err(io::Error::other)?.into()))
+    }
+}
+
+/// The authorities that a client believes.
+pub struct Trust(Arc<ClientConfig>);
+
+impl Trust {
+    /// Those in a PEM file, or else the system's.
+    pub fn new(authorities: Option<&Path>) -> io::Result<Self> {
+        let found = match authorities {
+            Some(file) => rustls_native_certs::load_certs_from_paths(Some(file), None),
+            None => rustls_native_certs::load_native_certs(),
+        };
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(found.certs);
+        if roots.is_empty() {
+            let why = found.errors.first().map_or("there are none".into(), ToString::to_string);
+            return Err(io::Error::other(format!("cannot read certificates to trust: {why}")));
+        }
+        let config = only_tls13(ClientConfig::builder_with_provider).with_root_certificates(roots);
+        Ok(Self(Arc::new(config.with_no_client_auth())))
+    }
+
+    /// Shakes hands with the server at `host:port`, over a socket whose reads time out.
+    pub fn connect(&self, address: &str, socket: &mut TcpStream, deadline: Instant) -> io::Result<Session> {
+        let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+        let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+        let mut connection = ClientConnection::new(self.0.clone(), name).map_err(io::Error::other)?;
+        while connection.is_handshaking() {
+            match connection.complete_io(socket) {
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
+                _ if Instant::now() > deadline => return Err(io::ErrorKind::TimedOut.into()),
+                _ => {}
+            }
+        }
+        Ok(Session::new(connection.into()))
+    }
+}
+
+fn only_tls13<Side: ConfigSide>(
+    builder: fn(Arc<CryptoProvider>) -> ConfigBuilder<Side, WantsVersions>,
+) -> ConfigBuilder<Side, WantsVerifier> {
+    let builder = builder(Arc::new(aws_lc_rs::default_provider()));
+    builder.with_protocol_versions(&[&rustls::version::TLS13]).expect("the provider has TLS 1.3")
+}
+
+/// One end of one connection.
+pub struct Session(Connection);
+
+impl Session {
+    fn new(mut connection: Connection) -> Self {
+        // Its callers take all that it has after every call, and bound that themselves.
+        connection.set_buffer_limit(None);
+        Self(connection)
+    }
+
+    /// The bytes to send for `plain`, after any that TLS has to send of its own.
+    pub fn seal(&mut self, plain: &[u8]) -> io::Result<Vec<u8>> {
+        self.0.writer().write_all(plain)?;
+        let mut sealed = Vec::new();
+        while self.0.wants_write() {
+            self.0.write_tls(&mut sealed)?;
+        }
+        Ok(sealed)
+    }
+
+    /// Takes bytes that were received, and hands on what they say.
+    pub fn open(&mut self, mut sealed: &[u8], mut plain: impl FnMut(&[u8])) -> io::Result<()> {
+        loop {
+            self.0.process_new_packets().map_err(io::Error::other)?;
+            let mut reader = self.0.reader();
+            while let Ok(chunk @ [_, ..]) = reader.fill_buf() {
+                plain(chunk);
+                let length = chunk.len();
+                reader.consume(length);
+            }
+            if sealed.is_empty() {
+                return Ok(());
+            }
+            if self.0.read_tls(&mut sealed)? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+    }
+}

@@ -1,0 +1,72 @@
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Context;
+use pagefold_access::{Access, Grant, Scope, SigningKey};
+use pagefold_client::Name;
+
+use crate::output::print;
+
+/// Make an access token, or a key to sign tokens with
+///
+/// This needs no server. To start:
+///
+///     pagefold token keygen signing.key >> trusted.keys
+///     pagefold serve --token-keys trusted.keys ...
+///     export PAGEFOLD_TOKEN=$(pagefold token --key signing.key --database shop --access write)
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, disable_help_subcommand = true, verbatim_doc_comment)]
+pub struct Args {
+    #[command(subcommand)]
+    tool: Option<Tool>,
+    /// The file that `keygen` made
+    #[arg(long, value_name = "FILE", default_value = "signing.key")]
+    key: PathBuf,
+    /// One database, or a prefix and a star, such as 'tenant7/*'; '*' is all, and the cluster's status
+    #[arg(long, value_name = "NAME", value_parser = parse_scope)]
+    database: Option<Scope>,
+    /// read (any retained version), write (also create and commit) or admin (also drop, fork, restore)
+    #[arg(long, default_value = "read")]
+    access: Access,
+    /// How long the token lasts
+    #[arg(long, value_name = "TIME", default_value = "30d", value_parser = humantime::parse_duration)]
+    expires: Duration,
+}
+
+#[derive(clap::Subcommand)]
+enum Tool {
+    /// Write a new secret key to a file, and print the public key for the servers' --token-keys
+    Keygen {
+        /// A file that does not exist yet
+        file: PathBuf,
+    },
+}
+
+fn parse_scope(text: &str) -> anyhow::Result<Scope> {
+    if text != "*" {
+        text.strip_suffix('*').unwrap_or(text).parse::<Name>()?;
+    }
+    Ok(Scope(text.into()))
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    if let Some(Tool::Keygen { file }) = args.tool {
+        return generate(&file).with_context(|| format!("cannot make {}", file.display()));
+    }
+    let databases = args.database.context("say what the token is for, with --database")?;
+    let read = || anyhow::Ok(std::fs::read_to_string(&args.key)?.parse::<SigningKey>()?);
+    let key = read().with_context(|| format!("cannot use {} as the --key", args.key.display()))?;
+    let expires = UNIX_EPOCH.elapsed()?.saturating_add(args.expires).as_secs();
+    print(key.sign(&Grant { databases, access: args.access, expires }))
+}
+
+fn generate(path: &Path) -> anyhow::Result<()> {
+    let key = SigningKey::generate().context("the system gave no random numbers")?;
+    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+    writeln!(file, "{}", key.reveal())?;
+    file.sync_all()?;
+    print(key.public())
+}

@@ -1,0 +1,85 @@
+//! The files that guard a server. They are read again when they change, so rotation needs no restart.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use pagefold_access::tls::Identity;
+use pagefold_server::Security;
+use tokio::sync::watch;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Security")]
+pub struct Options {
+    /// Serve TLS with this chain of certificates, in PEM
+    #[arg(long, env = "PAGEFOLD_TLS_CERT", value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// The certificate's private key, in PEM
+    #[arg(long, env = "PAGEFOLD_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+    /// Ask for tokens signed by one of the public keys in this file
+    #[arg(long, env = "PAGEFOLD_TOKEN_KEYS", value_name = "FILE")]
+    token_keys: Option<PathBuf>,
+    /// Allow listening beyond this machine without both TLS and tokens
+    #[arg(long, env = "PAGEFOLD_INSECURE", value_parser = clap::builder::FalseyValueParser::new())]
+    insecure: bool,
+}
+
+impl Options {
+    /// What URLs of this server start with.
+    pub fn scheme(&self) -> &'static str {
+        if self.tls_cert.is_some() { pagefold_client::TLS_SCHEME } else { pagefold_client::SCHEME }
+    }
+
+    /// Reads the files, and keeps watching them.
+    pub fn load(&self, listen: SocketAddr) -> anyhow::Result<Security> {
+        ensure!(
+            listen.ip().is_loopback()
+                || self.insecure
+                || (self.tls_cert.is_some() && self.token_keys.is_some()),
+            "anyone who can reach {listen} could read or destroy every database; give --tls-cert, --tls-key \
+             and --token-keys (see docs/security.md), or --insecure if you trust the whole network"
+        );
+        let identity = self.tls_cert.clone().zip(self.tls_key.clone()).map(|(certificates, key)| {
+            follow([certificates, key], |[certificates, key]| Ok(Identity::new(certificates, key)?))
+        });
+        let keyring =
+            self.token_keys.clone().map(|file| follow([file], |[keys]| Ok(str::from_utf8(keys)?.parse()?)));
+        Ok(Security { identity: identity.transpose()?, keyring: keyring.transpose()? })
+    }
+}
+
+/// What some files say, now and after each change. A change that makes no sense is logged and ignored.
+fn follow<T: Send + Sync + 'static, const N: usize>(
+    files: [PathBuf; N],
+    parse: fn(&[Vec<u8>; N]) -> anyhow::Result<T>,
+) -> anyhow::Result<watch::Receiver<T>> {
+    let names = files.each_ref().map(|file| file.display().to_string()).join(" and ");
+    let read = move || -> std::io::Result<[Vec<u8>; N]> {
+        let contents = files.iter().map(std::fs::read).collect::<Result<Vec<_>, _>>()?;
+        Ok(contents.try_into().expect("there is one for each file"))
+    };
+    let mut contents = read().with_context(|| format!("cannot read {names}"))?;
+    let (sender, receiver) = watch::channel(parse(&contents).with_context(|| format!("cannot use {names}"))?);
+    std::thread::spawn(move || {
+        while !sender.is_closed() {
+            std::thread::sleep(LOOK_EVERY);
+            // A file that is being replaced may be missing for a moment.
+            let Some(changed) = read().ok().filter(|now| *now != contents) else { continue };
+            contents = changed;
+            match parse(&contents) {
+                Ok(value) => {
+                    sender.send_replace(value);
+                    tracing::info!(files = names, "took up a change");
+                }
+                Err(error) => {
+                    tracing::error!(files = names, %error, "ignored a change; the old content stands")
+                }
+            }
+        }
+    });
+    Ok(receiver)
+}

@@ -1,0 +1,109 @@
+//! A socket to a server, with or without TLS, on which a token has been shown.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::{Shutdown, TcpStream, ToSocketAddrs};
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use pagefold_access::tls::{Session, Trust};
+use pagefold_protocol::frame::{self, Decoder};
+use pagefold_protocol::{Request, Token};
+
+use crate::{Error, Settings, lock};
+
+/// The longest that one read blocks. It is fixed, because changing it would cost a system call.
+const READ_SLICE: Duration = Duration::from_millis(10);
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(700);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How a process proves itself to servers, and has them prove themselves.
+pub struct Credentials {
+    trust: Option<Trust>,
+    token: Option<Token>,
+}
+
+impl Credentials {
+    pub fn new(settings: &Settings) -> Result<Self, Error> {
+        let trust = settings.uses_tls().then(|| Trust::new(settings.authorities.as_deref())).transpose();
+        let trust = trust.map_err(|error| Error::Invalid(format!("{error}; check PAGEFOLD_CA")))?;
+        Ok(Self { trust, token: settings.token.as_ref().map(|token| Token(token.trim().into())) })
+    }
+}
+
+/// One thread may read while others write.
+pub struct Wire {
+    socket: TcpStream,
+    session: Option<Mutex<Session>>,
+    writing: Mutex<()>,
+}
+
+impl Wire {
+    /// Connects, and returns the decoder to read with.
+    pub fn open(address: &str, credentials: &Credentials) -> io::Result<(Self, Decoder)> {
+        let mut socket = connect(address)?;
+        let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
+        let shake_hands = |trust: &Trust| trust.connect(address, &mut socket, deadline).map(Mutex::new);
+        let session = credentials.trust.as_ref().map(shake_hands).transpose().map_err(|error| {
+            io::Error::other(format!("TLS failed: {error}; check PAGEFOLD_CA, and that the server uses TLS"))
+        })?;
+        let (wire, mut decoder) = (Self { socket, session, writing: Mutex::new(()) }, Decoder::default());
+        wire.write(&frame::GREETING)?;
+        if let Some(token) = &credentials.token {
+            // If the URL says no TLS by mistake, the server's greeting says so before the token is exposed.
+            while wire.session.is_none() && !decoder.is_greeted().map_err(io::Error::other)? {
+                if !wire.read(&mut decoder)? && Instant::now() > deadline {
+                    return Err(ErrorKind::TimedOut.into());
+                }
+            }
+            let request = <Request>::Authenticate(token.clone());
+            wire.write(&frame::encode(frame::ONE_WAY, &request).map_err(io::Error::other)?)?;
+        }
+        Ok((wire, decoder))
+    }
+
+    pub fn write(&self, bytes: &[u8]) -> io::Result<()> {
+        let _writing = lock(&self.writing);
+        let sealed = self.session.as_ref().map(|session| lock(session).seal(bytes)).transpose()?;
+        (&self.socket).write_all(sealed.as_deref().unwrap_or(bytes))
+    }
+
+    /// Reads for up to one slice, and says whether anything came.
+    pub fn read(&self, decoder: &mut Decoder) -> io::Result<bool> {
+        let Some(session) = &self.session else {
+            let count = self.read_some(decoder.space())?;
+            decoder.filled(count);
+            return Ok(count > 0);
+        };
+        let mut sealed = [0; 16 << 10];
+        let count = self.read_some(&mut sealed)?;
+        lock(session).open(&sealed[..count], |plain| decoder.extend(plain))?;
+        Ok(count > 0)
+    }
+
+    pub fn close(&self) {
+        // An error means that it is closed already.
+        let _ = self.socket.shutdown(Shutdown::Both);
+    }
+
+    fn read_some(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        let quiet = [ErrorKind::WouldBlock, ErrorKind::TimedOut, ErrorKind::Interrupted];
+        match (&self.socket).read(buffer) {
+            Ok(0) => Err(io::Error::other("the server closed it")),
+            Err(error) if quiet.contains(&error.kind()) => Ok(0),
+            result => result,
+        }
+    }
+}
+
+fn connect(address: &str) -> io::Result<TcpStream> {
+    let mut result = Err(io::Error::other("the name has no address"));
+    for address in address.to_socket_addrs()? {
+        result = result.or_else(|_| TcpStream::connect_timeout(&address, CONNECT_TIMEOUT));
+    }
+    let socket = result?;
+    socket.set_nodelay(true)?;
+    socket.set_read_timeout(Some(READ_SLICE))?;
+    socket.set_write_timeout(Some(WRITE_TIMEOUT))?;
+    Ok(socket)
+}

@@ -1,0 +1,109 @@
+//! What one connection is allowed to do, and what each request needs.
+
+use std::sync::Arc;
+
+use pagefold_access::tls::Identity;
+use pagefold_access::{Access, Grant, Keyring, Scope};
+use pagefold_protocol::admin::Manage;
+use pagefold_protocol::{Name, Refusal, Token, transaction};
+use tokio::sync::watch;
+
+use crate::budget::{Budget, Budgets};
+use crate::catalog::now;
+
+/// How a server guards itself. Both parts can change while it runs. The default lets anyone do anything.
+#[derive(Clone, Default)]
+pub struct Security {
+    /// Clients must use TLS, and are shown this.
+    pub identity: Option<watch::Receiver<Identity>>,
+    /// Clients must show a token that one of these keys signed.
+    pub keyring: Option<watch::Receiver<Keyring>>,
+}
+
+/// A connection's standing. A signature is checked once, and again whenever the keyring changes; the
+/// clock and the scope are checked for every request.
+pub struct Pass {
+    keyring: Option<watch::Receiver<Keyring>>,
+    token: Option<Token>,
+    grant: Result<Arc<Grant>, Refusal>,
+    pub budget: Arc<Budget>,
+}
+
+impl Pass {
+    pub fn new(security: &Security, budgets: &Budgets) -> Self {
+        let everything = || Grant { databases: Scope("*".into()), access: Access::Admin, expires: u64::MAX };
+        let (grant, budget) = match security.keyring {
+            Some(_) => (Err(denied("this cluster needs a token; set PAGEFOLD_TOKEN")), &budgets.strangers),
+            None => (Ok(Arc::new(everything())), &budgets.server),
+        };
+        Self { keyring: security.keyring.clone(), token: None, grant, budget: budget.clone() }
+    }
+
+    /// Takes a connection's token. Only the first counts.
+    pub fn show(&mut self, token: Token, budgets: &Budgets) {
+        if self.token.is_none() && self.keyring.is_some() {
+            self.token = Some(token);
+            self.verify();
+            if let Ok(budget) = self.grant().map(|grant| budgets.of(&grant.databases)) {
+                self.budget = budget;
+            }
+        }
+    }
+
+    /// What the connection may do at this moment.
+    pub fn grant(&mut self) -> Result<&Arc<Grant>, Refusal> {
+        if let Some(keyring) = &self.keyring {
+            if keyring.has_changed().unwrap_or(false) {
+                self.verify();
+            }
+            if self.grant.as_ref().is_ok_and(|grant| grant.expires <= now().0 / 1_000_000) {
+                self.grant = Err(denied("the token has expired; ask for a new one"));
+            }
+        }
+        self.grant.as_ref().map_err(Refusal::clone)
+    }
+
+    fn verify(&mut self) {
+        if let (Some(keyring), Some(token)) = (&mut self.keyring, &self.token) {
+            self.grant = keyring.borrow_and_update().verify(&token.0).map(Arc::new).map_err(denied);
+        }
+    }
+}
+
+/// Fails unless `grant` gives this much access to the database `name`.
+pub fn allow(grant: &Grant, name: &Name, needed: Access) -> Result<(), Refusal> {
+    if !grant.databases.covers(name.as_str()) {
+        // The request may have named the database by its id, so its name is not the caller's to learn.
+        return Err(denied(format!("the token is only for {}", grant.databases.0)));
+    }
+    if grant.access < needed {
+        return Err(denied(format!(
+            "that needs a token with {needed} access, and this has {}",
+            grant.access
+        )));
+    }
+    Ok(())
+}
+
+pub fn denied(reason: impl ToString) -> Refusal {
+    Refusal::Denied(reason.to_string())
+}
+
+/// Whatever takes a turn counts as writing, so that a reader cannot keep writers waiting.
+pub fn needed_to_transact(request: &transaction::Request) -> Access {
+    use transaction::Request::*;
+    match request {
+        Begin { standing: None, .. } | Fetch { .. } | FreePages(_) | End { blamed: None } => Access::Read,
+        Begin { .. } | Claim(_) | Stage(_) | Commit(_) | Resolve { .. } | Renew | GiveUp | End { .. } => {
+            Access::Write
+        }
+    }
+}
+
+pub fn needed_to_manage(request: &Manage) -> Access {
+    use Manage::*;
+    match request {
+        Info | Log { .. } | Verify(_) => Access::Read,
+        Drop | Fork { .. } | Restore(_) | Retain(_) | Collect => Access::Admin,
+    }
+}

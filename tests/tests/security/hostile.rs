@@ -1,0 +1,130 @@
+//! Clients that speak the protocol themselves, and skip every check that ours makes.
+
+use std::io::Write;
+use std::time::Duration;
+
+use pagefold_format::{CommitId, DatabaseId, Epoch, PageNo, PageSize, Version};
+use pagefold_protocol::admin::{Cluster, Manage};
+use pagefold_protocol::transaction::{Batch, Commit, Footprint, Request as Step, Standing};
+use pagefold_protocol::{At, Handle, Refusal, Request, frame};
+use pagefold_tests::*;
+
+use crate::guarded::Guarded;
+use crate::raw::Raw;
+
+const SNAPSHOT: Version = Version(2);
+
+fn reading(database: DatabaseId) -> Vec<Request> {
+    let steps =
+        [Step::Begin { at: At::Latest, seen: None, standing: None }, Step::FreePages(SNAPSHOT), fetch()];
+    let mut requests = transact(database, steps);
+    requests.extend([
+        Request::Hold(database, Handle(0), SNAPSHOT),
+        Request::Probe(Some(database)),
+        Request::Manage(database, Manage::Info),
+        Request::Manage(database, Manage::Log { from: At::Latest, limit: 1 }),
+        Request::Manage(database, Manage::Verify(At::Latest)),
+        Request::Cluster(Cluster::Route { database, suspects: Vec::new(), chosen: true }),
+    ]);
+    requests
+}
+
+fn changing(database: DatabaseId) -> Vec<Request> {
+    let (id, epoch, standing) = (CommitId(1), Epoch(1), Some(Standing { losses: 0, alone: true }));
+    let footprint = Footprint::default();
+    let steps = [
+        Step::Begin { at: At::Latest, seen: None, standing },
+        Step::Stage(Batch {
+            number: 0,
+            snapshot: SNAPSHOT,
+            page_size: PageSize::default(),
+            pages: Vec::new(),
+        }),
+        Step::Commit(Commit { id, epoch, seen: None, footprint, writes: Vec::new(), batches: 0 }),
+        Step::Resolve { id, snapshot: SNAPSHOT, epoch },
+        Step::Renew,
+    ];
+    let fork = Manage::Fork { name: "ours/loot".parse().unwrap(), at: At::Latest, nonce: 1 };
+    let chores =
+        [fork, Manage::Restore(At::Latest), Manage::Retain(Duration::ZERO), Manage::Collect, Manage::Drop];
+    transact(database, steps)
+        .into_iter()
+        .chain(chores.map(|chore| Request::Manage(database, chore)))
+        .collect()
+}
+
+fn transact(database: DatabaseId, steps: impl IntoIterator<Item = Step>) -> Vec<Request> {
+    steps.into_iter().map(|step| Request::Transaction(database, Handle(0), step)).collect()
+}
+
+fn fetch() -> Step {
+    Step::Fetch { snapshot: SNAPSHOT, page: PageNo(2) }
+}
+
+#[test]
+fn knowing_a_databases_id_gives_no_more_than_the_token_does() {
+    let server = Guarded::start();
+    let connect = |scope, access| Raw::connect(&server.pagefold, Some(&server.keys.token(scope, access)));
+    let mut reader = connect("*", "read");
+    let theirs = reader.id_of("theirs/shop");
+    let everything = [reading(theirs), changing(theirs), vec![Request::Cluster(Cluster::Status)]].concat();
+
+    for request in reading(theirs) {
+        reader.ask(&request).unwrap();
+    }
+    let assert_denied = |mut client: Raw, requests: &[Request]| {
+        for request in requests {
+            let response = client.ask(request);
+            assert!(matches!(response, Err(Refusal::Denied(_))), "{request:?} got {response:?}");
+        }
+    };
+    assert_denied(reader, &changing(theirs));
+    assert_denied(connect("ours/*", "admin"), &everything);
+    assert_denied(Raw::connect(&server.pagefold, None), &everything);
+}
+
+#[test]
+fn a_stranger_can_neither_fill_a_buffer_nor_stay() {
+    let server = Guarded::start();
+    let (mut silent, mut wordy) =
+        (Raw::connect(&server.pagefold, None), Raw::connect(&server.pagefold, None));
+    wordy.socket.write_all(&[&(frame::MAX_BODY as u32).to_le_bytes()[..], &[1; 4]].concat()).unwrap();
+    assert!(wordy.socket.write_all(&vec![0; frame::MAX_BODY - 1]).is_err());
+    assert!(silent.is_closed_on());
+}
+
+#[test]
+fn a_tenant_that_hoards_memory_is_cut_off_and_others_carry_on() {
+    const CONNECTIONS: usize = 48;
+    let server = Guarded::start();
+    let token = server.keys.token("ours/*", "read");
+    let almost_a_frame =
+        [&(frame::MAX_BODY as u32).to_le_bytes()[..], &[1; 4], &vec![0; frame::MAX_BODY - 100]].concat();
+    let mut hoard: Vec<_> = (0..CONNECTIONS).map(|_| Raw::connect(&server.pagefold, Some(&token))).collect();
+    hoard.retain_mut(|client| client.socket.write_all(&almost_a_frame).is_ok());
+    assert!(hoard.len() < CONNECTIONS);
+
+    let theirs = server.open("theirs/shop", &server.keys.token("theirs/*", "write")).unwrap();
+    theirs.run("INSERT INTO t VALUES (randomblob(3000000))");
+}
+
+#[test]
+fn a_client_that_never_reads_its_answers_is_cut_off() {
+    let server = Guarded::start();
+    let mut client = Raw::connect(&server.pagefold, Some(&server.keys.token("ours/*", "read")));
+    let request = Request::Transaction(client.id_of("ours/shop"), Handle(0), fetch());
+    assert!((0..2_000_000).any(|_| client.send(1, &request).is_err()));
+}
+
+#[test]
+fn a_short_message_cannot_stand_for_a_huge_list() {
+    let server = Guarded::start();
+    let mut client = Raw::connect(&server.pagefold, Some(&server.keys.token("ours/*", "read")));
+    let route = Cluster::Route {
+        database: client.id_of("ours/shop"),
+        suspects: vec![String::new(); 1 << 20],
+        chosen: false,
+    };
+    let _ = client.send(1, &Request::Cluster(route));
+    assert!(client.is_closed_on());
+}

@@ -1,0 +1,58 @@
+//! A client that sends whatever it is told to.
+
+use std::io::{self, Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use pagefold_format::DatabaseId;
+use pagefold_protocol::admin::{self, Cluster};
+use pagefold_protocol::frame::{self, Decoder};
+use pagefold_protocol::{Answer, Request, Response, Token};
+use pagefold_tests::Pagefold;
+
+pub struct Raw {
+    pub socket: TcpStream,
+    decoder: Decoder,
+}
+
+impl Raw {
+    pub fn connect(pagefold: &Pagefold, token: Option<&str>) -> Self {
+        let mut socket = TcpStream::connect(pagefold.url.rsplit('/').next().unwrap()).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        socket.write_all(&frame::GREETING).unwrap();
+        let mut raw = Self { socket, decoder: Decoder::default() };
+        if let Some(token) = token {
+            raw.send(frame::ONE_WAY, &Request::Authenticate(Token(token.into()))).unwrap();
+        }
+        raw
+    }
+
+    pub fn send(&mut self, id: u32, request: &Request) -> io::Result<()> {
+        self.socket.write_all(&frame::encode(id, request).unwrap())
+    }
+
+    pub fn ask(&mut self, request: &Request) -> Response {
+        self.send(1, request).unwrap();
+        loop {
+            if let Some(frame) = self.decoder.frame().unwrap() {
+                return frame.message;
+            }
+            let count = self.socket.read(self.decoder.space()).unwrap();
+            assert!(count > 0, "the server closed the connection");
+            self.decoder.filled(count);
+        }
+    }
+
+    pub fn id_of(&mut self, name: &str) -> DatabaseId {
+        match self.ask(&Request::Cluster(Cluster::Open { name: name.parse().unwrap(), create: false })) {
+            Ok(Answer::Admin(admin::Answer::Opened { database, .. })) => database,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Reads until the server closes the connection, and says whether it did.
+    pub fn is_closed_on(&mut self) -> bool {
+        !io::copy(&mut self.socket, &mut io::sink())
+            .is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+    }
+}

@@ -1,0 +1,82 @@
+//! TLS between SQLite and a server.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpListener;
+use std::process::Command;
+
+use pagefold_protocol::frame;
+use pagefold_tests::*;
+
+use crate::guarded::{Keys, attempt, eventually};
+
+/// Writes a self-signed certificate, which is its own authority, and its key.
+fn certify(keys: &Keys, name: &str, host: &str) {
+    let made = rcgen::generate_simple_self_signed([host.to_owned()]).unwrap();
+    fs::write(keys.path(&format!("{name}.key")), made.signing_key.serialize_pem()).unwrap();
+    fs::write(keys.path(&format!("{name}.pem")), made.cert.pem()).unwrap();
+}
+
+fn serve(keys: &Keys, host: &str) -> Pagefold {
+    certify(keys, "server", host);
+    let options = [("--tls-cert", "server.pem"), ("--tls-key", "server.key"), ("--token-keys", "trusted")];
+    Pagefold::serve_with(
+        &options.map(|(option, file)| keys.option(option, file)).each_ref().map(String::as_str),
+    )
+}
+
+fn client(pagefold: &Pagefold, keys: &Keys, authority: &str, arguments: &str) -> Command {
+    let mut command = pagefold.client(binary());
+    command.env("PAGEFOLD_TOKEN", keys.token("*", "admin")).env("PAGEFOLD_CA", keys.path(authority));
+    command.args(arguments.split(' '));
+    command
+}
+
+#[test]
+fn threads_that_share_a_connection_get_right_answers_over_tls() {
+    let keys = Keys::new();
+    let pagefold = serve(&keys, "127.0.0.1");
+    assert!(pagefold.url.starts_with("pagefolds://"));
+    let bench =
+        format!("bench blobs --mb=5 --processes=2 --threads=4 --warmup=0 --seconds=1 --on={}", pagefold.url);
+    output(&mut client(&pagefold, &keys, "server.pem", &bench));
+}
+
+#[test]
+fn a_server_is_believed_only_for_its_own_name_and_on_a_trusted_word() {
+    let keys = Keys::new();
+    let pagefold = serve(&keys, "elsewhere.example");
+    let list = |authority| attempt(&mut client(&pagefold, &keys, authority, "list"));
+    assert!(list("server.pem").unwrap_err().contains("not valid for name"));
+
+    certify(&keys, "server", "127.0.0.1");
+    eventually(|| list("server.pem").is_ok());
+    certify(&keys, "stranger", "127.0.0.1");
+    assert!(list("stranger.pem").unwrap_err().contains("invalid peer certificate"));
+    assert!(list("missing.pem").unwrap_err().contains("PAGEFOLD_CA"));
+}
+
+#[test]
+fn the_wrong_scheme_is_explained_either_way() {
+    let keys = Keys::new();
+    let (secure, plain) = (serve(&keys, "127.0.0.1"), Pagefold::serve());
+    let list_at =
+        |url: String| attempt(client(&secure, &keys, "server.pem", "list").env("PAGEFOLD_URL", url));
+    assert!(list_at(secure.url.replace("pagefolds", "pagefold")).unwrap_err().contains("pagefolds://"));
+    assert!(list_at(plain.url.replace("pagefold", "pagefolds")).unwrap_err().contains("server uses TLS"));
+}
+
+#[test]
+fn a_token_is_not_sent_in_the_clear_to_a_server_that_wants_tls() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut list = Command::new(binary());
+    list.arg("list").env("PAGEFOLD_URL", format!("pagefold://{}", listener.local_addr().unwrap()));
+    let mut list = list.env("PAGEFOLD_TOKEN", "secret").stderr(std::process::Stdio::null()).spawn().unwrap();
+    let (mut socket, _) = listener.accept().unwrap();
+    drop(listener);
+    socket.write_all(&frame::WANTS_TLS).unwrap();
+    let mut sent = Vec::new();
+    let _ = socket.read_to_end(&mut sent);
+    assert!(!list.wait().unwrap().success());
+    assert_eq!(sent, frame::GREETING);
+}

@@ -1,0 +1,125 @@
+//! What each kind of token allows, through SQLite and the command.
+
+use std::fs;
+
+use pagefold_tests::*;
+use rusqlite::ffi::{SQLITE_AUTH, SQLITE_CANTOPEN, SQLITE_READONLY};
+
+use crate::guarded::{Guarded, Keys, attempt, eventually};
+
+const COUNT: &str = "SELECT count(*) FROM t";
+
+#[test]
+fn nothing_opens_without_a_good_token_for_that_database() {
+    let server = Guarded::start();
+    assert_eq!(code(connect(&server.pagefold.uri("ours/shop"))), SQLITE_AUTH);
+    let expired = server.keys.sign("first", &["--database=*", "--expires=0s"]);
+    for token in ["nonsense", &expired, &Keys::new().token("*", "admin"), &server.keys.token("ours", "admin")]
+    {
+        assert_eq!(code(server.open("ours/shop", token)), SQLITE_AUTH);
+        assert!(server.command(token, "info ours/shop").unwrap_err().contains("token"));
+    }
+    // Whether a database exists is not for outsiders to learn.
+    let ours = server.keys.token("ours/*", "admin");
+    assert_eq!(server.command(&ours, "info theirs/shop"), server.command(&ours, "info theirs/none"));
+}
+
+#[test]
+fn an_auditor_reads_history_and_changes_nothing() {
+    let server = Guarded::start();
+    let token = server.keys.token("ours/*", "read");
+    let db = server.open("ours/shop", &token).unwrap();
+    assert_eq!(db.number(COUNT), 1);
+    assert_eq!(server.open("ours/shop", &format!("{token}&version=1")).unwrap().number(COUNT), 0);
+    assert_eq!(code(db.execute("DELETE FROM t", [])), SQLITE_READONLY);
+    assert_eq!(code(server.open("ours/new", &token)), SQLITE_CANTOPEN);
+    for allowed in
+        ["log ours/shop", "info ours/shop", "verify ours/shop", "export ours/shop file --version 1"]
+    {
+        server.command(&token, allowed).unwrap();
+    }
+    server.command(&token, "import file ours/new").unwrap_err();
+}
+
+#[test]
+fn only_an_admin_destroys_or_copies_history_and_only_in_scope() {
+    let server = Guarded::start();
+    let [writer, admin] = ["write", "admin"].map(|access| server.keys.token("ours/*", access));
+    assert!(server.command(&admin, "fork ours/shop theirs/copy").unwrap_err().contains("only for ours/*"));
+    assert!(server.command(&admin, "fork theirs/shop ours/copy").unwrap_err().contains("only for ours/*"));
+    for command in ["fork ours/shop ours/copy", "retention ours/shop 1d", "gc ours/shop", "drop ours/shop"] {
+        assert!(server.command(&writer, command).unwrap_err().contains("admin access"));
+        server.command(&admin, command).unwrap();
+    }
+}
+
+#[test]
+fn a_listing_shows_exactly_the_scope() {
+    let server = Guarded::start();
+    let all = server.keys.token("*", "write");
+    for name in ["a", "ours", "ours/shop2", "ours0"] {
+        server.open(name, &all).unwrap();
+    }
+    let names = |scope| -> Vec<String> {
+        let listed = server.command(&server.keys.token(scope, "read"), "list").unwrap();
+        listed.lines().skip(1).map(|row| row.split(' ').next().unwrap().into()).collect()
+    };
+    assert_eq!(names("ours/*"), ["ours/shop", "ours/shop2"]);
+    assert_eq!(names("ours/shop"), ["ours/shop"]);
+    assert_eq!(names("ours*"), ["ours", "ours/shop", "ours/shop2", "ours0"]);
+    assert_eq!(names("*").len(), 6);
+}
+
+#[test]
+fn a_token_that_expires_ends_an_open_transaction_and_nothing_of_it_is_saved() {
+    let server = Guarded::start();
+    // On a slow machine the token may be gone before it is used, so try longer ones.
+    let (db, token) = [2, 10, 40]
+        .into_iter()
+        .find_map(|seconds| {
+            let token = server
+                .keys
+                .sign("first", &["--database=*", "--access=write", &format!("--expires={seconds}s")]);
+            let db = server.open("ours/shop", &token).ok()?;
+            db.execute_batch("BEGIN; INSERT INTO t VALUES (2)").ok().map(|()| (db, token))
+        })
+        .unwrap();
+    eventually(|| server.command(&token, "list").is_err());
+    assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_AUTH);
+    assert!(db.text("PRAGMA pagefold_error").contains("expired"));
+    assert_eq!(server.open("ours/shop", &server.keys.token("*", "read")).unwrap().number(COUNT), 1);
+}
+
+#[test]
+fn keys_rotate_without_a_restart_and_a_removed_key_ends_open_connections() {
+    let server = Guarded::start();
+    let trusted = server.keys.path("trusted");
+    let old = server.open("ours/shop", &server.keys.token("*", "read")).unwrap();
+    let second = server.keys.generate("second");
+    let token = server.keys.sign("second", &["--database=*"]);
+
+    fs::write(&trusted, fs::read_to_string(&trusted).unwrap() + &second).unwrap();
+    eventually(|| server.command(&token, "list").is_ok());
+    assert_eq!(old.number(COUNT), 1);
+
+    fs::write(&trusted, second).unwrap();
+    eventually(|| old.execute_batch("SELECT 1 FROM t WHERE 0").is_err());
+    assert_eq!(server.open("ours/shop", &token).unwrap().number(COUNT), 1);
+
+    // The worst mistake to make: the secret in place of the public key. It is ignored, and not repeated.
+    let secret = fs::read_to_string(server.keys.path("second")).unwrap();
+    fs::write(&trusted, &secret).unwrap();
+    let log = || fs::read_to_string(server.pagefold.path("log")).unwrap();
+    eventually(|| log().contains("ignored a change"));
+    server.command(&token, "list").unwrap();
+    assert!(!log().contains(secret.trim()) && !log().contains(&token));
+}
+
+#[test]
+fn a_server_does_not_face_the_network_unguarded_unless_told_to() {
+    let keys = Keys::new();
+    let mut serve = std::process::Command::new(binary());
+    serve.args(["serve", "--listen=0.0.0.0:0", &keys.option("--data", "data")]);
+    assert!(attempt(&mut serve).unwrap_err().contains("--insecure"));
+    assert!(attempt(serve.arg(keys.option("--token-keys", "trusted"))).unwrap_err().contains("--insecure"));
+}
