@@ -3,6 +3,7 @@
 use pagefold_format::Version;
 
 use crate::layer::{Kind, Layer, LayerWriter};
+use crate::offload::offload;
 use crate::tail::Segment;
 use crate::{Error, History};
 
@@ -61,7 +62,7 @@ impl History {
         let segments = self.state.write().tail.drain_through(version);
         if !segments.is_empty() {
             // That takes milliseconds, for which commits should not wait.
-            tokio::task::spawn_blocking(move || drop(segments)).await?;
+            offload(move || drop(segments)).await?;
         }
         Ok(())
     }

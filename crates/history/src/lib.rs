@@ -27,6 +27,7 @@ mod layer;
 mod log;
 mod manifest;
 mod merge;
+mod offload;
 mod pins;
 mod read;
 mod record;

@@ -3,7 +3,7 @@
 //! A database's deed is made before its name and removed after it, so a name always leads somewhere.
 
 use pagefold_access::Scope;
-use pagefold_format::{DatabaseId, Timestamp};
+use pagefold_format::DatabaseId;
 use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
 use pagefold_protocol::{Name, Refusal};
 
@@ -14,11 +14,6 @@ use crate::ownership::{Deed, Title};
 
 fn key<'a>(first: &'a Group, name: &str) -> Key<'a, Listing> {
     Key::new(&*first.store, format!("name/{name}"))
-}
-
-/// The wall clock, which ends tokens, and is otherwise only shown or used as advice.
-pub fn now() -> Timestamp {
-    Timestamp(std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64)
 }
 
 impl Node {
@@ -49,7 +44,7 @@ impl Node {
     /// Gives a name to a new id, and says whether the name was free. It is safe to repeat.
     pub async fn register(&self, name: &Name, group: &Group, id: DatabaseId) -> Result<bool, Refusal> {
         group.check_number().await?;
-        let listing = Listing { name: name.clone(), id, group: group.number, created: now() };
+        let listing = Listing { name: name.clone(), id, group: group.number, created: self.clock.wall() };
         let (deed, deed_key) = (Deed { listing, title: Title::Vacant { heir: None } }, Deed::key(group, id));
         if !deed_key.swap(None, Some(&deed)).await?
             && deed_key.get().await?.is_none_or(|earlier| earlier.listing.name != *name)

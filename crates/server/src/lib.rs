@@ -21,6 +21,8 @@ mod pins;
 mod refusal;
 mod reply;
 mod server;
+#[cfg(test)]
+mod simulation;
 
 pub use groups::CommitStores;
 pub use pagefold_history::Options;

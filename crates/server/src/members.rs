@@ -2,15 +2,16 @@
 //!
 //! A server looks at a fixed number of others, so its cost does not grow with the cluster.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use pagefold_format::{DatabaseId, Timestamp};
+use pagefold_history::Clock;
 use pagefold_protocol::Refusal;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::catalog::now;
 use crate::groups::Group;
 use crate::keys::Key;
 
@@ -34,15 +35,11 @@ pub struct Member {
     pub reported: Timestamp,
 }
 
-impl Member {
-    fn silent_for(&self, limit: Duration) -> bool {
-        u128::from(now().0.saturating_sub(self.reported.0)) > limit.as_micros()
-    }
-}
-
 /// A changing sample of the cluster's servers.
-#[derive(Default)]
-pub struct Members(Mutex<Vec<Member>>);
+pub struct Members {
+    sample: Mutex<Vec<Member>>,
+    clock: Arc<dyn Clock>,
+}
 
 fn key(first: &Group, position: u64) -> Key<'_, Member> {
     Key::new(&*first.store, format!("member/{position:016x}"))
@@ -52,18 +49,22 @@ fn position(address: &str) -> u64 {
     xxh3_64(address.as_bytes())
 }
 
-/// Reports a server's load, or with `None` takes it off the list.
-pub async fn report(first: &Group, address: &str, load: Option<u64>) -> Result<(), Refusal> {
-    let member = load.map(|load| Member { address: address.into(), load, reported: now() });
-    key(first, position(address)).set(member.as_ref()).await
-}
-
 /// Every server that has not left.
 pub async fn all(first: &Group) -> Result<Vec<Member>, Refusal> {
     key(first, 0).following(MAX_MEMBERS).await
 }
 
 impl Members {
+    pub fn new(clock: Arc<dyn Clock>) -> Self {
+        Self { sample: Mutex::default(), clock }
+    }
+
+    /// Reports a server's load, or with `None` takes it off the list.
+    pub async fn report(&self, first: &Group, address: &str, load: Option<u64>) -> Result<(), Refusal> {
+        let member = load.map(|load| Member { address: address.into(), load, reported: self.clock.wall() });
+        key(first, position(address)).set(member.as_ref()).await
+    }
+
     /// Takes a new sample.
     pub async fn refresh(&self, first: &Group) -> Result<(), Refusal> {
         let mut sample = key(first, fastrand::u64(..)).following(SAMPLE).await?;
@@ -72,20 +73,20 @@ impl Members {
         }
         sample.sort_by(|a, b| a.address.cmp(&b.address));
         sample.dedup_by(|a, b| a.address == b.address);
-        for gone in sample.iter().filter(|member| member.silent_for(FORGOTTEN)) {
+        for gone in sample.iter().filter(|member| self.is_silent(member, FORGOTTEN)) {
             key(first, position(&gone.address)).swap(Some(gone), None).await?;
         }
-        *self.0.lock() = sample;
+        *self.sample.lock() = sample;
         Ok(())
     }
 
     pub fn addresses(&self) -> Vec<String> {
-        self.0.lock().iter().map(|member| member.address.clone()).collect()
+        self.sample.lock().iter().map(|member| member.address.clone()).collect()
     }
 
     /// The servers that have reported lately.
     pub fn fresh(&self) -> Vec<Member> {
-        self.0.lock().iter().filter(|member| !member.silent_for(STALE)).cloned().collect()
+        self.sample.lock().iter().filter(|member| !self.is_silent(member, STALE)).cloned().collect()
     }
 
     /// A home for a database: the less loaded of two servers that its id picks. Always taking the least
@@ -95,5 +96,9 @@ impl Members {
         members.retain(|member| !avoid.contains(&member.address));
         members.sort_by_key(|member| xxh3_64_with_seed(member.address.as_bytes(), database.0));
         members.into_iter().take(2).min_by_key(|member| member.load / LOAD_STEP).map(|member| member.address)
+    }
+
+    fn is_silent(&self, member: &Member, limit: Duration) -> bool {
+        Duration::from_micros(self.clock.wall().0.saturating_sub(member.reported.0)) > limit
     }
 }

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use pagefold_access::tls::Identity;
 use pagefold_access::{Access, Grant, Keyring, Scope};
+use pagefold_history::{Clock, SystemClock};
 use pagefold_protocol::admin::Manage;
 use pagefold_protocol::{Name, Refusal, Token, transaction};
 use tokio::sync::watch;
 
 use crate::budget::{Budget, Budgets};
-use crate::catalog::now;
 
 /// How a server guards itself. Both parts can change while it runs. The default lets anyone do anything.
 #[derive(Clone, Default)]
@@ -56,7 +56,7 @@ impl Pass {
             if keyring.has_changed().unwrap_or(false) {
                 self.verify();
             }
-            if self.grant.as_ref().is_ok_and(|grant| grant.expires <= now().0 / 1_000_000) {
+            if self.grant.as_ref().is_ok_and(|grant| grant.expires <= SystemClock.wall().0 / 1_000_000) {
                 self.grant = Err(denied("the token has expired; ask for a new one"));
             }
         }

@@ -10,6 +10,7 @@ use super::block::Block;
 use super::{Extent, Layer, LayerId, Root};
 use crate::Error;
 use crate::cache::{Bounded, Weighed, bounded};
+use crate::offload::offload;
 
 /// Blocks this close together are fetched in one request, with whatever lies between them.
 const MAX_GAP: u32 = 64 << 10;
@@ -96,7 +97,7 @@ impl Packs {
             });
             blocks.collect()
         };
-        if span.len() == 1 { decode_all() } else { tokio::task::spawn_blocking(decode_all).await? }
+        if span.len() == 1 { decode_all() } else { offload(decode_all).await? }
     }
 }
 

@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::block::{PageBlockBuilder, encode};
 use super::{CommitBlock, Directory, Extent, Key, Kind, Layer, LayerId, Root};
 use crate::claims::Claim;
+use crate::offload::offload;
 use crate::record::Footprint;
 use crate::revision::Revision;
 use crate::{Error, History};
@@ -110,7 +111,7 @@ impl LayerWriter {
         self.end_commit_block();
         self.wait_until_storing(0).await?;
         let (number, blocks, mut root) = (self.packs, self.blocks, self.root);
-        let (pack, extent, root) = tokio::task::spawn_blocking(move || {
+        let (pack, extent, root) = offload(move || {
             let mut pack = Pack::of(number, blocks)?;
             pack.enter_in(&mut root);
             root.directories.sort_unstable_by_key(|(_, extent)| extent.pack);
@@ -161,7 +162,7 @@ impl LayerWriter {
             let (store, id, number, blocks) =
                 (self.store.clone(), self.id, self.packs, std::mem::take(&mut self.blocks));
             self.storing.spawn(async move {
-                tokio::task::spawn_blocking(move || Pack::of(number, blocks)).await??.store(&*store, id).await
+                offload(move || Pack::of(number, blocks)).await??.store(&*store, id).await
             });
             (self.packs, self.block_bytes) = (number + 1, 0);
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pagefold_format::{DatabaseId, Version};
-use pagefold_history::{Archive, Options};
+use pagefold_history::{Archive, Clock, Options};
 use pagefold_protocol::Refusal;
 use pagefold_store::PackStore;
 use parking_lot::Mutex;
@@ -19,7 +19,7 @@ pub use self::visitor::Visitor;
 use crate::budget::Budgets;
 use crate::flight::Flights;
 use crate::groups::Groups;
-use crate::members::{self, HEARTBEAT, Members};
+use crate::members::{HEARTBEAT, Members};
 use crate::owner::Owner;
 
 /// One server's state.
@@ -29,6 +29,8 @@ pub struct Node {
     pub supervisor: Option<String>,
     pub groups: Arc<Groups>,
     pub archive: Arc<Archive>,
+    /// Its time of day is only ever shown, or used as advice.
+    pub clock: Arc<dyn Clock>,
     pub members: Members,
     pub turn_lease: Duration,
     pub budgets: Budgets,
@@ -77,8 +79,9 @@ impl Node {
             address,
             supervisor,
             groups,
+            clock: options.clock.clone(),
+            members: Members::new(options.clock.clone()),
             archive: Archive::new(Arc::new(placement), packs, options),
-            members: Members::default(),
             turn_lease,
             budgets: Budgets::default(),
             claims: Flights::default(),
@@ -148,7 +151,7 @@ impl Node {
         let (_reporting, first) = (self.reporting.lock().await, self.groups.first());
         self.accepting()?;
         self.groups.refresh().await?;
-        members::report(&first, &self.address, Some(self.load.load(Relaxed))).await?;
+        self.members.report(&first, &self.address, Some(self.load.load(Relaxed))).await?;
         self.members.refresh(&first).await
     }
 
@@ -190,7 +193,7 @@ impl Node {
         self.leaving.store(true, Relaxed);
         let leave = async {
             let _reporting = self.reporting.lock().await;
-            members::report(&self.groups.first(), &self.address, None).await
+            self.members.report(&self.groups.first(), &self.address, None).await
         };
         let hand_over = async {
             join_all(self.seats().iter().map(|seat| Self::retire(&seat.owner))).await;

@@ -1,0 +1,173 @@
+//! One simulated server, and what can happen to it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use pagefold_access::Scope;
+use pagefold_format::Timestamp;
+use pagefold_history::{Clock, Options};
+use pagefold_protocol::Request;
+use pagefold_protocol::frame::Frame;
+use pagefold_store::CommitStore;
+use parking_lot::Mutex;
+use tokio::runtime::{Handle, Runtime};
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+
+use super::stores::Cable;
+use super::{CLIENTS, NOW, World, millis, paused_runtime, step};
+use crate::groups::{CommitStores, Groups, Host};
+use crate::log::Log;
+use crate::node::{Node, Visitor};
+use crate::ownership::Title;
+use crate::pass::Security;
+use crate::reply::Peer;
+
+/// Where the clocks start, in microseconds.
+const DAWN: u64 = 1_800_000_000_000_000;
+const TURN_LEASE: Duration = Duration::from_millis(50);
+
+/// What others can see of a machine.
+#[derive(Default)]
+pub struct Wiring {
+    process: Mutex<Option<(Arc<Node>, Handle)>>,
+    /// Until when it is cut off from the stores.
+    pub stores_cut: Mutex<Duration>,
+    /// Until when it is cut off from each client.
+    pub clients_cut: Mutex<[Duration; CLIENTS]>,
+    /// How wrong its clock is, in microseconds.
+    skew: AtomicU64,
+}
+
+impl Wiring {
+    /// Opens a connection, unless the server is dead.
+    pub fn connect(&self, peer: Arc<dyn Peer>) -> Option<mpsc::UnboundedSender<Request>> {
+        let (node, runtime) = self.process.lock().clone()?;
+        let (sender, mut requests) = mpsc::unbounded_channel();
+        runtime.spawn(async move {
+            let mut visitor = Visitor::new(node, peer, &Security::default());
+            while let Some(message) = requests.recv().await {
+                visitor.handle(Frame { id: 1, length: 0, message });
+            }
+        });
+        Some(sender)
+    }
+}
+
+impl Clock for Wiring {
+    fn wall(&self) -> Timestamp {
+        Timestamp(true_time().0 + self.skew.load(Relaxed))
+    }
+
+    fn steady(&self) -> Duration {
+        NOW.get()
+    }
+}
+
+pub fn true_time() -> Timestamp {
+    Timestamp(DAWN + NOW.get().as_micros() as u64)
+}
+
+pub struct Machine {
+    number: usize,
+    world: Arc<World>,
+    /// Absent while it is dead.
+    runtime: Option<Runtime>,
+    /// Until when it stays paused or dead.
+    still_until: Duration,
+    draining: Option<JoinHandle<()>>,
+}
+
+impl Machine {
+    pub fn new(number: usize, world: Arc<World>) -> Self {
+        Self { number, world, runtime: None, still_until: Duration::ZERO, draining: None }
+    }
+
+    pub fn step(&mut self) {
+        if NOW.get() < self.still_until {
+            return;
+        }
+        if self.runtime.is_none() {
+            self.start();
+        }
+        // Its timers run up to a twentieth fast, as a real crystal never would.
+        let steps = if fastrand::usize(..40) < self.number { 2 } else { 1 };
+        self.runtime.iter().for_each(|runtime| (0..steps).for_each(|_| step(runtime)));
+        if self.draining.as_ref().is_some_and(JoinHandle::is_finished) {
+            self.kill();
+        }
+    }
+
+    /// Has one fault, chosen at random.
+    pub fn suffer(&mut self) {
+        let (wiring, until) = (self.wiring(), NOW.get() + millis(0..6000));
+        let Some((node, runtime)) = wiring.process.lock().clone() else { return };
+        match fastrand::u8(..8) {
+            0 => self.kill(),
+            1 | 2 => self.still_until = until,
+            3 => *wiring.stores_cut.lock() = until,
+            4 => {
+                wiring.clients_cut.lock().iter_mut().filter(|_| fastrand::bool()).for_each(|cut| *cut = until)
+            }
+            5 => wiring.skew.store(fastrand::u64(..3) * fastrand::u64(..300_000_000), Relaxed),
+            6 => self.draining = Some(runtime.spawn(async move { node.drain().await })),
+            _ => drop(runtime.spawn(hand_everything_over(node))),
+        }
+    }
+
+    fn wiring(&self) -> Arc<Wiring> {
+        self.world.wiring[self.number].clone()
+    }
+
+    fn start(&mut self) {
+        let (runtime, wiring) = (paused_runtime(), self.wiring());
+        let cable = |store| Arc::new(Cable { world: self.world.clone(), wiring: wiring.clone(), store });
+        let stores = self.world.groups.clone().map(|store| cable(store) as Arc<dyn CommitStore>);
+        let start_log = |store| {
+            let (log, writer) = Log::new(store);
+            tokio::spawn(writer);
+            log
+        };
+        let groups =
+            Groups::new(CommitStores::Given(stores.into()), Host { uptime: || NOW.get(), start_log });
+        let options = Options {
+            cache_bytes: 1 << 16,
+            fold_after: Duration::from_secs(1),
+            pin_grace: Duration::from_secs(2),
+            clock: wiring.clone(),
+            ..Options::default()
+        };
+        let packs =
+            Cable { world: self.world.clone(), wiring: wiring.clone(), store: self.world.packs.clone() };
+        let node = Node::new(self.number.to_string(), None, groups.unwrap(), Arc::new(packs), options, TURN_LEASE);
+        *wiring.process.lock() = Some((node.clone(), runtime.handle().clone()));
+        runtime.spawn(async move {
+            let _ = node.announce().await;
+            node.keep_house().await;
+        });
+        self.runtime = Some(runtime);
+    }
+
+    fn kill(&mut self) {
+        let process = self.wiring().process.lock().take();
+        process.inspect(|(node, _)| node.halt());
+        (self.runtime, self.draining, self.still_until) = (None, None, NOW.get() + millis(0..3000));
+    }
+}
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+/// Does what an overloaded server would.
+async fn hand_everything_over(node: Arc<Node>) {
+    for listing in node.list(&Scope("*".into()), None).await.unwrap_or_default() {
+        if let Some(owner) = node.owner(listing.id) {
+            let heir = Some(fastrand::usize(..super::SERVERS).to_string());
+            let _ = node.release(&owner, Title::Vacant { heir }).await;
+        }
+    }
+}

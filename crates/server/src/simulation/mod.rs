@@ -1,0 +1,138 @@
+//! Ownership, commits and collection in virtual time, replayable from a seed.
+//!
+//! The servers are the real ones without their sockets. Each has a runtime of its own, which the simulation
+//! steps, so pausing a server is not stepping it and killing it is dropping it. Clients and stores live on
+//! one more runtime, and so a write can land long after its server has died.
+//!
+//! `PAGEFOLD_SEEDS=0..10000 cargo test --release -p pagefold-server simulation -- --nocapture`
+
+mod client;
+mod machine;
+mod record;
+mod stores;
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::thread;
+use std::time::Duration;
+
+use pagefold_store::{Memory, Objects};
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Handle, Runtime};
+
+use self::machine::{Machine, Wiring};
+use self::record::Record;
+
+const STEP: Duration = Duration::from_millis(5);
+const SERVERS: usize = 3;
+const CLIENTS: usize = 5;
+const DATABASES: usize = 2;
+const RETENTION: Duration = Duration::from_secs(4);
+const FAULTS_FOR: Duration = Duration::from_secs(30);
+/// How long the clients may take to finish once the faults have ended.
+const RECOVERY: Duration = Duration::from_secs(60);
+
+thread_local! {
+    /// The true time, which passes for a paused server too.
+    static NOW: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// All that outlives a server.
+struct World {
+    runtime: Handle,
+    groups: [Arc<Memory>; 2],
+    packs: Arc<Objects>,
+    wiring: [Arc<Wiring>; SERVERS],
+    /// Whether faults are still being made.
+    stormy: AtomicBool,
+    record: Mutex<Record>,
+}
+
+impl World {
+    /// Whether a fault that comes once in so many times comes now.
+    fn strikes(&self, one_in: u32) -> bool {
+        self.stormy.load(Relaxed) && fastrand::u32(..one_in) == 0
+    }
+
+    /// How long a message takes: mostly a moment, and now and then longer than a lease.
+    fn latency(&self) -> Duration {
+        millis(if self.strikes(400) { 0..6000 } else { 0..12 })
+    }
+}
+
+fn millis(range: Range<u64>) -> Duration {
+    Duration::from_millis(fastrand::u64(range))
+}
+
+fn paused_runtime() -> Runtime {
+    Builder::new_current_thread().enable_time().start_paused(true).build().unwrap()
+}
+
+fn step(runtime: &Runtime) {
+    runtime.block_on(async { tokio::time::sleep(STEP).await });
+}
+
+fn simulate(seed: u64) -> Record {
+    fastrand::seed(seed);
+    NOW.set(Duration::ZERO);
+    let runtime = paused_runtime();
+    let world = Arc::new(World {
+        runtime: runtime.handle().clone(),
+        groups: Default::default(),
+        packs: Arc::new(Objects::memory()),
+        wiring: Default::default(),
+        stormy: AtomicBool::new(false),
+        record: Mutex::default(),
+    });
+    let mut machines: Vec<_> = (0..SERVERS).map(|number| Machine::new(number, world.clone())).collect();
+    let clients = runtime.spawn(client::run_all(world.clone()));
+    while !clients.is_finished() {
+        assert!(NOW.get() < FAULTS_FOR + RECOVERY, "the cluster did not recover");
+        if world.strikes(300) {
+            world.record.lock().faults += 1;
+            fastrand::choice(&mut machines).unwrap().suffer();
+        }
+        NOW.set(NOW.get() + STEP);
+        step(&runtime);
+        machines.iter_mut().for_each(Machine::step);
+    }
+    runtime.block_on(clients).unwrap();
+    let record = std::mem::take(&mut *world.record.lock());
+    record.check();
+    record
+}
+
+fn seeds() -> Range<u64> {
+    let seeds = std::env::var("PAGEFOLD_SEEDS").unwrap_or("0..200".into());
+    let (first, end) = seeds.split_once("..").expect("PAGEFOLD_SEEDS is a range such as 0..10000");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn the_promises_hold_for_every_seed() {
+    let (seeds, failed, totals) = (seeds(), Mutex::new(Vec::new()), Mutex::new(record::Totals::default()));
+    let next = AtomicU64::new(seeds.start);
+    let work = || {
+        for seed in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|seed| *seed < seeds.end)
+        {
+            let run = thread::Builder::new().name(format!("seed {seed}")).spawn(move || simulate(seed));
+            match run.unwrap().join() {
+                Ok(record) => totals.lock().add(&record),
+                Err(_) => failed.lock().push(seed),
+            }
+        }
+    };
+    thread::scope(|scope| (0..8).for_each(|_| drop(scope.spawn(work))));
+    println!("{:?}", totals.lock());
+    let failed = failed.into_inner();
+    assert!(failed.is_empty(), "{} seeds failed: {failed:?}", failed.len());
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..10 {
+        assert!(simulate(seed) == simulate(seed), "seed {seed} ran differently the second time");
+    }
+}
