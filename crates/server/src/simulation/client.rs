@@ -74,7 +74,7 @@ impl Client {
     async fn open(&mut self) {
         let name = format!("shop{}", self.number % DATABASES).parse().unwrap();
         let opened = self.ask(Request::Cluster(Cluster::Open { name, create: true })).await;
-        let Ok(Answer::Admin(admin::Answer::Opened(database, _))) = opened else { panic!("{opened:?}") };
+        let Ok(Answer::Admin(admin::Answer::Opened { database, .. })) = opened else { panic!("{opened:?}") };
         self.database = database;
         if self.number < DATABASES {
             self.ask(Request::Manage(database, Manage::Retain(RETENTION))).await.unwrap();

@@ -140,7 +140,8 @@ impl Machine {
         };
         let packs =
             Cable { world: self.world.clone(), wiring: wiring.clone(), store: self.world.packs.clone() };
-        let node = Node::new(self.number.to_string(), None, groups.unwrap(), Arc::new(packs), options, TURN_LEASE);
+        let node =
+            Node::new(self.number.to_string(), None, groups.unwrap(), Arc::new(packs), options, TURN_LEASE);
         *wiring.process.lock() = Some((node.clone(), runtime.handle().clone()));
         runtime.spawn(async move {
             let _ = node.announce().await;
