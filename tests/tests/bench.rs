@@ -34,7 +34,9 @@ fn invariants_hold_beside_a_migration_an_auditor_and_a_writer_that_stalls_or_die
 
 #[test]
 fn a_fleet_keeps_its_invariants_on_a_distant_cluster() {
-    assert_eq!(bench("fleet --databases=6 --rate=300 --round-trip=1ms --seconds=2"), 1);
+    let packs = tempfile::tempdir().unwrap();
+    let place = format!("--round-trip=1ms --packs={}", packs.path().display());
+    assert_eq!(bench(&format!("fleet --databases=6 --rate=300 --seconds=2 {place}")), 1);
 }
 
 #[test]

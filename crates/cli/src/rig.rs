@@ -13,10 +13,9 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::daemon;
 
 /// What to start.
-#[derive(Clone, Copy)]
 pub enum Layout {
     Server,
-    Cluster { servers: u16, groups: u16 },
+    Cluster { servers: u16, groups: u16, packs: Option<String> },
 }
 
 /// It stops when this is dropped.
@@ -39,7 +38,7 @@ impl Rig {
                 let advertise = relay.forward(loopback(0), listen)?;
                 command.arg("serve").args([format!("--listen={listen}"), format!("--advertise={advertise}")]);
             }
-            (Layout::Cluster { servers, groups }, relay) => {
+            (Layout::Cluster { servers, groups, packs }, relay) => {
                 // The relay listens above the ports that the cluster uses itself.
                 offset = if relay.is_some() { servers + 10 * groups + 50 } else { 0 };
                 command.args(["cluster", "up", "--port=0"]).args([
@@ -47,6 +46,7 @@ impl Rig {
                     format!("--groups={groups}"),
                     format!("--advertise-offset={offset}"),
                 ]);
+                command.args(packs.map(|packs| format!("--packs={packs}")));
             }
         }
         command.env(daemon::STOP_WITH_PARENT, std::process::id().to_string());

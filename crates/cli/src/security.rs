@@ -1,5 +1,6 @@
 //! The files that guard a server. They are read again when they change, so rotation needs no restart.
 
+use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -32,6 +33,18 @@ impl Options {
     /// What URLs of this server start with.
     pub fn scheme(&self) -> &'static str {
         if self.tls_cert.is_some() { pagefold_client::TLS_SCHEME } else { pagefold_client::SCHEME }
+    }
+
+    /// The same options, for a server that a supervisor starts.
+    pub fn arguments(&self) -> Vec<OsString> {
+        let files = [
+            ("--tls-cert", &self.tls_cert),
+            ("--tls-key", &self.tls_key),
+            ("--token-keys", &self.token_keys),
+        ];
+        let given =
+            files.into_iter().filter_map(|(option, file)| Some([option.into(), file.clone()?.into()]));
+        given.flatten().chain(self.insecure.then(|| "--insecure".into())).collect()
     }
 
     /// Reads the files, and keeps watching them.

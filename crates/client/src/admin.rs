@@ -8,11 +8,11 @@ use pagefold_protocol::admin::{self, Cluster, MAX_ENTRIES, Manage};
 use pagefold_protocol::{Answer, Request};
 
 use crate::net::{Deadline, Network, Outcome, Remote};
-use crate::{At, Client, Error, Info, Listing, LogEntry, NodeStatus, Status};
+use crate::{Activity, At, Client, Error, Info, Listing, LogEntry, NodeStatus, Status};
 
 /// Work on a whole database takes as long as it takes, while its owner stays well, up to this.
 const LONGEST_WORK: Duration = Duration::from_secs(6 * 3600);
-/// How many servers `status` probes at a time.
+/// How many servers are asked at a time.
 const PROBES_AT_ONCE: usize = 64;
 
 /// The operations behind the `pagefold` command.
@@ -104,16 +104,35 @@ impl Admin {
         let admin::Answer::Status(mut status, servers) = network.ask_any(Cluster::Status)?? else {
             return Err(Error::unexpected_answer());
         };
-        for servers in servers.chunks(PROBES_AT_ONCE) {
-            thread::scope(|scope| {
-                let probes: Vec<_> =
-                    servers.iter().map(|server| scope.spawn(|| probe(network, server))).collect();
-                status
-                    .nodes
-                    .extend(probes.into_iter().map(|probe| probe.join().expect("a probe does not panic")));
-            });
-        }
+        status.nodes.extend(for_each(&servers, |server| probe(network, server)));
         Ok(status)
+    }
+
+    /// What one database's writers have met with.
+    pub fn activity(&self, name: &str) -> Result<Activity, Error> {
+        match self.manage(name, Manage::Activity)? {
+            Answer::Admin(admin::Answer::Activity(mut one)) => one.pop().ok_or_else(Error::unexpected_answer),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+
+    /// The same for every database that has an owner, with its address. A server that is down adds none.
+    pub fn activities(&self) -> Result<Vec<(String, Activity)>, Error> {
+        let network = &self.client.process()?.network;
+        let admin::Answer::Status(_, servers) = network.ask_any(Cluster::Status)?? else {
+            return Err(Error::unexpected_answer());
+        };
+        let ask = |server: &str| match network.ask_at(
+            server,
+            &Request::Cluster(Cluster::Activity),
+            &mut network.deadline(),
+        ) {
+            Ok(Ok(Answer::Admin(admin::Answer::Activity(all)))) => {
+                all.into_iter().map(|it| (server.into(), it)).collect()
+            }
+            _ => Vec::new(),
+        };
+        Ok(for_each(&servers, ask).concat())
     }
 
     fn manage(&self, name: &str, request: Manage) -> Result<Answer, Error> {
@@ -143,6 +162,16 @@ fn commit_in(answer: Answer) -> Result<LogEntry, Error> {
         Answer::Admin(admin::Answer::Commit(entry)) => Ok(entry),
         _ => Err(Error::unexpected_answer()),
     }
+}
+
+fn for_each<T: Send>(servers: &[String], ask: impl Fn(&str) -> T + Sync) -> Vec<T> {
+    let ask_together = |servers: &[String]| -> Vec<T> {
+        thread::scope(|scope| {
+            let asking: Vec<_> = servers.iter().map(|server| scope.spawn(|| ask(server))).collect();
+            asking.into_iter().map(|thread| thread.join().expect("asking does not panic")).collect()
+        })
+    };
+    servers.chunks(PROBES_AT_ONCE).flat_map(ask_together).collect()
 }
 
 fn probe(network: &Network, server: &str) -> NodeStatus {

@@ -24,7 +24,8 @@ pub use admin::Admin;
 pub use client::Client;
 pub use connection::{Connection, Patience, Purpose, Stats, Target};
 pub use error::Error;
-pub use pagefold_protocol::admin::{Info, Listing, LogEntry, NodeStatus, Status};
+pub use pagefold_protocol::admin::{Activity, Info, Listing, LogEntry, NodeStatus, Status};
+pub use pagefold_protocol::transaction::TreeReport;
 pub use pagefold_protocol::{At, Name};
 pub use settings::{SCHEME, Settings, TLS_SCHEME};
 

@@ -78,6 +78,7 @@ fn parse(text: &str) -> Result<Plan> {
         own_etcd: config.etcd,
         own_packs: config.packs,
         advertise_offset: 0,
+        server_arguments: Vec::new(),
         _claim: None,
     };
     for machine in config.machines {

@@ -74,6 +74,7 @@ impl Local {
             own_etcd: self.etcd.clone(),
             own_packs: self.packs()?,
             advertise_offset: 0,
+            server_arguments: Vec::new(),
             _claim: None,
         };
         for server in 0..self.servers {

@@ -1,5 +1,6 @@
 //! Which node runs where.
 
+use std::ffi::OsString;
 use std::os::unix::net::UnixListener;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -25,6 +26,9 @@ pub struct Plan {
     pub(crate) own_packs: Option<String>,
     /// Added to a server's port in the address that clients are told.
     pub(crate) advertise_offset: u16,
+    /// More arguments for this machine's `pagefold serve`.
+    #[serde(skip)]
+    pub server_arguments: Vec<OsString>,
     /// Keeps other clusters that choose their own ports away from ours, while nothing listens on them.
     #[serde(skip)]
     pub(crate) _claim: Option<Arc<UnixListener>>,
@@ -88,6 +92,12 @@ impl Plan {
     pub fn url(&self) -> String {
         let servers: Vec<_> = self.with_role(Role::Server).map(|node| self.advertised(node)).collect();
         format!("pagefold://{}", servers.join(","))
+    }
+
+    /// Where a machine's servers listen.
+    pub fn server_addresses(&self, machine: &str) -> Vec<String> {
+        let servers = self.with_role(Role::Server).filter(|node| self.machines[node.machine].name == machine);
+        servers.map(|node| self.address(node)).collect()
     }
 
     /// For each etcd group, its members' client URLs, separated by commas.

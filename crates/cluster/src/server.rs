@@ -36,6 +36,7 @@ impl Service for Server {
         command
             .args(["--packs", &plan.packs(&node.machine().name).context("its machine has no pack store")?]);
         command.args(["--supervisor", &node.machine().address()]);
+        command.args(&plan.server_arguments);
         command.stdout(File::create(output(node))?);
         Ok(command)
     }

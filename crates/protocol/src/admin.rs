@@ -5,6 +5,7 @@ use std::time::Duration;
 use pagefold_format::{Checksum, DatabaseId, Epoch, Shape, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::transaction::TreeReport;
 use crate::{At, Name};
 
 /// The most entries in one answer to [`Cluster::List`] or [`Manage::Log`].
@@ -39,6 +40,8 @@ pub enum Cluster {
     Status,
     /// Says what this one server is doing, or refuses if it is unwell.
     Describe,
+    /// Reports on the databases that this one server owns.
+    Activity,
 }
 
 /// What only a database's owner can do. Each but `Restore` is safe to repeat.
@@ -72,6 +75,8 @@ pub enum Manage {
     Retain(Duration),
     /// Folds and collects now.
     Collect,
+    /// Reports on its writers.
+    Activity,
 }
 
 /// What those requests return.
@@ -100,6 +105,8 @@ pub enum Answer {
     Log(Vec<LogEntry>),
     /// For `Restore` and `Verify`.
     Commit(LogEntry),
+    /// For `Activity`.
+    Activity(Vec<Activity>),
 }
 
 /// Where a client should go.
@@ -165,6 +172,31 @@ pub struct Info {
     pub retention: Duration,
     /// The size of its packs, those shared with forks included.
     pub stored_bytes: u64,
+}
+
+/// What has gone on in a database. Waits and conflicts are counted since its owner took over.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Activity {
+    /// Its name.
+    pub name: Name,
+    /// The owner's epoch.
+    pub epoch: Epoch,
+    /// The newest version, which is also the count of commits.
+    pub version: Version,
+    /// That version's size in bytes.
+    pub size: u64,
+    /// The size of its packs.
+    pub stored_bytes: u64,
+    /// The commits that are only in the log.
+    pub unfolded_commits: u64,
+    /// How often a writer waited for a page.
+    pub waits: u64,
+    /// How long those waits took together.
+    pub waited: Duration,
+    /// How many transactions lost.
+    pub conflicts: u64,
+    /// The tables and indexes with most of those, worst first, each in words such as `table bookings`.
+    pub trees: Vec<(String, TreeReport)>,
 }
 
 /// The cluster's health, as one server sees it.

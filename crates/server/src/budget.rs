@@ -102,7 +102,6 @@ impl Budgets {
         })
     }
 
-    #[cfg(test)]
     pub fn used(&self) -> usize {
         self.server.used.load(Relaxed)
     }

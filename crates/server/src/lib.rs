@@ -12,6 +12,7 @@ mod keys;
 mod log;
 mod manage;
 mod members;
+mod monitor;
 mod net;
 mod node;
 mod owner;

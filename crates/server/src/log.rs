@@ -9,6 +9,7 @@ use pagefold_store::{CommitStore, MAX_WRITE_BYTES, MAX_WRITE_OPS, StoreError, Wr
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
+use crate::monitor::LOG_WRITES;
 use crate::owner::Owner;
 
 /// How long a write is tried again: enough for the store to replace its leader a few times.
@@ -67,7 +68,9 @@ async fn run(store: Arc<dyn CommitStore>, mut ready: mpsc::UnboundedReceiver<Arc
             }
         }
         if !batch.is_empty() {
+            let began = Instant::now();
             write(&*store, batch).await;
+            LOG_WRITES.observe(began.elapsed().as_secs_f64());
         }
     }
 }

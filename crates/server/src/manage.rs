@@ -44,10 +44,13 @@ impl Node {
             Cluster::List { after } => {
                 admin::Answer::Listed(self.list(&grant.databases, after.as_ref()).await?)
             }
-            Cluster::Status | Cluster::Describe if !grant.databases.is_everything() => {
+            Cluster::Status | Cluster::Describe | Cluster::Activity if !grant.databases.is_everything() => {
                 return Err(denied("the cluster's status needs a token for all databases, *"));
             }
             Cluster::Status => self.status().await,
+            Cluster::Activity => {
+                admin::Answer::Activity(join_all(self.owners().iter().map(|owner| owner.activity())).await)
+            }
             Cluster::Describe => admin::Answer::Described(self.describe()?),
         })
     }
@@ -72,6 +75,7 @@ impl Node {
                 stored_bytes: history.usage().pack_bytes,
             })
             .into(),
+            Manage::Activity => admin::Answer::Activity(vec![owner.activity().await]).into(),
             Manage::Log { from, limit } => admin::Answer::Log(log(history, from, limit).await?).into(),
             Manage::Drop => {
                 if !self.release(owner, Title::Dropping).await? {

@@ -103,7 +103,7 @@ pub fn needed_to_transact(request: &transaction::Request) -> Access {
 pub fn needed_to_manage(request: &Manage) -> Access {
     use Manage::*;
     match request {
-        Info | Log { .. } | Verify(_) => Access::Read,
+        Info | Log { .. } | Verify(_) | Activity => Access::Read,
         Drop | Fork { .. } | Restore(_) | Retain(_) | Collect => Access::Admin,
     }
 }

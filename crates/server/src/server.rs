@@ -12,9 +12,9 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::groups::{CommitStores, Groups, Host};
-use crate::net;
 use crate::node::Node;
 use crate::pass::Security;
+use crate::{monitor, net};
 
 /// Long enough for a commit store that was started at the same moment to elect a leader.
 const START_PATIENCE: Duration = Duration::from_secs(30);
@@ -83,6 +83,13 @@ impl Server {
     /// The address that clients are given, as `host:port`.
     pub fn address(&self) -> &str {
         &self.node.address
+    }
+
+    /// Also serves `/metrics`, `/healthz` and `/readyz` over HTTP.
+    pub fn monitor(&mut self, address: SocketAddr) -> Result<(), StartError> {
+        let listener = net::listen(address).map_err(|error| StartError::Listen(address, error))?;
+        self.tasks.spawn(monitor::serve(listener, self.node.clone()));
+        Ok(())
     }
 
     /// Finishes the commits under way, gives up every database, and stops.

@@ -22,6 +22,7 @@ fn reading(database: DatabaseId) -> Vec<Request> {
         Request::Hold(database, Handle(0), SNAPSHOT),
         Request::Probe(Some(database)),
         Request::Manage(database, Manage::Info),
+        Request::Manage(database, Manage::Activity),
         Request::Manage(database, Manage::Log { from: At::Latest, limit: 1 }),
         Request::Manage(database, Manage::Verify(At::Latest)),
         Request::Cluster(Cluster::Route { database, suspects: Vec::new(), chosen: true }),
@@ -67,7 +68,12 @@ fn knowing_a_databases_id_gives_no_more_than_the_token_does() {
     let connect = |scope, access| Raw::connect(&server.pagefold, Some(&server.keys.token(scope, access)));
     let mut reader = connect("*", "read");
     let theirs = reader.id_of("theirs/shop");
-    let everything = [reading(theirs), changing(theirs), vec![Request::Cluster(Cluster::Status)]].concat();
+    let everything = [
+        reading(theirs),
+        changing(theirs),
+        [Cluster::Status, Cluster::Activity].map(Request::Cluster).into(),
+    ]
+    .concat();
 
     for request in reading(theirs) {
         reader.ask(&request).unwrap();

@@ -17,12 +17,14 @@ fn certify(keys: &Keys, name: &str, host: &str) {
     fs::write(keys.path(&format!("{name}.pem")), made.cert.pem()).unwrap();
 }
 
+fn guard(keys: &Keys) -> [String; 3] {
+    let options = [("--tls-cert", "server.pem"), ("--tls-key", "server.key"), ("--token-keys", "trusted")];
+    options.map(|(option, file)| keys.option(option, file))
+}
+
 fn serve(keys: &Keys, host: &str) -> Pagefold {
     certify(keys, "server", host);
-    let options = [("--tls-cert", "server.pem"), ("--tls-key", "server.key"), ("--token-keys", "trusted")];
-    Pagefold::serve_with(
-        &options.map(|(option, file)| keys.option(option, file)).each_ref().map(String::as_str),
-    )
+    Pagefold::serve_with(&guard(keys).each_ref().map(String::as_str))
 }
 
 fn client(pagefold: &Pagefold, keys: &Keys, authority: &str, arguments: &str) -> Command {
@@ -79,4 +81,14 @@ fn a_token_is_not_sent_in_the_clear_to_a_server_that_wants_tls() {
     let _ = socket.read_to_end(&mut sent);
     assert!(!list.wait().unwrap().success());
     assert_eq!(sent, frame::GREETING);
+}
+
+#[test]
+fn a_cluster_passes_its_guard_on_to_every_server() {
+    let keys = Keys::new();
+    certify(&keys, "server", "127.0.0.1");
+    let options = [&guard(&keys)[..], &[keys.option("--packs", "packs")]].concat();
+    let pagefold = Pagefold::cluster(&options.iter().map(String::as_str).collect::<Vec<_>>());
+    eventually(|| attempt(&mut client(&pagefold, &keys, "server.pem", "status")).is_ok());
+    assert!(attempt(client(&pagefold, &keys, "server.pem", "list").env_remove("PAGEFOLD_TOKEN")).is_err());
 }

@@ -3,7 +3,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use pagefold_cluster::{Local, Plan, Supervisor};
 
-use crate::{daemon, output};
+use super::serve::resolve;
+use crate::{daemon, output, security};
 
 /// Run a replicated cluster on this machine
 #[derive(clap::Args)]
@@ -41,21 +42,28 @@ struct Up {
     /// Tell clients each server's port plus this, for a relay that listens there
     #[arg(long, default_value_t = 0, hide = true)]
     advertise_offset: u16,
+    #[command(flatten)]
+    security: security::Options,
 }
 
 pub fn run(Args { action: Action::Up(up) }: Args) -> Result<()> {
     daemon::prepare()?;
-    let Up { data, port, servers, groups, etcd, packs, advertise_offset } = up;
+    let Up { data, port, servers, groups, etcd, packs, advertise_offset, security } = up;
     let local =
         Local { data, port, servers: servers.into(), groups: groups.into(), etcd, packs, advertise_offset };
-    supervise(local.plan()?, Local::MACHINE)
+    supervise(local.plan()?, Local::MACHINE, &security)
 }
 
 /// Runs one machine's nodes until a signal says to stop.
 #[tokio::main(flavor = "current_thread")]
-pub async fn supervise(plan: Plan, machine: &str) -> Result<()> {
+pub async fn supervise(mut plan: Plan, machine: &str, security: &security::Options) -> Result<()> {
+    // A server would refuse the same, but only to its log, and again at every restart.
+    if let Some(address) = plan.server_addresses(machine).first() {
+        security.load(resolve(address)?)?;
+    }
+    plan.server_arguments = security.arguments();
     let stop = daemon::stop_signal()?;
-    let url = plan.url();
+    let url = plan.url().replace(pagefold_client::SCHEME, security.scheme());
     let supervisor = Supervisor::start(plan, machine, &std::env::current_exe()?).await?;
     let announce = async {
         supervisor.ready().await;

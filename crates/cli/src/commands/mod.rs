@@ -8,6 +8,7 @@ mod drop;
 mod export;
 mod fork;
 mod gc;
+mod hot;
 mod import;
 mod info;
 mod list;
@@ -18,6 +19,7 @@ mod retention;
 mod serve;
 mod status;
 mod token;
+mod top;
 mod verify;
 
 #[derive(clap::Subcommand)]
@@ -38,6 +40,8 @@ pub enum Command {
     Retention(retention::Args),
     Gc(gc::Args),
     Drop(drop::Args),
+    Hot(hot::Args),
+    Top(top::Args),
     Token(token::Args),
     Bench(Box<bench::Args>),
     Completions(completions::Args),
@@ -62,6 +66,8 @@ impl Command {
             Self::Retention(args) => retention::run(args),
             Self::Gc(args) => gc::run(args),
             Self::Drop(args) => drop::run(args),
+            Self::Hot(args) => hot::run(args),
+            Self::Top(args) => top::run(args),
             Self::Token(args) => token::run(args),
             Self::Bench(args) => bench::run(*args),
             Self::Completions(args) => completions::run(args),

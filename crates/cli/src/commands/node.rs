@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use pagefold_cluster::Plan;
 
 use super::cluster::supervise;
-use crate::daemon;
+use crate::{daemon, security};
 
 /// Run one machine's share of a cluster of many
 ///
@@ -17,9 +17,11 @@ pub struct Args {
     /// This machine's name in it
     #[arg(long)]
     name: String,
+    #[command(flatten)]
+    security: security::Options,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     daemon::prepare()?;
-    supervise(Plan::read(&args.config)?, &args.name)
+    supervise(Plan::read(&args.config)?, &args.name, &args.security)
 }

@@ -37,6 +37,9 @@ pub struct Args {
     /// conflict instead
     #[arg(long, value_name = "TIME", default_value = "50ms", value_parser = turn_lease)]
     turn_lease: Duration,
+    /// Serve /metrics, /healthz and /readyz over HTTP here; +N means --listen's port plus N
+    #[arg(long, env = "PAGEFOLD_METRICS", value_name = "ADDR|+N")]
+    metrics: Option<String>,
     #[command(flatten)]
     security: security::Options,
 }
@@ -55,7 +58,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     daemon::run(async {
         let stop = daemon::stop_signal()?;
         let scheme = args.security.scheme();
-        let server = Server::start(args.config()?).await?;
+        let metrics = args.metrics_address().context("cannot use --metrics")?;
+        let mut server = Server::start(args.config()?).await?;
+        metrics.map(|address| server.monitor(address)).transpose()?;
         output::print(format!("PAGEFOLD_URL={scheme}{}", server.address()))?;
         stop.await;
         server.shutdown().await;
@@ -64,6 +69,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 impl Args {
+    fn metrics_address(&self) -> anyhow::Result<Option<SocketAddr>> {
+        let Some(text) = &self.metrics else { return Ok(None) };
+        let Some(offset) = text.strip_prefix('+') else { return resolve(text).map(Some) };
+        let port = self.listen.port().checked_add(offset.parse()?).context("there is no such port")?;
+        Ok(Some(SocketAddr::new(self.listen.ip(), port)))
+    }
+
     fn config(self) -> anyhow::Result<Config> {
         let security = self.security.load(self.listen)?;
         std::fs::create_dir_all(&self.data)

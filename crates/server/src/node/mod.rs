@@ -98,6 +98,15 @@ impl Node {
         self.seat(database).map(|seat| seat.owner.clone())
     }
 
+    /// Every owner that is serving here.
+    pub fn owners(&self) -> Vec<Arc<Owner>> {
+        self.seats().iter().filter(|seat| seat.is_serving()).map(|seat| seat.owner.clone()).collect()
+    }
+
+    pub fn load(&self) -> u64 {
+        self.load.load(Relaxed)
+    }
+
     fn seat(&self, database: DatabaseId) -> Option<Arc<Seat>> {
         self.table.lock().owners.get(&database).filter(|seat| seat.is_serving()).cloned()
     }
@@ -142,7 +151,7 @@ impl Node {
             .iter()
             .filter_map(|group| group.leases.own())
             .try_for_each(|lease| lease.health())?;
-        let databases = self.seats().iter().filter(|seat| seat.is_serving()).count();
+        let databases = self.owners().len();
         Ok(format!("databases: {databases}, requests a second: {}", self.load.load(Relaxed)))
     }
 

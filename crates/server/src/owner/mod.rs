@@ -3,6 +3,7 @@
 //! A commit passes through `prepare`, waits in `turns` for the sequencer to order it, and is made durable by
 //! `commit`. An owner lives for one epoch. When anything goes wrong it stops, and a new one starts from the log.
 
+mod activity;
 mod commit;
 mod prepare;
 mod read;

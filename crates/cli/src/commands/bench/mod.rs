@@ -67,6 +67,9 @@ struct Place {
     /// How many etcd groups a new cluster has
     #[arg(long, default_value_t = 1)]
     groups: u16,
+    /// Keep a new cluster's packs here, and start no Ceph
+    #[arg(long, value_name = "DIR|s3://BUCKET")]
+    packs: Option<String>,
     /// Put this round trip, such as 1ms, between the clients and the new servers
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     round_trip: Option<Duration>,
@@ -109,7 +112,11 @@ fn measure(jobs: Vec<Job>, place: &Place, share: &Share, format: &Format) -> any
     let data = place.data.as_deref().unwrap_or(scratch.path());
     let start = |layout| Rig::start(layout, data, place.round_trip).map(Some);
     let rig = match place.on.as_str() {
-        "cluster" => start(Layout::Cluster { servers: place.servers, groups: place.groups })?,
+        "cluster" => start(Layout::Cluster {
+            servers: place.servers,
+            groups: place.groups,
+            packs: place.packs.clone(),
+        })?,
         "server" => start(Layout::Server)?,
         _ if place.round_trip.is_some() => {
             bail!("--round-trip needs new servers; see `bench relay` for others")

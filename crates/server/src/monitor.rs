@@ -1,0 +1,105 @@
+//! Metrics and health, over HTTP. `docs/monitoring.md` lists them.
+//!
+//! They are gathered when they are asked for, from counts that the server keeps anyway.
+
+use std::sync::{Arc, LazyLock};
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use pagefold_protocol::admin::Activity;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+
+use crate::node::Node;
+
+/// How long each write to the commit store took, in seconds.
+pub static LOG_WRITES: LazyLock<Histogram> =
+    LazyLock::new(|| Histogram::new(exponential_buckets(0.00025, 2.0, 16)));
+
+type Figure = (&'static str, MetricType, &'static str, fn(&Activity) -> f64);
+
+const FOR_EACH_DATABASE: [Figure; 8] = [
+    ("commits", MetricType::Counter, "Commits since the database was created", |it| it.version.0 as f64),
+    ("conflicts", MetricType::Counter, "Transactions that lost, under this owner", |it| it.conflicts as f64),
+    ("waits", MetricType::Counter, "Waits for a page, under this owner", |it| it.waits as f64),
+    ("wait_seconds", MetricType::Counter, "How long those waits took", |it| it.waited.as_secs_f64()),
+    ("epoch", MetricType::Gauge, "Rises with each change of owner", |it| it.epoch.0 as f64),
+    ("size_bytes", MetricType::Gauge, "The size of the newest version", |it| it.size as f64),
+    ("stored_bytes", MetricType::Gauge, "The size of the history's packs", |it| it.stored_bytes as f64),
+    ("unfolded_commits", MetricType::Gauge, "Commits that are only in the log", |it| {
+        it.unfolded_commits as f64
+    }),
+];
+
+/// Answers until it is cancelled.
+pub async fn serve(listener: TcpListener, node: Arc<Node>) {
+    let routes = Router::new()
+        .route("/metrics", get(metrics))
+        .route("/healthz", get(async || "alive\n"))
+        .route("/readyz", get(ready));
+    if let Err(error) = axum::serve(listener, routes.with_state(node)).await {
+        tracing::error!(%error, "stopped serving metrics");
+    }
+}
+
+async fn ready(State(node): State<Arc<Node>>) -> (StatusCode, String) {
+    let check = async {
+        let doing = node.describe()?;
+        for group in node.groups.all() {
+            group.check_number().await?;
+        }
+        Ok::<_, pagefold_protocol::Refusal>(doing)
+    };
+    match check.await {
+        Ok(doing) => (StatusCode::OK, doing + "\n"),
+        Err(trouble) => (StatusCode::SERVICE_UNAVAILABLE, format!("{trouble}\n")),
+    }
+}
+
+async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
+    let databases: Vec<_> = node.owners().iter().map(|owner| owner.totals()).collect();
+    let mut registry = Registry::with_prefix("pagefold");
+    let gauges = [
+        ("healthy", "Whether the server is fit to own databases", node.describe().is_ok().into()),
+        ("databases", "Databases that it owns", databases.len()),
+        ("requests_per_second", "Its load at its last report to the cluster", node.load() as usize),
+        ("client_bytes", "Memory held for connections and requests", node.budgets.used()),
+    ];
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value as f64));
+    }
+    registry.register("log_write_seconds", "Durable writes to the commit store", LOG_WRITES.clone());
+    registry.register_collector(Box::new(Databases(databases)));
+    let mut body = String::new();
+    text::encode(&mut body, &registry).expect("a String takes any text");
+    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], body)
+}
+
+#[derive(Debug)]
+struct Databases(Vec<Activity>);
+
+impl Collector for Databases {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
+        for (name, kind, help, value) in FOR_EACH_DATABASE {
+            let mut family = encoder.encode_descriptor(name, help, None, kind)?;
+            for database in &self.0 {
+                let labels = [("database", database.name.as_str())];
+                let metric = family.encode_family(&labels)?;
+                match kind {
+                    MetricType::Counter => ConstCounter::new(value(database)).encode(metric)?,
+                    _ => ConstGauge::new(value(database)).encode(metric)?,
+                }
+            }
+        }
+        Ok(())
+    }
+}
