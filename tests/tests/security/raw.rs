@@ -19,6 +19,7 @@ impl Raw {
     pub fn connect(pagefold: &Pagefold, token: Option<&str>) -> Self {
         let mut socket = TcpStream::connect(pagefold.url.rsplit('/').next().unwrap()).unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        socket.set_nodelay(true).unwrap();
         socket.write_all(&frame::GREETING).unwrap();
         let mut raw = Self { socket, decoder: Decoder::default() };
         if let Some(token) = token {
@@ -32,14 +33,21 @@ impl Raw {
     }
 
     pub fn ask(&mut self, request: &Request) -> Response {
-        self.send(1, request).unwrap();
+        self.try_ask(request).unwrap()
+    }
+
+    /// Passes over the answers to requests that were sent under other ids than 1.
+    pub fn try_ask(&mut self, request: &Request) -> io::Result<Response> {
+        self.send(1, request)?;
         loop {
-            if let Some(frame) = self.decoder.frame().unwrap() {
-                return frame.message;
+            match self.decoder.frame().unwrap() {
+                Some(frame) if frame.id == 1 => return Ok(frame.message),
+                Some(_) => {}
+                None => match self.socket.read(self.decoder.space())? {
+                    0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                    count => self.decoder.filled(count),
+                },
             }
-            let count = self.socket.read(self.decoder.space()).unwrap();
-            assert!(count > 0, "the server closed the connection");
-            self.decoder.filled(count);
         }
     }
 

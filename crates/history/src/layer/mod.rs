@@ -9,6 +9,8 @@
 //! against a chain of hashes that starts in the commit store.
 
 mod block;
+#[cfg(test)]
+mod fuzz;
 mod lookup;
 mod packs;
 mod scan;

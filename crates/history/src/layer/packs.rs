@@ -101,7 +101,7 @@ impl Packs {
     }
 }
 
-fn decode<B: Block>(stored: &[u8], extent: &Extent) -> Option<B> {
+pub(super) fn decode<B: Block>(stored: &[u8], extent: &Extent) -> Option<B> {
     (xxh3_64(stored) == extent.hash).then_some(())?;
     B::decode(zstd::bulk::decompress(stored, extent.raw_length as usize).ok()?.into())
 }

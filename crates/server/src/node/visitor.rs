@@ -7,7 +7,8 @@ use std::sync::{Arc, Weak};
 use pagefold_access::Access;
 use pagefold_format::DatabaseId;
 use pagefold_protocol::frame::Frame;
-use pagefold_protocol::{Answer, Refusal, Request, transaction};
+use pagefold_protocol::transaction::{self, Commit, Footprint};
+use pagefold_protocol::{Answer, Refusal, Request};
 
 use super::{Node, Seat};
 use crate::owner::Owner;
@@ -115,18 +116,24 @@ impl Visitor {
     }
 }
 
-/// The bytes of the pages that a request's deltas stand for.
+/// The memory that a request can take once it is unpacked. A few bytes can stand for a page, and a few
+/// kilobytes for a set of billions of them.
 fn expansion(owner: &Owner, request: &Request) -> usize {
-    match request {
-        Request::Transaction(.., transaction::Request::Commit(commit)) => {
-            let sizes = [commit.footprint.page_size, owner.history().head().shape.page_size];
-            commit.writes.len() * sizes[0].bytes().max(sizes[1].bytes())
+    const BYTES_TO_LIST_A_PAGE: usize = 16;
+    let Request::Transaction(_, _, request) = request else { return 0 };
+    let (pages, page_size, listed) = match request {
+        transaction::Request::Claim(claim) => (0, 0, claim.reads.len()),
+        transaction::Request::Stage(batch) => (batch.pages.len(), batch.page_size.bytes(), 0),
+        transaction::Request::Commit(Commit { footprint, writes, .. }) => {
+            let Footprint { reads, allocated, freed, page_size, page_count, .. } = footprint;
+            let shape = owner.history().head().shape;
+            let growth = allocated.max().unwrap_or(0).max(*page_count).saturating_sub(shape.page_count);
+            let listed = reads.len() + freed.len() + allocated.len().max(growth.into());
+            (writes.len(), page_size.bytes().max(shape.page_size.bytes()), listed)
         }
-        Request::Transaction(.., transaction::Request::Stage(batch)) => {
-            batch.pages.len() * batch.page_size.bytes()
-        }
-        _ => 0,
-    }
+        _ => return 0,
+    };
+    pages * page_size + listed as usize * BYTES_TO_LIST_A_PAGE
 }
 
 impl Drop for Visitor {
