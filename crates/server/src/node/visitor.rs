@@ -62,7 +62,8 @@ impl Visitor {
                 let (node, grant, owner) =
                     (self.node.clone(), self.pass.grant().cloned(), seat.owner.clone());
                 tokio::spawn(async move {
-                    reply.send(async { node.manage(&*grant?, &owner, request).await }.await)
+                    let result = async { node.manage(&*grant?, &owner, request).await }.await;
+                    reply.send(result.inspect_err(|refusal| owner.heed(refusal)));
                 });
             }
             (Request::Cluster(request), _) => {

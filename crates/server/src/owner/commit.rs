@@ -89,9 +89,10 @@ impl Owner {
         let Unsaved { records, receipts, taken } = &mut state.unsaved;
         if let Fate::Refused(reason) = &fate {
             let refusal = Refusal::Unavailable(format!("nothing was saved: {reason}"));
+            // Only to those who sent the commits. To one who asks after a commit, a refusal says nothing.
             receipts
                 .drain(..)
-                .flat_map(|receipt| receipt.askers)
+                .filter_map(|receipt| receipt.askers.into_iter().next())
                 .for_each(|(reply, _)| reply.refuse(refusal.clone()));
         }
         if !matches!(fate, Fate::Durable) || *taken == 0 {

@@ -191,11 +191,23 @@ impl Owner {
 
     /// The refusal for an error of the history, which may also be the end of this owner.
     fn failed(&self, error: pagefold_history::Error) -> Refusal {
+        // A pack that seems to be missing may have been collected by a successor.
+        if matches!(error, pagefold_history::Error::Damaged(_))
+            && let Err(doubt) = self.serving().and(self.lease.check())
+        {
+            return doubt;
+        }
         let refusal = refusal::of(error);
-        if refusal == Refusal::NotOwner {
+        self.heed(&refusal);
+        refusal
+    }
+
+    /// Stops an owner that has just been found to be fenced. Its deed may well be good, and then its
+    /// clients would be sent back to it for ever.
+    pub fn heed(&self, refusal: &Refusal) {
+        if *refusal == Refusal::NotOwner && self.is_serving() {
             self.stop();
         }
-        refusal
     }
 
     /// Answers from a task of its own, for a request that needs I/O.
@@ -203,8 +215,8 @@ impl Owner {
     where
         F: Future<Output = Result<pagefold_protocol::transaction::Answer, Refusal>> + Send + 'static,
     {
-        let work = work(self.clone());
-        tokio::spawn(async move { reply.send(work.await) });
+        let (work, owner) = (work(self.clone()), self.clone());
+        tokio::spawn(async move { reply.send(work.await.inspect_err(|refusal| owner.heed(refusal))) });
     }
 }
 

@@ -95,12 +95,13 @@ impl Client {
     }
 
     async fn transact(&mut self) -> Option<()> {
-        let (snapshot, epoch) = self.begin(At::Latest).await?;
+        let (snapshot, mut epoch) = self.begin(At::Latest).await?;
         let first = fastrand::u32(2..PAGES);
         let pages = [first, fastrand::u32(first + 1..=PAGES)].map(PageNo);
         let reads = [self.read(snapshot, pages[0]).await?, self.read(snapshot, pages[1]).await?];
-        self.commit(snapshot, epoch, &reads, vec![pages[fastrand::usize(..2)]]).await;
-        Some(())
+        loop {
+            epoch = self.commit(snapshot, epoch, &reads, vec![pages[fastrand::usize(..2)]]).await?;
+        }
     }
 
     async fn look_back(&mut self) -> Option<()> {
@@ -156,13 +157,14 @@ impl Client {
         }
     }
 
+    /// Makes one attempt, and returns the epoch for another if that is worthwhile.
     async fn commit(
         &mut self,
         snapshot: Version,
         epoch: Epoch,
         reads: &[(PageNo, Page)],
         writes: Vec<PageNo>,
-    ) {
+    ) -> Option<Epoch> {
         let (id, sent) = (CommitId(fastrand::u128(..)), NOW.get());
         let mut content = [0; PAGE_SIZE];
         content[STAMP].copy_from_slice(&id.0.to_le_bytes());
@@ -200,14 +202,22 @@ impl Client {
                 answer
             }
             Some(Err(Refusal::Invalid(why))) => panic!("{why}"),
+            Some(Err(Refusal::NotOwner)) => {
+                self.find_owner().await;
+                return Some(epoch);
+            }
             Some(_) => None,
         };
+        if let Some(transaction::Answer::NotSaved(epoch)) = answer {
+            return Some(epoch);
+        }
         if let Some(transaction::Answer::Saved { snapshot, .. }) = answer {
             let reads = reads.iter().map(|(page, content)| (*page, writer(content))).collect();
             self.note(|record| {
                 record.save(snapshot.version, Saved { id, sent, time: snapshot.time, reads, writes })
             });
         }
+        None
     }
 
     fn request(&self, request: transaction::Request) -> Request {
