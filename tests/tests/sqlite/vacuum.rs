@@ -31,6 +31,7 @@ fn vacuum_changes_the_page_size() {
         assert!(digest(&other) == before);
         assert_eq!(count(&db), round);
         db.check();
+        pagefold.command(&["verify", "db"]);
     }
     let past = connect(&format!("{}&version={first}", pagefold.uri("db"))).unwrap();
     assert!(digest(&past) == before);

@@ -48,7 +48,7 @@ pub struct Proposal {
     pub writes: Vec<Rewrite>,
     /// The pages that it wrote whose content is already in the pack store, and so can't be altered.
     pub staged: PageSet,
-    /// What the freed and the staged pages do to the database's checksum.
+    /// What the freed, dropped and staged pages do to the database's checksum.
     pub checksum_change: Checksum,
 }
 
@@ -321,7 +321,6 @@ impl Ledger {
             pages.extend(self.space.used_above(0).map(PageNo));
             self.space =
                 Space::new(Shape { page_size: footprint.page_size, ..Shape::default() }, PageSet::new());
-            self.checksum = Checksum::default();
         }
         self.space.update(&footprint.allocated, &footprint.freed, page_count);
         self.checksum.0 ^= checksum_change.0;
