@@ -285,12 +285,16 @@ impl Connection {
         }
     }
 
-    /// Fails if this transaction's view would not pass SQLite's integrity check. The next one's then will.
+    /// Fails if this transaction's view would not pass SQLite's integrity check. The next one's then will,
+    /// and so will the next one's if none is open: the check may be what begins it.
     pub fn inspect(&mut self) -> Result<(), Error> {
-        if self.purpose.is_none() || self.view.is_exact() {
+        if self.purpose.is_some() && self.view.is_exact() {
             return Ok(());
         }
         self.wants_exact_view = true;
+        if self.purpose.is_none() {
+            return Ok(());
+        }
         Err(Error::Busy("a transaction that writes beside others cannot see the free list".into()))
     }
 
@@ -348,13 +352,17 @@ impl Connection {
             Answer::Lost(Loss::NoTurn) => return Err(Error::no_turn()),
             _ => return Err(Error::unexpected_answer()),
         };
-        let wants_exact_view = standing.is_some() && std::mem::take(&mut self.wants_exact_view);
+        let wants_exact_view =
+            standing.is_some_and(|standing| std::mem::take(&mut self.wants_exact_view) || standing.alone);
         let advice = advice.filter(|_| snapshot.shape.page_count > 0 && !wants_exact_view);
 
         // SQLite drops its cache when the change counter differs, and we must see every page that a writer
         // reads. Between plain reads of one version the cache may stay, as the read set does: a backup that
         // is made in steps starts over whenever it is dropped.
-        let is_unchanged = snapshot == self.snapshot && self.view.is_exact();
+        let is_unchanged = snapshot == self.snapshot
+            && self.view.is_exact()
+            // A commit that changed nothing is not saved, but may have added free pages to the view.
+            && self.view.shape().page_count == snapshot.shape.page_count;
         if !is_unchanged || purpose != Purpose::Read || self.turn.is_writing {
             // SQLite may have added 1 itself, in a commit that failed.
             let change_counter = self.view.change_counter().wrapping_add(2);

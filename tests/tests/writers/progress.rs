@@ -1,0 +1,75 @@
+//! Every transaction gets through, and one that loses is told why.
+
+use std::thread;
+use std::time::Duration;
+
+use pagefold_tests::{Sql, is_busy, retry};
+
+use crate::traffic::Traffic;
+use crate::{bank, up_to};
+
+/// Without priority, these transactions would lose for ever.
+const MOST_ATTEMPTS: u32 = 30;
+
+#[test]
+fn a_transaction_that_keeps_losing_commits_in_the_end() {
+    let pagefold = bank("50ms");
+    let db = pagefold.open("db");
+    Traffic::during(&pagefold, |traffic| {
+        for begin in ["BEGIN IMMEDIATE", "BEGIN"] {
+            traffic.wait_for(50);
+            let mut attempts = 0;
+            retry(&db, || {
+                attempts += 1;
+                assert!(attempts <= MOST_ATTEMPTS, "it starves after {begin}");
+                db.execute_batch(begin)?;
+                let total: i64 = db.query_row("SELECT sum(balance) FROM accounts", [], |row| row.get(0))?;
+                assert_eq!(total, 0);
+                thread::sleep(Duration::from_millis(200));
+                db.execute_batch("UPDATE accounts SET balance = 0; COMMIT")
+            });
+        }
+    });
+    assert_eq!(db.number("SELECT sum(balance) FROM accounts"), 0);
+}
+
+#[test]
+fn a_transaction_that_needs_very_many_new_pages_commits_under_traffic() {
+    let pagefold = bank("50ms");
+    let db = pagefold.open("db");
+    Traffic::during(&pagefold, |traffic| {
+        // The first is sent whole and renumbered. The others are staged, and can't be.
+        for (first, pages) in [(1000, 150), (10_000, 3000), (100_000, 12_000)] {
+            let insert =
+                format!("INSERT INTO letters {} SELECT {first} + i, randomblob(3000) FROM n", up_to(pages));
+            let mut attempts = 0;
+            retry(&db, || {
+                attempts += 1;
+                assert!(attempts <= MOST_ATTEMPTS, "it starves with {pages} pages");
+                db.execute_batch(&format!("BEGIN IMMEDIATE; {insert}; COMMIT"))
+            });
+            traffic.wait_for(50);
+        }
+    });
+    assert_eq!(db.number("SELECT count(*) FROM letters WHERE id > 100"), 15_150);
+    db.check();
+    pagefold.command(&["verify", "db"]);
+}
+
+#[test]
+fn a_conflict_names_the_table_or_index() {
+    let pagefold = bank("0");
+    let (db, other) = (pagefold.open("db"), pagefold.open("db"));
+    db.run("CREATE INDEX by_balance ON accounts(balance)");
+    for (mine, theirs, culprit) in [
+        ("SET note = 'a' WHERE id = 150", "SET note = 'b' WHERE id = 150", "table accounts"),
+        ("SET balance = 1 WHERE id = 1", "SET balance = 1 WHERE id = 200", "index by_balance"),
+    ] {
+        db.run(&format!("BEGIN IMMEDIATE; INSERT INTO letters(body) VALUES (''); UPDATE accounts {mine}"));
+        other.run(&format!("UPDATE accounts {theirs}"));
+        assert!(is_busy(&db.execute_batch("COMMIT").unwrap_err()));
+        db.run("ROLLBACK");
+        let error = db.text("PRAGMA pagefold_error");
+        assert!(error.contains(culprit), "{error}");
+    }
+}

@@ -1,0 +1,93 @@
+//! No page is lost, and freed pages are used again. SQLite's integrity check reports any that is "never used".
+
+use std::io::Write;
+use std::process::Child;
+use std::thread;
+use std::time::Duration;
+
+use pagefold_tests::{Pagefold, Sql, connect};
+use rusqlite::Connection;
+
+use crate::bank;
+use crate::traffic::{Traffic, transfer};
+use crate::waiting::shell;
+
+/// The traffic's letters fill about 270 pages, and could never fill more than 600.
+const MOST_PAGES: i64 = 650;
+
+fn assert_sound(db: &Connection) {
+    db.check();
+    assert_eq!(db.number("SELECT sum(balance) FROM accounts"), 0);
+    assert!(db.number("PRAGMA page_count") <= MOST_PAGES);
+}
+
+#[test]
+fn the_file_is_sound_during_traffic_and_at_every_past_version() {
+    let pagefold = bank("50ms");
+    let db = pagefold.open("db");
+    db.check();
+    let first = db.version();
+    Traffic::during(&pagefold, |traffic| {
+        for _ in 0..20 {
+            assert_sound(&db);
+            traffic.wait_for(10);
+        }
+    });
+    for version in (first..=db.version()).take(300) {
+        assert_sound(&connect(&format!("{}&version={version}", pagefold.uri("db"))).unwrap());
+    }
+}
+
+#[test]
+fn the_file_does_not_grow_under_steady_churn() {
+    let pagefold = bank("50ms");
+    // These allocate over ten times `MOST_PAGES`.
+    Traffic::during(&pagefold, |traffic| traffic.wait_for(4000));
+    assert_sound(&pagefold.open("db"));
+}
+
+/// Processes that are in the middle of their transfers.
+fn busy_shells(pagefold: &Pagefold) -> Vec<Child> {
+    let mut shells: Vec<_> = (0..4).map(|_| shell(pagefold, ".timeout 5000")).collect();
+    for shell in &mut shells {
+        // Few enough to fit the pipe. After an error the shell skips the rest of the line.
+        let script: String = (0..200).map(|_| transfer() + "\nROLLBACK;\n").collect();
+        shell.stdin.as_mut().unwrap().write_all(script.as_bytes()).unwrap();
+    }
+    thread::sleep(Duration::from_millis(fastrand::u64(10..60)));
+    shells
+}
+
+fn kill(shells: Vec<Child>) {
+    for mut shell in shells {
+        shell.kill().and_then(|()| shell.wait()).unwrap();
+    }
+}
+
+#[test]
+fn clients_that_die_leak_no_pages() {
+    let pagefold = bank("50ms");
+    Traffic::during(&pagefold, |_| {
+        for _ in 0..5 {
+            kill(busy_shells(&pagefold));
+            let spilled = "PRAGMA cache_size = 10; BEGIN; INSERT INTO letters VALUES (0, zeroblob(9000000));";
+            kill(vec![shell(&pagefold, spilled)]);
+        }
+    });
+    assert_sound(&pagefold.open("db"));
+}
+
+#[test]
+fn a_server_that_dies_leaks_no_pages() {
+    let mut pagefold = bank("50ms");
+    for _ in 0..3 {
+        let shells = busy_shells(&pagefold);
+        pagefold.kill();
+        pagefold.start();
+        assert_sound(&pagefold.open("db"));
+        kill(shells);
+    }
+    Traffic::during(&pagefold, |traffic| traffic.wait_for(500));
+    assert_sound(&pagefold.open("db"));
+    pagefold.command(&["verify", "db"]);
+}
