@@ -1,0 +1,77 @@
+//! The serial replay: whatever concurrent transactions see, they would see one at a time on plain SQLite.
+//!
+//! A *round* makes a database with a random schema, and lets a few connections make random attempts on it. Then
+//! it replays the commits in the order of their versions, and every other attempt at its snapshot.
+//!
+//! `SEEDS=0..500` chooses the rounds, and `JOBS=6` how many run at once. `scripts/replay` makes a long run.
+
+mod actor;
+mod pauses;
+mod record;
+mod round;
+mod serial;
+mod workload;
+
+use std::env;
+use std::ops::Range;
+use std::process::Command;
+use std::sync::Mutex;
+use std::thread;
+
+use pagefold_tests::{Pagefold, output};
+
+use crate::pauses::Order;
+use crate::record::Counts;
+
+#[test]
+fn seeded_interleavings_match_a_serial_run() {
+    // No connection may wait for another, which is not running.
+    let counts = play(&Pagefold::serve_with(&["--turn-lease", "0"]), Order::Seeded, 0..24);
+    counts.assert_some(&["commits", "conflicts", "snapshot moves", "attempts under a cursor"]);
+}
+
+#[test]
+fn threads_that_take_turns_match_a_serial_run() {
+    play(&Pagefold::serve(), Order::Free, 100..108).assert_some(&["commits"]);
+}
+
+#[test]
+fn threads_that_race_with_tiny_caches_match_a_serial_run() {
+    // Only the environment sets the cache's size, so this takes a process of its own.
+    if env::var_os("PAGEFOLD_CACHE").is_none() {
+        let name = thread::current().name().unwrap().to_owned();
+        let mut again = Command::new(env::current_exe().unwrap());
+        return print!("{}", output(again.args([&name, "--nocapture"]).env("PAGEFOLD_CACHE", "12KB")));
+    }
+    play(&Pagefold::serve_with(&["--turn-lease", "0"]), Order::Free, 200..208).assert_some(&["commits"]);
+}
+
+/// Plays a round for each seed, until one fails.
+fn play(pagefold: &Pagefold, order: Order, usual_seeds: Range<u64>) -> Counts {
+    let seeds = env::var("SEEDS").map_or(usual_seeds, |text| {
+        let (first, end) = text.split_once("..").expect("write SEEDS as 0..500");
+        first.parse().unwrap()..end.parse().unwrap()
+    });
+    let jobs = env::var("JOBS").map_or(3, |text| text.parse().expect("write JOBS as a number"));
+    let (seeds, total) = (Mutex::new(seeds), Mutex::new(Counts::default()));
+    thread::scope(|scope| {
+        for _ in 0..jobs {
+            scope.spawn(|| {
+                while let Some(seed) = { seeds.lock().unwrap().next() } {
+                    let outcome = thread::scope(|scope| {
+                        let named = thread::Builder::new().name(format!("seed {seed}"));
+                        named.spawn_scoped(scope, || round::play(pagefold, order, seed)).unwrap().join()
+                    });
+                    let Ok(counts) = outcome else {
+                        *seeds.lock().unwrap() = 0..0;
+                        panic!("a round failed; play it again with SEEDS={seed}..{}", seed + 1);
+                    };
+                    total.lock().unwrap().absorb(counts);
+                }
+            });
+        }
+    });
+    let total = total.into_inner().unwrap();
+    println!("{}: {total}", thread::current().name().unwrap());
+    total
+}
