@@ -26,7 +26,7 @@ pub struct Options {
     token_keys: Option<PathBuf>,
     /// Allow listening beyond this machine without both TLS and tokens
     #[arg(long, env = "PAGEFOLD_INSECURE", value_parser = clap::builder::FalseyValueParser::new())]
-    insecure: bool,
+    pub insecure: bool,
 }
 
 impl Options {

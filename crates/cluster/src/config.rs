@@ -10,6 +10,7 @@ use serde::Deserialize;
 use uuid::Uuid;
 
 use crate::plan::{Machine, NodePlan, Plan, Role, VOTERS};
+use crate::secret::Secret;
 
 /// Each node's place among its machine's ports. They are fixed, so that no edit moves a replica.
 const SERVER: u16 = 0;
@@ -25,6 +26,7 @@ const MAX_OSDS: u8 = 25;
 #[serde(deny_unknown_fields)]
 struct Config {
     name: String,
+    secret: Option<PathBuf>,
     #[serde(default = "default_port")]
     port: u16,
     #[serde(default = "default_data")]
@@ -63,20 +65,33 @@ fn default_data() -> PathBuf {
 
 impl Plan {
     /// Reads a configuration file, as docs/operations.md describes it.
-    pub fn read(path: &Path) -> Result<Self> {
-        let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        parse(&text).with_context(|| format!("{} is not a usable configuration", path.display()))
+    ///
+    /// Machines that are not all on this host need a secret, unless `insecure` is set.
+    pub fn read(path: &Path, insecure: bool) -> Result<Self> {
+        let unusable = || format!("{} is not a usable configuration", path.display());
+        let mut config: Config =
+            toml::from_str(&fs::read_to_string(path).with_context(unusable)?).with_context(unusable)?;
+        let secret =
+            config.secret.take().map(|file| Secret::read(&path.with_file_name("").join(file))).transpose()?;
+        let is_local = config.machines.iter().all(|machine| machine.host.is_loopback());
+        let runs_stores = config.etcd.is_empty() || config.packs.is_none();
+        ensure!(
+            secret.is_some() || insecure || is_local || !runs_stores,
+            "anyone on the network could use the stores; name a `secret` in {}, or pass --insecure",
+            path.display()
+        );
+        Ok(Self { secret, ..lay_out(config).with_context(unusable)? })
     }
 }
 
-fn parse(text: &str) -> Result<Plan> {
-    let config: Config = toml::from_str(text)?;
+fn lay_out(config: Config) -> Result<Plan> {
     let mut plan = Plan {
         id: Uuid::new_v5(&Uuid::NAMESPACE_OID, config.name.as_bytes()),
         machines: Vec::new(),
         nodes: Vec::new(),
         own_etcd: config.etcd,
         own_packs: config.packs,
+        secret: None,
         advertise_offset: 0,
         server_arguments: Vec::new(),
         _claim: None,
@@ -170,6 +185,18 @@ mod tests {
     use super::*;
 
     const EXAMPLE: &str = include_str!("../../../deploy/cluster.toml");
+
+    fn parse(text: &str) -> Result<Plan> {
+        lay_out(toml::from_str(text)?)
+    }
+
+    #[test]
+    fn stores_are_open_to_the_network_only_if_that_is_asked_for() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, EXAMPLE.replace("secret = ", "# secret = ")).unwrap();
+        assert!(Plan::read(file.path(), false).unwrap_err().to_string().contains("--insecure"));
+        Plan::read(file.path(), true).unwrap();
+    }
 
     #[test]
     fn the_example_gives_every_node_ports_of_its_own() {

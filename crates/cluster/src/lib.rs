@@ -10,6 +10,7 @@
 mod ceph;
 mod config;
 mod etcd;
+mod exchange;
 mod files;
 mod local;
 mod node;
@@ -17,6 +18,7 @@ mod plan;
 mod process;
 mod rejoin;
 mod report;
+mod secret;
 mod server;
 mod supervisor;
 

@@ -73,6 +73,7 @@ impl Local {
             nodes: Vec::new(),
             own_etcd: self.etcd.clone(),
             own_packs: self.packs()?,
+            secret: None,
             advertise_offset: 0,
             server_arguments: Vec::new(),
             _claim: None,

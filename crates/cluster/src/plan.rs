@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::ceph;
+use crate::secret::Secret;
 
 /// How many members vote in an etcd group, or among Ceph's monitors.
 pub const VOTERS: usize = 3;
@@ -24,6 +25,9 @@ pub struct Plan {
     pub(crate) own_etcd: Vec<String>,
     /// A folder or bucket that someone else provides, instead of Ceph.
     pub(crate) own_packs: Option<String>,
+    /// Turns on encryption between machines.
+    #[serde(skip)]
+    pub(crate) secret: Option<Secret>,
     /// Added to a server's port in the address that clients are told.
     pub(crate) advertise_offset: u16,
     /// More arguments for this machine's `pagefold serve`.
@@ -134,7 +138,9 @@ impl Plan {
     }
 
     pub(crate) fn host(&self, node: &NodePlan) -> &str {
-        &self.machines[node.machine].host
+        let host = &self.machines[node.machine].host;
+        // Only the server beside it uses a gateway, so S3's traffic never leaves the machine.
+        if node.role == Role::Gateway && !host.starts_with("127.") { "127.0.0.1" } else { host }
     }
 
     pub(crate) fn address(&self, node: &NodePlan) -> String {
@@ -145,8 +151,16 @@ impl Plan {
         format!("{}:{}", self.host(server), server.port.saturating_add(self.advertise_offset))
     }
 
+    pub(crate) fn peer_url(&self, member: &NodePlan) -> String {
+        self.etcd_url(member, member.port + 1)
+    }
+
+    fn etcd_url(&self, member: &NodePlan, port: u16) -> String {
+        format!("{}://{}:{port}", if self.has_etcd_tls() { "https" } else { "http" }, self.host(member))
+    }
+
     pub(crate) fn client_urls<'a>(&self, members: impl IntoIterator<Item = &'a NodePlan>) -> String {
-        members.into_iter().map(|node| format!("http://{}", self.address(node))).collect::<Vec<_>>().join(",")
+        members.into_iter().map(|node| self.etcd_url(node, node.port)).collect::<Vec<_>>().join(",")
     }
 }
 

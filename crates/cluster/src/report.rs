@@ -1,40 +1,41 @@
-//! What supervisors tell each other and `pagefold status`: one line of JSON each way, over TCP.
+//! What supervisors tell each other and `pagefold status`.
 //!
 //! No question changes anything, and none goes through etcd, which may be the thing that is down.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use uuid::Uuid;
 
+use crate::exchange::{self, Call};
 use crate::node::Node;
 use crate::plan::{NodePlan, Plan};
 use crate::rejoin::Standing;
 
-const LINE_BYTES: u64 = 4 << 20;
-const MAX_CALLERS: usize = 64;
+const KEY: &str = "supervisors";
+const MAX_CALLERS: usize = 256;
+/// Anyone may ask for a survey, and each runs a few of Ceph's tools on every machine.
+const MAX_SURVEYS: usize = 2;
 const SETTLED_LIMIT: Duration = Duration::from_secs(1);
-const STANDING_LIMIT: Duration = Duration::from_secs(10);
-const MACHINE_LIMIT: Duration = Duration::from_secs(12);
-const CLUSTER_LIMIT: Duration = Duration::from_secs(15);
+const MACHINE_LIMIT: Duration = Duration::from_secs(10);
+const CLUSTER_LIMIT: Duration = Duration::from_secs(25);
 
 #[derive(Serialize, Deserialize)]
 enum Question {
-    /// Answered with whether the node has caught up since it started.
-    Settled { node: String },
-    /// Answered with a [`Standing`].
-    Standing { cluster: Uuid, node: String },
-    /// Answered with the [`Health`] of the supervisor's own nodes.
+    /// Whether a node has caught up since it started.
+    Settled(String),
+    /// A voter's [`Standing`].
+    Standing(String),
+    /// The [`Health`] of the supervisor's own nodes.
     Machine,
-    /// Answered with the [`Health`] of every node.
+    /// The [`Health`] of every node. Only this one needs no seal.
     Cluster,
 }
 
@@ -59,32 +60,39 @@ impl Health {
 
 /// Asks any supervisor, at `HOST:PORT`, to check every node of its cluster now.
 pub async fn survey(supervisor: &str) -> Result<Vec<Health>> {
-    ask(supervisor, &Question::Cluster, CLUSTER_LIMIT).await
+    exchange::ask(supervisor, None, &Question::Cluster, CLUSTER_LIMIT).await
 }
 
 /// Asks a voter's supervisor, which may be this one, about it.
 pub async fn standing(plan: &Plan, voter: &NodePlan) -> Result<Standing> {
-    let question = Question::Standing { cluster: plan.id, node: voter.name.clone() };
-    ask(&plan.machines[voter.machine].address(), &question, STANDING_LIMIT)
-        .await
-        .with_context(|| format!("there is no word of {}", voter.name))
+    let answer = ask(plan, voter.machine, Question::Standing(voter.name.clone()), MACHINE_LIMIT).await;
+    answer.with_context(|| format!("there is no word of {}", voter.name))
 }
 
 /// Asks a node's supervisor whether it has caught up since it started.
 pub async fn is_settled(plan: &Plan, node: &NodePlan) -> Result<bool> {
-    ask(&plan.machines[node.machine].address(), &Question::Settled { node: node.name.clone() }, SETTLED_LIMIT)
-        .await
+    ask(plan, node.machine, Question::Settled(node.name.clone()), SETTLED_LIMIT).await
+}
+
+async fn ask<T: DeserializeOwned>(
+    plan: &Plan,
+    machine: usize,
+    question: Question,
+    limit: Duration,
+) -> Result<T> {
+    exchange::ask(&plan.machines[machine].address(), Some(plan.key(KEY)), &question, limit).await
 }
 
 /// Answers questions for ever.
 pub async fn answer_all(listener: TcpListener, plan: Arc<Plan>, nodes: Arc<[Node]>) {
+    let reporter = Arc::new(Reporter { plan, nodes, surveys: Semaphore::new(MAX_SURVEYS) });
     let mut callers = JoinSet::new();
     loop {
+        let accepted = listener.accept().await;
         while callers.try_join_next().is_some() {}
-        match listener.accept().await {
+        match accepted {
             Ok((socket, _)) if callers.len() < MAX_CALLERS => {
-                let (plan, nodes) = (plan.clone(), nodes.clone());
-                callers.spawn(timeout(CLUSTER_LIMIT, async move { answer(socket, &plan, &nodes).await }));
+                callers.spawn(timeout(CLUSTER_LIMIT, reporter.clone().answer(socket)));
             }
             Ok(_) => {}
             Err(_) => sleep(Duration::from_millis(100)).await,
@@ -92,63 +100,48 @@ pub async fn answer_all(listener: TcpListener, plan: Arc<Plan>, nodes: Arc<[Node
     }
 }
 
-async fn answer(mut socket: TcpStream, plan: &Plan, nodes: &[Node]) -> Result<()> {
-    match receive(&mut socket).await? {
-        Question::Settled { node } => {
-            let settled = nodes.iter().any(|it| it.me.name == node && it.state.borrow().settled);
-            send(&mut socket, &Ok::<_, String>(settled)).await
-        }
-        Question::Standing { cluster, node } => {
-            let standing = async {
-                ensure!(cluster == plan.id, "that supervisor belongs to another cluster");
-                nodes
-                    .iter()
-                    .find(|it| it.me.name == node)
-                    .context("its supervisor does not know it")?
-                    .standing()
-                    .await
-            };
-            send(&mut socket, &standing.await.map_err(|why| format!("{why:#}"))).await
-        }
-        Question::Machine => {
-            let checks = nodes.iter().map(async |node| Health::new(plan, &node.me, node.trouble().await));
-            send(&mut socket, &Ok::<_, String>(join_all(checks).await)).await
-        }
-        Question::Cluster => {
-            let machines =
-                join_all((0..plan.machines.len()).map(|machine| machine_health(plan, machine))).await;
-            send(&mut socket, &Ok::<_, String>(machines.concat())).await
+struct Reporter {
+    plan: Arc<Plan>,
+    nodes: Arc<[Node]>,
+    surveys: Semaphore,
+}
+
+impl Reporter {
+    async fn answer(self: Arc<Self>, socket: TcpStream) -> Result<()> {
+        let call = Call::receive(socket, self.plan.key(KEY)).await?;
+        match call.question()? {
+            Question::Cluster => call.answer(self.cluster_health().await).await,
+            _ if !call.is_sealed() => {
+                call.answer(Err::<(), _>(anyhow!("only a supervisor may ask that"))).await
+            }
+            Question::Settled(name) => {
+                call.answer(self.node(&name).map(|it| it.state.borrow().settled)).await
+            }
+            Question::Standing(name) => call.answer(async { self.node(&name)?.standing().await }.await).await,
+            Question::Machine => {
+                let checks =
+                    self.nodes.iter().map(async |it| Health::new(&self.plan, &it.me, it.trouble().await));
+                call.answer(Ok(join_all(checks).await)).await
+            }
         }
     }
-}
 
-async fn machine_health(plan: &Plan, index: usize) -> Vec<Health> {
-    let machine = &plan.machines[index];
-    ask(&machine.address(), &Question::Machine, MACHINE_LIMIT).await.unwrap_or_else(|why| {
-        let trouble = format!("may be down: machine {} cannot be reached ({why:#})", machine.name);
-        let nodes = plan.nodes.iter().filter(|node| node.machine == index);
-        nodes.map(|node| Health::new(plan, node, Some(trouble.clone()))).collect()
-    })
-}
+    fn node(&self, name: &str) -> Result<&Node> {
+        self.nodes.iter().find(|node| node.me.name == name).context("its configuration has no such node")
+    }
 
-async fn ask<T: DeserializeOwned>(address: &str, question: &Question, limit: Duration) -> Result<T> {
-    let exchange = async {
-        let mut socket = TcpStream::connect(address).await?;
-        send(&mut socket, question).await?;
-        receive::<Result<T, String>>(&mut socket).await?.map_err(|why| anyhow!(why))
-    };
-    let answer = timeout(limit, exchange).await.unwrap_or_else(|_| Err(anyhow!("no answer in time")));
-    answer.with_context(|| format!("the supervisor at {address}"))
-}
+    async fn cluster_health(&self) -> Result<Vec<Health>> {
+        let _turn = self.surveys.acquire().await?;
+        Ok(join_all((0..self.plan.machines.len()).map(|machine| self.machine_health(machine))).await.concat())
+    }
 
-async fn send(socket: &mut TcpStream, message: &impl Serialize) -> Result<()> {
-    let mut line = serde_json::to_vec(message)?;
-    line.push(b'\n');
-    Ok(socket.write_all(&line).await?)
-}
-
-async fn receive<T: DeserializeOwned>(socket: &mut TcpStream) -> Result<T> {
-    let mut line = Vec::new();
-    BufReader::new(socket.take(LINE_BYTES)).read_until(b'\n', &mut line).await?;
-    Ok(serde_json::from_slice(&line)?)
+    async fn machine_health(&self, machine: usize) -> Vec<Health> {
+        let plan = &self.plan;
+        ask(plan, machine, Question::Machine, MACHINE_LIMIT).await.unwrap_or_else(|why| {
+            let trouble =
+                format!("may be down: machine {} gives no report ({why:#})", plan.machines[machine].name);
+            let nodes = plan.nodes.iter().filter(|node| node.machine == machine);
+            nodes.map(|node| Health::new(plan, node, Some(trouble.clone()))).collect()
+        })
+    }
 }

@@ -27,14 +27,19 @@ impl Service for Server {
         let plan = &node.plan;
         let groups = plan.etcd_groups();
         let first = groups.first().context("the cluster has no etcd group")?;
-        Etcd::new(first)?.get("probe".into()).await.context("it needs the first etcd group")?;
+        let credentials = plan.credentials(node.machine());
+        Etcd::with_credentials(first, &credentials)?
+            .get("probe".into())
+            .await
+            .context("it needs the first etcd group")?;
 
         let mut command = process::command(&self.pagefold);
         command.arg("serve").arg("--data").arg(node.folder());
         command.args(["--listen", &plan.address(&node.me), "--advertise", &plan.advertised(&node.me)]);
         command.args(groups.iter().flat_map(|group| ["--etcd", group]));
-        command
-            .args(["--packs", &plan.packs(&node.machine().name).context("its machine has no pack store")?]);
+        // The bucket's address has a key in it, and anyone can read a command line.
+        command.env("PAGEFOLD_PACKS", plan.packs(&node.machine().name).context("it has no pack store")?);
+        command.envs(credentials.into_env());
         command.args(["--supervisor", &node.machine().address()]);
         command.args(&plan.server_arguments);
         command.stdout(File::create(output(node))?);

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::node::Node;
 use crate::plan::{Plan, Role};
-use crate::{ceph, files, process, report};
+use crate::{ceph, files, process, report, secret};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 /// After this, running servers are enough to call a machine ready, whatever else is missing.
@@ -52,6 +52,7 @@ impl Supervisor {
         files::create_folder(&machine.data)?;
         files::create_folder(&machine.data.join("logs"))?;
         let lock = files::lock(&machine.data)?;
+        secret::issue(&plan, machine)?;
         ceph::configure(&plan, machine)?;
         let listener = files::once_released(|| std::net::TcpListener::bind(machine.address()))
             .with_context(|| format!("cannot listen on {}", machine.address()))?;

@@ -52,7 +52,9 @@ impl Objects {
 
     fn s3(url: &Url) -> Result<Self, PackError> {
         let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..Default::default() };
-        let mut builder = AmazonS3Builder::from_env()
+        // A token or an endpoint that goes with other keys must not be mixed in.
+        let has_keys = url.query_pairs().any(|(key, _)| key == "access_key_id");
+        let mut builder = if has_keys { AmazonS3Builder::new() } else { AmazonS3Builder::from_env() }
             .with_bucket_name(url.host_str().ok_or_else(|| unavailable("name a bucket: s3://BUCKET"))?)
             .with_allow_http(true)
             .with_retry(RetryConfig { backoff, max_retries: 5, retry_timeout: Duration::from_secs(30) });

@@ -28,7 +28,7 @@ pub struct Args {
     #[arg(long, value_name = "URL,URL,URL")]
     etcd: Vec<String>,
     /// Where to keep packs, which all servers must share [default: DIR/packs]
-    #[arg(long, value_name = "PATH|s3://BUCKET")]
+    #[arg(long, value_name = "PATH|s3://BUCKET", env = "PAGEFOLD_PACKS", hide_env_values = true)]
     packs: Option<String>,
     /// Where the supervisor that started this server answers
     #[arg(long, hide = true)]

@@ -20,8 +20,14 @@ pub struct Gateway;
 
 /// The bucket, as [`Objects::open`] takes it.
 pub fn bucket_url(plan: &Plan, gateway: &NodePlan) -> String {
-    let (address, secret) = (plan.address(gateway), plan.id.simple());
-    format!("s3://packs?endpoint=http://{address}&access_key_id={USER}&secret_access_key={secret}")
+    let (address, secret) = (plan.address(gateway), secret_key(plan));
+    // The only way to keep clear of a proxy that the environment names is to name one, and exclude us.
+    let direct = format!("proxy_url=http://unused&proxy_excludes={}", plan.host(gateway));
+    format!("s3://packs?endpoint=http://{address}&access_key_id={USER}&secret_access_key={secret}&{direct}")
+}
+
+fn secret_key(plan: &Plan) -> String {
+    blake3::Hash::from(plan.key("s3")).to_string()
 }
 
 #[async_trait]
@@ -59,7 +65,7 @@ impl Service for Gateway {
 async fn create_bucket(node: &Node) -> Result<()> {
     let mut user = program(node, "radosgw-admin");
     user.args(["user", "create", "--uid", USER, "--display-name", USER, "--access-key", USER]);
-    process::output(user.args(["--secret-key", &node.plan.id.simple().to_string()]), SETUP_LIMIT).await?;
+    process::output(user.args(["--secret-key", &secret_key(&node.plan)]), SETUP_LIMIT).await?;
     // In S3, putting the object that has no name creates the bucket. The answer lacks an object's
     // tag, and so counts as a failure.
     let bucket = Objects::open(&bucket_url(&node.plan, &node.me))?;

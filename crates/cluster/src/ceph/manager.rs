@@ -5,7 +5,8 @@ use async_trait::async_trait;
 use serde_json::Value;
 use tokio::process::Command;
 
-use super::{ask, daemon, tell};
+use super::keys::daemon_keyring;
+use super::{ask, daemon};
 use crate::node::{Node, Service};
 
 pub struct Manager;
@@ -13,9 +14,9 @@ pub struct Manager;
 #[async_trait]
 impl Service for Manager {
     async fn prepare(&self, node: &Node, _failures: u32) -> Result<Command> {
-        tell(node, "mgr stat").await?;
         let mut command = daemon(node, "ceph-mgr");
         command.args(["--id", &node.me.name, "--mgr-data"]).arg(node.folder());
+        command.arg("--keyring").arg(daemon_keyring(node, "mgr", &node.me.name).await?);
         Ok(command)
     }
 

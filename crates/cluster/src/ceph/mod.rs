@@ -1,6 +1,7 @@
 //! Running Ceph, which is the pack store of a cluster, through its own command-line tools.
 
 mod gateway;
+mod keys;
 mod manager;
 mod map;
 mod monitor;
@@ -35,7 +36,11 @@ pub fn configure(plan: &Plan, machine: &Machine) -> Result<()> {
     let hosts = plan.with_role(Role::Osd).map(|node| node.machine).collect::<BTreeSet<_>>().len();
     // Copies go on different machines, unless there is only one.
     let (apart, level) = if hosts > 1 { (1, "host") } else { (0, "osd") };
+    let mode = if plan.secret.is_some() { "secure" } else { "crc" };
+    let links = ["cluster", "service", "client", "mon_cluster", "mon_service", "mon_client"];
     let own = [
+        links.map(|link| format!("ms_{link}_mode = {mode}")).join("\n"),
+        format!("keyring = \"{}\"", keys::founding_keyring(machine).display()),
         format!("fsid = {}", plan.id),
         format!("mon_host = {}", monitors.join(",")),
         format!("run_dir = \"{}\"", machine.data.join("logs").display()),
@@ -46,6 +51,7 @@ pub fn configure(plan: &Plan, machine: &Machine) -> Result<()> {
         format!("mon_osd_min_down_reporters = {}", if hosts > 3 { 2 } else { 1 }),
         format!("osd_pool_default_pg_num = {}", if hosts > 3 { 32 } else { 2 }),
     ];
+    keys::write_founding_keyring(plan, machine)?;
     files::replace(
         &settings(machine),
         format!("{}{}\n", include_str!("ceph.conf"), own.join("\n")).as_bytes(),

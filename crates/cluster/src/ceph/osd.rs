@@ -19,6 +19,7 @@ use serde::Deserialize;
 use tokio::process::Command;
 use uuid::Uuid;
 
+use super::keys::daemon_keyring;
 use super::map::{Group, OsdEntry, OsdId, OsdMap, Placement};
 use super::{SETUP_LIMIT, ask, daemon, program, tell};
 use crate::node::{Node, Service};
@@ -56,6 +57,7 @@ impl Service for Osd {
         }
         let mut command = daemon(node, "ceph-osd");
         command.args(["--id", &id.to_string(), "--osd-data"]).arg(node.folder());
+        command.arg("--keyring").arg(daemon_keyring(node, "osd", &id.to_string()).await?);
         Ok(command)
     }
 
@@ -172,7 +174,7 @@ async fn format_disk(node: &Node, map: &OsdMap) -> Result<OsdId> {
     let uuid = Uuid::from_u64_pair(family(node), fastrand::u64(..));
     let Created { osdid } = ask(node, &format!("osd new {uuid}")).await?;
     let mut format = program(node, "ceph-osd");
-    format.args(["--mkfs", "--id", &osdid.to_string(), "--osd-uuid", &uuid.to_string()]);
+    format.args(["--mkfs", "--no-mon-config", "--id", &osdid.to_string(), "--osd-uuid", &uuid.to_string()]);
     format.arg(format!("--bluestore-block-size={size}")).arg("--osd-data").arg(node.folder());
     if let Err(why) = process::output(&mut format, SETUP_LIMIT).await {
         tell(node, &format!("osd purge {osdid} --yes-i-really-mean-it")).await?;

@@ -15,7 +15,7 @@ use pagefold_store::{CommitStore, Etcd, MAX_WRITE_BYTES, MAX_WRITE_OPS, Write};
 use tokio::process::Command;
 
 use crate::node::{Node, Service};
-use crate::plan::{NodePlan, Plan};
+use crate::plan::NodePlan;
 use crate::rejoin::{Admission, Position};
 use crate::{files, process};
 
@@ -47,7 +47,8 @@ pub struct Member;
 #[async_trait]
 impl Service for Member {
     async fn prepare(&self, node: &Node, failures: u32) -> Result<Command> {
-        let others = Etcd::new(&node.plan.client_urls(node.plan.peers(&node.me)))?;
+        let others = node.plan.client_urls(node.plan.peers(&node.me));
+        let others = Etcd::with_credentials(&others, &node.plan.credentials(node.machine()))?;
         // A write that changes nothing still goes through the log, after every earlier one.
         let admission =
             node.admission(|| async { Ok(others.write(vec![Write::default()]).await.map(drop)?) }).await?;
@@ -64,7 +65,7 @@ impl Service for Member {
         }
         // etcd reads these only when its folder is empty.
         let group: Vec<_> =
-            group.iter().map(|it| format!("{}={}", it.name, peer_url(&node.plan, it))).collect();
+            group.iter().map(|it| format!("{}={}", it.name, node.plan.peer_url(it))).collect();
         command.args([
             "--initial-cluster",
             &group.join(","),
@@ -79,19 +80,19 @@ impl Service for Member {
     }
 
     async fn check(&self, node: &Node) -> Result<()> {
-        let member = client(&node.plan, &node.me)?;
-        let status = member.status().await?;
-        ensure!(status.errors.is_empty(), "{}", status.errors.join("; "));
+        let member = client(node, &node.me)?;
+        let complaints = member.complaints().await?;
+        ensure!(complaints.is_empty(), "{}", complaints.join("; "));
         member.confirm_current().await.context("it is behind, or its group has no majority")
     }
 
     async fn settle(&self, node: &Node) -> Result<()> {
         if joining_mark(node).exists() {
             ask_for_vote(node).await?;
-            client(&node.plan, &node.me)?.confirm_current().await?;
+            client(node, &node.me)?.confirm_current().await?;
             files::remove(&joining_mark(node))?;
         }
-        client(&node.plan, &node.me)?.confirm_current().await?;
+        client(node, &node.me)?.confirm_current().await?;
         node.mark_founded()
     }
 
@@ -126,8 +127,8 @@ fn is_sole_survivor(node: &Node) -> bool {
 /// Returns the members that the group then has.
 async fn replace_identity(node: &Node) -> Result<Vec<&NodePlan>> {
     let plan = &node.plan;
-    let planned = |url: &String| plan.with_role(node.me.role).find(|it| peer_url(plan, it) == *url);
-    let url = peer_url(plan, &node.me);
+    let planned = |url: &String| plan.with_role(node.me.role).find(|it| plan.peer_url(it) == *url);
+    let url = plan.peer_url(&node.me);
     let (peer, members) = group(node).await?;
     // A machine with a new address takes the place of the member that the plan no longer has.
     let old = (members.iter().find(|member| member.peer_urls.contains(&url)))
@@ -144,15 +145,15 @@ async fn replace_identity(node: &Node) -> Result<Vec<&NodePlan>> {
         peer.members().await?.iter().flat_map(|member| &member.peer_urls).filter_map(planned).collect();
     // The newcomer asks any of the others for the list of members, and must find itself there.
     for other in members.iter().filter(|it| it.name != node.me.name) {
-        client(plan, other)?.confirm_current().await?;
+        client(node, other)?.confirm_current().await?;
     }
     Ok(members)
 }
 
 async fn ask_for_vote(node: &Node) -> Result<()> {
     // It answers only once it has applied the log up to its own arrival.
-    client(&node.plan, &node.me)?.status().await?;
-    let url = peer_url(&node.plan, &node.me);
+    client(node, &node.me)?.complaints().await?;
+    let url = node.plan.peer_url(&node.me);
     let (peer, members) = group(node).await?;
     let me = members
         .iter()
@@ -168,7 +169,7 @@ async fn ask_for_vote(node: &Node) -> Result<()> {
 async fn group(node: &Node) -> Result<(MemberClient, Vec<pagefold_store::etcd::Member>)> {
     let attempts = node.plan.peers(&node.me).map(|peer| {
         Box::pin(async move {
-            let peer = client(&node.plan, peer)?;
+            let peer = client(node, peer)?;
             let members = peer.members().await?;
             anyhow::Ok((peer, members))
         })
@@ -184,7 +185,23 @@ fn command(node: &Node) -> Command {
         command.args([flag, &plan.client_urls([me])]);
     }
     for flag in ["--listen-peer-urls", "--initial-advertise-peer-urls"] {
-        command.args([flag, &peer_url(plan, me)]);
+        command.args([flag, &plan.peer_url(me)]);
+    }
+    if plan.has_etcd_tls() {
+        let [authority, certificate, key] = node.machine().tls_files();
+        for side in ["--", "--peer-"] {
+            command
+                .arg(format!("{side}client-cert-auth"))
+                .arg(format!("{side}trusted-ca-file"))
+                .arg(&authority);
+            command
+                .arg(format!("{side}cert-file"))
+                .arg(&certificate)
+                .arg(format!("{side}key-file"))
+                .arg(&key);
+        }
+        // A machine with several addresses may call from any. Its certificate is proof enough.
+        command.arg("--experimental-peer-skip-client-san-verification");
     }
     // With room for the encoding.
     command.arg(format!("--max-request-bytes={}", MAX_WRITE_BYTES + (1 << 20)));
@@ -193,10 +210,6 @@ fn command(node: &Node) -> Command {
     command
 }
 
-fn client(plan: &Plan, member: &NodePlan) -> Result<MemberClient> {
-    Ok(MemberClient::new(&plan.client_urls([member]))?)
-}
-
-fn peer_url(plan: &Plan, member: &NodePlan) -> String {
-    format!("http://{}:{}", plan.host(member), member.port + 1)
+fn client(node: &Node, member: &NodePlan) -> Result<MemberClient> {
+    Ok(MemberClient::new(&node.plan.client_urls([member]), &node.plan.credentials(node.machine()))?)
 }

@@ -4,6 +4,7 @@
 //! difference between a write that can go to another member and one whose outcome is unknown.
 
 use std::fmt::Display;
+use std::io;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -11,10 +12,14 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use h2::client::SendRequest;
 use http::HeaderMap;
 use prost::Message;
+use rustls::pki_types::ServerName;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
 use url::Url;
 
+use super::tls::Credentials;
 use super::wire::Request;
 use crate::StoreError;
 
@@ -50,18 +55,25 @@ impl From<Failure> for StoreError {
 pub struct Channel {
     /// `HOST:PORT`.
     address: String,
+    tls: Option<(TlsConnector, ServerName<'static>)>,
     connection: Mutex<Option<SendRequest<Bytes>>>,
 }
 
 impl Channel {
-    pub fn new(url: &str) -> Result<Self, StoreError> {
-        let parsed = Url::parse(url).ok().filter(|url| url.scheme() == "http");
-        let address = parsed
-            .and_then(|url| Some(format!("{}:{}", url.host_str()?, url.port_or_known_default()?)))
-            .ok_or_else(|| {
-                StoreError::Refused(format!("write etcd's address as http://HOST:PORT, not {url:?}"))
-            })?;
-        Ok(Self { address, connection: Mutex::default() })
+    pub fn new(url: &str, credentials: &Credentials) -> Result<Self, StoreError> {
+        let malformed =
+            || StoreError::Refused("write etcd's addresses as http://HOST:PORT or https://HOST:PORT".into());
+        let url = Url::parse(url).map_err(|_| malformed())?;
+        let (host, port) = url.host_str().zip(url.port_or_known_default()).ok_or_else(malformed)?;
+        let tls = match url.scheme() {
+            "http" => None,
+            "https" => {
+                let name = ServerName::try_from(host.trim_matches(['[', ']'])).map_err(|_| malformed())?;
+                Some((credentials.connector()?, name.to_owned()))
+            }
+            _ => return Err(malformed()),
+        };
+        Ok(Self { address: format!("{host}:{port}"), tls, connection: Mutex::default() })
     }
 
     pub async fn call<R: Request>(&self, request: &R) -> Result<R::Response, Failure> {
@@ -111,17 +123,18 @@ impl Channel {
         {
             return Ok(sender);
         }
-        let socket = timeout(CONNECT_LIMIT, TcpStream::connect(&self.address)).await??;
-        socket.set_nodelay(true)?;
-        let (sender, connection) = h2::client::Builder::new()
-            .initial_window_size(WINDOW_BYTES)
-            .initial_connection_window_size(WINDOW_BYTES)
-            .handshake(socket)
-            .await?;
-        // On the caller's runtime, so that a thread of its own hands nothing to another thread.
-        tokio::spawn(connection);
+        let sender = timeout(CONNECT_LIMIT, self.connect()).await??;
         *self.connection() = Some(sender.clone());
         Ok(sender.ready().await?)
+    }
+
+    async fn connect(&self) -> io::Result<SendRequest<Bytes>> {
+        let socket = TcpStream::connect(&self.address).await?;
+        socket.set_nodelay(true)?;
+        match &self.tls {
+            Some((connector, name)) => handshake(connector.connect(name.clone(), socket).await?).await,
+            None => handshake(socket).await,
+        }
     }
 
     fn check_status(&self, trailers: &HeaderMap) -> Result<(), Failure> {
@@ -149,6 +162,17 @@ impl Channel {
     fn explain(&self, why: impl Display) -> String {
         format!("etcd at {}: {why}", self.address)
     }
+}
+
+async fn handshake(
+    socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+) -> io::Result<SendRequest<Bytes>> {
+    let mut settings = h2::client::Builder::new();
+    settings.initial_window_size(WINDOW_BYTES).initial_connection_window_size(WINDOW_BYTES);
+    let (sender, connection) = settings.handshake(socket).await.map_err(io::Error::other)?;
+    // On the caller's runtime, so that a thread of its own hands nothing to another thread.
+    tokio::spawn(connection);
+    Ok(sender)
 }
 
 fn frame(message: &impl Message) -> Bytes {

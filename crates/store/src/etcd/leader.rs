@@ -11,6 +11,7 @@ use futures::stream::select_all;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::channel::{Channel, Failure};
+use super::tls::Credentials;
 use super::wire::{Request, ResponseHeader, StatusRequest};
 use crate::StoreError;
 
@@ -39,8 +40,9 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(urls: &str) -> Result<Arc<Self>, StoreError> {
-        let members = urls.split(',').map(|url| Channel::new(url.trim())).collect::<Result<_, _>>()?;
+    pub fn new(urls: &str, credentials: &Credentials) -> Result<Arc<Self>, StoreError> {
+        let members =
+            urls.split(',').map(|url| Channel::new(url.trim(), credentials)).collect::<Result<_, _>>()?;
         Ok(Arc::new(Self { members, route: Mutex::default() }))
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::channel::Channel;
+use super::tls::Credentials;
 use super::wire::{
     Member, MemberAddRequest, MemberListRequest, MemberPromoteRequest, MemberRemoveRequest, RangeRequest,
     Request, StatusRequest,
@@ -13,23 +14,6 @@ use crate::StoreError;
 
 const CALL_LIMIT: Duration = Duration::from_secs(2);
 
-/// What a member believes about itself.
-#[derive(Clone, Debug)]
-pub struct MemberStatus {
-    /// Whether it leads the group.
-    pub leads: bool,
-    /// Whether it is still without a vote.
-    pub is_learner: bool,
-    /// The last entry of Raft's log that it knows to be committed.
-    pub committed: u64,
-    /// The last entry that it has applied.
-    pub applied: u64,
-    /// The size of its database file.
-    pub bytes: u64,
-    /// Its complaints, such as having no leader or no space.
-    pub errors: Vec<String>,
-}
-
 /// A connection to one member.
 pub struct MemberClient {
     channel: Channel,
@@ -37,21 +21,13 @@ pub struct MemberClient {
 
 impl MemberClient {
     /// Takes the member's client URL. Connects when first used.
-    pub fn new(url: &str) -> Result<Self, StoreError> {
-        Ok(Self { channel: Channel::new(url)? })
+    pub fn new(url: &str, credentials: &Credentials) -> Result<Self, StoreError> {
+        Ok(Self { channel: Channel::new(url, credentials)? })
     }
 
-    /// Asks for the member's own view, which may be stale.
-    pub async fn status(&self) -> Result<MemberStatus, StoreError> {
-        let status = self.call(StatusRequest {}).await?;
-        Ok(MemberStatus {
-            leads: status.header.is_some_and(|header| header.member_id == status.leader),
-            is_learner: status.is_learner,
-            committed: status.raft_index,
-            applied: status.raft_applied_index,
-            bytes: status.db_size,
-            errors: status.errors,
-        })
+    /// Asks what the member itself finds wrong, such as having no leader or no space.
+    pub async fn complaints(&self) -> Result<Vec<String>, StoreError> {
+        Ok(self.call(StatusRequest {}).await?.errors)
     }
 
     /// Succeeds only if a majority answers and this member has applied all that they had committed.

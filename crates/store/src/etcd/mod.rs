@@ -3,6 +3,7 @@
 mod channel;
 mod leader;
 mod member;
+mod tls;
 mod wire;
 
 use std::ops::Range;
@@ -13,7 +14,8 @@ use bytes::Bytes;
 
 use self::channel::Failure;
 use self::leader::Leader;
-pub use self::member::{MemberClient, MemberStatus};
+pub use self::member::MemberClient;
+pub use self::tls::Credentials;
 pub use self::wire::Member;
 use self::wire::{Compare, DeleteRangeRequest, KeyValue, PutRequest, RangeRequest, RequestOp, TxnRequest};
 use crate::commit::{CommitStore, Guard, Op, StoreError, Write, check_writes};
@@ -27,9 +29,15 @@ pub struct Etcd {
 }
 
 impl Etcd {
-    /// Takes the members' client URLs, separated by commas. Connects when first used.
+    /// Takes the members' client URLs, separated by commas, and any [`Credentials`] from the
+    /// environment. Connects when first used.
     pub fn new(urls: &str) -> Result<Self, StoreError> {
-        Ok(Self { leader: Leader::new(urls)? })
+        Self::with_credentials(urls, &Credentials::from_env())
+    }
+
+    /// The same, with credentials from elsewhere.
+    pub fn with_credentials(urls: &str, credentials: &Credentials) -> Result<Self, StoreError> {
+        Ok(Self { leader: Leader::new(urls, credentials)? })
     }
 
     async fn read(&self, request: RangeRequest) -> Result<Vec<KeyValue>, StoreError> {

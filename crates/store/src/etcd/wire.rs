@@ -140,16 +140,10 @@ pub struct StatusRequest {}
 pub struct StatusResponse {
     #[prost(message, optional, tag = 1)]
     pub header: Option<ResponseHeader>,
-    #[prost(uint64, tag = 3)]
-    pub db_size: u64,
     #[prost(uint64, tag = 4)]
     pub leader: u64,
-    #[prost(uint64, tag = 5)]
-    pub raft_index: u64,
     #[prost(uint64, tag = 6)]
     pub raft_term: u64,
-    #[prost(uint64, tag = 7)]
-    pub raft_applied_index: u64,
     #[prost(string, repeated, tag = 8)]
     pub errors: Vec<String>,
     #[prost(bool, tag = 10)]
@@ -162,9 +156,6 @@ pub struct Member {
     /// Its identity, which is never given out twice.
     #[prost(uint64, tag = 1)]
     pub id: u64,
-    /// Its name, or nothing until it first starts.
-    #[prost(string, tag = 2)]
-    pub name: String,
     /// Where the other members reach it.
     #[prost(string, repeated, tag = 3)]
     pub peer_urls: Vec<String>,

@@ -1,0 +1,44 @@
+//! Ceph's keyrings. Two keys come from the cluster's secret, and the monitors give out the rest.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use base64::prelude::{BASE64_STANDARD, Engine};
+
+use super::{ASK_LIMIT, program};
+use crate::node::Node;
+use crate::plan::{Machine, Plan};
+use crate::{files, process};
+
+/// The kind (AES), a time of creation (none) and the length, which come before a key's 16 bytes.
+const KEY_HEADER: [u8; 12] = [1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 16, 0];
+
+/// Has the keys of the monitors and of the administrator, whom the tools and gateways act as.
+pub fn founding_keyring(machine: &Machine) -> PathBuf {
+    machine.keys().join("ceph.keyring")
+}
+
+pub fn write_founding_keyring(plan: &Plan, machine: &Machine) -> Result<()> {
+    let section = |entity: &str, services: &[&str]| {
+        let key = BASE64_STANDARD.encode([&KEY_HEADER[..], &plan.key(entity)[..16]].concat());
+        let rights: Vec<_> =
+            services.iter().map(|service| format!("caps {service} = \"allow *\"\n")).collect();
+        format!("[{entity}]\nkey = {key}\n{}", rights.concat())
+    };
+    let keyring = section("mon.", &["mon"]) + &section("client.admin", &["mon", "mgr", "osd"]);
+    files::replace(&founding_keyring(machine), keyring.as_bytes())
+}
+
+/// Gets the key of a daemon, such as `osd` `2`, and returns the file that it is in.
+pub async fn daemon_keyring(node: &Node, kind: &str, id: &str) -> Result<PathBuf> {
+    let path = node.machine().keys().join(format!("{}.keyring", node.me.name));
+    let profile = format!("allow profile {kind}");
+    let mut command = program(node, "ceph");
+    command.args(["auth", "get-or-create", &format!("{kind}.{id}")]);
+    command.args(["mon", &profile, "osd", "allow *"]);
+    if kind == "osd" {
+        command.args(["mgr", &profile]);
+    }
+    files::replace(&path, &process::output(&mut command, ASK_LIMIT).await?)?;
+    Ok(path)
+}

@@ -1,0 +1,96 @@
+//! A question to a supervisor and its answer: one line of JSON each way, over TCP.
+//!
+//! Nothing in them is secret, but a forged answer could admit a replica that should wait. So
+//! between supervisors both carry a seal, and an answer's covers the question too.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use uuid::Uuid;
+
+const QUESTION_BYTES: u64 = 4 << 10;
+const ANSWER_BYTES: u64 = 4 << 20;
+
+pub type Key = [u8; 32];
+
+#[derive(Serialize, Deserialize)]
+struct Line {
+    body: String,
+    seal: Option<[u8; 32]>,
+}
+
+/// A question that has been received.
+pub struct Call {
+    socket: TcpStream,
+    question: Line,
+    key: Key,
+}
+
+/// Asks, and with a key accepts only an answer from someone who has it too.
+pub async fn ask<T: DeserializeOwned>(
+    address: &str,
+    key: Option<Key>,
+    question: &impl Serialize,
+    limit: Duration,
+) -> Result<T> {
+    let exchange = async {
+        let body = serde_json::to_string(&(Uuid::new_v4(), question))?;
+        let question = Line { seal: key.map(|key| seal(&key, &body, "").into()), body };
+        let mut socket = TcpStream::connect(address).await?;
+        question.send(&mut socket).await?;
+        let answer = Line::receive(&mut socket, ANSWER_BYTES).await?;
+        let genuine = key.is_none_or(|key| answer.bears(seal(&key, &question.body, &answer.body)));
+        ensure!(genuine, "it has another cluster's name or secret");
+        serde_json::from_str::<Result<T, String>>(&answer.body)?.map_err(|why| anyhow!(why))
+    };
+    let answer = timeout(limit, exchange).await.unwrap_or_else(|_| Err(anyhow!("no answer in time")));
+    answer.with_context(|| format!("the supervisor at {address}"))
+}
+
+impl Call {
+    pub async fn receive(mut socket: TcpStream, key: Key) -> Result<Self> {
+        let question = Line::receive(&mut socket, QUESTION_BYTES).await?;
+        Ok(Self { socket, question, key })
+    }
+
+    pub fn question<T: DeserializeOwned>(&self) -> Result<T> {
+        Ok(serde_json::from_str::<(Uuid, T)>(&self.question.body)?.1)
+    }
+
+    /// Whether it comes from one of this cluster's supervisors.
+    pub fn is_sealed(&self) -> bool {
+        self.question.bears(seal(&self.key, &self.question.body, ""))
+    }
+
+    pub async fn answer(mut self, answer: Result<impl Serialize>) -> Result<()> {
+        let body = serde_json::to_string(&answer.map_err(|why| format!("{why:#}")))?;
+        let seal = self.is_sealed().then(|| seal(&self.key, &self.question.body, &body).into());
+        Line { body, seal }.send(&mut self.socket).await
+    }
+}
+
+impl Line {
+    fn bears(&self, seal: blake3::Hash) -> bool {
+        // A hash compares in constant time.
+        self.seal.is_some_and(|borne| seal == borne)
+    }
+
+    async fn send(&self, socket: &mut TcpStream) -> Result<()> {
+        Ok(socket.write_all((serde_json::to_string(self)? + "\n").as_bytes()).await?)
+    }
+
+    async fn receive(socket: &mut TcpStream, limit: u64) -> Result<Self> {
+        let mut line = Vec::new();
+        BufReader::new(socket.take(limit)).read_until(b'\n', &mut line).await?;
+        Ok(serde_json::from_slice(&line)?)
+    }
+}
+
+fn seal(key: &Key, question: &str, answer: &str) -> blake3::Hash {
+    blake3::keyed_hash(key, format!("{question}\n{answer}").as_bytes())
+}

@@ -1,0 +1,71 @@
+//! Whom to trust, and who we are, when etcd's URLs begin with `https://`.
+
+use std::error::Error;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, RootCertStore};
+use tokio_rustls::TlsConnector;
+
+use crate::StoreError;
+
+const AUTHORITY: &str = "PAGEFOLD_ETCD_CA";
+const CERTIFICATE: &str = "PAGEFOLD_ETCD_CERT";
+const KEY: &str = "PAGEFOLD_ETCD_KEY";
+
+/// Files in PEM format.
+#[derive(Clone, Debug, Default)]
+pub struct Credentials {
+    /// The authority that signed the members' certificates. By default, any that the system trusts.
+    pub authority: Option<PathBuf>,
+    /// Our own certificate, by which etcd knows us.
+    pub certificate: Option<PathBuf>,
+    /// Its private key.
+    pub key: Option<PathBuf>,
+}
+
+impl Credentials {
+    /// Reads `PAGEFOLD_ETCD_CA`, `PAGEFOLD_ETCD_CERT` and `PAGEFOLD_ETCD_KEY`.
+    pub fn from_env() -> Self {
+        let path = |name| std::env::var_os(name).map(PathBuf::from);
+        Self { authority: path(AUTHORITY), certificate: path(CERTIFICATE), key: path(KEY) }
+    }
+
+    /// The variables from which another process would read these.
+    pub fn into_env(self) -> impl Iterator<Item = (&'static str, PathBuf)> {
+        let paths = [(AUTHORITY, self.authority), (CERTIFICATE, self.certificate), (KEY, self.key)];
+        paths.into_iter().filter_map(|(name, path)| Some((name, path?)))
+    }
+
+    pub(super) fn connector(&self) -> Result<TlsConnector, StoreError> {
+        let mut config = self.config().map_err(|why| {
+            StoreError::Refused(format!(
+                "cannot use TLS to etcd: {why}; check {AUTHORITY}, {CERTIFICATE} and {KEY}"
+            ))
+        })?;
+        config.alpn_protocols = vec![b"h2".into()];
+        Ok(Arc::new(config).into())
+    }
+
+    fn config(&self) -> Result<ClientConfig, Box<dyn Error>> {
+        let read = |path| CertificateDer::pem_file_iter(path)?.collect::<Result<Vec<_>, _>>();
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(match &self.authority {
+            Some(path) => read(path)?,
+            None => rustls_native_certs::load_native_certs().certs,
+        });
+        let config =
+            ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+                .with_safe_default_protocol_versions()?
+                .with_root_certificates(roots);
+        Ok(match (&self.certificate, &self.key) {
+            (Some(ours), Some(key)) => {
+                config.with_client_auth_cert(read(ours)?, PrivateKeyDer::from_pem_file(key)?)?
+            }
+            (None, None) => config.with_no_client_auth(),
+            _ => return Err("a certificate and its key go together".into()),
+        })
+    }
+}

@@ -1,0 +1,153 @@
+//! `pagefold node`: three machines that share nothing but a configuration file and a secret.
+
+use std::fs::{self, File};
+use std::net::TcpStream;
+use std::path::PathBuf;
+use std::process::{Child, Command, Output};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use pagefold_tests::{Sql, binary, connect, repository};
+use tempfile::TempDir;
+
+const NAMES: [&str; 3] = ["a", "b", "c"];
+const PORT: u16 = 5000;
+const ETCD_PORT: u16 = PORT + 210;
+
+struct Machines {
+    /// The first three numbers of loopback addresses that only this test uses.
+    network: String,
+    running: [Option<Child>; 3],
+    folder: TempDir,
+}
+
+impl Machines {
+    /// Sets up the example that the documents give, with each machine on an address of its own.
+    fn new() -> Self {
+        let [low, high, ..] = std::process::id().to_le_bytes();
+        let machines = Self {
+            network: format!("127.{}.{low}", high | 1),
+            running: [None, None, None],
+            folder: TempDir::new().unwrap(),
+        };
+        let mut config = fs::read_to_string(repository().join("deploy/cluster.toml")).unwrap();
+        config = config.replace("10.0.0", &machines.network).replace("7433", &PORT.to_string());
+        for name in NAMES {
+            let line = format!("name = \"{name}\"");
+            config = config.replace(&line, &format!("{line}\ndata = {:?}", machines.path(name)));
+        }
+        fs::write(machines.path("cluster.toml"), config).unwrap();
+        fs::write(machines.path("secret"), "a secret that is long enough for this test").unwrap();
+        machines
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    fn url(&self) -> String {
+        format!("pagefold://{0}.1:{PORT},{0}.2:{PORT},{0}.3:{PORT}", self.network)
+    }
+
+    fn start(&mut self, machine: usize) {
+        let mut node = Command::new("setpriv");
+        node.args(["--pdeathsig", "KILL"]).arg(binary());
+        node.args(["node", "--name", NAMES[machine], "--config"]).arg(self.path("cluster.toml"));
+        let log = File::options().create(true).append(true).open(self.path("log")).unwrap();
+        self.running[machine] = Some(node.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap());
+    }
+
+    /// Its nodes die with it.
+    fn kill(&mut self, machine: usize) {
+        if let Some(mut node) = self.running[machine].take() {
+            node.kill().unwrap();
+            node.wait().unwrap();
+        }
+    }
+
+    fn command(&self, arguments: &[&str]) -> Output {
+        Command::new(binary()).args(arguments).env("PAGEFOLD_URL", self.url()).output().unwrap()
+    }
+
+    fn until_it_succeeds(&self, arguments: &[&str]) {
+        until(|| Some(self.command(arguments)).filter(|output| !output.status.success()));
+    }
+
+    fn uri(&self) -> String {
+        format!("file:shop?vfs=pagefold&url={}", self.url())
+    }
+}
+
+impl Drop for Machines {
+    fn drop(&mut self) {
+        (0..3).for_each(|machine| self.kill(machine));
+        if std::thread::panicking() {
+            eprintln!("{}", fs::read_to_string(self.path("log")).unwrap_or_default());
+        }
+    }
+}
+
+/// Waits until there is no complaint.
+fn until<T: std::fmt::Debug>(complaint: impl Fn() -> Option<T>) {
+    let deadline = Instant::now() + Duration::from_secs(300);
+    while let Some(complaint) = complaint() {
+        assert!(Instant::now() < deadline, "{complaint:#?}");
+        sleep(Duration::from_millis(500));
+    }
+}
+
+#[test]
+fn a_machine_is_replaced_and_all_lose_power_without_an_operator_or_a_lost_row() {
+    let mut machines = Machines::new();
+    (0..3).for_each(|machine| machines.start(machine));
+    machines.until_it_succeeds(&["status"]);
+    strangers_are_kept_out(&machines);
+    let db = connect(&machines.uri()).unwrap();
+    db.run("CREATE TABLE t(id INTEGER PRIMARY KEY, filler); INSERT INTO t VALUES (1, randomblob(500000))");
+    machines.until_it_succeeds(&["gc", "shop"]);
+
+    machines.kill(1);
+    until(|| db.execute("INSERT OR REPLACE INTO t VALUES (2, 'while b is down')", []).err());
+    let status = machines.command(&["status"]);
+    assert!(!status.status.success());
+    assert!(String::from_utf8_lossy(&status.stdout).contains("machine b gives no report"), "{status:?}");
+
+    until(|| fs::remove_dir_all(machines.path("b")).err());
+    machines.start(1);
+    machines.until_it_succeeds(&["status"]);
+
+    (0..3).for_each(|machine| machines.kill(machine));
+    (0..3).for_each(|machine| machines.start(machine));
+    machines.until_it_succeeds(&["status"]);
+
+    // The machine that came back empty must now be half of every majority.
+    machines.kill(0);
+    machines.until_it_succeeds(&["verify", "shop"]);
+    assert_eq!(connect(&machines.uri()).unwrap().number("SELECT sum(id) FROM t"), 3);
+    assert!(!fs::read_to_string(machines.path("log")).unwrap().contains("long enough"));
+}
+
+fn strangers_are_kept_out(machines: &Machines) {
+    let host = format!("{}.1", machines.network);
+    // Knows the authority, but has no certificate of its own.
+    let call_etcd = "import socket, ssl, sys
+context = ssl.create_default_context(cafile=sys.argv[1])
+link = context.wrap_socket(socket.create_connection((sys.argv[2], sys.argv[3])), server_hostname=sys.argv[2])
+link.recv(1)";
+    TcpStream::connect((host.as_str(), ETCD_PORT)).unwrap();
+    let mut python = Command::new("python3");
+    python
+        .args(["-c", call_etcd])
+        .arg(machines.path("a/keys/authority.pem"))
+        .args([&host, &ETCD_PORT.to_string()]);
+    let refusal = String::from_utf8(python.output().unwrap().stderr).unwrap();
+    assert!(refusal.contains("ALERT"), "{refusal}");
+
+    let ceph = |more: &[&str]| {
+        let mut ceph = Command::new("ceph");
+        ceph.arg("--conf").arg(machines.path("a/ceph.conf")).args(more).args(["osd", "ls"]);
+        ceph.output().unwrap().status.success()
+    };
+    assert!(ceph(&[]));
+    assert!(!ceph(&["--keyring", "/dev/null", "--auth-client-required", "none", "--connect-timeout", "5"]));
+}
