@@ -23,7 +23,7 @@ pub struct Options {
     /// For how long faults keep coming
     #[arg(long, default_value_t = 300)]
     pub seconds: u64,
-    /// How many client processes run, each with two clients, spread over four databases
+    /// How many client processes run, each with three clients, spread over four databases
     #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u16).range(8..))]
     pub clients: u16,
     /// Inject only the faults whose names contain one of these, such as `Server:Pause,Disk`

@@ -115,7 +115,7 @@ fn an_empty_record_is_not_accepted() {
 fn a_lost_repeated_or_unreadable_commit_is_not_durable() {
     assert_caught("durable", |t| read(&mut t[SURVEY], 2, &[10], &[10]));
     assert_caught("durable", |t| read(&mut t[SURVEY], 4, &[10, 20, 20], &[10, 20, 20]));
-    assert_caught("durable", |t| t[SURVEY].answer.outcome = Outcome::Failed);
+    assert_caught("durable", |t| t[SURVEY].answer.reads.clear());
 }
 
 #[test]

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use crate::record::{Element, Key, Micros, Mode, Op, Outcome, Record, Stamp, Transaction};
+use crate::record::{Element, Key, Micros, Mode, Op, Record, Stamp, Transaction};
 
 /// One list as one transaction read it, without that transaction's own appends.
 pub struct Sighting<'a> {
@@ -64,8 +64,11 @@ impl<'a> History<'a> {
     pub fn new(record: &'a Record, database: &'a str) -> Self {
         let transactions: Vec<_> =
             record.transactions.iter().filter(|t| t.request.database == database).collect();
-        let is_survey =
-            |t: &&&Transaction| t.request.mode == Mode::Survey && t.answer.outcome == Outcome::Committed;
+        // A survey that read every list is of use even if it then found the database damaged.
+        let is_survey = |t: &&&Transaction| {
+            let reads = t.request.ops.iter().filter(|op| matches!(op, Op::Read(..)));
+            t.request.mode == Mode::Survey && t.answer.reads.len() == reads.count()
+        };
         let lists = transactions.iter().rfind(is_survey).map(|&survey| {
             let lists = survey.answer.reads.iter().flat_map(|(_, lists)| lists);
             lists.map(|(key, list)| (*key, list.as_slice())).collect()

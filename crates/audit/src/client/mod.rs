@@ -19,7 +19,11 @@ pub(crate) use workload::DATABASES;
 use workload::{Database, Plan, Workload};
 
 /// How many clients a worker process runs. They share the extension's cache, each at a version of its own.
-const THREADS: u32 = 2;
+///
+/// The first runs only short transactions on the present, so a gap in its writes is a stall and not a wait
+/// for old packs. The second runs every kind. The third only reads, so it keeps asking an owner on which
+/// the others' commits are stuck.
+const THREADS: u32 = 3;
 
 /// What a client process is for.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -89,15 +93,21 @@ fn create(database: &Database) -> Result<()> {
 fn work(orders: &Orders, client: u32, dismissed: impl Fn() -> bool) -> Result<()> {
     let mut session = Session::new(orders, client)?;
     let mut workload = Workload::new(&DATABASES[orders.database], client, orders.seed, orders.round_start);
+    let only_reads = client % THREADS == THREADS - 1;
     while !dismissed() {
-        let transaction = session.run(workload.next())?;
+        let plan = match client % THREADS {
+            0 => workload.next_short(),
+            1 => workload.next_of_any_kind(),
+            _ => workload.next_read(),
+        };
+        let transaction = session.run(plan)?;
         if let (Some(stamp), Some((key, _))) = (transaction.made(), transaction.appends().next()) {
             workload.remember(stamp, key);
             // Tells the pool that this database takes writes.
             println!("{}", transaction.request.start);
         }
-        // During an outage, instant refusals would otherwise swamp the record.
-        if transaction.answer.outcome == Outcome::Failed {
+        // Reads, or the instant refusals of an outage, would otherwise swamp the record.
+        if only_reads || transaction.answer.outcome == Outcome::Failed {
             thread::sleep(Duration::from_millis(2));
         }
     }

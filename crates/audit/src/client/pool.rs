@@ -1,6 +1,6 @@
 //! Starts client processes, replaces those that are killed, and notices those that crash or hang.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, Stdio};
@@ -81,7 +81,7 @@ impl Pool {
     pub fn run_on_each(&mut self, task: Task) -> Result<()> {
         let clients: Result<Vec<_>> =
             (0..DATABASES.len()).map(|database| self.spawn(task, database)).collect();
-        clients?.iter_mut().try_for_each(Client::finish)
+        finish_all(clients?)
     }
 
     pub fn start_workers(&mut self, count: usize) -> Result<()> {
@@ -110,7 +110,7 @@ impl Pool {
     pub fn dismiss_workers(&mut self) -> Result<()> {
         let mut workers = std::mem::take(&mut self.workers);
         workers.iter_mut().for_each(|worker| drop(worker.process.stdin.take()));
-        workers.iter_mut().try_for_each(Client::finish)
+        finish_all(workers)
     }
 
     pub fn nodes(&self) -> Vec<Node> {
@@ -131,6 +131,12 @@ impl Pool {
     }
 }
 
+/// Lets every client finish, even after one has failed.
+fn finish_all(mut clients: Vec<Client>) -> Result<()> {
+    let results: Vec<_> = clients.iter_mut().map(Client::finish).collect();
+    results.into_iter().collect()
+}
+
 impl Client {
     fn name(&self) -> String {
         format!("{}-{}", DATABASES[self.orders.database].name, self.orders.process)
@@ -143,8 +149,7 @@ impl Client {
         }
         let status = self.process.wait()?;
         if !status.success() {
-            let log = fs::read_to_string(self.orders.log())?;
-            bail!("{name} ended with {status}: {}", log.lines().last().unwrap_or_default());
+            bail!("{name} ended with {status}; see {}", self.orders.log().display());
         }
         Ok(())
     }

@@ -94,21 +94,37 @@ impl Workload {
         self.past.push_back((stamp, key));
     }
 
-    pub fn next(&mut self) -> Plan {
+    pub fn next_of_any_kind(&mut self) -> Plan {
         match self.rng.u32(..10_000) {
-            0..2 => Plan::commit(Mode::Deferred, vec![self.read(), Op::CheckIntegrity]),
-            2 if self.database.window.is_some() => self.long_reader(),
-            10..25 if self.database.bulk => self.large(),
-            25..35 if self.database.bulk => self.maintenance(),
-            100..500 => self.snapshot(),
-            500..1500 => Plan::commit(Mode::Autocommit, vec![self.append()]),
-            1500..2200 => Plan::commit(Mode::Autocommit, vec![self.read()]),
-            2200..3500 => Plan::commit(Mode::Deferred, (0..self.rng.u8(2..6)).map(|_| self.read()).collect()),
+            0..4 => Plan::commit(Mode::Deferred, vec![self.read(), Op::CheckIntegrity]),
+            4..6 if self.database.window.is_some() => self.long_reader(),
+            10..40 if self.database.bulk => self.large(),
+            40..60 if self.database.bulk => self.maintenance(),
+            100..1000 => self.snapshot(),
+            _ => self.next_short(),
+        }
+    }
+
+    pub fn next_short(&mut self) -> Plan {
+        match self.rng.u8(..100) {
+            0..12 => Plan::commit(Mode::Autocommit, vec![self.append()]),
+            12..18 => Plan::commit(Mode::Autocommit, vec![self.read()]),
+            18..25 => Plan::commit(Mode::Deferred, (0..self.rng.u8(2..6)).map(|_| self.read()).collect()),
             _ => {
                 let ops = (0..self.rng.u8(1..6)).map(|_| self.step()).collect();
                 self.writer(ops)
             }
         }
+    }
+
+    pub fn next_read(&mut self) -> Plan {
+        let mode = if self.rng.u8(..20) == 0 { self.about_now() } else { Mode::Deferred };
+        Plan::commit(mode, vec![self.read(), self.read()])
+    }
+
+    /// A time this close to the present races with commits that are stamped but not yet saved.
+    fn about_now(&mut self) -> Mode {
+        Mode::AtTime(jiff::Timestamp::now().as_microsecond() + self.rng.i64(-3000..1000))
     }
 
     fn writer(&mut self, ops: Vec<Op>) -> Plan {
@@ -171,8 +187,7 @@ impl Workload {
             1 => Mode::AtTime(stamp.time),
             2 => Mode::AtTime(stamp.time - 1),
             3 => Mode::AtTime(stamp.time + self.rng.i64(..).rem_euclid(SECOND)),
-            // A time this close to the present races with commits that are stamped but not yet saved.
-            _ => Mode::AtTime(jiff::Timestamp::now().as_microsecond() + self.rng.i64(-3000..1000)),
+            _ => self.about_now(),
         };
         Plan::commit(mode, vec![Op::Read(key, key), self.read(), self.scan()])
     }

@@ -41,7 +41,11 @@ impl Injector {
         // Victims are chosen first, while the leader can still be asked who it is.
         let mut plan = Vec::new();
         for &fault in &episode.faults {
-            plan.push((fault, self.choose(fault.1, &mut episode.rng)?));
+            let mut victims = self.choose(fault.1, &mut episode.rng)?;
+            if fault.0 == Action::SplitBrain {
+                victims.extend(self.choose(Target::Clients, &mut episode.rng)?);
+            }
+            plan.push((fault, victims));
         }
         let is_clock = |action| matches!(action, Action::ClockForward | Action::ClockBack);
         *mark = Mark {
@@ -120,6 +124,7 @@ impl Injector {
             Action::OldDisk => victims.iter().try_for_each(|node| self.copy_disk(node))?,
             Action::FullDisk => limit_files(victims, Some(0)),
             Action::Cut(direction) => self.isolation()?.partition(victims, None, direction)?,
+            Action::SplitBrain => self.isolation()?.partition(victims, None, Direction::Both)?,
             Action::CutFromEtcd | Action::LoseAnswers => {
                 let (role, direction) = if action == Action::CutFromEtcd {
                     ("etcd", Direction::Both)
@@ -167,7 +172,7 @@ impl Injector {
             Action::KeepDown => self.cluster.supervisor().signal(Signal::CONT),
             Action::OldDisk => victims.iter().try_for_each(|node| self.swap_disk(node))?,
             Action::FullDisk => limit_files(victims, None),
-            Action::Cut(_) | Action::CutFromEtcd => self.isolation()?.heal()?,
+            Action::Cut(_) | Action::CutFromEtcd | Action::SplitBrain => self.isolation()?.heal()?,
             Action::LoseAnswers => {
                 // Without the reset, the kernel would still deliver the dead server's answers.
                 signal(victims, Signal::STOP);

@@ -28,6 +28,8 @@ pub(crate) enum Action {
     Cut(Direction),
     /// Cut off from etcd alone, so that clients still reach an owner that is being replaced.
     CutFromEtcd,
+    /// Cut off from everyone but some clients, who can reach nobody else.
+    SplitBrain,
     /// Clients' requests arrive but no answer does, and then the victim is killed.
     LoseAnswers,
     /// Every connection is reset, again and again.
@@ -72,7 +74,7 @@ const REPLICA: [Action; 7] = [Kill, KeepDown, Restart, Pause, EmptyDisk, OldDisk
 const CATALOGUE: &[(Target, &[Action])] = &[
     (Server, &REPLICA),
     (Server, &CUTS),
-    (Server, &[CutFromEtcd, LoseAnswers, ClockForward, ClockBack]),
+    (Server, &[CutFromEtcd, SplitBrain, LoseAnswers, ClockForward, ClockBack]),
     (AllServers, &[Kill, EmptyDisk, LoseAnswers, ClockForward, ClockBack]),
     (EtcdLeader, &REPLICA),
     (EtcdLeader, &CUTS),
@@ -110,7 +112,7 @@ impl Fault {
     }
 
     fn partitions(self) -> bool {
-        matches!(self.0, Cut(_) | CutFromEtcd | LoseAnswers | OldMajority | EmptyMajority)
+        matches!(self.0, Cut(_) | CutFromEtcd | SplitBrain | LoseAnswers | OldMajority | EmptyMajority)
     }
 
     pub fn loses_disk(self) -> bool {
