@@ -78,6 +78,8 @@ fn stalls(record: &Record) -> Result<String> {
     let acknowledgements = |name: &str| {
         let writes = record.transactions.iter().filter(|t| t.request.database == name && t.made().is_some());
         let mut ends: Vec<Micros> = writes.filter_map(|transaction| transaction.answer.end).collect();
+        // If writes never resumed, the stall lasted until the round gave up.
+        ends.extend(record.marks.last().map(|mark| mark.recovered));
         ends.sort_unstable();
         ends
     };
