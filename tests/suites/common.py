@@ -4,6 +4,7 @@ import json
 import os
 import re
 import subprocess
+from fnmatch import fnmatchcase
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
@@ -46,7 +47,10 @@ def sqlite_source():
     return next(folder.glob("sqlite3-*/"))
 
 
-def differences(name):
-    """Reads a list of expected failures: one pattern a line, under comments that give the reasons."""
-    lines = (HERE / name).read_text().splitlines()
-    return [word for line in lines if not line.startswith("#") for word in line.split()]
+def are_explained(failures, differences, logs):
+    """Checks failures against a file of patterns, in which comments give the reasons."""
+    lines = (HERE / differences).read_text().splitlines()
+    patterns = [word for line in lines if not line.startswith("#") for word in line.split()]
+    unexplained = [name for name in failures if not any(fnmatchcase(name, pattern) for pattern in patterns)]
+    print(f"{len(unexplained)} failures are not in {differences}; the logs are in {logs}", *unexplained, sep="\n")
+    return not unexplained

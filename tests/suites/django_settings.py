@@ -1,6 +1,9 @@
+import os
+
+names = {alias: f"{os.environ['APPLICATION']}_{alias}" for alias in ("default", "other")}
 DATABASES = {
-    "default": {"ENGINE": "pagefold.django", "NAME": "django_default"},
-    "other": {"ENGINE": "pagefold.django", "NAME": "django_other"},
+    alias: {"ENGINE": os.environ["ENGINE"], "NAME": name, "TEST": {"NAME": f"test_{name}"}}
+    for alias, name in names.items()
 }
 SECRET_KEY = "for tests"
 PASSWORD_HASHERS = ["django.contrib.auth.hashers.MD5PasswordHasher"]

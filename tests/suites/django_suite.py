@@ -4,9 +4,10 @@ import os
 import re
 import subprocess
 import tarfile
-from fnmatch import fnmatchcase
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
 
-from common import BUILT, HERE, JOBS, REPOSITORY, WORK, commits, differences, output
+from common import BUILT, HERE, JOBS, REPOSITORY, WORK, are_explained, commits, output
 
 VERSION = "5.2.20"
 
@@ -20,7 +21,7 @@ def install():
     pip = python, "-m", "pip", "--quiet"
     if not source.exists():
         output("/usr/bin/python3", "-m", "venv", folder / "python")
-        output(*pip, "install", f"django=={VERSION}", "hatchling", "tblib")
+        output(*pip, "install", f"django=={VERSION}", "hatchling")
         output(*pip, "download", "--no-deps", "--no-binary", "django", "--dest", folder, f"django=={VERSION}")
         with tarfile.open(folder / f"django-{VERSION}.tar.gz") as archive:
             archive.extractall(folder)
@@ -29,20 +30,35 @@ def install():
     return python, source / "tests"
 
 
+def run_application(python, tests, application, engine):
+    """Returns the number of tests, the number skipped, and the names of those that failed."""
+    log = WORK / "django" / f"{application}.{engine}.log"
+    settings = {"PYTHONPATH": str(HERE), "PYTHONDONTWRITEBYTECODE": "1", "ENGINE": engine}
+    # --keepdb leaves the databases, whose versions prove that they were used.
+    options = "--settings", "django_settings", "--noinput", "--keepdb", "--parallel", "1"
+    with tempfile.TemporaryDirectory(dir=WORK) as folder, open(log, "w") as out:
+        environment = os.environ | settings | {"APPLICATION": application}
+        command = "timeout", "900", python, tests / "runtests.py", *options, application
+        subprocess.run(command, cwd=folder, env=environment, stdout=out, stderr=out)
+    text = log.read_text()
+    if not (summary := re.search(r"(?m)^Ran (\d+) test.*\n\n(?:.*skipped=(\d+))?", text)):
+        return 0, 0, {f"{application}.unfinished"}
+    return int(summary[1]), int(summary[2] or 0), set(re.findall(r"(?m)^(?:FAIL|ERROR): \w+ \(([\w.]+)\)", text))
+
+
 def run(*applications):
     python, tests = install()
     with_models = {path.parent.name for pattern in ("*/models.py", "*/models/") for path in tests.glob(pattern)}
     applications = applications or sorted((with_models | set(WITHOUT_MODELS)) - {"gis_tests", "postgres_tests"})
-    # --keepdb leaves the databases, whose versions prove that they were used.
-    options = "--settings", "django_settings", "--noinput", "--keepdb", "--parallel", str(JOBS)
-    with open(WORK / "django.log", "w") as log:
-        environment = os.environ | {"PYTHONPATH": str(HERE), "PYTHONDONTWRITEBYTECODE": "1"}
-        subprocess.run([python, "runtests.py", *options, *applications], cwd=tests, env=environment, stdout=log, stderr=log)
-    text = (WORK / "django.log").read_text()
-    summary = re.search(r"(?m)^(Ran \d+ tests.*)\n\n(.*)", text)
-    failures = sorted(set(re.findall(r"(?m)^(?:FAIL|ERROR): \w+ \(([\w.]+)\)", text))) if summary else ["unfinished"]
-    expected = differences("django_differences.txt")
-    unexplained = [name for name in failures if not any(fnmatchcase(name, pattern) for pattern in expected)]
-    print(f"{len(applications)} applications, {commits('test_django')} commits", *(summary.groups() if summary else ()), sep="\n")
-    print(f"{len(unexplained)} failures unexplained; the log is {WORK / 'django.log'}", *unexplained, sep="\n")
-    return not unexplained
+
+    def compare(application):
+        ran, skipped, failed = run_application(python, tests, application, "pagefold.django")
+        on_a_file = failed and run_application(python, tests, application, "django.db.backends.sqlite3")[2]
+        return ran, skipped, sorted(failed & on_a_file), sorted(failed - on_a_file)
+
+    with ThreadPoolExecutor(JOBS) as pool:
+        ran, skipped, also_on_a_file, differ = zip(*pool.map(compare, applications))
+    also_on_a_file, differ = sum(also_on_a_file, []), sum(differ, [])
+    print(f"{len(applications)} applications, {sum(ran)} tests, {sum(skipped)} skipped, {commits('test_')} commits")
+    print(f"{len(also_on_a_file)} fail on a local file too, and {len(differ)} only here")
+    return are_explained(differ, "django_differences.txt", logs=WORK / "django")

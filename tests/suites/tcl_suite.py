@@ -7,9 +7,8 @@ import tempfile
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from fnmatch import fnmatchcase
 
-from common import HERE, JOBS, WORK, commits, differences, output, sqlite_source
+from common import HERE, JOBS, WORK, are_explained, commits, output, sqlite_source
 
 # Files that are about the file rather than the database, by their name and then by what they call.
 LEFT_OUT = {
@@ -58,14 +57,14 @@ def run_file(file):
     log = WORK / "tcl" / f"{file.stem}.log"
     with tempfile.TemporaryDirectory(dir=WORK) as folder, open(log, "w") as out:
         environment = os.environ | {"PAGEFOLD_FILES": f"*={prefix}*"}
-        subprocess.run(["timeout", "600", *command], cwd=folder, env=environment, stdout=out, stderr=out)
+        ended = subprocess.run(["timeout", "600", *command], cwd=folder, env=environment, stdout=out, stderr=out)
     text = log.read_text(errors="replace")
     failures = [name for line in re.findall(r"!Failures on these tests:(.*)", text) for name in line.split()]
     total = re.search(r"\d+ errors out of (\d+) tests", text)
     dropped = re.search(r"Dropped commits: (\d+)", text)
     return Result(
         tests=int(total[1]) if total else 0,
-        failures=[f"{file.stem}:{name}" for name in (failures if total else ["unfinished"])],
+        failures=[f"{file.stem}:{name}" for name in (failures if total or ended.returncode == 0 else ["unfinished"])],
         commits=commits(prefix) + (int(dropped[1]) if dropped else 0),
     )
 
@@ -87,8 +86,5 @@ def run(*names):
         tests, failed = sum(r.tests for r in group), sum(len(r.failures) for r in group)
         print(f"{len(group):5} files {label}: {tests} tests, {failed} failures, {sum(r.commits for r in group)} commits")
 
-    expected = differences("tcl_differences.txt")
     failures = [name for result in results for name in result.failures]
-    unexplained = [name for name in failures if not any(fnmatchcase(name, pattern) for pattern in expected)]
-    print(f"{len(unexplained):5} failures unexplained; the logs are in {WORK / 'tcl'}", *unexplained, sep="\n")
-    return not unexplained
+    return are_explained(failures, "tcl_differences.txt", logs=WORK / "tcl")

@@ -1,17 +1,20 @@
 # Runs one file of SQLite's TCL suite with every database in Pagefold: testfixture THIS FILE.test
 #
 # PAGEFOLD_FILES is "*=PREFIX*", which turns each file's name into a database's. The suite also deletes,
-# copies and measures its files, so Tcl's `file` command is taught to do that to databases.
+# copies, lists and measures its files, so Tcl's `file` and `glob` are taught to do that to databases.
 
 rename file real_file
 namespace eval pagefold {
   set prefix [string range $::env(PAGEFOLD_FILES) 2 end-1]
   set dropped_commits 0
+  set is_loaded 0
 
   # The suite wraps the `sqlite3` command in one of its own.
   proc connect {args} { [lindex [concat [info commands ::sqlite_orig] ::sqlite3] 0] {*}$args }
 
   proc load {} {
+    if {$::pagefold::is_loaded} return
+    set ::pagefold::is_loaded 1
     connect ::loader :memory: -vfs unix
     ::loader enable_load_extension 1
     ::loader eval {SELECT load_extension($::env(PAGEFOLD_EXTENSION))}
@@ -24,6 +27,7 @@ namespace eval pagefold {
 
   # The answer to a query, or nothing if there is no such database.
   proc ask {path sql} {
+    load
     if {[regexp {(-journal|-wal|-shm|\.tcl|\.test)$} $path]} return
     if {[catch {connect ::asker [name $path] -vfs pagefold -readonly 1}]} return
     try { ::asker eval $sql } finally { ::asker close }
@@ -60,8 +64,20 @@ proc file {action args} {
   uplevel 1 [list real_file $action {*}$args]
 }
 
+rename glob real_glob
+proc glob {args} {
+  set found [real_glob -nocomplain {*}$args]
+  foreach {- name} [regexp -all -inline "\"$pagefold::prefix\(.*?)\"" [pagefold::command list --json]] {
+    if {[string match [lindex $args end] $name]} { lappend found $name }
+  }
+  return $found
+}
+
 # Starting SQLite again makes the unix VFS the default, and the tests would pass without us.
-trace add execution sqlite3_initialize leave {apply {args { catch pagefold::load }}}
+trace add execution sqlite3_shutdown leave {apply {args { set ::pagefold::is_loaded 0 }}}
+foreach opener {sqlite3 sqlite3_open sqlite3_open16 sqlite3_open_v2} {
+  trace add execution $opener enter {apply {args { pagefold::load }}}
+}
 
 # The suite moves SQLite's lock page to 64 KB, which makes files that no ordinary SQLite can read.
 proc sqlite3_test_control_pending_byte {offset} { return 0x40000000 }

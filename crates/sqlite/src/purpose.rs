@@ -19,7 +19,9 @@ pub fn guess(host: &Host) -> Purpose {
     let text = statement.sql().unwrap_or_default();
     let unsure = || Purpose::Unsure { statement: sql::fingerprint(text) };
     if !statement.writes() {
-        return if host.autocommit() { Purpose::Read } else { unsure() };
+        // `PRAGMA integrity_check` needs a reader's exact view, even if writes usually follow it.
+        let is_pragma = || sql::tokens(text).next().is_some_and(|verb| sql::is_any(verb, &["pragma"]));
+        return if host.autocommit() || is_pragma() { Purpose::Read } else { unsure() };
     }
     match of_writer(text) {
         Some(purpose) => purpose,

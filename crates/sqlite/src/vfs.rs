@@ -13,6 +13,13 @@ use crate::files::{Files, Place};
 use crate::open::{self, Parameters};
 use crate::patience;
 
+/// Stands for `/` in a database's name while SQLite has it, so that the super-journal that is named
+/// after it needs no folder.
+const SLASH: &str = "\u{2215}";
+
+const NO_SUPER_JOURNAL: &str = "to commit to an attached database as well, SQLite needs a file in the \
+    working directory; make that writable, or commit to each database separately";
+
 /// Our subclass of `sqlite3_vfs`.
 #[repr(C)]
 struct Pagefold {
@@ -120,13 +127,17 @@ unsafe extern "C" fn open(
                 if open::stays_local(&name, &uri, files)? {
                     return open_locally();
                 }
-                let database = open::database(&name, &uri, flags)?;
+                let database = open::database(&name.replace(SLASH, "/"), &uri, flags)?;
                 if database.connection.is_read_only() {
                     flags = flags & !(ffi::OPEN_READWRITE | ffi::OPEN_CREATE) | ffi::OPEN_READONLY;
                 }
                 file::open_database(file, api, database);
             } else if is_local(name) {
-                return open_locally();
+                let code = open_locally()?;
+                if code != ffi::OK && !open::is_path(name.to_bytes()) {
+                    return Err(Failure::new(code, NO_SUPER_JOURNAL));
+                }
+                return Ok(code);
             } else if flags & ffi::OPEN_MAIN_JOURNAL != 0 {
                 file::open_journal(file, api);
             } else {
@@ -178,7 +189,8 @@ unsafe extern "C" fn full_pathname(
     // SAFETY: SQLite passes our VFS, a name and `room` writable bytes.
     unsafe {
         enter(vfs, |_, local, files| {
-            let answer = |name: &[u8]| {
+            let answer = |name: &str| {
+                let name = name.replace('/', SLASH);
                 if name.len() >= room as usize {
                     return Err(Failure::new(ffi::CANTOPEN, "that name is too long for a database"));
                 }
@@ -188,12 +200,12 @@ unsafe extern "C" fn full_pathname(
             };
             let given = CStr::from_ptr(path).to_bytes();
             if files.is_none() && !open::is_path(given) {
-                return answer(given);
+                return answer(&String::from_utf8_lossy(given));
             }
             let code = ((*local).full_pathname)(local, path, room, full);
             let files = files.filter(|_| code & 0xff == ffi::OK);
             match files.map(|files| files.place(&CStr::from_ptr(full).to_string_lossy())) {
-                Some(Place::Pagefold(name)) => answer(name.as_bytes()),
+                Some(Place::Pagefold(name)) => answer(&name),
                 _ => Ok(code),
             }
         })

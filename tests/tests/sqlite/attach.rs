@@ -55,8 +55,10 @@ fn writing_two_databases_is_refused_before_either_commits() {
 
 #[test]
 fn a_local_file_commits_and_rolls_back_with_a_pagefold_database() {
-    let (pagefold, _, other) = counter();
-    let (uri, path) = (pagefold.uri("db"), pagefold.path("local.db").display().to_string());
+    let pagefold = pagefold_tests::Pagefold::serve();
+    let other = pagefold.open("tenants/ann");
+    other.run("CREATE TABLE counter AS SELECT 0 AS n");
+    let (uri, path) = (pagefold.uri("tenants/ann"), pagefold.path("local.db").display().to_string());
     let local = connect(&path).unwrap();
     local.run("CREATE TABLE log(n)");
     for (round, (main, attached)) in (1..).zip([(&uri, &path), (&path, &uri)]) {

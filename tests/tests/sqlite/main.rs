@@ -3,6 +3,7 @@
 mod attach;
 mod backup;
 mod bad_input;
+mod company;
 mod conflicts;
 mod processes;
 mod rerun;

@@ -43,11 +43,21 @@ fn it_takes_effect_once_with_its_parameters() {
 #[test]
 fn it_gives_a_busy_error_in_the_end() {
     let (_pagefold, db, calls) = spoiled(u32::MAX);
-    let mut update = db.prepare("UPDATE counter SET n = spoil(n) + 1").unwrap();
-    for round in 1..=2 {
-        assert_eq!(code(update.execute([])), SQLITE_BUSY);
-        assert_eq!((count(&db), calls.load(Ordering::Relaxed)), (round * 170, round as u32 * 17));
-    }
+    assert_eq!(code(db.execute_batch("UPDATE counter SET n = spoil(n) + 1")), SQLITE_BUSY);
+    assert_eq!((count(&db), calls.load(Ordering::Relaxed)), (170, 17));
+}
+
+#[test]
+fn it_stops_when_the_busy_handler_does() {
+    let (_pagefold, db, calls) = spoiled(u32::MAX);
+    db.busy_handler(Some(|calls| calls == 0)).unwrap();
+    db.create_scalar_function("slowly", 1, FunctionFlags::SQLITE_UTF8, |call| {
+        std::thread::sleep(Duration::from_secs(1));
+        call.get::<i64>(0)
+    })
+    .unwrap();
+    assert_eq!(code(db.execute_batch("UPDATE counter SET n = slowly(spoil(n))")), SQLITE_BUSY);
+    assert_eq!((count(&db), calls.load(Ordering::Relaxed)), (10, 1));
 }
 
 #[test]
