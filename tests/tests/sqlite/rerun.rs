@@ -9,7 +9,7 @@ use rusqlite::Connection;
 use rusqlite::ffi::SQLITE_BUSY;
 use rusqlite::functions::FunctionFlags;
 
-use crate::{add, count, counter};
+use crate::{add, count};
 
 /// Defines `spoil(x)`, which returns `x`. Its first `times` calls make another connection add 10 to the
 /// counter, so a statement that has read the counter must conflict. Returns the number of calls.
@@ -28,7 +28,10 @@ fn spoil(db: &Connection, other: Connection, times: u32) -> Arc<AtomicU32> {
 }
 
 fn spoiled(times: u32) -> (Pagefold, Connection, Arc<AtomicU32>) {
-    let (pagefold, db, other) = counter();
+    // The statement is stalled while `spoil` runs, and the other connection should not wait for it.
+    let pagefold = Pagefold::serve_with(&["--turn-lease", "0"]);
+    let (db, other) = (pagefold.open("db"), pagefold.open("db"));
+    db.run("CREATE TABLE counter AS SELECT 0 AS n");
     let calls = spoil(&db, other, times);
     (pagefold, db, calls)
 }
@@ -49,7 +52,7 @@ fn it_gives_a_busy_error_in_the_end() {
 
 #[test]
 fn it_stops_when_the_busy_handler_does() {
-    let (_pagefold, db, calls) = spoiled(u32::MAX);
+    let (_pagefold, mut db, calls) = spoiled(u32::MAX);
     db.busy_handler(Some(|calls| calls == 0)).unwrap();
     db.create_scalar_function("slowly", 1, FunctionFlags::SQLITE_UTF8, |call| {
         std::thread::sleep(Duration::from_secs(1));

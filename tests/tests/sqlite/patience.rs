@@ -1,0 +1,50 @@
+//! A writer waits for its turn for as long as its busy handler says, and never without end.
+
+use std::sync::atomic::{AtomicI32, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use pagefold_tests::{Pagefold, Sql, code};
+use rusqlite::Connection;
+use rusqlite::ffi::SQLITE_BUSY;
+
+/// A connection in the middle of a schema change, whose turn does not lapse, and another.
+fn held_up() -> (Pagefold, Connection, Connection) {
+    let pagefold = Pagefold::serve_with(&["--turn-lease", "60s"]);
+    let (holder, waiter) = (pagefold.open("db"), pagefold.open("db"));
+    holder.run("CREATE TABLE t(a)");
+    holder.run("BEGIN; CREATE INDEX i ON t(a)");
+    (pagefold, holder, waiter)
+}
+
+#[test]
+fn it_waits_out_its_busy_timeout_or_two_seconds_without_one() {
+    let (_pagefold, _holder, db) = held_up();
+    for (timeout, at_least) in [(300, 300), (2500, 2500), (0, 2000)] {
+        db.busy_timeout(Duration::from_millis(timeout)).unwrap();
+        let asked = Instant::now();
+        assert_eq!(code(db.execute_batch("INSERT INTO t VALUES (1)")), SQLITE_BUSY);
+        assert!(asked.elapsed() >= Duration::from_millis(at_least));
+    }
+    assert_eq!(db.number("SELECT count(*) FROM t"), 0, "a reader does not wait");
+}
+
+#[test]
+fn a_handler_of_the_applications_own_ends_the_wait() {
+    static LAST_CALL: AtomicI32 = AtomicI32::new(-1);
+    let (_pagefold, _holder, mut db) = held_up();
+    db.busy_handler(Some(|call| LAST_CALL.swap(call, Ordering::Relaxed) < 4)).unwrap();
+    assert_eq!(code(db.execute_batch("BEGIN IMMEDIATE")), SQLITE_BUSY);
+    assert_eq!(LAST_CALL.load(Ordering::Relaxed), 5);
+}
+
+#[test]
+fn a_turn_that_comes_during_the_wait_is_taken() {
+    let (_pagefold, holder, db) = held_up();
+    db.busy_timeout(Duration::from_secs(600)).unwrap();
+    let waiting = thread::spawn(move || db.run("INSERT INTO t VALUES (1)"));
+    thread::sleep(Duration::from_millis(300));
+    holder.run("COMMIT");
+    waiting.join().unwrap();
+    assert_eq!(holder.number("SELECT count(*) FROM t INDEXED BY i"), 1);
+}
