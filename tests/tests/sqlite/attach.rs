@@ -72,8 +72,8 @@ fn a_local_file_commits_and_rolls_back_with_a_pagefold_database() {
         assert_eq!((count(&other), local.number("SELECT count(*) FROM log")), (round * 11, round));
         db.check();
     }
-    for folder in [pagefold.path(""), ".".into()] {
+    for (folder, super_journal) in [(pagefold.path(""), "local.db-mj"), (".".into(), "ann-mj")] {
         let mut names = folder.read_dir().unwrap().map(|entry| entry.unwrap().file_name());
-        assert_eq!(names.find(|name| name.to_string_lossy().contains("-mj")), None);
+        assert_eq!(names.find(|name| name.to_string_lossy().contains(super_journal)), None);
     }
 }

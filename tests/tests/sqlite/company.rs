@@ -9,7 +9,8 @@ use rusqlite::Connection;
 use rusqlite::backup::Backup;
 
 const SCHEMA: &str = "CREATE TABLE mine(id INTEGER PRIMARY KEY, body); CREATE INDEX by_body ON mine(body)";
-const CONTENT: &str = "SELECT coalesce(group_concat(id || ':' || length(body) || substr(body, -9)), '') FROM mine";
+const CONTENT: &str =
+    "SELECT coalesce(group_concat(id || ':' || length(body) || substr(body, -9)), '') FROM mine";
 
 /// Adds rows that are the same on every database, some of them on overflow pages.
 fn grow(rows: u32) -> String {
@@ -43,7 +44,10 @@ fn in_company(work: impl FnOnce(&Connection, &Connection)) {
             scope.spawn(move || {
                 let rounds = (0..100_000).take_while(|_| !stop.load(Ordering::Relaxed));
                 let commits = rounds.map(|_| retry(&other, || other.execute_batch(&churn))).count();
-                assert_eq!(other.number(&format!("SELECT coalesce(max(id), 0) FROM {table}")), commits as i64);
+                assert_eq!(
+                    other.number(&format!("SELECT coalesce(max(id), 0) FROM {table}")),
+                    commits as i64
+                );
             });
         }
         let _stop = Stop(&stop);
@@ -67,7 +71,9 @@ fn spills_savepoints_and_rollbacks_leave_a_sound_database() {
     in_company(|db, model| {
         let (few, many, shrink) = (grow(5), grow(120), "DELETE FROM mine WHERE id % 5 < 3");
         for (mode, secure) in [("delete", 0), ("memory", 1), ("persist", 1), ("truncate", 0)] {
-            db.run(&format!("PRAGMA journal_mode = {mode}; PRAGMA secure_delete = {secure}; PRAGMA cache_size = 8"));
+            db.run(&format!(
+                "PRAGMA journal_mode = {mode}; PRAGMA secure_delete = {secure}; PRAGMA cache_size = 8"
+            ));
             for begin in ["BEGIN", "BEGIN IMMEDIATE"] {
                 for body in [
                     format!("{many}; {shrink}; COMMIT"),
@@ -89,9 +95,17 @@ fn vacuum_and_schema_changes_leave_a_sound_database() {
         for size in [4096, 1024, 16384, 512, 4096] {
             both(db, model, &grow(150));
             both(db, model, "DELETE FROM mine WHERE id % 3 = 0");
-            both(db, model, "BEGIN IMMEDIATE; DROP INDEX by_body; CREATE TABLE copy AS SELECT * FROM mine; COMMIT");
+            both(
+                db,
+                model,
+                "BEGIN IMMEDIATE; DROP INDEX by_body; CREATE TABLE copy AS SELECT * FROM mine; COMMIT",
+            );
             both(db, model, "CREATE INDEX IF NOT EXISTS by_body ON mine(body)");
-            both(db, model, "BEGIN; DELETE FROM mine; INSERT INTO mine SELECT * FROM copy; DROP TABLE copy; COMMIT");
+            both(
+                db,
+                model,
+                "BEGIN; DELETE FROM mine; INSERT INTO mine SELECT * FROM copy; DROP TABLE copy; COMMIT",
+            );
             both(db, model, "ANALYZE");
             both(db, model, &format!("PRAGMA page_size = {size}; VACUUM"));
         }

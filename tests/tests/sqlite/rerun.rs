@@ -59,7 +59,7 @@ fn it_stops_when_the_busy_handler_does() {
         call.get::<i64>(0)
     })
     .unwrap();
-    assert_eq!(code(db.execute_batch("UPDATE counter SET n = slowly(spoil(n))")), SQLITE_BUSY);
+    assert_eq!(code(db.execute_batch("UPDATE counter SET n = slowly(spoil(n)) + 1")), SQLITE_BUSY);
     assert_eq!((count(&db), calls.load(Ordering::Relaxed)), (10, 1));
 }
 
