@@ -1,0 +1,170 @@
+//! Time travel, forks and collection, as stock SQLite and the command see them.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, thread};
+
+use pagefold_tests::{Pagefold, Sql, binary, code, connect};
+use rusqlite::{Connection, ffi};
+
+/// About 2 MB that does not compress.
+const FILL: &str = "CREATE TABLE IF NOT EXISTS t(id INTEGER PRIMARY KEY, body BLOB);
+    WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 2000)
+    REPLACE INTO t SELECT i, randomblob(1000) FROM n";
+const DIGEST: &str = "SELECT group_concat(hex(substr(body, 1, 4))) FROM t";
+
+fn open_at(pagefold: &Pagefold, name: &str, time: &str) -> rusqlite::Result<Connection> {
+    connect(&format!("{}&at={time}", pagefold.uri(name)))
+}
+
+fn time_of(db: &Connection) -> String {
+    db.text("PRAGMA pagefold_time")
+}
+
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    entries.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
+}
+
+fn pack_bytes(pagefold: &Pagefold) -> u64 {
+    files_in(&pagefold.data().join("packs")).iter().flat_map(fs::metadata).map(|file| file.len()).sum()
+}
+
+/// Lets all that has been committed leave a window of one second, and collects it.
+fn expire(pagefold: &Pagefold, name: &str) {
+    pagefold.command(&["retention", name, "1s"]);
+    thread::sleep(Duration::from_millis(1100));
+    pagefold.command(&["gc", name]);
+}
+
+#[test]
+fn a_time_opens_the_same_commit_to_the_microsecond_after_folding_and_a_crash() {
+    let mut pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    db.run("CREATE TABLE counter(n); INSERT INTO counter VALUES (0)");
+    let mut times = Vec::new();
+    for _ in 0..30 {
+        db.run("UPDATE counter SET n = n + 1");
+        times.push(time_of(&db).parse::<jiff::Timestamp>().unwrap());
+    }
+    let check = |pagefold: &Pagefold| {
+        for (before, time) in (0..).zip(&times) {
+            let counter = |time| {
+                open_at(pagefold, "shop", &format!("{time:.6}")).unwrap().number("SELECT n FROM counter")
+            };
+            assert_eq!((counter(*time - Duration::from_micros(1)), counter(*time)), (before, before + 1));
+        }
+    };
+    check(&pagefold);
+    pagefold.command(&["gc", "shop"]);
+    check(&pagefold);
+    pagefold.kill();
+    pagefold.start();
+    check(&pagefold);
+}
+
+#[test]
+fn expired_and_future_times_are_refused_with_the_range_that_can_be_opened() {
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    db.run(FILL);
+    let old = time_of(&db);
+    db.run(FILL);
+    expire(&pagefold, "shop");
+    for (time, why) in [(&*old, "has expired"), ("2999-01-01T00:00:00Z", "is in the future")] {
+        assert_eq!(code(open_at(&pagefold, "shop", time)) & 0xff, ffi::SQLITE_CANTOPEN);
+        let export =
+            pagefold.client(binary()).args(["export", "shop", "old.db", "--at", time]).output().unwrap();
+        let error = String::from_utf8_lossy(&export.stderr);
+        assert!(error.contains(why) && error.contains("times from"), "{error}");
+    }
+    pagefold.command(&["retention", "shop", "1h"]);
+    let now = format!("{:.6}", jiff::Timestamp::now());
+    assert_eq!(open_at(&pagefold, "shop", &now).unwrap().text(DIGEST), db.text(DIGEST));
+}
+
+#[test]
+fn two_snapshots_can_be_compared_in_sql() {
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    db.run(FILL);
+    let before = time_of(&db);
+    db.run("UPDATE t SET body = 'edited' WHERE id IN (7, 1500)");
+    let after = time_of(&db);
+    db.run("DELETE FROM t");
+
+    let uri = pagefold.uri("shop");
+    db.run(&format!("ATTACH '{uri}&at={before}' AS before; ATTACH '{uri}&at={after}' AS after"));
+    let edited = "SELECT group_concat(id) FROM (SELECT * FROM after.t EXCEPT SELECT * FROM before.t)";
+    assert_eq!(db.text(edited), "7,1500");
+}
+
+#[test]
+fn an_open_snapshot_outlives_the_window_and_its_space_is_freed_when_it_closes() {
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    db.run(FILL);
+    pagefold.command(&["gc", "shop"]);
+    let (fresh, digest) = (pack_bytes(&pagefold), db.text(DIGEST));
+    // Another address for the same server has another cache, so these pages must come from the server.
+    let uri = pagefold.uri("shop").replace("127.0.0.1", "localhost");
+    let snapshot = connect(&format!("{uri}&version={}", db.version())).unwrap();
+    for _ in 0..3 {
+        db.run(FILL);
+    }
+    expire(&pagefold, "shop");
+    assert_eq!(snapshot.text(DIGEST), digest);
+    snapshot.check();
+
+    drop(snapshot);
+    expire(&pagefold, "shop");
+    assert!(pack_bytes(&pagefold) * 10 <= fresh * 13);
+    pagefold.command(&["verify", "shop"]);
+    db.check();
+}
+
+#[test]
+fn a_fork_copies_nothing_goes_its_own_way_and_outlives_its_parent() {
+    let pagefold = Pagefold::serve();
+    let parent = pagefold.open("shop");
+    parent.run(FILL);
+    let (time, digest) = (time_of(&parent), parent.text(DIGEST));
+    parent.run("UPDATE t SET body = 'parent' WHERE id = 1");
+    pagefold.command(&["gc", "shop"]);
+    let stored = pack_bytes(&pagefold);
+    pagefold.command(&["fork", "shop", "trial", "--at", &time]);
+    assert_eq!(pack_bytes(&pagefold), stored);
+    assert!(!pagefold.client(binary()).args(["fork", "shop", "trial"]).output().unwrap().status.success());
+
+    parent.run(FILL);
+    expire(&pagefold, "shop");
+    pagefold.command(&["drop", "shop"]);
+    let fork = pagefold.open("trial");
+    assert_eq!(fork.text(DIGEST), digest);
+    fork.run("DELETE FROM t WHERE id > 1000");
+    fork.check();
+    pagefold.command(&["verify", "trial"]);
+    pagefold.command(&["drop", "trial"]);
+    assert_eq!(pack_bytes(&pagefold), 0);
+}
+
+#[test]
+fn a_damaged_pack_gives_an_error() {
+    let mut pagefold = Pagefold::serve();
+    pagefold.open("shop").run(FILL);
+    pagefold.command(&["gc", "shop"]);
+    pagefold.stop();
+    let pack = files_in(&pagefold.data().join("packs"))
+        .into_iter()
+        .max_by_key(|pack| pack.metadata().unwrap().len());
+    let (pack, mut bytes) = pack.map(|pack| (pack.clone(), fs::read(pack).unwrap())).unwrap();
+    bytes[1_000_000] ^= 1;
+    fs::write(pack, bytes).unwrap();
+    pagefold.start();
+
+    let db = connect(&pagefold.uri("shop").replace("127.0.0.1", "localhost")).unwrap();
+    assert!(db.query_row(DIGEST, [], |row| row.get::<_, String>(0)).is_err());
+    assert!(db.text("PRAGMA pagefold_error").contains("checksum"));
+    let verify = pagefold.client(binary()).args(["verify", "shop"]).output().unwrap();
+    assert!(!verify.status.success() && String::from_utf8_lossy(&verify.stderr).contains("damaged"));
+}
