@@ -12,7 +12,11 @@ static FOLDER: LazyLock<PathBuf> = LazyLock::new(|| build(&[]));
 fn build(targets: &[&str]) -> PathBuf {
     let program = env::current_exe().unwrap();
     let parent = program.parent().unwrap();
-    let folder = if parent.ends_with("deps") { parent.parent().unwrap() } else { parent };
+    let folder = if parent.ends_with("deps") || parent.ends_with("examples") {
+        parent.parent().unwrap()
+    } else {
+        parent
+    };
     let mut cargo = Command::new(env!("CARGO"));
     cargo.args(["build", "--quiet", "--workspace"]).args(targets).current_dir(repository());
     if folder.ends_with("release") {

@@ -94,6 +94,11 @@ impl Pagefold {
         }
     }
 
+    /// Its process's id.
+    pub fn pid(&self) -> u32 {
+        self.child.as_ref().expect("it is not running").id()
+    }
+
     /// Sends its process a signal.
     pub fn signal(&self, signal: Signal) {
         let _ = kill_process(Pid::from_child(self.child.as_ref().expect("it is not running")), signal);

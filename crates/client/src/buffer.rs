@@ -1,14 +1,15 @@
 //! A transaction's unsaved writes.
 
-use std::collections::BTreeMap;
-
 use pagefold_format::{Page, PageNo, PageSize, Shape};
+
+use crate::Error;
+use crate::blocks::Blocks;
 
 /// Blocks laid over a snapshot. A block is as large as the snapshot's pages, whatever the size of the pages
 /// being written: `VACUUM` and backups can change that.
 pub struct Buffer {
     pub block_size: PageSize,
-    pub blocks: BTreeMap<PageNo, Page>,
+    pub blocks: Blocks,
     /// The file's length.
     pub size: u64,
     /// How many of the snapshot's pages have not been truncated away.
@@ -18,7 +19,7 @@ pub struct Buffer {
 impl Buffer {
     pub fn over(shape: Shape) -> Self {
         let (block_size, inherited) = (shape.page_size, shape.page_count);
-        Self { block_size, blocks: BTreeMap::new(), size: shape.file_size(), inherited }
+        Self { block_size, blocks: Blocks::new(block_size), size: shape.file_size(), inherited }
     }
 
     /// The block that holds `offset`, and the place in it.
@@ -28,25 +29,27 @@ impl Buffer {
     }
 
     /// What has been written at the place of a page of any size, and zeros for the rest.
-    pub fn page(&self, number: PageNo, size: PageSize) -> Page {
-        if let Some(block) = self.blocks.get(&number).filter(|_| size == self.block_size) {
-            return block.clone();
+    pub fn page(&self, number: PageNo, size: PageSize) -> Result<Page, Error> {
+        if size == self.block_size
+            && let Some(block) = self.blocks.get(number)?
+        {
+            return Ok(block);
         }
         let (mut page, step) = (vec![0; size.bytes()], size.bytes().min(self.block_size.bytes()));
         let offsets = (u64::from(number.0 - 1) * size.bytes() as u64..).step_by(step);
         for (part, offset) in page.chunks_mut(step).zip(offsets) {
             if let Some((number, start)) = self.locate(offset)
-                && let Some(block) = self.blocks.get(&number)
+                && let Some(block) = self.blocks.get(number)?
             {
                 part.copy_from_slice(&block[start..][..step]);
             }
         }
-        page.into()
+        Ok(page.into())
     }
 
     pub fn truncate(&mut self, size: u64) {
         let count = u32::try_from(size.div_ceil(self.block_size.bytes() as u64)).unwrap_or(u32::MAX);
-        self.blocks.split_off(&PageNo(count.saturating_add(1)));
+        self.blocks.truncate(count);
         (self.size, self.inherited) = (size, self.inherited.min(count));
     }
 }

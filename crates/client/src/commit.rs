@@ -35,7 +35,9 @@ impl Connection {
             self.carry_on(plan, self.snapshot, true);
             return Ok(());
         }
-        let mut retries = self.process.network.deadline();
+        // The clock starts at the first failure, since a large commit can take any time.
+        let (network, mut retries) = (self.process.network.clone(), None);
+        let mut retry = |reason: &str| retries.get_or_insert_with(|| network.deadline()).retry(reason);
         loop {
             match self.attempt(&plan, &parcel, patience)? {
                 Outcome::Answered(Answer::Saved { snapshot, changes, altered }) => {
@@ -49,10 +51,10 @@ impl Connection {
                 Outcome::Answered(Answer::Lost(loss)) => return Err(self.lose(loss)),
                 Outcome::Answered(Answer::NotSaved(epoch)) => {
                     self.epoch = epoch;
-                    retries.retry("the commit was interrupted")?;
+                    retry("the commit was interrupted")?;
                 }
                 Outcome::Answered(_) => return Err(Error::Unknown(Error::unexpected_answer().to_string())),
-                Outcome::Again(reason) | Outcome::Lost(reason) => retries.retry(&reason)?,
+                Outcome::Again(reason) | Outcome::Lost(reason) => retry(&reason)?,
                 Outcome::Failed(error) => return Err(error),
             }
         }
@@ -88,7 +90,7 @@ impl Connection {
     fn encode(&mut self, plan: &Plan, pages: &PageSet) -> Result<Vec<(PageNo, Delta)>, Error> {
         let mut writes = Vec::new();
         for number in pages.iter().map(PageNo) {
-            let page = self.planned_page(plan, number);
+            let page = self.planned_page(plan, number)?;
             if plan.footprint.allocated.contains(number.0) {
                 writes.push((number, Delta::image(&page)));
             } else if let Some(base) = self.stored_page(number)? {
@@ -136,20 +138,24 @@ impl Connection {
     /// Sends pages ahead, and returns the number of batches, or else what interrupted them.
     fn stage(&mut self, plan: &Plan, pages: &PageSet) -> Result<u32, Box<Outcome>> {
         let (snapshot, page_size) = (self.snapshot.version, plan.header.page_size);
-        let (mut numbers, mut batches) = (pages.iter().map(PageNo).peekable(), 0);
-        while numbers.peek().is_some() {
-            let image = |page: PageNo| {
-                plan.written.contains(page.0).then(|| Delta::image(&self.planned_page(plan, page)))
+        let (mut numbers, mut batches, mut sent) = (pages.iter().map(PageNo), 0, None);
+        loop {
+            // Each batch is read while the owner works on the one before.
+            let content = |page: PageNo| {
+                Ok((page, plan.written.contains(page.0).then(|| self.planned_page(plan, page)).transpose()?))
             };
-            let pages =
-                numbers.by_ref().take(BATCH_BYTES / page_size.bytes()).map(|page| (page, image(page)));
-            let batch = Batch { number: batches, snapshot, page_size, pages: pages.collect() };
-            match self.remote.ask_once(&Request::Stage(batch), &mut self.process.network.deadline()) {
-                Outcome::Answered(Answer::Staged) => batches += 1,
-                outcome => return Err(outcome.into()),
+            let pages = numbers.by_ref().take(BATCH_BYTES / page_size.bytes()).map(content);
+            let pages: Vec<_> = pages.collect::<Result<_, _>>().map_err(Outcome::Failed)?;
+            let mut deadline = self.process.network.deadline();
+            match sent.take().map(|call| self.remote.answer(call, &mut deadline)) {
+                None | Some(Outcome::Answered(Answer::Staged)) if pages.is_empty() => return Ok(batches),
+                None | Some(Outcome::Answered(Answer::Staged)) => {}
+                Some(outcome) => return Err(outcome.into()),
             }
+            let request = Request::Stage(Batch { number: batches, snapshot, page_size, pages });
+            sent = Some(self.remote.send(&request, &mut deadline).map_err(Outcome::Failed)?);
+            batches += 1;
         }
-        Ok(batches)
     }
 
     /// Brings the cache up to the version just saved, so that the next transaction need not fetch it.
@@ -157,8 +163,9 @@ impl Connection {
         let (cache, database, version) = (&self.process.cache, self.remote.database(), changes.to);
         cache.advance(database, changes);
         for (number, _) in &parcel.inline {
-            if altered.is_some_and(|altered| !altered.contains(number.0)) {
-                let content = self.planned_page(plan, *number);
+            if altered.is_some_and(|altered| !altered.contains(number.0))
+                && let Ok(content) = self.planned_page(plan, *number)
+            {
                 cache.insert(database, *number, Fetched { written: version, until: version, content });
             }
         }
@@ -168,8 +175,7 @@ impl Connection {
     fn carry_on(&mut self, plan: Plan, saved: Snapshot, is_successor: bool) {
         self.turn.finish();
         self.streak.won();
-        let first_page = self.buffer.page(PageNo::FIRST, plan.header.page_size);
-        self.view.keep(&plan.header, first_page, plan.free_list);
+        self.view.keep(&plan.header, plan.first_page, plan.free_list);
         self.trail.keep(plan.footprint.reads | plan.written);
         let writes = std::mem::replace(&mut self.buffer, Buffer::over(self.view.shape()));
         if is_successor {

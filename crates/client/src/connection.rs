@@ -218,7 +218,10 @@ impl Connection {
                 self.read_file(&mut block, offset - start as u64, &mut || None)?;
             }
             block[start..][..part.len()].copy_from_slice(part);
-            self.buffer.blocks.insert(number, block.into());
+            self.buffer
+                .blocks
+                .insert(number, block.into())
+                .inspect_err(|error| self.failure = Some(error.clone()))?;
             (bytes, offset) = (rest, offset + part.len() as u64);
             self.buffer.size = self.buffer.size.max(offset);
         }

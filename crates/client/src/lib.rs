@@ -5,6 +5,7 @@
 //! gets its messages to whichever server owns the database.
 
 mod admin;
+mod blocks;
 mod buffer;
 mod cache;
 mod client;

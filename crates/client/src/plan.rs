@@ -10,6 +10,8 @@ use crate::{Connection, Error};
 /// What a commit does, in the page size that its header names.
 pub struct Plan {
     pub header: Header,
+    /// Page 1 as SQLite wrote it.
+    pub first_page: Page,
     pub footprint: Footprint,
     /// The pages whose content it sets.
     pub written: PageSet,
@@ -36,7 +38,7 @@ impl Connection {
 
         // The view's pages keep their meaning up to here.
         let inherited = if is_resized { 0 } else { shape.page_count };
-        let mut written: PageSet = self.buffer.blocks.keys().map(|number| number.0).collect();
+        let mut written = self.buffer.blocks.numbers().clone();
         written.insert_range(if is_resized { 1..=page_count } else { self.buffer.inherited + 1..=inherited });
         written.remove_range(page_count.saturating_add(1)..);
         written.remove(page_size.lock_page().0);
@@ -50,9 +52,10 @@ impl Connection {
         }
         let (mut allocated, mut freed, mut free_list) = (PageSet::new(), PageSet::new(), None);
         if let Some(was_free) = self.view.free_pages() {
-            let read_written =
-                |page: PageNo| written.contains(page.0).then(|| self.buffer.page(page, page_size));
-            let list = self.view.read_free_list(&header, &written, read_written);
+            let read_written = |page: PageNo| {
+                written.contains(page.0).then(|| self.buffer.page(page, page_size)).transpose()
+            };
+            let list = self.view.read_free_list(&header, &written, read_written)?;
             let list = free_list.insert(list.ok_or_else(|| damaged("the free list is malformed"))?);
             written -= &*list.pages;
             allocated = &written & &**was_free;
@@ -77,18 +80,18 @@ impl Connection {
             reshapes,
             opaque: header.reserved_bytes != 0,
         };
-        Ok(Plan { header, footprint, written, free_list })
+        let first_page = self.buffer.page(PageNo::FIRST, page_size)?;
+        Ok(Plan { header, first_page, footprint, written, free_list })
     }
 
     /// One of a plan's pages, as it is to be stored.
-    pub(crate) fn planned_page(&self, plan: &Plan, number: PageNo) -> Page {
-        let page = self.buffer.page(number, plan.header.page_size);
+    pub(crate) fn planned_page(&self, plan: &Plan, number: PageNo) -> Result<Page, Error> {
         if number != PageNo::FIRST {
-            return page;
+            return self.buffer.page(number, plan.header.page_size);
         }
-        let mut page = page.to_vec();
+        let mut page = plan.first_page.to_vec();
         header::unstamp(&mut page);
-        page.into()
+        Ok(page.into())
     }
 }
 

@@ -34,8 +34,8 @@ impl Connection {
     /// What the file holds at a page's place; `None` for zeros.
     fn block(&mut self, number: PageNo, patience: &mut dyn Patience) -> Result<Option<Page>, Error> {
         for buffer in [&self.buffer].into_iter().chain(self.stranded.as_ref().map(|(_, writes)| writes)) {
-            if let Some(block) = buffer.blocks.get(&number) {
-                return Ok(Some(block.clone()));
+            if let Some(block) = buffer.blocks.get(number)? {
+                return Ok(Some(block));
             }
         }
         if number.0 > self.buffer.inherited || number == self.buffer.block_size.lock_page() {

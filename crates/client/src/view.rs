@@ -11,6 +11,8 @@ use pagefold_format::free_list::{self, Trunk};
 use pagefold_format::header::{self, Header};
 use pagefold_format::{Page, PageNo, PageSet, Shape};
 
+use crate::Error;
+
 /// A snapshot dressed up as an ordinary file.
 pub struct View {
     /// What page 1 says.
@@ -98,16 +100,16 @@ impl View {
         &self,
         header: &Header,
         written: &PageSet,
-        read_written: impl Fn(PageNo) -> Option<Page>,
-    ) -> Option<FreeList> {
-        let at_start = &self.free.as_ref()?.at_start;
+        read_written: impl Fn(PageNo) -> Result<Option<Page>, Error>,
+    ) -> Result<Option<FreeList>, Error> {
+        let Some(FreePages { at_start, .. }) = &self.free else { return Ok(None) };
         // SQLite works at the head of the list. From here on, what was laid out for it is untouched.
         let touched = written.iter().chain(self.left_behind.keys().map(|page| page.0));
         let last_touched = touched.filter(|page| at_start.contains(*page)).max();
         let (mut pages, mut trunks) = (PageSet::new(), Vec::new());
         let mut next = header.first_trunk;
         while let Some(number) = next {
-            let page = read_written(number).or_else(|| self.left_behind.get(&number).cloned());
+            let page = read_written(number)?.or_else(|| self.left_behind.get(&number).cloned());
             let is_ours = page.is_none() && free_list::is_trunk(at_start, number, header.page_size);
             if is_ours && Some(number.0) > last_touched {
                 let mut rest = PageSet::clone(at_start);
@@ -116,18 +118,17 @@ impl View {
                 break;
             }
             trunks.extend(page.clone().map(|page| (number, page)));
-            let page =
-                page.or_else(|| is_ours.then(|| free_list::page(at_start, number, header.page_size)))?;
-            let trunk = Trunk::parse(&page)?;
+            let page = page.or_else(|| is_ours.then(|| free_list::page(at_start, number, header.page_size)));
+            let Some(trunk) = page.and_then(|page| Trunk::parse(&page)) else { return Ok(None) };
             if !trunk.leaves.iter().chain([&number]).all(|page| pages.insert(page.0)) {
-                return None;
+                return Ok(None);
             }
             next = trunk.next;
         }
         let is_sound = pages.len() == u64::from(header.free_count)
             && pages.max() <= Some(header.page_count)
             && pages.range_cardinality(..=PageNo::FIRST.0) == 0;
-        is_sound.then(|| FreeList { pages: Arc::new(pages), trunks })
+        Ok(is_sound.then(|| FreeList { pages: Arc::new(pages), trunks }))
     }
 
     /// SQLite has committed, and may go on with what it has cached.

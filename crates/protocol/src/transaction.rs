@@ -140,9 +140,9 @@ pub struct Batch {
     pub snapshot: Version,
     /// The page size after the commit.
     pub page_size: PageSize,
-    /// Images, or `None` for a page that is freed, in rising order over all batches.
+    /// Contents, or `None` for a page that is freed, in rising order over all batches.
     #[serde(deserialize_with = "crate::bounded::list")]
-    pub pages: Vec<(PageNo, Option<Delta>)>,
+    pub pages: Vec<(PageNo, Option<Page>)>,
 }
 
 /// A transaction's reads and writes.

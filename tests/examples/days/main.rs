@@ -34,7 +34,7 @@ type Record = Vec<(u64, u64)>;
 
 fn main() {
     let plot = std::env::args().nth(1).expect("name a file for the plot");
-    pagefold::register().unwrap();
+    pagefold_sqlite::register().unwrap();
     let (mut rig, mut rng) = (Rig::start(), Rng::with_seed(35));
     let words: Vec<String> =
         (0..2000).map(|_| (0..rng.usize(3..9)).map(|_| rng.lowercase()).collect()).collect();

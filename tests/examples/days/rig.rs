@@ -105,6 +105,9 @@ impl Rig {
         let config = Config {
             listen: ([127, 0, 0, 1], 0).into(),
             advertise: None,
+            security: Default::default(),
+            turn_lease: Duration::from_millis(50),
+            supervisor: None,
             commits: CommitStores::Given(vec![self.commits.clone()]),
             packs: self.packs.clone(),
             options: Options { clock: self.clock.clone(), pin_grace: Duration::ZERO, ..Options::default() },

@@ -108,6 +108,11 @@ impl Remote {
         self.send_any(&Request::Transaction(self.route.id, self.handle, request), deadline)
     }
 
+    /// Waits for a request that was sent, until the deadline.
+    pub fn answer(&mut self, call: Call, deadline: &mut Deadline) -> Outcome {
+        self.finish(Ok(call), deadline).of_transaction()
+    }
+
     /// Waits for at most about `slice`, unless the owner has to be replaced. `None` if the call goes on.
     pub fn wait(&mut self, call: &mut Call, slice: Duration) -> Option<Outcome> {
         self.wait_any(call, slice).map(Outcome::of_transaction)

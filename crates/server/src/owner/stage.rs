@@ -43,10 +43,6 @@ impl Owner {
                 Upload { staging, batches: 0, snapshot, page_size }
             }
         };
-        let pages = pages.into_iter().map(|(number, image)| {
-            image.map(|image| image.expand(page_size)).transpose().map(|page| (number, page))
-        });
-        let pages = pages.collect::<Result<_, _>>().map_err(|error| Refusal::Invalid(error.to_string()))?;
         upload.staging.push(pages).await.map_err(|error| self.failed(error))?;
         upload.batches += 1;
         self.serving()?.uploads.insert(caller, upload);

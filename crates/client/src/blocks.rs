@@ -1,0 +1,89 @@
+//! Written blocks, in memory while they are few and in a temporary file beyond that.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use pagefold_format::{Page, PageNo, PageSet, PageSize};
+
+use crate::Error;
+
+/// The most that one transaction keeps in memory.
+const IN_MEMORY_BYTES: usize = 16 << 20;
+
+/// Blocks of one size, by their place in the database's file.
+pub struct Blocks {
+    size: PageSize,
+    numbers: PageSet,
+    /// These override the file.
+    recent: BTreeMap<PageNo, Page>,
+    /// Has each block at its own offset, so it needs no index, and holes for the rest. It has no name, so a
+    /// crash leaves nothing behind.
+    spilled: Option<File>,
+}
+
+impl Blocks {
+    pub fn new(size: PageSize) -> Self {
+        Self { size, numbers: PageSet::new(), recent: BTreeMap::new(), spilled: None }
+    }
+
+    pub fn numbers(&self) -> &PageSet {
+        &self.numbers
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.numbers.is_empty()
+    }
+
+    pub fn get(&self, number: PageNo) -> Result<Option<Page>, Error> {
+        let block = self.recent.get(&number).cloned();
+        let Some(file) = self.spilled.as_ref().filter(|_| block.is_none() && self.numbers.contains(number.0))
+        else {
+            return Ok(block);
+        };
+        let mut block = vec![0; self.size.bytes()];
+        file.read_exact_at(&mut block, self.offset(number)).map_err(cannot_spill)?;
+        Ok(Some(block.into()))
+    }
+
+    /// After an error, the blocks are as they were.
+    pub fn insert(&mut self, number: PageNo, block: Page) -> Result<(), Error> {
+        if self.recent.len() * self.size.bytes() >= IN_MEMORY_BYTES && !self.recent.contains_key(&number) {
+            self.spill().map_err(cannot_spill)?;
+        }
+        self.numbers.insert(number.0);
+        self.recent.insert(number, block);
+        Ok(())
+    }
+
+    /// Keeps only the blocks up to this number.
+    pub fn truncate(&mut self, count: u32) {
+        let first_dropped = count.saturating_add(1);
+        self.numbers.remove_range(first_dropped..);
+        self.recent.split_off(&PageNo(first_dropped));
+    }
+
+    fn spill(&mut self) -> io::Result<()> {
+        if self.spilled.is_none() {
+            self.spilled = Some(tempfile::tempfile()?);
+        }
+        if let Some(file) = &self.spilled {
+            self.recent
+                .iter()
+                .try_for_each(|(number, block)| file.write_all_at(block, self.offset(*number)))?;
+        }
+        self.recent.clear();
+        Ok(())
+    }
+
+    fn offset(&self, number: PageNo) -> u64 {
+        u64::from(number.0 - 1) * self.size.bytes() as u64
+    }
+}
+
+fn cannot_spill(error: io::Error) -> Error {
+    Error::Unavailable(format!(
+        "cannot keep a large transaction's writes: {error}; set TMPDIR to a writable folder with room"
+    ))
+}
