@@ -8,6 +8,7 @@
 mod commit;
 mod embedded;
 pub mod etcd;
+mod folder;
 mod memory;
 mod objects;
 mod pack;

@@ -15,12 +15,15 @@ use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ObjectStore, ObjectStoreExt, RetryConfig};
 use url::Url;
 
+use crate::folder::Folder;
 use crate::pack::{PackEntry, PackError, PackStore};
 
 /// Packs in a folder, in an S3 bucket or in memory.
 #[derive(Debug)]
 pub struct Objects {
     store: Box<dyn ObjectStore>,
+    /// `object_store` hides the file of a put that a crash cut short, so a folder is listed and emptied here.
+    folder: Option<Folder>,
 }
 
 impl Objects {
@@ -42,12 +45,12 @@ impl Objects {
             .and_then(|()| std::fs::File::open(folder.join(".."))?.sync_all())
             .map_err(|e| unavailable(format!("cannot create {}: {e}", folder.display())))?;
         let store = LocalFileSystem::new_with_prefix(folder).map_err(unavailable)?;
-        Ok(Self { store: Box::new(store.with_fsync(true)) })
+        Ok(Self { store: Box::new(store.with_fsync(true)), folder: Some(Folder(folder.into())) })
     }
 
     /// Keeps packs for as long as the process lasts, for tests and simulations.
     pub fn memory() -> Self {
-        Self { store: Box::new(InMemory::new()) }
+        Self { store: Box::new(InMemory::new()), folder: None }
     }
 
     fn s3(url: &Url) -> Result<Self, PackError> {
@@ -62,7 +65,10 @@ impl Objects {
             builder = builder.with_config(key.parse().map_err(unavailable)?, value);
         }
         let prefix = Path::from_url_path(url.path()).map_err(unavailable)?;
-        Ok(Self { store: Box::new(PrefixStore::new(builder.build().map_err(unavailable)?, prefix)) })
+        Ok(Self {
+            store: Box::new(PrefixStore::new(builder.build().map_err(unavailable)?, prefix)),
+            folder: None,
+        })
     }
 }
 
@@ -90,6 +96,9 @@ impl PackStore for Objects {
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
+        if let Some(root) = &self.folder {
+            return root.list(folder).await.map_err(unavailable);
+        }
         let listing = self.store.list(Some(&Path::from(folder))).map_ok(|object| PackEntry {
             name: object.location.into(),
             size: object.size,
@@ -101,6 +110,9 @@ impl PackStore for Objects {
     }
 
     async fn delete(&self, name: &str) -> Result<(), PackError> {
+        if let Some(root) = &self.folder {
+            return root.delete(name).await.map_err(unavailable);
+        }
         match self.store.delete(&Path::from(name)).await {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
             Err(e) => Err(unavailable(e)),

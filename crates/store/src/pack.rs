@@ -45,6 +45,7 @@ pub trait PackStore: Send + Sync + 'static {
     async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, PackError>;
 
     /// Lists, sorted by name, the packs whose names begin with the whole parts in `folder`.
+    /// What a put has left unfinished may be listed too, under a longer name, so that it can be deleted.
     async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError>;
 
     /// Removes a pack, if it exists.
