@@ -10,7 +10,7 @@ use crate::reply::{Caller, PeerId};
 /// How many seconds a caller's pin lasts without being renewed.
 const LIFETIME: u8 = 30;
 /// How many seconds a new snapshot is kept unasked. A client asks within half of that.
-const GRACE: u8 = 8;
+pub const GRACE: u8 = 8;
 /// A client chooses its handles, so without a limit it could make a pin for each of billions.
 const MOST_HELD: usize = 100_000;
 
