@@ -149,6 +149,53 @@ fn a_fork_copies_nothing_goes_its_own_way_and_outlives_its_parent() {
 }
 
 #[test]
+fn a_restore_is_a_new_commit_equal_to_an_old_one_whatever_came_between() {
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    let state = |db: &Connection| {
+        let numbers =
+            ["page_count", "freelist_count", "page_size"].map(|name| db.number(&format!("PRAGMA {name}")));
+        (numbers, db.text(DIGEST), db.number("SELECT count(*) FROM sqlite_schema"))
+    };
+    let mut states = Vec::new();
+    for change in [
+        FILL,
+        "UPDATE t SET body = randomblob(1000) WHERE id = 5",
+        "DELETE FROM t WHERE id BETWEEN 100 AND 1500",
+        "CREATE INDEX by_body ON t(body)",
+        "VACUUM",
+        "PRAGMA page_size = 1024; VACUUM; DELETE FROM t WHERE id > 1700",
+        "PRAGMA page_size = 16384; VACUUM",
+    ] {
+        db.run(change);
+        states.push((db.version(), state(&db)));
+    }
+    // Every state after every other.
+    for (version, then) in states.iter().flat_map(|from| states.iter().flat_map(move |to| [from, to])) {
+        pagefold.command(&["restore", "shop", "--version", &version.to_string()]);
+        assert_eq!(state(&db), *then);
+        db.check();
+        pagefold.command(&["verify", "shop"]);
+    }
+    for (version, then) in &states {
+        assert_eq!(state(&connect(&format!("{}&version={version}", pagefold.uri("shop"))).unwrap()), *then);
+    }
+}
+
+#[test]
+fn a_connection_that_sleeps_through_a_restore_does_not_keep_the_abandoned_schema() {
+    let pagefold = Pagefold::serve();
+    let (db, sleeper) = (pagefold.open("shop"), pagefold.open("shop"));
+    db.run(FILL);
+    let time = time_of(&db);
+    sleeper.run("CREATE TABLE abandoned(a)");
+    pagefold.command(&["restore", "shop", "--at", &time]);
+    db.run("CREATE TABLE kept(a)");
+    assert!(sleeper.execute_batch("INSERT INTO abandoned VALUES (1)").is_err());
+    assert_eq!(db.number("SELECT count(*) FROM kept"), 0);
+}
+
+#[test]
 fn a_damaged_pack_gives_an_error() {
     let mut pagefold = Pagefold::serve();
     pagefold.open("shop").run(FILL);

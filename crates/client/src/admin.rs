@@ -17,7 +17,7 @@ const PROBES_AT_ONCE: usize = 64;
 
 /// The operations behind the `pagefold` command.
 pub struct Admin {
-    client: Client,
+    pub(crate) client: Client,
 }
 
 impl Admin {
@@ -78,14 +78,12 @@ impl Admin {
         self.manage(name, Manage::Fork { name: new.parse()?, at, nonce }).map(drop)
     }
 
-    /// Makes a new commit that equals an old one, and returns its version.
-    pub fn restore(&self, name: &str, at: At) -> Result<Version, Error> {
-        Ok(commit_in(self.manage(name, Manage::Restore(at))?)?.version)
-    }
-
     /// Reads a version back and holds it against the checksum recorded at its commit.
     pub fn verify(&self, name: &str, at: At) -> Result<LogEntry, Error> {
-        commit_in(self.manage(name, Manage::Verify(at))?)
+        match self.manage(name, Manage::Verify(at))? {
+            Answer::Admin(admin::Answer::Commit(entry)) => Ok(entry),
+            _ => Err(Error::unexpected_answer()),
+        }
     }
 
     /// Sets how long history is kept.
@@ -135,7 +133,7 @@ impl Admin {
         Ok(for_each(&servers, ask).concat())
     }
 
-    fn manage(&self, name: &str, request: Manage) -> Result<Answer, Error> {
+    pub(crate) fn manage(&self, name: &str, request: Manage) -> Result<Answer, Error> {
         let network = &self.client.process()?.network;
         Remote::open(network, &name.parse()?, false, |mut remote| {
             let (mut retries, mut lost) = (network.deadline(), false);
@@ -145,7 +143,7 @@ impl Admin {
                     (Outcome::Answered(answer), _) => return Ok(answer),
                     (Outcome::Failed(Error::NotFound(_)), Manage::Drop) if lost => return Ok(Answer::Done),
                     (Outcome::Failed(error), _) => return Err(error),
-                    (Outcome::Lost(reason), Manage::Restore(_)) => return Err(Error::Unknown(reason)),
+
                     (Outcome::Lost(reason), _) => {
                         lost = true;
                         retries.retry(&reason)?;
@@ -154,13 +152,6 @@ impl Admin {
                 }
             }
         })
-    }
-}
-
-fn commit_in(answer: Answer) -> Result<LogEntry, Error> {
-    match answer {
-        Answer::Admin(admin::Answer::Commit(entry)) => Ok(entry),
-        _ => Err(Error::unexpected_answer()),
     }
 }
 

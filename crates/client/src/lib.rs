@@ -16,6 +16,7 @@ mod habits;
 mod net;
 mod plan;
 mod read;
+mod restore;
 mod settings;
 mod trail;
 mod turn;

@@ -13,6 +13,7 @@ const CHANGE_COUNTER: usize = 24;
 const PAGE_COUNT: usize = 28;
 const FIRST_TRUNK: usize = 32;
 const FREE_COUNT: usize = 36;
+const SCHEMA_COOKIE: usize = 40;
 const LARGEST_ROOT: usize = 52;
 const COUNTER_COPY: usize = 92;
 const WRITER_VERSION: usize = 96;
@@ -80,4 +81,14 @@ pub fn stamp(page: &mut [u8], change_counter: u32, shape: &Shape) {
 /// Puts page 1 in its stored form, which changes only with the schema and its like.
 pub fn unstamp(page: &mut [u8]) {
     stamp(page, 0, &Shape::default());
+}
+
+/// Makes an old page 1 fit to follow the `present` one. If the schema goes back, its cookie must still go
+/// forward: a connection takes a cookie that it has seen before for the schema that it saw then.
+pub fn supersede_schema(old: &mut [u8], present: &[u8; LENGTH]) {
+    let (cookie, present) = (&mut old[SCHEMA_COOKIE..][..4], &present[SCHEMA_COOKIE..][..4]);
+    if cookie != present {
+        let next = u32::from_be_bytes([present[0], present[1], present[2], present[3]]).wrapping_add(1);
+        cookie.copy_from_slice(&next.to_be_bytes());
+    }
 }

@@ -84,7 +84,9 @@ impl History {
         commit: &Commit,
     ) -> Result<Checksum, Error> {
         let mut checksum = Checksum::default();
-        for batch in batches(pages, commit) {
+        let (mut pages, size) = (pages.map(PageNo).peekable(), BATCH_BYTES / commit.shape.page_size.bytes());
+        while pages.peek().is_some() {
+            let batch: Vec<_> = pages.by_ref().take(size).collect();
             for (page, built) in self.build(packs, &batch, commit.version).await? {
                 checksum.toggle(page, &built.stored.page);
             }
@@ -128,15 +130,4 @@ impl State {
     fn is_quiet_since(&self, version: Version) -> bool {
         self.tail.covers(version) && self.reshaped <= version
     }
-}
-
-/// Splits a pass over a commit's pages into parts that fit in memory.
-pub(crate) fn batches<I: Iterator<Item = u32>>(
-    mut pages: I,
-    commit: &Commit,
-) -> impl Iterator<Item = Vec<PageNo>> + use<I> {
-    let size = BATCH_BYTES / commit.shape.page_size.bytes();
-    std::iter::from_fn(move || {
-        Some(pages.by_ref().take(size).map(PageNo).collect::<Vec<_>>()).filter(|batch| !batch.is_empty())
-    })
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use pagefold_format::{Checksum, Page, PageNo, PageSet, PageSize, Version};
 
 use crate::layer::{Kind, Layer, LayerWriter, Root};
-use crate::read::batches;
+
 use crate::revision::Revision;
 use crate::{Archive, Commit, Error, History, Pin};
 
@@ -38,25 +38,6 @@ impl History {
             if page_size == base.shape.page_size { Checksum::default() } else { base.checksum };
         let writer = LayerWriter::new(self);
         Ok(Staging { history: self.clone(), base, _pin, page_size, writer, last: PageNo(0), checksum_change })
-    }
-
-    /// Stages what turns `base` back into the older commit `target`, whose shape and checksum it then has.
-    pub async fn stage_restore(self: &Arc<Self>, base: Version, target: &Commit) -> Result<Staged, Error> {
-        let _pin = self.pin(target.version)?;
-        let mut staging = self.stage(base, target.shape.page_size).await?;
-        let mut pages =
-            self.changed(target.version, base).await?.ok_or_else(|| self.no_such_version(target.version))?;
-
-        pages.remove_range(target.shape.page_count + 1..);
-        for batch in batches(pages.into_iter(), target) {
-            let mut built =
-                self.build(&self.archive.packs, &batch, target.version).await?.into_iter().peekable();
-            let content =
-                |page| (page, built.next_if(|(next, _)| *next == page).map(|(_, built)| built.stored.page));
-            let pages = batch.into_iter().map(content).collect();
-            staging.push(pages).await?;
-        }
-        staging.finish(target.shape.page_count).await
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagefold_format::{Checksum, DatabaseId, Epoch, Shape, Timestamp, Version};
+use pagefold_format::{Checksum, DatabaseId, Epoch, PageSet, Shape, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::transaction::TreeReport;
@@ -44,7 +44,7 @@ pub enum Cluster {
     Activity,
 }
 
-/// What only a database's owner can do. Each but `Restore` is safe to repeat.
+/// What only a database's owner can do. Each is safe to repeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Manage {
     /// Describes it.
@@ -67,8 +67,13 @@ pub enum Manage {
         /// A random number, by which a repeat knows its own work.
         nonce: u64,
     },
-    /// Makes a new commit that equals an old one.
-    Restore(At),
+    /// Lists at least the pages in which two versions differ, for a restore.
+    Differences {
+        /// The older.
+        from: Version,
+        /// The newer.
+        to: Version,
+    },
     /// Holds a version against its checksum.
     Verify(At),
     /// Sets how long history is kept.
@@ -103,8 +108,10 @@ pub enum Answer {
     Info(Info),
     /// For `Log`.
     Log(Vec<LogEntry>),
-    /// For `Restore` and `Verify`.
+    /// For `Verify`.
     Commit(LogEntry),
+    /// For `Differences`.
+    Pages(PageSet),
     /// For `Activity`.
     Activity(Vec<Activity>),
 }

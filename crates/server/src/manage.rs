@@ -90,7 +90,13 @@ impl Node {
                 self.fork(owner, &name, at, nonce).await?;
                 Answer::Done
             }
-            Manage::Restore(_) => return Err(Refusal::Invalid("this server cannot do that yet".into())),
+            Manage::Differences { from, to } => {
+                let pages = history.changed(from, to).await.map_err(refusal::of)?;
+                admin::Answer::Pages(
+                    pages.ok_or_else(|| Refusal::OutOfRange(format!("version {from} has expired")))?,
+                )
+                .into()
+            }
             Manage::Verify(at) => {
                 let commit = history.verify(locate(history, at).await?.version).await.map_err(refusal::of)?;
                 admin::Answer::Commit(describe(history, commit).await?).into()

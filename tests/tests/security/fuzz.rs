@@ -7,7 +7,9 @@ use std::time::Duration;
 use std::{env, fs, thread};
 
 use fastrand::Rng;
-use pagefold_format::{CommitId, DatabaseId, Delta, Epoch, PageNo, PageSet, PageSize, Timestamp, Version};
+use pagefold_format::{
+    CommitId, DatabaseId, Delta, Epoch, Page, PageNo, PageSet, PageSize, Timestamp, Version,
+};
 use pagefold_protocol::admin::{Cluster, Manage};
 use pagefold_protocol::transaction::{
     self, Batch, Claim, Commit, Footprint, Route, Snapshot, Standing, Want,
@@ -90,6 +92,11 @@ impl Forger {
     }
 
     /// An interior or leaf page whose cells point anywhere, or else noise.
+    fn staged_content(&mut self) -> Page {
+        let image = self.content();
+        image.expand(PageSize::default()).unwrap_or_else(|_| image.as_bytes().clone())
+    }
+
     fn content(&mut self) -> Delta {
         let mut page = vec![0; self.head.shape.page_size.bytes()];
         page[..14].copy_from_slice(&[
@@ -183,8 +190,12 @@ impl Forger {
             7 => FreePages(snapshot),
             8..16 => Claim(self.claim()),
             16 => {
-                let pages =
-                    self.pages(3).iter().take(8).map(|page| (PageNo(page), Some(self.content()))).collect();
+                let pages = self
+                    .pages(3)
+                    .iter()
+                    .take(8)
+                    .map(|page| (PageNo(page), Some(self.staged_content())))
+                    .collect();
                 Stage(Batch {
                     number: self.near(0) as u32,
                     snapshot,
@@ -218,7 +229,9 @@ impl Forger {
                 chosen: self.rng.bool(),
             }),
             25 => Request::Manage(database, Manage::Activity),
-            26 if self.rarely() => Request::Manage(database, Manage::Restore(self.at())),
+            26 if self.rarely() => {
+                Request::Manage(database, Manage::Differences { from: self.version(), to: self.version() })
+            }
             27 if self.rarely() => {
                 Request::Manage(database, Manage::Retain(Duration::from_secs(self.near(60))))
             }

@@ -46,8 +46,13 @@ fn changing(database: DatabaseId) -> Vec<Request> {
         Step::Renew,
     ];
     let fork = Manage::Fork { name: "ours/loot".parse().unwrap(), at: At::Latest, nonce: 1 };
-    let chores =
-        [fork, Manage::Restore(At::Latest), Manage::Retain(Duration::ZERO), Manage::Collect, Manage::Drop];
+    let chores = [
+        fork,
+        Manage::Differences { from: Version(0), to: Version(1) },
+        Manage::Retain(Duration::ZERO),
+        Manage::Collect,
+        Manage::Drop,
+    ];
     transact(database, steps)
         .into_iter()
         .chain(chores.map(|chore| Request::Manage(database, chore)))

@@ -35,6 +35,8 @@ struct Hold {
     snapshot: Version,
     /// Whether it has lasted through one round. Short transactions never cost a message.
     old: bool,
+    /// Whether the owner has been asked for a pin, on this snapshot or on an earlier one.
+    asked: bool,
 }
 
 impl Holds {
@@ -42,17 +44,19 @@ impl Holds {
         Self { network, state: Mutex::default() }
     }
 
-    pub fn set(&self, handle: Handle, route: &Arc<Route>, snapshot: Option<Version>) {
+    /// Says whether that ends a hold for which the owner has a pin.
+    pub fn set(&self, handle: Handle, route: &Arc<Route>, snapshot: Option<Version>) -> bool {
         let mut state = lock(&self.state);
         let Some(snapshot) = snapshot else {
-            state.open.remove(&handle);
-            return;
+            return state.open.remove(&handle).is_some_and(|hold| hold.asked);
         };
-        state.open.insert(handle, Hold { route: route.clone(), snapshot, old: false });
+        let asked = state.open.get(&handle).is_some_and(|hold| hold.asked);
+        state.open.insert(handle, Hold { route: route.clone(), snapshot, old: false, asked });
         if !state.running {
             let network = self.network.clone();
             state.running = thread::Builder::new().name("pagefold".into()).spawn(|| run(network)).is_ok();
         }
+        false
     }
 
     /// The holds to renew, or `None` if there are none at all and the thread should end.
@@ -62,7 +66,7 @@ impl Holds {
         let due =
             state.open.iter().filter(|(_, hold)| hold.old).map(|(handle, hold)| (*handle, hold.clone()));
         let due = due.collect();
-        state.open.values_mut().for_each(|hold| hold.old = true);
+        state.open.values_mut().for_each(|hold| (hold.asked, hold.old) = (hold.asked || hold.old, true));
         state.running.then_some(due)
     }
 }

@@ -133,8 +133,10 @@ impl Remote {
     }
 
     /// Keeps a snapshot pinned in the background, under any owner, until it is replaced or `None`.
-    pub fn hold(&self, snapshot: Option<Version>) {
-        self.network.holds.set(self.handle, &self.route, snapshot);
+    pub fn hold(&mut self, snapshot: Option<Version>) {
+        if self.network.holds.set(self.handle, &self.route, snapshot) {
+            self.tell(&transaction::Request::End { blamed: None });
+        }
     }
 
     /// Pins a snapshot at the owner once more, for a [`Remote::hold`].

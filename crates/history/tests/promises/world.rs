@@ -320,15 +320,6 @@ impl Database {
         Prepared { record: Record { commit, changes, staged: staging }, images, after }
     }
 
-    pub async fn restore(&mut self, version: Version) {
-        let (target, after) = self.versions[version.0 as usize].clone();
-        let staged = self.history.stage_restore(self.head().version, &target).await.unwrap();
-        assert_eq!(self.head().checksum.0 ^ staged.checksum_change().0, target.checksum.0);
-        let commit = self.next_commit(target.shape, target.checksum);
-        let record = Record { commit, changes: Vec::new(), staged: Some(staged) };
-        self.log(Prepared { record, images: Vec::new(), after }).await;
-    }
-
     fn next_commit(&mut self, shape: Shape, checksum: Checksum) -> Commit {
         let version = self.head().version.next();
         Commit {

@@ -59,6 +59,8 @@ impl Owner {
         let Some(upload) = self.take_upload(caller, *batches, footprint.snapshot, footprint.page_size) else {
             return Ok(None);
         };
+        // The staging has a pin of its own, and a short transaction would never say that it has ended.
+        self.state.lock().pins.release(&caller);
         upload.staging.finish(footprint.page_count).await.map(Some).map_err(|error| self.failed(error))
     }
 

@@ -1,0 +1,73 @@
+//! Putting a database back as it was. This is an ordinary large transaction, which copies from a snapshot
+//! the pages that have changed since.
+
+use std::time::{Duration, Instant};
+
+use pagefold_format::{PageNo, PageSet, Version, free_list, header};
+use pagefold_protocol::Answer;
+use pagefold_protocol::admin::{self, Manage};
+
+use crate::{Admin, At, Connection, Error, Purpose, Target};
+
+/// How long a restore waits for other writers.
+const LONGEST_WAIT: Duration = Duration::from_secs(60);
+
+impl Admin {
+    /// Makes a new commit that equals an old one, and returns its version. Other writers wait meanwhile.
+    pub fn restore(&self, name: &str, at: At) -> Result<Version, Error> {
+        let open = |at| {
+            Connection::open_with(
+                self.client.clone(),
+                Target { name: name.into(), at, create: false, read_only: false },
+            )
+        };
+        let (mut past, mut live) = (open(at)?, open(At::Latest)?);
+        past.begin(Purpose::Read, &mut || None)?;
+        if past.size() == 0 {
+            return Err(Error::Invalid(format!("{name} was empty then; drop it instead")));
+        }
+        // Most of the search is done before others have to wait.
+        let mut pages = self.differences(name, past.version(), live.version())?;
+        let (searched, deadline) = (live.version(), Instant::now() + LONGEST_WAIT);
+        let mut patience = || deadline.checked_duration_since(Instant::now());
+        live.begin(Purpose::Bulk, &mut patience)?;
+        pages |= self.differences(name, searched, live.version())?;
+        live.overwrite(&mut past, pages)?;
+        live.commit(&mut patience)?;
+        Ok(live.version())
+    }
+
+    fn differences(&self, name: &str, from: Version, to: Version) -> Result<PageSet, Error> {
+        match self.manage(name, Manage::Differences { from, to })? {
+            Answer::Admin(admin::Answer::Pages(pages)) => Ok(pages),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+}
+
+impl Connection {
+    /// Makes this file the same as `past`, from which it differs only in `pages` and in what is not stored.
+    fn overwrite(&mut self, past: &mut Self, mut pages: PageSet) -> Result<(), Error> {
+        self.inspect()?;
+        let mut present = [0; header::LENGTH];
+        self.read(&mut present, 0, &mut || None)?;
+
+        let shape = past.snapshot.shape;
+        past.load_free_pages()?;
+        let free = past.view.free_pages().cloned().unwrap_or_default();
+        pages -= &*free;
+        pages.extend(free.iter().filter(|page| free_list::is_trunk(&free, PageNo(*page), shape.page_size)));
+        pages.insert(PageNo::FIRST.0);
+
+        let mut content = vec![0; shape.page_size.bytes()];
+        for page in pages.range(..=shape.page_count) {
+            let offset = u64::from(page - 1) * content.len() as u64;
+            past.read(&mut content, offset, &mut || None)?;
+            if page == PageNo::FIRST.0 {
+                header::supersede_schema(&mut content, &present);
+            }
+            self.write(&content, offset)?;
+        }
+        self.truncate(shape.file_size())
+    }
+}
