@@ -1,7 +1,8 @@
 //! A server or a cluster, in processes of its own, for the length of one test.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
@@ -139,6 +140,16 @@ impl Pagefold {
         let mut command = Command::new(program);
         command.env("PAGEFOLD_URL", &self.url).current_dir(self.folder.path()).stdin(Stdio::null());
         command
+    }
+
+    /// The HTTP response at a path, from a server that was started with `--metrics=+1`.
+    pub fn monitor(&self, path: &str) -> String {
+        let port: u16 = self.url.rsplit(':').next().unwrap().parse().unwrap();
+        let (mut socket, mut response) =
+            (TcpStream::connect(("127.0.0.1", port + 1)).unwrap(), String::new());
+        write!(socket, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+        socket.read_to_string(&mut response).unwrap();
+        response
     }
 
     /// Runs the `pagefold` command, which must succeed, and returns what it printed.

@@ -1,8 +1,5 @@
 //! What an operator can see: `hot`, `top`, metrics and health.
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
-
 use pagefold_tests::*;
 use serde_json::Value;
 
@@ -18,13 +15,6 @@ fn lose_a_conflict(pagefold: &Pagefold) {
     drop(loser);
     // This follows the loser's last word on the same socket, so that has arrived.
     winner.run("SELECT * FROM rooms");
-}
-
-fn get(address: &str, path: &str) -> String {
-    let (mut socket, mut response) = (TcpStream::connect(address).unwrap(), String::new());
-    write!(socket, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
-    socket.read_to_string(&mut response).unwrap();
-    response
 }
 
 #[test]
@@ -50,10 +40,8 @@ fn top_shows_each_open_database_with_its_owner() {
 #[test]
 fn metrics_count_commits_and_conflicts_and_a_working_server_is_ready() {
     let pagefold = Pagefold::serve_with(&["--metrics=+1"]);
-    let port: u16 = pagefold.url.rsplit(':').next().unwrap().parse().unwrap();
-    let address = format!("127.0.0.1:{}", port + 1);
     lose_a_conflict(&pagefold);
-    let metrics = get(&address, "/metrics");
+    let metrics = pagefold.monitor("/metrics");
     for line in [
         r#"pagefold_commits_total{database="shop"} 2.0"#,
         r#"pagefold_conflicts_total{database="shop"} 1.0"#,
@@ -62,6 +50,6 @@ fn metrics_count_commits_and_conflicts_and_a_working_server_is_ready() {
         assert!(metrics.lines().any(|found| found == line), "{line} is not in {metrics}");
     }
     for path in ["/healthz", "/readyz"] {
-        assert!(get(&address, path).starts_with("HTTP/1.0 200"));
+        assert!(pagefold.monitor(path).starts_with("HTTP/1.0 200"));
     }
 }

@@ -17,7 +17,7 @@ use pagefold_protocol::transaction::{Advice, Claim, Loss, Standing, TreeReport, 
 
 pub use self::scheduling::WriterId;
 use self::scheduling::{Ending, Scheduler};
-pub use self::validation::{Effects, Ledger, Past, Proposal, Rejection, Rewrite};
+pub use self::validation::{Effects, Ledger, Past, Proposal, Rejection, Repairs, Rewrite};
 
 /// How many changed pages the ledger remembers while there are writers, and how many in between.
 const BUSY_MEMORY: usize = 128 * 1024;

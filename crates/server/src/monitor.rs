@@ -10,10 +10,11 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use pagefold_protocol::admin::Activity;
+use pagefold_sequencer::Repairs;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
 use prometheus_client::metrics::MetricType;
-use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
@@ -24,6 +25,26 @@ use crate::node::Node;
 /// How long each write to the commit store took, in seconds.
 pub static LOG_WRITES: LazyLock<Histogram> =
     LazyLock::new(|| Histogram::new(exponential_buckets(0.00025, 2.0, 16)));
+
+/// The ways in which validation spares a commit a conflict, and how many pages each has applied to.
+static REPAIRS: LazyLock<[(&str, &str, Counter); 4]> = LazyLock::new(|| {
+    [
+        ("passed_pages", "Interior pages that had changed under a commit, in slots that it did not use"),
+        ("displaced_pages", "Passed pages whose index entries were found again in their children"),
+        ("merged_pages", "Passed pages that the commit had rewritten too"),
+        ("renumbered_pages", "New pages that were given another number"),
+    ]
+    .map(|(name, help)| (name, help, Counter::default()))
+});
+
+/// Adds one commit to [`REPAIRS`].
+pub fn count(Repairs { passed, displaced, merged, renumbered, .. }: &Repairs) {
+    for ((.., counter), pages) in REPAIRS.iter().zip([passed, displaced, merged, renumbered]) {
+        if *pages > 0 {
+            counter.inc_by(*pages);
+        }
+    }
+}
 
 type Figure = (&'static str, MetricType, &'static str, fn(&Activity) -> f64);
 
@@ -78,6 +99,9 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
         registry.register(name, help, ConstGauge::new(value as f64));
     }
     registry.register("log_write_seconds", "Durable writes to the commit store", LOG_WRITES.clone());
+    for (name, help, counter) in REPAIRS.iter() {
+        registry.register(*name, *help, counter.clone());
+    }
     registry.register_collector(Box::new(Databases(databases)));
     let mut body = String::new();
     text::encode(&mut body, &registry).expect("a String takes any text");

@@ -78,8 +78,23 @@ pub struct Effects {
     pub writes: Vec<Rewrite>,
     /// The pages that it frees.
     pub freed: PageSet,
-    /// The proposal's pages that were merged, renumbered or relinked.
+    /// What it took to fit it in.
+    pub repairs: Repairs,
+}
+
+/// How a proposal was reconciled with the commits that came after its snapshot.
+#[derive(Debug, Default)]
+pub struct Repairs {
+    /// Its pages that were merged, renumbered or relinked.
     pub altered: PageSet,
+    /// How many interior pages had changed under it.
+    pub passed: u64,
+    /// How many of those had lost index entries to their children.
+    pub displaced: u64,
+    /// How many of those it had rewritten too.
+    pub merged: u64,
+    /// How many of its new pages moved.
+    pub renumbered: u64,
 }
 
 /// Why a proposal doesn't commit.
@@ -178,17 +193,17 @@ impl Ledger {
         if footprint.reshapes && !is_alone {
             return Err(Rejection::Stale(PageNo::FIRST));
         }
-        let mut altered = PageSet::new();
+        let mut repairs = Repairs::default();
         let page_count = if is_alone && footprint.exact {
             footprint.page_count
         } else {
-            self.place_new_pages(&mut proposal, &mut altered).map_err(Rejection::Stale)?
+            self.place_new_pages(&mut proposal, &mut repairs).map_err(Rejection::Stale)?
         };
         for page in stale {
-            self.reconcile(page, &mut proposal, &mut altered, past).ok_or(Rejection::Stale(page))?;
+            self.reconcile(page, &mut proposal, &mut repairs, past).ok_or(Rejection::Stale(page))?;
         }
         self.check_space(&proposal, page_count).map_err(Rejection::Malformed)?;
-        Ok(self.apply(proposal, page_count, altered))
+        Ok(self.apply(proposal, page_count, repairs))
     }
 
     /// Rules 1 to 4, for one page that was read and has changed since.
@@ -196,7 +211,7 @@ impl Ledger {
         &self,
         page: PageNo,
         proposal: &mut Proposal,
-        altered: &mut PageSet,
+        repairs: &mut Repairs,
         past: &impl Past,
     ) -> Option<()> {
         let footprint = &proposal.footprint;
@@ -213,13 +228,16 @@ impl Ledger {
         if base.tree == Tree::Index && !self.entries_survive(&theirs, highest, past)? {
             return None;
         }
+        repairs.passed += 1;
+        repairs.displaced += u64::from(base.tree == Tree::Index && theirs.lost_dividers().next().is_some());
         if let Some(write) = proposal.writes.iter_mut().find(|write| write.number == page) {
             write.before.as_ref()?;
             let edited = interior(page, &write.after, highest)?;
             let merged = Edit::between(&base, &edited)?.merge(&theirs)?.to_page(now.len())?;
             let delta = Delta::between(&now, &merged);
             *write = Rewrite { number: page, before: Some(now.clone()), after: merged, delta };
-            altered.insert(page.0);
+            repairs.altered.insert(page.0);
+            repairs.merged += 1;
         }
         Some(())
     }
@@ -241,7 +259,7 @@ impl Ledger {
     }
 
     /// Rule 5. Returns the file's new length, or a page that is taken and can't move.
-    fn place_new_pages(&self, proposal: &mut Proposal, altered: &mut PageSet) -> Result<u32, PageNo> {
+    fn place_new_pages(&self, proposal: &mut Proposal, repairs: &mut Repairs) -> Result<u32, PageNo> {
         let Proposal { footprint, writes, staged, .. } = proposal;
         let may_move = !footprint.allocated.is_empty() && !footprint.opaque && staged.is_empty();
         let links =
@@ -259,7 +277,9 @@ impl Ledger {
             .collect();
         if let Some(links) = links {
             let moves = movable.iter().map(PageNo).zip(places.iter().map(PageNo));
-            links.renumber(writes, &moves.filter(|(from, to)| from != to).collect(), altered);
+            let moves = moves.filter(|(from, to)| from != to).collect();
+            links.renumber(writes, &moves, &mut repairs.altered);
+            repairs.renumbered = moves.len() as u64;
         }
         footprint.allocated = fixed | places;
         Ok(self.space.page_count().max(footprint.allocated.max().unwrap_or(0)))
@@ -313,7 +333,7 @@ impl Ledger {
         rules.into_iter().try_for_each(|(holds, complaint)| if holds { Ok(()) } else { Err(complaint) })
     }
 
-    fn apply(&mut self, proposal: Proposal, page_count: u32, altered: PageSet) -> Effects {
+    fn apply(&mut self, proposal: Proposal, page_count: u32, repairs: Repairs) -> Effects {
         let Proposal { footprint, writes, staged, checksum_change } = proposal;
         let (version, highest) = (self.head().next(), self.highest(&footprint));
         let mut pages: Vec<PageNo> = staged.iter().chain(&footprint.freed).map(PageNo).collect();
@@ -342,7 +362,7 @@ impl Ledger {
         }
         self.recent.push(pages, patches);
         let (shape, checksum) = (self.space.shape(), self.checksum);
-        Effects { version, shape, checksum, writes, freed: footprint.freed, altered }
+        Effects { version, shape, checksum, writes, freed: footprint.freed, repairs }
     }
 
     /// A page as of the head, if it has content that is at hand.

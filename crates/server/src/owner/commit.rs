@@ -13,6 +13,7 @@ use pagefold_store::{MAX_WRITE_BYTES, Write};
 use super::turns::{Errand, now};
 use super::{Owner, State, behind, snapshot_of};
 use crate::log::Fate;
+use crate::monitor;
 use crate::reply::Reply;
 
 /// Rather than remember more barred ids than this, an owner stops. The next epoch bars them all.
@@ -52,7 +53,8 @@ impl Owner {
         staged: Option<Staged>,
         asker: (Reply, Option<Version>),
     ) {
-        let Effects { version, shape, checksum, writes, freed, altered } = effects;
+        let Effects { version, shape, checksum, writes, freed, repairs } = effects;
+        monitor::count(&repairs);
         let (mut changes, mut images) = (Vec::with_capacity(writes.len()), Vec::with_capacity(writes.len()));
         for Rewrite { number, before, after, delta } in writes {
             changes
@@ -67,7 +69,7 @@ impl Owner {
             self.log.submit(self.clone());
         }
         state.unsaved.records.push_back(Record { commit, changes, staged });
-        state.unsaved.receipts.push_back(Receipt { images, altered, askers: vec![asker] });
+        state.unsaved.receipts.push_back(Receipt { images, altered: repairs.altered, askers: vec![asker] });
     }
 
     /// The write for the log to make: all that has been ordered since the last, within reason.
