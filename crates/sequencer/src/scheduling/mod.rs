@@ -167,7 +167,9 @@ impl Scheduler {
 
     /// A writer asks for a seat in its class's window, before its first read.
     pub fn admit(&mut self, id: WriterId, class: PageNo, losses: u8, now: Instant) {
-        let needs_seat = self.writer(id, losses, now).seat.is_none() && !self.lease.is_zero();
+        // One who is alone can't wait for a seat: those who have them wait for it at the exit.
+        let is_exempt = self.is_sole(id) || self.lease.is_zero();
+        let needs_seat = self.writer(id, losses, now).seat.is_none() && !is_exempt;
         match self.window(class).filter(|_| needs_seat) {
             Some(window) => {
                 window.line.join(id, now, HEAD_START * 10 * losses.into());
