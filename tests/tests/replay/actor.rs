@@ -9,11 +9,13 @@ use rusqlite::{Connection, ErrorCode, Rows};
 
 use crate::pauses::Pauses;
 use crate::record::{Attempt, Counts, Place, Step};
-use crate::workload::{Mix, Workload, pick};
+use crate::workload::{MIXES, Mix, Workload, pick};
 
 /// What a round's actors share.
 pub struct Stage {
     pub workload: Workload,
+    /// Most transactions are of this mix.
+    pub favourite: Mix,
     pub pauses: Pauses,
     /// The highest version that anyone has been told of.
     pub acknowledged: AtomicU64,
@@ -55,7 +57,7 @@ impl<'a> Actor<'a> {
             let stage = stage.clone();
             move || stage.pauses.pause(number, one_in)
         };
-        let (between_opcodes, between_keys) = (pauser(8), pauser(60));
+        let (between_opcodes, between_keys) = (pauser(25), pauser(150));
         let on_progress = move || {
             between_opcodes();
             false
@@ -107,9 +109,8 @@ impl<'a> Actor<'a> {
         if rng.u32(..30) == 0 {
             return workload.round_trip(rng);
         }
-        let mix =
-            pick(rng, &[Mix::Reads, Mix::Probes, Mix::Probes, Mix::Anything, Mix::Anything, Mix::Anything]);
-        let count = pick(rng, &[1, 2, 2, 3, 4, 7]);
+        let mix = if rng.bool() { self.stage.favourite } else { pick(rng, &MIXES) };
+        let count = pick(rng, &[1, 1, 2, 2, 3, 6]);
         let mut statements: Vec<_> = (0..count).map(|_| workload.statement(mix, rng)).collect();
         if rng.u32(..8) == 0 {
             let start = rng.usize(..count);
@@ -157,7 +158,7 @@ impl<'a> Actor<'a> {
     }
 
     /// Runs a transaction, and perhaps opens a cursor just before its end.
-    pub fn transaction(&mut self, statements: Vec<String>, cursor: Option<&mut Rows<'_>>) {
+    fn transaction(&mut self, statements: Vec<String>, cursor: Option<&mut Rows<'_>>) {
         let floor = self.floor();
         let (begin, commit) = pick(
             &mut self.rng,
@@ -182,8 +183,10 @@ impl<'a> Actor<'a> {
         if let Some(cursor) = cursor.filter(|_| is_whole) {
             self.open(cursor);
         }
+        // The snapshot has stopped moving, so whatever commits now is left to validation.
+        (0..self.rng.u32(..12)).for_each(|_| self.stage.pauses.pause(self.number, 1));
         let before = self.mark();
-        let is_meant = is_whole && (self.attempts.is_empty() || self.rng.u32(..20) > 0);
+        let is_meant = is_whole && self.rng.u32(..20) > 0;
         if !is_meant || self.step(commit).is_busy() {
             self.db.run("ROLLBACK");
             assert_eq!(self.mark().commits, before.commits, "a refused commit was saved");

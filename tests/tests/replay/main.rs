@@ -23,16 +23,20 @@ use pagefold_tests::{Pagefold, output};
 use crate::pauses::Order;
 use crate::record::Counts;
 
+/// The server's counts of what validation let through.
+const REPAIRS: [&str; 4] = ["passed_pages", "displaced_pages", "merged_pages", "renumbered_pages"];
+
 #[test]
 fn seeded_interleavings_match_a_serial_run() {
     // No connection may wait for another, which is not running.
-    let counts = play(&Pagefold::serve_with(&["--turn-lease", "0"]), Order::Seeded, 0..24);
+    let counts = play("0", Order::Seeded, 0..24);
     counts.assert_some(&["commits", "conflicts", "snapshot moves", "attempts under a cursor"]);
+    counts.assert_some(&REPAIRS);
 }
 
 #[test]
 fn threads_that_take_turns_match_a_serial_run() {
-    play(&Pagefold::serve(), Order::Free, 100..108).assert_some(&["commits"]);
+    play("50ms", Order::Free, 100..108).assert_some(&["commits"]);
 }
 
 #[test]
@@ -43,11 +47,12 @@ fn threads_that_race_with_tiny_caches_match_a_serial_run() {
         let mut again = Command::new(env::current_exe().unwrap());
         return print!("{}", output(again.args([&name, "--nocapture"]).env("PAGEFOLD_CACHE", "12KB")));
     }
-    play(&Pagefold::serve_with(&["--turn-lease", "0"]), Order::Free, 200..208).assert_some(&["commits"]);
+    play("0", Order::Free, 200..208).assert_some(&["commits"]);
 }
 
 /// Plays a round for each seed, until one fails.
-fn play(pagefold: &Pagefold, order: Order, usual_seeds: Range<u64>) -> Counts {
+fn play(turn_lease: &str, order: Order, usual_seeds: Range<u64>) -> Counts {
+    let pagefold = &Pagefold::serve_with(&["--turn-lease", turn_lease, "--metrics=+1"]);
     let seeds = env::var("SEEDS").map_or(usual_seeds, |text| {
         let (first, end) = text.split_once("..").expect("write SEEDS as 0..500");
         first.parse().unwrap()..end.parse().unwrap()
@@ -71,7 +76,11 @@ fn play(pagefold: &Pagefold, order: Order, usual_seeds: Range<u64>) -> Counts {
             });
         }
     });
-    let total = total.into_inner().unwrap();
+    let (mut total, metrics) = (total.into_inner().unwrap(), pagefold.monitor("/metrics"));
+    for name in REPAIRS {
+        let count = metrics.lines().find_map(|line| line.strip_prefix(&format!("pagefold_{name}_total ")));
+        total.add(name, count.unwrap().parse().unwrap());
+    }
     println!("{}: {total}", thread::current().name().unwrap());
     total
 }

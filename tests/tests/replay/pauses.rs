@@ -49,7 +49,7 @@ impl Pauses {
             if rng.u32(..one_in) > 0 {
                 return;
             }
-            let longest = if rng.u32(..40) == 0 { 1000 } else { 10 };
+            let longest = if rng.u32(..300) == 0 { 600 } else { 10 };
             rng.u64(..longest)
         };
         match self.order {

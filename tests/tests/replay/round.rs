@@ -12,7 +12,7 @@ use crate::actor::{Actor, Stage};
 use crate::pauses::{Order, Pauses};
 use crate::record::{Attempt, Counts};
 use crate::serial::Serial;
-use crate::workload::{Workload, define_filler};
+use crate::workload::{MIXES, Workload, define_filler, pick};
 
 /// About how many attempts a round has.
 const ACTS: usize = 600;
@@ -23,7 +23,12 @@ pub fn play(pagefold: &Pagefold, order: Order, seed: u64) -> Counts {
     let (mut rng, name) = (Rng::with_seed(seed), format!("round-{seed}"));
     let actors = rng.usize(2..9);
     let (workload, pauses) = (Workload::new(&mut rng), Pauses::new(order, actors, rng.fork()));
-    let stage = Arc::new(Stage { workload, pauses, acknowledged: AtomicU64::new(0) });
+    let stage = Arc::new(Stage {
+        workload,
+        favourite: pick(&mut rng, &MIXES[1..]),
+        pauses,
+        acknowledged: AtomicU64::new(0),
+    });
     let uri = pagefold.uri(&name);
 
     let db = open(&uri);

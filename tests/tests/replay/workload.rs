@@ -30,12 +30,16 @@ pub enum Mix {
     Anything,
     /// Statements that can stop at an entry of an interior page, and ones that move or delete such entries.
     Probes,
+    /// Small changes that are likely to split or join a few leaves, and to leave the others alone.
+    Splits,
 }
+
+pub const MIXES: [Mix; 6] = [Mix::Reads, Mix::Anything, Mix::Anything, Mix::Probes, Mix::Splits, Mix::Splits];
 
 impl Workload {
     pub fn new(rng: &mut Rng) -> Self {
         let page_size = pick(rng, &[512, 512, 512, 1024, 4096]);
-        let tables = (0..rng.usize(2..6)).map(|number| Table::new(number, page_size, rng)).collect();
+        let tables = (0..rng.usize(1..5)).map(|number| Table::new(number, page_size, rng)).collect();
         Self { page_size, tables }
     }
 
@@ -68,6 +72,7 @@ impl Workload {
             (Mix::Anything, ..95) => table.edit_range(rng),
             (Mix::Anything, _) => table.copy_from(self.table(rng), rng),
             (Mix::Probes, _) => table.probe(rng),
+            (Mix::Splits, _) => table.fill_or_thin(rng),
         }
     }
 
@@ -125,7 +130,7 @@ impl Table {
         Self {
             name,
             definition,
-            ids: pick(rng, &[30, 100, 300, 300, 1000]),
+            ids: pick(rng, &[30, 100, 300, 1000, 1000, 2000]),
             key_length,
             blob_length,
             has_rowids,
@@ -219,6 +224,15 @@ impl Table {
             14 => format!("UPDATE {name} SET v = filler({}, length(v)) WHERE {this}", rng.u16(..)),
             15 => format!("UPDATE {name} SET n = n + 1 WHERE {this} RETURNING n"),
             _ => format!("DELETE FROM {name} WHERE {this}"),
+        }
+    }
+
+    fn fill_or_thin(&self, rng: &mut Rng) -> String {
+        let low = rng.u64(..self.ids);
+        let high = low + rng.u64(2..9);
+        match rng.bool() {
+            true => self.fill(low, high, 1, rng.u16(..)),
+            false => format!("DELETE FROM {} WHERE {}", self.name, self.range(low, high, rng)),
         }
     }
 
