@@ -142,8 +142,9 @@ fn apply(database: &Database, writes: &[Write]) -> Result<Vec<bool>, redb::Error
 impl CommitStore for Embedded {
     async fn get(&self, key: Bytes) -> Result<Option<Bytes>, StoreError> {
         self.run(move |database| {
-            let found = database.begin_read()?.open_table(ENTRIES)?.get(&*key)?;
-            Ok(found.map(|value| Bytes::copy_from_slice(value.value())))
+            // The table keeps the transaction open, and so keeps a writer from freeing the value's page.
+            let table = database.begin_read()?.open_table(ENTRIES)?;
+            Ok(table.get(&*key)?.map(|value| Bytes::copy_from_slice(value.value())))
         })
         .await
     }
