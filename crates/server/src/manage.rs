@@ -79,7 +79,8 @@ impl Node {
             Manage::Activity => admin::Answer::Activity(vec![owner.activity().await]).into(),
             Manage::Log { from, limit } => admin::Answer::Log(log(history, from, limit).await?).into(),
             Manage::Drop => {
-                if !self.release(owner, Title::Dropping).await? {
+                // A write that timed out may have marked the deed all the same.
+                if !self.release(owner, Title::Dropping).await.map_err(|_| Refusal::Abandoned)? {
                     return Err(Refusal::NotOwner);
                 }
                 self.finish_drop(listing).await.map_err(|_| Refusal::Abandoned)?;
