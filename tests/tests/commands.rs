@@ -117,8 +117,10 @@ fn import_refuses_what_is_not_a_sound_database_and_creates_nothing() {
     fs::write(pagefold.path("short"), &good[..good.len() / 2]).unwrap();
     fs::write(pagefold.path("torn"), &good[..good.len() - 1]).unwrap();
     fs::write(pagefold.path("holed"), [&good[..8192], &[7; 4096], &good[12288..]].concat()).unwrap();
+    fs::write(pagefold.path("odd"), [&good[..19], &[2], &good[20..]].concat()).unwrap();
 
     let cases = [
+        ("odd", "unknown format"),
         ("missing", "No such file"),
         (".", "not a file"),
         ("text", "not a SQLite database"),

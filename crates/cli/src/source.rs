@@ -36,6 +36,9 @@ impl Source {
         let header = Header::parse(&start)
             .context("it is not a SQLite database; if it is SQL text, load it into one with sqlite3 first")?;
 
+        // The versions of the format to write and to read: both 1 with a journal, and both 2 with a log.
+        ensure!(matches!(start[18..20], [1, 1] | [2, 2]), "{DAMAGED}: its header names an unknown format");
+
         let has_side_files = seen[1..].iter().flatten().any(|&(length, _)| length > 0);
         let scratch = (header.wal || header.auto_vacuum || has_side_files).then(TempDir::new).transpose()?;
         let path = scratch.as_ref().map_or_else(|| original.clone(), |folder| folder.path().join("copy"));
