@@ -20,6 +20,9 @@ use crate::time::Timeline;
 use crate::upkeep::Upkeep;
 use crate::{Archive, Change, Commit, Error, Pin, Pressure, Record, Staged, Stored};
 
+/// The memory that a page's place in the tail's index takes.
+const INDEX_WEIGHT: usize = 256;
+
 /// Taking more pages than this out of the cache one by one would keep readers waiting.
 const MOST_PAGES_TO_FORGET: u64 = 32_768;
 
@@ -192,7 +195,8 @@ impl State {
         for (page, change) in changes {
             let image = images.binary_search_by_key(&page, |(page, _)| *page).ok().map(|at| &images[at].1);
             let revision = self.revise(page, commit.version, change, image, cache);
-            weight += revision.weight();
+            // A commit can free millions of pages for a few bytes, so what indexes them has to count.
+            weight += if matches!(revision, Revision::Free) { INDEX_WEIGHT } else { revision.weight() };
             self.tail.open.pages.entry(page).or_default().push((commit.version, revision));
         }
         self.tail.open.weight += weight as u64;

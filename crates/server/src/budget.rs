@@ -16,7 +16,7 @@ const STRANGERS_BYTES: usize = SERVER_BYTES / 8;
 
 /// A limit on bytes, which may be part of a larger one.
 pub struct Budget {
-    limit: usize,
+    pub limit: usize,
     used: AtomicUsize,
     parent: Option<Arc<Budget>>,
 }

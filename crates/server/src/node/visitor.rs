@@ -101,6 +101,9 @@ impl Visitor {
             return Err(Refusal::Later("this process has too many requests under way".into()));
         }
         let bytes = length + seat.as_ref().map_or(0, |seat| expansion(&seat.owner, request));
+        if bytes > self.pass.budget.limit {
+            return Err(Refusal::Invalid("the transaction touches too many pages at once; split it".into()));
+        }
         if bytes >= SMALL_BYTES {
             let full = || Refusal::Later("the server has no room for more of this tenant's requests".into());
             reply.charge = Some(self.pass.budget.charge(bytes).ok_or_else(full)?);
@@ -121,6 +124,10 @@ impl Visitor {
 /// kilobytes for a set of billions of them.
 fn expansion(owner: &Owner, request: &Request) -> usize {
     const BYTES_TO_LIST_A_PAGE: usize = 16;
+    /// Until the next fold, the history has an entry for each page that enters the file unwritten.
+    const LISTINGS_IN_A_FREE_PAGE: u64 = 16;
+    /// A writer that has company sees a file that is padded by less than this, which never comes to exist.
+    const HEADROOM: u64 = 1 << 17;
     let Request::Transaction(_, _, request) = request else { return 0 };
     let (pages, page_size, listed) = match request {
         transaction::Request::Claim(claim) => (0, 0, claim.reads.len()),
@@ -129,7 +136,8 @@ fn expansion(owner: &Owner, request: &Request) -> usize {
             let Footprint { reads, allocated, freed, page_size, page_count, .. } = footprint;
             let shape = owner.history().head().shape;
             let growth = allocated.max().unwrap_or(0).max(*page_count).saturating_sub(shape.page_count);
-            let listed = reads.len() + freed.len() + allocated.len().max(growth.into());
+            let unwritten = u64::from(growth).saturating_sub(allocated.len() + HEADROOM);
+            let listed = reads.len() + allocated.len() + freed.len() + unwritten * LISTINGS_IN_A_FREE_PAGE;
             (writes.len(), page_size.bytes().max(shape.page_size.bytes()), listed)
         }
         _ => return 0,

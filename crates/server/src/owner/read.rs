@@ -129,6 +129,8 @@ impl Owner {
 }
 
 fn listed(seen: Option<Version>, to: Version, pages: Option<PageSet>) -> Changes {
+    // A longer list would not fit in a frame, and a cache would keep little after it anyway.
+    let pages = pages.filter(|pages| pages.len() <= 1 << 20);
     let from = seen.filter(|_| pages.is_some());
     Changes { from, to, pages: pages.iter().flatten().map(PageNo).collect(), patches: Vec::new() }
 }
