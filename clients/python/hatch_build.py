@@ -13,7 +13,9 @@ class Native(BuildHookInterface):
         built = os.environ.get("PAGEFOLD_BUILT")
         if not built:
             repository = Path(self.root).parents[1]
-            subprocess.run(["cargo", "build", "--release", "--target-dir", "target"], cwd=repository, check=True)
+            subprocess.run(
+                ["cargo", "build", "--release", "--target-dir", "target"], cwd=repository, check=True
+            )
             built = repository / "target/release"
         build_data["force_include"][f"{built}/libpagefold.so"] = "pagefold/libpagefold.so"
         build_data["shared_scripts"][f"{built}/pagefold"] = "pagefold"

@@ -52,5 +52,9 @@ def are_explained(failures, differences, logs):
     lines = (HERE / differences).read_text().splitlines()
     patterns = [word for line in lines if not line.startswith("#") for word in line.split()]
     unexplained = [name for name in failures if not any(fnmatchcase(name, pattern) for pattern in patterns)]
-    print(f"{len(unexplained)} failures are not in {differences}; the logs are in {logs}", *unexplained, sep="\n")
+    print(
+        f"{len(unexplained)} failures are not in {differences}; the logs are in {logs}",
+        *unexplained,
+        sep="\n",
+    )
     return not unexplained

@@ -43,13 +43,21 @@ def run_application(python, tests, application, engine):
     text = log.read_text()
     if not (summary := re.search(r"(?m)^Ran (\d+) test.*\n\n(?:.*skipped=(\d+))?", text)):
         return 0, 0, {f"{application}.unfinished"}
-    return int(summary[1]), int(summary[2] or 0), set(re.findall(r"(?m)^(?:FAIL|ERROR): \w+ \(([\w.]+)\)", text))
+    return (
+        int(summary[1]),
+        int(summary[2] or 0),
+        set(re.findall(r"(?m)^(?:FAIL|ERROR): \w+ \(([\w.]+)\)", text)),
+    )
 
 
 def run(*applications):
     python, tests = install()
-    with_models = {path.parent.name for pattern in ("*/models.py", "*/models/") for path in tests.glob(pattern)}
-    applications = applications or sorted((with_models | set(WITHOUT_MODELS)) - {"gis_tests", "postgres_tests"})
+    with_models = {
+        path.parent.name for pattern in ("*/models.py", "*/models/") for path in tests.glob(pattern)
+    }
+    applications = applications or sorted(
+        (with_models | set(WITHOUT_MODELS)) - {"gis_tests", "postgres_tests"}
+    )
 
     def compare(application):
         ran, skipped, failed = run_application(python, tests, application, "pagefold.django")
@@ -59,6 +67,8 @@ def run(*applications):
     with ThreadPoolExecutor(JOBS) as pool:
         ran, skipped, also_on_a_file, differ = zip(*pool.map(compare, applications))
     also_on_a_file, differ = sum(also_on_a_file, []), sum(differ, [])
-    print(f"{len(applications)} applications, {sum(ran)} tests, {sum(skipped)} skipped, {commits('test_')} commits")
+    print(
+        f"{len(applications)} applications, {sum(ran)} tests, {sum(skipped)} skipped, {commits('test_')} commits"
+    )
     print(f"{len(also_on_a_file)} fail on a local file too, and {len(differ)} only here")
     return are_explained(differ, "django_differences.txt", logs=WORK / "django")

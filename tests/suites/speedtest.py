@@ -21,6 +21,8 @@ def run():
         hashes = [re.search(r"Verification Hash: (.*)", text)[1] for text in (local, ours)]
         seconds = [re.search(r"TOTAL\.* *(.*)", text)[1] for text in (local, ours)]
         verdict = "same hash" if hashes[0] == hashes[1] else "DIFFERENT HASH"
-        print(f"{testset:8} {verdict} of {hashes[1].split()[0]} bytes, {commits(name)} commits, {seconds[1]} against {seconds[0]} on a local file")
+        print(
+            f"{testset:8} {verdict} of {hashes[1].split()[0]} bytes, {commits(name)} commits, {seconds[1]} against {seconds[0]} on a local file"
+        )
         passed &= hashes[0] == hashes[1]
     return passed and commits("speedtest/") > 0

@@ -48,7 +48,9 @@ class Result:
 def reason_to_leave_out(file):
     text = file.read_text(errors="replace")
     rules = LEFT_OUT.items()
-    return next((why for why, (name, call) in rules if re.search(name, file.stem) or re.search(call, text)), None)
+    return next(
+        (why for why, (name, call) in rules if re.search(name, file.stem) or re.search(call, text)), None
+    )
 
 
 def run_file(file):
@@ -57,14 +59,18 @@ def run_file(file):
     log = WORK / "tcl" / f"{file.stem}.log"
     with tempfile.TemporaryDirectory(dir=WORK) as folder, open(log, "w") as out:
         environment = os.environ | {"PAGEFOLD_FILES": f"*={prefix}*"}
-        ended = subprocess.run(["timeout", "600", *command], cwd=folder, env=environment, stdout=out, stderr=out)
+        ended = subprocess.run(
+            ["timeout", "600", *command], cwd=folder, env=environment, stdout=out, stderr=out
+        )
     text = log.read_text(errors="replace")
     failures = [name for line in re.findall(r"!Failures on these tests:(.*)", text) for name in line.split()]
     total = re.search(r"\d+ errors out of (\d+) tests", text)
     dropped = re.search(r"Dropped commits: (\d+)", text)
     return Result(
         tests=int(total[1]) if total else 0,
-        failures=[f"{file.stem}:{name}" for name in (failures if total or ended.returncode == 0 else ["unfinished"])],
+        failures=[
+            f"{file.stem}:{name}" for name in (failures if total or ended.returncode == 0 else ["unfinished"])
+        ],
         commits=commits(prefix) + (int(dropped[1]) if dropped else 0),
     )
 
@@ -74,7 +80,9 @@ def run(*names):
     output("make", "testfixture", cwd=source)
     (WORK / "tcl").mkdir(exist_ok=True)
     reasons = {file: reason_to_leave_out(file) for file in sorted(source.glob("test/*.test"))}
-    files = [source / f"test/{name}.test" for name in names] or [file for file in reasons if not reasons[file]]
+    files = [source / f"test/{name}.test" for name in names] or [
+        file for file in reasons if not reasons[file]
+    ]
     with ThreadPoolExecutor(JOBS) as pool:
         results = list(pool.map(run_file, files))
 
@@ -82,9 +90,14 @@ def run(*names):
         print(f"{count:5} files left out: {reason}")
     counted = [result for result in results if result.commits or result.failures]
     print(f"{len(results) - len(counted):5} files passed but committed nothing, and do not count")
-    for label, group in ("passed", [r for r in counted if not r.failures]), ("differ", [r for r in counted if r.failures]):
+    for label, group in (
+        ("passed", [r for r in counted if not r.failures]),
+        ("differ", [r for r in counted if r.failures]),
+    ):
         tests, failed = sum(r.tests for r in group), sum(len(r.failures) for r in group)
-        print(f"{len(group):5} files {label}: {tests} tests, {failed} failures, {sum(r.commits for r in group)} commits")
+        print(
+            f"{len(group):5} files {label}: {tests} tests, {failed} failures, {sum(r.commits for r in group)} commits"
+        )
 
     failures = [name for result in results for name in result.failures]
     return are_explained(failures, "tcl_differences.txt", logs=WORK / "tcl")

@@ -49,6 +49,15 @@ class Package(unittest.TestCase):
         pagefold.retry(transaction.atomic(self.add_one_and_lose_twice))(connection.cursor().execute)
         self.assertEqual((count(), self.attempts), (21, 3))
 
+    def test_django_tests_get_a_database_of_their_own_and_leave_it_empty(self):
+        name = connection.creation.create_test_db(verbosity=0, serialize=False)
+        connection.cursor().execute("CREATE TABLE counter AS SELECT 9 AS n")
+        connection.creation.destroy_test_db("counter", verbosity=0)
+        self.assertEqual(
+            pagefold.connect(name, mode="ro").execute("SELECT * FROM sqlite_schema").fetchall(), []
+        )
+        self.assertEqual((name, count()), ("test_counter", 0))
+
     def test_sqlalchemy_loses_no_update(self):
         engine = sqlalchemy.create_engine("sqlite+pagefold:///counter", pool_size=1)
 

@@ -1,0 +1,94 @@
+# Where a transaction commits, and how SQLite hears of a conflict
+
+## The problem
+
+A VFS is never told "commit". It sees locks, writes and a few file controls. It has to pick one call
+at which all the writes have arrived, and at which an error still makes SQLite and the application
+believe that nothing was saved.
+
+## The options
+
+The table is from the prior studies, which tried each on SQLite. I checked it against the source of
+3.40.1 and built only the last.
+
+| call | why not |
+| --- | --- |
+| `xLock(RESERVED)`, `xLock(EXCLUSIVE)` | They come before the writes. |
+| `xSync` | `PRAGMA synchronous=OFF` skips it, so that setting would lose every commit. |
+| `SQLITE_FCNTL_COMMIT_PHASETWO` | The journal is gone, so SQLite cannot undo. Its error is ignored when several files commit. |
+| batch-atomic writes | Not compiled into Debian's build. |
+| `SQLITE_FCNTL_SYNC` with `SQLITE_BUSY_SNAPSHOT` | A second `RELEASE` then reports success with nothing saved. |
+| **`SQLITE_FCNTL_SYNC` with `SQLITE_BUSY`** | Chosen. The transaction stays open and is refused until it is rolled back. |
+
+That call has three traps.
+
+- A rollback sends it too. It is a commit only if page 1 was written with a change counter other than the
+  one that SQLite read. `PHASETWO` fails if writes are still buffered, in case that test is ever wrong.
+- SQLite shortens a file after it, so `VACUUM`'s new size is taken from the header.
+- With two Pagefold databases, the second's changes are still in SQLite's cache when the first commits,
+  and `BEGIN IMMEDIATE` opens both for writing whether they change or not. The one public sign of a
+  change is an open journal (`SQLITE_FCNTL_JOURNAL_POINTER`). With `journal_mode=OFF` there is no sign,
+  and then we refuse whenever both are open for writing.
+
+A read never returns a busy error. SQLite does not undo a statement for one: in the prior studies, 71 of
+86 such failures went on to commit half a statement.
+
+## Running an autocommit statement again
+
+Applications retry transactions, if anything, and hardly ever a lone `UPDATE`. SQLite does not call the
+busy handler for a refused commit. But `sqlite3_step` has a loop of its own: on `SQLITE_SCHEMA` it
+prepares the statement afresh and runs it again, and by then the transaction has been rolled back. So a
+conflict is reported as `SQLITE_SCHEMA` when running again cannot be noticed.
+
+`pagefold bench autocommit --on server --mb 20 --seconds 5` at 67d46db, one run each, with `MOST_RERUNS`
+at 0 and at 16. The machine was overloaded, so only the errors mean much.
+
+| writers | busy errors without | with | commits/s without | with |
+| --- | --- | --- | --- | --- |
+| 16 | 6 (0.16%) | 0 | 733 | 800 |
+| 200 | 26 (0.88%) | 0 | 583 | 606 |
+
+| condition | what would happen without it |
+| --- | --- |
+| It is the only running statement, it may write, and it began the transaction. | `COMMIT` would run again with nothing to commit. Under an open cursor the snapshot stays, so the conflict would too. |
+| The connection is in autocommit mode. | `VACUUM` commits from inside a `BEGIN` of its own. |
+| It has no result columns, and has SQL text. | `RETURNING` has handed out its rows already. A blob commits on closing, where no loop runs. |
+| No other database of the connection is being written. | A local file in WAL mode or without a journal would get the change twice. |
+| `last_insert_rowid()` is put back. | `INSERT INTO child VALUES (last_insert_rowid())` would store the failed run's own rowid. |
+| The text does not mention `changes` or `total_changes`. | The rollback zeroes the one and triggers raise the other, and neither can be put back. |
+| At most 16 times, and within the busy handler's patience. | The application would see `SQLITE_SCHEMA`. SQLite stops at 50, but Debian's build at 25. |
+
+Triggers, `AUTOINCREMENT` and FTS5 live in the database and roll back with it; tests confirm that. The
+application's own functions and hooks run again, as they do in any retry.
+
+One case cannot be told apart: a statement from the legacy `sqlite3_prepare` has no loop. It gets
+`SQLITE_ERROR`, then `SQLITE_SCHEMA` from `sqlite3_reset`, with nothing saved (tried on 3.40.1). Users of
+that interface must already answer this code by preparing and running again, so I left it.
+
+## Waiting
+
+The scheduler makes a writer wait inside one call, while `busy_timeout` works by sleeping between
+calls. Returning `SQLITE_BUSY` and letting SQLite sleep would give up the place in the queue, and is
+not safe from a read. So we call the handler ourselves (`SQLITE_FCNTL_BUSYHANDLER`), turn the `xSleep`
+inside it into a note of how long it wanted, and spend that time listening for the turn.
+
+## Cost
+
+A transaction of one `UPDATE`, with 34 prepared statements on the connection, took 153 µs of client CPU
+on a busy machine. `perf` put about 6% of that in this crate and the SQLite functions that it calls,
+most of it in walking the list of statements. `strace` shows no file being touched: the journal
+stays in memory up to 4 MB.
+
+## Wrong guesses
+
+- I expected `ROLLBACK TO` after a refused commit to restore the change counter for good, so that the
+  next `COMMIT` would pass for a rollback, and wrote a state to catch it. The test got a plain busy error
+  instead: SQLite raises the counter again. The state went in a2752c9, and the test stayed.
+- I took a database's name for something that never reaches the disk. But a commit across files makes a
+  super-journal named after the main database, and an attached local file is only recovered after a crash
+  if that exists. It is now a real file. SQLite's TCL suite then showed that a name with a slash could not
+  have one, so SQLite is given the name with another character in its place.
+- `cache=shared` looked harmless. SQLite shares by file name alone, so `version=3` would have been answered
+  from an open connection's newest version without the VFS being asked. The parameter is refused.
+- I built the extension as a second output of the Rust library. Cargo then gives every build the same file
+  name, and builds with different features broke each other. It is a crate of its own now.
