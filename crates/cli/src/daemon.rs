@@ -22,6 +22,8 @@ pub fn run(task: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()>
 pub fn prepare() -> anyhow::Result<()> {
     let filter = EnvFilter::try_from_env("PAGEFOLD_LOG").unwrap_or_else(|_| "warn,pagefold=info".into());
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // It would report a full disk on standard error too, and that panics in whichever task was logging.
+    let log = log.log_internal_errors(false);
     if std::env::var("PAGEFOLD_LOG_FORMAT").is_ok_and(|format| format == "json") {
         log.json().init();
     } else {

@@ -1,16 +1,18 @@
 //! Peers that are not what they should be.
 
-use std::io::{Read, Write};
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
 use pagefold_client::{Admin, Client, Error, Settings};
 use pagefold_protocol::admin::Cluster;
 use pagefold_protocol::{Request, frame};
-use pagefold_tests::{Pagefold, Ports, Sql};
+use pagefold_tests::{Pagefold, Ports, Sql, connect};
 
-use crate::admin;
+use crate::{admin, uri};
 
 fn impatient(url: &str) -> Admin {
     Admin::new(Client::new(Settings { timeout: Duration::from_secs(2), ..Settings::new(url) }).unwrap())
@@ -76,12 +78,27 @@ fn a_server_that_is_absent_silent_or_a_stranger_gives_an_error_that_says_so() {
 }
 
 #[test]
+fn a_server_whose_log_is_on_a_full_disk_carries_on() {
+    let (data, ports) = (tempfile::tempdir().unwrap(), Ports::claim());
+    let address = format!("127.0.0.1:{}", ports.first);
+    let mut command = Command::new(pagefold_tests::binary());
+    command.args(["serve", "--listen", &address, "--data"]).arg(data.path());
+    let mut server =
+        command.stdout(Stdio::piped()).stderr(File::create("/dev/full").unwrap()).spawn().unwrap();
+    BufReader::new(server.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+    let written = connect(&uri("shop", &address)).and_then(|db| db.execute_batch("CREATE TABLE t(x)"));
+    server.kill().unwrap();
+    server.wait().unwrap();
+    written.unwrap();
+}
+
+#[test]
 fn a_name_that_is_dropped_and_made_again_serves_no_old_page() {
     let pagefold = Pagefold::serve();
     let old = pagefold.open("shop");
     old.run("CREATE TABLE t(x); INSERT INTO t VALUES ('old')");
     pagefold.command(&["drop", "shop"]);
-    let elsewhere = pagefold_tests::connect(&crate::uri("shop", &format!("{}/", pagefold.url))).unwrap();
+    let elsewhere = connect(&uri("shop", &format!("{}/", pagefold.url))).unwrap();
     elsewhere.run("CREATE TABLE t(x); INSERT INTO t VALUES ('new')");
     assert_eq!(pagefold.open("shop").text("SELECT x FROM t"), "new");
     assert!(old.execute("INSERT INTO t VALUES ('lost')", []).is_err());

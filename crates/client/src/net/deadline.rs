@@ -16,11 +16,13 @@ pub struct Deadline {
     left: Duration,
     checked: Instant,
     pause: Duration,
+    /// Why the previous try failed. That says more than a last one which the deadline cut short.
+    cause: Option<String>,
 }
 
 impl Deadline {
     pub fn after(left: Duration) -> Self {
-        Self { left, checked: Instant::now(), pause: Duration::ZERO }
+        Self { left, checked: Instant::now(), pause: Duration::ZERO, cause: None }
     }
 
     /// Brings the deadline forward.
@@ -38,11 +40,13 @@ impl Deadline {
     /// Pauses before another try, a little longer each time, or gives up for `reason`.
     pub fn retry(&mut self, reason: &str) -> Result<(), Error> {
         if self.passed() {
+            let reason = self.cause.as_deref().unwrap_or(reason);
             let advice = "check PAGEFOLD_URL and `pagefold status`";
             return Err(Error::Unavailable(format!(
                 "the cluster did not serve in time ({reason}); {advice}"
             )));
         }
+        self.cause = Some(reason.into());
         thread::sleep(self.pause);
         self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
         Ok(())
