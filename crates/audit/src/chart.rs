@@ -32,7 +32,7 @@ pub fn draw(record: &Record, path: &Path) -> Result<()> {
         spans.map(move |(from, to, colour)| Rectangle::new([(x(from), low), (x(to), high)], colour.filled()))
     };
 
-    let canvas = SVGBackend::new(path, ((length as u32 * 4).max(1200), 900)).into_drawing_area();
+    let canvas = SVGBackend::new(path, ((length as u32 * 6).max(1200), 900)).into_drawing_area();
     canvas.fill(&WHITE)?;
     let (charts, names) = canvas.split_vertically(580);
     let (upper, lower) = charts.split_vertically(280);
@@ -66,12 +66,10 @@ pub fn draw(record: &Record, path: &Path) -> Result<()> {
         chart.draw_series(LineSeries::new(points, colour))?;
     }
     let upright = TextStyle::from(("sans-serif", 11).into_font().transform(FontTransform::Rotate90));
+    let mut left = 0;
     for mark in &record.marks {
-        names.draw_text(
-            &mark.kinds.join(" + "),
-            &upright,
-            (chart.backend_coord(&(x(mark.start), 1.0)).0 + 8, 0),
-        )?;
+        left = (chart.backend_coord(&(x(mark.start), 1.0)).0 + 8).max(left + 11);
+        names.draw_text(&mark.kinds.join(" + "), &upright, (left, 0))?;
     }
     Ok(canvas.present()?)
 }

@@ -108,7 +108,7 @@ fn work(orders: &Orders, client: u32, dismissed: impl Fn() -> bool) -> Result<()
         }
         // Reads, or the instant refusals of an outage, would otherwise swamp the record.
         if only_reads || transaction.answer.outcome == Outcome::Failed {
-            thread::sleep(Duration::from_millis(2));
+            thread::sleep(Duration::from_millis(4));
         }
     }
     Ok(())
