@@ -29,6 +29,9 @@ pub struct Options {
     /// Inject only the faults whose names contain one of these, such as `Server:Pause,Disk`
     #[arg(long, value_delimiter = ',')]
     pub only: Vec<String>,
+    /// Leave out the faults whose names contain one of these
+    #[arg(long, value_delimiter = ',')]
+    pub except: Vec<String>,
     /// Leave out the faults that need root: partitions, wrong clocks and full disks
     #[arg(long)]
     pub unprivileged: bool,
@@ -96,10 +99,11 @@ impl Round {
         self.recover(now())?;
         let nodes = [self.injector.cluster.nodes(), self.injector.clients.nodes()].concat();
         let wanted = |fault: Fault| {
+            let is_in = |parts: &[String]| parts.iter().any(|part| fault.to_string().contains(part));
             nodes.iter().any(|node| node.role == fault.1.role())
                 && !(options.unprivileged && fault.needs_isolation())
-                && (options.only.is_empty()
-                    || options.only.iter().any(|part| fault.to_string().contains(part)))
+                && (options.only.is_empty() || is_in(&options.only))
+                && !is_in(&options.except)
         };
         let (start, length) = (Instant::now(), Duration::from_secs(options.seconds));
         for episode in Schedule::new(options.seed, wanted).take_while(|_| start.elapsed() < length) {
