@@ -18,7 +18,7 @@ use crate::{ceph, etcd, files, process, report, server};
 const PROOF_LIMIT: Duration = Duration::from_secs(3);
 const RESTART_DELAY: Duration = Duration::from_millis(500);
 const LONGEST_DELAY: Duration = Duration::from_secs(4);
-const UPKEEP_INTERVAL: Duration = Duration::from_secs(30);
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What differs from role to role.
 #[async_trait]
@@ -38,6 +38,11 @@ pub trait Service: Send + Sync {
     /// How long it may take to settle before the start counts as failed.
     fn patience(&self) -> Duration {
         Duration::MAX
+    }
+
+    /// Whether it runs, but has dropped out of its group and shows no sign of coming back.
+    async fn has_dropped_out(&self, _node: &Node) -> bool {
+        false
     }
 
     /// For a voter, how far the log on its disk reaches, whether it is running or not.
@@ -75,7 +80,7 @@ impl Node {
             Role::Etcd { .. } => Box::new(etcd::Member),
             Role::Mon => Box::new(ceph::Monitor),
             Role::Mgr => Box::new(ceph::Manager),
-            Role::Osd => Box::new(ceph::Osd),
+            Role::Osd => Box::new(ceph::Osd::default()),
             Role::Gateway => Box::new(ceph::Gateway),
         };
         Self { plan, me, state: watch::Sender::default(), service }
@@ -184,7 +189,8 @@ impl Node {
                     Ok(status) => (status.to_string(), process::gave_up(status)),
                     Err(error) => (error.to_string(), true),
                 },
-                () = self.attend() => ("it did not catch up in time".into(), true),
+                () = self.fails_to_settle() => ("it did not catch up in time".into(), true),
+                () = self.drops_out() => ("it dropped out and did not come back".into(), false),
             };
             process::stop(child, Duration::ZERO).await;
             failures = if gave_up && !self.state.borrow().settled { failures + 1 } else { 0 };
@@ -222,8 +228,8 @@ impl Node {
         command.spawn().context("it cannot be started")
     }
 
-    /// Looks after a running process. Ends only if that fails to settle.
-    async fn attend(&self) {
+    /// Helps a new process to settle, and ends only if that takes too long.
+    async fn fails_to_settle(&self) {
         let began = Instant::now();
         let settle = async {
             while let Err(why) = self.service.settle(self).await {
@@ -234,10 +240,18 @@ impl Node {
         if timeout(self.service.patience(), settle).await.is_ok() {
             self.state.send_modify(|state| (state.settled, state.waiting) = (true, None));
             tracing::info!("{} is up", self.me.name);
-            loop {
-                sleep(UPKEEP_INTERVAL).await;
-                process::trim_log(&self.log());
-            }
+            std::future::pending().await
+        }
+    }
+
+    /// Looks in on a running process, and ends only if it is found to have dropped out twice in a row.
+    async fn drops_out(&self) {
+        let mut strikes = 0;
+        while strikes < 2 {
+            sleep(UPKEEP_INTERVAL).await;
+            process::trim_log(&self.log());
+            let paused = self.state.borrow().pid.is_some_and(process::is_paused);
+            strikes = if !paused && self.service.has_dropped_out(self).await { strikes + 1 } else { 0 };
         }
     }
 

@@ -12,6 +12,7 @@ pub type OsdId = i64;
 /// The monitors' record of all OSDs and pools.
 #[derive(Deserialize)]
 pub struct OsdMap {
+    pub epoch: u64,
     pub osds: Vec<OsdEntry>,
     pub pools: Vec<Pool>,
 }

@@ -48,7 +48,6 @@ pub fn configure(plan: &Plan, machine: &Machine) -> Result<()> {
         format!("crush_location = root=default host={}", machine.name),
         format!("osd_crush_chooseleaf_type = {apart}"),
         format!("mon_osd_reporter_subtree_level = {level}"),
-        format!("mon_osd_min_down_reporters = {}", if hosts > 3 { 2 } else { 1 }),
         format!("osd_pool_default_pg_num = {}", if hosts > 3 { 32 } else { 2 }),
     ];
     keys::write_founding_keyring(plan, machine)?;

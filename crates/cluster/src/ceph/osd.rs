@@ -11,6 +11,7 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
@@ -33,7 +34,11 @@ const TRIES: u32 = 3;
 /// BlueStore needs this much for itself and a little data.
 const SMALLEST_BYTES: u64 = 5 << 30;
 
-pub struct Osd;
+#[derive(Default)]
+pub struct Osd {
+    /// An epoch from just before its latest start.
+    started_at: AtomicU64,
+}
 
 #[async_trait]
 impl Service for Osd {
@@ -55,6 +60,7 @@ impl Service for Osd {
         for osd in identities(node, &map).filter(|osd| osd.is_in() != (osd.id == id)) {
             tell(node, &format!("osd {} {}", if osd.id == id { "in" } else { "out" }, osd.id)).await?;
         }
+        self.started_at.store(map.epoch, Ordering::Relaxed);
         let mut command = daemon(node, "ceph-osd");
         command.args(["--id", &id.to_string(), "--osd-data"]).arg(node.folder());
         command.arg("--keyring").arg(daemon_keyring(node, "osd", &id.to_string()).await?);
@@ -64,6 +70,13 @@ impl Service for Osd {
     async fn check(&self, node: &Node) -> Result<()> {
         let (map, placement) = tokio::try_join!(OsdMap::fetch(node), Placement::fetch(node))?;
         check_copies(node, &map, &placement)
+    }
+
+    /// One that has been cut off for a while can stay down for good, though it runs.
+    async fn has_dropped_out(&self, node: &Node) -> bool {
+        let Ok(map) = OsdMap::fetch(node).await else { return false };
+        identity(node, &map)
+            .is_some_and(|me| !me.is_up() && me.down_at > self.started_at.load(Ordering::Relaxed))
     }
 
     async fn settle(&self, node: &Node) -> Result<()> {
@@ -127,8 +140,9 @@ async fn admit(node: &Node, map: &OsdMap, me: &OsdEntry) -> Result<()> {
     if me.up_from == 0 || map.pools.is_empty() || node.is_overridden() {
         return Ok(());
     }
-    // Without the manager there are no reports, and the guard is the only safe way.
-    let placement = Placement::fetch(node).await.ok();
+    // Without reports the guard is the only safe way. With so few OSDs, none need be waited for.
+    let can_work = map.osds.iter().filter(|osd| osd.is_up()).count() >= USUAL_COPIES.into();
+    let placement = if can_work { Placement::fetch(node).await.ok() } else { None };
     let works_without_me = |group: &Group| group.is_active() && !group.acting.contains(&me.id);
     if placement.as_ref().is_some_and(|placement| placement.all_since(me.down_at, works_without_me)) {
         return Ok(());

@@ -33,14 +33,15 @@ const SETTINGS: &[&str] = &[
     "--auto-compaction-retention=5s",
     "--quota-backend-bytes=8589934592",
     "--experimental-backend-bbolt-freelist-type=map",
-    // Raft's log stays in memory between snapshots.
+    // Raft's log stays in memory and on disk between snapshots.
     "--snapshot-count=5000",
+    "--max-wals=2",
     // etcd's own check wants five quiet seconds. Ours is a write that the other two have just made.
     "--strict-reconfig-check=false",
 ];
 
 /// A write is a chain of some twenty short steps, which collecting garbage and waking idle threads delay.
-const GO_SETTINGS: [(&str, &str); 3] = [("GOGC", "400"), ("GOMEMLIMIT", "2GiB"), ("GOMAXPROCS", "4")];
+const GO_SETTINGS: [(&str, &str); 3] = [("GOGC", "400"), ("GOMEMLIMIT", "1GiB"), ("GOMAXPROCS", "4")];
 
 pub struct Member;
 
