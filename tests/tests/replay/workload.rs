@@ -32,9 +32,12 @@ pub enum Mix {
     Probes,
     /// Small changes that are likely to split or join a few leaves, and to leave the others alone.
     Splits,
+    /// Reads and writes of the ends of a few long rows.
+    Tails,
 }
 
-pub const MIXES: [Mix; 6] = [Mix::Reads, Mix::Anything, Mix::Anything, Mix::Probes, Mix::Splits, Mix::Splits];
+pub const MIXES: [Mix; 7] =
+    [Mix::Reads, Mix::Anything, Mix::Anything, Mix::Probes, Mix::Splits, Mix::Splits, Mix::Tails];
 
 impl Workload {
     pub fn new(rng: &mut Rng) -> Self {
@@ -65,13 +68,17 @@ impl Workload {
     }
 
     pub fn statement(&self, mix: Mix, rng: &mut Rng) -> String {
-        let table = self.table(rng);
+        let (table, low) = (self.table(rng), rng.u64(..20));
         match (mix, rng.u32(..100)) {
             (Mix::Reads, _) | (Mix::Anything, ..20) => table.query(rng),
             (Mix::Anything, ..80) | (Mix::Probes, ..25) => table.edit_row(rng),
             (Mix::Anything, ..95) => table.edit_range(rng),
             (Mix::Anything, _) => table.copy_from(self.table(rng), rng),
             (Mix::Probes, _) => table.probe(rng),
+            (Mix::Tails, ..50) => table.overwrite(&table.range(low, low + 2, rng), rng),
+            (Mix::Tails, _) => {
+                format!("SELECT v FROM {} WHERE {}", table.name, table.range(low, low + 4, rng))
+            }
             (Mix::Splits, _) => table.fill_or_thin(rng),
         }
     }
@@ -206,6 +213,11 @@ impl Table {
         }
     }
 
+    /// A row that keeps its length is overwritten in place, which may touch only its last overflow page.
+    fn overwrite(&self, rows: &str, rng: &mut Rng) -> String {
+        format!("UPDATE {} SET v = filler({}, length(v)) WHERE {rows}", self.name, rng.u16(..))
+    }
+
     fn edit_row(&self, rng: &mut Rng) -> String {
         let (name, id) = (&self.name, rng.u64(..self.ids));
         let this = self.range(id, id + 1, rng);
@@ -220,8 +232,7 @@ impl Table {
                 self.blob(rng)
             ),
             11..14 => format!("UPDATE {name} SET v = {} WHERE {this}", self.blob(rng)),
-            // A row that keeps its length is overwritten in place, which may touch only an overflow page.
-            14 => format!("UPDATE {name} SET v = filler({}, length(v)) WHERE {this}", rng.u16(..)),
+            14 => self.overwrite(&this, rng),
             15 => format!("UPDATE {name} SET n = n + 1 WHERE {this} RETURNING n"),
             _ => format!("DELETE FROM {name} WHERE {this}"),
         }
@@ -261,17 +272,19 @@ impl Table {
 }
 
 /// Defines `filler(seed, length)`: bytes that look like b-tree pages and links wherever a page cuts them.
+/// The seed shows only in the last two.
 pub fn define_filler(db: &Connection) {
     let flags = FunctionFlags::SQLITE_DETERMINISTIC | FunctionFlags::SQLITE_INNOCUOUS;
     let filler = db.create_scalar_function("filler", 2, flags, |call| {
-        let (mut rng, length) = (Rng::with_seed(call.get::<u32>(0)?.into()), call.get::<u32>(1)? as usize);
-        let mut bytes = Vec::new();
+        let (seed, length) = (call.get::<u32>(0)?, call.get::<u32>(1)? as usize);
+        let (mut rng, mut bytes) = (Rng::with_seed(length as u64), Vec::new());
         while bytes.len() < length {
             bytes.extend([pick(&mut rng, &[2, 5, 10, 13]), 0, 0, 0, 1, 1, 0xf0, 0]);
             bytes.extend(rng.u32(2..2000).to_be_bytes());
             bytes.extend([1, 0xf0]);
         }
         bytes.truncate(length);
+        bytes.iter_mut().rev().zip((seed as u16).to_le_bytes()).for_each(|(byte, new)| *byte = new);
         Ok(bytes)
     });
     filler.unwrap();
