@@ -4,6 +4,7 @@
 //! database itself: it hands a [`Job`] to worker processes, which load, run and check, and it adds
 //! up their counts into a [`Report`].
 
+pub mod cold;
 mod cost;
 mod db;
 mod draw;

@@ -146,7 +146,7 @@ pub(crate) struct Worker {
 }
 
 impl Worker {
-    pub fn spawn(mut command: Command, job: &Job) -> anyhow::Result<Self> {
+    pub fn spawn(mut command: Command, job: &impl Serialize) -> anyhow::Result<Self> {
         let spawned = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
         let mut child = spawned.context("cannot start a worker; is `ulimit -n` or `ulimit -u` too low?")?;
         let input = child.stdin.take().expect("it was piped");
@@ -176,14 +176,14 @@ impl Drop for Worker {
     }
 }
 
-fn send(to: &mut impl Write, message: &impl Serialize) -> anyhow::Result<()> {
+pub(crate) fn send(to: &mut impl Write, message: &impl Serialize) -> anyhow::Result<()> {
     let mut line = serde_json::to_vec(message)?;
     line.push(b'\n');
     to.write_all(&line)?;
     Ok(to.flush()?)
 }
 
-fn receive<T: DeserializeOwned>(from: &mut impl BufRead) -> anyhow::Result<Option<T>> {
+pub(crate) fn receive<T: DeserializeOwned>(from: &mut impl BufRead) -> anyhow::Result<Option<T>> {
     let line = from.lines().next().transpose()?;
     Ok(line.map(|line| serde_json::from_str(&line)).transpose()?)
 }

@@ -4,10 +4,11 @@
 //! one removes or mends the pages that changed, which costs in proportion to the change.
 
 use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use pagefold_format::{DatabaseId, Page, PageNo, Version};
-use pagefold_protocol::transaction::{Changes, Fetched, Patch};
+use pagefold_format::{DatabaseId, Epoch, Page, PageNo, Version};
+use pagefold_protocol::transaction::{Changes, Fetched, Patch, Snapshot};
 use quick_cache::Weighter;
 
 use crate::lock;
@@ -27,34 +28,68 @@ impl Weighter<Key, Entry> for ByLength {
     }
 }
 
+/// A page must be asked for twice to displace one that was, so a scan does not evict the working set.
+type Pages = quick_cache::unsync::Cache<Key, Entry, ByLength, foldhash::fast::RandomState>;
+
 pub struct Cache(Mutex<State>);
 
 struct State {
-    pages: quick_cache::unsync::Cache<Key, Entry, ByLength, foldhash::fast::RandomState>,
+    pages: Pages,
     databases: HashMap<DatabaseId, Known>,
 }
 
+#[derive(Default)]
 struct Known {
     version: Version,
     /// Raising it disowns all of the database's entries.
     generation: u32,
+    head: Option<Head>,
+    /// The last version that this process committed.
+    committed: Version,
+}
+
+/// A snapshot that was the newest at some time after it was asked for.
+#[derive(Clone, Copy)]
+pub struct Head {
+    pub snapshot: Snapshot,
+    pub epoch: Epoch,
+    pub asked: Instant,
 }
 
 impl Cache {
     pub fn new(bytes: u64) -> Self {
-        let pages = quick_cache::unsync::Cache::with(
-            (bytes / 4096) as usize,
-            bytes,
-            ByLength,
-            Default::default(),
-            Default::default(),
-        );
+        let pages =
+            Pages::with((bytes / 4096) as usize, bytes, ByLength, Default::default(), Default::default());
         Self(Mutex::new(State { pages, databases: HashMap::default() }))
     }
 
     /// The highest version of a database that this process has seen.
     pub fn seen(&self, database: DatabaseId) -> Option<Version> {
         lock(&self.0).databases.get(&database).map(|known| known.version)
+    }
+
+    /// A snapshot that has all of this process's commits, and all others that are older than `staleness`.
+    pub fn head(&self, database: DatabaseId, staleness: Duration) -> Option<(Snapshot, Epoch)> {
+        let state = lock(&self.0);
+        let known = state.databases.get(&database)?;
+        let Head { snapshot, epoch, asked } = known.head?;
+        (snapshot.version >= known.committed && asked.elapsed() <= staleness).then_some((snapshot, epoch))
+    }
+
+    /// Notes the newest snapshot, unless another thread has learned of a newer one.
+    pub fn confirm(&self, database: DatabaseId, head: Head) {
+        if let Some(known) = lock(&self.0).databases.get_mut(&database)
+            && known.head.is_none_or(|known| known.snapshot.version <= head.snapshot.version)
+        {
+            known.head = Some(head);
+        }
+    }
+
+    /// Notes a commit of this process, which no later reader may miss.
+    pub fn committed(&self, database: DatabaseId, version: Version) {
+        if let Some(known) = lock(&self.0).databases.get_mut(&database) {
+            known.committed = known.committed.max(version);
+        }
     }
 
     /// Notes that a version has been seen, by a process that has no pages of the database yet.
@@ -65,7 +100,7 @@ impl Cache {
     /// Moves on to a newer version, unless another thread already has.
     pub fn advance(&self, database: DatabaseId, changes: &Changes) {
         let State { pages, databases } = &mut *lock(&self.0);
-        let known = databases.entry(database).or_insert(Known { version: changes.to, generation: 0 });
+        let known = databases.entry(database).or_insert(Known { version: changes.to, ..Known::default() });
         if changes.to <= known.version {
             return;
         }
@@ -89,11 +124,24 @@ impl Cache {
 
     /// A page as of a snapshot, and the version that wrote it.
     pub fn get(&self, database: DatabaseId, page: PageNo, snapshot: Version) -> Option<Entry> {
+        self.find(database, page, snapshot, Pages::get)
+    }
+
+    /// The same, for a look that is no reason to keep the page.
+    pub fn peek(&self, database: DatabaseId, page: PageNo, snapshot: Version) -> Option<Entry> {
+        self.find(database, page, snapshot, Pages::peek)
+    }
+
+    fn find(
+        &self,
+        database: DatabaseId,
+        page: PageNo,
+        snapshot: Version,
+        look: impl for<'a> FnOnce(&'a Pages, &Key) -> Option<&'a Entry>,
+    ) -> Option<Entry> {
         let state = lock(&self.0);
         let known = state.databases.get(&database).filter(|known| snapshot <= known.version)?;
-        state
-            .pages
-            .get(&(database, known.generation, page))
+        look(&state.pages, &(database, known.generation, page))
             .filter(|(written, _)| *written <= snapshot)
             .cloned()
     }

@@ -42,6 +42,7 @@ impl Connection {
             match self.attempt(&plan, &parcel, patience)? {
                 Outcome::Answered(Answer::Saved { snapshot, changes, altered }) => {
                     self.stats.commits += 1;
+                    self.process.cache.committed(self.remote.database(), snapshot.version);
                     self.remember(&plan, &parcel, &changes, altered.as_ref());
                     let is_successor = snapshot.version == self.snapshot.version.next()
                         && altered.map_or(plan.footprint.exact, |pages| pages.is_empty());

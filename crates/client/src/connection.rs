@@ -1,16 +1,19 @@
 //! One SQLite connection's view of a database.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pagefold_format::{Epoch, Timestamp, Version};
-use pagefold_protocol::transaction::{Answer, Loss, Request, Snapshot, Standing};
+use pagefold_protocol::transaction::{Advice, Answer, Loss, Request, Snapshot, Standing};
 use serde::Serialize;
 
+use crate::ahead::Ahead;
 use crate::buffer::Buffer;
+use crate::cache::Head;
 use crate::client::Process;
 use crate::habits::Streak;
 use crate::net::Remote;
+use crate::prefetch::Predictor;
 use crate::trail::Trail;
 use crate::turn::Turn;
 use crate::view::View;
@@ -70,6 +73,10 @@ pub struct Stats {
     pub cache_hits: u64,
     /// Pages asked of a server.
     pub cache_misses: u64,
+    /// Those of them that came before SQLite had asked for them.
+    pub prefetched: u64,
+    /// Those of these that it then asked for.
+    pub prefetch_hits: u64,
     /// Waits for a turn.
     pub waits: u64,
     /// Times that a running transaction's snapshot moved forward.
@@ -88,6 +95,7 @@ pub struct Connection {
     /// Whether it was opened in the past, and so keeps one snapshot for life.
     fixed: bool,
     read_only: bool,
+    staleness: Duration,
     /// What the open transaction is for.
     pub(crate) purpose: Option<Purpose>,
     /// The version that it reads.
@@ -95,6 +103,8 @@ pub struct Connection {
     pub(crate) epoch: Epoch,
     pub(crate) view: View,
     pub(crate) trail: Trail,
+    pub(crate) predictor: Predictor,
+    pub(crate) ahead: Ahead,
     pub(crate) buffer: Buffer,
     pub(crate) turn: Turn,
     /// A commit that couldn't become the snapshot, and its writes. See [`Connection::commit`].
@@ -115,6 +125,13 @@ impl Connection {
 
     /// Opens a database through `client`.
     pub fn open_with(client: Client, target: Target) -> Result<Self, Error> {
+        let mut connection = Self::open_lazily(client, target)?;
+        connection.look()?;
+        Ok(connection)
+    }
+
+    /// The same, but it may spare a round trip and leave the connection [unread](Self::is_unread).
+    pub fn open_lazily(client: Client, target: Target) -> Result<Self, Error> {
         let (process, fixed) = (client.process()?, target.at != At::Latest);
         let read_only = target.read_only || fixed;
         Remote::open(&process.network, &target.name.parse()?, target.create && !read_only, |remote| {
@@ -125,11 +142,14 @@ impl Connection {
                 read_only: read_only || !remote.is_writable(),
                 remote,
                 fixed,
+                staleness: Duration::ZERO,
                 purpose: None,
                 snapshot,
                 epoch: Epoch::default(),
                 view: View::exact(snapshot.shape, 0),
                 trail: Trail::default(),
+                predictor: Predictor::default(),
+                ahead: Ahead::default(),
                 buffer: Buffer::over(snapshot.shape),
                 turn: Turn::default(),
                 stranded: None,
@@ -138,10 +158,19 @@ impl Connection {
                 wants_exact_view: false,
                 stats: Stats::default(),
             };
-            connection.take_snapshot(target.at, Purpose::Read, None, &mut || None)?;
-            connection.end();
+            // A name that was looked up just now needs no second proof that its database exists.
+            if fixed || connection.stats().round_trips == 0 {
+                connection.take_snapshot(target.at, Purpose::Read, None, &mut || None)?;
+                connection.end();
+            }
             Ok(connection)
         })
+    }
+
+    /// Lets a reader take a snapshot that is up to this old, and so make no round trip. It still sees every
+    /// commit of this process.
+    pub fn accept_staleness(&mut self, staleness: Duration) {
+        self.staleness = staleness;
     }
 
     /// Takes a snapshot.
@@ -153,6 +182,14 @@ impl Connection {
             return Ok(());
         }
         let standing = self.streak.standing(purpose, &self.process.habits).filter(|_| !self.read_only);
+        if standing.is_none()
+            && !self.staleness.is_zero()
+            && let Some((snapshot, epoch)) = self.process.cache.head(self.remote.database(), self.staleness)
+        {
+            self.epoch = epoch;
+            self.start(snapshot, purpose, None, None);
+            return Ok(());
+        }
         self.take_snapshot(At::Latest, purpose, standing, patience)
     }
 
@@ -186,8 +223,8 @@ impl Connection {
 
     /// Reads from the file, and returns how many bytes it had. The rest of `buffer` is zeroed.
     ///
-    /// Outside a transaction, as when SQLite peeks at the header on opening, this takes a snapshot for
-    /// the one read.
+    /// Outside a transaction, as when SQLite peeks at the header on opening, this reads the last
+    /// snapshot, or an empty file if there has been none. SQLite looks again once it has a lock.
     pub fn read(
         &mut self,
         buffer: &mut [u8],
@@ -198,8 +235,8 @@ impl Connection {
             self.follow_fork()?;
             return self.read_file(buffer, offset, patience);
         }
-        let result =
-            self.begin(Purpose::Read, patience).and_then(|()| self.read_file(buffer, offset, patience));
+        self.start(self.snapshot, Purpose::Read, None, None);
+        let result = self.read_file(buffer, offset, patience);
         self.end();
         result
     }
@@ -282,6 +319,8 @@ impl Connection {
         self.rollback();
         self.failure = None;
         self.trail.release();
+        self.predictor.rest();
+        self.ahead = Ahead::default();
         if let Some((saved, _)) = self.stranded.take() {
             self.snapshot = saved;
             self.view = View::open(saved.shape, 0, self.view.change_counter());
@@ -299,6 +338,20 @@ impl Connection {
             return Ok(());
         }
         Err(Error::Busy("a transaction that writes beside others cannot see the free list".into()))
+    }
+
+    /// Whether no snapshot has been taken yet.
+    pub fn is_unread(&self) -> bool {
+        self.epoch == Epoch::default()
+    }
+
+    /// Learns the newest version, if no snapshot has been taken yet.
+    pub fn look(&mut self) -> Result<(), Error> {
+        if self.is_unread() {
+            self.begin(Purpose::Read, &mut || None)?;
+            self.end();
+        }
+        Ok(())
     }
 
     /// The version that this connection last read or committed.
@@ -342,19 +395,35 @@ impl Connection {
     ) -> Result<(), Error> {
         let database = self.remote.database();
         let request = Request::Begin { at, seen: self.process.cache.seen(database), standing };
+        let asked = Instant::now();
         let answer = match standing {
             Some(_) => self.await_turn(&request, patience)?,
             None => self.remote.ask(&request)?,
         };
-        let (snapshot, advice) = match answer {
-            Answer::Begun { snapshot, epoch, changes, advice } => {
+        match answer {
+            Answer::Begun { snapshot, epoch, changes, advice, first_pages } => {
                 self.process.cache.advance(database, &changes);
+                if at == At::Latest {
+                    self.process.cache.confirm(database, Head { snapshot, epoch, asked });
+                }
                 self.epoch = epoch;
-                (snapshot, advice)
+                self.start(snapshot, purpose, standing, advice);
+                first_pages
+                    .into_iter()
+                    .try_for_each(|(number, page)| self.receive_page(number, page).map(drop))
             }
-            Answer::Lost(Loss::NoTurn) => return Err(Error::no_turn()),
-            _ => return Err(Error::unexpected_answer()),
-        };
+            Answer::Lost(Loss::NoTurn) => Err(Error::no_turn()),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+
+    fn start(
+        &mut self,
+        snapshot: Snapshot,
+        purpose: Purpose,
+        standing: Option<Standing>,
+        advice: Option<Advice>,
+    ) {
         let wants_exact_view =
             standing.is_some_and(|standing| std::mem::take(&mut self.wants_exact_view) || standing.alone);
         let advice = advice.filter(|_| snapshot.shape.page_count > 0 && !wants_exact_view);
@@ -377,13 +446,12 @@ impl Connection {
             if let Some(free) = earlier.free_pages().filter(|_| is_unchanged && advice.is_none()) {
                 self.view.set_free_pages(free.clone());
             }
-            self.trail = Trail::default();
+            (self.trail, self.predictor) = Default::default();
         }
         self.turn = Turn::new(standing, advice);
         self.buffer = Buffer::over(self.view.shape());
         self.purpose = Some(purpose);
         self.adopt(snapshot);
-        Ok(())
     }
 
     /// Lets a connection that was inherited through `fork` go on with sockets and a cache of the child's own.

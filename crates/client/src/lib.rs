@@ -5,6 +5,7 @@
 //! gets its messages to whichever server owns the database.
 
 mod admin;
+mod ahead;
 mod blocks;
 mod buffer;
 mod cache;
@@ -15,6 +16,7 @@ mod error;
 mod habits;
 mod net;
 mod plan;
+mod prefetch;
 mod read;
 mod restore;
 mod settings;

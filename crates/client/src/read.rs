@@ -41,6 +41,7 @@ impl Connection {
         if number.0 > self.buffer.inherited || number == self.buffer.block_size.lock_page() {
             return Ok(None);
         }
+        self.predictor.approach(number);
         if Some(number) == self.view.shape().first_free {
             self.load_free_pages()?;
         }
@@ -48,12 +49,15 @@ impl Connection {
             return Ok(Some(page));
         }
         self.keep_turn();
+        self.prefetch(number)?;
         let page = match self.claim_page(number, patience)? {
             Some(page) => Some(page),
             None => self.stored_page(number)?,
         };
         let Some(page) = page else { return self.page_without_content(number) };
         self.trail.add(number, &page);
+        self.predictor.add(number, &page);
+        self.stats.prefetch_hits += u64::from(self.ahead.remove(number));
         Ok(Some(if number == PageNo::FIRST { self.view.first_page(&page) } else { page }))
     }
 
@@ -71,12 +75,7 @@ impl Connection {
 
     /// A page of the snapshot, if that takes no round trip.
     pub(crate) fn page_at_hand(&self, number: PageNo) -> Option<Page> {
-        self.trail.page(number).cloned().or_else(|| {
-            self.process
-                .cache
-                .get(self.remote.database(), number, self.snapshot.version)
-                .map(|(_, page)| page)
-        })
+        self.trail.page(number).cloned().or_else(|| self.cached(number).map(|(_, page)| page))
     }
 
     pub(crate) fn receive_page(&mut self, number: PageNo, fetched: Fetched) -> Result<Page, Error> {

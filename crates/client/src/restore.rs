@@ -3,6 +3,7 @@
 
 use std::time::{Duration, Instant};
 
+use pagefold_format::row::Chain;
 use pagefold_format::{PageNo, PageSet, Version, free_list, header};
 use pagefold_protocol::Answer;
 use pagefold_protocol::admin::{self, Manage};
@@ -60,7 +61,11 @@ impl Connection {
         pages.insert(PageNo::FIRST.0);
 
         let mut content = vec![0; shape.page_size.bytes()];
-        for page in pages.range(..=shape.page_count) {
+        let batch = past.pages_in_a_batch();
+        for (count, page) in pages.range(..=shape.page_count).enumerate() {
+            if count % batch == 0 {
+                past.fetch_early(pages.range(page..).take(batch).map(PageNo).map(Chain::single).collect())?;
+            }
             let offset = u64::from(page - 1) * content.len() as u64;
             past.read(&mut content, offset, &mut || None)?;
             if page == PageNo::FIRST.0 {

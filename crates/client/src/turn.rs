@@ -81,7 +81,7 @@ impl Connection {
                 return self.claim_page(number, patience);
             }
         }
-        let cached = self.process.cache.get(self.remote.database(), number, self.snapshot.version);
+        let cached = self.cached(number);
         if let Some((written, page)) = &cached {
             let is_leaf = matches!(Node::new(number, page, PageNo(0)).kind(), Kind::Leaf(_));
             if !(is_gate || is_leaf && *written > recent) {

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use crate::row::{Chain, Row};
 use crate::{Page, PageNo, header};
 
 const INDEX_INTERIOR: u8 = 2;
@@ -100,6 +101,38 @@ impl<'a> Node<'a> {
         self.cell_offsets().map(|at| Some(&self.bytes[self.cell(at)?.body])).collect()
     }
 
+    /// How many cells the page says that it has.
+    pub fn cell_count(&self) -> usize {
+        let has_cells = matches!(self.kind, Kind::Interior(_) | Kind::Leaf(_));
+        read_u16(self.bytes, self.start + 3).filter(|_| has_cells).unwrap_or(0)
+    }
+
+    /// The child before divider `index`, or the last one.
+    pub fn child(&self, index: usize) -> Option<PageNo> {
+        if index >= self.cell_count() || !self.is_interior() {
+            return self.last_child();
+        }
+        read_u32(self.bytes, self.cell_offset(index)).map(PageNo)
+    }
+
+    /// What one cell holds.
+    pub fn row(&self, index: usize) -> Option<Row<'a>> {
+        let cell = self.cell(self.cell_offset(index)).filter(|_| index < self.cell_count())?;
+        let body = &self.bytes[cell.body];
+        let (size, after_size) = read_varint(body, 0)?;
+        let (rowid, start) = match self.kind {
+            Kind::Interior(Tree::Table) => (Some(size), after_size),
+            Kind::Leaf(Tree::Table) => read_varint(body, after_size).map(|(id, end)| (Some(id), end))?,
+            _ => (None, after_size),
+        };
+        let end = if cell.overflows { body.len() - LINK } else { body.len() };
+        let overflow = read_u32(body, end).map(|first| {
+            let pages = (size - (end - start) as u64).div_ceil((self.bytes.len() - LINK) as u64);
+            Chain { first: PageNo(first), length: pages as u32 }
+        });
+        Some(Row { rowid: rowid.map(|id| id as i64), record: &body[start..end], overflow })
+    }
+
     /// Where the page holds the number of another page. `None` if that can't be known.
     pub fn links(&self) -> Option<Vec<usize>> {
         match self.kind {
@@ -133,18 +166,21 @@ impl<'a> Node<'a> {
         links.into_iter().flatten()
     }
 
-    /// A pointer array that runs off the page yields an offset that no cell can have.
     fn cell_offsets(&self) -> impl Iterator<Item = usize> + use<'a> {
-        let bytes = self.bytes;
-        let (count, array) = match self.kind {
-            Kind::Interior(_) => (read_u16(bytes, self.start + 3), self.start + INTERIOR_HEADER),
-            Kind::Leaf(_) => (read_u16(bytes, self.start + 3), self.start + LEAF_HEADER),
-            Kind::Overflow | Kind::Uncertain => (None, 0),
-        };
-        let count = count.unwrap_or(0);
-        (0..count).map(move |i| {
-            read_u16(bytes, array + 2 * i).filter(|at| *at >= array + 2 * count).unwrap_or(bytes.len())
-        })
+        let (node, count) = (*self, self.cell_count());
+        (0..count).map(move |index| node.cell_offset_among(count, index))
+    }
+
+    fn cell_offset(&self, index: usize) -> usize {
+        self.cell_offset_among(self.cell_count(), index)
+    }
+
+    /// A pointer array that runs off the page yields an offset that no cell can have.
+    fn cell_offset_among(&self, count: usize, index: usize) -> usize {
+        let array = self.start + if self.is_interior() { INTERIOR_HEADER } else { LEAF_HEADER };
+        read_u16(self.bytes, array + 2 * index)
+            .filter(|at| *at >= array + 2 * count)
+            .unwrap_or(self.bytes.len())
     }
 
     fn cell(&self, at: usize) -> Option<Cell> {
@@ -266,6 +302,9 @@ mod tests {
             let node = Node::new(PageNo(number), &page, HIGHEST);
             if let Some(interior) = node.interior() && let Some(rebuilt) = interior.to_page(512) {
                 prop_assert_eq!(Node::new(PageNo(2), &rebuilt, HIGHEST).interior(), Some(interior));
+            }
+            for index in 0..=node.cell_count() {
+                _ = (node.child(index), node.row(index).map(|row| row.values().count()));
             }
             for link in node.links().unwrap_or_default() {
                 write_link(&mut page, link, HIGHEST);

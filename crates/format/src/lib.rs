@@ -9,6 +9,7 @@ pub mod free_list;
 pub mod header;
 mod ids;
 mod page;
+pub mod row;
 pub mod schema;
 
 pub use checksum::Checksum;

@@ -25,6 +25,12 @@ pub fn describe(root: PageNo, mut read: impl FnMut(PageNo) -> Option<Page>) -> O
     None
 }
 
+/// The roots that one page of the schema names.
+pub fn roots(node: &Node<'_>) -> Vec<PageNo> {
+    let rows = node.cells().filter(|_| !node.is_interior()).unwrap_or_default();
+    rows.into_iter().filter_map(parse_row).map(|(root, _)| root).collect()
+}
+
 /// A row's columns are `type, name, tbl_name, rootpage, sql`.
 fn parse_row(cell: &[u8]) -> Option<(PageNo, String)> {
     let (_, after_size) = read_varint(cell, 0)?;

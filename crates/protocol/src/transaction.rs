@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pagefold_format::row::Chain;
 use pagefold_format::{CommitId, Delta, Epoch, Page, PageNo, PageSet, PageSize, Shape, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +13,9 @@ pub const BATCH_BYTES: usize = 896 << 10;
 
 /// The most pages that a commit may write and free without being staged.
 pub const BATCH_PAGES: u64 = 4096;
+
+/// The most bytes of pages in the answer to a [`Request::Prefetch`].
+pub const PREFETCH_BYTES: usize = 2 << 20;
 
 /// What a client asks of an owner.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,6 +36,13 @@ pub enum Request {
         snapshot: Version,
         /// Which.
         page: PageNo,
+    },
+    /// Reads pages that are likely to be needed. The owner may leave out any of them.
+    Prefetch {
+        /// As of when.
+        snapshot: Version,
+        /// Which. The owner follows each chain, since only an overflow page knows the next.
+        chains: Vec<Chain>,
     },
     /// Lists a snapshot's free pages.
     FreePages(Version),
@@ -254,9 +265,13 @@ pub enum Answer {
         changes: Changes,
         /// Absent for a reader, and for a writer that has the database to itself.
         advice: Option<Advice>,
+        /// The schema and the roots that it names, for a process that has seen nothing yet.
+        first_pages: Vec<(PageNo, Fetched)>,
     },
     /// A page, or `None` if it has no content.
     Page(Option<Fetched>),
+    /// Some of the pages that were asked for.
+    Pages(Vec<(PageNo, Fetched)>),
     /// The pages that have no content.
     FreePages(PageSet),
     /// It is the writer's turn.

@@ -93,7 +93,11 @@ pub fn denied(reason: impl ToString) -> Refusal {
 pub fn needed_to_transact(request: &transaction::Request) -> Access {
     use transaction::Request::*;
     match request {
-        Begin { standing: None, .. } | Fetch { .. } | FreePages(_) | End { blamed: None } => Access::Read,
+        Begin { standing: None, .. }
+        | Fetch { .. }
+        | Prefetch { .. }
+        | FreePages(_)
+        | End { blamed: None } => Access::Read,
         Begin { .. } | Claim(_) | Stage(_) | Commit(_) | Resolve { .. } | Renew | GiveUp | End { .. } => {
             Access::Write
         }

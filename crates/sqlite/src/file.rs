@@ -166,12 +166,28 @@ unsafe extern "C" fn unlock(file: *mut ffi::File, level: c_int) -> c_int {
     }
 }
 
+/// `argument` is that of `SQLITE_FCNTL_PRAGMA`.
+unsafe fn asks_page_size([_, name, value]: &[*mut c_char; 3]) -> bool {
+    // SAFETY: the name is a C string.
+    value.is_null()
+        && unsafe { optional(*name) }.is_some_and(|name| name.to_bytes().eq_ignore_ascii_case(b"page_size"))
+}
+
 unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argument: *mut c_void) -> c_int {
     // A panic in a commit leaves its outcome unknown.
     let on_panic = if operation == ffi::FCNTL_SYNC { ffi::IOERR_FSYNC } else { ffi::IOERR };
     // SAFETY: SQLite passes its open file, and for each operation the argument that sqlite3.h describes.
     unsafe {
         let api = (*file.cast::<Open<Database>>()).api;
+        if operation == ffi::FCNTL_PRAGMA && asks_page_size(&*argument.cast()) {
+            // SQLite answers from the header that it saw on opening, which may have been left blank.
+            let mut unread = None;
+            enter::<Database>(file, on_panic, |database| {
+                unread = database.host.filter(|_| database.connection.is_unread());
+                Ok(())
+            });
+            unread.iter().for_each(Host::read_header);
+        }
         enter::<Database>(file, on_panic, |database| {
             match operation {
                 ffi::FCNTL_SYNC => database.sync()?,

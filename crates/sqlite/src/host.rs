@@ -96,6 +96,19 @@ impl Host {
         (!file.is_null()).then_some(file)
     }
 
+    /// Has SQLite read this file's header. The file must not be in use, since this comes back to it.
+    pub fn read_header(&self) {
+        let Some(schema) = self.schemas().find(Schema::is_this_file) else { return };
+        let sql = format!("PRAGMA \"{}\".schema_version", schema.name.to_string_lossy().replace('"', "\"\""));
+        let (api, mut statement) = (self.api, null_mut());
+        // SAFETY: the statement is ours alone, and SQLite takes a null one. Its own next read reports any error.
+        unsafe {
+            api.prepare_v2(self.db(), sql.as_ptr().cast(), sql.len() as c_int, &mut statement, null_mut());
+            api.step(statement);
+            api.finalize(statement);
+        }
+    }
+
     /// Whether `PRAGMA locking_mode=EXCLUSIVE` was run without naming a database.
     pub fn locks_exclusively(&self) -> bool {
         let (api, mut statement) = (self.api, null_mut());

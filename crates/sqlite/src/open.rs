@@ -2,6 +2,7 @@
 
 use std::ffi::{CStr, c_int};
 use std::path::Path;
+use std::time::Duration;
 
 use pagefold_client::{At, Client, Connection, Error, Settings, Target};
 use pagefold_format::{Timestamp, Version};
@@ -44,7 +45,10 @@ pub fn database(name: &str, parameters: &dyn Parameters, flags: c_int) -> Result
         let mut settings = Settings::from_env()?;
         settings.url = parameters.text(c"url").unwrap_or(settings.url);
         settings.token = parameters.text(c"token").or(settings.token);
-        Connection::open_with(Client::shared(settings)?, target).map(Database::new)
+        let staleness = staleness(parameters)?;
+        let mut connection = Connection::open_lazily(Client::shared(settings)?, target)?;
+        connection.accept_staleness(staleness);
+        Ok(Database::new(connection))
     };
     open().map_err(|error| {
         let failure = Failure::of(&error, During::Open);
@@ -80,6 +84,14 @@ fn target(name: &str, parameters: &dyn Parameters, flags: c_int) -> Result<Targe
     };
     let read_only = at != At::Latest || flags & ffi::OPEN_READWRITE == 0;
     Ok(Target { name: name.into(), at, create: !read_only && flags & ffi::OPEN_CREATE != 0, read_only })
+}
+
+fn staleness(parameters: &dyn Parameters) -> Result<Duration, Error> {
+    let Some(text) = parameters.text(c"staleness") else { return Ok(Duration::ZERO) };
+    let parsed = text.parse::<jiff::SignedDuration>().ok().and_then(|time| time.try_into().ok());
+    parsed.ok_or_else(|| {
+        Error::Invalid(format!("staleness={text} is not a length of time such as 500ms or 5s"))
+    })
 }
 
 fn parse_time(text: &str) -> Option<Timestamp> {

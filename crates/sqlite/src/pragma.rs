@@ -10,6 +10,9 @@ use crate::ffi;
 pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<Option<String>, Failure> {
     let refuse = |message: &str| Err(Failure::new(ffi::ERROR, message));
     let connection = &mut database.connection;
+    if matches!(name, "pagefold_version" | "pagefold_time") {
+        connection.look().map_err(|error| Failure::of(&error, During::Lock))?;
+    }
     match (name, value) {
         ("pagefold_version", None) => Ok(Some(connection.version().to_string())),
         ("pagefold_time", None) => {

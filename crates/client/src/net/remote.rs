@@ -50,15 +50,15 @@ impl Remote {
         create: bool,
         mut first: impl FnMut(Self) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let line = |route| Self {
-            traffic: Traffic::default(),
+        let line = |(route, remembered): (_, bool)| Self {
+            traffic: Traffic { round_trips: u64::from(!remembered), ..Traffic::default() },
             network: network.clone(),
             route,
             handle: network.handle(),
         };
         let (route, remembered) = network.route(name, create)?;
-        match first(line(route)) {
-            Err(Error::NotFound(_)) if remembered => first(line(network.route(name, create)?.0)),
+        match first(line((route, remembered))) {
+            Err(Error::NotFound(_)) if remembered => first(line(network.route(name, create)?)),
             result => result,
         }
     }

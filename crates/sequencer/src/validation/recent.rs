@@ -86,6 +86,10 @@ impl Recent {
                 pages.extend(entry.all_pages());
             }
         }
+        if count > PATCH_REACH {
+            pages.sort_unstable();
+            pages.dedup();
+        }
         Some(Changes { from: Some(from), to, pages, patches })
     }
 }

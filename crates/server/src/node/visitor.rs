@@ -130,6 +130,7 @@ fn expansion(owner: &Owner, request: &Request) -> usize {
     const HEADROOM: u64 = 1 << 17;
     let Request::Transaction(_, _, request) = request else { return 0 };
     let (pages, page_size, listed) = match request {
+        transaction::Request::Prefetch { .. } => return transaction::PREFETCH_BYTES,
         transaction::Request::Claim(claim) => (0, 0, claim.reads.len()),
         transaction::Request::Stage(batch) => (batch.pages.len(), batch.page_size.bytes(), 0),
         transaction::Request::Commit(Commit { footprint, writes, .. }) => {

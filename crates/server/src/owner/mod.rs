@@ -5,6 +5,7 @@
 
 mod activity;
 mod commit;
+mod prefetch;
 mod prepare;
 mod read;
 mod stage;
@@ -99,6 +100,9 @@ impl Owner {
         match request {
             Request::Begin { at, seen, standing } => self.begin(caller, at, seen, standing, reply),
             Request::Fetch { snapshot, page } => self.fetch(snapshot, page, reply),
+            Request::Prefetch { snapshot, chains } => {
+                self.later(reply, async move |owner| owner.prefetch(snapshot, chains).await)
+            }
             Request::FreePages(snapshot) => {
                 self.later(reply, async move |owner| owner.free_pages(snapshot).await)
             }

@@ -34,7 +34,7 @@ impl Owner {
                 owner.lease.check()?;
                 let commit = locate(&owner.history, at).await?;
                 owner.hold(caller, commit.version)?;
-                owner.begun(&commit, owner.look_up_changes(seen, commit.version).await, None)
+                owner.catch_up(&commit, seen, None).await
             }),
         }
     }
@@ -50,11 +50,22 @@ impl Owner {
             Err(refusal) => return reply.refuse(refusal),
         };
         match self.changes(seen, head.version) {
-            Changes { from: None, .. } if seen.is_some() => self.later(reply, async move |owner| {
-                owner.begun(&head, owner.look_up_changes(seen, head.version).await, advice)
-            }),
-            changes => reply.send(self.begun(&head, changes, advice)),
+            Changes { from: None, .. } => {
+                self.later(reply, async move |owner| owner.catch_up(&head, seen, advice).await)
+            }
+            changes => reply.send(self.begun(&head, changes, advice, Vec::new())),
         }
+    }
+
+    /// Begins for a process that is new, or further behind than memory reaches.
+    async fn catch_up(
+        &self,
+        commit: &Commit,
+        seen: Option<Version>,
+        advice: Option<Advice>,
+    ) -> Result<Answer, Refusal> {
+        let first_pages = if seen.is_none() { self.first_pages(commit).await } else { Vec::new() };
+        self.begun(commit, self.look_up_changes(seen, commit.version).await, advice, first_pages)
     }
 
     /// The newest durable commit, kept for long enough that a short transaction needs no pin of its own.
@@ -65,10 +76,22 @@ impl Owner {
         Ok(head)
     }
 
-    fn begun(&self, commit: &Commit, changes: Changes, advice: Option<Advice>) -> Result<Answer, Refusal> {
+    fn begun(
+        &self,
+        commit: &Commit,
+        changes: Changes,
+        advice: Option<Advice>,
+        first_pages: Vec<(PageNo, Fetched)>,
+    ) -> Result<Answer, Refusal> {
         // The snapshot is already chosen, so a pause before this point cannot make it stale unnoticed.
         self.lease.check()?;
-        Ok(Answer::Begun { snapshot: snapshot_of(commit), epoch: self.history.epoch(), changes, advice })
+        Ok(Answer::Begun {
+            snapshot: snapshot_of(commit),
+            epoch: self.history.epoch(),
+            changes,
+            advice,
+            first_pages,
+        })
     }
 
     /// What brings a client's cache from `seen` to `to`, as far as memory tells.
@@ -120,7 +143,12 @@ impl Owner {
     }
 
     /// A process's cache may be ahead of one transaction's snapshot. It can keep the page if that is still live.
-    fn fetched(&self, page: PageNo, snapshot: Version, Stored { written, page: content }: Stored) -> Fetched {
+    pub(super) fn fetched(
+        &self,
+        page: PageNo,
+        snapshot: Version,
+        Stored { written, page: content }: Stored,
+    ) -> Fetched {
         let head = self.history.head().version;
         let is_live = head > snapshot
             && self.history.cached(page, head).flatten().is_some_and(|live| live.written == written);

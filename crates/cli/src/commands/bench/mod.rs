@@ -1,16 +1,18 @@
+mod cold;
 mod jobs;
+mod place;
 mod relay;
 mod show;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use pagefold_bench::{Driver, Job, Run};
 
+use self::place::Place;
 use crate::output::Format;
-use crate::rig::{Layout, Rig, this_program};
+use crate::rig::{Rig, this_program};
 
 /// Measure workloads through stock SQLite, from many processes, and check the answers
 ///
@@ -38,6 +40,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Tool {
+    Cold(cold::Args),
     /// Add up the runs that several machines saved, and check the databases at PAGEFOLD_URL
     Merge {
         /// What --save wrote
@@ -50,32 +53,9 @@ enum Tool {
     #[command(hide = true)]
     Worker {
         extension: Option<PathBuf>,
+        #[arg(long)]
+        cold: bool,
     },
-}
-
-#[derive(clap::Args)]
-struct Place {
-    /// A new `cluster`, a new embedded `server`, a local SQLite `file`, or a running cluster's URL
-    #[arg(long, default_value = "cluster", value_name = "WHAT")]
-    on: String,
-    /// Keep what is started in this folder, where later runs find it loaded [default: a temporary one]
-    #[arg(long, value_name = "DIR")]
-    data: Option<PathBuf>,
-    /// How many page servers a new cluster has
-    #[arg(long, default_value_t = 3)]
-    servers: u16,
-    /// How many etcd groups a new cluster has
-    #[arg(long, default_value_t = 1)]
-    groups: u16,
-    /// Keep a new cluster's packs here, and start no Ceph
-    #[arg(long, value_name = "DIR|s3://BUCKET")]
-    packs: Option<String>,
-    /// Put this round trip, such as 1ms, between the clients and the new servers
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
-    round_trip: Option<Duration>,
-    /// The extension to load [default: libpagefold.so beside this program, else its built-in copy]
-    #[arg(long, value_name = "FILE")]
-    extension: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -97,44 +77,24 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         None => measure(args.jobs.expand(), &args.place, &args.share, &args.format),
         Some(Tool::Merge { files, format }) => merge(&files, &format),
         Some(Tool::Relay(args)) => relay::run(args),
-        Some(Tool::Worker { extension }) => {
+        Some(Tool::Cold(args)) => cold::run(args),
+        Some(Tool::Worker { extension, cold }) => {
             extension
                 .map_or_else(pagefold_sqlite::register, pagefold_sqlite::load)
                 .context("cannot load the extension")?;
-            pagefold_bench::worker::serve()
+            if cold { pagefold_bench::cold::serve() } else { pagefold_bench::worker::serve() }
         }
     }
 }
 
 fn measure(jobs: Vec<Job>, place: &Place, share: &Share, format: &Format) -> anyhow::Result<()> {
     ensure!(share.save.is_none() || jobs.len() == 1, "--save takes one run at a time");
-    let scratch = tempfile::tempdir()?;
-    let data = place.data.as_deref().unwrap_or(scratch.path());
-    let start = |layout| Rig::start(layout, data, place.round_trip).map(Some);
-    let rig = match place.on.as_str() {
-        "cluster" => start(Layout::Cluster {
-            servers: place.servers,
-            groups: place.groups,
-            packs: place.packs.clone(),
-        })?,
-        "server" => start(Layout::Server)?,
-        _ if place.round_trip.is_some() => {
-            bail!("--round-trip needs new servers; see `bench relay` for others")
-        }
-        on if on == "file" || on.starts_with("pagefold") => None,
-        on => bail!("--on takes cluster, server, file or a pagefold:// URL, not {on}"),
-    };
-    let folder = (place.on == "file").then(|| data.to_owned());
-    folder.iter().try_for_each(std::fs::create_dir_all)?;
-    let url = rig.as_ref().map_or(&place.on, |rig| &rig.url);
-    let beside_us = std::env::current_exe()?.with_file_name("libpagefold.so");
-    let extension = place.extension.clone().or(beside_us.exists().then_some(beside_us));
-
+    let site = place.prepare()?;
     let mut shown = show::Reports::new(format);
     for job in jobs {
-        let job = Job { folder: folder.clone(), ..job };
-        let servers = rig.as_ref().map_or(Ok(Vec::new()), Rig::processes)?;
-        let worker = || worker_command(folder.is_none().then_some(url), extension.as_deref());
+        let job = Job { folder: site.folder.clone(), ..job };
+        let servers = site.rig.as_ref().map_or(Ok(Vec::new()), Rig::processes)?;
+        let worker = || site.worker();
         let driver = Driver { worker: &worker, servers };
         if share.load_only {
             driver.load(&job)?;

@@ -1,0 +1,80 @@
+//! What a benchmark runs on.
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::bail;
+use tempfile::TempDir;
+
+use super::worker_command;
+use crate::rig::{Layout, Rig};
+
+#[derive(clap::Args)]
+pub struct Place {
+    /// A new `cluster`, a new embedded `server`, a local SQLite `file`, or a running cluster's URL
+    #[arg(long, default_value = "cluster", value_name = "WHAT")]
+    on: String,
+    /// Keep what is started in this folder, where later runs find it loaded [default: a temporary one]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// How many page servers a new cluster has
+    #[arg(long, default_value_t = 3)]
+    servers: u16,
+    /// How many etcd groups a new cluster has
+    #[arg(long, default_value_t = 1)]
+    groups: u16,
+    /// Keep a new cluster's packs here, and start no Ceph
+    #[arg(long, value_name = "DIR|s3://BUCKET")]
+    packs: Option<String>,
+    /// Put this round trip, such as 1ms, between the clients and the new servers
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    round_trip: Option<Duration>,
+    /// The extension to load [default: libpagefold.so beside this program, else its built-in copy]
+    #[arg(long, value_name = "FILE")]
+    extension: Option<PathBuf>,
+}
+
+/// A place that is ready. What was started for it stops when this is dropped.
+pub struct Site {
+    pub rig: Option<Rig>,
+    /// Where the databases are, if they are local files.
+    pub folder: Option<PathBuf>,
+    url: String,
+    extension: Option<PathBuf>,
+    _scratch: TempDir,
+}
+
+impl Place {
+    pub fn prepare(&self) -> anyhow::Result<Site> {
+        let scratch = tempfile::tempdir()?;
+        let data = self.data.as_deref().unwrap_or(scratch.path());
+        let start = |layout| Rig::start(layout, data, self.round_trip).map(Some);
+        let rig = match self.on.as_str() {
+            "cluster" => start(Layout::Cluster {
+                servers: self.servers,
+                groups: self.groups,
+                packs: self.packs.clone(),
+            })?,
+            "server" => start(Layout::Server)?,
+            _ if self.round_trip.is_some() => {
+                bail!("--round-trip needs new servers; see `bench relay` for others")
+            }
+            on if on == "file" || on.starts_with("pagefold") => None,
+            on => bail!("--on takes cluster, server, file or a pagefold:// URL, not {on}"),
+        };
+        let folder = (self.on == "file").then(|| data.to_owned());
+        folder.iter().try_for_each(std::fs::create_dir_all)?;
+        let url = rig.as_ref().map_or(&self.on, |rig| &rig.url).clone();
+        let beside_us = std::env::current_exe()?.with_file_name("libpagefold.so");
+        let extension = self.extension.clone().or(beside_us.exists().then_some(beside_us));
+
+        Ok(Site { rig, folder, url, extension, _scratch: scratch })
+    }
+}
+
+impl Site {
+    pub fn worker(&self) -> anyhow::Result<Command> {
+        worker_command(self.folder.is_none().then_some(&self.url), self.extension.as_deref())
+    }
+}

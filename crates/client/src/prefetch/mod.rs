@@ -1,0 +1,123 @@
+//! Guessing which pages a transaction reads next, from the b-trees that it is reading.
+//!
+//! | what it has been doing | what names the next pages |
+//! | --- | --- |
+//! | reading a leaf and then its neighbour ([`scan`]) | the interior pages above |
+//! | looking up keys that it found in another tree ([`lookups`]) | the rest of that tree's rows |
+//! | reading long values to their ends ([`values`]) | the rows that come next |
+//! | reading the file in order, as a backup does | counting |
+//!
+//! One rule sizes every guess: look back along the same course, count the pages that were read, and ask for
+//! fewer than that ahead. So a guess grows as it comes true, and wastes less than was used.
+//!
+//! This is pure: it takes what was read and what is at hand, and returns page numbers. A wrong guess, or a
+//! page that is not what it seems, costs only time. journal/prefetch.md has the figures.
+
+mod lookups;
+mod scan;
+mod seen;
+mod values;
+mod walk;
+
+use pagefold_format::row::Chain;
+use pagefold_format::{Page, PageNo};
+
+use self::lookups::Lookups;
+use self::scan::Scan;
+use self::seen::Seen;
+use self::walk::Sight;
+
+/// A course is trusted once this many leaves lie behind on it. Splitting a page reads fewer neighbours.
+const SHORTEST_STREAK: usize = 3;
+/// Until a transaction has read this many leaves it is taken for a few point lookups.
+const FEWEST_LOOKUPS: usize = 12;
+/// After this many misses in a row without a guess, only one miss in this many searches for lookups.
+const PATIENCE: usize = 16;
+
+/// One connection's guesses.
+#[derive(Default)]
+pub struct Predictor {
+    seen: Seen,
+    /// Misses since the last guess.
+    failures: usize,
+    /// How many pages this transaction has had to ask for.
+    asked: usize,
+}
+
+impl Predictor {
+    /// Notes that SQLite asks for a page, whether it is stored or not.
+    pub fn approach(&mut self, number: PageNo) {
+        self.seen.approach(number);
+    }
+
+    /// Notes that SQLite has read a page.
+    pub fn add(&mut self, number: PageNo, page: &Page) {
+        self.seen.add(number, page);
+    }
+
+    /// Notes the end of a transaction. What it read is remembered, since SQLite may not ask for that again.
+    pub fn rest(&mut self) {
+        self.seen.rest();
+        (self.failures, self.asked) = (0, 0);
+    }
+
+    /// Whether a guess is worth trying. A short transaction pays for no more than this question.
+    pub fn is_awake(&self) -> bool {
+        let pace = &self.seen.pace;
+        pace.leaves >= FEWEST_LOOKUPS
+            || pace.leaves_in_a_row.max(pace.in_file_order) >= SHORTEST_STREAK
+            || pace.chain.is_some()
+    }
+
+    /// The pages to ask for in place of `missed` alone, which is among them; none if there is no guess.
+    /// Each of two courses at most contributes up to `window` pages.
+    pub fn predict(
+        &mut self,
+        missed: PageNo,
+        window: usize,
+        at_hand: &dyn Fn(PageNo) -> Option<Page>,
+    ) -> Vec<Chain> {
+        self.seen.digest();
+        let sight = Sight { seen: &self.seen, at_hand, window };
+        let in_file_order = self.seen.pace.in_file_order;
+        let mut chains = if in_file_order > window { Vec::new() } else { self.follow_trees(&sight, missed) };
+        if size(&chains) <= 1 && in_file_order >= SHORTEST_STREAK {
+            let next = (missed.0..=u32::MAX).take(sight.reach(in_file_order)).map(PageNo);
+            chains = next.filter(|page| at_hand(*page).is_none()).map(Chain::single).collect();
+        }
+        self.asked += size(&chains).max(1);
+        if size(&chains) <= 1 {
+            self.failures += 1;
+            return Vec::new();
+        }
+        self.failures = 0;
+        chains
+    }
+
+    fn follow_trees(&self, sight: &Sight<'_>, missed: PageNo) -> Vec<Chain> {
+        let value = values::Value::find(sight, missed);
+        let leaf = value.as_ref().and_then(values::Value::leaf).unwrap_or(missed);
+        let scan = Scan::find(sight, leaf);
+        let searches = self.failures < PATIENCE || self.failures.is_multiple_of(PATIENCE);
+        let lookups = (searches && self.seen.pace.leaves >= FEWEST_LOOKUPS)
+            .then(|| Lookups::find(sight, leaf))
+            .flatten()
+            .filter(|lookups| scan.as_ref().is_none_or(|scan| lookups.streak.length > scan.streak.length));
+
+        let mut chains = match value {
+            Some(value) => value.ahead(sight, lookups.as_ref(), self.asked),
+            None => vec![Chain::single(missed)],
+        };
+        let pages = match (lookups, scan) {
+            (Some(lookups), _) => lookups.ahead(),
+            (None, Some(scan)) => scan.ahead(),
+            (None, None) => Vec::new(),
+        };
+        chains.extend(pages.into_iter().filter(|page| *page != missed).map(Chain::single));
+        chains
+    }
+}
+
+fn size(chains: &[Chain]) -> usize {
+    chains.iter().map(|chain| chain.length as usize).sum()
+}

@@ -1,0 +1,58 @@
+//! A cursor that moves from leaf to leaf, in either direction and wherever they lie in the file.
+
+use pagefold_format::PageNo;
+use pagefold_format::btree::Kind;
+
+use super::SHORTEST_STREAK;
+use super::walk::{Direction, Sight, Step, Streak, Walk};
+
+/// An interior page that is not at hand hides its leaves, and counts for this many of them. Counting for one
+/// would fetch hundreds of interior pages early; counting for all would leave every batch half empty.
+const HIDDEN_LEAVES: usize = 8;
+
+pub struct Scan<'a> {
+    pub streak: Streak,
+    sight: &'a Sight<'a>,
+    at: PageNo,
+    direction: Direction,
+}
+
+impl<'a> Scan<'a> {
+    /// The scan that has come to a page, if the leaves on one side of it were read.
+    pub fn find(sight: &'a Sight<'a>, at: PageNo) -> Option<Self> {
+        let scans = Direction::BOTH.map(|direction| {
+            let streak = sight.streak(leaves(sight, at, direction.back()).map(|(leaf, _)| leaf));
+            Self { streak, sight, at, direction }
+        });
+        scans.into_iter().filter(|scan| scan.streak.length >= SHORTEST_STREAK).max_by_key(|scan| scan.streak)
+    }
+
+    /// Those of the next pages that are not at hand.
+    pub fn ahead(&self) -> Vec<PageNo> {
+        let leaf_depth =
+            leaves(self.sight, self.at, self.direction.back()).next().map_or(0, |(_, depth)| depth);
+        let (mut reach, mut missing) = (self.sight.reach(self.streak.length), Vec::new());
+        for step in Walk::pages(self.sight, self.at, self.direction) {
+            let Step::Page { number, depth, kind } = step else { continue };
+            if reach <= 1 {
+                break;
+            }
+            missing.extend(kind.is_none().then_some(number));
+            reach =
+                reach.saturating_sub(if kind.is_none() && depth < leaf_depth { HIDDEN_LEAVES } else { 1 });
+        }
+        missing
+    }
+}
+
+/// The leaves beyond a page and their depths, along with any page that is not at hand.
+fn leaves<'a>(
+    sight: &'a Sight<'a>,
+    from: PageNo,
+    direction: Direction,
+) -> impl Iterator<Item = (PageNo, usize)> {
+    Walk::pages(sight, from, direction).filter_map(|step| match step {
+        Step::Page { kind: Some(Kind::Interior(_)), .. } | Step::Row(_) => None,
+        Step::Page { number, depth, .. } => Some((number, depth)),
+    })
+}

@@ -1,0 +1,82 @@
+//! Many pages in one answer. They are only ever a head start, so whatever can't be read is left out: the
+//! client asks again for a page that it really needs, and learns then what is wrong.
+
+use pagefold_format::btree::Node;
+use pagefold_format::row::Chain;
+use pagefold_format::{PageNo, Version, schema};
+use pagefold_history::Commit;
+use pagefold_protocol::Refusal;
+use pagefold_protocol::transaction::{Answer, Fetched, PREFETCH_BYTES};
+
+use super::{Owner, behind};
+
+/// What a process is sent when it opens a database.
+const OPENING_BYTES: usize = 192 << 10;
+
+impl Owner {
+    /// Follows all the chains side by side, so that reads from the packs go out together.
+    pub(super) async fn prefetch(
+        &self,
+        snapshot: Version,
+        mut chains: Vec<Chain>,
+    ) -> Result<Answer, Refusal> {
+        if snapshot > self.history.head().version {
+            return Err(behind());
+        }
+        let commit = self.history.commit(snapshot).await.map_err(|error| self.failed(error))?;
+        let mut room = (PREFETCH_BYTES / commit.shape.page_size.bytes()) as u32;
+        chains.retain_mut(|chain| {
+            chain.length = chain.length.min(room);
+            room -= chain.length;
+            chain.length > 0
+        });
+        let mut found = Vec::new();
+        while !chains.is_empty() {
+            self.warm_up(&chains, snapshot).await;
+            let pages = self.read_some(chains.iter().map(|chain| chain.first).collect(), snapshot).await;
+            let rest = chains.iter().zip(&pages).filter_map(|(chain, page)| {
+                let first = Chain::next(&page.as_ref()?.1.content)?;
+                (chain.length > 1).then(|| Chain { first, length: chain.length - 1 })
+            });
+            chains = rest.collect();
+            found.extend(pages.into_iter().flatten());
+        }
+        Ok(Answer::Pages(found))
+    }
+
+    /// Following a chain through the packs would wait once for each link. Most chains lie in file order.
+    async fn warm_up(&self, chains: &[Chain], snapshot: Version) {
+        let is_cold =
+            |chain: &Chain| chain.length > 1 && self.history.cached(chain.first, snapshot).is_none();
+        let likely = |chain: &Chain| (chain.first.0..chain.first.0.saturating_add(chain.length)).map(PageNo);
+        if chains.iter().any(is_cold) {
+            self.read_some(chains.iter().flat_map(likely).collect(), snapshot).await;
+        }
+    }
+
+    /// The schema's pages from the top down, and then the roots that they name.
+    pub(super) async fn first_pages(&self, commit: &Commit) -> Vec<(PageNo, Fetched)> {
+        let most = OPENING_BYTES / commit.shape.page_size.bytes();
+        let (mut found, mut level, mut roots) = (Vec::new(), vec![PageNo::FIRST], Vec::new());
+        while !level.is_empty() {
+            level.truncate(most - found.len());
+            let pages = self.read_some(std::mem::take(&mut level), commit.version).await;
+            for (number, page) in pages.into_iter().flatten() {
+                let node = Node::new(number, &page.content, PageNo(0));
+                level.extend(node.children());
+                roots.extend(schema::roots(&node));
+                found.push((number, page));
+            }
+        }
+        roots.truncate(most - found.len());
+        found.extend(self.read_some(roots, commit.version).await.into_iter().flatten());
+        found
+    }
+
+    async fn read_some(&self, pages: Vec<PageNo>, snapshot: Version) -> Vec<Option<(PageNo, Fetched)>> {
+        let stored = self.history.read_many(&pages, snapshot).await.unwrap_or_default();
+        let fetched =
+            |(page, stored): (PageNo, Option<_>)| Some((page, self.fetched(page, snapshot, stored?)));
+        pages.into_iter().zip(stored).map(fetched).collect()
+    }
+}
