@@ -18,7 +18,7 @@ use crate::manifest::{Manifest, Publisher};
 use crate::pins::Pins;
 use crate::time::Timeline;
 use crate::upkeep::Upkeep;
-use crate::{Clock, Error, History, SystemClock, commits, log};
+use crate::{Clock, DiskCache, Error, History, SystemClock, commits, log};
 
 /// The longest that one commit is held back before commits are refused altogether.
 const LONGEST_DELAY: Duration = Duration::from_millis(200);
@@ -34,6 +34,8 @@ pub type Placement = Arc<dyn Fn(DatabaseId) -> Arc<dyn CommitStore> + Send + Syn
 pub struct Options {
     /// The memory for pages and for blocks of packs.
     pub cache_bytes: u64,
+    /// Where to keep copies of the packs that are read.
+    pub disk: Option<Arc<DiskCache>>,
     /// A tail is folded once it is this large. It bounds what a takeover has to replay.
     pub fold_bytes: u64,
     /// A smaller tail is folded after this long.
@@ -50,6 +52,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             cache_bytes: 1 << 30,
+            disk: None,
             fold_bytes: 16 << 20,
             fold_after: Duration::from_secs(60),
             log_bytes: 256 << 20,
@@ -88,7 +91,7 @@ impl Archive {
         let block_bytes = options.cache_bytes / 6;
         Arc::new(Self {
             placement,
-            packs: Packs::new(packs, block_bytes),
+            packs: Packs::new(packs, options.disk.clone(), block_bytes),
             pages: PageCache::new(options.cache_bytes - block_bytes),
             options,
             unfolded: AtomicU64::new(0),

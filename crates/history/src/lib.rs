@@ -18,6 +18,7 @@ mod claims;
 mod clock;
 mod collect;
 mod commits;
+mod disk;
 mod error;
 mod fold;
 mod fork;
@@ -40,6 +41,7 @@ mod upkeep;
 
 pub use archive::{Archive, Options, Placement, Pressure};
 pub use clock::{Clock, SystemClock};
+pub use disk::DiskCache;
 pub use error::Error;
 pub use history::{History, Usage};
 pub use pins::Pin;

@@ -65,7 +65,7 @@ impl History {
         let _pin = self.pin(version)?;
         let commit = self.commit(version).await?;
         self.fold_through(version).await?;
-        let packs = Packs::new(self.archive.packs.store.clone(), VERIFY_CACHE_BYTES);
+        let packs = Packs::new(self.archive.packs.store.clone(), None, VERIFY_CACHE_BYTES);
         let found = self.checksum(&packs, 1..=commit.shape.page_count, &commit).await?;
         if found != commit.checksum {
             let recorded = commit.checksum;

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_format::{DatabaseId, Version};
 use pagefold_store::{Guard, Op, Write};
 
@@ -138,7 +138,7 @@ impl Archive {
         }
         for layer in unused {
             let packs = self.packs.store.list(&layer.to_string()).await?;
-            let deletes: Vec<_> = packs.iter().map(|pack| self.packs.store.delete(&pack.name)).collect();
+            let deletes: Vec<_> = packs.iter().map(|pack| self.packs.delete(&pack.name).boxed()).collect();
             stream::iter(deletes).buffer_unordered(PARALLEL_DELETES).try_collect::<()>().await?;
         }
         Ok(())

@@ -26,6 +26,6 @@ mod server;
 mod simulation;
 
 pub use groups::CommitStores;
-pub use pagefold_history::Options;
+pub use pagefold_history::{DiskCache, Options};
 pub use pass::Security;
 pub use server::{Config, Server, StartError};

@@ -1,6 +1,7 @@
 //! What reads cost, in round trips and bytes, and that no shortcut changes an answer.
 
 mod caches;
+mod disk;
 mod prefetch;
 mod staleness;
 

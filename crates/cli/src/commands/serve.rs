@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use pagefold_server::{CommitStores, Config, Options, Server};
+use bytesize::ByteSize;
+use pagefold_server::{CommitStores, Config, DiskCache, Options, Server};
 use pagefold_store::{Embedded, Objects};
 
 use crate::{daemon, output, security};
@@ -30,6 +31,12 @@ pub struct Args {
     /// Where to keep packs, which all servers must share [default: DIR/packs]
     #[arg(long, value_name = "PATH|s3://BUCKET", env = "PAGEFOLD_PACKS", hide_env_values = true)]
     packs: Option<String>,
+    /// The memory for pages
+    #[arg(long, value_name = "SIZE", env = "PAGEFOLD_SERVER_CACHE", default_value = "1GiB")]
+    cache: ByteSize,
+    /// The room in DIR/cache for copies of the packs that are read [default: 10GB with S3, else 0]
+    #[arg(long, value_name = "SIZE", env = "PAGEFOLD_DISK_CACHE")]
+    disk_cache: Option<ByteSize>,
     /// Where the supervisor that started this server answers
     #[arg(long, hide = true)]
     supervisor: Option<String>,
@@ -76,7 +83,18 @@ impl Args {
         Ok(Some(SocketAddr::new(self.listen.ip(), port)))
     }
 
+    /// A server does without a cache that it can't have.
+    fn open_disk_cache(&self) -> Option<Arc<DiskCache>> {
+        let is_remote = self.packs.as_ref().is_some_and(|packs| packs.starts_with("s3:"));
+        let size =
+            self.disk_cache.or(is_remote.then_some(ByteSize::gb(10))).filter(|size| size.as_u64() > 0)?;
+        let opened = DiskCache::open(self.data.join("cache"), size.as_u64());
+        opened.inspect_err(|error| tracing::warn!(%error, "cannot cache packs on the local disk")).ok()
+    }
+
     fn config(self) -> anyhow::Result<Config> {
+        let options =
+            Options { cache_bytes: self.cache.as_u64(), disk: self.open_disk_cache(), ..Options::default() };
         let security = self.security.load(self.listen)?;
         std::fs::create_dir_all(&self.data)
             .with_context(|| format!("cannot use {} for --data", self.data.display()))?;
@@ -96,7 +114,7 @@ impl Args {
             commits,
             security,
             packs: Arc::new(packs),
-            options: Options::default(),
+            options,
             turn_lease: self.turn_lease,
         })
     }

@@ -3,14 +3,15 @@
 use std::any::Any;
 use std::sync::Arc;
 
-use pagefold_store::PackStore;
+use bytes::Bytes;
+use pagefold_store::{PackError, PackStore};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::block::Block;
 use super::{Extent, Layer, LayerId, Root};
-use crate::Error;
 use crate::cache::{Bounded, Weighed, bounded};
 use crate::offload::offload;
+use crate::{DiskCache, Error};
 
 /// Blocks this close together are fetched in one request, with whatever lies between them.
 const MAX_GAP: u32 = 64 << 10;
@@ -21,6 +22,7 @@ const MAX_RAW_SPAN: u32 = 2 << 20;
 /// The pack store, and the blocks lately read from it.
 pub(crate) struct Packs {
     pub store: Arc<dyn PackStore>,
+    disk: Option<Arc<DiskCache>>,
     blocks: Bounded<(LayerId, Extent), Cached>,
 }
 
@@ -47,8 +49,8 @@ impl Weighed for Cached {
 }
 
 impl Packs {
-    pub fn new(store: Arc<dyn PackStore>, cache_bytes: u64) -> Self {
-        Self { store, blocks: bounded(cache_bytes, 128 << 10, 0.7) }
+    pub fn new(store: Arc<dyn PackStore>, disk: Option<Arc<DiskCache>>, cache_bytes: u64) -> Self {
+        Self { store, disk, blocks: bounded(cache_bytes, 128 << 10, 0.7) }
     }
 
     pub async fn root(&self, layer: &Layer) -> Result<Arc<Root>, Error> {
@@ -58,7 +60,7 @@ impl Packs {
     /// Readers that want the same block at once share one request.
     pub async fn block<B: Block>(&self, layer: LayerId, extent: Extent) -> Result<Arc<B>, Error> {
         let fetch = async {
-            Ok::<_, Error>(Cached::new(self.fetch::<B>(layer, &[extent]).await?.remove(0), &extent))
+            Ok::<_, Error>(Cached::new(self.fetch_and_warm::<B>(layer, &[extent]).await?.remove(0), &extent))
         };
         Ok(self.blocks.get_or_insert_async(&(layer, extent), fetch).await?.block())
     }
@@ -72,7 +74,7 @@ impl Packs {
             let block: Arc<B> = self.block(layer, extent).await?;
             found[missing[0]] = Some(Cached { block, weight: 0 });
         } else {
-            for (at, block) in missing.into_iter().zip(self.fetch::<B>(layer, &extents).await?) {
+            for (at, block) in missing.into_iter().zip(self.fetch_and_warm::<B>(layer, &extents).await?) {
                 let cached = Cached::new(block, &span[at]);
                 self.blocks.insert((layer, span[at]), cached.clone());
                 found[at] = Some(cached);
@@ -81,24 +83,50 @@ impl Packs {
         Ok(found.into_iter().flatten().map(Cached::block).collect())
     }
 
-    /// Reads blocks of one pack in one request, past the cache.
+    /// Reads blocks of one pack in one request, past the cache in memory.
     pub(crate) async fn fetch<B: Block>(&self, layer: LayerId, span: &[Extent]) -> Result<Vec<B>, Error> {
-        let (Some(first), Some(last)) = (span.first().copied(), span.last()) else { return Ok(Vec::new()) };
-        let name = layer.pack_name(first.pack);
-        let bytes = self.store.get_range(&name, first.offset.into()..last.end().into()).await?;
-        let extents = span.to_vec();
-        let decode_all = move || {
-            let blocks = extents.iter().map(|extent| {
-                let stored = bytes
-                    .get((extent.offset - first.offset) as usize..(extent.end() - first.offset) as usize);
-                stored.and_then(|stored| decode(stored, extent)).ok_or_else(|| {
-                    Error::Damaged(format!("the pack {name} fails its checksum at byte {}", extent.offset))
-                })
-            });
-            blocks.collect()
-        };
-        if span.len() == 1 { decode_all() } else { offload(decode_all).await? }
+        let (Some(first), Some(last)) = (span.first(), span.last()) else { return Ok(Vec::new()) };
+        let (name, range) = (layer.pack_name(first.pack), first.offset.into()..last.end().into());
+        if let Some(disk) = &self.disk
+            && let Some(copy) = disk.read(&name, range.clone()).await
+        {
+            match decode_span(name.clone(), span.to_vec(), copy).await {
+                Ok(blocks) => return Ok(blocks),
+                Err(_) => disk.forget(&name),
+            }
+        }
+        let bytes = self.store.get_range(&name, range).await?;
+        decode_span(name, span.to_vec(), bytes).await
     }
+
+    /// The same for a reader, who is likely to want more of the pack. A rewrite is about to replace it.
+    async fn fetch_and_warm<B: Block>(&self, layer: LayerId, span: &[Extent]) -> Result<Vec<B>, Error> {
+        let blocks = self.fetch(layer, span).await?;
+        if let (Some(disk), Some(first)) = (&self.disk, span.first()) {
+            disk.want(layer.pack_name(first.pack), &self.store);
+        }
+        Ok(blocks)
+    }
+
+    pub async fn delete(&self, name: &str) -> Result<(), PackError> {
+        self.disk.iter().for_each(|disk| disk.forget(name));
+        self.store.delete(name).await
+    }
+}
+
+/// `bytes` are those of the pack `name` from the first block to the last.
+async fn decode_span<B: Block>(name: String, span: Vec<Extent>, bytes: Bytes) -> Result<Vec<B>, Error> {
+    let (start, is_small) = (span[0].offset, span.len() == 1);
+    let decode_all = move || {
+        let blocks = span.iter().map(|extent| {
+            let stored = bytes.get((extent.offset - start) as usize..(extent.end() - start) as usize);
+            stored.and_then(|stored| decode(stored, extent)).ok_or_else(|| {
+                Error::Damaged(format!("the pack {name} fails its checksum at byte {}", extent.offset))
+            })
+        });
+        blocks.collect()
+    };
+    if is_small { decode_all() } else { offload(decode_all).await? }
 }
 
 pub(super) fn decode<B: Block>(stored: &[u8], extent: &Extent) -> Option<B> {

@@ -1,0 +1,158 @@
+//! Copies of packs on the server's own disk.
+//!
+//! A read that misses is answered from the pack store at once, and its whole pack is copied behind it. Packs
+//! never change, and every block is checked against a hash that comes from elsewhere, so the copies need no
+//! checksums, index or fsync of their own: one that is missing, torn or damaged is a miss.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pagefold_store::PackStore;
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use quick_cache::{DefaultHashBuilder, Lifecycle, OptionsBuilder, Weighter};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use crate::Error;
+use crate::offload::offload;
+
+/// Warming up must leave most of the pack store's bandwidth to the reads that somebody waits for.
+const PARALLEL_COPIES: usize = 4;
+const MOST_WAITING: usize = 1024;
+/// A disk that takes longer is no better than the pack store.
+const SLOWEST_READ: Duration = Duration::from_millis(250);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
+const TYPICAL_PACK: u64 = 256 << 10;
+/// Even the smallest file takes up a block.
+const DISK_BLOCK: u64 = 4096;
+
+/// A folder of packs that stays within a size.
+pub struct DiskCache {
+    folder: PathBuf,
+    /// Each file's length.
+    files: Cache<PathBuf, u64, Files, DefaultHashBuilder, Files>,
+    /// The packs that are being copied, or wait to be.
+    wanted: Mutex<HashSet<String>>,
+    copies: Semaphore,
+}
+
+#[derive(Clone)]
+struct Files;
+
+impl Weighter<PathBuf, u64> for Files {
+    fn weight(&self, _: &PathBuf, length: &u64) -> u64 {
+        length + DISK_BLOCK
+    }
+}
+
+impl Lifecycle<PathBuf, u64> for Files {
+    /// Files are deleted once the cache's lock has been released.
+    type RequestState = Vec<PathBuf>;
+
+    fn begin_request(&self) -> Vec<PathBuf> {
+        Vec::new()
+    }
+
+    fn on_evict(&self, evicted: &mut Vec<PathBuf>, file: PathBuf, _: u64) {
+        evicted.push(file);
+    }
+
+    fn end_request(&self, evicted: Vec<PathBuf>) {
+        evicted.into_iter().for_each(|file| _ = fs::remove_file(file));
+    }
+}
+
+impl DiskCache {
+    /// Uses a folder, and the packs that an earlier run left in it.
+    pub fn open(folder: PathBuf, bytes: u64) -> io::Result<Arc<Self>> {
+        let options = OptionsBuilder::new()
+            .weight_capacity(bytes)
+            .estimated_items_capacity((bytes / TYPICAL_PACK).max(1) as usize)
+            .hot_allocation(0.7)
+            .shards(1)
+            .build()
+            .expect("the options are complete");
+        let files = Cache::with_options(options, Files, DefaultHashBuilder::default(), Files);
+        fs::create_dir_all(&folder)?;
+        for entry in fs::read_dir(&folder)? {
+            let file = entry?.path();
+            if file.extension().is_some_and(|extension| extension == "pack") {
+                files.insert(file.clone(), file.metadata()?.len());
+            }
+        }
+        Ok(Arc::new(Self {
+            folder,
+            files,
+            wanted: Mutex::default(),
+            copies: Semaphore::new(PARALLEL_COPIES),
+        }))
+    }
+
+    /// What the copy of a pack has in a range, unchecked. `None` if there is no copy to be had.
+    pub(crate) async fn read(&self, pack: &str, range: Range<u64>) -> Option<Bytes> {
+        let file = self.file(pack);
+        self.files.get(&file)?;
+        let read = offload(move || {
+            let mut bytes = vec![0; (range.end - range.start) as usize];
+            // A failure is passed on as damage, so that the copy is made again.
+            File::open(file)
+                .and_then(|file| file.read_exact_at(&mut bytes, range.start))
+                .map_or(Vec::new(), |()| bytes)
+        });
+        timeout(SLOWEST_READ, read).await.ok()?.ok().map(Bytes::from)
+    }
+
+    /// Deletes the copy of a pack.
+    pub(crate) fn forget(&self, pack: &str) {
+        if let Some((file, _)) = self.files.remove(&self.file(pack)) {
+            tokio::task::spawn_blocking(|| fs::remove_file(file));
+        }
+    }
+
+    /// Copies a pack in the background, unless it is here already.
+    pub(crate) fn want(self: &Arc<Self>, pack: String, store: &Arc<dyn PackStore>) {
+        let mut wanted = self.wanted.lock();
+        if self.files.contains_key(&self.file(&pack))
+            || wanted.len() >= MOST_WAITING
+            || !wanted.insert(pack.clone())
+        {
+            return;
+        }
+        let (this, store) = (self.clone(), store.clone());
+        tokio::spawn(async move {
+            let _permit = this.copies.acquire().await;
+            if let Err(error) = this.copy(&pack, &*store).await {
+                tracing::warn!(pack, %error, "a pack was not copied to the local disk");
+                sleep(PAUSE_AFTER_FAILURE).await;
+            }
+            this.wanted.lock().remove(&pack);
+        });
+    }
+
+    async fn copy(self: &Arc<Self>, pack: &str, store: &dyn PackStore) -> Result<(), Error> {
+        let content = match store.get(pack).await {
+            Err(pagefold_store::PackError::Missing(_)) => return Ok(()),
+            content => content?,
+        };
+        let (this, file) = (self.clone(), self.file(pack));
+        let write = offload(move || {
+            fs::create_dir_all(&this.folder)?;
+            fs::write(&file, &content).inspect_err(|_| _ = fs::remove_file(&file))?;
+            this.files.insert(file, content.len() as u64);
+            Ok(())
+        });
+        write.await?.map_err(|error: io::Error| Error::Unavailable(error.to_string()))
+    }
+
+    fn file(&self, pack: &str) -> PathBuf {
+        self.folder.join(pack.replace('/', "+"))
+    }
+}
