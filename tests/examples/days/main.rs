@@ -76,7 +76,8 @@ fn main() {
             check(&reader, time, &record);
         }
         space.push(rig.stored_bytes(NAME));
-        if day == 35 {
+        eprint!("day {day}\r");
+if day == 35 {
             check_random_times(&rig, &record, &mut rng);
         }
     }

@@ -91,12 +91,13 @@ impl Forger {
         pages
     }
 
-    /// An interior or leaf page whose cells point anywhere, or else noise.
+    /// The same as [`Self::content`], as a whole page if it is one.
     fn staged_content(&mut self) -> Page {
         let image = self.content();
-        image.expand(PageSize::default()).unwrap_or_else(|_| image.as_bytes().clone())
+        image.expand(self.head.shape.page_size).unwrap_or_else(|_| image.as_bytes().clone())
     }
 
+    /// An interior or leaf page whose cells point anywhere, or else noise.
     fn content(&mut self) -> Delta {
         let mut page = vec![0; self.head.shape.page_size.bytes()];
         page[..14].copy_from_slice(&[
