@@ -46,8 +46,10 @@ pub(crate) struct Built {
 }
 
 impl Built {
-    pub fn has_room_for(&self, revision: &Revision) -> bool {
-        self.chain + revision.weight() <= CHAIN_PAGES * self.stored.page.len()
+    /// Whether a delta from this page is worth keeping as one. A large delta compresses worse than its page.
+    pub fn has_room_for(&self, delta: &Revision) -> bool {
+        let size = self.stored.page.len();
+        delta.weight() <= size / 2 && self.chain + delta.weight() <= CHAIN_PAGES * size
     }
 }
 

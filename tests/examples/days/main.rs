@@ -129,7 +129,7 @@ fn check(snapshot: &Connection, time: u64, record: &Record) {
 fn check_random_times(rig: &Rig, record: &Record, rng: &mut Rng) {
     let times: Vec<_> = (0..1000).map(|_| time_in_window(rig, record, rng)).collect();
     std::thread::scope(|scope| {
-        for times in times.chunks(250) {
+        for times in times.chunks(125) {
             scope.spawn(move || {
                 times.iter().for_each(|time| check(&open(rig, NAME, Some(*time)), *time, record))
             });
