@@ -159,7 +159,7 @@ impl Archive {
             epoch,
             keys,
             inherited: state.head.version,
-            timeline: Mutex::new(Timeline::new(&state.manifest, &state.head, self.options.clock.steady())),
+            timeline: Mutex::new(Timeline::new(&state.manifest, &state.head, &*self.options.clock)),
             publisher: tokio::sync::Mutex::new(Publisher { stored, unsettled: None }),
             pins: Pins::above(state.manifest.floor.version),
             claims,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::micros;
 use crate::manifest::Manifest;
-use crate::{Commit, Error, History};
+use crate::{Clock, Commit, Error, History};
 
 /// The shortest window. A reader needs a moment between learning the head and pinning it.
 const MIN_RETENTION: Duration = Duration::from_secs(1);
@@ -63,9 +63,10 @@ pub(crate) struct Timeline {
 }
 
 impl Timeline {
-    pub fn new(manifest: &Manifest, head: &Commit, steady: Duration) -> Self {
-        let spent = manifest.sealed.max(head.time);
-        Self { spent, stamped: head.version, believed: manifest.believed, believed_at: steady }
+    pub fn new(manifest: &Manifest, head: &Commit, clock: &dyn Clock) -> Self {
+        let (spent, mut believed) = (manifest.sealed.max(head.time), manifest.believed);
+        believed.advance(Duration::ZERO, clock.wall(), manifest.retention);
+        Self { spent, stamped: head.version, believed, believed_at: clock.steady() }
     }
 }
 

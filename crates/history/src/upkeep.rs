@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use crate::clock::micros;
 use crate::layer::LayerId;
 use crate::{Error, History, merge};
 
@@ -77,7 +78,13 @@ impl History {
     pub async fn collect_now(&self) -> Result<(), Error> {
         self.fold().await?;
         self.forget_tail_through(self.manifest().folded.version).await?;
-        if !self.expired(&self.manifest()).is_empty() {
+        // By the wall clock, which a new owner may come to believe while it waits.
+        let expiry = self
+            .manifest()
+            .layers
+            .first()
+            .map(|layer| layer.last_time.0.saturating_add(micros(self.retention())));
+        if expiry.is_some_and(|expiry| expiry <= self.archive.options.clock.wall().0) {
             tokio::time::sleep_until(self.upkeep.grace_ends).await;
         }
         for _ in 0..MOST_REWRITES {

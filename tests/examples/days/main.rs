@@ -77,7 +77,7 @@ fn main() {
         }
         space.push(rig.stored_bytes(NAME));
         eprint!("day {day}\r");
-if day == 35 {
+        if day == 35 {
             check_random_times(&rig, &record, &mut rng);
         }
     }
