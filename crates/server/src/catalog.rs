@@ -4,7 +4,7 @@
 
 use pagefold_access::Scope;
 use pagefold_format::DatabaseId;
-use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
+use pagefold_protocol::admin::{Destination, Listing, MAX_ENTRIES};
 use pagefold_protocol::{Name, Refusal};
 
 use crate::groups::Group;
@@ -17,6 +17,18 @@ fn key<'a>(first: &'a Group, name: &str) -> Key<'a, Listing> {
 }
 
 impl Node {
+    /// The database with this name, and where to go for it.
+    pub async fn open(&self, name: &Name, create: bool) -> Result<(DatabaseId, Destination), Refusal> {
+        if let Some(listing) = key(&self.groups.first(), name.as_str()).get().await? {
+            match self.route(listing.id, Vec::new(), false).await {
+                Err(Refusal::NoDatabase) => {}
+                routed => return Ok((listing.id, routed?)),
+            }
+        }
+        let database = if create { self.create(name).await? } else { return Err(Refusal::NoDatabase) };
+        Ok((database, self.route(database, Vec::new(), false).await?))
+    }
+
     /// The database with this name. One that is being dropped has none.
     pub async fn look_up(&self, name: &Name) -> Result<Option<DatabaseId>, Refusal> {
         let Some(listing) = key(&self.groups.first(), name.as_str()).get().await? else { return Ok(None) };
@@ -30,7 +42,7 @@ impl Node {
     }
 
     /// Creates an empty database, unless another has just taken the name, and returns whichever has it.
-    pub async fn create(&self, name: &Name) -> Result<DatabaseId, Refusal> {
+    async fn create(&self, name: &Name) -> Result<DatabaseId, Refusal> {
         let group = fastrand::choice(self.groups.all()).expect("there is a first group");
         let id = group.database_id(fastrand::u64(..));
         if self.register(name, &group, id).await? {

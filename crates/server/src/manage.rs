@@ -26,14 +26,12 @@ impl Node {
                 allow(grant, &name, Access::Read)?;
                 let writable = grant.access >= Access::Write;
                 let first = self.groups.first();
-                // The client may have been given no address but ours, so those we give it should be current.
-                let (found, _) = tokio::join!(self.look_up(&name), self.members.refresh(&first));
-                let database = match found? {
-                    Some(database) => database,
-                    None if create && writable => self.create(&name).await?,
-                    None => return Err(Refusal::NoDatabase),
-                };
-                let directions = self.directions(self.route(database, Vec::new(), false).await?);
+                let (opened, ()) = tokio::join!(
+                    self.open(&name, create && writable),
+                    self.members.refresh_for_client(&first)
+                );
+                let (database, directions) =
+                    opened.map(|(id, destination)| (id, self.directions(destination)))?;
                 admin::Answer::Opened { database, directions, writable }
             }
             Cluster::Route { database, suspects, chosen } => {

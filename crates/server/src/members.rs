@@ -10,6 +10,7 @@ use pagefold_history::Clock;
 use pagefold_protocol::Refusal;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::groups::Group;
@@ -38,6 +39,8 @@ pub struct Member {
 /// A changing sample of the cluster's servers.
 pub struct Members {
     sample: Mutex<Vec<Member>>,
+    /// When it was last taken for a client.
+    shown: Mutex<Option<Instant>>,
     clock: Arc<dyn Clock>,
 }
 
@@ -56,7 +59,7 @@ pub async fn all(first: &Group) -> Result<Vec<Member>, Refusal> {
 
 impl Members {
     pub fn new(clock: Arc<dyn Clock>) -> Self {
-        Self { sample: Mutex::default(), clock }
+        Self { sample: Mutex::default(), shown: Mutex::default(), clock }
     }
 
     /// Reports a server's load, or with `None` takes it off the list.
@@ -78,6 +81,19 @@ impl Members {
         }
         *self.sample.lock() = sample;
         Ok(())
+    }
+
+    /// Takes a new sample for a client that may know of no server but this one, unless another just had one.
+    pub async fn refresh_for_client(&self, first: &Group) {
+        let is_due = self.shown.lock().is_none_or(|shown| shown.elapsed() > HEARTBEAT / 3);
+        if is_due && self.refresh(first).await.is_ok() {
+            *self.shown.lock() = Some(Instant::now());
+        }
+    }
+
+    /// Whether a server has reported lately.
+    pub async fn is_reporting(&self, first: &Group, address: &str) -> Result<bool, Refusal> {
+        Ok(key(first, position(address)).get().await?.is_some_and(|member| !self.is_silent(&member, STALE)))
     }
 
     pub fn addresses(&self) -> Vec<String> {

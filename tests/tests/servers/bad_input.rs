@@ -11,6 +11,7 @@ use pagefold_client::{Admin, Client, Error, Settings};
 use pagefold_protocol::admin::Cluster;
 use pagefold_protocol::{Request, frame};
 use pagefold_tests::{Pagefold, Ports, Sql, connect};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{admin, uri};
 
@@ -78,17 +79,19 @@ fn a_server_that_is_absent_silent_or_a_stranger_gives_an_error_that_says_so() {
 }
 
 #[test]
-fn a_server_whose_log_is_on_a_full_disk_carries_on() {
+fn a_cluster_whose_log_is_on_a_full_disk_carries_on() {
     let (data, ports) = (tempfile::tempdir().unwrap(), Ports::claim());
-    let address = format!("127.0.0.1:{}", ports.first);
     let mut command = Command::new(pagefold_tests::binary());
-    command.args(["serve", "--listen", &address, "--data"]).arg(data.path());
-    let mut server =
+    command.args(["cluster", "up", "--port", &ports.first.to_string(), "--data"]).arg(data.path());
+    command.arg("--packs").arg(data.path().join("packs"));
+    let mut cluster =
         command.stdout(Stdio::piped()).stderr(File::create("/dev/full").unwrap()).spawn().unwrap();
-    BufReader::new(server.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
-    let written = connect(&uri("shop", &address)).and_then(|db| db.execute_batch("CREATE TABLE t(x)"));
-    server.kill().unwrap();
-    server.wait().unwrap();
+    let mut line = String::new();
+    BufReader::new(cluster.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
+    let url = line.trim().strip_prefix("PAGEFOLD_URL=").unwrap_or("none/");
+    let written = connect(&uri("shop", url)).and_then(|db| db.execute_batch("CREATE TABLE t(x)"));
+    kill_process(Pid::from_child(&cluster), Signal::TERM).unwrap();
+    assert!(cluster.wait().unwrap().success());
     written.unwrap();
 }
 

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use futures::executor::block_on;
-use pagefold_client::{At, Client, Connection, Error, Settings, Target};
+use pagefold_client::{At, Client, Connection, Error, NodeStatus, Settings, Target};
 use pagefold_store::{CommitStore, Op, Write};
 use pagefold_tests::{Sql, connect, is_busy};
 
@@ -76,6 +76,18 @@ fn an_owner_stops_rather_than_go_back() {
     let target = Target { name: "shop".into(), at: At::Latest, create: false, read_only: true };
     let refused = Connection::open_with(newcomer, target).err();
     assert!(matches!(&refused, Some(Error::Unavailable(why)) if why.contains("gone back")), "{refused:?}");
+}
+
+#[test]
+fn idle_databases_of_a_dead_server_find_an_owner_unasked() {
+    let mut rack = Rack::of(2);
+    for number in 0..20 {
+        connect(&uri(&format!("shop{number}"), rack.address(0))).unwrap().run("CREATE TABLE t(x)");
+    }
+    rack.servers.pop();
+    let survivor = crate::admin(rack.address(0));
+    let owns_all = |node: &NodeStatus| node.detail.starts_with("databases: 20,");
+    eventually("the survivor had them all", || survivor.status().unwrap().nodes.iter().any(owns_all));
 }
 
 #[test]

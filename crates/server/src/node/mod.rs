@@ -166,7 +166,7 @@ impl Node {
 
     /// Does the chores until it is cancelled.
     pub async fn keep_house(self: Arc<Self>) {
-        tokio::join!(self.keep_ticking(), self.keep_reporting());
+        tokio::join!(self.keep_ticking(), self.keep_reporting(), self.keep_patrolling());
     }
 
     async fn keep_ticking(&self) {

@@ -7,6 +7,7 @@
 mod balance;
 mod deed;
 mod lease;
+mod patrol;
 
 pub use deed::{Deed, Title};
 pub use lease::{Lease, LeaseId, Leases};

@@ -1,0 +1,60 @@
+//! Finding owners for databases that nobody is asking for.
+//!
+//! A client brings about a takeover when it needs one. But only an owner folds and collects, so an idle
+//! database that has lost its owner would keep its expired history for ever. Each server looks at a few deeds
+//! now and then, at a rate that does not depend on how many there are.
+
+use std::mem::discriminant;
+use std::time::Duration;
+
+use pagefold_protocol::Refusal;
+
+use super::{Deed, Title};
+use crate::node::Node;
+
+const EVERY: Duration = Duration::from_secs(10);
+const DEEDS: usize = 32;
+
+impl Node {
+    /// Patrols until it is cancelled.
+    pub async fn keep_patrolling(&self) {
+        loop {
+            tokio::time::sleep(EVERY.mul_f64(0.5 + fastrand::f64())).await;
+            if let Err(refusal) = self.patrol().await {
+                tracing::debug!(%refusal, "could not look for databases without an owner");
+            }
+        }
+    }
+
+    /// Looks into one deed. If it is an orphan's, takes it and those nearby that are in the same case.
+    async fn patrol(&self) -> Result<(), Refusal> {
+        let group = fastrand::choice(self.groups.all()).expect("there is a first group");
+        let mut deeds = Deed::key(&group, group.database_id(fastrand::u64(..))).following(DEEDS).await?;
+        if deeds.len() < DEEDS {
+            deeds.extend(Deed::key(&group, group.database_id(0)).following(DEEDS - deeds.len()).await?);
+        }
+        deeds.retain(|deed| self.owner(deed.listing.id).is_none());
+        let Some(Deed { title, .. }) = fastrand::choice(&deeds) else { return Ok(()) };
+        let suspects = match title {
+            Title::Held { server, lease, .. } => {
+                let is_theirs = *server != self.address && !group.leases.is_over(*lease).await?;
+                if is_theirs && self.members.is_reporting(&self.groups.first(), server).await? {
+                    return Ok(());
+                }
+                vec![server.clone()]
+            }
+            Title::Vacant { .. } | Title::Dropping => Vec::new(),
+        };
+        for deed in deeds.iter().filter(|deed| are_alike(&deed.title, title)) {
+            self.route(deed.listing.id, suspects.clone(), true).await?;
+        }
+        Ok(())
+    }
+}
+
+fn are_alike(one: &Title, other: &Title) -> bool {
+    match (one, other) {
+        (Title::Held { lease, .. }, Title::Held { lease: other, .. }) => lease == other,
+        _ => discriminant(one) == discriminant(other),
+    }
+}
