@@ -104,6 +104,9 @@ fn stalls(record: &Record) -> Result<String> {
         let [stall, lasted, recovery] =
             [stall(worst), worst.end - worst.start, recovery].map(|t| t as f64 / SECOND as f64);
         writeln!(text, "{kind:32} {:5} {stall:12.2} s {lasted:11.1} s {recovery:15.1} s", marks.len())?;
+        if worst.kinds.len() > 1 {
+            writeln!(text, "  (the longest: {})", worst.kinds.join(" + "))?;
+        }
     }
     Ok(text + "\n")
 }
