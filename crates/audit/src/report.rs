@@ -85,10 +85,14 @@ fn stalls(record: &Record) -> Result<String> {
     };
     let databases: Vec<_> =
         DATABASES.iter().filter(|db| !db.bulk).map(|db| acknowledgements(db.name)).collect();
+    // A gap belongs to the faults during which it ends: it may begin a moment before they do.
     let stall = |mark: &Mark| {
         let gaps = databases.iter().flat_map(|ends| {
             let first = ends.partition_point(|&end| end < mark.start).saturating_sub(1);
-            ends[first..].windows(2).take_while(|pair| pair[0] < mark.recovered).map(|pair| pair[1] - pair[0])
+            ends[first..]
+                .windows(2)
+                .take_while(|pair| pair[1] <= mark.recovered)
+                .map(|pair| pair[1] - pair[0])
         });
         gaps.max().unwrap_or_default()
     };
