@@ -1,7 +1,6 @@
 //! The requests behind the `pagefold` command, and those that find a database.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use pagefold_access::{Access, Grant};
@@ -16,7 +15,7 @@ use crate::node::Node;
 use crate::owner::Owner;
 use crate::ownership::Title;
 use crate::pass::{allow, denied};
-use crate::{members, pins, refusal};
+use crate::{members, refusal};
 
 impl Node {
     /// Does what any server can.
@@ -105,8 +104,7 @@ impl Node {
             }
             Manage::Collect => {
                 // A very short window ends before the pins that every snapshot is given unasked.
-                let unasked = Duration::from_secs(u64::from(pins::GRACE) + 2);
-                tokio::time::sleep(unasked.saturating_sub(history.retention())).await;
+                tokio::time::sleep(owner.until_collectable()).await;
                 history.collect_now().await.map(|()| Answer::Done).map_err(refusal::of)?
             }
         })

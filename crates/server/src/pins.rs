@@ -1,6 +1,7 @@
 //! The snapshots that clients have open on one database.
 
 use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
 
 use pagefold_history::Pin;
 use pagefold_protocol::Refusal;
@@ -10,7 +11,7 @@ use crate::reply::{Caller, PeerId};
 /// How many seconds a caller's pin lasts without being renewed.
 const LIFETIME: u8 = 30;
 /// How many seconds a new snapshot is kept unasked. A client asks within half of that.
-pub const GRACE: u8 = 8;
+const GRACE: u8 = 8;
 /// A client chooses its handles, so without a limit it could make a pin for each of billions.
 const MOST_HELD: usize = 100_000;
 
@@ -38,6 +39,13 @@ impl Pins {
             self.recent.push_back((pin()?, 0));
         }
         Ok(())
+    }
+
+    /// How much longer those brief pins last that may be older than `window`.
+    pub fn brief_beyond(&self, window: Duration) -> Duration {
+        let mut ages = self.recent.iter().rev().map(|(_, age)| u64::from(*age));
+        let youngest = ages.find(|age| age + 2 > window.as_secs());
+        Duration::from_secs(youngest.map_or(0, |age| u64::from(GRACE) + 2 - age))
     }
 
     pub fn holds(&self, caller: &Caller) -> bool {

@@ -132,6 +132,12 @@ impl Owner {
         self.serving()?.pins.hold(caller, pin)
     }
 
+    /// How long until only the window, and clients that asked, keep what is old now from being collected.
+    pub fn until_collectable(&self) -> Duration {
+        let window = self.history.retention();
+        self.state.lock().pins.brief_beyond(window)
+    }
+
     /// Forgets a client process whose connection has closed.
     pub fn disconnected(self: &Arc<Self>, peer: PeerId) {
         let mut state = self.state.lock();
