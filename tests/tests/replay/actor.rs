@@ -242,8 +242,8 @@ impl<'a> Actor<'a> {
         let mut place = if is_saved { Place::Made(after.version) } else { Place::Read(after.version) };
         let mut overlay = Vec::new();
         match &mut self.held {
-            // Its snapshot moved at a moment when we could not look.
-            Some(_) if after.moves > before.moves => self.held = None,
+            // It committed from a snapshot that we had no chance to learn.
+            Some(_) if is_saved && after.moves > before.moves => self.held = None,
             Some(held) if is_saved => {
                 assert!(held.overlay.is_empty(), "{steps:?} committed from a state that is no version");
                 *held = if after.version == before.version + 1 {
@@ -252,6 +252,8 @@ impl<'a> Actor<'a> {
                     Held { snapshot: before.version, overlay: steps.clone() }
                 };
             }
+            // Until it has written, its snapshot may still move.
+            Some(held) if held.overlay.is_empty() => held.snapshot = after.version,
             Some(held) => (place, overlay) = (Place::Read(held.snapshot), held.overlay.clone()),
             None => {}
         }

@@ -34,10 +34,20 @@ pub enum Mix {
     Splits,
     /// Reads and writes of the ends of a few long rows.
     Tails,
+    /// Work at the end of a table. There SQLite adds a leaf without touching the one before it.
+    Appends,
 }
 
-pub const MIXES: [Mix; 7] =
-    [Mix::Reads, Mix::Anything, Mix::Anything, Mix::Probes, Mix::Splits, Mix::Splits, Mix::Tails];
+pub const MIXES: [Mix; 8] = [
+    Mix::Reads,
+    Mix::Anything,
+    Mix::Anything,
+    Mix::Probes,
+    Mix::Splits,
+    Mix::Splits,
+    Mix::Tails,
+    Mix::Appends,
+];
 
 impl Workload {
     pub fn new(rng: &mut Rng) -> Self {
@@ -71,7 +81,7 @@ impl Workload {
         let (table, low) = (self.table(rng), rng.u64(..20));
         match (mix, rng.u32(..100)) {
             (Mix::Reads, _) | (Mix::Anything, ..20) => table.query(rng),
-            (Mix::Anything, ..80) | (Mix::Probes, ..25) => table.edit_row(rng),
+            (Mix::Anything, ..80) | (Mix::Probes | Mix::Appends, ..30) => table.edit_row(rng),
             (Mix::Anything, ..95) => table.edit_range(rng),
             (Mix::Anything, _) => table.copy_from(self.table(rng), rng),
             (Mix::Probes, _) => table.probe(rng),
@@ -79,6 +89,7 @@ impl Workload {
             (Mix::Tails, _) => {
                 format!("SELECT v FROM {} WHERE {}", table.name, table.range(low, low + 4, rng))
             }
+            (Mix::Appends, _) => table.at_end(rng),
             (Mix::Splits, _) => table.fill_or_thin(rng),
         }
     }
@@ -201,7 +212,7 @@ impl Table {
     }
 
     fn probe(&self, rng: &mut Rng) -> String {
-        let (name, id) = (&self.name, rng.u64(..self.ids.min(60)));
+        let (name, id) = (&self.name, rng.u64(..12));
         match rng.u32(..10) {
             0..3 => format!("INSERT OR IGNORE INTO {}", self.row(id, rng)),
             3..7 => format!("SELECT {} IN (SELECT k FROM {name})", self.key(id)),
@@ -226,15 +237,23 @@ impl Table {
             3..6 => format!("INSERT OR IGNORE INTO {}", self.row(id, rng)),
             6..8 => format!("REPLACE INTO {}", self.row(id, rng)),
             8..11 => format!("INSERT INTO {} ON CONFLICT DO UPDATE SET n = n + 1", self.row(id, rng)),
-            11 if self.has_rowids => format!(
-                "INSERT OR IGNORE INTO {name}(k, n, v) VALUES ({}, 2, {}) RETURNING id",
-                self.key(id),
-                self.blob(rng)
-            ),
             11..14 => format!("UPDATE {name} SET v = {} WHERE {this}", self.blob(rng)),
             14 => self.overwrite(&this, rng),
             15 => format!("UPDATE {name} SET n = n + 1 WHERE {this} RETURNING n"),
             _ => format!("DELETE FROM {name} WHERE {this}"),
+        }
+    }
+
+    fn at_end(&self, rng: &mut Rng) -> String {
+        let (name, last) = (&self.name, if self.has_rowids { "id" } else { "k" });
+        match rng.u32(..10) {
+            0..4 => format!(
+                "INSERT OR IGNORE INTO {name}(k, n, v) VALUES ({} || '+', 2, {}) RETURNING id",
+                self.key(rng.u64(..self.ids)),
+                self.blob(rng)
+            ),
+            4..9 => format!("SELECT max({last}) FROM {name}"),
+            _ => format!("DELETE FROM {name} WHERE {last} = (SELECT max({last}) FROM {name})"),
         }
     }
 
