@@ -156,6 +156,9 @@ impl Ledger {
 
     /// Those of `reads` that changed after `snapshot`.
     pub fn stale(&self, snapshot: Version, reads: &PageSet, past: &impl Past) -> Vec<PageNo> {
+        if snapshot == self.head() {
+            return Vec::new();
+        }
         let horizon = self.recent.horizon();
         let forgotten =
             if snapshot < horizon { past.changed(snapshot, horizon) } else { Some(PageSet::new()) };
@@ -336,18 +339,18 @@ impl Ledger {
     fn apply(&mut self, proposal: Proposal, page_count: u32, repairs: Repairs) -> Effects {
         let Proposal { footprint, writes, staged, checksum_change } = proposal;
         let (version, highest) = (self.head().next(), self.highest(&footprint));
-        let mut pages: Vec<PageNo> = staged.iter().chain(&footprint.freed).map(PageNo).collect();
+        let mut unseen = staged | &footprint.freed;
         if footprint.page_size != self.space.page_size() {
-            pages.extend(self.space.used_above(0).map(PageNo));
+            unseen.extend(self.space.used_above(0));
             self.space =
                 Space::new(Shape { page_size: footprint.page_size, ..Shape::default() }, PageSet::new());
         }
         self.space.update(&footprint.allocated, &footprint.freed, page_count);
         self.checksum.0 ^= checksum_change.0;
-        for page in &pages {
-            self.unsaved.remove(page);
+        if !unseen.is_empty() {
+            self.unsaved.retain(|page, _| !unseen.contains(page.0));
         }
-        let mut patches = Vec::new();
+        let (mut pages, mut patches) = (Vec::new(), Vec::new());
         for Rewrite { number, before, after, delta } in &writes {
             for content in before.iter().chain([after]) {
                 self.checksum.toggle(*number, content);
@@ -360,7 +363,7 @@ impl Ledger {
                 pages.push(*number);
             }
         }
-        self.recent.push(pages, patches);
+        self.recent.push(unseen, pages, patches);
         let (shape, checksum) = (self.space.shape(), self.checksum);
         Effects { version, shape, checksum, writes, freed: footprint.freed, repairs }
     }

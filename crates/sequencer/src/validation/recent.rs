@@ -3,18 +3,23 @@
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use pagefold_format::{PageNo, Version};
+use pagefold_format::{PageNo, PageSet, Version};
 use pagefold_protocol::transaction::{Changes, Patch};
 
 /// A client that is further behind than this gets no patches. It has probably lost those pages anyway.
 const PATCH_REACH: u64 = 2048;
+
+/// More pages than this in one commit are kept as a set. Indexing millions would keep readers waiting.
+const MOST_TO_INDEX: u64 = 16 * 1024;
 
 /// Every commit after `horizon`. It can be rebuilt from the log, and forgetting it costs only time.
 pub struct Recent {
     horizon: Version,
     commits: VecDeque<Entry>,
     written: HashMap<PageNo, Version>,
-    /// How many pages `commits` names.
+    /// The pages of very large commits, which the two above leave out.
+    bulk: VecDeque<(Version, PageSet)>,
+    /// How many pages `commits` and `bulk` name.
     weight: usize,
 }
 
@@ -31,7 +36,13 @@ impl Entry {
 
 impl Recent {
     pub fn new(horizon: Version) -> Self {
-        Self { horizon, commits: VecDeque::new(), written: HashMap::default(), weight: 0 }
+        Self {
+            horizon,
+            commits: VecDeque::new(),
+            written: HashMap::default(),
+            bulk: VecDeque::new(),
+            weight: 0,
+        }
     }
 
     pub fn horizon(&self) -> Version {
@@ -45,10 +56,17 @@ impl Recent {
     /// Whether a commit after both `version` and the horizon changed the page.
     pub fn changed_after(&self, page: PageNo, version: Version) -> bool {
         self.written.get(&page).is_some_and(|written| *written > version)
+            || self.bulk.iter().any(|(written, pages)| *written > version && pages.contains(page.0))
     }
 
-    /// Adds the next commit. A page is in one list or the other.
-    pub fn push(&mut self, pages: Vec<PageNo>, patches: Vec<Patch>) {
+    /// Adds the next commit. A page is in only one of the three.
+    pub fn push(&mut self, many: PageSet, mut pages: Vec<PageNo>, patches: Vec<Patch>) {
+        if many.len() > MOST_TO_INDEX {
+            self.weight += many.len() as usize;
+            self.bulk.push_back((self.head().next(), many));
+        } else {
+            pages.extend(many.iter().map(PageNo));
+        }
         let (version, entry) = (self.head().next(), Entry { pages, patches });
         self.written.extend(entry.all_pages().map(|page| (page, version)));
         self.weight += entry.pages.len() + entry.patches.len();
@@ -60,6 +78,9 @@ impl Recent {
         while self.weight > weight && self.horizon < saved {
             let Some(entry) = self.commits.pop_front() else { break };
             self.horizon = self.horizon.next();
+            if self.bulk.front().is_some_and(|(version, _)| *version == self.horizon) {
+                self.weight -= self.bulk.pop_front().map_or(0, |(_, pages)| pages.len() as usize);
+            }
             for page in entry.all_pages() {
                 self.weight -= 1;
                 if !self.changed_after(page, self.horizon) {
@@ -76,6 +97,9 @@ impl Recent {
     /// What a cache that is current at `from` must learn to be current at `to`, if that is remembered.
     pub fn changes(&self, from: Version, to: Version) -> Option<Changes> {
         let start = from.0.checked_sub(self.horizon.0)? as usize;
+        if self.bulk.iter().any(|(version, _)| from < *version && *version <= to) {
+            return None;
+        }
         let count = to.0.saturating_sub(from.0);
         let (mut pages, mut patches) = (Vec::new(), Vec::new());
         for entry in self.commits.iter().skip(start).take(count as usize) {
