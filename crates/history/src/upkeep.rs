@@ -14,7 +14,8 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::clock::micros;
-use crate::layer::LayerId;
+use crate::layer::{Layer, LayerId};
+use crate::manifest::Manifest;
 use crate::{Error, History, merge};
 
 /// How often the loops look for work, when they are busy and when they are idle.
@@ -40,6 +41,8 @@ pub(crate) struct Upkeep {
     /// Held for a large rewrite. It guards the last expired version that was not worth collecting.
     rewriting: tokio::sync::Mutex<Option<Version>>,
     pub sweeping: tokio::sync::Mutex<()>,
+    /// The last version of a merge that met a damaged pack. Later layers must go on being merged.
+    damaged: Mutex<Option<Version>>,
     /// Until then, readers of the previous owner may not have pinned their versions here.
     grace_ends: Instant,
     fold_now: Arc<Notify>,
@@ -53,6 +56,7 @@ impl Upkeep {
             folding: Default::default(),
             rewriting: Default::default(),
             sweeping: Default::default(),
+            damaged: Default::default(),
             grace_ends: Instant::now() + grace,
             fold_now: Default::default(),
             tidy_now: Default::default(),
@@ -108,10 +112,26 @@ impl History {
         let manifest = self.settled().await.map(|_| self.manifest())?;
         let skip =
             manifest.layers.iter().position(|layer| Some(layer.id) == *reserved).map_or(0, |at| at + 1);
-        let Some(layers) = merge::choose(&manifest, skip, SMALL_MERGE, self.horizon()) else { return Ok(()) };
+        let Some(layers) = self.choose_merge(&manifest, skip, SMALL_MERGE) else { return Ok(()) };
         drop(manifest);
         let _permit = self.archive.folds.acquire().await;
-        self.merge(layers).await
+        self.merge_unless_damaged(layers).await
+    }
+
+    fn choose_merge(&self, manifest: &Manifest, skip: usize, most_bytes: u64) -> Option<Vec<Layer>> {
+        let damaged = *self.upkeep.damaged.lock();
+        let skip = skip.max(manifest.layers.partition_point(|layer| Some(layer.last) <= damaged));
+        merge::choose(manifest, skip, most_bytes, self.horizon())
+    }
+
+    async fn merge_unless_damaged(&self, layers: Vec<Layer>) -> Result<(), Error> {
+        let last = layers.last().map(|layer| layer.last);
+        self.merge(layers).await.inspect_err(|error| {
+            if let Error::Damaged(_) = error {
+                let mut damaged = self.upkeep.damaged.lock();
+                *damaged = last.max(*damaged);
+            }
+        })
     }
 
     /// Collects, or else merges, if either is worthwhile. Says whether it was.
@@ -128,14 +148,24 @@ impl History {
                 Some(expired.to_vec())
             } else {
                 *judged = last;
-                merge::choose(&manifest, 0, LARGE_MERGE, self.horizon())
+                self.choose_merge(&manifest, 0, LARGE_MERGE)
             };
             let Some(layers) = layers else { return Ok(false) };
             *reserved = layers.last().map(|layer| layer.id);
             (layers, collect)
         };
         let _permit = self.archive.rewrites.acquire().await;
-        if collect { self.flatten(layers).await } else { self.merge(layers).await }.map(|()| true)
+        let last = layers.last().map(|layer| layer.last);
+        match collect {
+            true => self.flatten(layers).await.inspect_err(|error| {
+                // Trying again before more has expired would only read the same packs.
+                if let Error::Damaged(_) = error {
+                    *judged = last;
+                }
+            })?,
+            false => self.merge_unless_damaged(layers).await?,
+        }
+        Ok(true)
     }
 }
 

@@ -138,3 +138,18 @@ async fn a_damaged_pack_gives_an_error_and_never_a_wrong_page() {
         world.stores.packs.put(&pack.name, whole).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_lost_pack_does_not_stop_later_layers_from_being_merged() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.history.close();
+    db.load(4).await;
+    db.history.fold().await.unwrap();
+    world.stores.packs.delete(&world.packs().await[0].name).await.unwrap();
+    for _ in 0..100 {
+        db.edit([1]).await;
+        assert!(matches!(db.history.collect_now().await, Ok(()) | Err(Error::Damaged(_))));
+    }
+    assert!(db.history.usage().layers < 25);
+}
