@@ -60,6 +60,7 @@ hashed into its OSDs' UUIDs, so that a replaced machine can find its old ids.
 - Asking for the covering write first cost every cold start 3 s. Supervisors now ask each other whether it could succeed.
 - Rebuilding a group from its one survivor kept 19 of 20 keys, though the survivor's log had all 20:
   `--force-new-cluster` drops what the member had not yet heard was committed. We now mark its whole log committed first.
-- The fault check found an OSD that, after being cut off, ran for minutes without rejoining. We did not find Ceph's
-  reason. The supervisor now restarts an OSD that stays down for two looks, 10 s apart. In the next run, cutting off
+- The fault check found OSDs that ran for minutes without rejoining, or without reporting. We blamed the partition
+  just before; but each time that OSD's clock had earlier been set back, and Ceph's timers seem to wait on the wall
+  clock. The supervisor now restarts an OSD that is found so twice in a row. In one run, cutting off
   one OSD left the *other* two needing that, so it now takes two witnesses to mark one down, not one.

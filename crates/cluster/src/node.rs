@@ -41,8 +41,8 @@ pub trait Service: Send + Sync {
     }
 
     /// Whether it runs, but has dropped out of its group and shows no sign of coming back.
-    async fn has_dropped_out(&self, _node: &Node) -> bool {
-        false
+    async fn has_dropped_out(&self, _node: &Node) -> Result<bool> {
+        Ok(false)
     }
 
     /// For a voter, how far the log on its disk reaches, whether it is running or not.
@@ -251,7 +251,11 @@ impl Node {
             sleep(UPKEEP_INTERVAL).await;
             process::trim_log(&self.log());
             let paused = self.state.borrow().pid.is_some_and(process::is_paused);
-            strikes = if !paused && self.service.has_dropped_out(self).await { strikes + 1 } else { 0 };
+            strikes = if !paused && self.service.has_dropped_out(self).await.unwrap_or(false) {
+                strikes + 1
+            } else {
+                0
+            };
         }
     }
 

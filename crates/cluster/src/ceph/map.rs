@@ -1,5 +1,7 @@
 //! What Ceph says about its OSDs and placement groups, and what follows from that.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 use uuid::Uuid;
@@ -57,6 +59,21 @@ pub struct Group {
     pub up: Vec<OsdId>,
     /// The OSDs that take its writes now.
     pub acting: Vec<OsdId>,
+}
+
+/// For each OSD, a number that changes whenever the manager hears from it.
+pub async fn report_counts(node: &Node) -> Result<BTreeMap<OsdId, u64>> {
+    #[derive(Deserialize)]
+    struct Reports {
+        osd_stats: Vec<Report>,
+    }
+    #[derive(Deserialize)]
+    struct Report {
+        osd: OsdId,
+        seq: u64,
+    }
+    let reports: Reports = ask(node, "pg dump osds").await?;
+    Ok(reports.osd_stats.into_iter().map(|report| (report.osd, report.seq)).collect())
 }
 
 impl OsdMap {

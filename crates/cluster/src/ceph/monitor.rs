@@ -28,6 +28,9 @@ impl Service for Monitor {
         // A change is committed only once every monitor in the quorum has accepted it.
         let change = format!("config-key set pagefold/proof {}", Uuid::new_v4());
         let admission = node.admission(|| async { tell(node, &change).await.map(drop) }).await?;
+        if is_empty(node) && admission == Admission::Covered {
+            announce_address(node).await?;
+        }
         if is_empty(node) || (failures > 0 && admission == Admission::Covered) {
             format_store(node).await?;
         }
@@ -71,6 +74,17 @@ impl Service for Monitor {
 
 fn is_empty(node: &Node) -> bool {
     !["kv_backend", "store.db/CURRENT"].iter().all(|file| node.folder().join(file).exists())
+}
+
+/// The machine that this one replaces may have had another address.
+async fn announce_address(node: &Node) -> Result<()> {
+    let (name, address) = (&node.me.name, node.plan.address(&node.me));
+    let map: Value = ask(node, "mon dump").await?;
+    let known = map["mons"].as_array().into_iter().flatten().find(|monitor| monitor["name"] == *name);
+    if known.is_some_and(|monitor| monitor["public_addrs"]["addrvec"][0]["addr"] != address) {
+        tell(node, &format!("mon set-addrs {name} [v2:{address}]")).await?;
+    }
+    Ok(())
 }
 
 async fn format_store(node: &Node) -> Result<()> {

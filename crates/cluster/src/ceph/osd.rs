@@ -12,16 +12,19 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use futures::future::try_join_all;
 use serde::Deserialize;
+use serde_json::Value;
 use tokio::process::Command;
+use tokio::time::sleep;
 use uuid::Uuid;
 
 use super::keys::daemon_keyring;
-use super::map::{Group, OsdEntry, OsdId, OsdMap, Placement};
+use super::map::{Group, OsdEntry, OsdId, OsdMap, Placement, report_counts};
 use super::{SETUP_LIMIT, ask, daemon, program, tell};
 use crate::node::{Node, Service};
 use crate::plan::Role;
@@ -31,6 +34,7 @@ const USUAL_COPIES: u8 = 2;
 const GUARDED_COPIES: u8 = 3;
 /// After this many failed starts in a row, its disk is given up if the others can spare it.
 const TRIES: u32 = 3;
+const SEVERAL_REPORTS: Duration = Duration::from_secs(5);
 /// BlueStore needs this much for itself and a little data.
 const SMALLEST_BYTES: u64 = 5 << 30;
 
@@ -72,11 +76,24 @@ impl Service for Osd {
         check_copies(node, &map, &placement)
     }
 
-    /// One that has been cut off for a while can stay down for good, though it runs.
-    async fn has_dropped_out(&self, node: &Node) -> bool {
-        let Ok(map) = OsdMap::fetch(node).await else { return false };
-        identity(node, &map)
-            .is_some_and(|me| !me.is_up() && me.down_at > self.started_at.load(Ordering::Relaxed))
+    /// Ceph's timers wait on the wall clock. After that is set back, an OSD can run on for as long
+    /// without rejoining when it is marked down, and without reporting.
+    async fn has_dropped_out(&self, node: &Node) -> Result<bool> {
+        let health: Value = ask(node, "health").await?;
+        let mut warnings = health["checks"].as_object().into_iter().flatten();
+        if !warnings.any(|(name, _)| name == "OSD_DOWN" || name.starts_with("PG_")) {
+            return Ok(false);
+        }
+        let map = OsdMap::fetch(node).await?;
+        let me = identity(node, &map).context("it has no id")?;
+        if !me.is_up() {
+            return Ok(me.down_at > self.started_at.load(Ordering::Relaxed));
+        }
+        let before = report_counts(node).await?;
+        sleep(SEVERAL_REPORTS).await;
+        let after = report_counts(node).await?;
+        // If nobody's reports arrive, the manager is to blame.
+        Ok(before != after && before.get(&me.id) == after.get(&me.id))
     }
 
     async fn settle(&self, node: &Node) -> Result<()> {
