@@ -23,6 +23,10 @@ struct Cli {
     command: commands::Command,
 }
 
+/// A page server allocates pages on one thread and frees them on another, which the system's is slow at.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     match Cli::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,

@@ -15,7 +15,7 @@ use crate::net::{Deadline, Outcome};
 use crate::{Connection, Error, Patience};
 
 /// An answer that comes this soon doesn't trouble the application's busy handler.
-const GRACE: Duration = Duration::from_millis(10);
+const GRACE: Duration = Duration::from_millis(40);
 /// Well within the owner's lease on a writer's turns.
 const RENEW_AFTER: Duration = Duration::from_millis(15);
 /// A writer that has read or written this many pages has too much to lose.
@@ -33,6 +33,7 @@ pub struct Turn {
     /// How many pages it has read or written.
     touched: usize,
     is_protected: bool,
+    has_waited: bool,
     /// The tree in which it lost.
     blamed: Option<PageNo>,
     pub is_writing: bool,
@@ -90,7 +91,13 @@ impl Connection {
             }
         }
         let want = Want::Page { route: self.trail.route(number), is_cached: cached.is_some() };
-        match self.claim(want, patience)? {
+        let asked = Instant::now();
+        if self.turn.has_waited || pagefold_format::knob!("SPINALL", 0) == 1 {
+            crate::net::SPIN.set(pagefold_format::knob!("SPIN", 0));
+        }
+        let answer = self.claim(want, patience)?;
+        self.turn.has_waited |= asked.elapsed() > Duration::from_millis(1);
+        match answer {
             Some(fetched) => self.receive_page(number, fetched).map(Some),
             None => Ok(None),
         }
@@ -131,6 +138,16 @@ impl Connection {
         let Loss::Stale(page) = loss else { return Error::no_turn() };
         let tree = *self.turn.blamed.insert(self.trail.route(page).tree);
         let what = schema::describe(tree, |number| self.page_at_hand(number));
+        if pagefold_format::knob!("WHY", 0) == 1 {
+            let kind = self.page_at_hand(page).map(|it| Node::new(page, &it, PageNo(0)).kind());
+            eprintln!(
+                "WHY class {:?} {what:?} {kind:?} root={} read={} commit={}",
+                self.turn.class,
+                page == tree,
+                self.trail.reads().contains(page.0),
+                !self.buffer.blocks.is_empty()
+            );
+        }
         Error::Conflict { page, what: what.unwrap_or_else(|| format!("page {page}")) }
     }
 
@@ -162,9 +179,28 @@ impl Connection {
             Err(error) => return Outcome::Failed(error),
         };
         let sent = Instant::now();
+        if matches!(request, Request::Begin { .. }) && pagefold_format::knob!("SPINALL", 0) == 1 {
+            crate::net::SPIN.set(pagefold_format::knob!("SPIN", 0));
+        }
         let mut allowed = Some(GRACE);
         loop {
             if let Some(outcome) = self.remote.wait(&mut call, GRACE) {
+                if pagefold_format::knob!("WHY", 0) == 2 && std::process::id() % 16 == 0 {
+                    let kind = match request {
+                        Request::Begin { .. } => "begin",
+                        Request::Commit(_) => "commit",
+                        Request::Claim(Claim { want: Want::Admission, .. }) => "admit",
+                        _ => "claim",
+                    };
+                    eprint!(
+                        "{}",
+                        format!(
+                            "T {kind} {} {}\n",
+                            sent.elapsed().as_micros(),
+                            self.turn.heard.map_or(0, |h| (sent - h).as_micros())
+                        )
+                    );
+                }
                 self.stats.waits += u64::from(allowed != Some(GRACE));
                 self.turn.heard = self.turn.heard.map(|_| Instant::now());
                 return outcome;
@@ -192,9 +228,12 @@ impl Connection {
             class: self.turn.class.unwrap_or(PageNo::FIRST),
             losses: self.turn.losses,
         });
-        self.turn.heard = Some(Instant::now());
+        self.turn.heard.get_or_insert_with(Instant::now);
         match self.await_turn(&request, patience)? {
-            Answer::Granted { moved, page } => {
+            Answer::Granted { moved, page, gates } => {
+                if let Some(advice) = &mut self.turn.advice {
+                    advice.gates = gates;
+                }
                 if let Some((snapshot, changes)) = moved {
                     self.process.cache.advance(database, &changes);
                     self.adopt(snapshot);

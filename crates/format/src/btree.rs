@@ -16,6 +16,8 @@ const TABLE_LEAF: u8 = 13;
 const LEAF_HEADER: usize = 8;
 const INTERIOR_HEADER: usize = 12;
 const LINK: usize = 4;
+/// A cell takes at least the room of the free block that it may become.
+const SMALLEST_CELL: usize = 4;
 
 /// What a page is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,6 +101,12 @@ impl<'a> Node<'a> {
     /// An index entry has the same body in a leaf as in an interior page.
     pub fn cells(&self) -> Option<Vec<&'a [u8]>> {
         self.cell_offsets().map(|at| Some(&self.bytes[self.cell(at)?.body])).collect()
+    }
+
+    /// The rowid in the body of a table leaf's cell, as it would stand in a divider.
+    pub fn rowid_of(cell: &[u8]) -> Option<&[u8]> {
+        let (_, start) = read_varint(cell, 0)?;
+        cell.get(start..read_varint(cell, start)?.1)
     }
 
     /// How many cells the page says that it has.
@@ -222,27 +230,45 @@ impl Interior<'_> {
     /// Lays the page out, if it fits and has a divider, as SQLite demands.
     pub fn to_page(&self, size: usize) -> Option<Page> {
         let (last_child, children) = self.children.split_last()?;
-        let content: usize = self.dividers.iter().map(|divider| LINK + divider.len()).sum();
-        if children.is_empty() || INTERIOR_HEADER + 2 * children.len() + content > size {
-            return None;
-        }
-        let mut page = vec![0; size];
-        page[0] = match self.tree {
+        let flag = match self.tree {
             Tree::Table => TABLE_INTERIOR,
             Tree::Index => INDEX_INTERIOR,
         };
-        page[3..5].copy_from_slice(&(children.len() as u16).to_be_bytes());
-        page[5..7].copy_from_slice(&((size - content) as u16).to_be_bytes());
+        let cells = children.iter().map(|child| Some(*child)).zip(self.dividers.iter().copied());
+        let mut page = lay_out(flag, INTERIOR_HEADER, cells, size)?;
         write_link(&mut page, LEAF_HEADER, *last_child);
-        let mut at = size;
-        for (i, (child, divider)) in children.iter().zip(&self.dividers).enumerate() {
-            at -= LINK + divider.len();
-            page[INTERIOR_HEADER + 2 * i..][..2].copy_from_slice(&(at as u16).to_be_bytes());
-            write_link(&mut page, at, *child);
-            page[at + LINK..][..divider.len()].copy_from_slice(divider);
-        }
         Some(page.into())
     }
+}
+
+/// Lays a leaf out from the bodies of its cells, if they fit and there is one.
+pub fn leaf_page(tree: Tree, cells: &[&[u8]], size: usize) -> Option<Page> {
+    let flag = match tree {
+        Tree::Table => TABLE_LEAF,
+        Tree::Index => INDEX_LEAF,
+    };
+    lay_out(flag, LEAF_HEADER, cells.iter().map(|body| (None, *body)), size).map(Page::from)
+}
+
+/// A page with no gaps between its cells, each of which is a body and perhaps a child before it.
+fn lay_out<'a>(
+    flag: u8,
+    header: usize,
+    cells: impl ExactSizeIterator<Item = (Option<PageNo>, &'a [u8])>,
+    size: usize,
+) -> Option<Vec<u8>> {
+    let (mut page, count, mut at) = (vec![0; size], Some(cells.len()).filter(|count| *count > 0)?, size);
+    for (i, (child, body)) in cells.enumerate() {
+        let link = child.map_or(0, |_| LINK);
+        at = at.checked_sub(SMALLEST_CELL.max(link + body.len())).filter(|at| *at >= header + 2 * count)?;
+        page[header + 2 * i..][..2].copy_from_slice(&(at as u16).to_be_bytes());
+        child.inspect(|child| write_link(&mut page, at, *child));
+        page[at + link..][..body.len()].copy_from_slice(body);
+    }
+    page[0] = flag;
+    page[3..5].copy_from_slice(&(count as u16).to_be_bytes());
+    page[5..7].copy_from_slice(&(at as u16).to_be_bytes());
+    Some(page)
 }
 
 /// Points a link from [`Node::links`] at another page.

@@ -280,6 +280,8 @@ pub enum Answer {
         moved: Option<(Snapshot, Changes)>,
         /// The page that it wanted, unless that has no content or its own copy is still right.
         page: Option<Fetched>,
+        /// Replaces [`Advice::gates`].
+        gates: Vec<PageNo>,
     },
     /// The batch was taken.
     Staged,

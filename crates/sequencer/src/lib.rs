@@ -11,13 +11,13 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use pagefold_format::btree::Node;
+use pagefold_format::btree::{Kind, Node, Tree};
 use pagefold_format::{PageNo, Version};
 use pagefold_protocol::transaction::{Advice, Claim, Loss, Standing, TreeReport, Want};
 
 pub use self::scheduling::WriterId;
 use self::scheduling::{Ending, Scheduler};
-pub use self::validation::{Effects, Ledger, Past, Proposal, Rejection, Repairs, Rewrite};
+pub use self::validation::{Cut, Effects, Ledger, Past, Proposal, Rejection, Repairs, Rewrite};
 
 /// How many changed pages the ledger remembers while there are writers, and how many in between.
 const BUSY_MEMORY: usize = 128 * 1024;
@@ -56,6 +56,7 @@ pub enum Answer {
 
 /// One database's ledger and scheduler, and the requests that wait on them. A `T` says whom to answer.
 pub struct Sequencer<T> {
+    pub urgent: bool,
     ledger: Ledger,
     scheduler: Scheduler,
     waiting: HashMap<WriterId, (Request, T)>,
@@ -66,6 +67,7 @@ impl<T> Sequencer<T> {
     /// Starts with nobody writing. A writer that is silent for `lease` loses its turns.
     pub fn new(ledger: Ledger, lease: Duration) -> Self {
         Self {
+            urgent: false,
             ledger,
             scheduler: Scheduler::new(lease),
             waiting: HashMap::default(),
@@ -173,6 +175,11 @@ impl<T> Sequencer<T> {
         self.scheduler.heirs_expected()
     }
 
+    /// The interior pages that writers should claim before they read them.
+    pub fn gates(&self) -> Vec<PageNo> {
+        self.scheduler.gates()
+    }
+
     /// The waits and conflicts of each tree so far.
     pub fn report(&self) -> Vec<TreeReport> {
         self.scheduler.report()
@@ -192,8 +199,9 @@ impl<T> Sequencer<T> {
         let saved = self.ledger.saved();
         match request {
             Request::Begin(_) => self.scheduler.is_sole(id) && saved < self.ledger.head(),
-            Request::Claim { claim: Claim { want: Want::Page { route, .. }, .. }, is_leaf: true } => {
+            Request::Claim { claim: Claim { want: Want::Page { route, .. }, .. }, is_leaf } => {
                 self.ledger.lately_changed(route.page, saved)
+                    && (*is_leaf || self.scheduler.is_shaken(route.page))
             }
             Request::Claim { .. } | Request::Commit(_) => false,
         }
@@ -207,9 +215,20 @@ impl<T> Sequencer<T> {
             }
             Request::Commit(proposal) => {
                 let new_pages = proposal.footprint.allocated.len();
-                self.ledger.commit(*proposal, past).map(|effects| {
+                let cut = proposal.writes.iter().find_map(|Rewrite { number, before, after, .. }| {
+                    let (root, at) = self.scheduler.suggest_cut(id, *number, before.as_ref()?, after)?;
+                    Some(Cut { leaf: *number, root, at })
+                });
+                if cut.is_some() {
+                    eprintln!("CUT {cut:?} at {}", self.ledger.head());
+                }
+                self.ledger.commit(*proposal, cut, past).map(|effects| {
                     let wrote: Vec<PageNo> = effects.writes.iter().map(|write| write.number).collect();
+                    self.urgent |= self.scheduler.is_heir(id);
                     self.scheduler.sequenced(id, effects.version, &wrote, new_pages, now);
+                    for write in effects.writes.iter().filter(|write| changes_an_entry(write)) {
+                        self.scheduler.shake(write.number, effects.version);
+                    }
                     Answer::Save(effects)
                 })
             }
@@ -244,4 +263,11 @@ impl<T> Sequencer<T> {
             }
         })
     }
+}
+
+/// Whether a write looks like the update of a row that lives in an interior page, rather than like a split.
+fn changes_an_entry(Rewrite { number, before, after, .. }: &Rewrite) -> bool {
+    let node = |page| Node::new(*number, page, PageNo(0));
+    node(after).kind() == Kind::Interior(Tree::Index)
+        && before.as_ref().is_some_and(|before| node(before).cell_count() == node(after).cell_count())
 }

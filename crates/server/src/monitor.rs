@@ -27,19 +27,20 @@ pub static LOG_WRITES: LazyLock<Histogram> =
     LazyLock::new(|| Histogram::new(exponential_buckets(0.00025, 2.0, 16)));
 
 /// The ways in which validation spares a commit a conflict, and how many pages each has applied to.
-static REPAIRS: LazyLock<[(&str, &str, Counter); 4]> = LazyLock::new(|| {
+static REPAIRS: LazyLock<[(&str, &str, Counter); 5]> = LazyLock::new(|| {
     [
         ("passed_pages", "Interior pages that had changed under a commit, in slots that it did not use"),
         ("displaced_pages", "Passed pages whose index entries were found again in their children"),
         ("merged_pages", "Passed pages that the commit had rewritten too"),
         ("renumbered_pages", "New pages that were given another number"),
+        ("divided_pages", "Leaves that were divided because writers queued for different rows of them"),
     ]
     .map(|(name, help)| (name, help, Counter::default()))
 });
 
 /// Adds one commit to [`REPAIRS`].
-pub fn count(Repairs { passed, displaced, merged, renumbered, .. }: &Repairs) {
-    for ((.., counter), pages) in REPAIRS.iter().zip([passed, displaced, merged, renumbered]) {
+pub fn count(Repairs { passed, displaced, merged, renumbered, divided, .. }: &Repairs) {
+    for ((.., counter), pages) in REPAIRS.iter().zip([passed, displaced, merged, renumbered, divided]) {
         if *pages > 0 {
             counter.inc_by(*pages);
         }

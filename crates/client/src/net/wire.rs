@@ -12,7 +12,7 @@ use pagefold_protocol::{Request, Token};
 use crate::{Error, Settings, lock};
 
 /// The longest that one read blocks. It is fixed, because changing it would cost a system call.
-const READ_SLICE: Duration = Duration::from_millis(10);
+const READ_SLICE: Duration = Duration::from_millis(40);
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(700);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -70,6 +70,16 @@ impl Wire {
 
     /// Reads for up to one slice, and says whether anything came.
     pub fn read(&self, decoder: &mut Decoder) -> io::Result<bool> {
+        let (spin, start) = (Duration::from_micros(SPIN.take()), std::time::Instant::now());
+        while start.elapsed() < spin
+            && rustix::net::recv(
+                &self.socket,
+                &mut [0u8; 1],
+                rustix::net::RecvFlags::DONTWAIT | rustix::net::RecvFlags::PEEK,
+            ) == Err(rustix::io::Errno::AGAIN)
+        {
+            std::thread::yield_now();
+        }
         let Some(session) = &self.session else {
             let count = self.read_some(decoder.space())?;
             decoder.filled(count);
@@ -107,3 +117,5 @@ fn connect(address: &str) -> io::Result<TcpStream> {
     socket.set_write_timeout(Some(WRITE_TIMEOUT))?;
     Ok(socket)
 }
+
+thread_local! { pub static SPIN: std::cell::Cell<u64> = const { std::cell::Cell::new(0) }; }

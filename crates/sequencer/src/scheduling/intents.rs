@@ -22,8 +22,12 @@ impl Intents {
         self.0.get(&page).map(|intent| intent.holder)
     }
 
+    /// Whether much of all the waiting is for this page.
     pub fn has_line(&self, page: PageNo) -> bool {
-        self.0.get(&page).is_some_and(|intent| !intent.line.is_empty())
+        let line = self.0.get(&page).map_or(0, |intent| intent.line.len());
+        line > 0
+            && line * pagefold_format::knob!("HEIR", 3) as usize
+                >= self.0.values().map(|intent| intent.line.len()).sum()
     }
 
     /// Takes a page that nobody holds.

@@ -23,6 +23,10 @@ impl Line {
         self.0.pop_front().map(|(_, writer)| writer)
     }
 
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

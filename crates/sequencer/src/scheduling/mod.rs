@@ -6,6 +6,7 @@
 //! which passes on when the holder's commit is durable. Whoever falls silent for a lease loses all three.
 
 mod gates;
+mod heat;
 mod intents;
 mod line;
 mod trees;
@@ -19,6 +20,7 @@ use pagefold_format::{PageNo, Version};
 use pagefold_protocol::transaction::{Advice, Route, Standing, TreeReport};
 
 use self::gates::Gates;
+use self::heat::Heat;
 use self::intents::Intents;
 use self::trees::Trees;
 use self::window::Window;
@@ -107,6 +109,8 @@ pub struct Scheduler {
     windows: HashMap<PageNo, Window>,
     intents: Intents,
     gates: Gates,
+    shaken: Vec<(Version, PageNo)>,
+    heat: Heat,
     trees: Trees,
     last_overlap: Option<Instant>,
     /// Those that are `Saving`, and those that wait at `Place::Log`.
@@ -145,6 +149,12 @@ impl Scheduler {
         (self.heirs > 0).then_some(self.heir_time)
     }
 
+    pub fn is_heir(&self, id: WriterId) -> bool {
+        self.writers
+            .get(&id)
+            .is_some_and(|writer| writer.intents.iter().any(|page| self.intents.has_line(*page)))
+    }
+
     /// A transaction that means to write is beginning.
     pub fn begin(&mut self, id: WriterId, standing: Standing, now: Instant) {
         self.end(id, Ending::Left, now);
@@ -161,8 +171,25 @@ impl Scheduler {
             headroom: 256 + (4096.0 * self.growth).min(65_536.0) as u32,
             recent: self.marks[0],
             crowded: self.windows.iter().filter(|(_, w)| w.is_crowded()).map(|(class, _)| *class).collect(),
-            gates: self.gates.pages().collect(),
+            gates: self.gates(),
         })
+    }
+
+    /// The interior pages that a writer should claim before it reads them.
+    pub fn gates(&self) -> Vec<PageNo> {
+        self.gates.pages().chain(self.shaken.iter().map(|(_, page)| *page)).collect()
+    }
+
+    /// Whether whoever reads this interior page before the log catches up is sure to lose.
+    pub fn is_shaken(&self, page: PageNo) -> bool {
+        self.shaken.iter().any(|(_, shaken)| *shaken == page)
+    }
+
+    /// Notes that a commit which is not yet durable has changed an entry in an interior page.
+    pub fn shake(&mut self, page: PageNo, version: Version) {
+        if pagefold_format::knob!("SHAKE", 1) == 1 {
+            self.shaken.push((version, page));
+        }
     }
 
     /// A writer asks for a seat in its class's window, before its first read.
@@ -248,6 +275,23 @@ impl Scheduler {
         self.at_log.push(id);
     }
 
+    /// Looks at a page that a writer is about to commit. If it is a leaf that would be better as two, says
+    /// which tree it is in, and where to cut it.
+    pub fn suggest_cut(
+        &mut self,
+        id: WriterId,
+        page: PageNo,
+        before: &[u8],
+        after: &[u8],
+    ) -> Option<(PageNo, usize)> {
+        if !self.intents.has_line(page) || pagefold_format::knob!("CUT", 1) == 0 {
+            self.heat.calm(page);
+            return None;
+        }
+        let (_, tree) = self.writers.get(&id)?.leaves.iter().find(|(leaf, _)| *leaf == page)?;
+        Some((*tree, self.heat.contended(page, before, after)?))
+    }
+
     /// A writer's commit has a version. It keeps its intents until that is durable.
     pub fn sequenced(
         &mut self,
@@ -273,8 +317,27 @@ impl Scheduler {
     /// Every version up to this one is durable.
     pub fn saved(&mut self, saved: Version, now: Instant) {
         if self.marked.is_none_or(|marked| now > marked + RECENT) {
+            if pagefold_format::knob!("WHY", 0) > 0 {
+                eprintln!(
+                    "TREES {:?}",
+                    self.trees
+                        .report()
+                        .iter()
+                        .map(|r| (r.root.0, r.waits, r.waited.as_millis()))
+                        .collect::<Vec<_>>()
+                );
+                eprintln!(
+                    "WIN heir {:?} {:?}",
+                    self.heir_time,
+                    self.windows
+                        .iter()
+                        .map(|(c, w)| (c.0, w.limit as u32, w.inside, w.blocked, w.line.len(), w.streak))
+                        .collect::<Vec<_>>()
+                );
+            }
             (self.marks, self.marked) = ([self.marks[1], saved], Some(now));
         }
+        self.shaken.retain(|(version, _)| *version > saved);
         for id in std::mem::take(&mut self.at_log) {
             match self.writers.get(&id).map(|writer| writer.state) {
                 Some(State::Saving(version)) if version <= saved => self.end(id, Ending::Left, now),

@@ -11,24 +11,27 @@ const FIRST_LIMIT: f32 = 8.0;
 const HIGHEST_LIMIT: f32 = 4096.0;
 /// A class may have this many waiting for pages, or a quarter of those inside if that is more.
 const BLOCKED_ALLOWED: usize = 12;
-const LOSSES_ALLOWED: f32 = 0.035;
-/// Losses come in bursts, as when a whole line had read one page. Reacting to each would shut the window.
-const LOSS_MEMORY: f32 = 256.0;
-const STEP: f32 = 1.004;
+/// The limit settles where this share of attempts is lost, if the lines haven't stopped it before.
+const LOSSES_ALLOWED: f32 = 0.045;
+/// Small, because losses come in bursts, as when a whole line had read one page.
+const STEP: f32 = 0.001;
+/// After this many attempts without a loss, a window that holds writers back for no reason opens quickly.
+const CALM: u32 = 16;
 
 /// The window of one class.
 pub struct Window {
-    limit: f32,
-    inside: usize,
+    pub limit: f32,
+    pub inside: usize,
     /// How many of those inside are waiting for a page.
     pub blocked: usize,
-    loss_rate: f32,
+    /// Attempts since the last loss.
+    pub streak: u32,
     pub line: Line,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { limit: FIRST_LIMIT, inside: 0, blocked: 0, loss_rate: 0.0, line: Line::default() }
+        Self { limit: FIRST_LIMIT, inside: 0, blocked: 0, streak: CALM, line: Line::default() }
     }
 }
 
@@ -57,15 +60,19 @@ impl Window {
 
     /// Adjusts the limit for an attempt that has just ended.
     pub fn learn(&mut self, lost: bool) {
-        self.loss_rate += (f32::from(lost) - self.loss_rate) / LOSS_MEMORY;
-        if self.loss_rate > LOSSES_ALLOWED || self.blocked > BLOCKED_ALLOWED.max(self.inside / 4) {
-            self.limit /= STEP;
+        self.streak = if lost { 0 } else { self.streak.saturating_add(1) };
+        if lost {
+            self.limit *= 1.0 - STEP / LOSSES_ALLOWED;
+        } else if self.blocked
+            > (pagefold_format::knob!("BLOCKED", BLOCKED_ALLOWED as u64) as usize).max(self.inside / 4)
+        {
+            self.limit *= 1.0 - 2.0 * STEP;
         } else if self.line.is_empty() {
             // The limit isn't what holds anyone back.
-        } else if self.blocked == 0 && self.loss_rate < LOSSES_ALLOWED / 2.0 {
+        } else if self.blocked == 0 && self.streak >= CALM {
             self.limit += 0.25;
         } else {
-            self.limit *= STEP;
+            self.limit *= 1.0 + STEP;
         }
         self.limit = self.limit.clamp(1.0, HIGHEST_LIMIT);
     }

@@ -12,6 +12,7 @@
 //!
 //! Whatever can't be parsed, or isn't at hand, is a conflict.
 
+mod divide;
 mod interior;
 mod recent;
 mod renumber;
@@ -22,6 +23,7 @@ use pagefold_format::btree::{Interior, Node, Tree};
 use pagefold_format::{Checksum, Delta, Page, PageNo, PageSet, Shape, Version};
 use pagefold_protocol::transaction::{Changes, Footprint, Patch};
 
+pub use self::divide::Cut;
 use self::interior::Edit;
 use self::recent::Recent;
 use self::renumber::Links;
@@ -29,6 +31,9 @@ use self::space::Space;
 
 /// A longer delta of an interior page isn't sent to clients unasked.
 const LONGEST_PATCH: usize = 1024;
+
+/// A leaf is divided only in the commit of a short transaction.
+const MOST_READS_TO_CUT: u64 = 256;
 
 /// The saved versions of a database, as far as they are in memory.
 pub trait Past {
@@ -65,6 +70,14 @@ pub struct Rewrite {
     pub delta: Delta,
 }
 
+impl Rewrite {
+    fn new(number: PageNo, before: Option<Page>, after: Page) -> Self {
+        let delta =
+            before.as_ref().map_or_else(|| Delta::image(&after), |before| Delta::between(before, &after));
+        Self { number, before, after, delta }
+    }
+}
+
 /// A commit that has its place in the order.
 #[derive(Debug)]
 pub struct Effects {
@@ -95,6 +108,8 @@ pub struct Repairs {
     pub merged: u64,
     /// How many of its new pages moved.
     pub renumbered: u64,
+    /// How many of its leaves were divided, which is for the sake of later commits.
+    pub divided: u64,
 }
 
 /// Why a proposal doesn't commit.
@@ -187,8 +202,13 @@ impl Ledger {
         }
     }
 
-    /// Gives the proposal the next version, or leaves everything as it was.
-    pub fn commit(&mut self, mut proposal: Proposal, past: &impl Past) -> Result<Effects, Rejection> {
+    /// Gives the proposal the next version, or leaves everything as it was. It makes the `cut` too if it can.
+    pub fn commit(
+        &mut self,
+        mut proposal: Proposal,
+        cut: Option<Cut>,
+        past: &impl Past,
+    ) -> Result<Effects, Rejection> {
         self.check_form(&proposal).map_err(Rejection::Malformed)?;
         let footprint = &proposal.footprint;
         let stale = self.stale(footprint.snapshot, &footprint.reads, past);
@@ -197,7 +217,7 @@ impl Ledger {
             return Err(Rejection::Stale(PageNo::FIRST));
         }
         let mut repairs = Repairs::default();
-        let page_count = if is_alone && footprint.exact {
+        let mut page_count = if is_alone && footprint.exact {
             footprint.page_count
         } else {
             self.place_new_pages(&mut proposal, &mut repairs).map_err(Rejection::Stale)?
@@ -206,6 +226,10 @@ impl Ledger {
             self.reconcile(page, &mut proposal, &mut repairs, past).ok_or(Rejection::Stale(page))?;
         }
         self.check_space(&proposal, page_count).map_err(Rejection::Malformed)?;
+        if let Some(cut) = cut {
+            self.make_cut(cut, &mut proposal, &mut repairs, past);
+            page_count = page_count.max(proposal.footprint.allocated.max().unwrap_or(0));
+        }
         Ok(self.apply(proposal, page_count, repairs))
     }
 
@@ -237,8 +261,7 @@ impl Ledger {
             write.before.as_ref()?;
             let edited = interior(page, &write.after, highest)?;
             let merged = Edit::between(&base, &edited)?.merge(&theirs)?.to_page(now.len())?;
-            let delta = Delta::between(&now, &merged);
-            *write = Rewrite { number: page, before: Some(now.clone()), after: merged, delta };
+            *write = Rewrite::new(page, Some(now.clone()), merged);
             repairs.altered.insert(page.0);
             repairs.merged += 1;
         }
@@ -286,6 +309,41 @@ impl Ledger {
         }
         footprint.allocated = fixed | places;
         Ok(self.space.page_count().max(footprint.allocated.max().unwrap_or(0)))
+    }
+
+    /// Adds the division of a leaf to a valid proposal, if that only updates pages in place.
+    fn make_cut(
+        &self,
+        cut: Cut,
+        proposal: &mut Proposal,
+        repairs: &mut Repairs,
+        past: &impl Past,
+    ) -> Option<()> {
+        let Proposal { footprint, writes, staged, .. } = proposal;
+        let is_plain = footprint.allocated.is_empty() && footprint.freed.is_empty() && staged.is_empty();
+        if !is_plain || footprint.exact || footprint.opaque || footprint.reads.len() > MOST_READS_TO_CUT {
+            return None;
+        }
+        // It read the way to the leaf, and has been found to be right about it.
+        let as_left = |page: PageNo| match writes.iter().find(|write| write.number == page) {
+            Some(write) => Some((page, write.after.clone())),
+            None => Some((page, self.newest(page, past)?)),
+        };
+        let pages: Vec<_> = footprint.reads.iter().map(PageNo).map(as_left).collect::<Option<_>>()?;
+        let vacancies = self.space.vacancies().map(PageNo);
+        for (number, after) in divide::divide(cut, &pages, self.highest(footprint), vacancies)? {
+            let before = match writes.iter().position(|write| write.number == number) {
+                Some(place) => writes.remove(place).before,
+                None => pages.iter().find(|(page, _)| *page == number).map(|(_, content)| content.clone()),
+            };
+            if before.is_none() {
+                footprint.allocated.insert(number.0);
+            }
+            writes.push(Rewrite::new(number, before, after));
+            repairs.altered.insert(number.0);
+        }
+        repairs.divided += 1;
+        Some(())
     }
 
     /// Whether the proposal agrees with itself.

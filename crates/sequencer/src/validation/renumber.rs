@@ -6,7 +6,7 @@
 
 use foldhash::{HashMap, HashMapExt};
 use pagefold_format::btree::{Node, write_link};
-use pagefold_format::{Delta, PageNo, PageSet};
+use pagefold_format::{PageNo, PageSet};
 
 use super::Rewrite;
 
@@ -46,11 +46,7 @@ impl Links {
         }
         for (index, page) in mended {
             let write = &mut writes[index];
-            write.delta = match &write.before {
-                Some(before) => Delta::between(before, &page),
-                None => Delta::image(&page),
-            };
-            write.after = page.into();
+            *write = Rewrite::new(write.number, write.before.take(), page.into());
             altered.insert(write.number.0);
         }
         for write in writes {

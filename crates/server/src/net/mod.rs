@@ -43,15 +43,48 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 /// Serves clients until it is cancelled, which closes their connections.
 pub async fn accept(listener: TcpListener, node: Arc<Node>, security: Security) {
     let mut connections = JoinSet::new();
+    let lanes: Vec<_> = (0..pagefold_format::knob!("LANES", 0))
+        .map(|_| {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+            let handle = runtime.handle().clone();
+            std::thread::Builder::new()
+                .name("lane".into())
+                .spawn(move || {
+                    runtime.block_on(async {
+                        if pagefold_format::knob!("POLL", 0) == 1 {
+                            loop {
+                                tokio::task::yield_now().await
+                            }
+                        }
+                        std::future::pending::<()>().await
+                    })
+                })
+                .unwrap();
+            handle
+        })
+        .collect();
+    let main = tokio::runtime::Handle::current();
+    let mut next = lanes.iter().cycle();
     loop {
         match listener.accept().await {
             Ok((socket, client)) => {
                 let (node, security) = (node.clone(), security.clone());
-                connections.spawn(async move {
-                    if let Err(error) = serve(socket, node, security).await {
-                        tracing::debug!(%client, %error, "closed a connection");
-                    }
-                });
+                let (socket, runtime) = (socket.into_std().unwrap(), main.clone());
+                connections.spawn_on(
+                    async move {
+                        let mut serve =
+                            std::pin::pin!(serve(TcpStream::from_std(socket).unwrap(), node, security));
+                        if let Err(error) = std::future::poll_fn(|cx| {
+                            let _main = runtime.enter();
+                            serve.as_mut().poll(cx)
+                        })
+                        .await
+                        {
+                            tracing::debug!(%client, %error, "closed a connection");
+                        }
+                    },
+                    next.next().unwrap_or(&main),
+                );
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection; is the limit on open files too low?");

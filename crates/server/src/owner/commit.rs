@@ -27,6 +27,9 @@ pub struct Unsaved {
     receipts: VecDeque<Receipt>,
     /// How many of them the log writer has taken.
     taken: usize,
+    appending: bool,
+    pub nudge: bool,
+    flights: VecDeque<usize>,
 }
 
 /// What is needed once a commit is durable.
@@ -65,8 +68,12 @@ impl Owner {
             changes.extend(freed.range(..=shape.page_count).map(|page| (PageNo(page), Change::Free)));
         }
         let commit = Commit { version, time: self.history.stamp(version), id, shape, checksum };
-        if state.unsaved.is_empty() {
-            self.log.submit(self.clone());
+        if state.unsaved.is_empty()
+            || (std::mem::take(&mut state.sequencer.urgent)
+                && state.unsaved.flights.len() < pagefold_format::knob!("DEPTH", 1) as usize
+                && !state.unsaved.flights.is_empty())
+        {
+            state.unsaved.nudge = true;
         }
         state.unsaved.records.push_back(Record { commit, changes, staged });
         state.unsaved.receipts.push_back(Receipt { images, altered: repairs.altered, askers: vec![asker] });
@@ -75,20 +82,25 @@ impl Owner {
     /// The write for the log to make: all that has been ordered since the last, within reason.
     pub fn next_write(&self) -> Option<Write> {
         let unsaved = &mut self.state.lock().unsaved;
-        let (records, mut bytes) = (unsaved.records.make_contiguous(), 0);
+        let _m = crate::Meter::new(7);
+        let (records, mut bytes) = (&unsaved.records.make_contiguous()[unsaved.taken..], 0);
         let has_room = |record: &&Record| {
             let before = bytes;
             bytes += record.changes.iter().map(|(_, change)| change.weight()).sum::<usize>();
             before < MAX_WRITE_BYTES / 8
         };
-        unsaved.taken = records.iter().take_while(has_room).count();
-        (unsaved.taken > 0).then(|| self.history.log_write(&records[..unsaved.taken]))
+        let count = records.iter().take_while(has_room).count();
+        (count > 0).then(|| {
+            unsaved.taken += count;
+            unsaved.flights.push_back(count);
+            self.history.log_write(&records[..count])
+        })
     }
 
     /// Takes the fate of the last [`Owner::next_write`].
     pub fn settle(self: &Arc<Self>, fate: Fate) {
         let mut state = self.state.lock();
-        let Unsaved { records, receipts, taken } = &mut state.unsaved;
+        let Unsaved { records, receipts, taken, flights, .. } = &mut state.unsaved;
         if let Fate::Refused(reason) = &fate {
             let refusal = Refusal::Unavailable(format!("nothing was saved: {reason}"));
             // Only to those who sent the commits. To one who asks after a commit, a refusal says nothing.
@@ -100,26 +112,51 @@ impl Owner {
         if !matches!(fate, Fate::Durable) || *taken == 0 {
             return self.stop_locked(&mut state);
         }
-        let (taken, mut answers) = (std::mem::take(taken), Vec::new());
-        for (record, Receipt { images, altered, askers }) in
-            records.drain(..taken).zip(receipts.drain(..taken))
-        {
+        let m = crate::Meter::new(3);
+        let count = flights.pop_front().unwrap();
+        *taken -= count;
+        let durable: Vec<_> = records.drain(..count).zip(receipts.drain(..count)).collect();
+        state.unsaved.appending = true;
+        drop(state);
+        let mut answers = Vec::new();
+        for (record, Receipt { images, altered, askers }) in durable {
             answers.push((snapshot_of(&record.commit), altered, askers));
             self.history.append(record, images);
         }
-        if !state.unsaved.is_empty() {
+        let mut state = self.state.lock();
+        state.unsaved.appending = false;
+        if !state.unsaved.is_empty() && state.unsaved.flights.is_empty() {
             self.log.submit(self.clone());
         }
-        state.sequencer.saved(self.history.head().version, now());
+        self.follow_history(&mut state);
+        drop(m);
         // Those who wait for these commits' pages come first: everyone behind them waits too.
         self.proceed(state);
-        for (snapshot, altered, askers) in answers {
-            for (reply, seen) in askers {
-                let changes = self.changes(seen, snapshot.version);
-                reply.answer(Answer::Saved { snapshot, changes, altered: Some(altered.clone()) });
+        let (owner, is_lone) = (self.clone(), answers.len() <= 2);
+        let tell = move || {
+            for (snapshot, altered, askers) in answers {
+                for (reply, seen) in askers {
+                    let changes = owner.changes(seen, snapshot.version);
+                    reply.answer(Answer::Saved { snapshot, changes, altered: Some(altered.clone()) });
+                }
             }
+            owner.settled.notify_waiters();
+        };
+        if pagefold_format::knob!("ACKS", 1) == 2 && self.heirs.load(std::sync::atomic::Ordering::Relaxed) {
+            let start = std::time::Instant::now();
+            while self.heirs.load(std::sync::atomic::Ordering::Relaxed)
+                && start.elapsed().as_micros() < pagefold_format::knob!("LINGER", 800).into()
+            {
+                std::thread::yield_now();
+            }
+            self.runtime.spawn(async { tell() });
+            return;
         }
-        self.settled.notify_waiters();
+        if is_lone || pagefold_format::knob!("ACKS", 1) == 0 {
+            tell()
+        } else {
+            self.runtime.spawn(async { tell() });
+        }
     }
 
     /// Settles a write whose guard failed: either an earlier try had made it, or this owner is fenced.

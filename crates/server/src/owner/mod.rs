@@ -39,6 +39,9 @@ pub struct Owner {
     log: Log,
     state: Mutex<State>,
     settled: Notify,
+    runtime: tokio::runtime::Handle,
+    serving: std::sync::atomic::AtomicBool,
+    pub heirs: std::sync::atomic::AtomicBool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,6 +57,8 @@ struct State {
     sequencer: Sequencer<Waiter>,
     /// Whether a task is letting the sequencer's leases run out.
     is_ticking: bool,
+    /// The last commit that the sequencer knows to be durable.
+    saved: Snapshot,
     unsaved: Unsaved,
     /// Ids that were said not to be saved, and so must never be.
     barred: HashSet<CommitId>,
@@ -75,12 +80,23 @@ impl Owner {
             phase: Phase::Serving,
             sequencer: Sequencer::new(Ledger::new(head.version, head.shape, free, head.checksum), turn_lease),
             is_ticking: false,
+            saved: snapshot_of(&head),
             unsaved: Unsaved::default(),
             barred: HashSet::new(),
             pins: Pins::default(),
             uploads: HashMap::new(),
         });
-        Arc::new(Self { deed, history, lease, log, state, settled: Notify::new() })
+        Arc::new(Self {
+            deed,
+            history,
+            lease,
+            log,
+            state,
+            settled: Notify::new(),
+            heirs: false.into(),
+            serving: true.into(),
+            runtime: tokio::runtime::Handle::current(),
+        })
     }
 
     pub fn deed(&self) -> &Deed {
@@ -97,6 +113,7 @@ impl Owner {
 
     /// Carries out a request, or starts to. It does not wait.
     pub fn handle(self: &Arc<Self>, caller: Caller, request: Request, reply: Reply) {
+        let _m = crate::Meter::new(0);
         match request {
             Request::Begin { at, seen, standing } => self.begin(caller, at, seen, standing, reply),
             Request::Fetch { snapshot, page } => self.fetch(snapshot, page, reply),
@@ -150,6 +167,7 @@ impl Owner {
     /// Lets go of what silent clients have left behind. It is called every second.
     pub fn tick(&self) {
         let State { pins, uploads, sequencer, .. } = &mut *self.state.lock();
+        crate::Meter::print();
         pins.tick();
         if pins.is_empty() {
             sequencer.shrink();
@@ -158,7 +176,7 @@ impl Owner {
     }
 
     pub fn is_serving(&self) -> bool {
-        self.state.lock().phase == Phase::Serving
+        self.serving.load(std::sync::atomic::Ordering::Relaxed)
     }
 
     pub fn is_stopped(&self) -> bool {
@@ -169,6 +187,7 @@ impl Owner {
     pub async fn drain(&self) {
         if let Ok(mut state) = self.serving() {
             state.phase = Phase::Draining;
+            self.serving.store(false, std::sync::atomic::Ordering::Relaxed);
             turn_all_away(&mut state);
         }
         loop {
@@ -188,6 +207,7 @@ impl Owner {
     fn stop_locked(&self, state: &mut State) {
         (state.phase, state.pins) = (Phase::Stopped, Pins::default());
         state.unsaved = Unsaved::default();
+        self.serving.store(false, std::sync::atomic::Ordering::Relaxed);
         turn_all_away(state);
         state.uploads.clear();
         self.history.close();
@@ -196,6 +216,7 @@ impl Owner {
 
     /// The state, unless the owner has stopped taking requests.
     fn serving(&self) -> Result<MutexGuard<'_, State>, Refusal> {
+        let _m = crate::Meter::new(1);
         Some(self.state.lock()).filter(|state| state.phase == Phase::Serving).ok_or(Refusal::NotOwner)
     }
 

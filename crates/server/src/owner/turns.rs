@@ -37,8 +37,16 @@ pub enum Errand {
 /// An answer that is decided, and not yet sent.
 enum Due {
     Begin(Option<Advice>),
-    Grant { from: Version, to: Snapshot, want: Want },
+    Grant(Grant),
     Verdict(Result<Answer, Refusal>),
+}
+
+/// A turn, and the snapshots before and after it.
+struct Grant {
+    from: Version,
+    to: Snapshot,
+    want: Want,
+    gates: Vec<PageNo>,
 }
 
 /// The history, as far as it is in memory.
@@ -92,15 +100,28 @@ impl Owner {
         if matches!(&waiter.errand, Errand::Commit { id, .. } if state.barred.contains(id)) {
             return waiter.reply.answer(Answer::NotSaved(self.history.epoch()));
         }
+        self.follow_history(&mut state);
+        let m = crate::Meter::new(6);
         state.sequencer.submit(caller.into(), request, waiter, &InMemory(&self.history), now());
+        drop(m);
         if !std::mem::replace(&mut state.is_ticking, true) {
             tokio::spawn(self.clone().keep_time());
         }
         self.proceed(state);
     }
 
+    /// Tells the sequencer how far the history has come.
+    pub(super) fn follow_history(&self, state: &mut State) {
+        let head = snapshot_of(&self.history.head());
+        if head.version > state.saved.version {
+            state.saved = head;
+            state.sequencer.saved(head.version, now());
+        }
+    }
+
     /// Acts on all that the sequencer has decided. Every change to the sequencer is followed by this.
     pub(super) fn proceed(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
+        let m = crate::Meter::new(4);
         let (now, mut due) = (now(), Vec::new());
         while let Some((Waiter { reply, seen, errand }, decision)) =
             state.sequencer.poll(&InMemory(&self.history), now)
@@ -112,8 +133,12 @@ impl Owner {
                 }
                 (Decision::Begin(advice), _) => Due::Begin(advice),
                 (Decision::Proceed(version), Errand::Claim { snapshot, want }) => {
-                    let to = Snapshot { version, ..snapshot_of(&self.history.head()) };
-                    Due::Grant { from: snapshot, to, want }
+                    let to = if version == snapshot {
+                        Snapshot { version, ..Snapshot::default() }
+                    } else {
+                        state.saved
+                    };
+                    Due::Grant(Grant { from: snapshot, to, want, gates: state.sequencer.gates() })
                 }
                 (Decision::Lost(loss), _) => Due::Verdict(Ok(Answer::Lost(loss))),
                 (Decision::Malformed(why), _) => {
@@ -123,23 +148,31 @@ impl Owner {
             };
             due.push((reply, seen, answer));
         }
+        self.heirs.store(state.sequencer.heirs_expected().is_some(), std::sync::atomic::Ordering::Relaxed);
+        drop(m);
+        let nudge = std::mem::take(&mut state.unsaved.nudge);
         drop(state);
+        if nudge {
+            self.log.submit(self.clone());
+        }
         for (reply, seen, answer) in due {
             match answer {
                 Due::Begin(advice) => self.begin_at_head(seen, advice, reply),
-                Due::Grant { from, to, want } => self.grant(from, to, want, seen, reply),
+                Due::Grant(grant) => self.grant(grant, seen, reply),
                 Due::Verdict(verdict) => reply.send(verdict),
             }
         }
     }
 
-    fn grant(self: &Arc<Self>, from: Version, to: Snapshot, want: Want, seen: Option<Version>, reply: Reply) {
+    fn grant(self: &Arc<Self>, grant: Grant, seen: Option<Version>, reply: Reply) {
+        let Grant { from, to, want, gates } = grant;
         let moved = (to.version > from).then(|| (to, self.changes(seen, to.version)));
         let Want::Page { route, is_cached } = want else {
-            return reply.answer(Answer::Granted { moved, page: None });
+            return reply.answer(Answer::Granted { moved, page: None, gates });
         };
         self.with_page(route.page, to.version, reply, move |page| Answer::Granted {
             moved,
+            gates,
             page: page.filter(|page| !is_cached || page.written > from),
         });
     }
