@@ -13,16 +13,25 @@ const RETRY_WITHIN: Duration = Duration::from_secs(2);
 /// After this many losses in a row, other writers wait.
 const LOSSES_BEFORE_ALONE: u8 = 4;
 const MOST_STATEMENTS: usize = 1024;
-const FIRST_SHARE: f32 = 0.42;
-const MEMORY: f32 = 16.0;
+/// A statement that leads to a write this often is taken for a writer's, and waits its turn.
+const ALWAYS: f32 = 0.92;
+/// One that does so this often is given a view that can move, in case it does.
+const SOMETIMES: f32 = 0.05;
+const MEMORY: f32 = 32.0;
 
 /// For each statement that has followed a plain `BEGIN` in this process, how often a write came after it.
 #[derive(Default)]
-pub struct Habits(Mutex<HashMap<u64, f32>>);
+pub struct Habits(Mutex<HashMap<u64, Habit>>);
+
+struct Habit {
+    share: f32,
+    /// How many transactions the share stands for.
+    weight: f32,
+}
 
 impl Habits {
-    fn usually_writes(&self, statement: u64) -> bool {
-        lock(&self.0).get(&statement).is_some_and(|share| *share > 0.5)
+    fn write_share(&self, statement: u64) -> f32 {
+        lock(&self.0).get(&statement).map_or(0.0, |habit| habit.share)
     }
 
     pub fn learn(&self, statement: u64, wrote: bool) {
@@ -30,8 +39,10 @@ impl Habits {
         if shares.len() >= MOST_STATEMENTS {
             shares.clear();
         }
-        let share = shares.entry(statement).or_insert(FIRST_SHARE);
-        *share += (f32::from(wrote) - *share) / MEMORY;
+        // It starts as if half a transaction had only read, so that a few writes aren't yet a habit.
+        let Habit { share, weight } = shares.entry(statement).or_insert(Habit { share: 0.0, weight: 0.5 });
+        *weight = (*weight + 1.0).min(MEMORY);
+        *share += (f32::from(wrote) - *share) / *weight;
     }
 }
 
@@ -49,15 +60,16 @@ impl Streak {
     /// What to tell the owner, if the transaction is likely to write.
     pub fn standing(&self, purpose: Purpose, habits: &Habits) -> Option<Standing> {
         let lost = self.last_loss.filter(|(at, _)| at.elapsed() < RETRY_WITHIN).map(|(_, purpose)| purpose);
-        let writes = match purpose {
-            Purpose::Read => false,
-            Purpose::Write | Purpose::Bulk => true,
-            Purpose::Unsure { statement } => lost == Some(purpose) || habits.usually_writes(statement),
+        let write_share = match purpose {
+            Purpose::Read => 0.0,
+            Purpose::Unsure { statement } if lost != Some(purpose) => habits.write_share(statement),
+            Purpose::Unsure { .. } | Purpose::Write | Purpose::Bulk => 1.0,
         };
+        let tentative = write_share < ALWAYS;
         let losses = if lost.is_some() { self.losses } else { 0 };
         let alone =
             purpose == Purpose::Bulk || losses >= LOSSES_BEFORE_ALONE || (self.was_large && losses > 0);
-        writes.then_some(Standing { losses, alone })
+        (write_share > SOMETIMES).then_some(Standing { losses, alone: alone && !tentative, tentative })
     }
 
     /// Whether a write that came unannounced should ask for protection at once.

@@ -34,6 +34,8 @@ pub struct Turn {
     touched: usize,
     is_protected: bool,
     has_waited: bool,
+    /// Whether it claims nothing until it writes.
+    is_tentative: bool,
     /// The tree in which it lost.
     blamed: Option<PageNo>,
     pub is_writing: bool,
@@ -43,9 +45,10 @@ pub struct Turn {
 
 impl Turn {
     pub fn new(standing: Option<Standing>, advice: Option<Advice>) -> Self {
-        let Standing { losses, alone } = standing.unwrap_or_default();
+        let Standing { losses, alone, tentative } = standing.unwrap_or_default();
         Self {
-            heard: standing.map(|_| Instant::now()),
+            heard: standing.filter(|_| !tentative).map(|_| Instant::now()),
+            is_tentative: tentative,
             losses,
             advice,
             is_protected: alone,
@@ -77,10 +80,13 @@ impl Connection {
         let (recent, is_gate) = (advice.recent, advice.gates.contains(&number));
         if self.turn.class.is_none() {
             self.turn.class = Some(number);
-            if advice.crowded.contains(&number) {
+            if advice.crowded.contains(&number) && !self.turn.is_tentative {
                 self.claim(Want::Admission, patience)?;
                 return self.claim_page(number, patience);
             }
+        }
+        if self.turn.is_tentative && !self.turn.is_writing {
+            return Ok(None);
         }
         let cached = self.cached(number);
         if let Some((written, page)) = &cached {
@@ -138,16 +144,6 @@ impl Connection {
         let Loss::Stale(page) = loss else { return Error::no_turn() };
         let tree = *self.turn.blamed.insert(self.trail.route(page).tree);
         let what = schema::describe(tree, |number| self.page_at_hand(number));
-        if pagefold_format::knob!("WHY", 0) == 1 {
-            let kind = self.page_at_hand(page).map(|it| Node::new(page, &it, PageNo(0)).kind());
-            eprintln!(
-                "WHY class {:?} {what:?} {kind:?} root={} read={} commit={}",
-                self.turn.class,
-                page == tree,
-                self.trail.reads().contains(page.0),
-                !self.buffer.blocks.is_empty()
-            );
-        }
         Error::Conflict { page, what: what.unwrap_or_else(|| format!("page {page}")) }
     }
 
@@ -185,22 +181,6 @@ impl Connection {
         let mut allowed = Some(GRACE);
         loop {
             if let Some(outcome) = self.remote.wait(&mut call, GRACE) {
-                if pagefold_format::knob!("WHY", 0) == 2 && std::process::id() % 16 == 0 {
-                    let kind = match request {
-                        Request::Begin { .. } => "begin",
-                        Request::Commit(_) => "commit",
-                        Request::Claim(Claim { want: Want::Admission, .. }) => "admit",
-                        _ => "claim",
-                    };
-                    eprint!(
-                        "{}",
-                        format!(
-                            "T {kind} {} {}\n",
-                            sent.elapsed().as_micros(),
-                            self.turn.heard.map_or(0, |h| (sent - h).as_micros())
-                        )
-                    );
-                }
                 self.stats.waits += u64::from(allowed != Some(GRACE));
                 self.turn.heard = self.turn.heard.map(|_| Instant::now());
                 return outcome;

@@ -164,7 +164,7 @@ impl Archive {
             pins: Pins::above(state.manifest.floor.version),
             claims,
             upkeep: Upkeep::new(if epoch > Epoch(1) { self.options.pin_grace } else { Duration::ZERO }),
-            state: RwLock::new(state),
+            state: crate::Brief::new(RwLock::new(state)),
         })
     }
 

@@ -36,7 +36,7 @@ pub struct History {
     /// The head when this epoch began.
     pub(crate) inherited: Version,
     /// Held for microseconds, and never across I/O.
-    pub(crate) state: RwLock<State>,
+    pub(crate) state: crate::Brief<RwLock<State>>,
     pub(crate) timeline: Mutex<Timeline>,
     pub(crate) publisher: tokio::sync::Mutex<Publisher>,
     pub(crate) pins: Arc<Pins>,
@@ -124,7 +124,7 @@ impl History {
 impl Drop for History {
     fn drop(&mut self) {
         self.close();
-        self.archive.unfolded.fetch_sub(self.state.get_mut().unfolded, Ordering::Relaxed);
+        self.archive.unfolded.fetch_sub(self.state.read().unfolded, Ordering::Relaxed);
     }
 }
 

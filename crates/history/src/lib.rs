@@ -13,6 +13,7 @@
 //! that nobody needs any more. `docs/formats.md` has every byte.
 
 mod archive;
+mod brief;
 mod cache;
 mod claims;
 mod clock;
@@ -40,6 +41,7 @@ mod time;
 mod upkeep;
 
 pub use archive::{Archive, Options, Placement, Pressure};
+pub use brief::Brief;
 pub use clock::{Clock, SystemClock};
 pub use disk::DiskCache;
 pub use error::Error;

@@ -79,6 +79,8 @@ pub struct Standing {
     pub losses: u8,
     /// Whether it wants other writers to wait for it.
     pub alone: bool,
+    /// Whether it may well only read, and so must not wait for anything until it writes.
+    pub tentative: bool,
 }
 
 /// What an owner tells a writer that has company.

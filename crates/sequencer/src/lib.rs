@@ -15,8 +15,8 @@ use pagefold_format::btree::{Kind, Node, Tree};
 use pagefold_format::{PageNo, Version};
 use pagefold_protocol::transaction::{Advice, Claim, Loss, Standing, TreeReport, Want};
 
+use self::scheduling::Scheduler;
 pub use self::scheduling::WriterId;
-use self::scheduling::{Ending, Scheduler};
 pub use self::validation::{Cut, Effects, Ledger, Past, Proposal, Rejection, Repairs, Rewrite};
 
 /// How many changed pages the ledger remembers while there are writers, and how many in between.
@@ -47,7 +47,12 @@ pub enum Answer {
     /// Go on, at this snapshot: the writer's own, or the saved version.
     Proceed(Version),
     /// Make this durable, and then call [`Sequencer::saved`].
-    Save(Effects),
+    Save {
+        /// What it does.
+        effects: Effects,
+        /// Whether many are queueing for one of its pages.
+        is_awaited: bool,
+    },
     /// The transaction can't commit.
     Lost(Loss),
     /// The commit makes no sense.
@@ -56,22 +61,20 @@ pub enum Answer {
 
 /// One database's ledger and scheduler, and the requests that wait on them. A `T` says whom to answer.
 pub struct Sequencer<T> {
-    pub urgent: bool,
     ledger: Ledger,
     scheduler: Scheduler,
     waiting: HashMap<WriterId, (Request, T)>,
-    refused: VecDeque<(T, Answer)>,
+    decided: VecDeque<(T, Answer)>,
 }
 
 impl<T> Sequencer<T> {
     /// Starts with nobody writing. A writer that is silent for `lease` loses its turns.
     pub fn new(ledger: Ledger, lease: Duration) -> Self {
         Self {
-            urgent: false,
             ledger,
             scheduler: Scheduler::new(lease),
             waiting: HashMap::default(),
-            refused: VecDeque::new(),
+            decided: VecDeque::new(),
         }
     }
 
@@ -84,14 +87,17 @@ impl<T> Sequencer<T> {
     pub fn submit(&mut self, id: WriterId, request: Request, token: T, past: &impl Past, now: Instant) {
         self.give_up(id, now);
         match &request {
+            Request::Begin(Standing { tentative: true, .. }) => {
+                return self.decided.push_back((token, Answer::Begin(self.scheduler.advice(id, now))));
+            }
             Request::Begin(standing) => self.scheduler.begin(id, *standing, now),
             Request::Commit(_) => self.scheduler.ask_to_commit(id, now),
             Request::Claim { claim, is_leaf } => match claim.want {
                 Want::Admission => self.scheduler.admit(id, claim.class, claim.losses, now),
                 // It would only keep others waiting.
                 _ if let Err(page) = self.snapshot_for(claim, *is_leaf, past) => {
-                    self.scheduler.end(id, Ending::Lost, now);
-                    return self.refused.push_back((token, Answer::Lost(Loss::Stale(page))));
+                    self.scheduler.lose(id, page, now);
+                    return self.decided.push_back((token, Answer::Lost(Loss::Stale(page))));
                 }
                 Want::Page { route, .. } => {
                     self.scheduler.claim(id, claim.class, claim.losses, route, *is_leaf, now)
@@ -111,7 +117,7 @@ impl<T> Sequencer<T> {
                 return Some((token, self.answer(id, request, past, now)));
             }
         }
-        self.refused.pop_front()
+        self.decided.pop_front()
     }
 
     /// Every version up to this one is durable, and in the [`Past`].
@@ -129,8 +135,8 @@ impl<T> Sequencer<T> {
     /// A writer has run out of patience. If it still waits, it loses.
     pub fn give_up(&mut self, id: WriterId, now: Instant) {
         if let Some((_, token)) = self.waiting.remove(&id) {
-            self.scheduler.end(id, Ending::Left, now);
-            self.refused.push_back((token, Answer::Lost(Loss::NoTurn)));
+            self.scheduler.end(id, now);
+            self.decided.push_back((token, Answer::Lost(Loss::NoTurn)));
         }
     }
 
@@ -144,7 +150,7 @@ impl<T> Sequencer<T> {
     /// A writer has finished without a commit, and perhaps blames a tree for that.
     pub fn end(&mut self, id: WriterId, blamed: Option<PageNo>, now: Instant) {
         self.give_up(id, now);
-        self.scheduler.end(id, Ending::Left, now);
+        self.scheduler.end(id, now);
         blamed.inspect(|tree| self.scheduler.blame(*tree));
     }
 
@@ -170,11 +176,6 @@ impl<T> Sequencer<T> {
         self.ledger.trim(IDLE_MEMORY);
     }
 
-    /// If commits are on their way that others are queueing behind: how long such a commit usually takes.
-    pub fn heirs_expected(&self) -> Option<Duration> {
-        self.scheduler.heirs_expected()
-    }
-
     /// The interior pages that writers should claim before they read them.
     pub fn gates(&self) -> Vec<PageNo> {
         self.scheduler.gates()
@@ -191,7 +192,7 @@ impl<T> Sequencer<T> {
         self.waiting
             .drain()
             .map(|(_, (_, token))| token)
-            .chain(self.refused.drain(..).map(|(token, _)| token))
+            .chain(self.decided.drain(..).map(|(token, _)| token))
     }
 
     /// Nobody reads a commit that isn't durable, so one who needs it has to wait.
@@ -213,33 +214,40 @@ impl<T> Sequencer<T> {
             Request::Claim { claim, is_leaf } => {
                 self.snapshot_for(&claim, is_leaf, past).map(Answer::Proceed).map_err(Rejection::Stale)
             }
-            Request::Commit(proposal) => {
-                let new_pages = proposal.footprint.allocated.len();
-                let cut = proposal.writes.iter().find_map(|Rewrite { number, before, after, .. }| {
-                    let (root, at) = self.scheduler.suggest_cut(id, *number, before.as_ref()?, after)?;
-                    Some(Cut { leaf: *number, root, at })
-                });
-                if cut.is_some() {
-                    eprintln!("CUT {cut:?} at {}", self.ledger.head());
-                }
-                self.ledger.commit(*proposal, cut, past).map(|effects| {
-                    let wrote: Vec<PageNo> = effects.writes.iter().map(|write| write.number).collect();
-                    self.urgent |= self.scheduler.is_heir(id);
-                    self.scheduler.sequenced(id, effects.version, &wrote, new_pages, now);
-                    for write in effects.writes.iter().filter(|write| changes_an_entry(write)) {
-                        self.scheduler.shake(write.number, effects.version);
-                    }
-                    Answer::Save(effects)
-                })
-            }
+            Request::Commit(proposal) => self.commit(id, *proposal, past, now),
         };
-        outcome.unwrap_or_else(|rejection| {
-            self.scheduler.end(id, Ending::Lost, now);
-            match rejection {
-                Rejection::Stale(page) => Answer::Lost(Loss::Stale(page)),
-                Rejection::Malformed(complaint) => Answer::Malformed(complaint),
+        outcome.unwrap_or_else(|rejection| match rejection {
+            Rejection::Stale(page) => {
+                self.scheduler.lose(id, page, now);
+                Answer::Lost(Loss::Stale(page))
+            }
+            Rejection::Malformed(complaint) => {
+                self.scheduler.end(id, now);
+                Answer::Malformed(complaint)
             }
         })
+    }
+
+    fn commit(
+        &mut self,
+        id: WriterId,
+        proposal: Proposal,
+        past: &impl Past,
+        now: Instant,
+    ) -> Result<Answer, Rejection> {
+        let new_pages = proposal.footprint.allocated.len();
+        let cut = proposal.writes.iter().find_map(|Rewrite { number, before, after, .. }| {
+            let (root, at) = self.scheduler.suggest_cut(id, *number, before.as_ref()?, after)?;
+            Some(Cut { leaf: *number, root, at })
+        });
+        let effects = self.ledger.commit(proposal, cut, past)?;
+        for write in effects.writes.iter().filter(|write| changes_an_entry(write)) {
+            self.scheduler.shake(write.number, effects.version);
+        }
+        let wrote: Vec<PageNo> = effects.writes.iter().map(|write| write.number).collect();
+        let is_awaited = self.scheduler.is_awaited(id);
+        self.scheduler.sequenced(id, effects.version, &wrote, new_pages, now);
+        Ok(Answer::Save { effects, is_awaited })
     }
 
     /// The newest snapshot that a writer can go on at, or the page to blame if it is sure to lose.

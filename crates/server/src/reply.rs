@@ -58,7 +58,6 @@ impl Reply {
         match frame::encode(self.id, response) {
             Ok(frame) => {
                 self.id = frame::ONE_WAY;
-                let _m = crate::Meter::new(2);
                 self.peer.send(frame);
             }
             Err(error) => tracing::warn!(%error, "an answer was not sent"),

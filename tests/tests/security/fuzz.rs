@@ -184,7 +184,8 @@ impl Forger {
         let snapshot = self.version();
         match self.rng.u8(..32) {
             0..4 => {
-                let standing = Standing { losses: self.near(0) as u8, alone: self.rarely() };
+                let standing =
+                    Standing { losses: self.near(0) as u8, alone: self.rarely(), tentative: false };
                 Begin { at: self.at(), seen: Some(snapshot), standing: self.rng.bool().then_some(standing) }
             }
             4..7 => Fetch { snapshot, page: self.page() },

@@ -31,7 +31,8 @@ fn reading(database: DatabaseId) -> Vec<Request> {
 }
 
 fn changing(database: DatabaseId) -> Vec<Request> {
-    let (id, epoch, standing) = (CommitId(1), Epoch(1), Some(Standing { losses: 0, alone: true }));
+    let (id, epoch, standing) =
+        (CommitId(1), Epoch(1), Some(Standing { losses: 0, alone: true, tentative: false }));
     let footprint = Footprint::default();
     let steps = [
         Step::Begin { at: At::Latest, seen: None, standing },

@@ -1,8 +1,13 @@
 //! Gates: interior pages that are claimed as if they were leaves.
 //!
-//! Appends all queue for a tree's last leaf. When that leaf fills, its parent changes, and everyone in the queue
-//! has read the parent and loses. So when most of those who pass through a page are bound for its last child,
-//! the queue moves up to that page. They would have gone one at a time anyway.
+//! Those who wait for a leaf have read its parent, and lose if that changes. There are two cases in which it is
+//! better that they wait for the parent instead.
+//!
+//! Appends all queue for a tree's last leaf, and its parent changes whenever it fills. So when most who pass
+//! through a page are bound for its last child, it becomes a gate. They would have gone one at a time anyway.
+//!
+//! And a page that keeps costing attempts although few writers are let in at once is one that nearly every
+//! transaction changes, as in a full-text index. It becomes a gate for a while, and is then tried without.
 
 use std::time::{Duration, Instant};
 
@@ -14,10 +19,22 @@ const LIFETIME: Duration = Duration::from_secs(1);
 const MEMORY: f32 = 16.0;
 const FIRST_SHARE: f32 = 0.5;
 const GATE_SHARE: f32 = 0.65;
+/// This many losses within one `LIFETIME` make a page a gate, for `SENTENCE`.
+const CULPRIT_LOSSES: u32 = 4;
+const SENTENCE: Duration = Duration::from_secs(20);
 
-/// The parents of last leaves that writers have lately waited for.
+/// The pages that are gates, or may become so.
 #[derive(Default)]
-pub struct Gates(HashMap<PageNo, Parent>);
+pub struct Gates {
+    /// The parents of last leaves that writers have lately waited for.
+    parents: HashMap<PageNo, Parent>,
+    culprits: HashMap<PageNo, Culprit>,
+}
+
+struct Culprit {
+    losses: u32,
+    until: Instant,
+}
 
 struct Parent {
     /// How many of its recent visitors went to its last child.
@@ -28,25 +45,40 @@ struct Parent {
 impl Gates {
     /// Notes that a writer went through `parent` to a leaf.
     pub fn passed(&mut self, parent: PageNo, to_last_child: bool) {
-        if let Some(parent) = self.0.get_mut(&parent) {
+        if let Some(parent) = self.parents.get_mut(&parent) {
             parent.share += (f32::from(to_last_child) - parent.share) / MEMORY;
         }
     }
 
     /// Notes that a writer had to wait for the last child of `parent`, or for its gate.
     pub fn waited(&mut self, parent: PageNo, now: Instant) {
-        self.0.entry(parent).or_insert(Parent { share: FIRST_SHARE, last_wait: now }).last_wait = now;
+        self.parents.entry(parent).or_insert(Parent { share: FIRST_SHARE, last_wait: now }).last_wait = now;
+    }
+
+    /// Notes that a page cost an attempt which a smaller window would not have saved.
+    pub fn blamed(&mut self, page: PageNo, now: Instant) {
+        let culprit = self.culprits.entry(page).or_insert(Culprit { losses: 0, until: now + LIFETIME });
+        culprit.losses += 1;
+        if culprit.losses == CULPRIT_LOSSES {
+            culprit.until = now + SENTENCE;
+        }
     }
 
     pub fn contains(&self, page: PageNo) -> bool {
-        self.0.get(&page).is_some_and(|parent| parent.share > GATE_SHARE)
+        self.is_for_appends(page)
+            || self.culprits.get(&page).is_some_and(|culprit| culprit.losses >= CULPRIT_LOSSES)
+    }
+
+    pub fn is_for_appends(&self, page: PageNo) -> bool {
+        self.parents.get(&page).is_some_and(|parent| parent.share > GATE_SHARE)
     }
 
     pub fn pages(&self) -> impl Iterator<Item = PageNo> {
-        self.0.keys().copied().filter(|page| self.contains(*page))
+        self.parents.keys().chain(self.culprits.keys()).copied().filter(|page| self.contains(*page))
     }
 
     pub fn expire(&mut self, now: Instant) {
-        self.0.retain(|_, parent| now < parent.last_wait + LIFETIME);
+        self.parents.retain(|_, parent| now < parent.last_wait + LIFETIME);
+        self.culprits.retain(|_, culprit| now < culprit.until);
     }
 }

@@ -52,15 +52,6 @@ pub struct WriterId {
     pub handle: u32,
 }
 
-/// How an attempt ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ending {
-    /// Its reads went stale.
-    Lost,
-    /// It committed, rolled back or went away.
-    Left,
-}
-
 struct Writer {
     losses: u8,
     since: Instant,
@@ -70,8 +61,6 @@ struct Writer {
     intents: Vec<PageNo>,
     /// The leaves that it asked for, each with its tree.
     leaves: Vec<(PageNo, PageNo)>,
-    /// When it was handed a page that still others are waiting for.
-    heir_since: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -109,15 +98,13 @@ pub struct Scheduler {
     windows: HashMap<PageNo, Window>,
     intents: Intents,
     gates: Gates,
+    /// Interior pages in which a commit that is not yet durable has changed an entry.
     shaken: Vec<(Version, PageNo)>,
     heat: Heat,
     trees: Trees,
     last_overlap: Option<Instant>,
     /// Those that are `Saving`, and those that wait at `Place::Log`.
     at_log: Vec<WriterId>,
-    heirs: usize,
-    /// How long an heir usually takes to commit.
-    heir_time: Duration,
     /// The saved versions of one to two `RECENT` ago and of up to one ago, and when the second was taken.
     marks: [Version; 2],
     marked: Option<Instant>,
@@ -144,20 +131,16 @@ impl Scheduler {
         self.sole == Some(id)
     }
 
-    /// If writers hold pages that others queue for: how long such a writer usually takes to commit.
-    pub fn heirs_expected(&self) -> Option<Duration> {
-        (self.heirs > 0).then_some(self.heir_time)
-    }
-
-    pub fn is_heir(&self, id: WriterId) -> bool {
+    /// Whether a writer holds the page that is holding the database back.
+    pub fn is_awaited(&self, id: WriterId) -> bool {
         self.writers
             .get(&id)
-            .is_some_and(|writer| writer.intents.iter().any(|page| self.intents.has_line(*page)))
+            .is_some_and(|writer| writer.intents.iter().any(|page| self.intents.is_bottleneck(*page)))
     }
 
     /// A transaction that means to write is beginning.
     pub fn begin(&mut self, id: WriterId, standing: Standing, now: Instant) {
-        self.end(id, Ending::Left, now);
+        self.end(id, now);
         self.writer(id, standing.losses, now).state = State::Waiting { at: Place::Door, since: now };
         self.door.push_back((id, standing.alone && !self.lease.is_zero()));
         self.open_door(now);
@@ -187,9 +170,7 @@ impl Scheduler {
 
     /// Notes that a commit which is not yet durable has changed an entry in an interior page.
     pub fn shake(&mut self, page: PageNo, version: Version) {
-        if pagefold_format::knob!("SHAKE", 1) == 1 {
-            self.shaken.push((version, page));
-        }
+        self.shaken.push((version, page));
     }
 
     /// A writer asks for a seat in its class's window, before its first read.
@@ -242,7 +223,11 @@ impl Scheduler {
                 let holds = !self.writer(id, losses, now).intents.is_empty();
                 self.intents.queue(page, id, now, HEAD_START * (u32::from(losses) + u32::from(holds)));
                 self.wait(id, Place::Intent { page, tree }, now);
-                let appends_under = if is_leaf { parent.filter(|_| is_last_child) } else { Some(page) };
+                let appends_under = if is_leaf {
+                    parent.filter(|_| is_last_child)
+                } else {
+                    Some(page).filter(|gate| self.gates.is_for_appends(*gate))
+                };
                 if let Some(parent) = appends_under {
                     self.gates.waited(parent, now);
                 }
@@ -284,7 +269,7 @@ impl Scheduler {
         before: &[u8],
         after: &[u8],
     ) -> Option<(PageNo, usize)> {
-        if !self.intents.has_line(page) || pagefold_format::knob!("CUT", 1) == 0 {
+        if !self.intents.is_bottleneck(page) {
             self.heat.calm(page);
             return None;
         }
@@ -306,41 +291,20 @@ impl Scheduler {
         for (page, tree) in writer.leaves.drain(..) {
             self.trees.claimed(tree, wrote.contains(&page));
         }
-        if let Some(since) = writer.heir_since {
-            self.heir_time = (self.heir_time * 31 + (now - since).min(self.lease)) / 32;
-        }
         self.set_state(id, State::Saving(version));
         self.at_log.push(id);
-        self.unseat(id, Ending::Left, now);
+        self.unseat(id, false, now);
     }
 
     /// Every version up to this one is durable.
     pub fn saved(&mut self, saved: Version, now: Instant) {
         if self.marked.is_none_or(|marked| now > marked + RECENT) {
-            if pagefold_format::knob!("WHY", 0) > 0 {
-                eprintln!(
-                    "TREES {:?}",
-                    self.trees
-                        .report()
-                        .iter()
-                        .map(|r| (r.root.0, r.waits, r.waited.as_millis()))
-                        .collect::<Vec<_>>()
-                );
-                eprintln!(
-                    "WIN heir {:?} {:?}",
-                    self.heir_time,
-                    self.windows
-                        .iter()
-                        .map(|(c, w)| (c.0, w.limit as u32, w.inside, w.blocked, w.line.len(), w.streak))
-                        .collect::<Vec<_>>()
-                );
-            }
             (self.marks, self.marked) = ([self.marks[1], saved], Some(now));
         }
         self.shaken.retain(|(version, _)| *version > saved);
         for id in std::mem::take(&mut self.at_log) {
             match self.writers.get(&id).map(|writer| writer.state) {
-                Some(State::Saving(version)) if version <= saved => self.end(id, Ending::Left, now),
+                Some(State::Saving(version)) if version <= saved => self.end(id, now),
                 Some(State::Saving(_)) => self.at_log.push(id),
                 Some(State::Waiting { at: Place::Log, .. }) => self.wake(id, now),
                 _ => {}
@@ -355,8 +319,24 @@ impl Scheduler {
         }
     }
 
-    /// Forgets a writer, and passes on all that it held.
-    pub fn end(&mut self, id: WriterId, ending: Ending, now: Instant) {
+    /// A writer has lost, because this page changed under it.
+    pub fn lose(&mut self, id: WriterId, page: PageNo, now: Instant) {
+        // Fewer writers at a time would not have helped against a change of schema.
+        let counts = page != PageNo::FIRST;
+        let window = self.writers.get(&id).and_then(|writer| self.windows.get(&writer.seat?));
+        if counts && window.is_some_and(Window::is_nearly_shut) {
+            self.gates.blamed(page, now);
+        }
+        self.forget(id, counts, now);
+    }
+
+    /// A writer has committed, rolled back or gone away.
+    pub fn end(&mut self, id: WriterId, now: Instant) {
+        self.forget(id, false, now);
+    }
+
+    /// Passes on all that a writer held.
+    fn forget(&mut self, id: WriterId, has_lost: bool, now: Instant) {
         let Some(state) = self.writers.get(&id).map(|writer| writer.state) else { return };
         if let State::Waiting { at, .. } = state {
             match at {
@@ -367,7 +347,7 @@ impl Scheduler {
             }
         }
         self.set_state(id, State::Running { heard: now });
-        self.unseat(id, ending, now);
+        self.unseat(id, has_lost, now);
         self.ready.retain(|other| *other != id);
         for page in self.writers.remove(&id).map(|writer| writer.intents).unwrap_or_default() {
             self.pass_on(page, now);
@@ -383,7 +363,7 @@ impl Scheduler {
     /// Ends the leases that have run out.
     pub fn tick(&mut self, now: Instant) {
         for id in self.find(|id, writer| writer.has_lapsed(self.lease, self.is_sole(id), now)) {
-            self.end(id, Ending::Left, now);
+            self.end(id, now);
         }
         self.open_door(now);
         self.gates.expire(now);
@@ -415,7 +395,6 @@ impl Scheduler {
             seat: None,
             intents: Vec::new(),
             leaves: Vec::new(),
-            heir_since: None,
         })
     }
 
@@ -433,7 +412,7 @@ impl Scheduler {
             // Time spent waiting doesn't count against a writer.
             writer.since += now - since;
             if let Place::Intent { page, tree } = at {
-                self.trees.waited(tree, now - since, self.gates.contains(page));
+                self.trees.waited(tree, now - since, self.gates.is_for_appends(page));
             }
             self.set_state(id, State::Running { heard: now });
         }
@@ -441,7 +420,7 @@ impl Scheduler {
         self.ready.push_back(id);
     }
 
-    /// The one place where a writer's state changes, so that the counts of heirs and of the blocked stay true.
+    /// The one place where a writer's state changes, so that the count of the blocked stays true.
     fn set_state(&mut self, id: WriterId, state: State) {
         let Some(writer) = self.writers.get_mut(&id) else { return };
         let is_blocked = |state| matches!(state, State::Waiting { at: Place::Intent { .. }, .. });
@@ -449,7 +428,6 @@ impl Scheduler {
             window.blocked =
                 window.blocked + usize::from(is_blocked(state)) - usize::from(is_blocked(writer.state));
         }
-        self.heirs -= usize::from(writer.heir_since.take().is_some());
         writer.state = state;
     }
 
@@ -479,10 +457,10 @@ impl Scheduler {
         }
     }
 
-    fn unseat(&mut self, id: WriterId, ending: Ending, now: Instant) {
+    fn unseat(&mut self, id: WriterId, has_lost: bool, now: Instant) {
         let Some(class) = self.writers.get_mut(&id).and_then(|writer| writer.seat.take()) else { return };
         let window = self.windows.entry(class).or_default();
-        window.learn(ending == Ending::Lost);
+        window.learn(has_lost);
         window.exit();
         self.fill_window(class, now);
     }
@@ -497,12 +475,7 @@ impl Scheduler {
     fn pass_on(&mut self, page: PageNo, now: Instant) {
         let Some(id) = self.intents.pass_on(page) else { return };
         self.wake(id, now);
-        let Some(writer) = self.writers.get_mut(&id) else { return };
-        writer.intents.push(page);
-        if self.intents.has_line(page) {
-            writer.heir_since = Some(now);
-            self.heirs += 1;
-        }
+        self.writers.entry(id).and_modify(|writer| writer.intents.push(page));
     }
 
     /// Whether `from` is `to`, or waits for a page whose holder does, and so on.

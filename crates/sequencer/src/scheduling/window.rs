@@ -12,20 +12,20 @@ const HIGHEST_LIMIT: f32 = 4096.0;
 /// A class may have this many waiting for pages, or a quarter of those inside if that is more.
 const BLOCKED_ALLOWED: usize = 12;
 /// The limit settles where this share of attempts is lost, if the lines haven't stopped it before.
-const LOSSES_ALLOWED: f32 = 0.045;
+const LOSSES_ALLOWED: f32 = 0.038;
 /// Small, because losses come in bursts, as when a whole line had read one page.
-const STEP: f32 = 0.001;
+const STEP: f32 = 0.0012;
 /// After this many attempts without a loss, a window that holds writers back for no reason opens quickly.
-const CALM: u32 = 16;
+const CALM: u32 = 128;
 
 /// The window of one class.
 pub struct Window {
-    pub limit: f32,
-    pub inside: usize,
+    limit: f32,
+    inside: usize,
     /// How many of those inside are waiting for a page.
     pub blocked: usize,
     /// Attempts since the last loss.
-    pub streak: u32,
+    streak: u32,
     pub line: Line,
 }
 
@@ -43,6 +43,11 @@ impl Window {
     /// Whether newcomers should ask before they start. Otherwise they save the round trip.
     pub fn is_crowded(&self) -> bool {
         !self.line.is_empty() || 2 * self.inside >= self.limit as usize
+    }
+
+    /// Whether losses have closed it so far that closing it further can do little.
+    pub fn is_nearly_shut(&self) -> bool {
+        self.limit < 3.0
     }
 
     pub fn enter(&mut self) {
@@ -63,9 +68,7 @@ impl Window {
         self.streak = if lost { 0 } else { self.streak.saturating_add(1) };
         if lost {
             self.limit *= 1.0 - STEP / LOSSES_ALLOWED;
-        } else if self.blocked
-            > (pagefold_format::knob!("BLOCKED", BLOCKED_ALLOWED as u64) as usize).max(self.inside / 4)
-        {
+        } else if self.blocked > BLOCKED_ALLOWED.max(self.inside / 4) {
             self.limit *= 1.0 - 2.0 * STEP;
         } else if self.line.is_empty() {
             // The limit isn't what holds anyone back.

@@ -124,7 +124,11 @@ impl Run {
         let (Writer { snapshot, reads, losses, .. }, rng) = (&mut self.writers[number], &mut self.rng);
         let Some(snapshot) = *snapshot else {
             reads.clear();
-            return Request::Begin(Standing { losses: *losses, alone: *losses > 5 || rng.u32(..300) == 0 });
+            return Request::Begin(Standing {
+                losses: *losses,
+                alone: *losses > 5 || rng.u32(..300) == 0,
+                tentative: rng.u32(..10) == 0,
+            });
         };
         // Half go to one last leaf, so that a gate forms above it.
         let page = if rng.bool() { 7 } else { rng.u32(LEAVES) };
@@ -160,7 +164,7 @@ impl Run {
             let (snapshot, losses) = match answer {
                 Answer::Begin(_) => (Some(saved), writer.losses),
                 Answer::Proceed(version) => (Some(version), writer.losses),
-                Answer::Save(effects) => {
+                Answer::Save { effects, .. } => {
                     self.log.push_back(effects);
                     (None, 0)
                 }
@@ -176,7 +180,6 @@ impl Run {
 
     /// A newcomer finds every window empty and every page free.
     fn assert_nothing_is_held(&mut self, seed: u64) {
-        assert_eq!(self.sequencer.heirs_expected(), None, "seed {seed}");
         let (saved, roots) = (self.sequencer.ledger().saved(), [PageNo(2), PageNo(3)]);
         let mut ask = |writer, request| {
             self.sequencer.submit(id(writer), request, 0, &self.past, self.now);

@@ -1,5 +1,6 @@
 //! Sockets. The task that reads a request also carries it out, unless that needs I/O.
 
+mod lanes;
 mod outbox;
 
 use std::io;
@@ -13,9 +14,9 @@ use rustix::net::sockopt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::OwnedReadHalf;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use self::lanes::Lanes;
 use self::outbox::Outbox;
 use crate::budget::Charge;
 use crate::node::{Node, Visitor};
@@ -42,56 +43,24 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Serves clients until it is cancelled, which closes their connections.
 pub async fn accept(listener: TcpListener, node: Arc<Node>, security: Security) {
-    let mut connections = JoinSet::new();
-    let lanes: Vec<_> = (0..pagefold_format::knob!("LANES", 0))
-        .map(|_| {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-            let handle = runtime.handle().clone();
-            std::thread::Builder::new()
-                .name("lane".into())
-                .spawn(move || {
-                    runtime.block_on(async {
-                        if pagefold_format::knob!("POLL", 0) == 1 {
-                            loop {
-                                tokio::task::yield_now().await
-                            }
-                        }
-                        std::future::pending::<()>().await
-                    })
-                })
-                .unwrap();
-            handle
-        })
-        .collect();
-    let main = tokio::runtime::Handle::current();
-    let mut next = lanes.iter().cycle();
+    let mut lanes = Lanes::default();
     loop {
-        match listener.accept().await {
-            Ok((socket, client)) => {
-                let (node, security) = (node.clone(), security.clone());
-                let (socket, runtime) = (socket.into_std().unwrap(), main.clone());
-                connections.spawn_on(
-                    async move {
-                        let mut serve =
-                            std::pin::pin!(serve(TcpStream::from_std(socket).unwrap(), node, security));
-                        if let Err(error) = std::future::poll_fn(|cx| {
-                            let _main = runtime.enter();
-                            serve.as_mut().poll(cx)
-                        })
-                        .await
-                        {
-                            tracing::debug!(%client, %error, "closed a connection");
-                        }
-                    },
-                    next.next().unwrap_or(&main),
-                );
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection; is the limit on open files too low?");
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
+        let (node, security) = (node.clone(), security.clone());
+        let accepted = listener.accept().await.and_then(|(socket, client)| {
+            let socket = socket.into_std()?;
+            lanes.spawn(move || {
+                let socket = TcpStream::from_std(socket);
+                async move {
+                    if let Err(error) = async { serve(socket?, node, security).await }.await {
+                        tracing::debug!(%client, %error, "closed a connection");
+                    }
+                }
+            })
+        });
+        if let Err(error) = accepted {
+            tracing::warn!(%error, "cannot accept a connection; is the limit on open files too low?");
+            tokio::time::sleep(Duration::from_millis(100)).await;
         }
-        while connections.try_join_next().is_some() {}
     }
 }
 

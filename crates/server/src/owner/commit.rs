@@ -19,37 +19,53 @@ use crate::reply::Reply;
 /// Rather than remember more barred ids than this, an owner stops. The next epoch bars them all.
 const MAX_BARRED: usize = 10_000;
 
-/// The commits that are ordered and not yet durable. The log writer has been told if there are any.
+/// The commits that are ordered and not yet in the history.
 #[derive(Default)]
 pub struct Unsaved {
-    records: VecDeque<Record>,
-    /// One for each record.
+    /// Those that the log writer has yet to take, each with the new content of its pages.
+    records: VecDeque<(Record, Vec<(PageNo, Page)>)>,
+    /// One for each, taken or not.
     receipts: VecDeque<Receipt>,
-    /// How many of them the log writer has taken.
-    taken: usize,
-    appending: bool,
-    pub nudge: bool,
-    flights: VecDeque<usize>,
+    /// Whether the log writer knows that there are records to take.
+    is_submitted: bool,
 }
 
-/// What is needed once a commit is durable.
+/// What is needed to answer for a commit.
 struct Receipt {
-    images: Vec<(PageNo, Page)>,
+    id: CommitId,
+    snapshot: Snapshot,
     altered: PageSet,
-    /// Whom to tell, and how far their caches are right.
+    /// Whom to tell, and how far their caches are right. The first sent the commit.
     askers: Vec<(Reply, Option<Version>)>,
 }
 
+/// Consecutive commits of one database, in the log writer's hands. It settles batches in order.
+pub struct Batch {
+    /// What makes them durable.
+    pub write: Write,
+    owner: Arc<Owner>,
+    records: Vec<Record>,
+    images: Vec<Vec<(PageNo, Page)>>,
+}
+
+/// The news that a commit is durable.
+pub struct Acknowledgement(Arc<Owner>, Receipt);
+
 impl Unsaved {
     pub fn is_empty(&self) -> bool {
-        self.records.is_empty()
+        self.receipts.is_empty()
+    }
+
+    /// Whether the log writer should now be told of records.
+    pub fn needs_submitting(&mut self) -> bool {
+        !self.records.is_empty() && !std::mem::replace(&mut self.is_submitted, true)
     }
 }
 
 impl Owner {
     /// Puts a commit that has just been ordered in line for the log.
     pub(super) fn enqueue(
-        self: &Arc<Self>,
+        &self,
         state: &mut State,
         id: CommitId,
         effects: Effects,
@@ -68,102 +84,31 @@ impl Owner {
             changes.extend(freed.range(..=shape.page_count).map(|page| (PageNo(page), Change::Free)));
         }
         let commit = Commit { version, time: self.history.stamp(version), id, shape, checksum };
-        if state.unsaved.is_empty()
-            || (std::mem::take(&mut state.sequencer.urgent)
-                && state.unsaved.flights.len() < pagefold_format::knob!("DEPTH", 1) as usize
-                && !state.unsaved.flights.is_empty())
+        let receipt =
+            Receipt { id, snapshot: snapshot_of(&commit), altered: repairs.altered, askers: vec![asker] };
+        state.unsaved.records.push_back((Record { commit, changes, staged }, images));
+        state.unsaved.receipts.push_back(receipt);
+    }
+
+    /// All that has been ordered since the last batch, within reason.
+    pub fn next_batch(self: Arc<Self>) -> Option<Batch> {
+        let mut state = self.state.lock();
+        let (mut records, mut images, mut bytes) = (Vec::new(), Vec::new(), 0);
+        while bytes < MAX_WRITE_BYTES / 8
+            && let Some((record, its_images)) = state.unsaved.records.pop_front()
         {
-            state.unsaved.nudge = true;
-        }
-        state.unsaved.records.push_back(Record { commit, changes, staged });
-        state.unsaved.receipts.push_back(Receipt { images, altered: repairs.altered, askers: vec![asker] });
-    }
-
-    /// The write for the log to make: all that has been ordered since the last, within reason.
-    pub fn next_write(&self) -> Option<Write> {
-        let unsaved = &mut self.state.lock().unsaved;
-        let _m = crate::Meter::new(7);
-        let (records, mut bytes) = (&unsaved.records.make_contiguous()[unsaved.taken..], 0);
-        let has_room = |record: &&Record| {
-            let before = bytes;
             bytes += record.changes.iter().map(|(_, change)| change.weight()).sum::<usize>();
-            before < MAX_WRITE_BYTES / 8
-        };
-        let count = records.iter().take_while(has_room).count();
-        (count > 0).then(|| {
-            unsaved.taken += count;
-            unsaved.flights.push_back(count);
-            self.history.log_write(&records[..count])
-        })
-    }
-
-    /// Takes the fate of the last [`Owner::next_write`].
-    pub fn settle(self: &Arc<Self>, fate: Fate) {
-        let mut state = self.state.lock();
-        let Unsaved { records, receipts, taken, flights, .. } = &mut state.unsaved;
-        if let Fate::Refused(reason) = &fate {
-            let refusal = Refusal::Unavailable(format!("nothing was saved: {reason}"));
-            // Only to those who sent the commits. To one who asks after a commit, a refusal says nothing.
-            receipts
-                .drain(..)
-                .filter_map(|receipt| receipt.askers.into_iter().next())
-                .for_each(|(reply, _)| reply.refuse(refusal.clone()));
+            records.push(record);
+            images.push(its_images);
         }
-        if !matches!(fate, Fate::Durable) || *taken == 0 {
-            return self.stop_locked(&mut state);
-        }
-        let m = crate::Meter::new(3);
-        let count = flights.pop_front().unwrap();
-        *taken -= count;
-        let durable: Vec<_> = records.drain(..count).zip(receipts.drain(..count)).collect();
-        state.unsaved.appending = true;
-        drop(state);
-        let mut answers = Vec::new();
-        for (record, Receipt { images, altered, askers }) in durable {
-            answers.push((snapshot_of(&record.commit), altered, askers));
-            self.history.append(record, images);
-        }
-        let mut state = self.state.lock();
-        state.unsaved.appending = false;
-        if !state.unsaved.is_empty() && state.unsaved.flights.is_empty() {
-            self.log.submit(self.clone());
-        }
-        self.follow_history(&mut state);
-        drop(m);
-        // Those who wait for these commits' pages come first: everyone behind them waits too.
+        state.unsaved.is_submitted = false;
         self.proceed(state);
-        let (owner, is_lone) = (self.clone(), answers.len() <= 2);
-        let tell = move || {
-            for (snapshot, altered, askers) in answers {
-                for (reply, seen) in askers {
-                    let changes = owner.changes(seen, snapshot.version);
-                    reply.answer(Answer::Saved { snapshot, changes, altered: Some(altered.clone()) });
-                }
-            }
-            owner.settled.notify_waiters();
-        };
-        if pagefold_format::knob!("ACKS", 1) == 2 && self.heirs.load(std::sync::atomic::Ordering::Relaxed) {
-            let start = std::time::Instant::now();
-            while self.heirs.load(std::sync::atomic::Ordering::Relaxed)
-                && start.elapsed().as_micros() < pagefold_format::knob!("LINGER", 800).into()
-            {
-                std::thread::yield_now();
-            }
-            self.runtime.spawn(async { tell() });
-            return;
-        }
-        if is_lone || pagefold_format::knob!("ACKS", 1) == 0 {
-            tell()
-        } else {
-            self.runtime.spawn(async { tell() });
-        }
-    }
-
-    /// Settles a write whose guard failed: either an earlier try had made it, or this owner is fenced.
-    pub async fn investigate(self: Arc<Self>) {
-        let wanted = self.history.head().version.0 + self.state.lock().unsaved.taken as u64;
-        let landed = self.history.logged().await.is_ok_and(|logged| logged.0 >= wanted);
-        self.settle(if landed { Fate::Durable } else { Fate::Unknown });
+        (!records.is_empty()).then(|| Batch {
+            write: self.history.log_write(&records),
+            owner: self,
+            records,
+            images,
+        })
     }
 
     /// Tells a client what became of its commit. This needs no lease: earlier epochs are fenced, and
@@ -174,8 +119,8 @@ impl Owner {
             Ok(state) => state,
             Err(refusal) => return reply.refuse(refusal),
         };
-        if let Some(place) = state.unsaved.records.iter().position(|record| record.commit.id == id) {
-            return state.unsaved.receipts[place].askers.push((reply, None));
+        if let Some(receipt) = state.unsaved.receipts.iter_mut().find(|receipt| receipt.id == id) {
+            return receipt.askers.push((reply, None));
         }
         if epoch == self.history.epoch() && state.barred.insert(id) && state.barred.len() > MAX_BARRED {
             return self.stop_locked(&mut state);
@@ -189,6 +134,52 @@ impl Owner {
             Ok(None) => Ok(Answer::NotSaved(owner.history.epoch())),
             Err(error) => Err(owner.failed(error)),
         });
+    }
+}
+
+impl Batch {
+    /// For a batch whose guard failed: whether an earlier try had made it. Otherwise its owner is fenced.
+    pub async fn has_landed(&self) -> bool {
+        let last = self.records.last().map(|record| record.commit.version);
+        self.owner.history.logged().await.is_ok_and(|logged| Some(logged) >= last)
+    }
+
+    /// Takes the batch's fate. Anything but durability is the end of the owner.
+    pub fn settle(self, fate: Fate) -> Vec<Acknowledgement> {
+        let Self { owner, records, images, .. } = self;
+        if !matches!(fate, Fate::Durable) || owner.is_stopped() {
+            let mut state = owner.state.lock();
+            if let Fate::Refused(reason) = fate {
+                // Only to those who sent the commits. To one who asks after a commit, a refusal says nothing.
+                let senders = state.unsaved.receipts.drain(..).filter_map(|it| it.askers.into_iter().next());
+                let refusal = Refusal::Unavailable(format!("nothing was saved: {reason}"));
+                senders.for_each(|(reply, _)| reply.refuse(refusal.clone()));
+            }
+            owner.stop_locked(&mut state);
+            return Vec::new();
+        }
+        // The receipts stay until this is done, so that each commit can be found in one place or the other.
+        let count = records.len();
+        records.into_iter().zip(images).for_each(|(record, images)| owner.history.append(record, images));
+
+        let mut state = owner.state.lock();
+        let receipts = std::iter::from_fn(|| state.unsaved.receipts.pop_front()).take(count);
+        let acknowledgements = receipts.map(|receipt| Acknowledgement(owner.clone(), receipt)).collect();
+        owner.follow_history(&mut state);
+        // Those who wait for these commits' pages come first: everyone behind them waits too.
+        owner.proceed(state);
+        owner.settled.notify_waiters();
+        acknowledgements
+    }
+}
+
+impl Acknowledgement {
+    pub fn send(self) {
+        let Self(owner, Receipt { snapshot, altered, askers, .. }) = self;
+        for (reply, seen) in askers {
+            let changes = owner.changes(seen, snapshot.version);
+            reply.answer(Answer::Saved { snapshot, changes, altered: Some(altered.clone()) });
+        }
     }
 }
 

@@ -13,10 +13,11 @@ mod turns;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use pagefold_format::{CommitId, PageSet, Version};
-use pagefold_history::{Commit, History};
+use pagefold_history::{Brief, Commit, History};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::transaction::{Request, Snapshot};
 use pagefold_sequencer::{Ledger, Sequencer};
@@ -24,6 +25,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use self::commit::Unsaved;
+pub use self::commit::{Acknowledgement, Batch};
 use self::turns::{Waiter, now};
 use crate::log::Log;
 use crate::ownership::{Deed, Lease};
@@ -37,11 +39,10 @@ pub struct Owner {
     history: Arc<History>,
     lease: Arc<Lease>,
     log: Log,
-    state: Mutex<State>,
+    state: Brief<Mutex<State>>,
     settled: Notify,
-    runtime: tokio::runtime::Handle,
-    serving: std::sync::atomic::AtomicBool,
-    pub heirs: std::sync::atomic::AtomicBool,
+    /// Whether the phase is `Serving`. Every request asks, so this takes no lock.
+    is_serving: AtomicBool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -76,7 +77,7 @@ impl Owner {
         turn_lease: Duration,
     ) -> Arc<Self> {
         let head = history.head();
-        let state = Mutex::new(State {
+        let state = Brief::new(Mutex::new(State {
             phase: Phase::Serving,
             sequencer: Sequencer::new(Ledger::new(head.version, head.shape, free, head.checksum), turn_lease),
             is_ticking: false,
@@ -85,18 +86,8 @@ impl Owner {
             barred: HashSet::new(),
             pins: Pins::default(),
             uploads: HashMap::new(),
-        });
-        Arc::new(Self {
-            deed,
-            history,
-            lease,
-            log,
-            state,
-            settled: Notify::new(),
-            heirs: false.into(),
-            serving: true.into(),
-            runtime: tokio::runtime::Handle::current(),
-        })
+        }));
+        Arc::new(Self { deed, history, lease, log, state, settled: Notify::new(), is_serving: true.into() })
     }
 
     pub fn deed(&self) -> &Deed {
@@ -113,7 +104,6 @@ impl Owner {
 
     /// Carries out a request, or starts to. It does not wait.
     pub fn handle(self: &Arc<Self>, caller: Caller, request: Request, reply: Reply) {
-        let _m = crate::Meter::new(0);
         match request {
             Request::Begin { at, seen, standing } => self.begin(caller, at, seen, standing, reply),
             Request::Fetch { snapshot, page } => self.fetch(snapshot, page, reply),
@@ -167,7 +157,6 @@ impl Owner {
     /// Lets go of what silent clients have left behind. It is called every second.
     pub fn tick(&self) {
         let State { pins, uploads, sequencer, .. } = &mut *self.state.lock();
-        crate::Meter::print();
         pins.tick();
         if pins.is_empty() {
             sequencer.shrink();
@@ -176,7 +165,7 @@ impl Owner {
     }
 
     pub fn is_serving(&self) -> bool {
-        self.serving.load(std::sync::atomic::Ordering::Relaxed)
+        self.is_serving.load(Relaxed)
     }
 
     pub fn is_stopped(&self) -> bool {
@@ -187,7 +176,7 @@ impl Owner {
     pub async fn drain(&self) {
         if let Ok(mut state) = self.serving() {
             state.phase = Phase::Draining;
-            self.serving.store(false, std::sync::atomic::Ordering::Relaxed);
+            self.is_serving.store(false, Relaxed);
             turn_all_away(&mut state);
         }
         loop {
@@ -207,7 +196,7 @@ impl Owner {
     fn stop_locked(&self, state: &mut State) {
         (state.phase, state.pins) = (Phase::Stopped, Pins::default());
         state.unsaved = Unsaved::default();
-        self.serving.store(false, std::sync::atomic::Ordering::Relaxed);
+        self.is_serving.store(false, Relaxed);
         turn_all_away(state);
         state.uploads.clear();
         self.history.close();
@@ -216,7 +205,6 @@ impl Owner {
 
     /// The state, unless the owner has stopped taking requests.
     fn serving(&self) -> Result<MutexGuard<'_, State>, Refusal> {
-        let _m = crate::Meter::new(1);
         Some(self.state.lock()).filter(|state| state.phase == Phase::Serving).ok_or(Refusal::NotOwner)
     }
 

@@ -96,7 +96,6 @@ impl Owner {
 
     /// What brings a client's cache from `seen` to `to`, as far as memory tells.
     pub(super) fn changes(&self, seen: Option<Version>, to: Version) -> Changes {
-        let _m = crate::Meter::new(5);
         let remembered = seen.and_then(|seen| self.state.lock().sequencer.ledger().changes(seen, to));
         remembered
             .unwrap_or_else(|| listed(seen, to, seen.and_then(|seen| self.history.changed_lately(seen, to))))

@@ -41,10 +41,10 @@ enum Due {
     Verdict(Result<Answer, Refusal>),
 }
 
-/// A turn, and the snapshots before and after it.
+/// A turn, with the snapshot before it, and the one after if that has moved.
 struct Grant {
     from: Version,
-    to: Snapshot,
+    to: Option<Snapshot>,
     want: Want,
     gates: Vec<PageNo>,
 }
@@ -101,16 +101,15 @@ impl Owner {
             return waiter.reply.answer(Answer::NotSaved(self.history.epoch()));
         }
         self.follow_history(&mut state);
-        let m = crate::Meter::new(6);
         state.sequencer.submit(caller.into(), request, waiter, &InMemory(&self.history), now());
-        drop(m);
         if !std::mem::replace(&mut state.is_ticking, true) {
             tokio::spawn(self.clone().keep_time());
         }
         self.proceed(state);
     }
 
-    /// Tells the sequencer how far the history has come.
+    /// Tells the sequencer how far the history has come. Commits are appended to it without the lock, so a
+    /// client may already have seen more than the sequencer has.
     pub(super) fn follow_history(&self, state: &mut State) {
         let head = snapshot_of(&self.history.head());
         if head.version > state.saved.version {
@@ -121,39 +120,38 @@ impl Owner {
 
     /// Acts on all that the sequencer has decided. Every change to the sequencer is followed by this.
     pub(super) fn proceed(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
-        let m = crate::Meter::new(4);
-        let (now, mut due) = (now(), Vec::new());
+        let (now, mut due, mut is_urgent) = (now(), Vec::new(), false);
         while let Some((Waiter { reply, seen, errand }, decision)) =
             state.sequencer.poll(&InMemory(&self.history), now)
         {
             let answer = match (decision, errand) {
-                (Decision::Save(effects), Errand::Commit { id, staged }) => {
+                (Decision::Save { effects, is_awaited }, Errand::Commit { id, staged }) => {
+                    is_urgent |= is_awaited;
                     self.enqueue(&mut state, id, effects, staged, (reply, seen));
                     continue;
                 }
                 (Decision::Begin(advice), _) => Due::Begin(advice),
                 (Decision::Proceed(version), Errand::Claim { snapshot, want }) => {
-                    let to = if version == snapshot {
-                        Snapshot { version, ..Snapshot::default() }
-                    } else {
-                        state.saved
-                    };
+                    let to = (version > snapshot).then_some(state.saved);
                     Due::Grant(Grant { from: snapshot, to, want, gates: state.sequencer.gates() })
                 }
                 (Decision::Lost(loss), _) => Due::Verdict(Ok(Answer::Lost(loss))),
                 (Decision::Malformed(why), _) => {
                     Due::Verdict(Err(Refusal::Invalid(format!("the commit is malformed: {why}"))))
                 }
-                (Decision::Save(_) | Decision::Proceed(_), _) => unreachable!("an answer fits its request"),
+                (Decision::Save { .. } | Decision::Proceed(_), _) => {
+                    unreachable!("an answer fits its request")
+                }
             };
             due.push((reply, seen, answer));
         }
-        self.heirs.store(state.sequencer.heirs_expected().is_some(), std::sync::atomic::Ordering::Relaxed);
-        drop(m);
-        let nudge = std::mem::take(&mut state.unsaved.nudge);
+        let needs_submitting = state.unsaved.needs_submitting();
         drop(state);
-        if nudge {
-            self.log.submit(self.clone());
+        if needs_submitting {
+            self.log.submit(self);
+        }
+        if is_urgent {
+            self.log.hurry();
         }
         for (reply, seen, answer) in due {
             match answer {
@@ -166,11 +164,11 @@ impl Owner {
 
     fn grant(self: &Arc<Self>, grant: Grant, seen: Option<Version>, reply: Reply) {
         let Grant { from, to, want, gates } = grant;
-        let moved = (to.version > from).then(|| (to, self.changes(seen, to.version)));
+        let moved = to.map(|to| (to, self.changes(seen, to.version)));
         let Want::Page { route, is_cached } = want else {
             return reply.answer(Answer::Granted { moved, page: None, gates });
         };
-        self.with_page(route.page, to.version, reply, move |page| Answer::Granted {
+        self.with_page(route.page, to.map_or(from, |to| to.version), reply, move |page| Answer::Granted {
             moved,
             gates,
             page: page.filter(|page| !is_cached || page.written > from),

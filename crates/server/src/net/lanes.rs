@@ -1,0 +1,68 @@
+//! The threads that read sockets.
+//!
+//! A shared runtime has one thread poll the sockets and wake another for each request, and that wake-up costs
+//! more than the request does. A lane polls its own sockets and answers them itself. Whatever takes longer, it
+//! spawns on the shared runtime, where it holds up nobody.
+
+use std::future::poll_fn;
+use std::io;
+use std::num::NonZero;
+use std::pin::pin;
+use std::sync::Arc;
+
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
+
+/// A server with few clients needs few threads.
+const CONNECTIONS_PER_LANE: usize = 4;
+const MOST_LANES: usize = 16;
+
+/// Lanes, started as they are needed. Dropping them ends their threads, and so closes their connections.
+#[derive(Default)]
+pub struct Lanes(Vec<Lane>);
+
+struct Lane {
+    runtime: Handle,
+    /// Each of its connections holds a clone.
+    load: Arc<()>,
+    _stop: oneshot::Sender<()>,
+}
+
+impl Lanes {
+    /// Serves a connection on the least busy lane. `start` is called there, to register its socket.
+    pub fn spawn<F>(&mut self, start: impl FnOnce() -> F + Send + 'static) -> io::Result<()>
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let most = (std::thread::available_parallelism().map_or(1, NonZero::get) / 3).clamp(1, MOST_LANES);
+        let most = pagefold_format::knob!("LANES", 0) as usize
+            + if pagefold_format::knob!("LANES", 0) == 0 { most } else { 0 };
+        if self.0.len() < most
+            && self.0.iter().all(|lane| Arc::strong_count(&lane.load) > CONNECTIONS_PER_LANE)
+        {
+            self.0.push(Lane::start()?);
+        }
+        let lane = self.0.iter().min_by_key(|lane| Arc::strong_count(&lane.load)).expect("there is a lane");
+        let (shared, load) = (Handle::current(), lane.load.clone());
+        lane.runtime.spawn(async move {
+            let mut connection = pin!(start());
+            poll_fn(|context| {
+                let _spawn_there = shared.enter();
+                connection.as_mut().poll(context)
+            })
+            .await;
+            drop(load);
+        });
+        Ok(())
+    }
+}
+
+impl Lane {
+    fn start() -> io::Result<Self> {
+        let (runtime, (stop, stopped)) =
+            (Builder::new_current_thread().enable_io().build()?, oneshot::channel());
+        let lane = Self { runtime: runtime.handle().clone(), load: Arc::default(), _stop: stop };
+        std::thread::Builder::new().name("lane".into()).spawn(move || drop(runtime.block_on(stopped)))?;
+        Ok(lane)
+    }
+}
