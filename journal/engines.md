@@ -47,6 +47,11 @@ only when one reports a leader in a later term. Longest gap between acknowledged
 | leader paused | 5 | 0.30-0.49 s |
 | follower killed or paused | 4 | 0.02-0.07 s |
 
+A leader that is cut off is replaced as quickly, with one exception that the fault check found and we have not
+cured. Within some seconds of an *earlier* partition in the same group, a second fault stalled writes for up to
+5.8 s. We think that the surviving members' link was still dead from the first: etcd waits 5 s before it makes
+a link again, and version 3.4 has no flag for that. `pagefold status` cannot see such a link.
+
 Two cautions come from how etcd handles requests, not from failures that we saw. A transaction with guards
 but no operations can be answered from one member's memory, so we always nest. A write that crosses the
 quota can be applied and then reported as an error, so "no space" is an unknown outcome, not a refusal.
@@ -82,7 +87,9 @@ We first planned to have servers compact it. A thousand servers would each do so
 compaction takes a period as short as 5 s, so it is a flag. Through 90 s of 32 KB writes (10 MB/s) to a
 trimmed log, the database file stayed at 120-163 MB, the member's whole folder at 486-746 MB, and the
 longest write took 78 ms. Memory reached 1.75 GB, since Raft keeps up to 10,000 entries and `GOGC=400`
-multiplies that. We then set `GOMEMLIMIT=1GiB` and kept fewer old log files.
+multiplies that. We then set `GOMEMLIMIT=1GiB` and kept fewer old log files. Through two minutes of `hot` with 200
+writers (1,639 commits a second, on a machine with a load of 65), the file was then at most 46 MB, the folder
+291 MB and memory 528 MB. We have not run it for an hour.
 
 ## Ceph on one machine
 
