@@ -9,8 +9,8 @@ use pagefold_protocol::transaction::{Answer, Fetched, PREFETCH_BYTES, Request};
 
 use crate::{Connection, Error};
 
-/// A process's connections share its sockets. Each further few that prefetch at once halve the batches.
-const SIDE_BY_SIDE: u32 = 4;
+/// A process's connections share its sockets. When more than this many prefetch at once, their batches shrink.
+const SIDE_BY_SIDE: usize = 4;
 
 /// Pages that were fetched early and are not read yet.
 ///
@@ -53,7 +53,7 @@ impl Connection {
         if at_hand(number).is_some() || self.trail.page(number).is_some() {
             return Ok(());
         }
-        let window = (most / 2).checked_shr(process.prefetches.load(Relaxed) / SIDE_BY_SIDE).unwrap_or(0);
+        let window = most / 2 * SIDE_BY_SIDE / SIDE_BY_SIDE.max(process.prefetches.load(Relaxed) + 1);
         let chains = predictor.predict(number, window.max(1), &at_hand);
         self.fetch_early(chains)
     }

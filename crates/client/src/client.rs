@@ -1,7 +1,7 @@
 //! What a process's connections share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use pagefold_format::CommitId;
@@ -31,7 +31,7 @@ pub(crate) struct Process {
     pub cache: Cache,
     pub habits: Habits,
     /// How many prefetches are under way.
-    pub prefetches: AtomicU32,
+    pub prefetches: AtomicUsize,
     random: u128,
     commits: AtomicU64,
 }
@@ -86,7 +86,7 @@ impl Process {
             network: Network::new(settings.servers()?, Credentials::new(settings)?, settings.timeout),
             cache: Cache::new(settings.cache_bytes),
             habits: Habits::default(),
-            prefetches: AtomicU32::new(0),
+            prefetches: AtomicUsize::new(0),
             random: u128::from_le_bytes(random),
             commits: AtomicU64::new(0),
         })

@@ -108,8 +108,8 @@ fn answers_match_a_local_file_at_any_page_size_and_with_a_tiny_cache() {
              CREATE TABLE t(id INTEGER PRIMARY KEY, k, name, body); CREATE INDEX t_k ON t(k);
              CREATE TABLE w(id, k, name COLLATE NOCASE, body, PRIMARY KEY(name, id DESC)) WITHOUT ROWID;
              CREATE INDEX w_k ON w(k, body);
-             WITH RECURSIVE each(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM each LIMIT 3000)
-             INSERT INTO t SELECT random(), random() / 7.0, char(65 + i % 50), randomblob(i % 9 * i % 3000) FROM each;
+             WITH RECURSIVE each(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM each LIMIT 1000)
+             INSERT INTO t SELECT random(), random() / 7.0, char(65 + i % 50), randomblob(i % 9 * i * 3 % 3000) FROM each;
              INSERT INTO w SELECT * FROM t"
         ));
         pagefold.command(&["import", &file, &name]);

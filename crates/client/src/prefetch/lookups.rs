@@ -20,6 +20,9 @@ use super::walk::{Cell, Direction, Sight, Streak, Walk};
 const WIDEST_ROW: usize = 32;
 const LONGEST_KEY: usize = 4;
 const MOST_CHOICES: usize = 32;
+/// Each row behind costs a search, so only the best choice is followed further back than this many leaves.
+const LEAVES_TO_JUDGE: usize = 6;
+const MOST_ROWS_BEHIND: usize = 4096;
 
 pub struct Lookups<'a> {
     pub streak: Streak,
@@ -40,15 +43,6 @@ pub enum Found {
     Page(PageNo),
 }
 
-impl Found {
-    fn page(&self) -> PageNo {
-        match self {
-            Self::Row(cell) => cell.number,
-            Self::Page(number) => *number,
-        }
-    }
-}
-
 impl<'a> Lookups<'a> {
     /// The lookups that have led to a page.
     pub fn find(sight: &'a Sight<'a>, page: PageNo) -> Option<Self> {
@@ -63,8 +57,7 @@ impl<'a> Lookups<'a> {
                     let (at, columns) = (cells[at].clone(), columns.clone());
                     let mut lookups =
                         Self { streak: Streak::default(), sight, at, direction, columns, target };
-                    lookups.streak =
-                        sight.streak(lookups.leaves(direction.back()).filter(|leaf| *leaf != page));
+                    lookups.streak = lookups.look_back(page, LEAVES_TO_JUDGE);
                     let is_better = best.as_ref().is_none_or(|best| lookups.streak > best.streak);
                     if lookups.streak.length >= SHORTEST_STREAK && is_better {
                         best = Some(lookups);
@@ -72,12 +65,17 @@ impl<'a> Lookups<'a> {
                 }
             }
         }
-        best
+        best.map(|best| Self { streak: best.look_back(page, usize::MAX), ..best })
+    }
+
+    fn look_back(&self, page: PageNo, most_leaves: usize) -> Streak {
+        let behind = leaves(self.found(self.direction.back()).take(MOST_ROWS_BEHIND));
+        self.sight.streak(behind.filter(|leaf| *leaf != page).take(most_leaves))
     }
 
     /// Those of the next pages that are not at hand, in both trees.
     pub fn ahead(&self) -> Vec<PageNo> {
-        let missing = self.leaves(self.direction).filter(|page| (self.sight.at_hand)(*page).is_none());
+        let missing = leaves(self.found(self.direction)).filter(|page| self.sight.page(*page).is_none());
         let source = Scan::find(self.sight, self.at.number).map(|scan| scan.ahead()).unwrap_or_default();
         let reach = self.sight.reach(self.streak.length);
         missing.take(reach - 1).chain(source.into_iter().take(reach / 4)).collect()
@@ -90,13 +88,16 @@ impl<'a> Lookups<'a> {
             search(self.sight, self.target, &key(&values, &self.columns)?)
         })
     }
+}
 
-    /// The pages of those, each once, but for the interior pages that were read.
-    fn leaves(&self, direction: Direction) -> impl Iterator<Item = PageNo> {
-        let mut met = HashSet::default();
-        let pages = self.found(direction).map(|found| found.page());
-        pages.filter(move |page| self.sight.seen.interior(*page).is_none() && met.insert(*page))
-    }
+/// The leaves that searches end at, and the pages that are not at hand, each once.
+fn leaves(found: impl Iterator<Item = Found>) -> impl Iterator<Item = PageNo> {
+    let mut met = HashSet::default();
+    let pages = found.filter_map(|found| match found {
+        Found::Row(cell) => (!node(cell.number, &cell.page).is_interior()).then_some(cell.number),
+        Found::Page(number) => Some(number),
+    });
+    pages.filter(move |page| met.insert(*page))
 }
 
 /// The rows that a cursor may be at without having read another leaf: an index has one on each side.

@@ -31,14 +31,14 @@ use self::walk::Sight;
 const SHORTEST_STREAK: usize = 3;
 /// Until a transaction has read this many leaves it is taken for a few point lookups.
 const FEWEST_LOOKUPS: usize = 12;
-/// After this many misses in a row without a guess, only one miss in this many searches for lookups.
+/// After this many misses without a guess of half as many pages, only one miss in this many searches for lookups.
 const PATIENCE: usize = 16;
 
 /// One connection's guesses.
 #[derive(Default)]
 pub struct Predictor {
     seen: Seen,
-    /// Misses since the last guess.
+    /// Misses since the last large guess.
     failures: usize,
     /// How many pages this transaction has had to ask for.
     asked: usize,
@@ -70,7 +70,7 @@ impl Predictor {
     }
 
     /// The pages to ask for in place of `missed` alone, which is among them; none if there is no guess.
-    /// Each of two courses at most contributes up to `window` pages.
+    /// They are up to about `window` leaves and as many overflow pages.
     pub fn predict(
         &mut self,
         missed: PageNo,
@@ -85,24 +85,22 @@ impl Predictor {
             let next = (missed.0..=u32::MAX).take(sight.reach(in_file_order)).map(PageNo);
             chains = next.filter(|page| at_hand(*page).is_none()).map(Chain::single).collect();
         }
-        self.asked += size(&chains).max(1);
-        if size(&chains) <= 1 {
-            self.failures += 1;
-            return Vec::new();
-        }
-        self.failures = 0;
-        chains
+        let size = size(&chains);
+        self.asked += size.max(1);
+        self.failures = if size < PATIENCE / 2 { self.failures + 1 } else { 0 };
+        if size > 1 { chains } else { Vec::new() }
     }
 
     fn follow_trees(&self, sight: &Sight<'_>, missed: PageNo) -> Vec<Chain> {
         let value = values::Value::find(sight, missed);
         let leaf = value.as_ref().and_then(values::Value::leaf).unwrap_or(missed);
         let scan = Scan::find(sight, leaf);
-        let searches = self.failures < PATIENCE || self.failures.is_multiple_of(PATIENCE);
-        let lookups = (searches && self.seen.pace.leaves >= FEWEST_LOOKUPS)
-            .then(|| Lookups::find(sight, leaf))
-            .flatten()
-            .filter(|lookups| scan.as_ref().is_none_or(|scan| lookups.streak.length > scan.streak.length));
+        let scanned = scan.as_ref().map_or(0, |scan| scan.streak.length);
+        let searches = self.seen.pace.leaves >= FEWEST_LOOKUPS
+            && scanned < sight.window
+            && (self.failures < PATIENCE || self.failures.is_multiple_of(PATIENCE));
+        let lookups = searches.then(|| Lookups::find(sight, leaf)).flatten();
+        let lookups = lookups.filter(|lookups| lookups.streak.length > scanned);
 
         let mut chains = match value {
             Some(value) => value.ahead(sight, lookups.as_ref(), self.asked),
@@ -120,4 +118,50 @@ impl Predictor {
 
 fn size(chains: &[Chain]) -> usize {
     chains.iter().map(|chain| chain.length as usize).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const PAGES: u8 = 12;
+
+    /// A page whose cells are noise, and whose links lead anywhere, back to itself too.
+    fn tangled_page() -> impl Strategy<Value = Page> {
+        let cell = (0..=PAGES, vec(prop_oneof![8 => 0..4u8, 1 => any::<u8>()], 12));
+        (prop::sample::select(vec![0, 2, 5, 10, 10, 13, 13]), 0..=PAGES, vec(cell, 0..8)).prop_map(
+            |(flag, link, cells)| {
+                let (mut page, is_interior) = (vec![0; 512], flag < 10);
+                (page[0], page[4], page[if flag == 0 { 3 } else { 11 }]) = (flag, cells.len() as u8, link);
+                for (index, (child, body)) in cells.into_iter().enumerate() {
+                    let at = 100 + 16 * index;
+                    page[at + 3] = child;
+                    page[at + 4..][..12].copy_from_slice(&body);
+                    page[if is_interior { 13 } else { 9 } + 2 * index] =
+                        at as u8 + if is_interior { 0 } else { 4 };
+                }
+                page.into()
+            },
+        )
+    }
+
+    proptest! {
+        #[test]
+        fn a_tangle_of_pages_gives_a_bounded_guess(
+            pages in vec(tangled_page(), usize::from(PAGES)),
+            reads in vec(0..u32::from(PAGES), 0..60),
+            window in 1..20usize,
+        ) {
+            let mut predictor = Predictor::default();
+            for number in reads.into_iter().map(PageNo) {
+                let at_hand = |page: PageNo| pages.get(page.0 as usize).filter(|_| page != number).cloned();
+                predictor.approach(number);
+                prop_assert!(size(&predictor.predict(number, window, &at_hand)) <= 1 + 3 * window);
+                predictor.add(number, &pages[number.0 as usize]);
+            }
+        }
+    }
 }

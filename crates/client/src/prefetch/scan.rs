@@ -4,11 +4,12 @@ use pagefold_format::PageNo;
 use pagefold_format::btree::Kind;
 
 use super::SHORTEST_STREAK;
+use super::seen::node;
 use super::walk::{Direction, Sight, Step, Streak, Walk};
 
-/// An interior page that is not at hand hides its leaves, and counts for this many of them. Counting for one
-/// would fetch hundreds of interior pages early; counting for all would leave every batch half empty.
-const HIDDEN_LEAVES: usize = 8;
+/// An interior page that is not at hand hides its leaves, and counts for one in this many of them. Counting
+/// for one leaf could fetch hundreds of interior pages early; counting for all leaves batches half empty.
+const HIDDEN_SHARE: usize = 16;
 
 pub struct Scan<'a> {
     pub streak: Streak,
@@ -31,6 +32,12 @@ impl<'a> Scan<'a> {
     pub fn ahead(&self) -> Vec<PageNo> {
         let leaf_depth =
             leaves(self.sight, self.at, self.direction.back()).next().map_or(0, |(_, depth)| depth);
+        let parent = self
+            .sight
+            .seen
+            .ancestors(self.at)
+            .find_map(|(number, _)| Some((number, self.sight.page(number)?)));
+        let hidden = 1 + parent.map_or(0, |(number, page)| node(number, &page).cell_count()) / HIDDEN_SHARE;
         let (mut reach, mut missing) = (self.sight.reach(self.streak.length), Vec::new());
         for step in Walk::pages(self.sight, self.at, self.direction) {
             let Step::Page { number, depth, kind } = step else { continue };
@@ -38,8 +45,7 @@ impl<'a> Scan<'a> {
                 break;
             }
             missing.extend(kind.is_none().then_some(number));
-            reach =
-                reach.saturating_sub(if kind.is_none() && depth < leaf_depth { HIDDEN_LEAVES } else { 1 });
+            reach = reach.saturating_sub(if kind.is_none() && depth < leaf_depth { hidden } else { 1 });
         }
         missing
     }

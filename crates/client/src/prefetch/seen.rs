@@ -14,6 +14,7 @@ const LONGEST_QUEUE: usize = 64;
 /// Forgetting what was read makes a guess start small again, which costs about ten round trips.
 const MOST_READS: usize = 100_000;
 const MOST_INTERIOR_BYTES: usize = 4 << 20;
+const MOST_PARENTS: usize = 400_000;
 /// How many trees a query is followed through.
 const MOST_TREES: usize = 4;
 
@@ -24,6 +25,7 @@ pub struct Seen {
     /// Counts reads.
     clock: u64,
     read_at: HashMap<PageNo, u64>,
+    /// The newest, and when they were read. The cache may be too small for them, or have moved on.
     interiors: HashMap<PageNo, (u64, Page)>,
     /// Each child's parent, and its place there.
     parents: HashMap<PageNo, (PageNo, usize)>,
@@ -160,7 +162,12 @@ impl Seen {
         let above = newest.clone().flat_map(|number| self.ancestors(number)).map(|(above, _)| above);
         let kept: HashSet<_> = above.chain(newest).collect();
         self.interiors.retain(|number, _| kept.contains(number));
-        self.parents.retain(|_, (parent, _)| kept.contains(parent));
+        if self.parents.len() > MOST_PARENTS {
+            // The upper levels are few, and SQLite is the least likely to read them again.
+            let above = |(parent, _): &(PageNo, usize)| Some(self.parents.get(parent)?.0);
+            let upper: HashSet<_> = self.parents.values().filter_map(above).collect();
+            self.parents.retain(|_, (parent, _)| kept.contains(parent) || upper.contains(parent));
+        }
     }
 }
 

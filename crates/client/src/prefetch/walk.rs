@@ -104,7 +104,7 @@ impl<'a> Walk<'a> {
     /// The pages beyond one.
     pub fn pages(sight: &'a Sight<'a>, from: PageNo, direction: Direction) -> Self {
         let frames = sight.seen.ancestors(from).map_while(|(number, place)| {
-            Some(Frame { number, page: sight.seen.interior(number)?.clone(), slot: 2 * place as isize })
+            Some(Frame { number, page: sight.page(number)?, slot: 2 * place as isize })
         });
         let mut frames: Vec<_> = frames.collect();
         frames.reverse();
