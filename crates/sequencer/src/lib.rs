@@ -158,6 +158,11 @@ impl<T> Sequencer<T> {
         self.scheduler.tick(now);
     }
 
+    /// Has the next writers take turns, without waiting to see two of them overlap.
+    pub fn expect_company(&mut self, now: Instant) {
+        self.scheduler.expect_company(now);
+    }
+
     /// Whether nobody is writing.
     pub fn is_idle(&self) -> bool {
         self.scheduler.is_idle()

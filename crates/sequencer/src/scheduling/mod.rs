@@ -131,6 +131,10 @@ impl Scheduler {
         self.ready.pop_front()
     }
 
+    pub fn expect_company(&mut self, now: Instant) {
+        self.last_overlap = Some(now);
+    }
+
     /// Whether nobody is writing.
     pub fn is_idle(&self) -> bool {
         self.writers.is_empty()

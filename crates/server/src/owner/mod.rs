@@ -31,6 +31,9 @@ use crate::pins::Pins;
 use crate::refusal;
 use crate::reply::{Caller, PeerId, Reply};
 
+/// How long an owner that is leaving waits for the writers under way.
+const LAST_CALL: Duration = Duration::from_millis(500);
+
 /// The owner of one database for one epoch.
 pub struct Owner {
     deed: Deed,
@@ -51,6 +54,8 @@ enum Phase {
 
 struct State {
     phase: Phase,
+    /// Whether new writers are asked to wait for the next owner.
+    is_closing: bool,
     sequencer: Sequencer<Waiter>,
     /// Whether a task is letting the sequencer's leases run out.
     is_ticking: bool,
@@ -71,9 +76,16 @@ impl Owner {
         turn_lease: Duration,
     ) -> Arc<Self> {
         let head = history.head();
+        let mut sequencer =
+            Sequencer::new(Ledger::new(head.version, head.shape, free, head.checksum), turn_lease);
+        if head.version > Version(0) {
+            // The last owner's writers arrive all at once. The first would take itself to be alone, and lose.
+            sequencer.expect_company(now());
+        }
         let state = Mutex::new(State {
             phase: Phase::Serving,
-            sequencer: Sequencer::new(Ledger::new(head.version, head.shape, free, head.checksum), turn_lease),
+            is_closing: false,
+            sequencer,
             is_ticking: false,
             unsaved: Unsaved::default(),
             barred: HashSet::new(),
@@ -165,8 +177,14 @@ impl Owner {
         self.state.lock().phase == Phase::Stopped
     }
 
-    /// Turns new requests away, and waits until the commits already ordered are settled.
+    /// Lets the writers under way finish, turns new requests away, and waits until all commits are settled.
     pub async fn drain(&self) {
+        // Turns are not handed on, so writers that were queueing here would collide under the next owner.
+        self.state.lock().is_closing = true;
+        let last_call = now() + LAST_CALL;
+        while !self.state.lock().sequencer.is_idle() && now() < last_call {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
         if let Ok(mut state) = self.serving() {
             state.phase = Phase::Draining;
             turn_all_away(&mut state);

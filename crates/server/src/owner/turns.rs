@@ -89,6 +89,9 @@ impl Owner {
             Ok(state) => state,
             Err(refusal) => return waiter.reply.refuse(refusal),
         };
+        if state.is_closing && matches!(waiter.errand, Errand::Begin) {
+            return waiter.reply.refuse(Refusal::Later("the database is moving to another server".into()));
+        }
         if matches!(&waiter.errand, Errand::Commit { id, .. } if state.barred.contains(id)) {
             return waiter.reply.answer(Answer::NotSaved(self.history.epoch()));
         }
