@@ -112,6 +112,7 @@ pub struct Connection {
     /// Why this transaction can no longer commit.
     pub(crate) failure: Option<Error>,
     pub(crate) streak: Streak,
+    pub(crate) quickest_answer: Duration,
     /// Whether the next transaction needs the file's true length and free list.
     pub(crate) wants_exact_view: bool,
     pub(crate) stats: Stats,
@@ -155,6 +156,7 @@ impl Connection {
                 stranded: None,
                 failure: None,
                 streak: Streak::default(),
+                quickest_answer: Duration::MAX,
                 wants_exact_view: false,
                 stats: Stats::default(),
             };

@@ -16,6 +16,8 @@ use crate::{Connection, Error, Patience};
 
 /// An answer that comes this soon doesn't trouble the application's busy handler.
 const GRACE: Duration = Duration::from_millis(40);
+/// How long a writer with company polls for an answer before it sleeps, if answers can come that soon.
+const STAY_AWAKE: Duration = Duration::from_micros(200);
 /// Well within the owner's lease on a writer's turns.
 const RENEW_AFTER: Duration = Duration::from_millis(15);
 /// A writer that has read or written this many pages has too much to lose.
@@ -30,10 +32,11 @@ pub struct Turn {
     /// Present for as long as it should claim pages.
     advice: Option<Advice>,
     class: Option<PageNo>,
+    /// Pages that came with one that it claimed.
+    handed: Vec<PageNo>,
     /// How many pages it has read or written.
     touched: usize,
     is_protected: bool,
-    has_waited: bool,
     /// Whether it claims nothing until it writes.
     is_tentative: bool,
     /// The tree in which it lost.
@@ -91,19 +94,13 @@ impl Connection {
         let cached = self.cached(number);
         if let Some((written, page)) = &cached {
             let is_leaf = matches!(Node::new(number, page, PageNo(0)).kind(), Kind::Leaf(_));
-            if !(is_gate || is_leaf && *written > recent) {
+            if !(is_gate || is_leaf && *written > recent && !self.turn.handed.contains(&number)) {
                 self.stats.cache_hits += 1;
                 return Ok(Some(page.clone()));
             }
         }
         let want = Want::Page { route: self.trail.route(number), is_cached: cached.is_some() };
-        let asked = Instant::now();
-        if self.turn.has_waited || pagefold_format::knob!("SPINALL", 0) == 1 {
-            crate::net::SPIN.set(pagefold_format::knob!("SPIN", 0));
-        }
-        let answer = self.claim(want, patience)?;
-        self.turn.has_waited |= asked.elapsed() > Duration::from_millis(1);
-        match answer {
+        match self.claim(want, patience)? {
             Some(fetched) => self.receive_page(number, fetched).map(Some),
             None => Ok(None),
         }
@@ -179,12 +176,20 @@ impl Connection {
             Err(error) => return Outcome::Failed(error),
         };
         let sent = Instant::now();
-        if matches!(request, Request::Begin { .. }) && pagefold_format::knob!("SPINALL", 0) == 1 {
-            crate::net::SPIN.set(pagefold_format::knob!("SPIN", 0));
+        // Others may be queueing behind this writer, and going to sleep costs as much as a nearby server does.
+        let is_prompt =
+            matches!(request, Request::Claim(Claim { want: Want::Page { .. }, .. }) | Request::Begin { .. });
+        if is_prompt
+            && self.quickest_answer < STAY_AWAKE
+            && !self.view.is_exact()
+            && pagefold_format::knob!("SPIN", 1) == 1
+        {
+            call.link.watch(STAY_AWAKE);
         }
         let mut allowed = Some(GRACE);
         loop {
             if let Some(outcome) = self.remote.wait(&mut call, GRACE) {
+                self.quickest_answer = self.quickest_answer.min(sent.elapsed());
                 self.stats.waits += u64::from(allowed != Some(GRACE));
                 self.turn.heard = self.turn.heard.map(|_| Instant::now());
                 return outcome;
@@ -214,7 +219,7 @@ impl Connection {
         });
         self.turn.heard.get_or_insert_with(Instant::now);
         match self.await_turn(&request, patience)? {
-            Answer::Granted { moved, page, gates } => {
+            Answer::Granted { moved, page, companions, gates } => {
                 if let Some(advice) = &mut self.turn.advice {
                     advice.gates = gates;
                 }
@@ -222,6 +227,10 @@ impl Connection {
                     self.process.cache.advance(database, &changes);
                     self.adopt(snapshot);
                     self.stats.snapshot_moves += 1;
+                }
+                for (number, fetched) in companions {
+                    self.receive_page(number, fetched)?;
+                    self.turn.handed.push(number);
                 }
                 Ok(page)
             }

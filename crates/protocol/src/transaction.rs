@@ -282,6 +282,8 @@ pub enum Answer {
         moved: Option<(Snapshot, Changes)>,
         /// The page that it wanted, unless that has no content or its own copy is still right.
         page: Option<Fetched>,
+        /// Pages that it will probably want next, and need not claim.
+        companions: Vec<(PageNo, Fetched)>,
         /// Replaces [`Advice::gates`].
         gates: Vec<PageNo>,
     },

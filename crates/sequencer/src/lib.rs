@@ -88,6 +88,7 @@ impl<T> Sequencer<T> {
         self.give_up(id, now);
         match &request {
             Request::Begin(Standing { tentative: true, .. }) => {
+                self.scheduler.end(id, now);
                 return self.decided.push_back((token, Answer::Begin(self.scheduler.advice(id, now))));
             }
             Request::Begin(standing) => self.scheduler.begin(id, *standing, now),
@@ -184,6 +185,12 @@ impl<T> Sequencer<T> {
     /// The interior pages that writers should claim before they read them.
     pub fn gates(&self) -> Vec<PageNo> {
         self.scheduler.gates()
+    }
+
+    /// The pages that the holder of this one will probably need too, and that nobody else is changing.
+    pub fn companions(&self, page: PageNo) -> Vec<PageNo> {
+        let is_settled = |page: &PageNo| !self.ledger.lately_changed(*page, self.ledger.saved());
+        self.scheduler.companions(page).iter().copied().filter(is_settled).collect()
     }
 
     /// The waits and conflicts of each tree so far.

@@ -108,6 +108,13 @@ impl Link {
         result
     }
 
+    /// Stays awake for a response that is about to come, unless other threads are waiting too.
+    pub fn watch(&self, limit: Duration) {
+        if lock(&self.state).calls.len() == 1 {
+            self.wire.watch(limit);
+        }
+    }
+
     /// A response, if it has already been read.
     pub fn take(&self, id: u32) -> Option<Frame<Response>> {
         lock(&self.state).take(id)

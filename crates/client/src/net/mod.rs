@@ -16,4 +16,3 @@ pub use deadline::Deadline;
 pub use network::Network;
 pub use remote::{Outcome, Remote};
 pub use wire::Credentials;
-pub use wire::SPIN;

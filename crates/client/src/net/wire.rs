@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 use pagefold_access::tls::{Session, Trust};
 use pagefold_protocol::frame::{self, Decoder};
 use pagefold_protocol::{Request, Token};
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, recv};
 
 use crate::{Error, Settings, lock};
 
@@ -70,16 +72,6 @@ impl Wire {
 
     /// Reads for up to one slice, and says whether anything came.
     pub fn read(&self, decoder: &mut Decoder) -> io::Result<bool> {
-        let (spin, start) = (Duration::from_micros(SPIN.take()), std::time::Instant::now());
-        while start.elapsed() < spin
-            && rustix::net::recv(
-                &self.socket,
-                &mut [0u8; 1],
-                rustix::net::RecvFlags::DONTWAIT | rustix::net::RecvFlags::PEEK,
-            ) == Err(rustix::io::Errno::AGAIN)
-        {
-            std::thread::yield_now();
-        }
         let Some(session) = &self.session else {
             let count = self.read_some(decoder.space())?;
             decoder.filled(count);
@@ -89,6 +81,16 @@ impl Wire {
         let count = self.read_some(&mut sealed)?;
         lock(session).open(&sealed[..count], |plain| decoder.extend(plain))?;
         Ok(count > 0)
+    }
+
+    /// Stays awake until there is something to read, or for `limit`.
+    pub fn watch(&self, limit: Duration) {
+        let start = Instant::now();
+        let is_empty =
+            || recv(&self.socket, &mut [0; 1], RecvFlags::DONTWAIT | RecvFlags::PEEK) == Err(Errno::AGAIN);
+        while start.elapsed() < limit && is_empty() {
+            std::thread::yield_now();
+        }
     }
 
     pub fn close(&self) {
@@ -117,5 +119,3 @@ fn connect(address: &str) -> io::Result<TcpStream> {
     socket.set_write_timeout(Some(WRITE_TIMEOUT))?;
     Ok(socket)
 }
-
-thread_local! { pub static SPIN: std::cell::Cell<u64> = const { std::cell::Cell::new(0) }; }

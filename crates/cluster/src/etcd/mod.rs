@@ -41,6 +41,7 @@ const SETTINGS: &[&str] = &[
 ];
 
 /// A write is a chain of some twenty short steps, which collecting garbage and waking idle threads delay.
+/// The environment overrides these.
 const GO_SETTINGS: [(&str, &str); 3] = [("GOGC", "400"), ("GOMEMLIMIT", "1GiB"), ("GOMAXPROCS", "4")];
 
 pub struct Member;
@@ -181,7 +182,11 @@ async fn group(node: &Node) -> Result<(MemberClient, Vec<pagefold_store::etcd::M
 fn command(node: &Node) -> Command {
     let (plan, me) = (&node.plan, &node.me);
     let mut command = process::command("etcd");
-    command.envs(GO_SETTINGS).args(SETTINGS).args(["--name", &me.name, "--data-dir"]).arg(node.folder());
+    command
+        .envs(GO_SETTINGS.into_iter().filter(|(name, _)| std::env::var_os(name).is_none()))
+        .args(SETTINGS)
+        .args(["--name", &me.name, "--data-dir"])
+        .arg(node.folder());
     for flag in ["--listen-client-urls", "--advertise-client-urls"] {
         command.args([flag, &plan.client_urls([me])]);
     }

@@ -8,6 +8,10 @@ use pagefold_format::PageNo;
 use super::WriterId;
 use super::line::Line;
 
+const MOST_COMPANIONS: usize = 6;
+/// A longer commit says little about the next.
+const MOST_WRITES: usize = 32;
+
 /// The pages that are held.
 #[derive(Default)]
 pub struct Intents {
@@ -19,6 +23,9 @@ pub struct Intents {
 struct Intent {
     holder: WriterId,
     line: Line,
+    /// What its last holder wrote, and which of those pages the one before wrote too.
+    last_writes: Vec<PageNo>,
+    companions: Vec<PageNo>,
 }
 
 impl Intents {
@@ -35,7 +42,10 @@ impl Intents {
 
     /// Takes a page that nobody holds.
     pub fn take(&mut self, page: PageNo, holder: WriterId) {
-        self.pages.insert(page, Intent { holder, line: Line::default() });
+        self.pages.insert(
+            page,
+            Intent { holder, line: Line::default(), last_writes: Vec::new(), companions: Vec::new() },
+        );
     }
 
     /// Joins the line for a page that is held.
@@ -48,6 +58,22 @@ impl Intents {
     pub fn leave(&mut self, page: PageNo, writer: WriterId) {
         self.pages.entry(page).and_modify(|intent| intent.line.leave(writer));
         self.waiting -= 1;
+    }
+
+    /// Notes what a page's holder has written.
+    pub fn wrote(&mut self, page: PageNo, writes: &[PageNo]) {
+        let is_telling = self.is_bottleneck(page) && writes.len() <= MOST_WRITES;
+        let Some(intent) = self.pages.get_mut(&page) else { return };
+        let writes = if is_telling { writes } else { &[] };
+        let again = writes.iter().filter(|other| **other != page && intent.last_writes.contains(other));
+        intent.companions = again.take(MOST_COMPANIONS).copied().collect();
+        intent.last_writes = writes.to_vec();
+    }
+
+    /// The other pages that a page's next holder will probably write, such as the last leaves of a table and
+    /// its indexes.
+    pub fn companions(&self, page: PageNo) -> &[PageNo] {
+        self.pages.get(&page).map_or(&[], |intent| &intent.companions)
     }
 
     /// Hands a page to the next in line, or lets it go.

@@ -23,7 +23,7 @@ use self::gates::Gates;
 use self::heat::Heat;
 use self::intents::Intents;
 use self::trees::Trees;
-use self::window::Window;
+use self::window::{LossRate, Window};
 
 /// Each loss in a row doubles a writer's lease, so a slow application gets through too.
 const MOST_DOUBLINGS: u8 = 5;
@@ -96,6 +96,7 @@ pub struct Scheduler {
     door: VecDeque<(WriterId, bool)>,
     sole: Option<WriterId>,
     windows: HashMap<PageNo, Window>,
+    losses: LossRate,
     intents: Intents,
     gates: Gates,
     /// Interior pages in which a commit that is not yet durable has changed an entry.
@@ -167,6 +168,14 @@ impl Scheduler {
         self.gates.pages().chain(self.shaken.iter().map(|(_, page)| *page)).collect()
     }
 
+    /// The pages to hand over along with one that is claimed.
+    pub fn companions(&self, page: PageNo) -> &[PageNo] {
+        if pagefold_format::knob!("COMPANIONS", 1) == 0 {
+            return &[];
+        }
+        self.intents.companions(page)
+    }
+
     /// Whether whoever reads this interior page before the log catches up is sure to lose.
     pub fn is_shaken(&self, page: PageNo) -> bool {
         self.shaken.iter().any(|(_, shaken)| *shaken == page)
@@ -179,9 +188,10 @@ impl Scheduler {
 
     /// A writer asks for a seat in its class's window, before its first read.
     pub fn admit(&mut self, id: WriterId, class: PageNo, losses: u8, now: Instant) {
-        // One who is alone can't wait for a seat: those who have them wait for it at the exit.
+        // One who is alone or holds a page can't wait for a seat: those who have them may be waiting for it.
         let is_exempt = self.is_sole(id) || self.lease.is_zero();
-        let needs_seat = self.writer(id, losses, now).seat.is_none() && !is_exempt;
+        let writer = self.writer(id, losses, now);
+        let needs_seat = writer.seat.is_none() && writer.intents.is_empty() && !is_exempt;
         match self.window(class).filter(|_| needs_seat) {
             Some(window) => {
                 window.line.join(id, now, HEAD_START * 10 * losses.into());
@@ -203,7 +213,8 @@ impl Scheduler {
         now: Instant,
     ) {
         let Route { page, tree, parent, is_last_child } = route;
-        if self.writer(id, losses, now).seat.is_none() {
+        // One who started without asking is counted in if there is room. It's too late to make it wait.
+        if self.writer(id, losses, now).seat.is_none() && self.window(class).is_some_and(|it| it.has_room()) {
             self.seat(id, class);
         }
         if is_leaf {
@@ -292,6 +303,13 @@ impl Scheduler {
     ) {
         self.growth += (new_pages as f32 - self.growth) / 256.0;
         let Some(writer) = self.writers.get_mut(&id) else { return };
+        for page in &writer.intents {
+            self.intents.wrote(*page, wrote);
+            // Its last leaf was handed over with it, and so was not claimed.
+            if !self.intents.companions(*page).is_empty() {
+                self.gates.passed(*page, true);
+            }
+        }
         for (page, tree) in writer.leaves.drain(..) {
             self.trees.claimed(tree, wrote.contains(&page));
         }
@@ -303,6 +321,16 @@ impl Scheduler {
     /// Every version up to this one is durable.
     pub fn saved(&mut self, saved: Version, now: Instant) {
         if self.marked.is_none_or(|marked| now > marked + RECENT) {
+            if pagefold_format::knob!("WHY", 0) > 0 {
+                eprintln!(
+                    "WIN {:?} {:?}",
+                    self.windows
+                        .iter()
+                        .map(|(c, w)| (c.0, w.limit as u32, w.inside, w.blocked, w.line.len()))
+                        .collect::<Vec<_>>(),
+                    self.gates()
+                );
+            }
             (self.marks, self.marked) = ([self.marks[1], saved], Some(now));
         }
         self.shaken.retain(|(version, _)| *version > saved);
@@ -328,7 +356,7 @@ impl Scheduler {
         // Fewer writers at a time would not have helped against a change of schema.
         let counts = page != PageNo::FIRST;
         let window = self.writers.get(&id).and_then(|writer| self.windows.get(&writer.seat?));
-        if counts && window.is_some_and(Window::is_nearly_shut) {
+        if counts && window.is_some_and(Window::is_beaten) {
             self.gates.blamed(page, now);
         }
         self.forget(id, counts, now);
@@ -464,7 +492,7 @@ impl Scheduler {
     fn unseat(&mut self, id: WriterId, has_lost: bool, now: Instant) {
         let Some(class) = self.writers.get_mut(&id).and_then(|writer| writer.seat.take()) else { return };
         let window = self.windows.entry(class).or_default();
-        window.learn(has_lost);
+        window.learn(has_lost, &mut self.losses);
         window.exit();
         self.fill_window(class, now);
     }

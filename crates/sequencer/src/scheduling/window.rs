@@ -11,27 +11,49 @@ const FIRST_LIMIT: f32 = 8.0;
 const HIGHEST_LIMIT: f32 = 4096.0;
 /// A class may have this many waiting for pages, or a quarter of those inside if that is more.
 const BLOCKED_ALLOWED: usize = 12;
-/// The limit settles where this share of attempts is lost, if the lines haven't stopped it before.
-const LOSSES_ALLOWED: f32 = 0.038;
+/// While the whole database loses fewer attempts than this, one class may lose `SHARE_WHEN_WELL` of its own.
+const LOSSES_ALLOWED: f32 = 0.035;
+const SHARE_WHEN_WELL: f32 = 0.07;
+const SHARE_OTHERWISE: f32 = 0.025;
+/// A class that loses this share of its attempts one at a time needs other help.
+const SHARE_WHEN_BEATEN: f32 = 0.2;
 /// Small, because losses come in bursts, as when a whole line had read one page.
 const STEP: f32 = 0.0012;
 /// After this many attempts without a loss, a window that holds writers back for no reason opens quickly.
 const CALM: u32 = 128;
 
+/// The share of recent attempts that were lost.
+#[derive(Default)]
+pub struct LossRate(f32);
+
+impl LossRate {
+    fn note(&mut self, lost: bool, memory: f32) {
+        self.0 += (f32::from(lost) - self.0) / memory;
+    }
+}
+
 /// The window of one class.
 pub struct Window {
-    limit: f32,
-    inside: usize,
+    pub limit: f32,
+    pub inside: usize,
     /// How many of those inside are waiting for a page.
     pub blocked: usize,
     /// Attempts since the last loss.
     streak: u32,
+    losses: LossRate,
     pub line: Line,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { limit: FIRST_LIMIT, inside: 0, blocked: 0, streak: CALM, line: Line::default() }
+        Self {
+            limit: FIRST_LIMIT,
+            inside: 0,
+            blocked: 0,
+            streak: CALM,
+            losses: LossRate::default(),
+            line: Line::default(),
+        }
     }
 }
 
@@ -45,9 +67,9 @@ impl Window {
         !self.line.is_empty() || 2 * self.inside >= self.limit as usize
     }
 
-    /// Whether losses have closed it so far that closing it further can do little.
-    pub fn is_nearly_shut(&self) -> bool {
-        self.limit < 3.0
+    /// Whether it is as good as shut, and still loses heavily.
+    pub fn is_beaten(&self) -> bool {
+        self.limit < 2.0 && self.losses.0 > SHARE_WHEN_BEATEN
     }
 
     pub fn enter(&mut self) {
@@ -64,11 +86,17 @@ impl Window {
     }
 
     /// Adjusts the limit for an attempt that has just ended.
-    pub fn learn(&mut self, lost: bool) {
+    pub fn learn(&mut self, lost: bool, overall: &mut LossRate) {
+        self.losses.note(lost, 128.0);
+        overall.note(lost, 1024.0);
         self.streak = if lost { 0 } else { self.streak.saturating_add(1) };
         if lost {
-            self.limit *= 1.0 - STEP / LOSSES_ALLOWED;
-        } else if self.blocked > BLOCKED_ALLOWED.max(self.inside / 4) {
+            // The limit settles where this share of attempts is lost, unless the lines stop it before.
+            let share = if overall.0 < LOSSES_ALLOWED { SHARE_WHEN_WELL } else { SHARE_OTHERWISE };
+            self.limit *= 1.0 - STEP / share;
+        } else if self.blocked
+            > (pagefold_format::knob!("BLOCKED", BLOCKED_ALLOWED as u64) as usize).max(self.inside / 4)
+        {
             self.limit *= 1.0 - 2.0 * STEP;
         } else if self.line.is_empty() {
             // The limit isn't what holds anyone back.

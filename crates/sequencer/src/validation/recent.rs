@@ -13,36 +13,29 @@ const PATCH_REACH: u64 = 2048;
 const MOST_TO_INDEX: u64 = 16 * 1024;
 
 /// Every commit after `horizon`. It can be rebuilt from the log, and forgetting it costs only time.
+///
+/// Nearly every answer to a client carries a slice of it, so the commits lie end to end in two flat lists.
 pub struct Recent {
     horizon: Version,
-    commits: VecDeque<Entry>,
+    pages: VecDeque<PageNo>,
+    patches: VecDeque<Patch>,
+    /// Where the lists stood at the horizon and after each commit, counting what has been forgotten.
+    marks: VecDeque<Mark>,
     written: HashMap<PageNo, Version>,
-    /// The pages of very large commits, which the two above leave out.
+    /// The pages of very large commits, which all of the above leave out.
     bulk: VecDeque<(Version, PageSet)>,
-    /// How many pages `commits` and `bulk` name.
-    weight: usize,
 }
 
-struct Entry {
-    pages: Vec<PageNo>,
-    patches: Vec<Patch>,
-}
-
-impl Entry {
-    fn all_pages(&self) -> impl Iterator<Item = PageNo> {
-        self.pages.iter().copied().chain(self.patches.iter().map(|patch| patch.page))
-    }
+#[derive(Clone, Copy, Default)]
+struct Mark {
+    pages: usize,
+    patches: usize,
 }
 
 impl Recent {
     pub fn new(horizon: Version) -> Self {
-        Self {
-            horizon,
-            commits: VecDeque::new(),
-            written: HashMap::default(),
-            bulk: VecDeque::new(),
-            weight: 0,
-        }
+        let (pages, patches, marks) = (VecDeque::new(), VecDeque::new(), [Mark::default()].into());
+        Self { horizon, pages, patches, marks, written: HashMap::default(), bulk: VecDeque::new() }
     }
 
     pub fn horizon(&self) -> Version {
@@ -50,7 +43,7 @@ impl Recent {
     }
 
     pub fn head(&self) -> Version {
-        Version(self.horizon.0 + self.commits.len() as u64)
+        Version(self.horizon.0 + self.marks.len() as u64 - 1)
     }
 
     /// Whether a commit after both `version` and the horizon changed the page.
@@ -61,59 +54,70 @@ impl Recent {
 
     /// Adds the next commit. A page is in only one of the three.
     pub fn push(&mut self, many: PageSet, mut pages: Vec<PageNo>, patches: Vec<Patch>) {
+        let (version, first) = (self.head().next(), self.marks[0]);
         if many.len() > MOST_TO_INDEX {
-            self.weight += many.len() as usize;
-            self.bulk.push_back((self.head().next(), many));
+            self.bulk.push_back((version, many));
         } else {
             pages.extend(many.iter().map(PageNo));
         }
-        let (version, entry) = (self.head().next(), Entry { pages, patches });
-        self.written.extend(entry.all_pages().map(|page| (page, version)));
-        self.weight += entry.pages.len() + entry.patches.len();
-        self.commits.push_back(entry);
+        let changed = pages.iter().copied().chain(patches.iter().map(|patch| patch.page));
+        self.written.extend(changed.map(|page| (page, version)));
+        self.pages.extend(pages);
+        self.patches.extend(patches);
+        self.marks.push_back(Mark {
+            pages: first.pages + self.pages.len(),
+            patches: first.patches + self.patches.len(),
+        });
     }
 
     /// Forgets commits, none after `saved`, until about `weight` pages are named.
     pub fn trim(&mut self, weight: usize, saved: Version) {
-        while self.weight > weight && self.horizon < saved {
-            let Some(entry) = self.commits.pop_front() else { break };
+        while self.weight() > weight && self.horizon < saved {
+            let Some(Mark { pages, patches }) = self.place(1) else { break };
             self.horizon = self.horizon.next();
-            if self.bulk.front().is_some_and(|(version, _)| *version == self.horizon) {
-                self.weight -= self.bulk.pop_front().map_or(0, |(_, pages)| pages.len() as usize);
-            }
-            for page in entry.all_pages() {
-                self.weight -= 1;
-                if !self.changed_after(page, self.horizon) {
+            self.marks.pop_front();
+            self.bulk.retain(|(version, _)| *version > self.horizon);
+            for page in self.pages.drain(..pages).chain(self.patches.drain(..patches).map(|patch| patch.page))
+            {
+                if self.written.get(&page) == Some(&self.horizon) {
                     self.written.remove(&page);
                 }
             }
         }
-        if self.written.capacity() > 4 * weight {
+        if self.pages.capacity() > 4 * weight {
             self.written.shrink_to_fit();
-            self.commits.shrink_to_fit();
+            self.pages.shrink_to_fit();
+            self.patches.shrink_to_fit();
+            self.marks.shrink_to_fit();
         }
     }
 
     /// What a cache that is current at `from` must learn to be current at `to`, if that is remembered.
     pub fn changes(&self, from: Version, to: Version) -> Option<Changes> {
-        let start = from.0.checked_sub(self.horizon.0)? as usize;
         if self.bulk.iter().any(|(version, _)| from < *version && *version <= to) {
             return None;
         }
-        let count = to.0.saturating_sub(from.0);
-        let (mut pages, mut patches) = (Vec::new(), Vec::new());
-        for entry in self.commits.iter().skip(start).take(count as usize) {
-            if count <= PATCH_REACH {
-                pages.extend_from_slice(&entry.pages);
-                patches.extend_from_slice(&entry.patches);
-            } else {
-                pages.extend(entry.all_pages());
-            }
-        }
-        if count > PATCH_REACH {
+        let place = |version: Version| self.place(version.0.checked_sub(self.horizon.0)? as usize);
+        let (start, end) = (place(from)?, place(to.max(from))?);
+        let mut pages: Vec<_> = self.pages.range(start.pages..end.pages).copied().collect();
+        let mut patches = self.patches.range(start.patches..end.patches);
+        if to.0 > from.0 + PATCH_REACH {
+            pages.extend(patches.by_ref().map(|patch| patch.page));
             pages.sort_unstable();
             pages.dedup();
         }
-        Some(Changes { from: Some(from), to, pages, patches })
+        Some(Changes { from: Some(from), to, pages, patches: patches.cloned().collect() })
+    }
+
+    fn weight(&self) -> usize {
+        self.pages.len()
+            + self.patches.len()
+            + self.bulk.iter().map(|(_, pages)| pages.len() as usize).sum::<usize>()
+    }
+
+    /// Where in the lists the first `count` commits end.
+    fn place(&self, count: usize) -> Option<Mark> {
+        let (first, mark) = (self.marks[0], self.marks.get(count)?);
+        Some(Mark { pages: mark.pages - first.pages, patches: mark.patches - first.patches })
     }
 }

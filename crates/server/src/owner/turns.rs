@@ -46,6 +46,7 @@ struct Grant {
     from: Version,
     to: Option<Snapshot>,
     want: Want,
+    companions: Vec<PageNo>,
     gates: Vec<PageNo>,
 }
 
@@ -136,7 +137,11 @@ impl Owner {
                 (Decision::Begin(advice), _) => Due::Begin(advice),
                 (Decision::Proceed(version), Errand::Claim { snapshot, want }) => {
                     let to = (version > snapshot).then_some(state.saved);
-                    Due::Grant(Grant { from: snapshot, to, want, gates: state.sequencer.gates() })
+                    let companions = match want {
+                        Want::Page { route, .. } if to.is_some() => state.sequencer.companions(route.page),
+                        _ => Vec::new(),
+                    };
+                    Due::Grant(Grant { from: snapshot, to, want, companions, gates: state.sequencer.gates() })
                 }
                 (Decision::Lost(loss), _) => Due::Verdict(Ok(Answer::Lost(loss))),
                 (Decision::Malformed(why), _) => {
@@ -166,13 +171,17 @@ impl Owner {
     }
 
     fn grant(self: &Arc<Self>, grant: Grant, seen: Option<Version>, reply: Reply) {
-        let Grant { from, to, want, gates } = grant;
+        let Grant { from, to, want, companions, gates } = grant;
+        let version = to.map_or(from, |to| to.version);
+        let at_hand = |page| Some((page, self.fetched(page, version, self.history.cached(page, version)??)));
+        let companions = companions.into_iter().filter_map(at_hand).collect();
         let moved = to.map(|to| (to, self.changes(seen, to.version)));
         let Want::Page { route, is_cached } = want else {
-            return reply.answer(Answer::Granted { moved, page: None, gates });
+            return reply.answer(Answer::Granted { moved, page: None, companions, gates });
         };
-        self.with_page(route.page, to.map_or(from, |to| to.version), reply, move |page| Answer::Granted {
+        self.with_page(route.page, version, reply, move |page| Answer::Granted {
             moved,
+            companions,
             gates,
             page: page.filter(|page| !is_cached || page.written > from),
         });
