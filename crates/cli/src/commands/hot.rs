@@ -61,8 +61,8 @@ fn advise(tree: &str, report: &TreeReport) -> &'static str {
              failing that, insert last in the transaction."
         }
         _ if report.conflicts > report.waits => {
-            "Transactions read this and then find it changed. Start those that write with BEGIN IMMEDIATE, \
-             and keep them short."
+            "Transactions read this and then find it changed. Keep them short, and if any that write start \
+             with plain BEGIN, make it BEGIN IMMEDIATE."
         }
         _ => {
             "Writers want the same few pages. Spread popular rows over more pages, and do slow work before \

@@ -1,0 +1,60 @@
+# Tokens, TLS and hostile clients
+
+**The problem.** Many tenants share a server, and a client is code in someone else's process: it can send
+anything. Checking it must cost the plain loopback path next to nothing, since that is the one that is measured.
+
+## Choices
+
+**Tokens are JWTs signed with Ed25519.** A shared secret (HS256) would be one file less, but every server could then
+make tokens. A table of tokens in etcd would allow revoking one, but it would be something that all databases share,
+on a transaction's path. So a signature is checked once for a connection, and again when the keyring changes; each
+request costs a look at the clock and a comparison of prefixes. The price is that only keys can be revoked.
+
+**One door.** Requests name databases by id, and an id is no secret. Every request passes `Visitor::admit`, and the
+matches in `pass.rs` have no wildcard, so a new kind of request does not compile until someone says what it needs.
+Taking a turn counts as writing, or an auditor could hold writers up.
+
+**TLS turns bytes into bytes.** Both ends write to a socket from whichever thread has an answer, which a TLS stream
+type would have forbidden. rustls's connection sits under a lock that is never held across a wait. We first chose
+`ring` for its size, but rustls has deprecated that provider and the S3 client brings `aws-lc-rs` anyway. The
+extension is 5.0 MB stripped.
+
+**Memory is charged to tenants.** Limits for each connection bounded nothing, since connections are free.
+
+## What TLS costs
+
+On a shared 32-core machine with a load average of 75 to 92 from other work, at 957e55b, with runs alternating.
+Tokens were on together with TLS.
+
+| | plain | TLS |
+| --- | --- | --- |
+| `hot`, 200 writers, cluster, 5 s: commits a second | 1,874, 1,415, 1,647 | 1,681, 1,277, 1,017 |
+| 500 writes a second, one embedded server: server CPU for a commit, median of 5 | 753 µs (712 to 824) | 795 µs (754 to 849) |
+| the same: client CPU | 548 µs (482 to 577) | 610 µs (559 to 653) |
+
+So TLS takes about 100 µs more CPU for a commit of six round trips, or 8%, and the ranges overlap. The goodput
+figures say more about the other work than about TLS, and need repeating on a quiet machine. What the checks add to
+the plain path was not measured apart.
+
+## What fuzzing found
+
+The fuzzers are seeded and not guided by coverage. Random bytes never get past the first check of a commit, so the
+server's fuzzer builds requests that are nearly right. Its first version saved only 203 commits in 96,000 requests,
+because it forgot to read page 1; counting the answers showed that.
+
+| target | inputs in the last run | |
+| --- | --- | --- |
+| a running server | 10,560,000 requests | 289,538 commits were saved; peak memory 785 MB |
+| blocks of packs | 10,000,000 | found nothing |
+| `import` | 26,400 files | 10,575 were accepted. Each costs a process, so this is far from ten million. |
+
+The short runs passed. The long ones found these, all fixed:
+
+- **A tiny commit took the server past 8 GB.** It only said that the file had grown. The history indexes each page
+  that enters unwritten, at some 250 bytes, and weighed it at 32. We had guessed that a listed page costs 16.
+- **The embedded store read a value after its transaction had ended.** redb's documentation says that the value keeps
+  the transaction alive; its code does not. One of its debug assertions fired in the long run.
+- **Import accepted headers with mixed format versions,** which SQLite could then not open through Pagefold.
+- **`drop` once said that there was no such database,** on a nearly full and busy disk. The one path that we found
+  to this is a write that timed out and landed, which is now reported as in doubt. It has not come back, but we did
+  not reproduce it.
