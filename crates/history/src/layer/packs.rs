@@ -3,14 +3,14 @@
 use std::any::Any;
 use std::sync::Arc;
 
-use bytes::Bytes;
+
 use pagefold_store::{PackError, PackStore};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::block::Block;
 use super::{Extent, Layer, LayerId, Root};
 use crate::cache::{Bounded, Weighed, bounded};
-use crate::offload::offload;
+
 use crate::{DiskCache, Error};
 
 /// Blocks this close together are fetched in one request, with whatever lies between them.
@@ -90,13 +90,13 @@ impl Packs {
         if let Some(disk) = &self.disk
             && let Some(copy) = disk.read(&name, range.clone()).await
         {
-            match decode_span(name.clone(), span.to_vec(), copy).await {
+            match decode_span(&name, span, &copy).await {
                 Ok(blocks) => return Ok(blocks),
                 Err(_) => disk.forget(&name),
             }
         }
         let bytes = self.store.get_range(&name, range).await?;
-        decode_span(name, span.to_vec(), bytes).await
+        decode_span(&name, span, &bytes).await
     }
 
     /// The same for a reader, who is likely to want more of the pack. A rewrite is about to replace it.
@@ -115,18 +115,21 @@ impl Packs {
 }
 
 /// `bytes` are those of the pack `name` from the first block to the last.
-async fn decode_span<B: Block>(name: String, span: Vec<Extent>, bytes: Bytes) -> Result<Vec<B>, Error> {
-    let (start, is_small) = (span[0].offset, span.len() == 1);
-    let decode_all = move || {
-        let blocks = span.iter().map(|extent| {
-            let stored = bytes.get((extent.offset - start) as usize..(extent.end() - start) as usize);
-            stored.and_then(|stored| decode(stored, extent)).ok_or_else(|| {
-                Error::Damaged(format!("the pack {name} fails its checksum at byte {}", extent.offset))
-            })
-        });
-        blocks.collect()
-    };
-    if is_small { decode_all() } else { offload(decode_all).await? }
+///
+/// This stays on the caller's thread. Blocks live on in the cache, and an allocator that is given them by a
+/// large pool of threads keeps hundreds of megabytes in reserve.
+async fn decode_span<B: Block>(name: &str, span: &[Extent], bytes: &[u8]) -> Result<Vec<B>, Error> {
+    let (start, mut blocks) = (span[0].offset, Vec::with_capacity(span.len()));
+    for extent in span {
+        if !blocks.is_empty() {
+            tokio::task::yield_now().await;
+        }
+        let stored = bytes.get((extent.offset - start) as usize..(extent.end() - start) as usize);
+        blocks.push(stored.and_then(|stored| decode(stored, extent)).ok_or_else(|| {
+            Error::Damaged(format!("the pack {name} fails its checksum at byte {}", extent.offset))
+        })?);
+    }
+    Ok(blocks)
 }
 
 pub(super) fn decode<B: Block>(stored: &[u8], extent: &Extent) -> Option<B> {

@@ -195,7 +195,8 @@ impl Pack {
     fn of(number: u32, blocks: Vec<(Label, Vec<u8>)>) -> Result<Self, Error> {
         let mut pack =
             Self { number, bytes: MAGIC.to_vec(), length: 0, directory: None, commits: Vec::new() };
-        let mut compressor = compressor()?;
+        pack.bytes.reserve(blocks.iter().map(|(_, raw)| raw.len()).sum());
+let mut compressor = compressor()?;
         let mut directory = Directory(Vec::new());
         for (label, raw) in blocks {
             let extent = pack.add(&mut compressor, &raw)?;
