@@ -1,9 +1,9 @@
 //! Managing databases and their history.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use pagefold_format::Version;
+use pagefold_format::{Timestamp, Version};
 use pagefold_protocol::admin::{self, Cluster, MAX_ENTRIES, Manage};
 use pagefold_protocol::{Answer, Request};
 
@@ -93,7 +93,8 @@ impl Admin {
 
     /// Folds and collects now, and waits for that.
     pub fn collect(&self, name: &str) -> Result<(), Error> {
-        self.manage(name, Manage::Collect).map(drop)
+        let now = Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);
+        self.manage(name, Manage::Collect(now)).map(drop)
     }
 
     /// The cluster's health. Each server is probed from here, as an application would reach it.

@@ -14,14 +14,18 @@ const MIN_RETENTION: Duration = Duration::from_secs(1);
 /// How far the wall clock is taken at its word when a time is refused. That can be undone, unlike
 /// collection, and an ordinary restart should not reopen times that had expired.
 const SMALL_STEP: Duration = Duration::from_secs(300);
+/// With no other clock to ask, a step is doubted for the window and this many times its size, within reason.
+const DOUBT: u64 = 10;
+const LONGEST_DOUBT: Duration = Duration::from_secs(30 * 24 * 3600);
 /// How long a question about the present waits for commits that are on their way to the log.
 const SETTLE_LIMIT: Duration = Duration::from_secs(10);
 
 /// The time as far as collection believes it.
 ///
 /// It advances with the steady clock, and never past the wall clock. When the wall clock is found ahead,
-/// nobody can tell a wrong clock from a long outage, so the step is believed only once a whole window has
-/// been seen to pass. By then all that came before the step has expired either way.
+/// nobody can tell a wrong clock from a long outage. Such a step is doubted for a whole window, by when all
+/// that came before it has expired either way. It is then believed if another machine's clock agrees, or
+/// else once it has lasted too long to be a mistake that somebody is about to put right.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Believed {
     time: Timestamp,
@@ -34,20 +38,21 @@ impl Believed {
         Self { time, step: None }
     }
 
-    fn advance(&mut self, elapsed: Duration, wall: Timestamp, retention: Duration) {
+    /// `vouched` is a time that another machine's clock has shown.
+    fn advance(&mut self, elapsed: Duration, wall: Timestamp, vouched: Timestamp, retention: Duration) {
         self.time = self.time.max(wall.min(Timestamp(self.time.0 + micros(elapsed))));
+        if let Some((noticed, size)) = self.step
+            && let Some(beyond_window) = (self.time.0 - noticed.0).checked_sub(micros(retention))
+        {
+            let has_lasted = beyond_window >= size.saturating_mul(DOUBT).min(micros(LONGEST_DOUBT));
+            let credible = vouched.max(Timestamp(self.time.0 + if has_lasted { size } else { 0 }));
+            let gain = wall.min(credible).0.saturating_sub(self.time.0);
+            self.time.0 += gain;
+            self.step = (gain < size).then(|| (Timestamp(noticed.0 + gain), size - gain));
+        }
         let lead = wall.0.saturating_sub(self.time.0);
-        self.step = match self.step {
-            _ if lead < micros(MIN_RETENTION) / 10 => None,
-            None => Some((self.time, lead)),
-            Some((noticed, size)) if self.time.0 - noticed.0 < micros(retention) => {
-                Some((noticed, size.min(lead)))
-            }
-            Some((_, size)) => {
-                self.time.0 += size.min(lead);
-                None
-            }
-        };
+        let (noticed, size) = self.step.unwrap_or((self.time, lead));
+        self.step = (lead >= micros(MIN_RETENTION) / 10).then_some((noticed, size.min(lead)));
     }
 }
 
@@ -58,6 +63,8 @@ pub(crate) struct Timeline {
     /// The last version that was given a time.
     stamped: Version,
     believed: Believed,
+    /// The latest time that another machine is known to have seen.
+    vouched: Timestamp,
     /// The steady clock when `believed` was last advanced.
     believed_at: Duration,
 }
@@ -65,8 +72,9 @@ pub(crate) struct Timeline {
 impl Timeline {
     pub fn new(manifest: &Manifest, head: &Commit, clock: &dyn Clock) -> Self {
         let (spent, mut believed) = (manifest.sealed.max(head.time), manifest.believed);
-        believed.advance(Duration::ZERO, clock.wall(), manifest.retention);
-        Self { spent, stamped: head.version, believed, believed_at: clock.steady() }
+        let vouched = Timestamp::default();
+        believed.advance(Duration::ZERO, clock.wall(), vouched, manifest.retention);
+        Self { spent, stamped: head.version, believed, vouched, believed_at: clock.steady() }
     }
 }
 
@@ -115,6 +123,11 @@ impl History {
         self.publish(|manifest| manifest.retention = retention).await
     }
 
+    /// Notes the time on another machine's clock, which can settle a doubt about this one's.
+    pub fn vouch_for(&self, time: Timestamp) {
+        self.timeline.lock().vouched = time;
+    }
+
     /// The first and last times that can be opened.
     async fn window(&self) -> Result<(Timestamp, Timestamp), Error> {
         let wall = self.archive.options.clock.wall();
@@ -137,7 +150,8 @@ impl History {
         // Whole microseconds, so that no remainder is lost however often this is called.
         let steady = Duration::from_micros(micros(clock.steady()));
         let elapsed = steady.saturating_sub(std::mem::replace(&mut timeline.believed_at, steady));
-        timeline.believed.advance(elapsed, clock.wall(), retention);
+        let vouched = timeline.vouched;
+        timeline.believed.advance(elapsed, clock.wall(), vouched, retention);
         timeline.believed
     }
 

@@ -78,8 +78,8 @@ pub enum Manage {
     Verify(At),
     /// Sets how long history is kept.
     Retain(Duration),
-    /// Folds and collects now.
-    Collect,
+    /// Folds and collects now. It carries the asker's time, as a check on the owner's clock.
+    Collect(Timestamp),
     /// Reports on its writers.
     Activity,
 }

@@ -102,7 +102,8 @@ impl Node {
             Manage::Retain(window) => {
                 history.set_retention(window).await.map(|()| Answer::Done).map_err(refusal::of)?
             }
-            Manage::Collect => {
+            Manage::Collect(time) => {
+                history.vouch_for(time);
                 // A very short window ends before the pins that every snapshot is given unasked.
                 tokio::time::sleep(owner.until_collectable()).await;
                 history.collect_now().await.map(|()| Answer::Done).map_err(refusal::of)?

@@ -108,6 +108,6 @@ pub fn needed_to_manage(request: &Manage) -> Access {
     use Manage::*;
     match request {
         Info | Log { .. } | Verify(_) | Activity => Access::Read,
-        Drop | Fork { .. } | Differences { .. } | Retain(_) | Collect => Access::Admin,
+        Drop | Fork { .. } | Differences { .. } | Retain(_) | Collect(_) => Access::Admin,
     }
 }

@@ -236,7 +236,7 @@ impl Forger {
             27 if self.rarely() => {
                 Request::Manage(database, Manage::Retain(Duration::from_secs(self.near(60))))
             }
-            28 if self.rarely() => Request::Manage(database, Manage::Collect),
+            28 if self.rarely() => Request::Manage(database, Manage::Collect(Timestamp(u64::MAX))),
             _ => Request::Transaction(database, handle, self.step()),
         }
     }

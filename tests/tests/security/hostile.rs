@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::time::Duration;
 
-use pagefold_format::{CommitId, DatabaseId, Epoch, PageNo, PageSize, Version};
+use pagefold_format::{CommitId, DatabaseId, Epoch, PageNo, PageSize, Timestamp, Version};
 use pagefold_protocol::admin::{Cluster, Manage};
 use pagefold_protocol::transaction::{Batch, Commit, Footprint, Request as Step, Standing};
 use pagefold_protocol::{At, Handle, Refusal, Request, frame};
@@ -50,7 +50,7 @@ fn changing(database: DatabaseId) -> Vec<Request> {
         fork,
         Manage::Differences { from: Version(0), to: Version(1) },
         Manage::Retain(Duration::ZERO),
-        Manage::Collect,
+        Manage::Collect(Timestamp(u64::MAX)),
         Manage::Drop,
     ];
     transact(database, steps)

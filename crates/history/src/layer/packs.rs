@@ -3,7 +3,6 @@
 use std::any::Any;
 use std::sync::Arc;
 
-
 use pagefold_store::{PackError, PackStore};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -196,7 +196,7 @@ impl Pack {
         let mut pack =
             Self { number, bytes: MAGIC.to_vec(), length: 0, directory: None, commits: Vec::new() };
         pack.bytes.reserve(blocks.iter().map(|(_, raw)| raw.len()).sum());
-let mut compressor = compressor()?;
+        let mut compressor = compressor()?;
         let mut directory = Directory(Vec::new());
         for (label, raw) in blocks {
             let extent = pack.add(&mut compressor, &raw)?;

@@ -79,7 +79,7 @@ async fn a_clock_that_jumps_forward_does_not_eat_the_window() {
     }
     world.clock.jump(10_000 * HOUR_IN_MICROS);
     for _ in 0..3 {
-        db.edit([1]).await;
+        db.load(100).await;
         db.history.collect_now().await.unwrap();
         db.move_to(world.server()).await;
     }
@@ -94,4 +94,43 @@ async fn a_clock_that_jumps_forward_does_not_eat_the_window() {
     }
     assert_eq!(db.history.oldest().await.unwrap(), db.head());
     assert!(db.history.pin(Version(7)).is_err());
+}
+
+#[tokio::test]
+async fn a_clock_that_is_wrong_for_longer_than_the_window_does_not_eat_the_present() {
+    const SECOND: Duration = Duration::from_secs(1);
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.history.set_retention(20 * SECOND).await.unwrap();
+    db.load(100).await;
+    let before = db.head();
+    world.clock.jump(120_000_000);
+    for _ in 0..60 {
+        db.load(100).await;
+        world.clock.pass(SECOND);
+        db.history.vouch_for(Timestamp(world.clock.wall().0 - 120_000_000));
+        db.history.collect_now().await.unwrap();
+    }
+    world.clock.jump(-120_000_000);
+    db.move_to(world.server()).await;
+    assert_eq!(db.history.version_at(world.clock.wall()).await.unwrap(), before);
+    db.check(before.version).await;
+}
+
+#[tokio::test]
+async fn an_outage_is_believed_after_one_window_if_another_clock_agrees() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.history.set_retention(HOUR).await.unwrap();
+    world.clock.pass(DAY);
+    db.move_to(world.server()).await;
+    db.load(100).await;
+    db.load(100).await;
+    world.clock.pass(2 * HOUR);
+    db.history.collect_now().await.unwrap();
+    assert!(db.history.pin(Version(1)).is_ok());
+
+    db.history.vouch_for(world.clock.wall());
+    db.history.collect_now().await.unwrap();
+    assert!(db.history.pin(Version(1)).is_err());
 }

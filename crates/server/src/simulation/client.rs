@@ -87,7 +87,9 @@ impl Client {
         while self.world.stormy.load(Relaxed) {
             sleep(millis(0..200)).await;
             match fastrand::u8(..20) {
-                0 => drop(self.send(Request::Manage(self.database, Manage::Collect)).await),
+                0 => drop(
+                    self.send(Request::Manage(self.database, Manage::Collect(Timestamp(u64::MAX)))).await,
+                ),
                 1..4 => drop(self.look_back().await),
                 _ => drop(self.transact().await),
             }
@@ -118,7 +120,7 @@ impl Client {
     async fn read_back(&mut self) {
         // Whatever is still on its way arrives first.
         sleep(Duration::from_secs(12)).await;
-        self.ask(Request::Manage(self.database, Manage::Collect)).await.unwrap();
+        self.ask(Request::Manage(self.database, Manage::Collect(Timestamp(u64::MAX)))).await.unwrap();
         self.ask(Request::Manage(self.database, Manage::Verify(At::Latest))).await.unwrap();
         let (head, epoch) = self.begin(At::Latest).await.unwrap();
         self.note(|record| (record.head, record.epochs) = (head, epoch.0));
