@@ -82,5 +82,5 @@ link, so the owner first reads the pages that follow it in the file, where most 
 ## Tiny caches
 
 The serial replay has a case with a 12 KB cache, and a third of the fault check's clients have 1 MB. For the
-servers, set `PAGEFOLD_SERVER_CACHE=2MB PAGEFOLD_DISK_CACHE=4MB`. A round of 60 s with those, and with servers
-killed, paused and cut off (13 faults, 76,027 transactions), kept every promise.
+servers, set `PAGEFOLD_SERVER_CACHE=2MB PAGEFOLD_DISK_CACHE=4MB`. Two rounds of 60 s with those, and with servers
+killed, paused and cut off, kept every promise: 29 faults and 211,547 transactions, at f7aefe1 and 11bae2a.

@@ -75,9 +75,10 @@ Two runs each, before (2228dd1) and after (f7aefe1), on the same loaded machine:
 | KB received for each | 16.7; 16.1 | 19.0; 19.1 |
 | median read, ms | 1,565 (it fell behind); 8.3 | 1.7; 1.2 |
 
-Both runs of `hot` came out lower after. The load average moved between 75 and 93 meanwhile, and the work for
-each commit did not change, so I take that for noise, but it wants a run on a quiet machine. `fleet` gains
-from the cheaper opening.
+Both runs of `hot` came out lower after, while the load average moved between 75 and 93. So I ran the two
+builds at the same time, four times, each with its own server, 100 writers and 50 MB. Before: 1,852, 1,577,
+1,478 and 1,734 commits a second. After: 1,793, 1,590, 1,549 and 1,698. The means are 1,660 and 1,657.
+`fleet` gains from the cheaper opening, and pays for the roots that it is sent and does not use.
 
 ## The options
 
