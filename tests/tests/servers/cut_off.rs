@@ -41,6 +41,17 @@ fn an_owner_that_is_cut_off_serves_no_stale_read() {
 }
 
 #[test]
+fn a_write_that_stays_in_doubt_is_never_called_lost() {
+    let rack = Rack::of(1);
+    Ledger::run(&uri("shop", rack.address(0)), 2, |_| {
+        rack.cable(0).deaf.store(true, SeqCst);
+        // Longer than the log writer goes on trying.
+        thread::sleep(Duration::from_secs(7));
+        rack.cable(0).deaf.store(false, SeqCst);
+    });
+}
+
+#[test]
 fn a_full_disk_refuses_commits_and_loses_nothing() {
     let rack = Rack::of(1);
     let db = connect(&uri("shop", rack.address(0))).unwrap();

@@ -16,6 +16,8 @@ pub struct Cable {
     store: Arc<Memory>,
     /// Calls wait until this is unset, and writes are then made, however late.
     pub cut: AtomicBool,
+    /// Writes are made, and their answers are lost.
+    pub deaf: AtomicBool,
     /// Only small writes are taken, as by a store whose disk is nearly full.
     pub full: AtomicBool,
     /// Calls on any key of a database or a lease.
@@ -50,7 +52,8 @@ impl CommitStore for Cable {
         if self.full.load(SeqCst) && writes.iter().any(|write| write.bytes() > 512) {
             return Err(StoreError::Refused("the disk is full".into()));
         }
-        self.store.write(writes).await
+        let result = self.store.write(writes).await;
+        if self.deaf.load(SeqCst) { Err(StoreError::Unknown("no answer came".into())) } else { result }
     }
 }
 
@@ -66,8 +69,8 @@ impl Rack {
         let runtime = Builder::new_multi_thread().worker_threads(4).enable_all().build().unwrap();
         let (store, packs) = (Arc::new(Memory::default()), Arc::new(Objects::memory()));
         let start = |_| {
-            let (cut, full, database_calls) = Default::default();
-            let cable = Arc::new(Cable { store: store.clone(), cut, full, database_calls });
+            let (cut, deaf, full, database_calls) = Default::default();
+            let cable = Arc::new(Cable { store: store.clone(), cut, deaf, full, database_calls });
             let config = Config {
                 security: Default::default(),
                 supervisor: None,

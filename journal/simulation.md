@@ -1,0 +1,50 @@
+# Simulating the servers
+
+## The problem
+
+The dangerous moments of ownership are a few milliseconds wide: a pause between two writes, or a write that lands
+after its sender has been replaced. Real processes give a few faults a minute, rarely hit those moments, and never
+hit them twice in the same way.
+
+## Options
+
+- **A model of the protocol.** Quick, but it checks the model. The bugs found below were in the code's corners.
+- **turmoil.** It has a simulated network, and crashes and restarts hosts, but we need to freeze a host while the true
+  time goes on, which is the whole question about leases. Not tried.
+- **One paused tokio runtime for each server, stepped by hand.** Chosen; it is turmoil's idea without its network.
+  Not stepping a runtime is a pause, and dropping it is a crash.
+
+`crates/server/src/simulation/` runs the real node, leases, owner, sequencer, log writer and history on three servers
+and two groups. A seed gives 30 s of kills, pauses, partitions, drains, hand-overs and wrong clocks, over stores that
+delay, drop and leave calls unanswered, with a window of 4 s so that collection runs throughout. A test checks that a
+seed replays exactly. That took one change to the product: history does its heavy work inline on a runtime of one
+thread.
+
+## Results
+
+At commit 61f6b90, seeds 0 to 9,999 pass, in 144 s on 8 threads: 194,732 faults, 59,352 takeovers, 1,734,501 commits,
+107,181 lost answers resolved, 4,169,990 reads and 215,498 snapshots by time. 81 outcomes stayed unknown, each because
+its snapshot had left the 4 s window. The ordinary tests run 200 seeds.
+
+The first 10,000 had one failure, seed 9790: a fenced owner that never stopped (see [ownership.md](ownership.md)).
+
+To see what it can catch, I broke one line at a time and ran 1,000 seeds.
+
+| broken | seeds that fail | mostly as |
+| --- | --- | --- |
+| a barred id is not remembered | 407 | saved, though said not to be |
+| the lease is not checked | 102 | a stale snapshot |
+| a successor waits 1 s, not 2.2 s | 8 | a stale snapshot |
+| a commit is taken under a later epoch | 8 | saved, though said not to be |
+| the lease is counted from after its renewal | 3 | a stale snapshot |
+| a write in doubt for 5 s is called refused | **0** | |
+| the deed is not read again after a takeover | **0** | |
+
+The first miss now has a test of its own, `a_write_that_stays_in_doubt_is_never_called_lost`, which that broken line
+fails. The second needs a server to pause between two writes, and then a client to commit through it without a new
+snapshot. That rule rests on argument alone.
+
+## What it does not cover
+
+The real client, which blocks on sockets: small stand-ins speak the protocol. Their pages are not b-trees, so merging
+and renumbering are left to the serial replay, and they stage nothing.
