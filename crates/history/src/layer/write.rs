@@ -195,6 +195,7 @@ impl Pack {
     fn of(number: u32, blocks: Vec<(Label, Vec<u8>)>) -> Result<Self, Error> {
         let mut pack =
             Self { number, bytes: MAGIC.to_vec(), length: 0, directory: None, commits: Vec::new() };
+        pack.bytes.reserve(blocks.iter().map(|(_, raw)| raw.len()).sum());
         let mut compressor = compressor()?;
         let mut directory = Directory(Vec::new());
         for (label, raw) in blocks {
