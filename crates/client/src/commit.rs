@@ -6,12 +6,13 @@
 use pagefold_format::btree::Node;
 use pagefold_format::{CommitId, Delta, PageNo, PageSet};
 use pagefold_protocol::transaction::{
-    Answer, BATCH_BYTES, BATCH_PAGES, Batch, Changes, Commit, Fetched, Request, Snapshot,
+    Answer, BATCH_BYTES, BATCH_PAGES, Batch, Changes, Commit, Fetched, Request
 };
 
 use crate::buffer::Buffer;
 use crate::net::{Deadline, Outcome};
 use crate::plan::Plan;
+use crate::stranded::Stranded;
 use crate::{Connection, Error, Patience};
 
 /// How many interior pages a staged commit keeps back, in case the owner has to merge them.
@@ -32,7 +33,7 @@ impl Connection {
         if parcel.inline.is_empty() && parcel.staged.is_empty() && plan.footprint.freed.is_empty() {
             // It changed nothing, so it is as good as a reader of its snapshot.
             self.release_turn();
-            self.carry_on(plan, self.snapshot, true);
+            self.carry_on(plan);
             return Ok(());
         }
         // The clock starts at the first failure, since a large commit can take any time.
@@ -40,13 +41,18 @@ impl Connection {
         let mut retry = |reason: &str| retries.get_or_insert_with(|| network.deadline()).retry(reason);
         loop {
             match self.attempt(&plan, &parcel, patience)? {
-                Outcome::Answered(Answer::Saved { snapshot, changes, altered }) => {
+                Outcome::Answered(Answer::Saved { snapshot, changes, altered, read_no_stale_page }) => {
                     self.stats.commits += 1;
                     self.process.cache.committed(self.remote.database(), snapshot.version);
                     self.remember(&plan, &parcel, &changes, altered.as_ref());
                     let is_successor = snapshot.version == self.snapshot.version.next()
                         && altered.map_or(plan.footprint.exact, |pages| pages.is_empty());
-                    self.carry_on(plan, snapshot, is_successor);
+                    let writes = self.carry_on(plan);
+                    if is_successor {
+                        self.adopt(snapshot);
+                    } else {
+                        self.stranded = Some(Stranded { saved: snapshot, writes, read_no_stale_page });
+                    }
                     return Ok(());
                 }
                 Outcome::Answered(Answer::Lost(loss)) => return Err(self.lose(loss)),
@@ -172,17 +178,12 @@ impl Connection {
         }
     }
 
-    /// Leaves things right for a cursor that stays open, and so keeps SQLite's cache.
-    fn carry_on(&mut self, plan: Plan, saved: Snapshot, is_successor: bool) {
+    /// Leaves things right for a cursor that stays open, and so keeps SQLite's cache. Returns the writes.
+    fn carry_on(&mut self, plan: Plan) -> Buffer {
         self.turn.finish();
         self.streak.won();
         self.view.keep(&plan.header, plan.first_page, plan.free_list);
         self.trail.keep(plan.footprint.reads | plan.written);
-        let writes = std::mem::replace(&mut self.buffer, Buffer::over(self.view.shape()));
-        if is_successor {
-            self.adopt(saved);
-        } else {
-            self.stranded = Some((saved, writes));
-        }
+        std::mem::replace(&mut self.buffer, Buffer::over(self.view.shape()))
     }
 }

@@ -14,6 +14,7 @@ use crate::client::Process;
 use crate::habits::Streak;
 use crate::net::Remote;
 use crate::prefetch::Predictor;
+use crate::stranded::Stranded;
 use crate::trail::Trail;
 use crate::turn::Turn;
 use crate::view::View;
@@ -107,8 +108,7 @@ pub struct Connection {
     pub(crate) ahead: Ahead,
     pub(crate) buffer: Buffer,
     pub(crate) turn: Turn,
-    /// A commit that couldn't become the snapshot, and its writes. See [`Connection::commit`].
-    pub(crate) stranded: Option<(Snapshot, Buffer)>,
+    pub(crate) stranded: Option<Stranded>,
     /// Why this transaction can no longer commit.
     pub(crate) failure: Option<Error>,
     pub(crate) streak: Streak,
@@ -199,6 +199,7 @@ impl Connection {
     pub fn begin_write(&mut self) -> Result<(), Error> {
         match (self.read_only, self.purpose) {
             (true, _) => Err(Error::ReadOnly),
+            _ if self.stranded.is_some() => Err(Stranded::error()),
             (_, None) => Err(Error::Invalid("a write needs a transaction; do not turn locking off".into())),
             _ => {
                 self.turn.is_large |= !self.turn.is_writing && self.streak.needs_protection();
@@ -278,16 +279,14 @@ impl Connection {
     ///
     /// SQLite keeps its cache across a commit while a cursor is open. If the commit directly followed its
     /// snapshot, that cache is the new version, and the connection carries on from there. Otherwise it is
-    /// *stranded*: the cursor goes on seeing the old snapshot with the writes, and can't commit again.
+    /// *stranded* until the cursor closes: it can't write, and reads only what the others left alone.
     pub fn commit(&mut self, patience: &mut dyn Patience) -> Result<(), Error> {
         if self.buffer.blocks.is_empty() {
             return Ok(());
         }
         let result = match &self.failure {
             Some(failure) => Err(failure.clone()),
-            None if self.stranded.is_some() => {
-                Err(Error::Busy("others have committed since a statement that is still open began".into()))
-            }
+            None if self.stranded.is_some() => Err(Stranded::error()),
             None => self.follow_fork().and_then(|()| self.save(patience)),
         };
         result.inspect_err(|error| {
@@ -323,7 +322,7 @@ impl Connection {
         self.trail.release();
         self.predictor.rest();
         self.ahead = Ahead::default();
-        if let Some((saved, _)) = self.stranded.take() {
+        if let Some(Stranded { saved, .. }) = self.stranded.take() {
             self.snapshot = saved;
             self.view = View::open(saved.shape, 0, self.view.change_counter());
         }
@@ -385,7 +384,7 @@ impl Connection {
     }
 
     fn latest(&self) -> Snapshot {
-        self.stranded.as_ref().map_or(self.snapshot, |(saved, _)| *saved)
+        self.stranded.as_ref().map_or(self.snapshot, |stranded| stranded.saved)
     }
 
     fn take_snapshot(

@@ -20,6 +20,7 @@ mod prefetch;
 mod read;
 mod restore;
 mod settings;
+mod stranded;
 mod trail;
 mod turn;
 mod view;

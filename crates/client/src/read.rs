@@ -33,7 +33,9 @@ impl Connection {
 
     /// What the file holds at a page's place; `None` for zeros.
     fn block(&mut self, number: PageNo, patience: &mut dyn Patience) -> Result<Option<Page>, Error> {
-        for buffer in [&self.buffer].into_iter().chain(self.stranded.as_ref().map(|(_, writes)| writes)) {
+        for buffer in
+            [&self.buffer].into_iter().chain(self.stranded.as_ref().map(|stranded| &stranded.writes))
+        {
             if let Some(block) = buffer.blocks.get(number)? {
                 return Ok(Some(block));
             }
@@ -50,6 +52,7 @@ impl Connection {
         }
         self.keep_turn();
         self.prefetch(number)?;
+        self.check_if_stranded(number)?;
         let page = match self.claim_page(number, patience)? {
             Some(page) => Some(page),
             None => self.stored_page(number)?,

@@ -179,11 +179,7 @@ impl Connection {
         // Others may be queueing behind this writer, and going to sleep costs as much as a nearby server does.
         let is_prompt =
             matches!(request, Request::Claim(Claim { want: Want::Page { .. }, .. }) | Request::Begin { .. });
-        if is_prompt
-            && self.quickest_answer < STAY_AWAKE
-            && !self.view.is_exact()
-            && pagefold_format::knob!("SPIN", 1) == 1
-        {
+        if is_prompt && self.quickest_answer < STAY_AWAKE && !self.view.is_exact() {
             call.link.watch(STAY_AWAKE);
         }
         let mut allowed = Some(GRACE);

@@ -16,17 +16,3 @@ pub use checksum::Checksum;
 pub use delta::{BadDelta, Delta};
 pub use ids::{CommitId, DatabaseId, Epoch, Timestamp, Version};
 pub use page::{Page, PageNo, PageSet, PageSize, Shape};
-
-/// An experiment's setting, from the environment variable `PAGEFOLD_X_<name>`.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("PAGEFOLD_X_", $name))
-                .ok()
-                .and_then(|it| it.parse().ok())
-                .unwrap_or($default)
-        });
-        *VALUE
-    }};
-}

@@ -297,6 +297,8 @@ pub enum Answer {
         changes: Changes,
         /// Those of its pages that were not saved as they were sent, if that is known.
         altered: Option<PageSet>,
+        /// Whether every page that it read is known to have been current, byte for byte.
+        read_no_stale_page: bool,
     },
     /// The transaction will never be saved.
     Lost(Loss),

@@ -33,7 +33,7 @@ pub struct Call {
 
 /// What came of waiting.
 pub enum Progress {
-    Responded(Frame<Response>),
+    Responded(Box<Frame<Response>>),
     /// The server seems well, and has not responded yet.
     Waiting,
     /// The server seems unwell, but may still respond.
@@ -58,7 +58,7 @@ impl Call {
     /// Waits for at most about `slice`.
     pub fn wait(&mut self, slice: Duration) -> Progress {
         match self.link.receive(self.id, Instant::now() + slice.min(PROBE_EVERY / 4)) {
-            Ok(Some(frame)) => Progress::Responded(frame),
+            Ok(Some(frame)) => Progress::Responded(frame.into()),
             Ok(None) => self.watch(),
             Err(reason) => Progress::Broken(reason),
         }

@@ -179,7 +179,7 @@ impl Remote {
 
     fn wait_any(&mut self, call: &mut Call, slice: Duration) -> Option<Outcome<Answer>> {
         let frame = match call.wait(slice) {
-            Progress::Responded(frame) => frame,
+            Progress::Responded(frame) => *frame,
             Progress::Waiting => return None,
             Progress::Broken(reason) => return Some(Outcome::Lost(reason)),
             Progress::Suspect(reason) => {

@@ -21,7 +21,7 @@ const FIRST_SHARE: f32 = 0.5;
 const GATE_SHARE: f32 = 0.65;
 /// This many losses within one `LIFETIME` make a page a gate, for `SENTENCE`.
 const CULPRIT_LOSSES: u32 = 4;
-const SENTENCE: Duration = Duration::from_secs(20);
+const SENTENCE: Duration = Duration::from_secs(60);
 
 /// The pages that are gates, or may become so.
 #[derive(Default)]

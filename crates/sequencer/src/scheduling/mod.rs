@@ -170,9 +170,6 @@ impl Scheduler {
 
     /// The pages to hand over along with one that is claimed.
     pub fn companions(&self, page: PageNo) -> &[PageNo] {
-        if pagefold_format::knob!("COMPANIONS", 1) == 0 {
-            return &[];
-        }
         self.intents.companions(page)
     }
 
@@ -321,16 +318,6 @@ impl Scheduler {
     /// Every version up to this one is durable.
     pub fn saved(&mut self, saved: Version, now: Instant) {
         if self.marked.is_none_or(|marked| now > marked + RECENT) {
-            if pagefold_format::knob!("WHY", 0) > 0 {
-                eprintln!(
-                    "WIN {:?} {:?}",
-                    self.windows
-                        .iter()
-                        .map(|(c, w)| (c.0, w.limit as u32, w.inside, w.blocked, w.line.len()))
-                        .collect::<Vec<_>>(),
-                    self.gates()
-                );
-            }
             (self.marks, self.marked) = ([self.marks[1], saved], Some(now));
         }
         self.shaken.retain(|(version, _)| *version > saved);
@@ -356,7 +343,7 @@ impl Scheduler {
         // Fewer writers at a time would not have helped against a change of schema.
         let counts = page != PageNo::FIRST;
         let window = self.writers.get(&id).and_then(|writer| self.windows.get(&writer.seat?));
-        if counts && window.is_some_and(Window::is_beaten) {
+        if counts && window.is_some_and(|window| window.is_beaten(&self.losses)) {
             self.gates.blamed(page, now);
         }
         self.forget(id, counts, now);

@@ -11,13 +11,14 @@ const FIRST_LIMIT: f32 = 8.0;
 const HIGHEST_LIMIT: f32 = 4096.0;
 /// A class may have this many waiting for pages, or a quarter of those inside if that is more.
 const BLOCKED_ALLOWED: usize = 12;
-/// While the whole database loses fewer attempts than this, one class may lose `SHARE_WHEN_WELL` of its own.
-const LOSSES_ALLOWED: f32 = 0.035;
-const SHARE_WHEN_WELL: f32 = 0.07;
-const SHARE_OTHERWISE: f32 = 0.025;
-/// A class that loses this share of its attempts one at a time needs other help.
-const SHARE_WHEN_BEATEN: f32 = 0.2;
-/// Small, because losses come in bursts, as when a whole line had read one page.
+/// Above this share of the whole database's attempts lost, the windows of all classes that lose any close.
+/// Closing only the loser's would not do: it is often another class that makes it lose.
+const LOSSES_ALLOWED: f32 = 0.038;
+const LOSSES_NEGLIGIBLE: f32 = 0.005;
+/// If this share is still lost with one transaction at a time, windows can't help.
+const LOSSES_WHEN_BEATEN: f32 = 0.07;
+/// Long, and the steps small, because losses come in bursts, as when a whole line had read one page.
+const MEMORY: f32 = 1024.0;
 const STEP: f32 = 0.0012;
 /// After this many attempts without a loss, a window that holds writers back for no reason opens quickly.
 const CALM: u32 = 128;
@@ -27,15 +28,15 @@ const CALM: u32 = 128;
 pub struct LossRate(f32);
 
 impl LossRate {
-    fn note(&mut self, lost: bool, memory: f32) {
-        self.0 += (f32::from(lost) - self.0) / memory;
+    fn note(&mut self, lost: bool) {
+        self.0 += (f32::from(lost) - self.0) / MEMORY;
     }
 }
 
 /// The window of one class.
 pub struct Window {
-    pub limit: f32,
-    pub inside: usize,
+    limit: f32,
+    inside: usize,
     /// How many of those inside are waiting for a page.
     pub blocked: usize,
     /// Attempts since the last loss.
@@ -64,12 +65,12 @@ impl Window {
 
     /// Whether newcomers should ask before they start. Otherwise they save the round trip.
     pub fn is_crowded(&self) -> bool {
-        !self.line.is_empty() || 2 * self.inside >= self.limit as usize
+        !self.line.is_empty() || 2 * (self.inside + 1) > self.limit as usize
     }
 
-    /// Whether it is as good as shut, and still loses heavily.
-    pub fn is_beaten(&self) -> bool {
-        self.limit < 2.0 && self.losses.0 > SHARE_WHEN_BEATEN
+    /// Whether it is as good as shut, and too much is still lost.
+    pub fn is_beaten(&self, overall: &LossRate) -> bool {
+        self.limit < 2.0 && overall.0 > LOSSES_WHEN_BEATEN
     }
 
     pub fn enter(&mut self) {
@@ -87,16 +88,12 @@ impl Window {
 
     /// Adjusts the limit for an attempt that has just ended.
     pub fn learn(&mut self, lost: bool, overall: &mut LossRate) {
-        self.losses.note(lost, 128.0);
-        overall.note(lost, 1024.0);
+        self.losses.note(lost);
+        overall.note(lost);
         self.streak = if lost { 0 } else { self.streak.saturating_add(1) };
-        if lost {
-            // The limit settles where this share of attempts is lost, unless the lines stop it before.
-            let share = if overall.0 < LOSSES_ALLOWED { SHARE_WHEN_WELL } else { SHARE_OTHERWISE };
-            self.limit *= 1.0 - STEP / share;
-        } else if self.blocked
-            > (pagefold_format::knob!("BLOCKED", BLOCKED_ALLOWED as u64) as usize).max(self.inside / 4)
-        {
+        if overall.0 > LOSSES_ALLOWED && self.losses.0 > LOSSES_NEGLIGIBLE {
+            self.limit *= 1.0 - STEP * (overall.0 / LOSSES_ALLOWED).min(8.0);
+        } else if self.blocked > BLOCKED_ALLOWED.max(self.inside / 4) {
             self.limit *= 1.0 - 2.0 * STEP;
         } else if self.line.is_empty() {
             // The limit isn't what holds anyone back.

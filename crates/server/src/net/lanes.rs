@@ -34,9 +34,7 @@ impl Lanes {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let most = (std::thread::available_parallelism().map_or(1, NonZero::get) / 3).clamp(1, MOST_LANES);
-        let most = pagefold_format::knob!("LANES", 0) as usize
-            + if pagefold_format::knob!("LANES", 0) == 0 { most } else { 0 };
+        let most = (std::thread::available_parallelism().map_or(1, NonZero::get) / 4).clamp(1, MOST_LANES);
         if self.0.len() < most
             && self.0.iter().all(|lane| Arc::strong_count(&lane.load) > CONNECTIONS_PER_LANE)
         {

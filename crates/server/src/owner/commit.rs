@@ -35,6 +35,7 @@ struct Receipt {
     id: CommitId,
     snapshot: Snapshot,
     altered: PageSet,
+    read_no_stale_page: bool,
     /// Whom to tell, and how far their caches are right. The first sent the commit.
     askers: Vec<(Reply, Option<Version>)>,
 }
@@ -84,8 +85,13 @@ impl Owner {
             changes.extend(freed.range(..=shape.page_count).map(|page| (PageNo(page), Change::Free)));
         }
         let commit = Commit { version, time: self.history.stamp(version), id, shape, checksum };
-        let receipt =
-            Receipt { id, snapshot: snapshot_of(&commit), altered: repairs.altered, askers: vec![asker] };
+        let receipt = Receipt {
+            id,
+            snapshot: snapshot_of(&commit),
+            read_no_stale_page: repairs.passed == 0,
+            altered: repairs.altered,
+            askers: vec![asker],
+        };
         state.unsaved.records.push_back((Record { commit, changes, staged }, images));
         state.unsaved.receipts.push_back(receipt);
     }
@@ -175,15 +181,25 @@ impl Batch {
 
 impl Acknowledgement {
     pub fn send(self) {
-        let Self(owner, Receipt { snapshot, altered, askers, .. }) = self;
+        let Self(owner, Receipt { snapshot, altered, read_no_stale_page, askers, .. }) = self;
         for (reply, seen) in askers {
             let changes = owner.changes(seen, snapshot.version);
-            reply.answer(Answer::Saved { snapshot, changes, altered: Some(altered.clone()) });
+            reply.answer(Answer::Saved {
+                snapshot,
+                changes,
+                altered: Some(altered.clone()),
+                read_no_stale_page,
+            });
         }
     }
 }
 
 /// The answer for a commit of which only the log knows.
 fn found(snapshot: Snapshot) -> Answer {
-    Answer::Saved { snapshot, changes: Changes { to: snapshot.version, ..Changes::default() }, altered: None }
+    Answer::Saved {
+        snapshot,
+        changes: Changes { to: snapshot.version, ..Changes::default() },
+        altered: None,
+        read_no_stale_page: false,
+    }
 }
