@@ -1,0 +1,109 @@
+# How history is laid out, and collected
+
+## The problem
+
+Thirty days of every commit must fit in little space, any version must be readable without replaying a log,
+and deleting the past must cost in proportion to what changed. etcd holds 8 GB, so nearly all of it has to be
+immutable objects. The prior studies put a Quayline commit at 16,700 bytes of pages, 1,026 with each page's
+previous version as a zstd dictionary, and 215 with all of the commit's previous pages as one.
+
+All figures below are from one shared 32-core machine whose load average was 30 to 90. Sizes and counts are
+exact; times are pessimistic.
+
+## The options
+
+Only the last was built. The others were set aside on paper.
+
+| | for | against |
+| --- | --- | --- |
+| A pack for each fold, and an index of every page version | No rewriting. | The index grows with history, and a pack lives as long as its longest-lived page. |
+| Rectangles of page range and time, with images wherever a range's deltas pile up, as in Neon | Collects one range at a time. | The map of rectangles is large for etcd, and forks count references to each. |
+| One dictionary for each commit | 215 bytes a commit. | A page then needs other pages' old versions, and those need others. No bound on a read. |
+| **Layers that each cover all pages for a range of versions, merged like a size-tiered LSM tree** | The manifest is a short list, a fork is a copy of it, and a merge is concatenation. | Collection rewrites the whole database, so it has to be rationed. |
+
+Four choices keep it simple.
+
+- **Images are chosen when a commit is appended**, because the page is in memory then. A delta is kept as one
+  until its chain weighs four pages. So fold and merge never read a page to rebuild it.
+- **A root lists its layer's pages**, and those that need nothing older. A cold read picks its layers from the
+  roots and asks them all at once, for any number of pages.
+- **A page that enters the file always gets a revision**, if only "free". A truncation then needs none.
+- **Collection waits until the expired layers are 1.2 times what is known to be needed.** That bounds the
+  space, and each rewrite is paid for by churn of a fifth of its size. The price is that expired data can stay
+  in packs for long, unreadable but not erased.
+
+## What it costs
+
+`pagefold bench hot`, random keys, 200 MB, 48 writers, with `pagefold info` before and after:
+
+| | bytes kept for each commit |
+| --- | --- |
+| deltas as they arrive | 923 (147,597 commits), 930 (88,128) |
+| **a delta of more than half a page kept as an image** | **899** (82,648) |
+
+The target was 1,500 and the aim 400. I had guessed 400, from the size of a typical delta, and was wrong.
+Taking the packs of the second run apart: 89% of the 339,524 deltas were under 256 bytes, but the 7% of 2 KB
+or more made up 74% of the bytes. I take those for pages that SQLite rebalanced or defragmented; the studies'
+figures suggest that most of their content comes from a sibling, where a per-page delta cannot look. zstd at
+level 6 or 9 instead of 3 saved 3%. The commits' own records and all indexes took 32 bytes a commit.
+
+`cargo run --release -p pagefold-tests --example days` drives a real server through stock SQLite for 70
+simulated days, rewriting a tenth of 100,000 rows each day, with old snapshots open throughout.
+
+![Space in packs levels off at about 62 MB after day 30](history-space.svg)
+
+| | |
+| --- | --- |
+| 1,000 random times on day 35, every row compared with an independent record | all equal |
+| space from day 31 to day 70 | 56 to 67 MB; the database alone takes 9.4 |
+| for each commit | 40,944 bytes of pages, 1,527 kept, 9,466 written to packs in all |
+| bytes written for each byte committed | 0.23; 6.2 for each byte kept |
+| after the window has passed | 1.00 times a fresh copy |
+| opening and one point query, all caches cold, 30 ms a pack read: the present | 377 ms, 67 reads |
+| the same, 29 days ago | 348 ms, 15 reads |
+
+The past is the cheaper of the two, because it needs none of the newer layers.
+
+`cargo run --release -p pagefold-history --example costs`: 15 µs a commit in `log_write` and `append`; 108 ms
+to take over and replay a full log of 25,000 commits from a store in memory; 175 ms to fold it; 4 KB for an
+idle database, which makes no requests.
+
+`hot` with 48 writers on three etcd members and a folder of packs:
+
+| | |
+| --- | --- |
+| etcd's file, over 275 s and 627,000 commits | 46 MB after 25 s, 58 MB from 125 s on. A whole hour was not run. |
+| the server's memory in that run, with a cache of 1 GiB | 606 MB after 25 s, 990 MB at the end, and still rising slowly |
+| fold and merges, 30-day window, 3,561 commits a second | 3% of the server's CPU samples |
+| with collection too, 30-second window | 14% |
+| after the window, against an export imported afresh | 102.1 MB against 101.9 MB |
+
+The CPU shares count zstd and this crate's background code, and not the copying and the kernel's work that
+they cause. The machine was too busy to measure what they take from goodput.
+
+## Deleting
+
+A pack is deleted when no value in its owner's memory claims its layer, the owner has then confirmed its
+epoch, and neither the home manifest nor a fork's hold lists it. Layers carry their epoch, so a sweep for
+orphans leaves a successor's alone. The tests fail fold, collection and drop at every store operation in turn.
+
+Two leaks were found by killing a real server. `object_store` hides the file of a put that was cut short, and
+it leaves empty folders; a folder of packs is now listed and emptied directly. Two remain, and cost only
+space: a server that dies between making a fork and naming it, and a put that lands after its database's drop.
+
+## 60 TB, on paper
+
+From the figures above and the prior studies; none of this was run.
+
+| | |
+| --- | --- |
+| live data | Quayline's 180 MB packs into 92 MB: 31 TB, and up to 6 TB more that is expired but not yet worth collecting |
+| history | 10% churn is 360 million commits a day; at 900 bytes, for 32 days, 10 TB. At the peak's 20,000 commits a second all day, 50 TB. |
+| disks | 47 TB in three copies at 70% full: 200 TB, in about 12 million packs. The studies planned 1 PB for whole pages. |
+| etcd | 20,000 commits a second of 1.3 KB are 26 MB/s. With no batching at all, and groups at half of their 5,000 writes a second: 8 groups, each holding under 200 MB of log. |
+| pack requests | 4,000 databases folding once a minute: about 80 puts, 300 gets, 80 lists and 80 deletes a second |
+| rewriting | about 20 MB/s for merges, and 20 MB/s for collection, which rewrites a database every 19 days |
+
+Back-pressure is for each server: commits slow down at 128 MB of unfolded log and are refused at 256 MB. With
+the pack store down, more than 30 busy servers on one etcd group could still fill its 8 GB. etcd then refuses
+writes, and loses nothing, but needs an operator.
