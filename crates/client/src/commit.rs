@@ -6,7 +6,7 @@
 use pagefold_format::btree::Node;
 use pagefold_format::{CommitId, Delta, PageNo, PageSet};
 use pagefold_protocol::transaction::{
-    Answer, BATCH_BYTES, BATCH_PAGES, Batch, Changes, Commit, Fetched, Request
+    Answer, BATCH_BYTES, BATCH_PAGES, Batch, Changes, Commit, Fetched, Request,
 };
 
 use crate::buffer::Buffer;

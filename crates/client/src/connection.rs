@@ -331,6 +331,9 @@ impl Connection {
     /// Fails if this transaction's view would not pass SQLite's integrity check. The next one's then will,
     /// and so will the next one's if none is open: the check may be what begins it.
     pub fn inspect(&mut self) -> Result<(), Error> {
+        if self.stranded.is_some() {
+            return Err(Stranded::error());
+        }
         if self.purpose.is_some() && self.view.is_exact() {
             return Ok(());
         }

@@ -26,22 +26,16 @@ pub struct Actor<'a> {
     stage: Arc<Stage>,
     number: usize,
     rng: Rng,
-    /// While a cursor is open: what the next attempt must see.
-    held: Option<Held>,
+    /// While a cursor is open: the oldest version that the next attempt may see.
+    held: Option<u64>,
     pub attempts: Vec<Attempt>,
     pub counts: Counts,
-}
-
-struct Held {
-    snapshot: u64,
-    overlay: Vec<Step>,
 }
 
 /// A connection's progress at one moment.
 struct Mark {
     version: u64,
     commits: u64,
-    moves: u64,
 }
 
 impl<'a> Actor<'a> {
@@ -141,13 +135,19 @@ impl<'a> Actor<'a> {
             }
         }
         // SQLite leaves it open which of the connection's own changes the cursor meets.
-        while cursor.next().unwrap().is_some() {}
+        loop {
+            match cursor.next() {
+                Ok(Some(_)) => {}
+                Err(error) if !pagefold_tests::is_busy(&error) => panic!("{error}"),
+                Ok(None) | Err(_) => break,
+            }
+        }
         self.held = None;
     }
 
     fn open(&mut self, cursor: &mut Rows<'_>) {
         if cursor.next().unwrap().is_some() {
-            self.held = Some(Held { snapshot: self.db.version(), overlay: Vec::new() });
+            self.held = Some(self.db.version());
         }
     }
 
@@ -219,14 +219,13 @@ impl<'a> Actor<'a> {
 
     /// The oldest version that an attempt which begins now may see.
     fn floor(&self) -> u64 {
-        self.held.as_ref().map_or_else(|| self.stage.acknowledged.load(SeqCst), |held| held.snapshot)
+        self.held.unwrap_or_else(|| self.stage.acknowledged.load(SeqCst))
     }
 
     fn mark(&self) -> Mark {
         Mark {
             version: self.db.version(),
             commits: self.db.stat("commits"),
-            moves: self.db.stat("snapshot_moves"),
         }
     }
 
@@ -239,24 +238,10 @@ impl<'a> Actor<'a> {
         let is_saved = after.commits > before.commits;
         assert!(after.version >= floor || steps.is_empty(), "{steps:?} saw {}, after {floor}", after.version);
 
-        let mut place = if is_saved { Place::Made(after.version) } else { Place::Read(after.version) };
-        let mut overlay = Vec::new();
-        match &mut self.held {
-            // It committed from a snapshot that we had no chance to learn.
-            Some(_) if is_saved && after.moves > before.moves => self.held = None,
-            Some(held) if is_saved => {
-                assert!(held.overlay.is_empty(), "{steps:?} committed from a state that is no version");
-                *held = if after.version == before.version + 1 {
-                    Held { snapshot: after.version, overlay: Vec::new() }
-                } else {
-                    Held { snapshot: before.version, overlay: steps.clone() }
-                };
-            }
-            // Until it has written, its snapshot may still move.
-            Some(held) if held.overlay.is_empty() => held.snapshot = after.version,
-            Some(held) => (place, overlay) = (Place::Read(held.snapshot), held.overlay.clone()),
-            None => {}
-        }
-        self.attempts.push(Attempt { steps, place, overlay });
+        let place = if is_saved { Place::Made(after.version) } else { Place::Read(after.version) };
+        // Only a commit with a cursor open can leave a connection unable to read on.
+        let may_be_stranded = self.held.is_some();
+        self.held = self.held.map(|_| after.version);
+        self.attempts.push(Attempt { steps, place, may_be_stranded });
     }
 }

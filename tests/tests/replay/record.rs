@@ -22,8 +22,8 @@ pub struct Step {
 pub struct Attempt {
     pub steps: Vec<Step>,
     pub place: Place,
-    /// Commits that it sees on top of its snapshot: its connection's own, made while a cursor was open.
-    pub overlay: Vec<Step>,
+    /// Whether a cursor was open, so that a read may be cut short by a busy error.
+    pub may_be_stranded: bool,
 }
 
 /// Where an attempt belongs in the serial order.

@@ -67,9 +67,12 @@ impl<'a> Serial<'a> {
 
     fn run(&self, attempt: &Attempt, ending: &str) {
         self.db.run("BEGIN");
-        for step in attempt.overlay.iter().chain(&attempt.steps) {
+        for step in &attempt.steps {
             let expected = Step::run(&self.db, &step.sql);
-            let is_same = step.rows == expected.rows && (step.end == expected.end || step.is_busy());
+            let is_cut_short =
+                attempt.may_be_stranded && step.is_busy() && expected.rows.starts_with(&step.rows);
+            let is_same =
+                (step.rows == expected.rows || is_cut_short) && (step.end == expected.end || step.is_busy());
             let script =
                 || attempt.steps.iter().map(|step| step.sql.as_str()).collect::<Vec<_>>().join(";\n");
             assert!(

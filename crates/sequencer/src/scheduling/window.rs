@@ -65,7 +65,7 @@ impl Window {
 
     /// Whether newcomers should ask before they start. Otherwise they save the round trip.
     pub fn is_crowded(&self) -> bool {
-        !self.line.is_empty() || 2 * (self.inside + 1) > self.limit as usize
+        !self.line.is_empty() || 2 * self.inside >= self.limit as usize
     }
 
     /// Whether it is as good as shut, and too much is still lost.
