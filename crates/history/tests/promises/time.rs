@@ -5,7 +5,7 @@ use std::time::Duration;
 use pagefold_format::{Timestamp, Version};
 use pagefold_history::{Clock, Error};
 
-use crate::world::{DAY, HOUR, World};
+use crate::world::{DAY, Database, HOUR, World};
 
 const HOUR_IN_MICROS: i64 = HOUR.as_micros() as i64;
 
@@ -70,6 +70,16 @@ async fn a_database_idle_for_longer_than_the_window_opens_at_any_time_inside_it(
 
 #[tokio::test]
 async fn a_clock_that_jumps_forward_does_not_eat_the_window() {
+    jump_forward(100, false).await;
+}
+
+#[tokio::test]
+async fn nor_does_it_when_another_clock_jumps_with_it() {
+    jump_forward(1, true).await;
+}
+
+/// Each commit after the jump changes this many pages.
+async fn jump_forward(pages: u32, is_vouched_for: bool) {
     let world = World::new();
     let mut db = world.create(1).await;
     for _ in 0..5 {
@@ -78,9 +88,18 @@ async fn a_clock_that_jumps_forward_does_not_eat_the_window() {
         db.history.fold().await.unwrap();
     }
     world.clock.jump(10_000 * HOUR_IN_MICROS);
-    for _ in 0..3 {
-        db.load(100).await;
+    let collect = async |db: &Database| {
+        if is_vouched_for {
+            db.history.vouch_for(world.clock.wall());
+        }
         db.history.collect_now().await.unwrap();
+    };
+    for _ in 0..3 {
+        match pages {
+            1 => _ = db.edit([1]).await,
+            _ => db.load(pages).await,
+        }
+        collect(&db).await;
         db.move_to(world.server()).await;
     }
     let first = db.versions[1].0;
@@ -90,7 +109,7 @@ async fn a_clock_that_jumps_forward_does_not_eat_the_window() {
     // A step that lasts is believed in the end, or the commits made since would never expire.
     for _ in 0..2 {
         world.clock.pass(31 * DAY);
-        db.history.collect_now().await.unwrap();
+        collect(&db).await;
     }
     assert_eq!(db.history.oldest().await.unwrap(), db.head());
     assert!(db.history.pin(Version(7)).is_err());
