@@ -140,7 +140,7 @@ fn edits_that_do_not_fit_one_page_together_conflict() {
 }
 
 #[test]
-fn edits_that_together_leave_no_divider_conflict() {
+fn joins_that_share_a_child_conflict() {
     let mut world = World::with(interior("3 d 4 h 5"), ELSEWHERE);
     world.write(&[(ROOT, interior("3 h 5")), (3, leaf("a c d e g"))]);
     world.assert_loses(world.early(&[], &[(ROOT, interior("3 d 4"))]), ROOT);
