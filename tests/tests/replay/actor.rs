@@ -126,7 +126,8 @@ impl<'a> Actor<'a> {
 
     /// SQLite keeps its lock and its cache for as long as a cursor is open, across commits too.
     fn under_cursor(&mut self) {
-        let mut query = self.db.prepare(&self.stage.workload.scan(&mut self.rng)).unwrap();
+        let scan = self.stage.workload.scan(&mut self.rng);
+        let mut query = self.db.prepare(&scan).unwrap();
         let mut cursor = query.query([]).unwrap();
         if self.rng.bool() {
             let statements = self.statements();
@@ -135,9 +136,16 @@ impl<'a> Actor<'a> {
             self.open(&mut cursor);
         }
         for _ in 0..self.rng.u32(1..5) {
-            if self.held.is_some() {
-                self.counts.add("attempts under a cursor", 1);
+            if self.held.is_none() {
+                break;
+            }
+            self.counts.add("attempts under a cursor", 1);
+            if self.rng.bool() {
                 self.ordinary();
+            } else {
+                // SQLite has these pages, and so does not ask for them again.
+                let statements = [vec![scan.clone()], self.statements()].concat();
+                self.transaction(statements, None);
             }
         }
         // SQLite leaves it open which of the connection's own changes the cursor meets.

@@ -2,6 +2,8 @@
 //!
 //! No statement's result may depend on the plan that SQLite chooses for it.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use fastrand::Rng;
 use rusqlite::Connection;
 use rusqlite::functions::FunctionFlags;
@@ -10,6 +12,8 @@ use rusqlite::functions::FunctionFlags;
 pub struct Workload {
     page_size: usize,
     tables: Vec<Table>,
+    /// Picks the row that everyone probes for a while. One that stayed would soon leave its interior page.
+    focus: AtomicU64,
 }
 
 struct Table {
@@ -53,7 +57,7 @@ impl Workload {
     pub fn new(rng: &mut Rng) -> Self {
         let page_size = pick(rng, &[512, 512, 512, 1024, 4096]);
         let tables = (0..rng.usize(1..5)).map(|number| Table::new(number, page_size, rng)).collect();
-        Self { page_size, tables }
+        Self { page_size, tables, focus: AtomicU64::new(0) }
     }
 
     pub fn page_size(&self) -> usize {
@@ -72,19 +76,19 @@ impl Workload {
         tables.chain(["SELECT name, sql FROM sqlite_schema".into(), "PRAGMA user_version".into()])
     }
 
-    /// A query that is likely to have several rows.
+    /// A query that is likely to have several rows, which often change.
     pub fn scan(&self, rng: &mut Rng) -> String {
-        format!("SELECT * FROM {} LIMIT 40", self.table(rng).name)
+        format!("SELECT * FROM {} WHERE k < '00030'", self.table(rng).name)
     }
 
     pub fn statement(&self, mix: Mix, rng: &mut Rng) -> String {
         let (table, low) = (self.table(rng), rng.u64(..20));
         match (mix, rng.u32(..100)) {
             (Mix::Reads, _) | (Mix::Anything, ..20) => table.query(rng),
-            (Mix::Anything, ..80) | (Mix::Probes | Mix::Appends, ..30) => table.edit_row(rng),
+            (Mix::Anything, ..80) | (Mix::Probes | Mix::Appends, ..40) => table.edit_row(rng),
             (Mix::Anything, ..95) => table.edit_range(rng),
             (Mix::Anything, _) => table.copy_from(self.table(rng), rng),
-            (Mix::Probes, _) => table.probe(rng),
+            (Mix::Probes, _) => self.probe(rng),
             (Mix::Tails, ..50) => table.overwrite(&table.range(low, low + 2, rng), rng),
             (Mix::Tails, _) => {
                 format!("SELECT v FROM {} WHERE {}", table.name, table.range(low, low + 4, rng))
@@ -124,6 +128,16 @@ impl Workload {
             7 => vec![format!("REINDEX {name}")],
             _ => vec![format!("PRAGMA user_version = {}", rng.u16(..))],
         }
+    }
+
+    fn probe(&self, rng: &mut Rng) -> String {
+        if rng.u32(..10) == 0 {
+            self.focus.store(rng.u64(..), Relaxed);
+        }
+        let mut shared = Rng::with_seed(self.focus.load(Relaxed));
+        let table = self.table(&mut shared);
+        // Tables start with their even ids.
+        table.probe(shared.u64(..table.ids) & !1, rng)
     }
 
     fn table(&self, rng: &mut Rng) -> &Table {
@@ -211,8 +225,8 @@ impl Table {
         }
     }
 
-    fn probe(&self, rng: &mut Rng) -> String {
-        let (name, id) = (&self.name, rng.u64(..12));
+    fn probe(&self, id: u64, rng: &mut Rng) -> String {
+        let name = &self.name;
         match rng.u32(..10) {
             0..3 => format!("INSERT OR IGNORE INTO {}", self.row(id, rng)),
             3..7 => format!("SELECT {} IN (SELECT k FROM {name})", self.key(id)),
