@@ -35,6 +35,8 @@ impl Failure {
 
     pub fn of(error: &Error, during: During) -> Self {
         let code = match (during, error) {
+            // A stranded connection, which has no write to undo.
+            (During::Read, Error::Busy(_)) => ffi::BUSY,
             // Only an I/O error makes SQLite undo a statement that it is in the middle of. After any
             // other code the application could go on and commit half of it.
             (During::Read, _) => ffi::IOERR_READ,

@@ -83,6 +83,23 @@ fn a_cursor_left_open_across_a_commit_loses_no_update() {
 }
 
 #[test]
+fn a_cursor_left_open_across_a_commit_shows_no_state_that_never_was() {
+    let (_pagefold, db, other) = counter();
+    fill(&db, 200);
+    db.run("CREATE TABLE seen(n); INSERT INTO seen VALUES (NULL)");
+    let mut select = db.prepare("SELECT id FROM big").unwrap();
+    let mut rows = select.query([]).unwrap();
+    rows.next().unwrap();
+    other.run("UPDATE seen SET n = (SELECT n FROM counter)");
+    add(&db, 1);
+    // Its own commit came after the other, so it must not be shown without it.
+    assert_eq!(code(db.execute_batch("SELECT * FROM seen")), SQLITE_BUSY);
+    assert_eq!(count(&db), 1);
+    assert_eq!(std::iter::from_fn(|| rows.next().unwrap().map(drop)).count(), 199);
+    assert_eq!(db.number("SELECT n FROM seen"), 0);
+}
+
+#[test]
 fn a_write_is_refused_once_the_schema_has_changed_under_it() {
     let (_pagefold, db, other) = counter();
     fill(&db, 100);
