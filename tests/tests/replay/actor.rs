@@ -231,10 +231,7 @@ impl<'a> Actor<'a> {
     }
 
     fn mark(&self) -> Mark {
-        Mark {
-            version: self.db.version(),
-            commits: self.db.stat("commits"),
-        }
+        Mark { version: self.db.version(), commits: self.db.stat("commits") }
     }
 
     /// Notes an attempt that has ended. `before` is from just before its last statement.

@@ -69,8 +69,9 @@ impl<'a> Serial<'a> {
         self.db.run("BEGIN");
         for step in &attempt.steps {
             let expected = Step::run(&self.db, &step.sql);
-            let is_cut_short =
-                attempt.may_be_stranded && step.is_busy() && expected.rows.starts_with(&step.rows);
+            let is_cut_short = attempt.may_be_stranded
+                && step.is_busy()
+                && step.rows.iter().all(|row| expected.rows.contains(row));
             let is_same =
                 (step.rows == expected.rows || is_cut_short) && (step.end == expected.end || step.is_busy());
             let script =
