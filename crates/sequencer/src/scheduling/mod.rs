@@ -158,7 +158,12 @@ impl Scheduler {
             // Enough for what a few thousand commits allocate while this writer waits.
             headroom: 256 + (4096.0 * self.growth).min(65_536.0) as u32,
             recent: self.marks[0],
-            crowded: self.windows.iter().filter(|(_, w)| w.is_crowded()).map(|(class, _)| *class).collect(),
+            crowded: self
+                .windows
+                .iter()
+                .filter(|(_, w)| w.is_crowded(self.writers.len()))
+                .map(|(class, _)| *class)
+                .collect(),
             gates: self.gates(),
         })
     }

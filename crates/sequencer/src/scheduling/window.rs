@@ -64,8 +64,12 @@ impl Window {
     }
 
     /// Whether newcomers should ask before they start. Otherwise they save the round trip.
-    pub fn is_crowded(&self) -> bool {
-        !self.line.is_empty() || 2 * self.inside >= self.limit as usize
+    ///
+    /// A short line alone doesn't show that there is room: it may be short because nobody is asking.
+    pub fn is_crowded(&self, writers: usize) -> bool {
+        let could_flood =
+            writers > self.limit as usize && (self.streak < CALM || self.losses.0 > LOSSES_NEGLIGIBLE);
+        could_flood || !self.line.is_empty() || 2 * self.inside >= self.limit as usize
     }
 
     /// Whether it is as good as shut, and too much is still lost.
