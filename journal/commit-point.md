@@ -89,6 +89,9 @@ stays in memory up to 4 MB.
   if that exists. It is now a real file. SQLite's TCL suite then showed that a name with a slash could not
   have one, so SQLite is given the name with another character in its place.
 - `cache=shared` looked harmless. SQLite shares by file name alone, so `version=3` would have been answered
-  from an open connection's newest version without the VFS being asked. The parameter is refused.
+  from an open connection's newest version without the VFS being asked. Refusing the parameter was not enough,
+  as the refusal is in `xOpen` and a flag does the same. `xFullPathname` now never gives the same name twice.
+  Hashing the URI's parameters into the name would keep plain names plain, but reading them there is undefined
+  if the caller is a VFS shim, and the environment also chooses the cluster.
 - I built the extension as a second output of the Rust library. Cargo then gives every build the same file
   name, and builds with different features broke each other. It is a crate of its own now.

@@ -53,7 +53,11 @@ hashed into its OSDs' UUIDs, so that a replaced machine can find its old ids.
 - At most one disk of three is bad at a time, counting one whose replacement has not finished.
 - Replicas are started only by their supervisor. A virtual machine restored *with its memory* is not noticed.
 - Supervisors change `min_size` without a lock. One that was paused between seeing all groups active and lowering
-  it could undo the raising for a later outage. We have not closed this.
+  it could undo the raising for a later outage. We have not closed this. `osd pool set` takes no epoch to compare, so
+  Ceph cannot refuse the late command, and a lock with a lease would not stop it either. Looking again afterwards
+  and raising it is too late: an old disk and a stale one may have agreed by then. A lock without a lease
+  would do, but then a supervisor that dies holding it blocks every later recovery. Harm needs that pause, a second
+  outage of several OSDs during it, and an old disk among them.
 
 ## What went wrong on the way
 

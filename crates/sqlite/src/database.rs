@@ -64,6 +64,8 @@ pub struct Database {
     cache_is_suspect: bool,
     /// Whether this file may have been set to `journal_mode=OFF`.
     may_lack_journal: bool,
+    /// Whether `locking_mode` was found EXCLUSIVE, so that this snapshot may have outlived its transaction.
+    held_exclusively: bool,
     /// Reads since the transaction began, until it is known to be bulk.
     reads: Option<u32>,
     rerun: Rerun,
@@ -91,6 +93,7 @@ impl Database {
             counter: 0,
             cache_is_suspect: false,
             may_lack_journal: false,
+            held_exclusively: false,
             reads: None,
             rerun: Rerun::default(),
         }
@@ -113,8 +116,7 @@ impl Database {
     fn begin(&mut self) -> Result<(), Failure> {
         let mut purpose = Purpose::Read;
         if let Some(host) = &self.host {
-            // A pragma that names no database applies to all of them, but only main's VFS sees it.
-            if host.schemas().next().is_some_and(|main| !main.is_pagefold()) && host.locks_exclusively() {
+            if host.locks_exclusively() {
                 return Err(Failure::new(ffi::IOERR_LOCK, NO_EXCLUSIVE_MODE));
             }
             if !self.connection.is_read_only() {
@@ -129,6 +131,15 @@ impl Database {
             .begin(purpose, &mut self.waiter)
             .map_err(|error| Failure::of(&error, During::Lock))?;
         self.rerun.begin(self.host.as_ref().filter(|_| purpose != Purpose::Read), asked);
+        Ok(())
+    }
+
+    /// Fails from when `locking_mode` is found EXCLUSIVE until SQLite lets go of the snapshot.
+    fn refuse_exclusive_mode(&mut self, code: c_int) -> Result<(), Failure> {
+        if self.held_exclusively || self.host.is_some_and(|host| host.locks_exclusively()) {
+            self.held_exclusively = true;
+            return Err(Failure::new(code, NO_EXCLUSIVE_MODE));
+        }
         Ok(())
     }
 
@@ -149,6 +160,7 @@ impl Database {
             _ => self.connection.rollback(),
         }
         self.write = Write::Nothing;
+        self.held_exclusively &= level != ffi::LOCK_NONE;
         self.lock = level;
         self.lost = None;
         self.waiter.renew();
@@ -158,11 +170,14 @@ impl Database {
     pub fn sync(&mut self) -> Result<(), Failure> {
         match self.write {
             Write::Buffered(Some(header)) if header.change_counter != self.counter => self.commit(header),
+            // Only a failed rollback makes SQLite empty its cache, from which it would go on answering.
+            _ if self.held_exclusively => Err(Failure::new(ffi::IOERR_WRITE, NO_EXCLUSIVE_MODE)),
             _ => Ok(()),
         }
     }
 
     fn commit(&mut self, header: Header) -> Result<(), Failure> {
+        self.refuse_exclusive_mode(ffi::IOERR_WRITE)?;
         if let Some(error) = &self.lost {
             return Err(Failure::of(error, During::Commit));
         }
@@ -253,6 +268,9 @@ impl Contents for Database {
     fn read(&mut self, buffer: &mut [u8], offset: u64) -> Result<usize, Failure> {
         if let Some(error) = &self.lost {
             return Err(Failure::of(error, During::Read));
+        }
+        if self.lock != ffi::LOCK_NONE {
+            self.refuse_exclusive_mode(ffi::IOERR_READ)?;
         }
         if let Some(reads) = &mut self.reads {
             *reads = reads.wrapping_add(1);

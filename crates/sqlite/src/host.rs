@@ -13,7 +13,7 @@ use crate::{ffi, file};
 #[derive(Clone, Copy)]
 pub struct Host {
     api: Api,
-    /// With a shared cache, SQLite keeps this pointing at whichever connection is using the file.
+    /// SQLite keeps this pointing at the connection that is using the file.
     db: *const *mut ffi::Db,
     file: *mut ffi::File,
 }
@@ -110,7 +110,12 @@ impl Host {
     }
 
     /// Whether `PRAGMA locking_mode=EXCLUSIVE` was run without naming a database.
+    ///
+    /// That applies to all of them, but only main's VFS sees it, and can refuse it.
     pub fn locks_exclusively(&self) -> bool {
+        if self.schemas().next().is_none_or(|main| main.is_pagefold()) {
+            return false;
+        }
         let (api, mut statement) = (self.api, null_mut());
         // SAFETY: the statement is ours alone. It touches no file, so it does not come back to this one.
         unsafe {
@@ -153,7 +158,7 @@ impl Schema<'_> {
         ptr::eq(self.file, self.host.file)
     }
 
-    pub fn is_pagefold(&self) -> bool {
+    fn is_pagefold(&self) -> bool {
         // SAFETY: the file lasts until its database is detached.
         unsafe { file::as_database(self.file).is_some() }
     }

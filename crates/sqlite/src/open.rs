@@ -68,8 +68,8 @@ fn target(name: &str, parameters: &dyn Parameters, flags: c_int) -> Result<Targe
     }
     if parameters.text(c"cache").as_deref() == Some("shared") {
         return Err(invalid(
-            "with cache=shared SQLite takes every version of a database for the same file; leave it out, \
-             since a process's connections share Pagefold's cache anyway",
+            "cache=shared cannot make connections share a transaction here; leave it out, since a \
+             process's connections share Pagefold's cache anyway",
         ));
     }
     let at = match (parameters.text(c"at"), parameters.text(c"version")) {

@@ -3,6 +3,7 @@
 use std::ffi::{CStr, c_char, c_int};
 use std::io::{self, Write};
 use std::ptr;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use crate::api::{Api, optional};
@@ -13,8 +14,7 @@ use crate::files::{Files, Place};
 use crate::open::{self, Parameters};
 use crate::patience;
 
-/// Stands for `/` in a database's name while SQLite has it, so that the super-journal that is named
-/// after it needs no folder.
+/// Stands for `/` in an alias, so that the super-journal that is named after it needs no folder.
 const SLASH: &str = "\u{2215}";
 
 const NO_SUPER_JOURNAL: &str = "to commit to an attached database as well, SQLite needs a file in the \
@@ -93,6 +93,21 @@ fn is_local(name: &CStr) -> bool {
     open::is_path(name) || is_super_journal
 }
 
+/// What SQLite is to call the database `name`: never the same thing twice.
+///
+/// In shared-cache mode SQLite joins any open file of the same name without calling `xOpen`, though
+/// that may be another version, another cluster's database, or opened with another's token.
+fn alias(name: &str) -> String {
+    static SERIAL: AtomicU64 = AtomicU64::new(1);
+    format!("{}~{}", name.replace('/', SLASH), SERIAL.fetch_add(1, Ordering::Relaxed))
+}
+
+/// The database that `alias` stands for. Any other name stands for itself.
+fn unalias(alias: &str) -> String {
+    let numbered = alias.rsplit_once('~').filter(|(_, serial)| serial.parse::<u64>().is_ok());
+    numbered.map_or(alias, |(name, _)| name).replace(SLASH, "/")
+}
+
 /// The name that `xOpen` was given for a main database. SQLite keeps the parameters behind it.
 struct Uri(Api, *const c_char);
 
@@ -127,7 +142,7 @@ unsafe extern "C" fn open(
                 if open::stays_local(&name, &uri, files)? {
                     return open_locally();
                 }
-                let database = open::database(&name.replace(SLASH, "/"), &uri, flags)?;
+                let database = open::database(&unalias(&name), &uri, flags)?;
                 if database.connection.is_read_only() {
                     flags = flags & !(ffi::OPEN_READWRITE | ffi::OPEN_CREATE) | ffi::OPEN_READONLY;
                 }
@@ -178,7 +193,7 @@ unsafe extern "C" fn access(vfs: *mut Vfs, path: *const c_char, kind: c_int, exi
     }
 }
 
-/// Gives a local file its absolute path and a Pagefold database its name, so that every later call can
+/// Gives a local file its absolute path and a Pagefold database an alias, so that every later call can
 /// tell them apart.
 unsafe extern "C" fn full_pathname(
     vfs: *mut Vfs,
@@ -190,7 +205,7 @@ unsafe extern "C" fn full_pathname(
     unsafe {
         enter(vfs, |_, local, files| {
             let answer = |name: &str| {
-                let name = name.replace('/', SLASH);
+                let name = alias(name);
                 if name.len() >= room as usize {
                     return Err(Failure::new(ffi::CANTOPEN, "that name is too long for a database"));
                 }
@@ -200,7 +215,8 @@ unsafe extern "C" fn full_pathname(
             };
             let given = CStr::from_ptr(path).to_bytes();
             if files.is_none() && !open::is_path(given) {
-                return answer(&String::from_utf8_lossy(given));
+                // An application may open again what `sqlite3_db_filename` told it.
+                return answer(&unalias(&String::from_utf8_lossy(given)));
             }
             let code = ((*local).full_pathname)(local, path, room, full);
             let files = files.filter(|_| code & 0xff == ffi::OK);

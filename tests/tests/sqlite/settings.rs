@@ -1,7 +1,7 @@
 //! Pragmas and open flags that change how SQLite treats its file.
 
 use pagefold_tests::{Pagefold, Sql, code, connect, extension};
-use rusqlite::ffi::{SQLITE_BUSY, SQLITE_CANTOPEN};
+use rusqlite::ffi::{SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_IOERR_WRITE};
 use rusqlite::{Connection, OpenFlags};
 
 use crate::{add, count, counter, fill, why};
@@ -69,12 +69,41 @@ fn exclusive_locking_is_refused_when_only_a_local_main_database_hears_of_it() {
     db.run(&format!("{attach}; PRAGMA locking_mode = EXCLUSIVE"));
     db.execute_batch("UPDATE counter SET n = 1").unwrap_err();
     assert!(db.text("PRAGMA remote.pagefold_error").contains("locking_mode"));
+    assert_eq!(count(&other), 0);
+}
 
-    // Begun inside a transaction, it is noticed only when SQLite fails to let go.
+#[test]
+fn exclusive_locking_that_begins_inside_a_write_fails_its_commit_and_all_later_reads() {
+    let (pagefold, _, other) = counter();
     let db = connect(":memory:").unwrap();
-    db.run(&format!("{attach}; BEGIN; UPDATE counter SET n = 1; PRAGMA locking_mode = EXCLUSIVE; COMMIT"));
-    db.execute_batch("UPDATE counter SET n = 2").unwrap_err();
-    assert_eq!(count(&other), 1);
+    db.run(&format!("ATTACH '{}' AS remote", pagefold.uri("db")));
+    db.run("BEGIN; UPDATE counter SET n = 1; PRAGMA locking_mode = EXCLUSIVE");
+    assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_IOERR_WRITE);
+    add(&other, 10);
+    for sql in ["SELECT n FROM counter", "SELECT n FROM counter", "UPDATE counter SET n = 2"] {
+        db.execute_batch(sql).unwrap_err();
+    }
+    assert!(db.text("PRAGMA remote.pagefold_error").contains("leave it NORMAL"));
+
+    // SQLite lets go only at the end of the next statement.
+    db.execute_batch("PRAGMA locking_mode = NORMAL; SELECT n FROM counter").unwrap_err();
+    add(&db, 100);
+    assert_eq!((count(&db), count(&other)), (110, 110));
+}
+
+#[test]
+fn exclusive_locking_that_begins_inside_a_read_is_given_no_more_pages_and_cannot_commit() {
+    let (pagefold, _, other) = counter();
+    fill(&other, 10);
+    for sql in ["SELECT count(*) FROM big", "UPDATE counter SET n = -1"] {
+        let db = connect(":memory:").unwrap();
+        db.run(&format!("ATTACH '{}' AS remote", pagefold.uri("db")));
+        db.run("BEGIN; SELECT n FROM counter; PRAGMA locking_mode = EXCLUSIVE; COMMIT");
+        other.run("DELETE FROM big");
+        db.execute_batch(sql).unwrap_err();
+        assert!(db.text("PRAGMA remote.pagefold_error").contains("leave it NORMAL"));
+    }
+    assert_eq!(count(&other), 0);
 }
 
 #[test]
@@ -109,6 +138,20 @@ fn a_shared_cache_that_is_asked_for_by_flag_is_as_safe() {
     commits_and_conflicts(&first, &other, "");
     drop(first);
     commits_and_conflicts(&second, &other, "");
+}
+
+#[test]
+fn a_shared_cache_never_answers_for_another_version_or_cluster() {
+    let ((pagefold, db, _), (elsewhere, namesake, _)) = (counter(), counter());
+    let version = db.text("PRAGMA pagefold_version");
+    add(&db, 1);
+    add(&namesake, 2);
+    let flags = OpenFlags::default() | OpenFlags::SQLITE_OPEN_SHARED_CACHE;
+    let uris = [pagefold.uri("db"), format!("{}&version={version}", pagefold.uri("db")), elsewhere.uri("db")];
+    let open = uris.map(|uri| Connection::open_with_flags(uri, flags).unwrap());
+    assert_eq!(open.each_ref().map(count), [1, 0, 2]);
+    assert_eq!(code(connect(&format!("{}&cache=shared", pagefold.uri("db")))), SQLITE_CANTOPEN);
+    assert_eq!(count(&pagefold.open(db.path().unwrap())), 1);
 }
 
 #[test]
