@@ -10,7 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rusqlite::Connection;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tempfile::TempDir;
 
 use crate::{Ports, binary, connect};
@@ -102,7 +102,12 @@ impl Pagefold {
 
     /// Sends its process a signal.
     pub fn signal(&self, signal: Signal) {
-        let _ = kill_process(Pid::from_child(self.child.as_ref().expect("it is not running")), signal);
+        let pid = Pid::from_child(self.child.as_ref().expect("it is not running"));
+        if kill_process(pid, signal).is_ok() && signal == Signal::STOP {
+            // Its other threads go on answering until the one that takes the signal is scheduled.
+            let stopped = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            waitid(WaitId::Pid(pid), stopped).unwrap();
+        }
     }
 
     /// The entries of a cluster's `nodes.json`.
