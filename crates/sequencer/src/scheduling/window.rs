@@ -68,7 +68,7 @@ impl Window {
     /// A short line alone doesn't show that there is room: it may be short because nobody is asking.
     pub fn is_crowded(&self, writers: usize) -> bool {
         let could_flood =
-            writers > self.limit as usize && (self.streak < CALM || self.losses.0 > LOSSES_NEGLIGIBLE);
+            writers > 2 * self.limit as usize && (self.streak < CALM || self.losses.0 > LOSSES_NEGLIGIBLE);
         could_flood || !self.line.is_empty() || 2 * self.inside >= self.limit as usize
     }
 
