@@ -19,8 +19,8 @@ fell from 3.0% to 1.9% at the same goodput.
 | --- | --- |
 | close while the class's recent loss rate is over 3.5%, in steps of 0.4% | A burst of losses kept the average high long after, and the window swung between 2 and 28. |
 | close by 2% for each loss, open by 0.1% for each success | Steady on `hot`. But opening quickly after 16 successes biased it: `blobs` lost 18%, `triggers` 5.8%. |
-| the same, with a share of 7% while the whole database is under 3.5% | On the 20 MB file `pay` was shut to 1 for losses that `book` caused, and 191 writers queued behind it. |
-| **close every window that loses anything, while the whole database loses over 3.8%** | Kept. |
+| **the same, opening quickly only after 128, and with a larger share allowed while the whole database is under 3.5%** | Kept. Its flaw: on the 20 MB file `pay` can be shut to 1 for losses that `book` causes. |
+| close every window that loses anything, while the whole database loses over 3.8% (e777868) | Meant to cure that flaw. Run alternately with the last, twice: the same goodput, and more aborts (3.4% against 2.8% on `hot`, 4.1% against 3.5% at 20 MB). |
 
 A window also closes while more than 12 of its writers wait for pages. That is what bounds the p99: the queue forms at
 admission, where all of a class share it, and not at the busiest leaf.

@@ -11,9 +11,10 @@ const FIRST_LIMIT: f32 = 8.0;
 const HIGHEST_LIMIT: f32 = 4096.0;
 /// A class may have this many waiting for pages, or a quarter of those inside if that is more.
 const BLOCKED_ALLOWED: usize = 12;
-/// Above this share of the whole database's attempts lost, the windows of all classes that lose any close.
-/// Closing only the loser's would not do: it is often another class that makes it lose.
-const LOSSES_ALLOWED: f32 = 0.038;
+/// While the whole database loses fewer attempts than this, one class may lose `SHARE_WHEN_WELL` of its own.
+const LOSSES_ALLOWED: f32 = 0.035;
+const SHARE_WHEN_WELL: f32 = 0.07;
+const SHARE_OTHERWISE: f32 = 0.025;
 const LOSSES_NEGLIGIBLE: f32 = 0.005;
 /// If this share is still lost with one transaction at a time, windows can't help.
 const LOSSES_WHEN_BEATEN: f32 = 0.07;
@@ -95,8 +96,10 @@ impl Window {
         self.losses.note(lost);
         overall.note(lost);
         self.streak = if lost { 0 } else { self.streak.saturating_add(1) };
-        if overall.0 > LOSSES_ALLOWED && self.losses.0 > LOSSES_NEGLIGIBLE {
-            self.limit *= 1.0 - STEP * (overall.0 / LOSSES_ALLOWED).min(8.0);
+        if lost {
+            // The limit settles where this share of attempts is lost, unless the lines stop it before.
+            let share = if overall.0 < LOSSES_ALLOWED { SHARE_WHEN_WELL } else { SHARE_OTHERWISE };
+            self.limit *= 1.0 - STEP / share;
         } else if self.blocked > BLOCKED_ALLOWED.max(self.inside / 4) {
             self.limit *= 1.0 - 2.0 * STEP;
         } else if self.line.is_empty() {
