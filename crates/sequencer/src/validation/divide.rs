@@ -69,3 +69,92 @@ pub fn divide(
     }
     None
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    const SIZE: usize = 512;
+    const ROOT: PageNo = PageNo(2);
+    const HIGHEST: PageNo = PageNo(10_000);
+
+    type Pages = BTreeMap<PageNo, Page>;
+
+    /// A cell that sorts by `key`, which is at least 128 and takes two bytes.
+    fn cell(tree: Tree, key: u16, padding: u8) -> Vec<u8> {
+        let length = padding + if tree == Tree::Index { 2 } else { 0 };
+        [vec![length, 0x80 | (key >> 7) as u8, key as u8 & 0x7f], vec![7; padding.into()]].concat()
+    }
+
+    fn try_cut(pages: &Pages, leaf: PageNo, at: usize) -> Option<Vec<(PageNo, Page)>> {
+        let vacancies = (ROOT.0 + pages.len() as u32..).map(PageNo);
+        divide(Cut { leaf, root: ROOT, at }, &Vec::from_iter(pages.clone()), HIGHEST, vacancies)
+    }
+
+    /// Collects rows and leaves in key order, and returns the height, which must be the same everywhere.
+    fn walk(pages: &Pages, number: PageNo, rows: &mut Vec<Vec<u8>>, leaves: &mut Vec<PageNo>) -> usize {
+        let node = Node::new(number, &pages[&number], HIGHEST);
+        let Some(Interior { tree, children, dividers }) = node.interior() else {
+            rows.extend(node.cells().unwrap().into_iter().map(Vec::from));
+            leaves.push(number);
+            return 1;
+        };
+        let height = walk(pages, children[0], rows, leaves);
+        for (divider, child) in dividers.into_iter().zip(&children[1..]) {
+            match tree {
+                Tree::Table => assert_eq!(Node::rowid_of(rows.last().unwrap()), Some(divider)),
+                Tree::Index => rows.push(divider.into()),
+            }
+            assert_eq!(walk(pages, *child, rows, leaves), height);
+        }
+        height + 1
+    }
+
+    #[test]
+    fn any_cuts_keep_the_rows_in_order_and_the_tree_level() {
+        for (tree, seed) in [Tree::Table, Tree::Index].into_iter().cycle().zip(0..6) {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let mut expected = vec![cell(tree, 128, 0)];
+            let mut pages = Pages::from([(ROOT, leaf_page(tree, &[&expected[0]], SIZE).unwrap())]);
+            let (mut leaves, mut height) = (vec![ROOT], 1);
+            for key in 129..600 {
+                let (last, row) = (*leaves.last().unwrap(), cell(tree, key, rng.u8(..80)));
+                let mut cells = Node::new(last, &pages[&last], HIGHEST).cells().unwrap();
+                cells.push(&row);
+                let count = cells.len();
+                pages.insert(last, leaf_page(tree, &cells, SIZE).unwrap());
+                expected.push(row);
+                if count == 5 {
+                    pages.extend(try_cut(&pages, last, rng.usize(1..4)).unwrap());
+                } else if rng.bool() {
+                    pages.extend(try_cut(&pages, leaves[rng.usize(..leaves.len())], 1).unwrap_or_default());
+                }
+                let mut rows = Vec::new();
+                leaves.clear();
+                height = walk(&pages, ROOT, &mut rows, &mut leaves);
+                assert_eq!(rows, expected);
+            }
+            assert!(height >= 3, "no parent was divided");
+        }
+    }
+
+    #[test]
+    fn a_cut_that_would_leave_a_page_empty_is_not_made() {
+        for (tree, possible) in [(Tree::Table, 1..=3), (Tree::Index, 1..=2)] {
+            let cells = [128, 129, 130, 131].map(|key| cell(tree, key, 5));
+            let leaf = leaf_page(tree, &cells.each_ref().map(Vec::as_slice), SIZE).unwrap();
+            let pages = Pages::from([(ROOT, leaf)]);
+            assert!((0..7).filter(|at| try_cut(&pages, ROOT, *at).is_some()).eq(possible));
+        }
+    }
+
+    #[test]
+    fn a_leaf_whose_parent_is_not_at_hand_is_not_taken_for_a_root() {
+        let cells = [128, 129].map(|key| cell(Tree::Table, key, 5));
+        let leaf = leaf_page(Tree::Table, &cells.each_ref().map(Vec::as_slice), SIZE).unwrap();
+        let cut = Cut { leaf: PageNo(3), root: ROOT, at: 1 };
+        assert!(divide(cut, &[(cut.leaf, leaf)], HIGHEST, (4..).map(PageNo)).is_none());
+    }
+}
