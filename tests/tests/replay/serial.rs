@@ -69,9 +69,11 @@ impl<'a> Serial<'a> {
         self.db.run("BEGIN");
         for step in &attempt.steps {
             let expected = Step::run(&self.db, &step.sql);
+            // Both are sorted, so this also refuses a row that came twice.
+            let mut rest = expected.rows.iter();
             let is_cut_short = attempt.may_be_stranded
                 && step.is_busy()
-                && step.rows.iter().all(|row| expected.rows.contains(row));
+                && step.rows.iter().all(|row| rest.any(|other| other == row));
             let is_same =
                 (step.rows == expected.rows || is_cut_short) && (step.end == expected.end || step.is_busy());
             let script =
