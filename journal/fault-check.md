@@ -102,3 +102,33 @@ The baseline, 5701ed7, kept every promise in 99 faults and 848,701 transactions.
 Power loss, separate machines, stalls at `peak` load, and whether other databases notice a fault. Only one round
 (seed 11, before the last fix: 68 faults, no violation) had two etcd groups. No client leaves a cursor open across a
 commit, so the gap that [docs/promises.md](../docs/promises.md) admits there is not exercised.
+
+## A second look, by someone who wrote none of it
+
+Two more rounds of 300 s ran side by side on e777868, with default settings and seeds that had not been used. Each ran
+once. All ten verdicts were "kept" in both.
+
+| seed | packs | faults | transactions | acknowledged writes | snapshots by time | unknown outcomes |
+| --- | --- | --- | --- | --- | --- | --- |
+| 90417 | Ceph | 58 | 927,198 | 255,212 | 35,415 | 0 |
+| 58231 | a folder | 74 | 831,778 | 239,993 | 22,893 | 10 |
+
+All ten unknown outcomes went to clients that had chosen a 2 s timeout. Two stalls were longer than their aim of 4 s:
+4.02 s for an owner that was cut off, and 7.82 s for one whose answers were lost for 5.6 s. Pausing every OSD for 3.1 s
+stalled one database for 4.20 s. The load on the machine was about 55 on 32 cores when the build began.
+
+A reading of the log writer, the owner, validation and the client's cache found no interleaving that breaks a promise.
+Leaf division had no test of its own. It now has seven, in `tests/tests/writers/dividing.rs` and beside `divide`. A
+divider that is off by one row fails four of them.
+
+Tests that had been changed were compared with what they replaced:
+
+| change | as strict? |
+| --- | --- |
+| 02878c6, a snapshot may move under a cursor | Slightly weaker: any move forward passed, counted or not. 7d8c930 replaced it. |
+| 7d8c930, a connection is held to the version that it committed | Stricter on which rows are seen. Weaker in that any read beside a cursor may end busy, stranded or not. The cursor's own rows have never been compared. |
+| a0513b2, a read that was cut short is a subset | Weaker: a repeated or skipped row passed. 96cfbbd refuses a repeated one. A skipped one can't be seen in sorted rows. |
+| 09df40c, a jump of the clock | It only adds a case, but does not bring back the one that fe68225 changed: small commits and no second clock. That case fails today, at its last assertion alone. The versions expire, but their space is not collected, probably because they are under the share of waste that collection waits for. |
+| 5a806f1, a full disk under a cluster's log | It fails when the fix is taken out. `pagefold serve` shares that fix, and no longer has a test of it. |
+| dd2f1a8, exclusive locking | Stricter. It leaves out the stale read from SQLite's own cache, which the promises admit. |
+| 34b7eb4, waiting for a stop | Stricter. `Cluster::signal` in the failover tests and `Rig::signal` in the rejoin tests still don't wait, so `status_names_a_server_that_does_not_answer` can fail by chance. |
