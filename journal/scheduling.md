@@ -37,8 +37,9 @@ notion of groups of trees.
 FTS5 still lost 68%, with its window at 1: every insert changes the root of its data table. So a page that keeps costing
 attempts when windows can do no more becomes a gate for a minute. That took `fts5` to between 1% and 2% at the same
 goodput (399/s, then 427/s). The first trigger for this, four losses at a small window, also fired on the burst at
-start-up, and put a lock on the root of `bank` (4,784/s to 1,197/s) and of `text-keys` (8,850/s to 613/s). It now needs a
-window under 2 and 7% of the database's last thousand attempts lost.
+start-up, and put a lock on the root of `bank` (4,784/s to 1,197/s) and of `text-keys` (8,850/s to 613/s). The second, a
+window under 2 and 7% of the database's last thousand attempts lost, still caught `text-keys` in one run of two (376/s).
+Now the class must also lose 14% of 128 attempts in a row while its window is shut.
 
 ## Plain BEGIN
 

@@ -18,6 +18,9 @@ const SHARE_OTHERWISE: f32 = 0.025;
 const LOSSES_NEGLIGIBLE: f32 = 0.005;
 /// If this share is still lost with one transaction at a time, windows can't help.
 const LOSSES_WHEN_BEATEN: f32 = 0.07;
+/// That is judged over this many attempts, in which the class must lose twice that share, so that a passing
+/// burst is not taken for it.
+const TRIAL: u32 = 128;
 /// Long, and the steps small, because losses come in bursts, as when a whole line had read one page.
 const MEMORY: f32 = 1024.0;
 const STEP: f32 = 0.0012;
@@ -43,6 +46,9 @@ pub struct Window {
     /// Attempts since the last loss.
     streak: u32,
     losses: LossRate,
+    /// Attempts and losses in the current trial, while the limit is under 2.
+    trial: (u32, u32),
+    failed_last_trial: bool,
     pub line: Line,
 }
 
@@ -54,6 +60,8 @@ impl Default for Window {
             blocked: 0,
             streak: CALM,
             losses: LossRate::default(),
+            trial: (0, 0),
+            failed_last_trial: false,
             line: Line::default(),
         }
     }
@@ -75,7 +83,7 @@ impl Window {
 
     /// Whether it is as good as shut, and too much is still lost.
     pub fn is_beaten(&self, overall: &LossRate) -> bool {
-        self.limit < 2.0 && overall.0 > LOSSES_WHEN_BEATEN
+        self.failed_last_trial && overall.0 > LOSSES_WHEN_BEATEN
     }
 
     pub fn enter(&mut self) {
@@ -110,5 +118,17 @@ impl Window {
             self.limit *= 1.0 + STEP;
         }
         self.limit = self.limit.clamp(1.0, HIGHEST_LIMIT);
+        self.hold_trial(lost);
+    }
+
+    fn hold_trial(&mut self, lost: bool) {
+        let (attempts, losses) = (self.trial.0 + 1, self.trial.1 + u32::from(lost));
+        if self.limit >= 2.0 || attempts == TRIAL {
+            self.failed_last_trial =
+                attempts == TRIAL && losses as f32 > 2.0 * LOSSES_WHEN_BEATEN * TRIAL as f32;
+            self.trial = (0, 0);
+        } else {
+            self.trial = (attempts, losses);
+        }
     }
 }

@@ -74,6 +74,8 @@ async fn serve(mut socket: TcpStream, node: Arc<Node>, security: Security) -> io
         timeout(STRANGERS_STAY, insist_on_tls(&mut socket)).await??;
         session = Some(identity.borrow().accept()?);
     }
+    // Or the greeting, which tells a client of another version what is wrong, could be lost with the connection.
+    socket.writable().await?;
     let (socket, writer) = socket.into_split();
     let sealed = session.is_some().then(|| vec![0; 16 << 10]);
     let outbox = Arc::new(Outbox::new(writer, session, node.budgets.strangers.clone()));
