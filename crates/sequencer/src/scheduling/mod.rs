@@ -5,35 +5,29 @@
 //! *window*, before it has read anything that can go stale. And for an *intent*, the exclusive use of a leaf,
 //! which passes on when the holder's commit is durable. Whoever falls silent for a lease loses all three.
 
+mod door;
 mod gates;
 mod heat;
 mod intents;
 mod line;
 mod trees;
 mod window;
+mod writer;
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use pagefold_format::{PageNo, Version};
-use pagefold_protocol::transaction::{Advice, Route, Standing, TreeReport};
+use pagefold_protocol::transaction::{Advice, Route, TreeReport};
 
 use self::gates::Gates;
 use self::heat::Heat;
 use self::intents::Intents;
 use self::trees::Trees;
 use self::window::{LossRate, Window};
+use self::writer::{Place, State, Writer};
 
-/// Each loss in a row doubles a writer's lease, so a slow application gets through too.
-const MOST_DOUBLINGS: u8 = 5;
-/// The least for one that is alone. It grows with the work done, which a lapse would waste.
-const SOLE_LEASE: Duration = Duration::from_millis(500);
-/// However lively, a writer keeps nothing for longer than this many leases, or than `LONGEST_SOLITUDE`.
-const MOST_LEASES: u32 = 100;
-const LONGEST_SOLITUDE: Duration = Duration::from_secs(3600);
-/// How long one who wants to be alone waits for those inside to finish.
-const DRAIN: Duration = Duration::from_millis(500);
 /// The database counts as contended for this long after two writers overlap.
 const CONTENTION_MEMORY: Duration = Duration::from_secs(2);
 /// A leaf that has not been written for this long is unlikely to be written in the next moment.
@@ -50,38 +44,6 @@ pub struct WriterId {
     pub link: u64,
     /// The client's number for the connection.
     pub handle: u32,
-}
-
-struct Writer {
-    losses: u8,
-    since: Instant,
-    state: State,
-    /// The class in whose window it has a seat.
-    seat: Option<PageNo>,
-    intents: Vec<PageNo>,
-    /// The leaves that it asked for, each with its tree.
-    leaves: Vec<(PageNo, PageNo)>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum State {
-    Running { heard: Instant },
-    Waiting { at: Place, since: Instant },
-    Saving(Version),
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Place {
-    Door,
-    Window(PageNo),
-    Intent {
-        page: PageNo,
-        tree: PageNo,
-    },
-    /// To commit, for one who is alone to finish.
-    Exit,
-    /// For the next durable write.
-    Log,
 }
 
 /// The turns of one database's writers.
@@ -141,14 +103,6 @@ impl Scheduler {
         self.writers
             .get(&id)
             .is_some_and(|writer| writer.intents.iter().any(|page| self.intents.is_bottleneck(*page)))
-    }
-
-    /// A transaction that means to write is beginning.
-    pub fn begin(&mut self, id: WriterId, standing: Standing, now: Instant) {
-        self.end(id, now);
-        self.writer(id, standing.losses, now).state = State::Waiting { at: Place::Door, since: now };
-        self.door.push_back((id, standing.alone && !self.lease.is_zero()));
-        self.open_door(now);
     }
 
     /// What a writer that has passed the door should do, if it has company.
@@ -249,25 +203,6 @@ impl Scheduler {
                     self.gates.waited(parent, now);
                 }
             }
-        }
-    }
-
-    /// A running transaction has grown too large to be done twice. It gets the database if nobody else has it.
-    pub fn protect(&mut self, id: WriterId, losses: u8, now: Instant) {
-        self.writer(id, losses, now);
-        if !self.lease.is_zero() {
-            self.sole.get_or_insert(id);
-        }
-        self.wake(id, now);
-    }
-
-    /// A writer wants to commit.
-    pub fn ask_to_commit(&mut self, id: WriterId, now: Instant) {
-        self.writer(id, 0, now);
-        if self.sole.is_some_and(|sole| sole != id) {
-            self.wait(id, Place::Exit, now)
-        } else {
-            self.wake(id, now)
         }
     }
 
@@ -455,20 +390,6 @@ impl Scheduler {
         writer.state = state;
     }
 
-    fn open_door(&mut self, now: Instant) {
-        while let (None, Some(&(id, alone))) = (self.sole, self.door.front()) {
-            if alone {
-                let is_empty = self.writers.len() == self.door.len();
-                if !is_empty && self.writers.get(&id).is_some_and(|writer| now < writer.since + DRAIN) {
-                    break;
-                }
-                self.sole = Some(id);
-            }
-            self.door.pop_front();
-            self.wake(id, now);
-        }
-    }
-
     fn window(&mut self, class: PageNo) -> Option<&mut Window> {
         let has_room = self.windows.len() < MOST_CLASSES || self.windows.contains_key(&class);
         has_room.then(|| self.windows.entry(class).or_default())
@@ -509,18 +430,5 @@ impl Scheduler {
             _ => None,
         };
         std::iter::successors(Some(from), next).take(self.writers.len()).any(|id| id == to)
-    }
-}
-
-impl Writer {
-    fn has_lapsed(&self, lease: Duration, is_sole: bool, now: Instant) -> bool {
-        let State::Running { heard } = self.state else { return false };
-        let lease = lease * (1 << self.losses.min(MOST_DOUBLINGS));
-        let (lease, longest) = if is_sole {
-            (lease.max(SOLE_LEASE).max(heard - self.since), LONGEST_SOLITUDE)
-        } else {
-            (lease, lease * MOST_LEASES)
-        };
-        now > heard + lease || now > self.since + longest
     }
 }

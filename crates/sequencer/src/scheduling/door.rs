@@ -1,0 +1,57 @@
+//! Having the database to oneself.
+//!
+//! Writers pass the door in order. One that wants to be alone waits there for those inside to finish, and then
+//! nobody else enters or commits until it is done. Readers never come here.
+
+use std::time::{Duration, Instant};
+
+use pagefold_protocol::transaction::Standing;
+
+use super::writer::{Place, State};
+use super::{Scheduler, WriterId};
+
+/// How long one who wants to be alone waits for those inside to finish.
+const DRAIN: Duration = Duration::from_millis(500);
+
+impl Scheduler {
+    /// A transaction that means to write is beginning.
+    pub fn begin(&mut self, id: WriterId, standing: Standing, now: Instant) {
+        self.end(id, now);
+        self.writer(id, standing.losses, now).state = State::Waiting { at: Place::Door, since: now };
+        self.door.push_back((id, standing.alone && !self.lease.is_zero()));
+        self.open_door(now);
+    }
+
+    /// A running transaction has grown too large to be done twice. It gets the database if nobody else has it.
+    pub fn protect(&mut self, id: WriterId, losses: u8, now: Instant) {
+        self.writer(id, losses, now);
+        if !self.lease.is_zero() {
+            self.sole.get_or_insert(id);
+        }
+        self.wake(id, now);
+    }
+
+    /// A writer wants to commit.
+    pub fn ask_to_commit(&mut self, id: WriterId, now: Instant) {
+        self.writer(id, 0, now);
+        if self.sole.is_some_and(|sole| sole != id) {
+            self.wait(id, Place::Exit, now)
+        } else {
+            self.wake(id, now)
+        }
+    }
+
+    pub(super) fn open_door(&mut self, now: Instant) {
+        while let (None, Some(&(id, alone))) = (self.sole, self.door.front()) {
+            if alone {
+                let is_empty = self.writers.len() == self.door.len();
+                if !is_empty && self.writers.get(&id).is_some_and(|writer| now < writer.since + DRAIN) {
+                    break;
+                }
+                self.sole = Some(id);
+            }
+            self.door.pop_front();
+            self.wake(id, now);
+        }
+    }
+}

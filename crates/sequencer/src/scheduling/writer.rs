@@ -1,0 +1,59 @@
+//! What the scheduler knows of one writer, and how long it may stay silent.
+
+use std::time::{Duration, Instant};
+
+use pagefold_format::{PageNo, Version};
+
+/// Each loss in a row doubles a writer's lease, so a slow application gets through too.
+const MOST_DOUBLINGS: u8 = 5;
+/// The least for one that is alone. It grows with the work done, which a lapse would waste.
+const SOLE_LEASE: Duration = Duration::from_millis(500);
+/// However lively, a writer keeps nothing for longer than this many leases, or than `LONGEST_SOLITUDE`.
+const MOST_LEASES: u32 = 100;
+const LONGEST_SOLITUDE: Duration = Duration::from_secs(3600);
+
+/// A transaction that writes, or may.
+pub struct Writer {
+    pub losses: u8,
+    pub since: Instant,
+    pub state: State,
+    /// The class in whose window it has a seat.
+    pub seat: Option<PageNo>,
+    pub intents: Vec<PageNo>,
+    /// The leaves that it asked for, each with its tree.
+    pub leaves: Vec<(PageNo, PageNo)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum State {
+    Running { heard: Instant },
+    Waiting { at: Place, since: Instant },
+    Saving(Version),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Place {
+    Door,
+    Window(PageNo),
+    Intent {
+        page: PageNo,
+        tree: PageNo,
+    },
+    /// To commit, for one who is alone to finish.
+    Exit,
+    /// For the next durable write.
+    Log,
+}
+
+impl Writer {
+    pub fn has_lapsed(&self, lease: Duration, is_sole: bool, now: Instant) -> bool {
+        let State::Running { heard } = self.state else { return false };
+        let lease = lease * (1 << self.losses.min(MOST_DOUBLINGS));
+        let (lease, longest) = if is_sole {
+            (lease.max(SOLE_LEASE).max(heard - self.since), LONGEST_SOLITUDE)
+        } else {
+            (lease, lease * MOST_LEASES)
+        };
+        now > heard + lease || now > self.since + longest
+    }
+}
