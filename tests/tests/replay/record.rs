@@ -37,11 +37,18 @@ pub enum Place {
 
 impl Step {
     pub fn run(db: &Connection, sql: &str) -> Self {
+        Self::run_until(db, sql, usize::MAX)
+    }
+
+    /// Stops after `most_rows`.
+    pub fn run_until(db: &Connection, sql: &str, most_rows: usize) -> Self {
         let (mut rows, changes_before) = (Vec::new(), db.total_changes());
         let mut run = || -> Result<()> {
             let mut statement = db.prepare(sql)?;
             let mut answer = statement.query([])?;
-            while let Some(row) = answer.next()? {
+            while rows.len() < most_rows
+                && let Some(row) = answer.next()?
+            {
                 rows.push((0..).map_while(|column| row.get_ref(column).ok()).map(show).collect());
             }
             Ok(())

@@ -68,14 +68,11 @@ impl<'a> Serial<'a> {
     fn run(&self, attempt: &Attempt, ending: &str) {
         self.db.run("BEGIN");
         for step in &attempt.steps {
-            let expected = Step::run(&self.db, &step.sql);
-            // Both are sorted, so this also refuses a row that came twice.
-            let mut rest = expected.rows.iter();
-            let is_cut_short = attempt.may_be_stranded
-                && step.is_busy()
-                && step.rows.iter().all(|row| rest.any(|other| other == row));
-            let is_same =
-                (step.rows == expected.rows || is_cut_short) && (step.end == expected.end || step.is_busy());
+            // A read that was cut short must have given the first rows of the right answer.
+            let is_cut_short = attempt.may_be_stranded && step.is_busy();
+            let expected =
+                Step::run_until(&self.db, &step.sql, if is_cut_short { step.rows.len() } else { usize::MAX });
+            let is_same = step.rows == expected.rows && (step.end == expected.end || step.is_busy());
             let script =
                 || attempt.steps.iter().map(|step| step.sql.as_str()).collect::<Vec<_>>().join(";\n");
             assert!(
