@@ -4,15 +4,17 @@
 //! was known while the disk was being replaced, for a while or for good.
 
 use super::history::{History, stamps};
-use crate::record::{Op, Transaction};
+use crate::record::{Mode, Op, Transaction};
 
 pub fn check(history: &History) -> Vec<String> {
     let mut violations = Vec::new();
     for mark in history.record.marks.iter().filter(|mark| mark.lost_disk) {
         let during =
             history.transactions.iter().filter(|t| (mark.start..=mark.recovered).contains(&t.request.start));
-        // A transaction that only waits reads no version, and is told of its connection's last one.
-        let only_waits = |t: &Transaction| t.request.ops.iter().all(|op| matches!(op, Op::Wait(_)));
+        // A plain `BEGIN` that only waits reads no version, and is told of its connection's last one.
+        let only_waits = |t: &Transaction| {
+            t.request.mode == Mode::Deferred && t.request.ops.iter().all(|op| matches!(op, Op::Wait(_)))
+        };
         for transaction in during.filter(|t| !t.is_snapshot() && !only_waits(t)) {
             let due = history.known_before(transaction.request.start);
             let went_back = stamps(transaction).any(|stamp| stamp.version < due);
