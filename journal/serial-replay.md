@@ -41,6 +41,9 @@ Nothing differed. The ordinary tests play 40 rounds.
 | attempts under an open cursor | 47,916 | 48,230 | 47,660 | 143,806 |
 | `VACUUM`s | 327 | 905 | 94 | 1,326 |
 
+The long run was repeated after overlapping log writes, leaf division and the rule for stranded cursors had landed:
+1,031,258 attempts, 465,843 of them commits, with no difference.
+
 ## What it found
 
 None of these was in a rule of validation. The first three came in the first 40 rounds.
