@@ -90,6 +90,8 @@ pub struct Cluster {
     preload: Vec<(&'static str, String)>,
     supervisor: Option<Child>,
     url: String,
+    /// What the names of the round's databases begin with.
+    prefix: String,
 }
 
 impl Cluster {
@@ -106,7 +108,20 @@ impl Cluster {
             preload,
             supervisor: None,
             url: String::new(),
+            prefix: String::new(),
         }
+    }
+
+    /// A cluster that somebody else runs. It has no nodes here, and may hold other people's databases.
+    pub fn running(build: &Path, url: &str, prefix: &str) -> Self {
+        let mut cluster = Self::new(build, Path::new(""), Vec::new(), Vec::new());
+        (cluster.url, cluster.prefix) = (url.into(), prefix.into());
+        cluster
+    }
+
+    /// The cluster's name for one of the round's databases.
+    pub fn name(&self, database: &str) -> String {
+        format!("{}{database}", self.prefix)
     }
 
     /// Runs `cluster up` on whatever data is there, and waits until it says that it is ready.

@@ -13,3 +13,4 @@ pub mod fault;
 pub mod record;
 pub mod report;
 pub mod round;
+pub mod watch;

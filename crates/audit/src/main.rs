@@ -7,13 +7,15 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use pagefold_audit::fault::isolation::isolated;
-use pagefold_audit::{client, report, round};
+use pagefold_audit::{client, report, round, watch};
 
 /// Checks Pagefold's promises from outside, under load and faults
 #[derive(Parser)]
 enum Command {
     /// Runs a round from a seed, draws it, and checks its record
     Run(round::Options),
+    /// Records against a running cluster while its faults come from elsewhere, and checks the record
+    Watch(watch::Options),
     /// Checks the record of an earlier round again
     Check {
         /// That round's output folder
@@ -30,6 +32,7 @@ enum Command {
 fn main() -> Result<ExitCode> {
     let kept = match Command::parse() {
         Command::Run(options) => run(&options)?,
+        Command::Watch(options) => watch::run(&options).and_then(|()| report::judge(&options.setup.out))?,
         Command::Check { folder } => report::judge(&folder)?,
         Command::Isolated(options) => round::run(&options).map(|()| true)?,
         Command::Client { orders } => client::main(&orders).map(|()| true)?,
@@ -47,9 +50,9 @@ fn run(options: &round::Options) -> Result<bool> {
             command.arg("isolated").args(env::args_os().skip(2)).status().context("cannot run unshare")?;
         ensure!(status.success(), "the round could not run; without root, pass --unprivileged");
     }
-    let kept = report::judge(&options.out)?;
+    let kept = report::judge(&options.setup.out)?;
     if kept {
-        std::fs::remove_dir_all(options.out.join("cluster"))?;
+        std::fs::remove_dir_all(options.setup.out.join("cluster"))?;
     }
     Ok(kept)
 }

@@ -206,6 +206,8 @@ pub enum Event {
     Window(String, Micros),
     /// What to add to [`now`] for the true time since 1970.
     WallClock(Micros),
+    /// The servers are on other machines, whose clocks may differ from this one's by so much.
+    ClockError(Micros),
     /// Something crashed, hung or did not recover.
     Trouble(String),
 }
@@ -239,6 +241,8 @@ pub struct Record {
     pub windows: BTreeMap<String, Micros>,
     /// What to add to [`now`] for the true time since 1970.
     pub wall_clock: Micros,
+    /// By how much a server's clock may differ from that and still count as right.
+    pub clock_error: Micros,
     /// What crashed, hung or did not recover.
     pub troubles: Vec<String>,
 }
@@ -271,6 +275,7 @@ impl Record {
                 Event::Mark(mark) => self.marks.push(mark),
                 Event::Window(database, window) => _ = self.windows.insert(database, window),
                 Event::WallClock(offset) => self.wall_clock = offset,
+                Event::ClockError(error) => self.clock_error = error,
                 Event::Trouble(trouble) => self.troubles.push(trouble),
             }
             line.clear();

@@ -18,7 +18,7 @@ type Filter<'a> = &'a dyn Fn(&Transaction) -> bool;
 
 /// Checks the record of the round in `folder`, prints a report, and says whether every promise was kept.
 ///
-/// It leaves `report.txt`, `chart.svg` and `violations.txt` there.
+/// It leaves `report.txt`, `chart.svg`, `stalls.txt` and `violations.txt` there.
 pub fn judge(folder: &Path) -> Result<bool> {
     let record = Record::load(&folder.join("record"))?;
     crate::chart::draw(&record, &folder.join("chart.svg"))?;
@@ -37,6 +37,7 @@ pub fn judge(folder: &Path) -> Result<bool> {
     }
     print!("{report}");
     fs::write(folder.join("report.txt"), report)?;
+    fs::write(folder.join("stalls.txt"), every_stall(&record)?)?;
     fs::write(folder.join("violations.txt"), &all)?;
     Ok(all.is_empty())
 }
@@ -73,18 +74,35 @@ fn counts(record: &Record) -> Result<String> {
     Ok(text + "\n")
 }
 
+/// When a database's writes were acknowledged, in order.
+fn acknowledgements(record: &Record, name: &str) -> Vec<Micros> {
+    let writes = record.transactions.iter().filter(|t| t.request.database == name && t.made().is_some());
+    let mut ends: Vec<Micros> = writes.filter_map(|transaction| transaction.answer.end).collect();
+    // If writes never resumed, the stall lasted until the round gave up.
+    ends.extend(record.marks.last().map(|mark| mark.recovered));
+    ends.sort_unstable();
+    ends
+}
+
+/// Each half second or more without a write, by the time of day, to be laid beside faults that came from outside.
+fn every_stall(record: &Record) -> Result<String> {
+    let mut lines = Vec::new();
+    for database in DATABASES.iter().filter(|db| !db.bulk) {
+        let ends = acknowledgements(record, database.name);
+        for pair in ends.windows(2).filter(|pair| pair[1] - pair[0] >= SECOND / 2) {
+            let start = jiff::Timestamp::from_microsecond(pair[0] + record.wall_clock)?;
+            let length = (pair[1] - pair[0]) as f64 / SECOND as f64;
+            lines.push(format!("{start:.3} {length:8.2} s  {}\n", database.name));
+        }
+    }
+    lines.sort();
+    Ok(lines.concat())
+}
+
 /// For each kind of fault, the longest time that any one database acknowledged no write.
 fn stalls(record: &Record) -> Result<String> {
-    let acknowledgements = |name: &str| {
-        let writes = record.transactions.iter().filter(|t| t.request.database == name && t.made().is_some());
-        let mut ends: Vec<Micros> = writes.filter_map(|transaction| transaction.answer.end).collect();
-        // If writes never resumed, the stall lasted until the round gave up.
-        ends.extend(record.marks.last().map(|mark| mark.recovered));
-        ends.sort_unstable();
-        ends
-    };
     let databases: Vec<_> =
-        DATABASES.iter().filter(|db| !db.bulk).map(|db| acknowledgements(db.name)).collect();
+        DATABASES.iter().filter(|db| !db.bulk).map(|db| acknowledgements(record, db.name)).collect();
     // A gap belongs to the faults during which it ends: it may begin a moment before they do.
     let stall = |mark: &Mark| {
         let gaps = databases.iter().flat_map(|ends| {

@@ -14,18 +14,41 @@ use crate::fault::isolation::Isolation;
 use crate::fault::schedule::{Fault, Schedule};
 use crate::record::{Event, Mark, Micros, Recorder, SECOND, now};
 
-/// What a round is made of.
+/// The clients of a round, and where their record goes.
 #[derive(Clone, Debug, clap::Args)]
-pub struct Options {
-    /// Decides the faults, their order and length, and each client's choices
+pub struct Setup {
+    /// Decides each client's choices, and a round's own faults: their order and length
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// For how long faults keep coming
-    #[arg(long, default_value_t = 300)]
-    pub seconds: u64,
     /// How many client processes run, each with three clients, spread over four databases
     #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u16).range(8..))]
     pub clients: u16,
+    /// The folder with `pagefold` and `libpagefold.so`
+    #[arg(long, default_value = "target/release")]
+    pub build: PathBuf,
+    /// A new folder for the record, the logs and the chart
+    #[arg(long)]
+    pub out: PathBuf,
+}
+
+impl Setup {
+    /// Makes the output folder, and returns it with the round's own part of the record.
+    pub(crate) fn begin_record(&self) -> Result<(PathBuf, Recorder)> {
+        ensure!(!self.out.join("record").exists(), "{} holds a record already", self.out.display());
+        fs::create_dir_all(self.out.join("record"))?;
+        let folder = self.out.canonicalize()?;
+        let mut recorder = Recorder::create(&folder.join("record"), "round")?;
+        recorder.write(&Event::WallClock(jiff::Timestamp::now().as_microsecond() - now()))?;
+        Ok((folder, recorder))
+    }
+}
+
+/// What a round is made of.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// For how long faults keep coming
+    #[arg(long, default_value_t = 300)]
+    pub seconds: u64,
     /// Inject only the faults whose names contain one of these, such as `Server:Pause,Disk`
     #[arg(long, value_delimiter = ',')]
     pub only: Vec<String>,
@@ -35,12 +58,9 @@ pub struct Options {
     /// Leave out the faults that need root: partitions, wrong clocks and full disks
     #[arg(long)]
     pub unprivileged: bool,
-    /// The folder with `pagefold` and `libpagefold.so`
-    #[arg(long, default_value = "target/release")]
-    pub build: PathBuf,
-    /// A new folder for the record, the logs and the chart
-    #[arg(long)]
-    pub out: PathBuf,
+    /// The clients, and where their record goes.
+    #[command(flatten)]
+    pub setup: Setup,
     /// More arguments for `pagefold cluster up`, such as `--servers 5`
     #[arg(last = true)]
     pub cluster: Vec<String>,
@@ -50,28 +70,20 @@ pub struct Options {
 ///
 /// What goes wrong once the cluster is up belongs to the record, and is no error here.
 pub fn run(options: &Options) -> Result<()> {
-    ensure!(!options.out.join("record").exists(), "{} holds a record already", options.out.display());
-    fs::create_dir_all(options.out.join("record"))?;
-    let folder = options.out.canonicalize()?;
-    let record = folder.join("record");
-    let mut recorder = Recorder::create(&record, "round")?;
-    recorder.write(&Event::WallClock(jiff::Timestamp::now().as_microsecond() - now()))?;
-
+    let setup = &options.setup;
+    let (folder, mut recorder) = setup.begin_record()?;
     let isolation = if options.unprivileged { None } else { Some(Isolation::prepare(&folder)?) };
     let preload = isolation.as_ref().map(Isolation::environment).unwrap_or_default();
-    let mut cluster = Cluster::new(&options.build.canonicalize()?, &folder, options.cluster.clone(), preload);
+    let mut cluster = Cluster::new(&setup.build.canonicalize()?, &folder, options.cluster.clone(), preload);
     cluster.start()?;
-    let clients = Pool::new(&cluster, &record, options.seed);
-    let injector = Injector { clients, cluster, isolation, old_disks: folder.join("old-disks") };
+    let mut clients = Pool::new(&cluster, &folder.join("record"), setup.seed);
+    prepare(&cluster, &mut clients, &mut recorder, setup)?;
 
+    let injector = Injector { clients, cluster, isolation, old_disks: folder.join("old-disks") };
     let mut round = Round { injector, recorder };
-    round.prepare(options)?;
     let outcomes =
         [round.torment(options), round.injector.clients.dismiss_workers(), round.survey(), panics(&folder)];
-    for trouble in outcomes.into_iter().filter_map(Result::err) {
-        round.recorder.write(&Event::Trouble(format!("{trouble:#}")))?;
-    }
-    Ok(())
+    record_troubles(&mut round.recorder, outcomes)
 }
 
 struct Round {
@@ -80,21 +92,6 @@ struct Round {
 }
 
 impl Round {
-    fn prepare(&mut self, options: &Options) -> Result<()> {
-        self.injector.clients.run_on_each(Task::Create)?;
-        for database in &DATABASES {
-            if let Some(window) = database.window {
-                self.injector.cluster.command(&[
-                    "retention",
-                    database.name,
-                    &format!("{}s", window / SECOND),
-                ])?;
-                self.recorder.write(&Event::Window(database.name.into(), window))?;
-            }
-        }
-        self.injector.clients.start_workers(options.clients.into())
-    }
-
     fn torment(&mut self, options: &Options) -> Result<()> {
         self.recover(now())?;
         let nodes = [self.injector.cluster.nodes(), self.injector.clients.nodes()].concat();
@@ -106,7 +103,7 @@ impl Round {
                 && !is_in(&options.except)
         };
         let (start, length) = (Instant::now(), Duration::from_secs(options.seconds));
-        for episode in Schedule::new(options.seed, wanted).take_while(|_| start.elapsed() < length) {
+        for episode in Schedule::new(options.setup.seed, wanted).take_while(|_| start.elapsed() < length) {
             let mut mark = Mark::default();
             let played = self.injector.play(episode, &mut mark);
             mark.end = now();
@@ -117,7 +114,7 @@ impl Round {
             eprintln!("{:4} s  {name}; healthy {recovery:.1} s later", start.elapsed().as_secs());
             self.recorder.write(&Event::Mark(mark))?;
             recovered.with_context(|| format!("after {name}"))?;
-            self.collect();
+            collect(&self.injector.cluster);
         }
         std::thread::sleep(length.saturating_sub(start.elapsed()));
         Ok(())
@@ -125,26 +122,7 @@ impl Round {
 
     /// Waits for full health, so that the next episode's faults are the only ones in force.
     fn recover(&mut self, since: Micros) -> Result<()> {
-        let Injector { clients, cluster, .. } = &mut self.injector;
-        let (mut crash, mut health) = (Ok(()), Ok(()));
-        wait_until(PATIENCE, || {
-            crash = clients.replace_killed();
-            health = match clients.idle_since(since).as_slice() {
-                [] => cluster.command(&["status"]).map(drop),
-                idle => Err(anyhow::anyhow!("no write succeeds on {}", idle.join(", "))),
-            };
-            crash.is_err() || health.is_ok()
-        });
-        crash?;
-        health.with_context(|| format!("no recovery in {PATIENCE:?}"))
-    }
-
-    /// Has every database folded and collected in the background, so that the next faults interrupt that.
-    fn collect(&self) {
-        for database in &DATABASES {
-            let mut command = self.injector.cluster.subcommand(&["gc", database.name]);
-            std::thread::spawn(move || command.output());
-        }
+        recover(&self.injector.cluster, &mut self.injector.clients, since, PATIENCE)
     }
 
     /// Reads everything from the stores alone: after a crash of the whole cluster, and with no server's cache.
@@ -157,14 +135,74 @@ impl Round {
         }
         cluster.start().context("after the last crash")?;
         let healthy = wait_until(PATIENCE, || cluster.command(&["status"]).is_ok());
-        clients.run_on_each(Task::Survey)?;
+        survey(cluster, clients)?;
         ensure!(healthy, "the cluster is not healthy after the last crash");
-        DATABASES.iter().try_for_each(|database| cluster.command(&["verify", database.name]).map(drop))
+        Ok(())
     }
 }
 
+/// Creates the databases, and sets the clients to work.
+pub(crate) fn prepare(
+    cluster: &Cluster,
+    clients: &mut Pool,
+    recorder: &mut Recorder,
+    setup: &Setup,
+) -> Result<()> {
+    clients.run_on_each(Task::Create)?;
+    for database in &DATABASES {
+        if let Some(window) = database.window {
+            cluster.command(&[
+                "retention",
+                &cluster.name(database.name),
+                &format!("{}s", window / SECOND),
+            ])?;
+            recorder.write(&Event::Window(database.name.into(), window))?;
+        }
+    }
+    clients.start_workers(setup.clients.into())
+}
+
+/// Waits until every database has taken a write begun after `since`, and `status` is content.
+pub(crate) fn recover(
+    cluster: &Cluster,
+    clients: &mut Pool,
+    since: Micros,
+    patience: Duration,
+) -> Result<()> {
+    let (mut crash, mut health) = (Ok(()), Ok(()));
+    wait_until(patience, || {
+        crash = clients.replace_killed();
+        health = match clients.idle_since(since).as_slice() {
+            [] => cluster.command(&["status"]).map(drop),
+            idle => Err(anyhow::anyhow!("no write succeeds on {}", idle.join(", "))),
+        };
+        crash.is_err() || health.is_ok()
+    });
+    crash?;
+    health.with_context(|| format!("no recovery in {patience:?}"))
+}
+
+/// Has every database folded and collected in the background, so that the next faults interrupt that.
+pub(crate) fn collect(cluster: &Cluster) {
+    for database in &DATABASES {
+        let mut command = cluster.subcommand(&["gc", &cluster.name(database.name)]);
+        std::thread::spawn(move || command.output());
+    }
+}
+
+/// Reads every list from new processes, and has every database verified.
+pub(crate) fn survey(cluster: &Cluster, clients: &mut Pool) -> Result<()> {
+    clients.run_on_each(Task::Survey)?;
+    DATABASES.iter().try_for_each(|db| cluster.command(&["verify", &cluster.name(db.name)]).map(drop))
+}
+
+pub(crate) fn record_troubles(recorder: &mut Recorder, outcomes: [Result<()>; 4]) -> Result<()> {
+    let mut troubles = outcomes.into_iter().filter_map(Result::err);
+    troubles.try_for_each(|trouble| recorder.write(&Event::Trouble(format!("{trouble:#}"))))
+}
+
 /// Fails if a log under `folder` tells of a panic in Rust code, which a supervisor's restart would hide.
-fn panics(folder: &Path) -> Result<()> {
+pub(crate) fn panics(folder: &Path) -> Result<()> {
     let mut grep = std::process::Command::new("grep");
     let found =
         grep.args(["-r", "-a", "-m1", "-A1", "--include=*.log", "panicked at"]).arg(folder).output()?;

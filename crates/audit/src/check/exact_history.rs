@@ -65,7 +65,7 @@ fn check_expiry(history: &History, times: &BTreeMap<u64, Micros>) -> Vec<String>
         if !clocks_were_right(transaction, end) || time < created {
             continue;
         }
-        if let Some(failure) = says_expired.filter(|_| (0..window).contains(&age(end))) {
+        if let Some(failure) = says_expired.filter(|_| (0..window - record.clock_error).contains(&age(end))) {
             violations.push(format!(
                 "{transaction} was refused at an age of {} µs: {}",
                 age(end),

@@ -43,6 +43,8 @@ pub(crate) struct Orders {
     process: u32,
     /// A position in [`DATABASES`].
     database: usize,
+    /// What the cluster's name for it begins with.
+    prefix: String,
     extension: PathBuf,
     record: PathBuf,
     seed: u64,
@@ -50,6 +52,10 @@ pub(crate) struct Orders {
 }
 
 impl Orders {
+    fn uri(&self) -> String {
+        format!("file:{}{}?vfs=pagefold", self.prefix, DATABASES[self.database].name)
+    }
+
     fn log(&self) -> PathBuf {
         self.record.join(format!("process-{}.log", self.process))
     }
@@ -67,7 +73,7 @@ pub fn main(orders: &str) -> Result<()> {
     pagefold_sqlite::load(&orders.extension).context("cannot load the extension")?;
     let first = orders.process * THREADS;
     match orders.task {
-        Task::Create => create(database),
+        Task::Create => create(&orders.uri(), database),
         Task::Work => {
             let dismissed = thread::spawn(|| io::copy(&mut io::stdin(), &mut io::sink()));
             thread::scope(|scope| {
@@ -84,8 +90,8 @@ pub fn main(orders: &str) -> Result<()> {
     }
 }
 
-fn create(database: &Database) -> Result<()> {
-    let db = Connection::open(format!("file:{}?vfs=pagefold", database.name))?;
+fn create(uri: &str, database: &Database) -> Result<()> {
+    let db = Connection::open(uri)?;
     db.pragma_update(None, "page_size", database.page_size)?;
     Ok(db.execute_batch(lists::SCHEMA)?)
 }

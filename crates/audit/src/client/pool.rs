@@ -46,6 +46,7 @@ impl Pool {
             task: Task::Create,
             process: 0,
             database: 0,
+            prefix: cluster.name(""),
             extension: cluster.extension(),
             record: record.into(),
             seed,

@@ -17,6 +17,7 @@ use crate::record::{
 pub struct Session {
     client: u32,
     database: &'static str,
+    uri: String,
     timeout: Option<Micros>,
     connection: Option<Connection>,
     recorder: Recorder,
@@ -29,6 +30,7 @@ impl Session {
         Ok(Self {
             client,
             database: DATABASES[orders.database].name,
+            uri: orders.uri(),
             timeout: orders.timeout(),
             connection: None,
             recorder: Recorder::create(&orders.record, &format!("client-{client}"))?,
@@ -83,7 +85,7 @@ impl Session {
         };
         // Without the create flag, a database that the cluster has lost is an error and not an empty one.
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_URI;
-        let db = Connection::open_with_flags(format!("file:{}?vfs=pagefold{past}", self.database), flags)?;
+        let db = Connection::open_with_flags(format!("{}{past}", self.uri), flags)?;
         db.busy_timeout(Duration::from_millis([2000, 0, 200][self.client as usize % 3]))?;
         Ok(db)
     }
