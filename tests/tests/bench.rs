@@ -61,3 +61,22 @@ fn a_broken_invariant_or_an_unexplained_commit_fails_the_check() {
         assert!(complaints.contains(words), "{complaints}");
     }
 }
+
+#[test]
+fn drivers_that_share_the_steps_are_merged_into_one_checked_run() {
+    let pagefold = Pagefold::serve();
+    let drive = |options: &str| {
+        let fleet = format!("bench fleet --on={} --databases=5 --mb=1 {options}", pagefold.url);
+        pagefold.command(&fleet.split(' ').collect::<Vec<_>>());
+    };
+    drive("--steps=load --part=1/2 --save=load1");
+    drive("--steps=load --part=2/2 --save=load2");
+    drive("--steps=run --processes=2 --threads=3 --rate=200 --warmup=0 --seconds=1 --save=run1");
+    drive("--steps=run --processes=1 --rate=200 --warmup=0 --seconds=1 --save=run2");
+    drive("--steps=check --part=1/2 --save=check1");
+
+    let merged = pagefold.command(&["bench", "merge", "--json", "load1", "load2", "run1", "run2", "check1"]);
+    let reports: Vec<Value> = merged.lines().map(|line| line.parse().unwrap()).collect();
+    assert_eq!(reports.len(), 2);
+    assert!(reports.iter().all(|report| report["checked"] == true && report["violations"] == 0), "{merged}");
+}

@@ -2,20 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::process::Command;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::str::FromStr;
+use std::sync::Mutex;
 use std::thread;
 use std::time::{Instant, SystemTime};
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
 use crate::cost::{self, Process};
 use crate::draw::Sizes;
+use crate::record::Run;
 use crate::tally::Tally;
-use crate::worker::{DIED_ON_PURPOSE, Request, Survey, Worker, instant_of};
-use crate::{Job, Report};
+use crate::worker::{DIED_ON_PURPOSE, Request, Worker, instant_of};
+use crate::{Job, Record};
 
 /// Runs jobs on worker processes.
 pub struct Driver<'a> {
@@ -25,48 +26,47 @@ pub struct Driver<'a> {
     pub servers: Vec<Process>,
 }
 
-/// What one driver counted. The runs of several machines can be merged and checked as one.
-#[derive(Serialize, Deserialize)]
-pub struct Run {
-    pub(crate) job: Job,
-    pub(crate) before: Vec<Survey>,
-    pub(crate) tally: Tally,
-    pub(crate) cpu_seconds: BTreeMap<String, f64>,
+/// One of several drivers' share of the databases, written as `3/10` for the third of ten.
+#[derive(Clone, Copy)]
+pub struct Part {
+    place: usize,
+    of: usize,
 }
 
-impl Run {
-    /// Adds what another driver counted on the same databases at the same time.
-    pub fn merge(&mut self, other: Self) -> anyhow::Result<()> {
-        let start = |run: &Self| {
-            let balances: Vec<_> = run.before.iter().map(|survey| survey.balance).collect();
-            (run.job.scenario.clone(), run.job.duration, balances)
-        };
-        ensure!(
-            start(self) == start(&other),
-            "the runs did not start from the same state; give every driver the same options, \
-             and a starting time that leaves all of them time to prepare"
-        );
-        self.job.processes += other.job.processes;
-        self.job.rate = self.job.rate.zip(other.job.rate).map(|(ours, theirs)| ours + theirs);
-        self.tally.add(other.tally);
-        for (role, seconds) in other.cpu_seconds {
-            *self.cpu_seconds.entry(role).or_default() += seconds;
-        }
-        Ok(())
+impl Part {
+    /// Every database.
+    pub const ALL: Self = Self { place: 1, of: 1 };
+
+    fn numbers(self, job: &Job) -> impl Iterator<Item = usize> + use<> {
+        (self.place - 1..job.databases).step_by(self.of)
+    }
+}
+
+impl FromStr for Part {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let (place, of) = text.split_once('/').context("write it as 3/10")?;
+        let part = Self { place: place.parse()?, of: of.parse()? };
+        ensure!((1..=part.of).contains(&part.place), "the parts are numbered from 1 to {of}");
+        Ok(part)
     }
 }
 
 impl Driver<'_> {
-    /// Loads the job's databases, except those that are there already.
-    pub fn load(&self, job: &Job) -> anyhow::Result<()> {
-        self.for_each_database::<Survey>(job, "loading", Request::Prepare).map(drop)
+    /// Loads those of the databases that are not there already, and records how each begins.
+    pub fn load(&self, record: &mut Record, part: Part) -> anyhow::Result<()> {
+        record.job.kinds()?;
+        record.before =
+            self.ask_about(&record.job, part.numbers(&record.job), "loading", Request::Prepare)?;
+        Ok(())
     }
 
-    /// Loads what is missing, and runs the traffic: at once, or from a time that several drivers share.
-    pub fn run(&self, job: &Job, at: Option<SystemTime>) -> anyhow::Result<Run> {
-        job.kinds()?;
-        let before: Vec<Survey> = self.for_each_database(job, "loading", Request::Prepare)?;
-        let sizes: Vec<Sizes> = before.iter().map(|survey| survey.sizes).collect();
+    /// Runs the traffic: at once, or from a time that several drivers share.
+    pub fn run(&self, record: &mut Record, at: Option<SystemTime>) -> anyhow::Result<()> {
+        let job = &record.job;
+        let used = Part::ALL.numbers(job).filter(|_| job.processes > 0);
+        let sizes: Vec<Sizes> = self.ask_about(job, used, "opening", Request::Sizes)?.into_values().collect();
 
         let spawn = |_| self.spawn_traffic(job, &sizes, false);
         let mut workers = (0..job.processes).map(spawn).collect::<anyhow::Result<Vec<_>>>()?;
@@ -90,29 +90,16 @@ impl Driver<'_> {
         for worker in &mut workers {
             tally.add(worker.answer()?);
         }
-        Ok(Run { job: job.clone(), before, tally, cpu_seconds })
+        record.runs.push(Run { job: job.clone(), start, tally, cpu_seconds });
+        Ok(())
     }
 
-    /// Checks every invariant, from new processes with empty caches, and sums the run up.
-    pub fn check(&self, mut run: Run) -> anyhow::Result<Report> {
-        let checked: Vec<(Survey, Vec<String>)> =
-            self.for_each_database(&run.job, "checking", Request::Check)?;
-        let mut after = Vec::new();
-        for (number, (survey, mut broken)) in checked.into_iter().enumerate() {
-            let ledger = run.tally.ledgers.get(&number).copied().unwrap_or_default();
-            let moved = survey.balance - run.before[number].balance;
-            if !ledger.explains(moved) {
-                broken.push(format!(
-                    "commits of {:+} were acknowledged, but {moved:+} is there",
-                    ledger.acknowledged
-                ));
-            }
-            for complaint in broken {
-                run.tally.violation(format!("database {number}: {complaint}"));
-            }
-            after.push(survey);
-        }
-        Report::new(run, &after)
+    /// Checks every invariant of the databases that are yet to be checked, from processes with empty caches.
+    pub fn check(&self, record: &mut Record, part: Part) -> anyhow::Result<()> {
+        let unchecked = part.numbers(&record.job).filter(|number| !record.after.contains_key(number));
+        let checked = self.ask_about(&record.job, unchecked, "checking", Request::Check)?;
+        record.after.extend(checked);
+        Ok(())
     }
 
     fn spawn_traffic(&self, job: &Job, sizes: &[Sizes], as_companion: bool) -> anyhow::Result<Worker> {
@@ -135,34 +122,35 @@ impl Driver<'_> {
         Ok(Tally::default())
     }
 
-    /// Asks about every database, with one worker for each core, and returns the answers in order.
-    fn for_each_database<T: DeserializeOwned + Send>(
+    /// Asks about each of these databases, with one worker for each core.
+    fn ask_about<T: DeserializeOwned + Send>(
         &self,
         job: &Job,
+        numbers: impl Iterator<Item = usize>,
         doing: &'static str,
         request: fn(usize) -> Request,
-    ) -> anyhow::Result<Vec<T>> {
-        let progress = progress(doing, job.databases);
-        let next = AtomicUsize::new(0);
+    ) -> anyhow::Result<BTreeMap<usize, T>> {
+        let numbers: Vec<_> = numbers.collect();
+        let progress = progress(doing, numbers.len());
+        let width = thread::available_parallelism()?.get().min(numbers.len());
+        let waiting = Mutex::new(numbers.into_iter());
         let take_turns = || -> anyhow::Result<Vec<(usize, T)>> {
             let mut worker = Worker::spawn((self.worker)()?, job)?;
-            let numbers = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
             let ask = |number| {
                 worker.tell(&request(number))?;
                 let answer = worker.answer()?;
                 progress.inc(1);
                 Ok((number, answer))
             };
-            numbers.take_while(|&number| number < job.databases).map(ask).collect()
+            std::iter::from_fn(|| waiting.lock().expect("no holder panics").next()).map(ask).collect()
         };
-        let width = thread::available_parallelism()?.get().min(job.databases);
         thread::scope(|scope| {
             let threads: Vec<_> = (0..width).map(|_| scope.spawn(take_turns)).collect();
             let mut answers = BTreeMap::new();
             for thread in threads {
                 answers.extend(thread.join().expect("asking a worker does not panic")?);
             }
-            Ok(answers.into_values().collect())
+            Ok(answers)
         })
     }
 }

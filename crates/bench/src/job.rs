@@ -50,10 +50,14 @@ pub struct Job {
     pub from: Option<PathBuf>,
     /// How many application processes.
     pub processes: usize,
-    /// How many threads in each, with connections of their own.
+    /// How many threads in each. They share its arrivals and its connections.
     pub threads: usize,
+    /// How many idle connections each process keeps open.
+    pub connections: usize,
     /// Transactions offered a second. Without it, each thread runs them back to back.
     pub rate: Option<f64>,
+    /// Databases that have a timeline of their own, such as those of a machine that will be killed.
+    pub apart: Vec<usize>,
     /// Run this kind of transaction alone.
     pub only: Option<String>,
     /// Start writes with plain `BEGIN` in place of `BEGIN IMMEDIATE`.
@@ -80,7 +84,9 @@ impl Job {
             from: None,
             processes: scenario.processes,
             threads: 1,
+            connections: 256,
             rate: scenario.rate,
+            apart: Vec::new(),
             only: None,
             deferred: false,
             app_time: scenario.app_time,

@@ -1,14 +1,17 @@
 //! A run's figures. `docs/workload.md` defines them.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use serde::Serialize;
 
+use crate::record::Run;
 use crate::tally::Counts;
+use crate::timeline::{self, SecondReport};
 use crate::worker::Survey;
-use crate::{Keys, Run, cost};
+use crate::{Keys, cost};
 
-/// The figures of one checked run.
+/// The figures of one run.
 #[derive(Serialize)]
 #[expect(missing_docs, reason = "the names are those of the JSON output, which docs/workload.md defines")]
 pub struct Report {
@@ -50,8 +53,12 @@ pub struct Report {
     pub errors: u64,
     pub unknown: u64,
     pub unfinished: u64,
+    pub checked: bool,
     pub violations: u64,
     pub complaints: Vec<String>,
+
+    pub by_second: Vec<SecondReport>,
+    pub apart_by_second: Vec<SecondReport>,
 }
 
 /// The figures of one kind of transaction.
@@ -65,8 +72,13 @@ pub struct KindReport {
 }
 
 impl Report {
-    pub(crate) fn new(run: Run, after: &[Survey]) -> anyhow::Result<Self> {
-        let Run { job, before, tally, cpu_seconds } = run;
+    /// Draws the run, second by second, as SVG.
+    pub fn plot(&self, path: &Path) -> anyhow::Result<()> {
+        timeline::plot(&self.by_second, &self.apart_by_second, path)
+    }
+
+    pub(crate) fn new(run: Run, before: &[Survey], after: &[Survey], checked: bool) -> anyhow::Result<Self> {
+        let Run { job, tally, cpu_seconds, .. } = run;
         let (mut reads, mut writes) = (Counts::default(), Counts::default());
         for kind in job.kinds()? {
             if let Some(counts) = tally.kinds.get(kind.name) {
@@ -119,15 +131,19 @@ impl Report {
             round_trips: each(tally.wire.round_trips as f64),
             bytes_sent: each(tally.wire.bytes_sent as f64),
             bytes_received: each(tally.wire.bytes_received as f64),
-            file_mb_before: mb(&before, |survey| survey.file_bytes),
+            file_mb_before: mb(before, |survey| survey.file_bytes),
             file_mb_after: mb(after, |survey| survey.file_bytes),
             free_mb_after: mb(after, |survey| survey.free_bytes),
 
             errors: tally.errors,
             unknown: tally.unknown,
             unfinished: tally.unfinished,
+            checked,
             violations: tally.violations,
             complaints: tally.complaints,
+
+            by_second: tally.timelines[0].report(job.duration),
+            apart_by_second: tally.timelines[1].report(job.duration),
         })
     }
 }

@@ -6,6 +6,8 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
+use crate::timeline::Timeline;
+
 /// The first few complaints say what is wrong; the rest are only counted.
 const COMPLAINTS_KEPT: usize = 20;
 
@@ -15,6 +17,8 @@ pub(crate) struct Tally {
     pub ledgers: BTreeMap<usize, Ledger>,
     /// How many transactions each ordinary thread committed.
     pub commits_by_thread: Vec<u64>,
+    /// One for most databases, and one for those of [`crate::Job::apart`].
+    pub timelines: [Timeline; 2],
     pub wire: Wire,
     /// I/O errors that left nothing saved.
     pub errors: u64,
@@ -42,6 +46,7 @@ impl Tally {
             self.ledgers.entry(number).or_default().add(ledger);
         }
         self.commits_by_thread.extend(other.commits_by_thread);
+        self.timelines.iter_mut().zip(other.timelines).for_each(|(ours, theirs)| ours.add(theirs));
         self.wire.add(other.wire, 1);
         self.errors += other.errors;
         self.unknown += other.unknown;
@@ -58,7 +63,7 @@ pub(crate) struct Counts {
     pub attempts: u64,
     pub aborts: u64,
     pub commits: u64,
-    pub latency: Latency,
+    pub latency: Latency<2>,
 }
 
 impl Counts {
@@ -66,7 +71,7 @@ impl Counts {
         self.attempts += other.attempts;
         self.aborts += other.aborts;
         self.commits += other.commits;
-        self.latency.0 += &other.latency.0;
+        self.latency.add(&other.latency);
     }
 }
 
@@ -80,7 +85,7 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    fn add(&mut self, other: Self) {
+    pub fn add(&mut self, other: Self) {
         self.acknowledged += other.acknowledged;
         self.perhaps_down += other.perhaps_down;
         self.perhaps_up += other.perhaps_up;
@@ -107,12 +112,20 @@ impl Wire {
     }
 }
 
-/// Microseconds, to two significant digits. It travels as pairs of a value and its count.
+/// Microseconds, to so many significant digits. It travels as pairs of a value and its count.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
-pub(crate) struct Latency(Histogram<u64>);
+pub(crate) struct Latency<const DIGITS: u8>(Histogram<u64>);
 
-impl Latency {
+impl<const DIGITS: u8> Latency<DIGITS> {
+    pub fn add(&mut self, other: &Self) {
+        self.0 += &other.0;
+    }
+
+    pub fn count(&self) -> u64 {
+        self.0.len()
+    }
+
     pub fn record(&mut self, time: Duration) {
         self.0 += time.as_micros() as u64;
     }
@@ -126,13 +139,13 @@ impl Latency {
     }
 }
 
-impl Default for Latency {
+impl<const DIGITS: u8> Default for Latency<DIGITS> {
     fn default() -> Self {
-        Self(Histogram::new(2).expect("two digits are a valid precision"))
+        Self(Histogram::new(DIGITS).expect("the precision is valid"))
     }
 }
 
-impl From<Vec<(u64, u64)>> for Latency {
+impl<const DIGITS: u8> From<Vec<(u64, u64)>> for Latency<DIGITS> {
     fn from(pairs: Vec<(u64, u64)>) -> Self {
         let mut latency = Self::default();
         for (value, count) in pairs {
@@ -144,8 +157,8 @@ impl From<Vec<(u64, u64)>> for Latency {
     }
 }
 
-impl From<Latency> for Vec<(u64, u64)> {
-    fn from(latency: Latency) -> Self {
+impl<const DIGITS: u8> From<Latency<DIGITS>> for Vec<(u64, u64)> {
+    fn from(latency: Latency<DIGITS>) -> Self {
         latency.0.iter_recorded().map(|step| (step.value_iterated_to(), step.count_at_value())).collect()
     }
 }

@@ -1,29 +1,33 @@
-//! One application thread: it draws requests, retries them as an application would, and counts.
+//! One application process: its threads draw requests, retry them as an application would, and count.
 
-use std::collections::HashMap;
-use std::thread::sleep;
+use std::sync::Mutex;
+use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
+use anyhow::anyhow;
 use rusqlite::ErrorCode;
 
 use crate::Job;
 use crate::db::Db;
 use crate::draw::{Draw, Sizes, zipf_rank};
+use crate::pool::Pool;
 use crate::scenario::{Begin, Companion, Kind, Step, Stop};
 use crate::tally::Tally;
+use crate::timeline::Timeline;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(1);
 const LAST_BACKOFF: Duration = Duration::from_millis(64);
-const OPEN_DATABASES: usize = 256;
 
 pub(crate) struct Traffic<'a> {
     job: &'a Job,
     sizes: &'a [Sizes],
     kinds: Vec<Kind>,
     companion: Option<Companion>,
-    /// Open connections, each with the time of its last use.
-    pool: HashMap<usize, (Db, Instant)>,
-    tally: Tally,
+    threads: usize,
+    pool: Pool,
+    /// When the last request that a thread took was due.
+    last_due: Mutex<Option<Instant>>,
+    timelines: Mutex<[Timeline; 2]>,
 }
 
 /// How one attempt ended.
@@ -41,69 +45,62 @@ impl<'a> Traffic<'a> {
     pub fn connect(job: &'a Job, sizes: &'a [Sizes], as_companion: bool) -> anyhow::Result<Self> {
         let companion = job.scenario()?.companion.filter(|_| as_companion);
         let kinds = companion.map_or_else(|| job.kinds(), |companion| Ok(vec![companion.kind]))?;
-        let pool = HashMap::from([(0, (job.open(0)?, Instant::now()))]);
-        Ok(Self { job, sizes, kinds, companion, pool, tally: Tally::default() })
+        let (threads, pool) = (if as_companion { 1 } else { job.threads }, Pool::new(job.connections));
+        pool.give_back(pool.take(job, 0, false)?, &mut Default::default());
+        let (last_due, timelines) = Default::default();
+        Ok(Self { job, sizes, kinds, companion, threads, pool, last_due, timelines })
     }
 
     /// Runs from now until the job's duration after `start`, and counts what happens after `start`.
-    pub fn run(mut self, start: Instant) -> anyhow::Result<Tally> {
-        let end = start + self.job.duration;
-        let mut warming = true;
-        let mut due = Instant::now();
+    pub fn run(self, start: Instant) -> anyhow::Result<Tally> {
+        let mut total = Tally::default();
+        thread::scope(|scope| {
+            let running: Vec<_> = (0..self.threads).map(|_| scope.spawn(|| self.work(start))).collect();
+            for thread in running {
+                total.add(thread.join().map_err(|_| anyhow!("a thread panicked"))??);
+            }
+            anyhow::Ok(())
+        })?;
+        self.pool.close(&mut total.wire);
+        if self.companion.is_none() {
+            total.timelines = self.timelines.into_inner().expect("no holder panics");
+        }
+        Ok(total)
+    }
+
+    fn work(&self, start: Instant) -> anyhow::Result<Tally> {
+        let mut tally = Tally::default();
         loop {
-            due = self.next_due(due);
-            if due.max(Instant::now()) >= end {
+            let due = self.next_due();
+            if due.max(Instant::now()) >= start + self.job.duration {
                 break;
             }
             sleep(due.saturating_duration_since(Instant::now()));
-            if warming && Instant::now() >= start {
-                warming = false;
-                self.tally.wire = Default::default();
-                self.count_wire(-1);
-            }
             let number = zipf_rank(fastrand::f64(), self.sizes.len() as i64) as usize;
-            let db = self.take_connection(number)?;
-            self.serve(&db, number, due, start);
-            self.pool.insert(number, (db, Instant::now()));
-        }
-        if !warming {
-            self.count_wire(1);
+            let connection = self.pool.take(self.job, number, Instant::now() >= start)?;
+            self.serve(&connection.db, number, due, start, &mut tally);
+            self.pool.give_back(connection, &mut tally.wire);
         }
         if self.companion.is_none() {
-            self.tally.commits_by_thread.push(self.tally.kinds.values().map(|counts| counts.commits).sum());
+            tally.commits_by_thread.push(tally.kinds.values().map(|counts| counts.commits).sum());
         }
-        Ok(self.tally)
+        Ok(tally)
     }
 
     /// With a fixed rate, arrivals are a Poisson process that does not wait for slow requests.
-    fn next_due(&self, last: Instant) -> Instant {
+    /// Each goes to the first thread that is free.
+    fn next_due(&self) -> Instant {
         match (self.companion, self.job.rate) {
             (Some(companion), _) => Instant::now() + companion.pause,
             (None, None) => Instant::now(),
             (None, Some(rate)) => {
-                let mean_gap = (self.job.processes * self.job.threads) as f64 / rate;
-                last + Duration::from_secs_f64(-(1.0 - fastrand::f64()).ln() * mean_gap)
+                let mean_gap = self.job.processes as f64 / rate;
+                let gap = Duration::from_secs_f64(-(1.0 - fastrand::f64()).ln() * mean_gap);
+                let mut last = self.last_due.lock().expect("no holder panics");
+                let due = last.unwrap_or_else(Instant::now) + gap;
+                *last.insert(due)
             }
         }
-    }
-
-    fn count_wire(&mut self, sign: i64) {
-        for (db, _) in self.pool.values() {
-            self.tally.wire.add(db.wire(), sign);
-        }
-    }
-
-    fn take_connection(&mut self, number: usize) -> anyhow::Result<Db> {
-        if let Some((db, _)) = self.pool.remove(&number) {
-            return Ok(db);
-        }
-        if self.pool.len() >= OPEN_DATABASES {
-            let oldest = self.pool.iter().min_by_key(|(_, (_, used))| *used).map(|(&number, _)| number);
-            if let Some((db, _)) = oldest.and_then(|number| self.pool.remove(&number)) {
-                self.tally.wire.add(db.wire(), 1);
-            }
-        }
-        self.job.open(number)
     }
 
     fn draw_kind(&self) -> Kind {
@@ -117,12 +114,12 @@ impl<'a> Traffic<'a> {
     }
 
     /// Tries one request until it ends or the run does.
-    fn serve(&mut self, db: &Db, number: usize, due: Instant, start: Instant) {
+    fn serve(&self, db: &Db, number: usize, due: Instant, start: Instant, tally: &mut Tally) {
         let end = start + self.job.duration;
         let kind = self.draw_kind();
         let arguments = Draw::new(fastrand::u64(..), self.sizes[number]);
-        let counts = self.tally.kinds.entry(kind.name.into()).or_default();
-        let ledger = self.tally.ledgers.entry(number).or_default();
+        let counts = tally.kinds.entry(kind.name.into()).or_default();
+        let ledger = tally.ledgers.entry(number).or_default();
         let mut backoff = FIRST_BACKOFF;
         loop {
             let ending = attempt(db, &kind, arguments.clone(), self.job.app_time);
@@ -133,7 +130,7 @@ impl<'a> Traffic<'a> {
             match ending {
                 Ending::NothingToDo => return,
                 Ending::Violation(what) => {
-                    return self.tally.violation(format!("database {number}, {}: {what}", kind.name));
+                    return tally.violation(format!("database {number}, {}: {what}", kind.name));
                 }
                 Ending::Committed => {
                     ledger.acknowledged += kind.change;
@@ -143,22 +140,28 @@ impl<'a> Traffic<'a> {
                 Ending::Unknown => {
                     ledger.perhaps_up += kind.change.max(0);
                     ledger.perhaps_down -= kind.change.min(0);
-                    self.tally.unknown += 1;
+                    tally.unknown += 1;
                     break;
                 }
                 Ending::Busy => counts.aborts += measured,
-                Ending::NotSaved => self.tally.errors += 1,
+                Ending::NotSaved => tally.errors += 1,
             }
             if Instant::now() >= end {
-                self.tally.unfinished += 1;
+                tally.unfinished += 1;
                 break;
             }
             sleep(backoff.mul_f64(fastrand::f64()));
             backoff = LAST_BACKOFF.min(2 * backoff);
         }
         // A request that outlasts the run still shows in the latency, or starvation would look good.
-        if Instant::now() >= start {
-            counts.latency.record(due.elapsed());
+        if let Some(since_start) = Instant::now().checked_duration_since(start) {
+            let (latency, apart) = (due.elapsed(), usize::from(self.job.apart.contains(&number)));
+            counts.latency.record(latency);
+            self.timelines.lock().expect("no holder panics")[apart].record(
+                since_start,
+                kind.writes(),
+                latency,
+            );
         }
     }
 }

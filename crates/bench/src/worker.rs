@@ -2,7 +2,6 @@
 
 use std::io::{self, BufRead, BufReader, Write};
 use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
-use std::thread;
 use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, anyhow, ensure};
@@ -14,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use crate::Job;
 use crate::db::Db;
 use crate::draw::{Draw, Sizes};
-use crate::tally::Tally;
 use crate::traffic::Traffic;
 
 /// The exit status of a worker whose scenario made it die inside a transaction.
@@ -24,16 +22,17 @@ pub(crate) const DIED_ON_PURPOSE: i32 = 86;
 pub(crate) enum Request {
     /// Load a database unless it has tables already, and answer with its [`Survey`].
     Prepare(usize),
+    /// Answer with a database's [`Sizes`].
+    Sizes(usize),
     /// Answer with a database's [`Survey`] and the invariants that it breaks.
     Check(usize),
-    /// Connect and say so; be told when counting starts; run; answer with a [`Tally`].
+    /// Connect and say so; be told when counting starts; run; answer with a [`crate::tally::Tally`].
     Run { sizes: Vec<Sizes>, as_companion: bool },
 }
 
 /// A database at rest.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Survey {
-    pub sizes: Sizes,
     pub balance: i64,
     pub file_bytes: i64,
     pub free_bytes: i64,
@@ -46,14 +45,13 @@ pub fn serve() -> anyhow::Result<()> {
     while let Some(request) = receive(&mut input)? {
         match request {
             Request::Prepare(number) => send(&mut output, &prepare(&job, number)?)?,
+            Request::Sizes(number) => send(&mut output, &sizes(&job, number)?)?,
             Request::Check(number) => send(&mut output, &check(&job, number)?)?,
             Request::Run { sizes, as_companion } => {
-                let connect = |_| Traffic::connect(&job, &sizes, as_companion);
-                let count = if as_companion { 1 } else { job.threads };
-                let threads = (0..count).map(connect).collect::<anyhow::Result<_>>()?;
+                let traffic = Traffic::connect(&job, &sizes, as_companion)?;
                 send(&mut output, &())?;
                 let start = receive(&mut input)?.context("the driver has gone")?;
-                send(&mut output, &run(threads, instant_of(start))?)?;
+                send(&mut output, &traffic.run(instant_of(start))?)?;
             }
         }
     }
@@ -84,17 +82,19 @@ fn generate(job: &Job, number: usize) -> anyhow::Result<Connection> {
     Ok(db.0)
 }
 
-fn survey(job: &Job, db: &Db) -> anyhow::Result<Survey> {
-    let data = job.scenario()?.data;
+fn sizes(job: &Job, number: usize) -> anyhow::Result<Sizes> {
     let mut sizes = Sizes::default();
-    db.0.query_row(data.sizes, [], |row| {
+    job.open(number)?.0.query_row(job.scenario()?.data.sizes, [], |row| {
         let columns = 0..row.as_ref().column_count();
         sizes.iter_mut().zip(columns).try_for_each(|(size, column)| row.get(column).map(|n| *size = n))
     })?;
+    Ok(sizes)
+}
+
+fn survey(job: &Job, db: &Db) -> anyhow::Result<Survey> {
     let page_size = db.number("PRAGMA page_size")?;
     Ok(Survey {
-        sizes,
-        balance: db.number(data.balance)?,
+        balance: db.number(job.scenario()?.data.balance)?,
         file_bytes: page_size * db.number("PRAGMA page_count")?,
         free_bytes: page_size * db.number("PRAGMA freelist_count")?,
     })
@@ -116,18 +116,6 @@ fn check(job: &Job, number: usize) -> anyhow::Result<(Survey, Vec<String>)> {
         }
     }
     Ok((survey(job, &db)?, broken))
-}
-
-fn run(threads: Vec<Traffic>, start: Instant) -> anyhow::Result<Tally> {
-    thread::scope(|scope| {
-        let running: Vec<_> =
-            threads.into_iter().map(|traffic| scope.spawn(move || traffic.run(start))).collect();
-        let mut total = Tally::default();
-        for thread in running {
-            total.add(thread.join().map_err(|_| anyhow!("a thread panicked"))??);
-        }
-        Ok(total)
-    })
 }
 
 /// Processes, and machines, agree on a moment by the wall clock, and then measure on their own.

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
-use anyhow::ensure;
-use pagefold_bench::{Driver, Job, SCENARIOS};
+use anyhow::{Context, ensure};
+use pagefold_bench::{Driver, Job, Part, Record, SCENARIOS};
 use rusqlite::Connection;
 
 use super::bench::worker_command;
@@ -27,7 +27,8 @@ pub fn run(_: Args) -> anyhow::Result<()> {
         ..Job::new(&SCENARIOS[0])
     };
     let driver = Driver { worker: &|| worker_command(Some(&rig.url), None), servers: Vec::new() };
-    driver.load(&job)?;
+    let mut record = Record::new(job.clone());
+    driver.load(&mut record, Part::ALL)?;
     pagefold_sqlite::register()?;
     let uri = format!("file:{}?vfs=pagefold", job.database_name(0)?);
     let open = |uri: &str| Connection::open(format!("{uri}&url={}", rig.url));
@@ -36,7 +37,9 @@ pub fn run(_: Args) -> anyhow::Result<()> {
     print(format!("2. Stock SQLite opened {uri}, which has {loaded} bookings.\n"))?;
 
     print(format!("3. {WRITERS} processes book, pay, edit and cancel in it, all at once."))?;
-    let report = driver.check(driver.run(&job, None)?)?;
+    driver.run(&mut record, None)?;
+    driver.check(&mut record, Part::ALL)?;
+    let report = record.reports()?.pop().context("there was no run")?;
     ensure!(report.violations == 0, "the check failed: {}", report.complaints.join("; "));
     print(format!(
         "   {:.0} durable commits a second; {:.1}% of attempts were retried; 99% took under {:.1} ms.\n   \

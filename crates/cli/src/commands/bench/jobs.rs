@@ -20,10 +20,13 @@ pub struct Args {
     keys: Vec<Keys>,
     /// How many application processes; several counts may be given, with commas
     #[arg(long, value_delimiter = ',')]
-    processes: Vec<NonZeroUsize>,
+    processes: Vec<usize>,
     /// How many threads in each process
     #[arg(long, default_value = "1")]
     threads: NonZeroUsize,
+    /// How many idle connections each process keeps open [default: 256]
+    #[arg(long)]
+    connections: Option<usize>,
     /// How many databases
     #[arg(long)]
     databases: Option<NonZeroUsize>,
@@ -36,6 +39,9 @@ pub struct Args {
     /// Offer this many transactions a second, whether or not earlier ones have finished
     #[arg(long, value_parser = positive)]
     rate: Option<f64>,
+    /// Give the databases with these numbers their own line in --plot
+    #[arg(long, value_name = "N,N,...", value_delimiter = ',')]
+    apart: Vec<usize>,
     /// Run one kind of transaction alone, such as edit
     #[arg(long, value_name = "KIND")]
     only: Option<String>,
@@ -77,7 +83,7 @@ impl Args {
         let mut jobs = Vec::new();
         for scenario in self.scenarios.iter().map(String::as_str).flat_map(named) {
             let job = self.job(scenario);
-            let mut counts: Vec<_> = self.processes.iter().map(|count| count.get()).collect();
+            let mut counts = self.processes.clone();
             if counts.is_empty() {
                 counts.push(job.processes);
             }
@@ -95,7 +101,9 @@ impl Args {
             databases: self.databases.map_or(defined.databases, NonZeroUsize::get),
             from: self.from.clone(),
             threads: self.threads.get(),
+            connections: self.connections.unwrap_or(defined.connections),
             rate: self.rate.or(defined.rate),
+            apart: self.apart.clone(),
             only: self.only.clone(),
             deferred: self.begin == "deferred",
             app_time: self.app_ms.map_or(defined.app_time, |as_seconds| as_seconds / 1000),

@@ -8,10 +8,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, ensure};
-use pagefold_bench::{Driver, Job, Run};
+use pagefold_bench::{Driver, Job, Part, Process, Record};
 
 use self::place::Place;
-use crate::output::Format;
 use crate::rig::{Rig, this_program};
 
 /// Measure workloads through stock SQLite, from many processes, and check the answers
@@ -31,7 +30,7 @@ pub struct Args {
     #[command(flatten)]
     jobs: jobs::Args,
     #[command(flatten)]
-    format: Format,
+    show: show::Args,
     #[command(flatten, next_help_heading = "Where")]
     place: Place,
     #[command(flatten, next_help_heading = "Driving from many machines")]
@@ -41,13 +40,16 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Tool {
     Cold(cold::Args),
-    /// Add up the runs that several machines saved, and check the databases at PAGEFOLD_URL
+    /// Add up what several machines saved, and check at PAGEFOLD_URL any database that none has checked
     Merge {
         /// What --save wrote
         #[arg(required = true)]
         files: Vec<PathBuf>,
+        /// Give the figures, and leave the checks for later
+        #[arg(long)]
+        unchecked: bool,
         #[command(flatten)]
-        format: Format,
+        show: show::Args,
     },
     Relay(relay::Args),
     #[command(hide = true)]
@@ -60,22 +62,45 @@ enum Tool {
 
 #[derive(clap::Args)]
 struct Share {
-    /// Load the databases and stop
-    #[arg(long)]
-    load_only: bool,
+    /// Take only these steps [default: all three, or with --save the first two]
+    #[arg(long, value_delimiter = ',')]
+    steps: Vec<Step>,
+    /// Load and check only this share of the databases, such as 3/10 on the third of ten machines
+    #[arg(long, value_name = "K/N", default_value = "1/1")]
+    part: Part,
     /// Start the traffic at this time, such as 2027-01-04T09:00:00Z
     #[arg(long, value_name = "TIME", requires = "save")]
     start_at: Option<jiff::Timestamp>,
-    /// Check nothing, and write the counts to this file for `bench merge`
+    /// Count the CPU time of the nodes in this nodes.json; with --processes 0, do nothing else
+    #[arg(long, value_name = "FILE")]
+    nodes: Option<PathBuf>,
+    /// Write what was learned to this file, for `bench merge`
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Step {
+    Load,
+    Run,
+    Check,
+}
+
+impl Share {
+    fn takes(&self, step: Step) -> bool {
+        if self.steps.is_empty() {
+            step != Step::Check || self.save.is_none()
+        } else {
+            self.steps.contains(&step)
+        }
+    }
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     crate::daemon::allow_many_files();
     match args.tool {
-        None => measure(args.jobs.expand(), &args.place, &args.share, &args.format),
-        Some(Tool::Merge { files, format }) => merge(&files, &format),
+        None => measure(args.jobs.expand(), &args.place, &args.share, &args.show),
+        Some(Tool::Merge { files, unchecked, show }) => merge(&files, unchecked, &show),
         Some(Tool::Relay(args)) => relay::run(args),
         Some(Tool::Cold(args)) => cold::run(args),
         Some(Tool::Worker { extension, cold }) => {
@@ -87,38 +112,49 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
-fn measure(jobs: Vec<Job>, place: &Place, share: &Share, format: &Format) -> anyhow::Result<()> {
+fn measure(jobs: Vec<Job>, place: &Place, share: &Share, show: &show::Args) -> anyhow::Result<()> {
     ensure!(share.save.is_none() || jobs.len() == 1, "--save takes one run at a time");
     let site = place.prepare()?;
-    let mut shown = show::Reports::new(format);
+    let mut shown = show::Reports::new(show);
     for job in jobs {
-        let job = Job { folder: site.folder.clone(), ..job };
-        let servers = site.rig.as_ref().map_or(Ok(Vec::new()), Rig::processes)?;
-        let worker = || site.worker();
-        let driver = Driver { worker: &worker, servers };
-        if share.load_only {
-            driver.load(&job)?;
-            continue;
+        let mut record = Record::new(Job { folder: site.folder.clone(), ..job });
+        let servers: Vec<Process> = match &share.nodes {
+            Some(file) => read_json(file)?,
+            None => site.rig.as_ref().map_or(Ok(Vec::new()), Rig::processes)?,
+        };
+        let driver = Driver { worker: &|| site.worker(), servers };
+        if share.takes(Step::Load) {
+            driver.load(&mut record, share.part)?;
         }
-        let run = driver.run(&job, share.start_at.map(Into::into))?;
+        if share.takes(Step::Run) {
+            driver.run(&mut record, share.start_at.map(Into::into))?;
+        }
+        if share.takes(Step::Check) {
+            driver.check(&mut record, share.part)?;
+        }
         match &share.save {
-            Some(file) => std::fs::write(file, serde_json::to_vec(&run)?)?,
-            None => shown.add(driver.check(run)?)?,
+            Some(file) => std::fs::write(file, serde_json::to_vec(&record)?)?,
+            None => shown.add(record)?,
         }
     }
     shown.finish()
 }
 
-fn merge(files: &[PathBuf], format: &Format) -> anyhow::Result<()> {
-    let read = |file: &PathBuf| -> anyhow::Result<Run> {
-        let saved = std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-        serde_json::from_slice(&saved).with_context(|| format!("--save did not write {}", file.display()))
-    };
-    let mut total = read(&files[0])?;
-    files[1..].iter().try_for_each(|file| total.merge(read(file)?))?;
-    let mut shown = show::Reports::new(format);
-    shown.add(Driver { worker: &|| worker_command(None, None), servers: Vec::new() }.check(total)?)?;
+fn merge(files: &[PathBuf], unchecked: bool, show: &show::Args) -> anyhow::Result<()> {
+    let mut total: Record = read_json(&files[0])?;
+    files[1..].iter().try_for_each(|file| total.merge(read_json(file)?))?;
+    if !unchecked {
+        Driver { worker: &|| worker_command(None, None), servers: Vec::new() }
+            .check(&mut total, Part::ALL)?;
+    }
+    let mut shown = show::Reports::new(show);
+    shown.add(total)?;
     shown.finish()
+}
+
+fn read_json<T: serde::de::DeserializeOwned>(file: &Path) -> anyhow::Result<T> {
+    let bytes = std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+    serde_json::from_slice(&bytes).with_context(|| format!("{} is not that kind of file", file.display()))
 }
 
 /// A worker of the cluster at `url`, or else of the one that the environment names.

@@ -1,7 +1,9 @@
 //! Reports as lines of JSON, or as tables.
 
+use std::path::PathBuf;
+
 use anyhow::ensure;
-use pagefold_bench::Report;
+use pagefold_bench::{Record, Report};
 
 use crate::output::{Format, print, table};
 
@@ -23,7 +25,11 @@ const SPEED: &[Column] = &[
     ("READ MS P50/P99", |report| format!("{:.2} / {:.1}", report.read_p50_ms, report.read_p99_ms)),
     ("FEWEST/MEAN", |report| format!("{} / {:.0}", report.fewest_commits, report.mean_commits)),
     ("I/O ERRORS", |report| (report.errors + report.unknown).to_string()),
-    ("CHECKS", |report| if report.violations == 0 { "ok" } else { "FAILED" }.into()),
+    ("CHECKS", |report| match (report.violations, report.checked) {
+        (0, true) => "ok".into(),
+        (0, false) => "not made".into(),
+        _ => "FAILED".into(),
+    }),
 ];
 const COST: &[Column] = &[
     ("SERVER CPU µS", |report| format!("{:.0}", report.server_cpu_us)),
@@ -36,21 +42,35 @@ const COST: &[Column] = &[
     }),
 ];
 
+#[derive(clap::Args)]
+#[group(id = "show")]
+pub struct Args {
+    #[command(flatten)]
+    format: Format,
+    /// Draw the last run's throughput and latency, second by second
+    #[arg(long, value_name = "FILE.svg")]
+    plot: Option<PathBuf>,
+}
+
 pub struct Reports<'a> {
-    format: &'a Format,
+    args: &'a Args,
     reports: Vec<Report>,
 }
 
 impl<'a> Reports<'a> {
-    pub fn new(format: &'a Format) -> Self {
-        Self { format, reports: Vec::new() }
+    pub fn new(args: &'a Args) -> Self {
+        Self { args, reports: Vec::new() }
     }
 
-    pub fn add(&mut self, report: Report) -> anyhow::Result<()> {
+    pub fn add(&mut self, record: Record) -> anyhow::Result<()> {
+        record.reports()?.into_iter().try_for_each(|report| self.add_one(report))
+    }
+
+    fn add_one(&mut self, report: Report) -> anyhow::Result<()> {
         for complaint in &report.complaints {
             eprintln!("{}: {complaint}", report.scenario);
         }
-        if self.format.json {
+        if self.args.format.json {
             print(serde_json::to_string(&report)?)?;
         }
         self.reports.push(report);
@@ -58,8 +78,11 @@ impl<'a> Reports<'a> {
     }
 
     pub fn finish(self) -> anyhow::Result<()> {
-        if !self.format.json && !self.reports.is_empty() {
+        if !self.args.format.json && !self.reports.is_empty() {
             print(format!("{}\n\nFor each committed transaction:\n{}", self.table(SPEED), self.table(COST)))?;
+        }
+        if let Some((path, report)) = self.args.plot.as_ref().zip(self.reports.last()) {
+            report.plot(path)?;
         }
         let violations: u64 = self.reports.iter().map(|report| report.violations).sum();
         ensure!(violations == 0, "{violations} answers or checks were wrong");
