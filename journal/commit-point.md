@@ -30,7 +30,7 @@ That call has three traps.
   change is an open journal (`SQLITE_FCNTL_JOURNAL_POINTER`). With `journal_mode=OFF` there is no sign,
   and then we refuse whenever both are open for writing.
 
-A read never returns a busy error. SQLite does not undo a statement for one: in the prior studies, 71 of
+A writer's read never returns a busy error. SQLite does not undo a statement for one: in the prior studies, 71 of
 86 such failures went on to commit half a statement.
 
 ## Running an autocommit statement again
@@ -71,6 +71,30 @@ The scheduler makes a writer wait inside one call, while `busy_timeout` works by
 calls. Returning `SQLITE_BUSY` and letting SQLite sleep would give up the place in the queue, and is
 not safe from a read. So we call the handler ourselves (`SQLITE_FCNTL_BUSYHANDLER`), turn the `xSleep`
 inside it into a note of how long it wanted, and spend that time listening for the turn.
+
+## `locking_mode=EXCLUSIVE` on an attached database
+
+In that mode SQLite keeps its lock, and begins the next transaction from its cache without one call to the file. The
+pragma acts on every database as it is prepared, but only the main one's file is told. Set inside a transaction, it left
+an attached Pagefold database answering from a stale cache. The options, judged from SQLite's source:
+
+| | why not |
+| --- | --- |
+| ask for the mode at each lock, read and commit | Built first, and kept as a second line. It needs a call to come. |
+| have SQLite call `xFetch` for cached pages | It never does for page 1, and the mode may be NORMAL again by then. |
+| `cache_size=0`, so that page 1 is read again | A build that pools its caches, as rusqlite's does, keeps the page anyway. |
+| an authorizer or a trace callback | A connection has one of each. Ours would silently remove the application's, or the reverse. |
+| give `:memory:` a pretend file | SQLite asserts that it has none, and some versions would read overflow pages from it. |
+| **listen in front of the main file's `xFileControl`; with no file, ask for a promise in the URI** | Chosen. The price is that a plain `ATTACH` to `:memory:` fails, with a message that says what to add. |
+
+## Copies of a padded file
+
+A plain `BEGIN` that is taken for a writer's gets a padded view. A backup copied the padding, since only the commit was
+made to fail, and `integrity_check` found "never used" pages in the copy. Failing the read with `SQLITE_BUSY` is worse:
+`sqlite3_backup_step` moves on to the next page even then, so its retry leaves a hole. A test showed just that for a
+cursor left open across a commit. I first tried to tell a backup's reads from a statement's by `sqlite3_data_count`, which
+the replay test showed to be wrong. Now such a read gives `SQLITE_BUSY_SNAPSHOT`: busy to a statement, but fatal to a backup.
+`sqlite3_serialize` ignores failed reads altogether, and is stopped at the `PRAGMA page_count` that it begins with.
 
 ## Cost
 

@@ -341,7 +341,9 @@ impl Connection {
         if self.purpose.is_none() {
             return Ok(());
         }
-        Err(Error::Busy("a transaction that writes beside others cannot see the free list".into()))
+        Err(Error::Busy(
+            "a transaction that writes beside others cannot see the file's true length and free list".into(),
+        ))
     }
 
     /// Whether no snapshot has been taken yet.

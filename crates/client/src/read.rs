@@ -103,9 +103,7 @@ impl Connection {
 
     /// Only something that reads the whole file, such as a backup, gets here.
     fn page_without_content(&mut self, number: PageNo) -> Result<Option<Page>, Error> {
-        if let Err(error) = self.inspect() {
-            self.failure.get_or_insert(error);
-        }
+        self.inspect()?;
         self.load_free_pages()?;
         Ok(self.view.own_page(number))
     }

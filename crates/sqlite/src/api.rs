@@ -9,7 +9,7 @@ use std::ptr::NonNull;
 use crate::ffi::{Db, Stmt, Vfs};
 
 /// SQLite's `sqlite3_api_routines`: an array of functions that only ever grows at its end.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Api(NonNull<*const c_void>);
 
 macro_rules! routines {

@@ -23,10 +23,8 @@ use crate::file::Contents;
 use crate::host::Host;
 use crate::patience::Waiter;
 use crate::rerun::Rerun;
-use crate::{ffi, purpose};
+use crate::{exclusive, ffi, purpose};
 
-pub const NO_EXCLUSIVE_MODE: &str = "locking_mode=EXCLUSIVE would hide transactions from Pagefold and \
-    never see other writers' commits; leave it NORMAL, or name the local database that it is meant for";
 pub const NO_AUTO_VACUUM: &str = "Pagefold does not support auto_vacuum, which makes all writers \
     conflict; free pages take no space here, and `pagefold import` converts a file that has it";
 const TWO_DATABASES: &str = "one transaction cannot write two Pagefold databases atomically; nothing \
@@ -52,6 +50,8 @@ pub struct Database {
     pub host: Option<Host>,
     pub waiter: Waiter,
     pub last_error: String,
+    /// Whether it may be attached where nothing can refuse `locking_mode=EXCLUSIVE`.
+    may_go_unguarded: bool,
     lock: c_int,
     write: Write,
     /// Why a write could not be buffered. SQLite hears of it from the commit, where a busy error is safe.
@@ -80,12 +80,13 @@ enum Write {
 }
 
 impl Database {
-    pub fn new(connection: Connection) -> Self {
+    pub fn new(connection: Connection, may_go_unguarded: bool) -> Self {
         Self {
             connection,
             host: None,
             waiter: Waiter::default(),
             last_error: String::new(),
+            may_go_unguarded,
             lock: ffi::LOCK_NONE,
             write: Write::Nothing,
             lost: None,
@@ -117,7 +118,10 @@ impl Database {
         let mut purpose = Purpose::Read;
         if let Some(host) = &self.host {
             if host.locks_exclusively() {
-                return Err(Failure::new(ffi::IOERR_LOCK, NO_EXCLUSIVE_MODE));
+                return Err(Failure::new(ffi::IOERR_LOCK, exclusive::REFUSED));
+            }
+            if !(self.may_go_unguarded || host.forbid_exclusive_mode() || purpose::is_vacuum(host)) {
+                return Err(Failure::new(ffi::CANTOPEN, exclusive::UNGUARDED));
             }
             if !self.connection.is_read_only() {
                 purpose = purpose::guess(host);
@@ -138,7 +142,7 @@ impl Database {
     fn refuse_exclusive_mode(&mut self, code: c_int) -> Result<(), Failure> {
         if self.held_exclusively || self.host.is_some_and(|host| host.locks_exclusively()) {
             self.held_exclusively = true;
-            return Err(Failure::new(code, NO_EXCLUSIVE_MODE));
+            return Err(Failure::new(code, exclusive::REFUSED));
         }
         Ok(())
     }
@@ -171,7 +175,7 @@ impl Database {
         match self.write {
             Write::Buffered(Some(header)) if header.change_counter != self.counter => self.commit(header),
             // Only a failed rollback makes SQLite empty its cache, from which it would go on answering.
-            _ if self.held_exclusively => Err(Failure::new(ffi::IOERR_WRITE, NO_EXCLUSIVE_MODE)),
+            _ if self.held_exclusively => Err(Failure::new(ffi::IOERR_WRITE, exclusive::REFUSED)),
             _ => Ok(()),
         }
     }
@@ -321,6 +325,9 @@ impl Contents for Database {
     }
 
     fn failed(&mut self, failure: Failure) {
+        if failure.code == ffi::CANTOPEN {
+            failure.print();
+        }
         self.last_error = failure.message;
     }
 }

@@ -1,6 +1,7 @@
 //! What SQLite is told when something goes wrong.
 
 use std::ffi::c_int;
+use std::io::{self, Write};
 
 use pagefold_client::Error;
 
@@ -33,10 +34,16 @@ impl Failure {
         Self::new(code, "")
     }
 
+    /// Prints it, for when there will be no database to ask for `pagefold_error`.
+    pub fn print(&self) {
+        let _ = writeln!(io::stderr(), "pagefold: {}", self.message);
+    }
+
     pub fn of(error: &Error, during: During) -> Self {
         let code = match (during, error) {
-            // A stranded connection, which has no write to undo.
-            (During::Read, Error::Busy(_)) => ffi::BUSY,
+            // A stranded connection, which has no write to undo, or a copy of a padded file. After a plain
+            // SQLITE_BUSY a backup would go on with the next page, and leave this one out.
+            (During::Read, Error::Busy(_)) => ffi::BUSY_SNAPSHOT,
             // Only an I/O error makes SQLite undo a statement that it is in the middle of. After any
             // other code the application could go on and commit half of it.
             (During::Read, _) => ffi::IOERR_READ,

@@ -6,7 +6,7 @@ use std::ptr::{self, null_mut};
 
 use crate::api::{Api, optional};
 use crate::database::Database;
-use crate::{ffi, file};
+use crate::{exclusive, ffi, file};
 
 /// A file's connection. It is only used from inside the file's methods, where SQLite holds the
 /// connection's mutex, so no statement or schema can go away meanwhile.
@@ -109,9 +109,14 @@ impl Host {
         }
     }
 
-    /// Whether `PRAGMA locking_mode=EXCLUSIVE` was run without naming a database.
-    ///
-    /// That applies to all of them, but only main's VFS sees it, and can refuse it.
+    /// Sees to it that `PRAGMA locking_mode=EXCLUSIVE` is refused from now on. False if that can't be done.
+    pub fn forbid_exclusive_mode(&self) -> bool {
+        let Some(main) = self.schemas().next() else { return false };
+        // SAFETY: SQLite holds the connection's mutex.
+        main.is_pagefold() || unsafe { exclusive::forbid(self.api, main.file) }
+    }
+
+    /// Whether that pragma was run, without naming a database, while nobody could refuse it.
     pub fn locks_exclusively(&self) -> bool {
         if self.schemas().next().is_none_or(|main| main.is_pagefold()) {
             return false;

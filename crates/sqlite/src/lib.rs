@@ -11,6 +11,8 @@ mod api;
 mod database;
 #[allow(unsafe_code)]
 mod entry;
+#[allow(unsafe_code)]
+mod exclusive;
 mod failure;
 mod ffi;
 #[allow(unsafe_code)]

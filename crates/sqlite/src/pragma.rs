@@ -2,9 +2,9 @@
 
 use jiff::Timestamp;
 
-use crate::database::{Database, NO_AUTO_VACUUM, NO_EXCLUSIVE_MODE};
+use crate::database::{Database, NO_AUTO_VACUUM};
 use crate::failure::{During, Failure};
-use crate::ffi;
+use crate::{exclusive, ffi};
 
 /// Sees a pragma being prepared, in lower case. Returns its answer, or `None` to leave it to SQLite.
 pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<Option<String>, Failure> {
@@ -25,13 +25,14 @@ pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<O
             "Pagefold's pragmas take no value, and are pagefold_version, pagefold_time, pagefold_error \
              and pagefold_stats",
         ),
-        ("locking_mode", Some("exclusive")) => refuse(NO_EXCLUSIVE_MODE),
+        ("locking_mode", Some("exclusive")) => refuse(exclusive::REFUSED),
         ("auto_vacuum", Some("1" | "2" | "full" | "incremental")) => refuse(NO_AUTO_VACUUM),
         ("journal_mode", Some(mode)) => {
             database.note_journal_mode(mode);
             Ok(None)
         }
-        ("integrity_check" | "quick_check", _) => {
+        // `sqlite3_serialize` asks for the count first. That is our one chance, as it ignores a failed read.
+        ("integrity_check" | "quick_check" | "page_count" | "freelist_count", _) => {
             connection.inspect().map(|()| None).map_err(|error| Failure::of(&error, During::Lock))
         }
         _ => Ok(None),

@@ -1,7 +1,7 @@
 //! A transaction whose reads went stale gets a busy error and leaves no trace.
 
 use pagefold_tests::{Sql, code};
-use rusqlite::ffi::SQLITE_BUSY;
+use rusqlite::ffi::{SQLITE_BUSY, SQLITE_BUSY_SNAPSHOT};
 
 use crate::{add, count, counter, digest, fill, why};
 
@@ -93,7 +93,7 @@ fn a_cursor_left_open_across_a_commit_shows_no_state_that_never_was() {
     other.run("UPDATE seen SET n = (SELECT n FROM counter)");
     add(&db, 1);
     // Its own commit came after the other, so it must not be shown without it.
-    assert_eq!(code(db.execute_batch("SELECT * FROM seen")), SQLITE_BUSY);
+    assert_eq!(code(db.execute_batch("SELECT * FROM seen")), SQLITE_BUSY_SNAPSHOT);
     assert_eq!(count(&db), 1);
     assert_eq!(std::iter::from_fn(|| rows.next().unwrap().map(drop)).count(), 199);
     assert_eq!(db.number("SELECT n FROM seen"), 0);

@@ -58,9 +58,39 @@ fn exclusive_locking_is_refused() {
 }
 
 #[test]
+fn exclusive_locking_is_refused_by_a_local_main_database_even_inside_a_transaction() {
+    let (pagefold, _, other) = counter();
+    for (round, mode) in (1..).zip(["delete", "wal"]) {
+        let db = connect(pagefold.path(mode).to_str().unwrap()).unwrap();
+        db.run(&format!("PRAGMA journal_mode = {mode}; ATTACH '{}' AS remote", pagefold.uri("db")));
+        db.run("CREATE TABLE log(n); BEGIN; INSERT INTO log SELECT n FROM counter");
+        let refusal = db.execute_batch("PRAGMA locking_mode = Exclusive");
+        db.run("COMMIT");
+        add(&other, 1);
+        assert_eq!(count(&db), round);
+        assert!(refusal.unwrap_err().to_string().contains("leave it NORMAL"));
+        assert_eq!(db.text("PRAGMA main.journal_mode"), mode);
+        db.check();
+    }
+}
+
+#[test]
+fn a_main_database_without_a_file_attaches_the_present_only_with_a_promise() {
+    let (pagefold, writer, _) = counter();
+    let uri = pagefold.uri("db");
+    for (copy, main) in [":memory:", ""].into_iter().enumerate() {
+        let db = connect(main).unwrap();
+        assert_eq!(code(db.execute_batch(&format!("ATTACH '{uri}' AS remote"))), SQLITE_CANTOPEN);
+        db.run(&format!("ATTACH '{uri}&version={}' AS past", writer.version()));
+        db.run(&format!("ATTACH '{uri}&locking_mode=normal' AS remote"));
+        db.run(&format!("CREATE TABLE t(a); VACUUM INTO '{}'", pagefold.uri(&format!("copy{copy}"))));
+    }
+}
+
+#[test]
 fn exclusive_locking_is_refused_when_only_a_local_main_database_hears_of_it() {
     let (pagefold, _, other) = counter();
-    let attach = format!("ATTACH '{}' AS remote", pagefold.uri("db"));
+    let attach = format!("ATTACH '{}&locking_mode=normal' AS remote", pagefold.uri("db"));
     let db = connect(":memory:").unwrap();
     db.run("PRAGMA locking_mode = EXCLUSIVE");
     db.execute_batch(&attach).unwrap_err();
@@ -76,7 +106,7 @@ fn exclusive_locking_is_refused_when_only_a_local_main_database_hears_of_it() {
 fn exclusive_locking_that_begins_inside_a_write_fails_its_commit_and_all_later_reads() {
     let (pagefold, _, other) = counter();
     let db = connect(":memory:").unwrap();
-    db.run(&format!("ATTACH '{}' AS remote", pagefold.uri("db")));
+    db.run(&format!("ATTACH '{}&locking_mode=normal' AS remote", pagefold.uri("db")));
     db.run("BEGIN; UPDATE counter SET n = 1; PRAGMA locking_mode = EXCLUSIVE");
     assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_IOERR_WRITE);
     add(&other, 10);
@@ -97,7 +127,7 @@ fn exclusive_locking_that_begins_inside_a_read_is_given_no_more_pages_and_cannot
     fill(&other, 10);
     for sql in ["SELECT count(*) FROM big", "UPDATE counter SET n = -1"] {
         let db = connect(":memory:").unwrap();
-        db.run(&format!("ATTACH '{}' AS remote", pagefold.uri("db")));
+        db.run(&format!("ATTACH '{}&locking_mode=normal' AS remote", pagefold.uri("db")));
         db.run("BEGIN; SELECT n FROM counter; PRAGMA locking_mode = EXCLUSIVE; COMMIT");
         other.run("DELETE FROM big");
         db.execute_batch(sql).unwrap_err();

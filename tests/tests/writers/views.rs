@@ -1,8 +1,11 @@
 //! The length and the free list that each transaction is shown.
 
-use pagefold_tests::{Sql, retry};
+use pagefold_tests::{Sql, code, connect, retry};
+use rusqlite::backup::{Backup, StepResult};
+use rusqlite::ffi::{SQLITE_BUSY, SQLITE_BUSY_SNAPSHOT};
+use rusqlite::{Connection, MAIN_DB, Result};
 
-use crate::{bank, overlap, up_to};
+use crate::{LONG_LEASE, bank, overlap, up_to};
 
 #[test]
 fn an_integrity_check_that_begins_a_writing_transaction_passes() {
@@ -54,4 +57,63 @@ fn a_writer_reads_on_after_the_file_has_outgrown_its_view() {
     db.run("BEGIN IMMEDIATE");
     other.run(&format!("INSERT INTO letters(body) {} SELECT zeroblob(3000) FROM n", up_to(800)));
     assert!([0, 800].contains(&db.number("SELECT count(*) FROM letters")));
+}
+
+/// Begins a transaction that only reads, with a statement that has always led to a write, beside a writer.
+fn read_like_a_writer(db: &Connection, other: &Connection) {
+    for _ in 0..12 {
+        db.run("BEGIN; SELECT sum(balance) FROM accounts; INSERT INTO letters(body) VALUES (''); COMMIT");
+    }
+    other.run("BEGIN IMMEDIATE");
+    db.run("BEGIN; SELECT sum(balance) FROM accounts");
+}
+
+/// Makes a backup as applications do, going on after a busy step, and checks it.
+fn back_up(db: &Connection) -> Result<()> {
+    let mut copy = connect(":memory:")?;
+    let backup = Backup::new(db, &mut copy)?;
+    while backup.step(-1)? != StepResult::Done {}
+    drop(backup);
+    copy.check();
+    Ok(())
+}
+
+#[test]
+fn a_backup_never_copies_a_padded_file_and_works_when_it_is_retried() {
+    let pagefold = bank(LONG_LEASE);
+    let (db, other) = (pagefold.open("db"), pagefold.open("db"));
+    read_like_a_writer(&db, &other);
+    assert_eq!(code(back_up(&db)), SQLITE_BUSY_SNAPSHOT);
+    assert!(db.text("PRAGMA pagefold_error").contains("try again"));
+    db.run("ROLLBACK; BEGIN; SELECT sum(balance) FROM accounts");
+    back_up(&db).unwrap();
+}
+
+#[test]
+fn a_padded_file_is_neither_serialized_nor_measured() {
+    let pagefold = bank(LONG_LEASE);
+    let (mut db, other) = (pagefold.open("db"), pagefold.open("db"));
+    read_like_a_writer(&db, &other);
+    assert!(db.serialize(MAIN_DB).is_err());
+    for pragma in ["PRAGMA page_count", "PRAGMA freelist_count"] {
+        assert!(db.execute_batch(pragma).unwrap_err().to_string().contains("try again"));
+        assert_eq!(code(db.execute_batch(pragma)), SQLITE_BUSY);
+    }
+    db.run("ROLLBACK; BEGIN; SELECT sum(balance) FROM accounts");
+    let pages = pagefold.open("db").number("PRAGMA page_count");
+    assert_eq!(db.serialize(MAIN_DB).unwrap().len() as i64, 4096 * pages);
+}
+
+#[test]
+fn a_backup_beside_a_cursor_that_was_left_open_across_a_commit_skips_no_page() {
+    let pagefold = bank("0");
+    let (db, other) = (pagefold.open("db"), pagefold.open("db"));
+    let mut query = db.prepare("SELECT id FROM accounts").unwrap();
+    let mut rows = query.query([]).unwrap();
+    rows.next().unwrap();
+    other.run("UPDATE accounts SET note = randomblob(400) WHERE id = 100");
+    db.run("INSERT INTO letters(body) VALUES ('')");
+    assert_eq!(code(back_up(&db)), SQLITE_BUSY_SNAPSHOT);
+    drop(rows);
+    back_up(&db).unwrap();
 }
