@@ -87,6 +87,18 @@ A pack is deleted when no value in its owner's memory claims its layer, the owne
 epoch, and neither the home manifest nor a fork's hold lists it. Layers carry their epoch, so a sweep for
 orphans leaves a successor's alone. The tests fail fold, collection and drop at every store operation in turn.
 
+**A fork could delete a layer under its parent's reader.** The model test once failed with "the pack does not
+exist". Claims stop only an owner's own sweep. When parent and fork had both rewritten a shared layer, the fork
+found it in no manifest and deleted it, while a read that had begun before the parent's merge still wanted it.
+Nothing was lost, but the read failed, and as damage. So did reads on a deposed owner. With the stores delayed
+at random in simulated time, 2 of some 400 seeds showed it.
+
+| option | |
+| --- | --- |
+| Only a layer's home deletes it | A fork would have to wake its parent, which may be closed or dropped. |
+| The manifest lists layers that readers still use | Another write for each merge, and no help to a deposed owner. |
+| **A read that meets damage settles the manifest and tries again** | Free until it happens. Damage is reported only if the same manifest fails again and the epoch is still this owner's. |
+
 Two leaks were found by killing a real server. `object_store` hides the file of a put that was cut short, and
 it leaves empty folders; a folder of packs is now listed and emptied directly. Two remain, and cost only
 space: a server that dies between making a fork and naming it, and a put that lands after its database's drop.

@@ -24,32 +24,38 @@ impl History {
     pub async fn commits(&self, versions: RangeInclusive<Version>) -> Result<Vec<Summary>, Error> {
         let summary = |each: &Footprint| Summary { commit: each.commit, pages: each.touched.page_count() };
         let (from, to) = (Version(versions.start().0.saturating_sub(1)), *versions.end());
-        let (mut older, mut newer) = (Vec::new(), Vec::new());
-        let (manifest, to) = self.visit_tail(from, to, |each| newer.push(summary(each)));
-        for layer in &manifest.layers {
-            visit_layer(&self.archive.packs, layer, from, to, |each| older.push(summary(each))).await?;
-        }
-        older.append(&mut newer);
-        Ok(older)
+        self.reread(|| async {
+            let (mut older, mut newer) = (Vec::new(), Vec::new());
+            let (manifest, to) = self.visit_tail(from, to, |each| newer.push(summary(each)));
+            for layer in &manifest.layers {
+                visit_layer(&self.archive.packs, layer, from, to, |each| older.push(summary(each))).await?;
+            }
+            older.append(&mut newer);
+            Ok(older)
+        })
+        .await
     }
 
     /// The commit with this id, if it came after `after`. `OutOfRange` if that can no longer be known.
     pub async fn find(&self, id: CommitId, after: Version) -> Result<Option<Commit>, Error> {
-        let mut found = None;
-        let mut check = |each: &Footprint| {
-            if each.commit.id == id {
-                found = Some(each.commit);
+        self.reread(|| async {
+            let mut found = None;
+            let mut check = |each: &Footprint| {
+                if each.commit.id == id {
+                    found = Some(each.commit);
+                }
+            };
+            let (manifest, to) = self.visit_tail(after, Version(u64::MAX), &mut check);
+            for layer in &manifest.layers {
+                visit_layer(&self.archive.packs, layer, after, to, &mut check).await?;
             }
-        };
-        let (manifest, to) = self.visit_tail(after, Version(u64::MAX), &mut check);
-        for layer in &manifest.layers {
-            visit_layer(&self.archive.packs, layer, after, to, &mut check).await?;
-        }
-        if found.is_none() && after < manifest.floor.version {
-            Err(self.no_such_version(after))
-        } else {
-            Ok(found)
-        }
+            if found.is_none() && after < manifest.floor.version {
+                Err(self.no_such_version(after))
+            } else {
+                Ok(found)
+            }
+        })
+        .await
     }
 
     /// What [`changed`](Self::changed) would say, exactly, if that takes no I/O.
@@ -68,40 +74,48 @@ impl History {
         if let Some(pages) = self.changed_lately(from, to) {
             return Ok(Some(pages));
         }
-        let mut pages = PageSet::new();
-        let (manifest, to) = self.visit_tail(from, to, |each| each.touched.add_to(&mut pages));
-        if from < manifest.floor.version {
-            return Ok(None);
-        }
-        for layer in manifest.layers.iter().filter(|layer| layer.last > from && layer.first <= to) {
-            let overlap = to.min(layer.last).0 - from.max(layer.first).0.min(to.0);
-            if (from < layer.first && layer.last <= to) || overlap > MOST_COMMITS_TO_LIST {
-                pages |= &self.archive.packs.root(layer).await?.touched;
-            } else {
-                visit_layer(&self.archive.packs, layer, from, to, |each| each.touched.add_to(&mut pages))
-                    .await?;
+        self.reread(|| async {
+            let mut pages = PageSet::new();
+            let (manifest, to) = self.visit_tail(from, to, |each| each.touched.add_to(&mut pages));
+            if from < manifest.floor.version {
+                return Ok(None);
             }
-        }
-        Ok(Some(pages))
+            for layer in manifest.layers.iter().filter(|layer| layer.last > from && layer.first <= to) {
+                let overlap = to.min(layer.last).0 - from.max(layer.first).0.min(to.0);
+                if (from < layer.first && layer.last <= to) || overlap > MOST_COMMITS_TO_LIST {
+                    pages |= &self.archive.packs.root(layer).await?.touched;
+                } else {
+                    visit_layer(&self.archive.packs, layer, from, to, |each| each.touched.add_to(&mut pages))
+                        .await?;
+                }
+            }
+            Ok(Some(pages))
+        })
+        .await
     }
 
     /// The free pages of a version. At or near the head this takes no I/O.
     pub async fn free_pages(&self, version: Version) -> Result<Arc<PageSet>, Error> {
-        let manifest = {
-            let state = self.state.read();
-            if state.has(version) && state.tail.covers(version) {
-                let mut free = state.free.clone();
-                for each in
-                    state.tail.commits(version, state.head.version).filter(|each| !each.flipped.is_empty())
-                {
-                    each.flipped.flip_in(Arc::make_mut(&mut free));
+        self.reread(|| async {
+            let manifest = {
+                let state = self.state.read();
+                if state.has(version) && state.tail.covers(version) {
+                    let mut free = state.free.clone();
+                    for each in state
+                        .tail
+                        .commits(version, state.head.version)
+                        .filter(|each| !each.flipped.is_empty())
+                    {
+                        each.flipped.flip_in(Arc::make_mut(&mut free));
+                    }
+                    return Ok(free);
                 }
-                return Ok(free);
-            }
-            state.has(version).then(|| state.manifest.clone())
-        };
-        let manifest = manifest.ok_or_else(|| self.no_such_version(version))?;
-        Ok(Arc::new(free_in_layers(&self.archive.packs, &manifest, version).await?))
+                state.has(version).then(|| state.manifest.clone())
+            };
+            let manifest = manifest.ok_or_else(|| self.no_such_version(version))?;
+            Ok(Arc::new(free_in_layers(&self.archive.packs, &manifest, version).await?))
+        })
+        .await
     }
 
     /// The last commit that is `early`, which must hold for all commits up to some point and for no others.
@@ -111,25 +125,28 @@ impl History {
         early: impl Fn(Version, Timestamp) -> bool,
     ) -> Result<Option<Commit>, Error> {
         let is_early = |commit: &Commit| early(commit.version, commit.time);
-        let manifest = {
-            let state = self.state.read();
-            if let Some(commit) = state.tail.last_commit(is_early) {
-                return Ok(Some(commit).filter(|commit| state.has(commit.version)));
+        self.reread(|| async {
+            let manifest = {
+                let state = self.state.read();
+                if let Some(commit) = state.tail.last_commit(is_early) {
+                    return Ok(Some(commit).filter(|commit| state.has(commit.version)));
+                }
+                state.manifest.clone()
+            };
+            if is_early(&manifest.folded) {
+                return Ok(Some(manifest.folded));
             }
-            state.manifest.clone()
-        };
-        if is_early(&manifest.folded) {
-            return Ok(Some(manifest.folded));
-        }
-        // Times rise by at least a microsecond, so this spares a read when the floor itself is asked for.
-        let floor = Some(manifest.floor).filter(is_early);
-        if !early(manifest.floor.version.next(), Timestamp(manifest.floor.time.0 + 1)) {
-            return Ok(floor);
-        }
-        let Some((block, count)) = block_with_last(&self.archive.packs, &manifest, &early).await? else {
-            return Ok(floor);
-        };
-        Ok(block.commits[..count].last().map(|each| each.commit))
+            // Times rise by at least a microsecond, so this spares a read when the floor itself is asked for.
+            let floor = Some(manifest.floor).filter(is_early);
+            if !early(manifest.floor.version.next(), Timestamp(manifest.floor.time.0 + 1)) {
+                return Ok(floor);
+            }
+            let Some((block, count)) = block_with_last(&self.archive.packs, &manifest, &early).await? else {
+                return Ok(floor);
+            };
+            Ok(block.commits[..count].last().map(|each| each.commit))
+        })
+        .await
     }
 
     /// Shows `visit` the tail's commits after `from`, up to `to`. Returns where the others are, and the

@@ -33,6 +33,7 @@ mod offload;
 mod pins;
 mod read;
 mod record;
+mod reread;
 mod revision;
 mod stage;
 mod sweep;

@@ -102,20 +102,26 @@ impl History {
         version: Version,
     ) -> Result<Vec<(PageNo, Built)>, Error> {
         let shape = self.commit(version).await?.shape;
-        let (layers, mut chains) = {
-            let state = self.state.read();
-            if !state.has(version) {
-                drop(state);
-                return Err(self.no_such_version(version));
-            }
-            let folded = state.manifest.folded.version;
-            let staged = state.tail.segments_after(folded).filter_map(|segment| segment.staged.as_ref());
-            let layers = state.manifest.layers.iter().chain(staged.map(|staged| &staged.layer));
-            let in_file = pages.iter().filter(|page| (1..=shape.page_count).contains(&page.0));
-            let chains = in_file.map(|page| (*page, state.tail.chain(*page, version, folded)));
-            (layers.cloned().collect::<Vec<_>>(), chains.collect::<Vec<_>>())
-        };
-        packs.complete(&layers, version, &mut chains).await?;
+        let chains = self
+            .reread(|| async {
+                let (layers, mut chains) = {
+                    let state = self.state.read();
+                    if !state.has(version) {
+                        drop(state);
+                        return Err(self.no_such_version(version));
+                    }
+                    let folded = state.manifest.folded.version;
+                    let staged =
+                        state.tail.segments_after(folded).filter_map(|segment| segment.staged.as_ref());
+                    let layers = state.manifest.layers.iter().chain(staged.map(|staged| &staged.layer));
+                    let in_file = pages.iter().filter(|page| (1..=shape.page_count).contains(&page.0));
+                    let chains = in_file.map(|page| (*page, state.tail.chain(*page, version, folded)));
+                    (layers.cloned().collect::<Vec<_>>(), chains.collect::<Vec<_>>())
+                };
+                packs.complete(&layers, version, &mut chains).await?;
+                Ok(chains)
+            })
+            .await?;
         let mut pages = Vec::with_capacity(chains.len());
         for (page, chain) in chains {
             pages.extend(chain.build()?.map(|built| (page, built)));

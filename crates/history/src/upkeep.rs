@@ -126,12 +126,12 @@ impl History {
 
     async fn merge_unless_damaged(&self, layers: Vec<Layer>) -> Result<(), Error> {
         let last = layers.last().map(|layer| layer.last);
-        self.merge(layers).await.inspect_err(|error| {
-            if let Error::Damaged(_) = error {
-                let mut damaged = self.upkeep.damaged.lock();
-                *damaged = last.max(*damaged);
-            }
-        })
+        let Err(error) = self.merge(layers).await else { return Ok(()) };
+        if let Error::Damaged(_) = error {
+            let mut damaged = self.upkeep.damaged.lock();
+            *damaged = last.max(*damaged);
+        }
+        Err(self.unless_deposed(error).await)
     }
 
     /// Collects, or else merges, if either is worthwhile. Says whether it was.
@@ -143,7 +143,7 @@ impl History {
             let manifest = self.settled().await.map(|_| self.manifest())?;
             let expired = if Instant::now() < self.upkeep.grace_ends { &[] } else { self.expired(&manifest) };
             let last = expired.last().map(|layer| layer.last);
-            let collect = last != *judged && self.is_wasteful(expired).await?;
+            let collect = last != *judged && self.reread(|| self.is_wasteful(expired)).await?;
             let layers = if collect {
                 Some(expired.to_vec())
             } else {
@@ -156,14 +156,14 @@ impl History {
         };
         let _permit = self.archive.rewrites.acquire().await;
         let last = layers.last().map(|layer| layer.last);
-        match collect {
-            true => self.flatten(layers).await.inspect_err(|error| {
-                // Trying again before more has expired would only read the same packs.
-                if let Error::Damaged(_) = error {
-                    *judged = last;
-                }
-            })?,
-            false => self.merge_unless_damaged(layers).await?,
+        if !collect {
+            self.merge_unless_damaged(layers).await?;
+        } else if let Err(error) = self.flatten(layers).await {
+            // Trying again before more has expired would only read the same packs.
+            if let Error::Damaged(_) = error {
+                *judged = last;
+            }
+            return Err(self.unless_deposed(error).await);
         }
         Ok(true)
     }

@@ -1,9 +1,10 @@
 //! Crashes, outages and damage cost time, never a right answer.
 
+use std::pin::pin;
 use std::sync::atomic::Ordering::SeqCst;
 
 use pagefold_format::{PageNo, Version};
-use pagefold_history::{Error, Pressure};
+use pagefold_history::{Error, Pressure, Stored};
 use pagefold_store::PackStore;
 
 use crate::world::{DAY, Database, World};
@@ -86,6 +87,49 @@ async fn a_deposed_owner_deletes_nothing_that_its_successor_needs() {
     assert!(matches!(old.history.collect_now().await, Err(Error::Deposed)));
     new.move_to(world.server()).await;
     new.check_window().await;
+}
+
+/// Reads a page of the head from its pack, with a request that arrives only after `meanwhile`.
+async fn slow_read(world: &World, db: &Database, meanwhile: impl Future) -> Result<Option<Stored>, Error> {
+    // Readers of one block share a request, so the index must not be what is held up.
+    db.history.read(PageNo(200), db.head().version).await.unwrap();
+    let (release, held) = tokio::sync::oneshot::channel();
+    *world.stores.next_read.lock() = Some(held);
+    let mut read = pin!(db.history.read(PageNo(100), db.head().version));
+    assert!(futures::poll!(&mut read).is_pending());
+    meanwhile.await;
+    release.send(()).unwrap();
+    read.await
+}
+
+#[tokio::test]
+async fn a_read_survives_a_fork_deleting_the_layer_that_its_own_database_has_just_rewritten() {
+    let world = World::new();
+    let (db, fork) = untidy(&world).await;
+    let other = db.fork(db.head().version, 3, world.server()).await;
+    let page = slow_read(&world, &db, async {
+        db.history.collect_now().await.unwrap();
+        for fork in [fork, other] {
+            world.server().destroy(fork.id).await.unwrap();
+        }
+    });
+    assert_eq!(page.await.unwrap().unwrap().page, db.versions.last().unwrap().1[&100]);
+}
+
+#[tokio::test]
+async fn packs_that_a_successor_or_a_drop_has_deleted_are_not_reported_as_damage() {
+    let world = World::new();
+    let (old, _fork) = untidy(&world).await;
+    let mut new = old.clone();
+    let outcome = slow_read(&world, &old, async {
+        new.move_to(world.server()).await;
+        new.history.collect_now().await.unwrap();
+    });
+    assert!(matches!(outcome.await, Err(Error::Deposed)));
+
+    new.move_to(world.server()).await;
+    let outcome = slow_read(&world, &new, async { world.server().destroy(new.id).await.unwrap() });
+    assert!(matches!(outcome.await, Err(Error::Dropped)));
 }
 
 #[tokio::test]

@@ -10,14 +10,25 @@ const STEPS: usize = 2500;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn every_version_in_the_window_is_what_was_committed() {
-    let runs: Vec<_> = (0..12).map(|seed| tokio::spawn(run(seed))).collect();
+    let runs: Vec<_> = (0..12).map(|seed| tokio::spawn(run(World::new(), seed))).collect();
     for (seed, run) in runs.into_iter().enumerate() {
         run.await.unwrap_or_else(|_| panic!("seed {seed} failed"));
     }
 }
 
-async fn run(seed: u64) {
-    let mut world = World::new();
+/// In simulated time, so that background work is caught at every stage. `SEEDS=0..1000` tries more.
+#[tokio::test(start_paused = true)]
+async fn and_so_it_is_when_any_request_may_take_seconds() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..6".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        let world = World::new();
+        *world.stores.delays.lock() = Some(fastrand::Rng::with_seed(seed));
+        tokio::spawn(run(world, seed)).await.unwrap_or_else(|_| panic!("seed {seed} failed"));
+    }
+}
+
+async fn run(mut world: World, seed: u64) {
     world.options.cache_bytes = [64 << 10, 1 << 20, 32 << 20][seed as usize % 3];
     world.options.fold_bytes = [8 << 10, 1 << 20][seed as usize % 2];
     let mut rng = fastrand::Rng::with_seed(seed);

@@ -9,9 +9,12 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use fastrand::Rng;
+use futures::future::OptionFuture;
 use pagefold_format::*;
 use pagefold_history::*;
 use pagefold_store::*;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 pub const HOUR: Duration = Duration::from_secs(3600);
 pub const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -51,9 +54,31 @@ pub struct Stores {
     pub changes_left: AtomicI64,
     pub requests: AtomicU64,
     pub bytes_put: AtomicU64,
+    /// If set, it chooses how long each request and each answer is on its way.
+    pub delays: Mutex<Option<Rng>>,
+    /// The next read of a pack takes this, and waits for it.
+    pub next_read: Mutex<Option<oneshot::Receiver<()>>>,
 }
 
 impl Stores {
+    async fn delay(&self) {
+        let millis = self.delays.lock().as_mut().map(|rng| match rng.u32(..100) {
+            0..2 => rng.u64(..3000),
+            2..10 => rng.u64(..100),
+            _ => rng.u64(..3),
+        });
+        if let Some(millis) = millis {
+            tokio::time::sleep(Duration::from_millis(millis)).await;
+        }
+    }
+
+    async fn delayed<T>(&self, request: impl Future<Output = T>) -> T {
+        self.delay().await;
+        let answer = request.await;
+        self.delay().await;
+        answer
+    }
+
     /// Whether to make a change, and whether to say so.
     fn change(&self) -> (bool, bool) {
         self.requests.fetch_add(1, SeqCst);
@@ -76,7 +101,7 @@ impl Stores {
     ) -> Result<(), PackError> {
         let (made, answered) = self.change();
         if made {
-            change.await?;
+            self.delayed(change).await?;
         }
         answered.then_some(()).ok_or(PackError::Unavailable("crashed".into()))
     }
@@ -86,17 +111,17 @@ impl Stores {
 impl CommitStore for Stores {
     async fn get(&self, key: Bytes) -> Result<Option<Bytes>, StoreError> {
         self.requests.fetch_add(1, SeqCst);
-        self.commits.get(key).await
+        self.delayed(self.commits.get(key)).await
     }
 
     async fn scan(&self, range: Range<Bytes>, limit: usize) -> Result<Vec<(Bytes, Bytes)>, StoreError> {
         self.requests.fetch_add(1, SeqCst);
-        self.commits.scan(range, limit).await
+        self.delayed(self.commits.scan(range, limit)).await
     }
 
     async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
         let (made, answered) = self.change();
-        let outcome = if made { self.commits.write(writes).await? } else { Vec::new() };
+        let outcome = if made { self.delayed(self.commits.write(writes)).await? } else { Vec::new() };
         answered.then_some(outcome).ok_or(StoreError::Unknown("crashed".into()))
     }
 }
@@ -113,11 +138,13 @@ impl PackStore for Stores {
     }
 
     async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, PackError> {
-        self.reach_packs()?.get_range(name, range).await
+        let held = self.next_read.lock().take();
+        OptionFuture::from(held).await;
+        self.delayed(self.reach_packs()?.get_range(name, range)).await
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
-        self.reach_packs()?.list(folder).await
+        self.delayed(self.reach_packs()?.list(folder)).await
     }
 
     async fn delete(&self, name: &str) -> Result<(), PackError> {
@@ -141,6 +168,8 @@ impl World {
             changes_left: i64::MAX.into(),
             requests: 0.into(),
             bytes_put: 0.into(),
+            delays: None.into(),
+            next_read: None.into(),
         });
         let options = Options {
             cache_bytes: 32 << 20,
