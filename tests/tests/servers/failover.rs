@@ -1,6 +1,7 @@
 //! Owners that are killed, paused and told to leave, each a process on a real cluster.
 
 use std::collections::BTreeSet;
+use std::fs;
 
 use pagefold_tests::{Pagefold, Sql, connect};
 use rustix::process::{Pid, Signal, kill_process};
@@ -34,6 +35,9 @@ impl Cluster {
         eventually("the server was up", || node()["ready"] == true);
         let pid = Pid::from_raw(node()["pid"].as_i64().unwrap() as i32).unwrap();
         kill_process(pid, signal).unwrap();
+        if signal == Signal::STOP {
+            eventually("the server stopped", || has_stopped(pid));
+        }
         pid
     }
 
@@ -43,6 +47,14 @@ impl Cluster {
         let alive = |node: &serde_json::Value| node["pid"] == pid && node["running"] == true;
         eventually("the server ended", || !self.pagefold.nodes().iter().any(alive));
     }
+}
+
+/// Each thread goes on answering until it is next scheduled.
+fn has_stopped(pid: Pid) -> bool {
+    let mut threads = fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero())).unwrap().flatten();
+    threads.all(|thread| {
+        fs::read_to_string(thread.path().join("status")).is_ok_and(|it| it.contains("State:\tT"))
+    })
 }
 
 #[test]

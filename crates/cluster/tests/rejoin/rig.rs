@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use pagefold_cluster::{Health, Local, Plan, Supervisor, survey};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
@@ -117,7 +117,13 @@ impl Rig {
 }
 
 fn signal(node: &Value, signal: Signal) {
-    kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), signal).unwrap();
+    let pid = Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap();
+    kill_process(pid, signal).unwrap();
+    if signal == Signal::STOP {
+        // Its other threads go on working until each is scheduled. It is our child, so we can wait for that.
+        waitid(WaitId::Pid(pid), WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT)
+            .unwrap();
+    }
 }
 
 /// Tries until it works.
