@@ -34,6 +34,32 @@ every committed write, as at most one disk is bad. Its owner starts, with one ot
 be covered. Two of three need both votes, so the leader is at least as advanced as the best disk. A unit test
 walks through every combination of logs and running members, for safety and for progress.
 
+A disk can also forget a *vote*. A candidate that is paused with that vote in its socket would wake as a second
+leader of the same term. Candidates record a term before they ask for votes, so a needed member is first given the
+highest term on the three disks, with its vote in that term spent. And a leader sends an entry before it stores it, so
+a member that is paused, or still takes itself for the leader, gives no word of its disk.
+
+### May it vote while it is behind?
+
+Yes, and it has to: Raft fills a log only from a leader, and after a restart of everything the first leader needs
+a second vote. What promise 7 forbids is a *stale* vote, one that the replica would have refused had its disk
+forgotten nothing, and that loses a commit. None can be cast. Let B be the one bad disk, and L the log of the most
+advanced member when B starts. L has every commit so far, since each is on two disks and one of them is good.
+
+1. **Only a member with every commit can win.** Covered, both others have them all. B can win only with the vote
+   of one of them, which Raft gives only to a log as advanced as its own. Needed, two members run and one has L. The
+   other needs that one's vote. The third starts only once it is covered, or if it has L too.
+2. **No term has two leaders.** Covered, the others have moved to the term of the covering write, and it has its
+   leader; an earlier election can no longer commit anything. Needed, B's vote is spent in every term that it can have seen.
+3. **No forgotten acknowledgement completes a commit.** Covered, all that B ever acknowledged is before the
+   covering write, and so on both other disks or overwritten. Needed, no leader is left to count it.
+4. **It answers nothing meanwhile.** Every read is linearizable: the member asks the leader for the commit index, and
+   waits until it has applied that much.
+
+From then on B is a follower that is slow, which Raft allows for. We weighed making every returning member a learner,
+so that the promise would hold to the letter. That is the third row above: it trades a vote that can do no harm for
+a time in which one more failure stops the group.
+
 etcd tells its log's position only once it runs, and by then it votes, so we read its write-ahead log ourselves.
 Ceph's monitors follow the same rule, with Paxos's counters read from a copy of their store.
 
@@ -46,18 +72,36 @@ from the two stale ones. Keeping `min_size` at 3 always would be simpler, but on
 reads. An empty disk gets a new id, and the old one is purged only when all groups are clean. The node's name is
 hashed into its OSDs' UUIDs, so that a replaced machine can find its old ids.
 
+### Taking the guard down
+
+At first any supervisor lowered `min_size` when it saw all groups active. One that was paused between the look and
+the command could undo the raising for a later outage. `osd pool set` compares no epoch, so the fence had to be
+found elsewhere.
+
+| option | why not |
+| --- | --- |
+| look again afterwards, and raise it | an old disk and a stale one may have agreed by then |
+| a lock with a lease | does not stop a command that is already on its way |
+| a lock without one | a supervisor that dies holding it blocks every later recovery |
+| Ceph's `nosizechange` flag | the command that clears it can be late too |
+| a name for the pool that changes with each outage | the gateways find it by name |
+| four copies and `min_size` 3, for good | needs four machines, and a third more space |
+| **a key for each lowering, which the next raising revokes** | chosen |
+
+The lowering supervisor makes a key, *then* looks, and sends its commands under that key (`src/ceph/guard.rs`). The
+raising one marks its OSD down, raises, takes the rights from every such key, and waits until no monitor has a
+session that was begun with one. Only then does it read `min_size` and start the OSD. So a key made before the
+revoking is dead, with all that it did in plain view. And a key made after it comes with a look at groups that have
+answered with three copies since that OSD went down, which is the very thing that the guard waits for. No clock is
+involved, and nobody waits for a dead supervisor: the monitors drop a silent session after 30 s.
+
 ## The price, and what is assumed
 
 - With one machine gone and another restarted, the group waits for the first, for its empty replacement, or for
   an operator's override. While `min_size` is 3, a placement group with any OSD down waits too.
 - At most one disk of three is bad at a time, counting one whose replacement has not finished.
 - Replicas are started only by their supervisor. A virtual machine restored *with its memory* is not noticed.
-- Supervisors change `min_size` without a lock. One that was paused between seeing all groups active and lowering
-  it could undo the raising for a later outage. We have not closed this. `osd pool set` takes no epoch to compare, so
-  Ceph cannot refuse the late command, and a lock with a lease would not stop it either. Looking again afterwards
-  and raising it is too late: an old disk and a stale one may have agreed by then. A lock without a lease
-  would do, but then a supervisor that dies holding it blocks every later recovery. Harm needs that pause, a second
-  outage of several OSDs during it, and an old disk among them.
+- If a monitor was down when one outage ended, the next outage of several OSDs waits for it too.
 
 ## What went wrong on the way
 

@@ -13,8 +13,10 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use uuid::Uuid;
 
+/// A machine that is off refuses nothing.
+const CONNECT_LIMIT: Duration = Duration::from_secs(3);
 const QUESTION_BYTES: u64 = 4 << 10;
-const ANSWER_BYTES: u64 = 4 << 20;
+const ANSWER_BYTES: u64 = 16 << 20;
 
 pub type Key = [u8; 32];
 
@@ -41,7 +43,8 @@ pub async fn ask<T: DeserializeOwned>(
     let exchange = async {
         let body = serde_json::to_string(&(Uuid::new_v4(), question))?;
         let question = Line { seal: key.map(|key| seal(&key, &body, "").into()), body };
-        let mut socket = TcpStream::connect(address).await?;
+        let mut socket =
+            timeout(CONNECT_LIMIT, TcpStream::connect(address)).await.ok().context("no answer")??;
         question.send(&mut socket).await?;
         let answer = Line::receive(&mut socket, ANSWER_BYTES).await?;
         let genuine = key.is_none_or(|key| answer.bears(seal(&key, &question.body, &answer.body)));

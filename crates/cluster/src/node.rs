@@ -45,8 +45,8 @@ pub trait Service: Send + Sync {
         Ok(false)
     }
 
-    /// For a voter, how far the log on its disk reaches, whether it is running or not.
-    async fn position(&self, node: &Node) -> Result<Position> {
+    /// For a voter, how far the log on its disk reaches, whether it is running or not, and its [`Standing::term`].
+    async fn position(&self, node: &Node) -> Result<(Position, u64)> {
         bail!("{} does not vote", node.me.name)
     }
 }
@@ -127,9 +127,15 @@ impl Node {
     }
 
     pub async fn standing(&self) -> Result<Standing> {
-        let position = self.service.position(self).await?;
+        let (position, term) = self.service.position(self).await?;
         let running = self.state.borrow().admitted;
-        Ok(Standing { name: self.me.name.clone(), position, running, founded: self.founded_mark().exists() })
+        Ok(Standing {
+            name: self.me.name.clone(),
+            position,
+            term,
+            running,
+            founded: self.founded_mark().exists(),
+        })
     }
 
     /// Applies the rule of [`rejoin`] to a voter. `covered` proves that the group works without it.
@@ -165,7 +171,7 @@ impl Node {
 
     async fn decide<F: Future<Output = Result<()>>>(&self, covered: impl Fn() -> F) -> Result<Admission> {
         if self.is_overridden() {
-            return Ok(Admission::Needed);
+            return Ok(Admission::Needed { term: 0 });
         }
         let peers = || self.plan.peers(&self.me);
         let settled = join_all(peers().map(|peer| report::is_settled(&self.plan, peer))).await;

@@ -29,6 +29,8 @@ pub enum Position {
 pub struct Standing {
     pub name: String,
     pub position: Position,
+    /// The latest election that it knows of.
+    pub term: u64,
     /// Whether it runs, or is about to.
     pub running: bool,
     /// Whether its machine has ever seen the group work.
@@ -41,7 +43,10 @@ pub enum Admission {
     /// The group works without it. It may start with any disk, or take a new identity.
     Covered,
     /// It is needed for a majority, and must start with the disk that it has.
-    Needed,
+    Needed {
+        /// It may have voted in any election up to this one, whatever its disk says.
+        term: u64,
+    },
     /// The group has never worked, so there is nothing to lose.
     Founding,
 }
@@ -59,8 +64,10 @@ pub fn admit(me: &Standing, others: [&Standing; 2]) -> Result<Admission> {
         );
         return Ok(Admission::Founding);
     }
+    // A candidate records the term before it asks for a vote.
+    let needed = Admission::Needed { term: ranked.iter().map(|voter| voter.term).fold(0, u64::max) };
     if me.position == first.position {
-        return Ok(Admission::Needed);
+        return Ok(needed);
     }
     if last.name == me.name {
         bail!("the other two have later data, and must form a majority first");
@@ -71,7 +78,7 @@ pub fn admit(me: &Standing, others: [&Standing; 2]) -> Result<Admission> {
         "{} has later data, and must lead first",
         first.name
     );
-    Ok(Admission::Needed)
+    Ok(needed)
 }
 
 #[cfg(test)]
@@ -87,6 +94,7 @@ mod tests {
             [0, 1, 2].map(|n| Standing {
                 name: n.to_string(),
                 position: POSITIONS[(bits >> (3 * n)) & 3],
+                term: 3,
                 running: (bits >> (3 * n)) & 4 != 0,
                 founded: true,
             })
@@ -124,9 +132,27 @@ mod tests {
     }
 
     #[test]
+    fn a_voter_learns_of_an_election_that_its_disk_has_forgotten() {
+        let voter = |name: &str, term| Standing {
+            name: name.into(),
+            position: Position::At(3, 7),
+            term,
+            running: false,
+            founded: true,
+        };
+        let admission = admit(&voter("old", 3), [&voter("candidate", 4), &voter("absent", 3)]);
+        assert_eq!(admission.unwrap(), Admission::Needed { term: 4 });
+    }
+
+    #[test]
     fn a_group_is_founded_only_once() {
-        let voter =
-            |name: &str, position, founded| Standing { name: name.into(), position, running: false, founded };
+        let voter = |name: &str, position, founded| Standing {
+            name: name.into(),
+            position,
+            term: 0,
+            running: false,
+            founded,
+        };
         let (a, b) = (voter("a", Position::Empty, false), voter("b", Position::Empty, false));
         assert_eq!(admit(&a, [&b, &voter("c", Position::Founding, false)]).unwrap(), Admission::Founding);
         assert!(admit(&a, [&b, &voter("c", Position::At(2, 4), false)]).is_err());

@@ -1,6 +1,6 @@
 //! What supervisors tell each other and `pagefold status`.
 //!
-//! No question changes anything, and none goes through etcd, which may be the thing that is down.
+//! No question goes through etcd, which may be the thing that is down.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,23 +9,27 @@ use anyhow::{Context, Result, anyhow};
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::ceph::{Errand, Errands};
 use crate::exchange::{self, Call};
 use crate::node::Node;
-use crate::plan::{NodePlan, Plan};
+use crate::plan::{NodePlan, Plan, Role};
 use crate::rejoin::Standing;
 
 const KEY: &str = "supervisors";
-const MAX_CALLERS: usize = 256;
-/// Anyone may ask for a survey, and each runs a few of Ceph's tools on every machine.
+const MAX_CALLERS: usize = 512;
+/// Anyone may ask for a survey, and each makes work for every machine.
 const MAX_SURVEYS: usize = 2;
 const SETTLED_LIMIT: Duration = Duration::from_secs(1);
-const MACHINE_LIMIT: Duration = Duration::from_secs(10);
-const CLUSTER_LIMIT: Duration = Duration::from_secs(25);
+const MACHINE_LIMIT: Duration = Duration::from_secs(20);
+const CLUSTER_LIMIT: Duration = Duration::from_secs(45);
+/// A change of the guard is several of Ceph's commands in a row, and may have to wait for another.
+const ERRAND_LIMIT: Duration = Duration::from_secs(60);
 
 #[derive(Serialize, Deserialize)]
 enum Question {
@@ -33,6 +37,8 @@ enum Question {
     Settled(String),
     /// A voter's [`Standing`].
     Standing(String),
+    /// The outcome of an errand, from a monitor's supervisor.
+    Errand(Errand),
     /// The [`Health`] of the supervisor's own nodes.
     Machine,
     /// The [`Health`] of every node. Only this one needs no seal.
@@ -74,6 +80,13 @@ pub async fn is_settled(plan: &Plan, node: &NodePlan) -> Result<bool> {
     ask(plan, node.machine, Question::Settled(node.name.clone()), SETTLED_LIMIT).await
 }
 
+/// Asks a monitor's supervisor to run an errand.
+pub async fn errand(plan: &Plan, monitor: &NodePlan, errand: Errand) -> Result<Value> {
+    // One that is paused would otherwise hold us up for the whole limit.
+    is_settled(plan, monitor).await?;
+    ask(plan, monitor.machine, Question::Errand(errand), ERRAND_LIMIT).await
+}
+
 async fn ask<T: DeserializeOwned>(
     plan: &Plan,
     machine: usize,
@@ -85,14 +98,15 @@ async fn ask<T: DeserializeOwned>(
 
 /// Answers questions for ever.
 pub async fn answer_all(listener: TcpListener, plan: Arc<Plan>, nodes: Arc<[Node]>) {
-    let reporter = Arc::new(Reporter { plan, nodes, surveys: Semaphore::new(MAX_SURVEYS) });
+    let reporter =
+        Arc::new(Reporter { plan, nodes, surveys: Semaphore::new(MAX_SURVEYS), errands: Errands::default() });
     let mut callers = JoinSet::new();
     loop {
         let accepted = listener.accept().await;
         while callers.try_join_next().is_some() {}
         match accepted {
             Ok((socket, _)) if callers.len() < MAX_CALLERS => {
-                callers.spawn(timeout(CLUSTER_LIMIT, reporter.clone().answer(socket)));
+                callers.spawn(timeout(ERRAND_LIMIT, reporter.clone().answer(socket)));
             }
             Ok(_) => {}
             Err(_) => sleep(Duration::from_millis(100)).await,
@@ -104,6 +118,7 @@ struct Reporter {
     plan: Arc<Plan>,
     nodes: Arc<[Node]>,
     surveys: Semaphore,
+    errands: Errands,
 }
 
 impl Reporter {
@@ -118,6 +133,7 @@ impl Reporter {
                 call.answer(self.node(&name).map(|it| it.state.borrow().settled)).await
             }
             Question::Standing(name) => call.answer(async { self.node(&name)?.standing().await }.await).await,
+            Question::Errand(errand) => call.answer(self.errand(errand).await).await,
             Question::Machine => {
                 let checks =
                     self.nodes.iter().map(async |it| Health::new(&self.plan, &it.me, it.trouble().await));
@@ -128,6 +144,11 @@ impl Reporter {
 
     fn node(&self, name: &str) -> Result<&Node> {
         self.nodes.iter().find(|node| node.me.name == name).context("its configuration has no such node")
+    }
+
+    async fn errand(&self, errand: Errand) -> Result<Value> {
+        let monitor = self.nodes.iter().find(|node| node.me.role == Role::Mon);
+        self.errands.run(errand, monitor.context("its configuration has no monitor")?).await
     }
 
     async fn cluster_health(&self) -> Result<Vec<Health>> {

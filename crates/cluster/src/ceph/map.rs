@@ -3,23 +3,26 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use super::ask;
+use super::errand::Errand;
 use crate::node::Node;
 
 pub type OsdId = i64;
 
 /// The monitors' record of all OSDs and pools.
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct OsdMap {
     pub epoch: u64,
     pub osds: Vec<OsdEntry>,
     pub pools: Vec<Pool>,
+    flags_set: Vec<String>,
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct OsdEntry {
     #[serde(rename = "osd")]
     pub id: OsdId,
@@ -32,7 +35,7 @@ pub struct OsdEntry {
     pub down_at: u64,
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Pool {
     pub pool_name: String,
     /// How many copies a placement group needs before it answers.
@@ -42,7 +45,7 @@ pub struct Pool {
 }
 
 /// The OSDs' latest reports, which lag by a second or two.
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Placement {
     pg_ready: bool,
     #[serde(default, rename = "pg_stats")]
@@ -50,7 +53,7 @@ pub struct Placement {
 }
 
 /// A placement group.
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Group {
     /// Words joined by `+`.
     state: String,
@@ -76,9 +79,36 @@ pub async fn report_counts(node: &Node) -> Result<BTreeMap<OsdId, u64>> {
     Ok(reports.osd_stats.into_iter().map(|report| (report.osd, report.seq)).collect())
 }
 
+/// The names of all that Ceph finds wrong, such as `OSD_DOWN`.
+pub async fn warnings(node: &Node) -> Result<Vec<String>> {
+    #[derive(Deserialize)]
+    struct Health {
+        checks: BTreeMap<String, IgnoredAny>,
+    }
+    Ok(ask::<Health>(node, "health").await?.checks.into_keys().collect())
+}
+
 impl OsdMap {
+    /// Shares one look with the other supervisors.
     pub async fn fetch(node: &Node) -> Result<Self> {
+        Errand::Map.request(node).await
+    }
+
+    pub async fn look(node: &Node) -> Result<Self> {
         ask(node, "osd dump").await
+    }
+
+    /// Whether an OSD keeps its share however long it is down.
+    pub fn keeps_osds_in(&self) -> bool {
+        self.flags_set.iter().any(|flag| flag == "noout")
+    }
+
+    pub fn has_pool(&self, name: &str) -> bool {
+        self.pools.iter().any(|pool| pool.pool_name == name)
+    }
+
+    pub fn count_up(&self) -> usize {
+        self.osds.iter().filter(|osd| osd.is_up()).count()
     }
 
     pub fn is_up(&self, id: OsdId) -> bool {
@@ -102,7 +132,12 @@ impl OsdEntry {
 }
 
 impl Placement {
+    /// Shares one look with the other supervisors.
     pub async fn fetch(node: &Node) -> Result<Self> {
+        Errand::Placement.request(node).await
+    }
+
+    pub async fn look(node: &Node) -> Result<Self> {
         let placement: Self = ask(node, "pg dump pgs").await?;
         ensure!(placement.pg_ready, "the manager has not heard from the OSDs yet");
         Ok(placement)

@@ -1,6 +1,8 @@
 //! Running Ceph, which is the pack store of a cluster, through its own command-line tools.
 
+mod errand;
 mod gateway;
+mod guard;
 mod keys;
 mod manager;
 mod map;
@@ -15,6 +17,7 @@ use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use tokio::process::Command;
 
+pub use self::errand::{Errand, Errands};
 pub use self::gateway::{Gateway, bucket_url};
 pub use self::manager::Manager;
 pub use self::monitor::Monitor;
@@ -23,7 +26,7 @@ use crate::node::Node;
 use crate::plan::{Machine, Plan, Role};
 use crate::{files, process};
 
-const ASK_LIMIT: Duration = Duration::from_secs(5);
+const ASK_LIMIT: Duration = Duration::from_secs(8);
 const SETUP_LIMIT: Duration = Duration::from_secs(120);
 
 /// Writes the `ceph.conf` that a machine's daemons and tools read, if it runs any.
@@ -49,6 +52,8 @@ pub fn configure(plan: &Plan, machine: &Machine) -> Result<()> {
         format!("osd_crush_chooseleaf_type = {apart}"),
         format!("mon_osd_reporter_subtree_level = {level}"),
         format!("osd_pool_default_pg_num = {}", if hosts > 3 { 32 } else { 2 }),
+        // Every put and delete of a pack also writes to the bucket's index. A shard is good for 100,000 packs.
+        format!("rgw_override_bucket_index_max_shards = {}", (hosts * 2).max(10) | 1),
     ];
     keys::write_founding_keyring(plan, machine)?;
     files::replace(

@@ -36,6 +36,8 @@ impl Service for Monitor {
         }
         let mut command = daemon(node, "ceph-mon");
         command.args(["--id", &node.me.name, "--mon-data"]).arg(node.folder());
+        // Without one it ignores `ceph tell`. The path is relative, since a socket's must be short.
+        command.arg(format!("--admin-socket=logs/{}.asok", node.me.name));
         Ok(command)
     }
 
@@ -56,19 +58,21 @@ impl Service for Monitor {
         Duration::from_secs(600)
     }
 
-    async fn position(&self, node: &Node) -> Result<Position> {
+    /// A forgotten election does no harm here: a leader commits nothing without all of its quorum.
+    async fn position(&self, node: &Node) -> Result<(Position, u64)> {
         if is_empty(node) {
-            return Ok(Position::Empty);
+            return Ok((Position::Empty, 0));
         }
         let store = node.folder().join("store.db");
         let copy = tokio::task::spawn_blocking(move || copy_store(&store)).await??;
         // The last change that it knows to be committed, and the last that it has accepted.
-        Ok(match counter(node, copy.path(), "last_committed").await? {
+        let position = match counter(node, copy.path(), "last_committed").await? {
             0 => Position::Founding,
             committed => {
                 Position::At(committed, committed.max(counter(node, copy.path(), "pending_v").await?))
             }
-        })
+        };
+        Ok((position, 0))
     }
 }
 

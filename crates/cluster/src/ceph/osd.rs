@@ -6,9 +6,9 @@
 //! - An empty disk gets a new id. Ceph then waits for someone who has the data, and the old id is
 //!   forgotten only when all copies have been made again.
 //! - A disk with data starts freely only once every placement group answers without it.
-//! - Otherwise the *guard* goes up first: no placement group answers until all three of its OSDs
-//!   have compared histories. It comes down when they all have.
+//! - Otherwise the [`guard`] goes up first.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -16,22 +16,20 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
-use futures::future::try_join_all;
 use serde::Deserialize;
-use serde_json::Value;
 use tokio::process::Command;
 use tokio::time::sleep;
 use uuid::Uuid;
 
+use super::errand::Errand;
+use super::guard::{self, USUAL_COPIES};
 use super::keys::daemon_keyring;
-use super::map::{Group, OsdEntry, OsdId, OsdMap, Placement, report_counts};
+use super::map::{Group, OsdEntry, OsdId, OsdMap, Placement};
 use super::{SETUP_LIMIT, ask, daemon, program, tell};
 use crate::node::{Node, Service};
 use crate::plan::Role;
 use crate::{files, process};
 
-const USUAL_COPIES: u8 = 2;
-const GUARDED_COPIES: u8 = 3;
 /// After this many failed starts in a row, its disk is given up if the others can spare it.
 const TRIES: u32 = 3;
 const SEVERAL_REPORTS: Duration = Duration::from_secs(5);
@@ -79,9 +77,8 @@ impl Service for Osd {
     /// Ceph's timers wait on the wall clock. After that is set back, an OSD can run on for as long
     /// without rejoining when it is marked down, and without reporting.
     async fn has_dropped_out(&self, node: &Node) -> Result<bool> {
-        let health: Value = ask(node, "health").await?;
-        let mut warnings = health["checks"].as_object().into_iter().flatten();
-        if !warnings.any(|(name, _)| name == "OSD_DOWN" || name.starts_with("PG_")) {
+        let warnings: Vec<String> = Errand::Warnings.request(node).await?;
+        if !warnings.iter().any(|name| name == "OSD_DOWN" || name.starts_with("PG_")) {
             return Ok(false);
         }
         let map = OsdMap::fetch(node).await?;
@@ -89,9 +86,9 @@ impl Service for Osd {
         if !me.is_up() {
             return Ok(me.down_at > self.started_at.load(Ordering::Relaxed));
         }
-        let before = report_counts(node).await?;
+        let before: BTreeMap<OsdId, u64> = Errand::ReportCounts.request(node).await?;
         sleep(SEVERAL_REPORTS).await;
-        let after = report_counts(node).await?;
+        let after = Errand::ReportCounts.request(node).await?;
         // If nobody's reports arrive, the manager is to blame.
         Ok(before != after && before.get(&me.id) == after.get(&me.id))
     }
@@ -100,13 +97,9 @@ impl Service for Osd {
         let map = OsdMap::fetch(node).await?;
         let me = joined(node, &map)?;
         let placement = Placement::fetch(node).await?;
-        if map.pools.iter().any(|pool| pool.min_size == GUARDED_COPIES) {
-            ensure!(
-                placement.all_since(map.pools_changed_at()?.max(me.up_from), Group::is_active),
-                "several OSDs were down, and any may have an old disk, so all copies must be compared"
-            );
-            tell(node, "osd unset noout").await?;
-            require_copies(node, &map, USUAL_COPIES).await?;
+        if guard::is_up(&map) {
+            guard::check_compared(&map, &placement)?;
+            Errand::LowerGuard.request::<()>(node).await?;
         }
         check_copies(node, &map, &placement)?;
         for old in identities(node, &map).filter(|osd| osd.id != me.id) {
@@ -157,29 +150,19 @@ async fn admit(node: &Node, map: &OsdMap, me: &OsdEntry) -> Result<()> {
     if me.up_from == 0 || map.pools.is_empty() || node.is_overridden() {
         return Ok(());
     }
-    // Without reports the guard is the only safe way. With so few OSDs, none need be waited for.
-    let can_work = map.osds.iter().filter(|osd| osd.is_up()).count() >= USUAL_COPIES.into();
-    let placement = if can_work { Placement::fetch(node).await.ok() } else { None };
-    let works_without_me = |group: &Group| group.is_active() && !group.acting.contains(&me.id);
-    if placement.as_ref().is_some_and(|placement| placement.all_since(me.down_at, works_without_me)) {
-        return Ok(());
+    // With too few OSDs to work there are no reports to wait for.
+    if map.count_up() >= USUAL_COPIES.into() && !guard::is_up(map) {
+        let placement = Placement::fetch(node).await?;
+        if placement.all_since(me.down_at, |group| group.is_active() && !group.acting.contains(&me.id)) {
+            return Ok(());
+        }
+        let has_two =
+            |group: &Group| group.acting.iter().filter(|id| map.is_up(**id)).count() >= USUAL_COPIES.into();
+        let is_needed = map.osds.iter().any(|other| other.id != me.id && !other.is_up())
+            && !placement.all_since(0, has_two);
+        ensure!(is_needed, "its disk may be old, so the other OSDs must first take over its share");
     }
-    let has_two =
-        |group: &Group| group.acting.iter().filter(|id| map.is_up(**id)).count() >= USUAL_COPIES.into();
-    let needed = map.pools.iter().any(|pool| pool.min_size == GUARDED_COPIES)
-        || (map.osds.iter().any(|other| other.id != me.id && !other.is_up())
-            && !placement.is_some_and(|placement| placement.all_since(0, has_two)));
-    ensure!(needed, "its disk may be old, so the other OSDs must first take over its share");
-    // Or Ceph would in time replace a missing third copy with one made from the other two.
-    tell(node, "osd set noout").await?;
-    require_copies(node, map, GUARDED_COPIES).await
-}
-
-async fn require_copies(node: &Node, map: &OsdMap, copies: u8) -> Result<()> {
-    let pools = map.pools.iter().filter(|pool| pool.min_size != copies);
-    let changes: Vec<_> =
-        pools.map(|pool| format!("osd pool set {} min_size {copies}", pool.pool_name)).collect();
-    try_join_all(changes.iter().map(|change| tell(node, change))).await.map(drop)
+    Errand::RaiseGuard.request(node).await
 }
 
 /// Whether two whole copies of everything exist elsewhere.

@@ -59,11 +59,12 @@ impl Service for Member {
         match admission {
             Admission::Covered if failures > 0 || is_empty(node)? => group = replace_identity(node).await?,
             Admission::Founding => files::clear_folder(&node.folder())?,
-            Admission::Needed if is_sole_survivor(node) => {
+            Admission::Needed { .. } if is_sole_survivor(node) => {
                 wal::commit_all(&node.folder())?;
                 command.arg("--force-new-cluster");
             }
-            Admission::Covered | Admission::Needed => {}
+            Admission::Needed { term } => wal::forgo_vote(&node.folder(), term)?,
+            Admission::Covered => {}
         }
         // etcd reads these only when its folder is empty.
         let group: Vec<_> =
@@ -103,9 +104,15 @@ impl Service for Member {
         Duration::from_secs(120)
     }
 
-    async fn position(&self, node: &Node) -> Result<Position> {
+    async fn position(&self, node: &Node) -> Result<(Position, u64)> {
         if is_empty(node)? {
-            return Ok(Position::Empty);
+            return Ok((Position::Empty, 0));
+        }
+        // A leader sends an entry before it stores it, so its disk may lack one that it will yet commit.
+        // One that has never had a majority does not answer at all.
+        let state = node.state.borrow().clone();
+        if state.settled || (state.alive && state.pid.is_some_and(process::is_paused)) {
+            ensure!(!client(node, &node.me)?.leads().await?, "it still takes itself for the leader");
         }
         let folder = node.folder();
         Ok(tokio::task::spawn_blocking(move || wal::position(&folder)).await??)

@@ -15,6 +15,8 @@ const ENTRY: i64 = 2;
 const HARD_STATE: i64 = 3;
 const CHECKSUM: i64 = 4;
 const SNAPSHOT: i64 = 5;
+/// A vote that is spent, though on no member.
+const NOBODY: u64 = u64::MAX;
 
 #[derive(Message)]
 struct Record {
@@ -75,13 +77,25 @@ struct Tail {
     checksum: u32,
 }
 
-pub fn position(folder: &Path) -> io::Result<Position> {
-    Ok(match read_tail(folder)?.map(|tail| tail.last) {
-        None => Position::Empty,
+/// How far the log reaches, and the member's term.
+pub fn position(folder: &Path) -> io::Result<(Position, u64)> {
+    let Some(tail) = read_tail(folder)? else { return Ok((Position::Empty, 0)) };
+    let position = match tail.last {
         // Founders begin in term 1, and the first election is in term 2.
-        Some((0 | 1, _)) => Position::Founding,
-        Some((term, index)) => Position::At(term, index),
-    })
+        (0 | 1, _) => Position::Founding,
+        (term, index) => Position::At(term, index),
+    };
+    Ok((position, tail.state.term))
+}
+
+/// Keeps a stopped member from voting in any term up to this one, where it may have voted and forgotten.
+pub fn forgo_vote(folder: &Path, term: u64) -> io::Result<()> {
+    match read_tail(folder)? {
+        Some(tail) if (tail.state.term, tail.state.vote) <= (term, 0) => {
+            append(&tail, HardState { term, vote: NOBODY, ..tail.state })
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Marks every entry of a stopped member as committed.
@@ -90,7 +104,11 @@ pub fn position(folder: &Path) -> io::Result<Position> {
 /// it has not heard of. Keeping too much is harmless: those writes' outcomes were never reported.
 pub fn commit_all(folder: &Path) -> io::Result<()> {
     let tail = read_tail(folder)?.ok_or(ErrorKind::NotFound)?;
-    let data = HardState { commit: tail.last.1, ..tail.state }.encode_to_vec();
+    append(&tail, HardState { commit: tail.last.1, ..tail.state })
+}
+
+fn append(tail: &Tail, state: HardState) -> io::Result<()> {
+    let data = state.encode_to_vec();
     let checksum = crc32c::crc32c_append(tail.checksum, &data);
     let mut body = Record { kind: HARD_STATE, checksum, data }.encode_to_vec();
     let mut header = (body.len() as u64).to_le_bytes();
@@ -99,7 +117,7 @@ pub fn commit_all(folder: &Path) -> io::Result<()> {
         header[7] = 0x80 | padding as u8;
         body.resize(body.len() + padding, 0);
     }
-    let mut file = File::options().append(true).open(tail.segment)?;
+    let mut file = File::options().append(true).open(&tail.segment)?;
     file.set_len(tail.length)?;
     file.write_all(&[&header[..], &body].concat())?;
     file.sync_all()

@@ -1,4 +1,4 @@
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -6,6 +6,7 @@ use futures::future::join_all;
 use pagefold_cluster::Local;
 use pagefold_store::{Objects, PackError, PackStore};
 use rustix::process::Signal;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::time::timeout;
 
 use crate::rig::{Rig, until};
@@ -94,6 +95,43 @@ async fn an_old_osd_waits_for_the_one_that_knows() {
 #[tokio::test]
 async fn an_empty_osd_waits_for_the_one_that_knows() {
     the_hard_case_waits_and_loses_nothing(false).await;
+}
+
+/// The test stands in for a supervisor that took out its permit, saw an outage end, and was paused.
+#[tokio::test]
+async fn a_supervisor_that_wakes_in_the_next_outage_cannot_take_the_guard_down() {
+    let rig = Rig::start(false).await;
+    let permit = rig.path("permit");
+    let keyring =
+        "[client.unguard-late]\nkey = AQAAAAAAAAAAABAAAAAAAAAAAAAAAAAAAAAAAA==\ncaps mon = \"allow rw\"\n";
+    std::fs::write(&permit, keyring).unwrap();
+    until(async || ceph(&rig, &format!("auth import -i {}", permit.display())).await).await;
+    let late = format!("--name client.unguard-late --keyring {}", permit.display());
+    // Given no command, the tool keeps one session open and reads commands from its input.
+    let mut tool = tokio::process::Command::new("ceph");
+    tool.arg("--conf").arg(rig.path("ceph.conf")).args(late.split(' ')).kill_on_drop(true);
+    let mut session =
+        tool.env("PYTHONUNBUFFERED", "1").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    session.stdin.as_mut().unwrap().write_all(b"fsid\n").await.unwrap();
+    let mut said = BufReader::new(session.stdout.take().unwrap()).lines();
+    said.next_line().await.unwrap().unwrap();
+
+    hard_case(&rig, "late", true).await;
+    rig.crash(&["osd1", "osd2"]).await;
+    for osd in ["osd1", "osd2"] {
+        rig.until_told(osd, "still ending the last outage").await;
+    }
+    session.kill().await.unwrap();
+    for osd in ["osd1", "osd2"] {
+        rig.until_told(osd, "all copies must be compared").await;
+    }
+    let lowering = format!("{late} osd pool set default.rgw.buckets.data min_size 2");
+    assert!(ceph(&rig, &lowering).await.is_err());
+    let copies = until(async || ceph(&rig, "osd pool get default.rgw.buckets.data min_size").await).await;
+    assert_eq!(copies.trim(), "min_size: 3");
+    rig.signal("osd0", Signal::CONT);
+    rig.until_well().await;
+    assert_eq!(count(&rig, "late").await, PACKS);
 }
 
 #[tokio::test]

@@ -30,6 +30,12 @@ impl MemberClient {
         Ok(self.call(StatusRequest {}).await?.errors)
     }
 
+    /// Asks whether the member believes that it leads.
+    pub async fn leads(&self) -> Result<bool, StoreError> {
+        let status = self.call(StatusRequest {}).await?;
+        Ok(status.header.is_some_and(|header| header.member_id == status.leader))
+    }
+
     /// Succeeds only if a majority answers and this member has applied all that they had committed.
     pub async fn confirm_current(&self) -> Result<(), StoreError> {
         self.call(RangeRequest { key: Bytes::from_static(&[0]), ..Default::default() }).await.map(drop)
