@@ -85,7 +85,7 @@ impl Connection {
                 .trail
                 .page(PageNo(*page))
                 .filter(|_| !drops_pages && !footprint.allocated.contains(*page));
-            read.is_some_and(|content| Node::new(PageNo(*page), content, PageNo(0)).is_interior())
+            read.is_some_and(|content| Node::guess(PageNo(*page), content).is_interior())
         };
         let mergeable: PageSet = written.iter().filter(is_mergeable).take(MERGEABLE).collect();
         let mut staged = (written - &mergeable) | &footprint.freed;

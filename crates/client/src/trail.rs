@@ -62,8 +62,7 @@ impl Trail {
     fn parent(&self, page: PageNo) -> Option<(PageNo, Node<'_>)> {
         // A parent is read before its child, and usually just before.
         let before = self.kept.iter().position(|(kept, _)| *kept == page).unwrap_or(self.kept.len());
-        let mut nodes =
-            self.kept[..before].iter().rev().map(|(n, bytes)| (*n, Node::new(*n, bytes, PageNo(0))));
+        let mut nodes = self.kept[..before].iter().rev().map(|(n, bytes)| (*n, Node::guess(*n, bytes)));
         nodes.find(|(_, node)| node.children().any(|child| child == page))
     }
 }

@@ -93,7 +93,7 @@ impl Connection {
         }
         let cached = self.cached(number);
         if let Some((written, page)) = &cached {
-            let is_leaf = matches!(Node::new(number, page, PageNo(0)).kind(), Kind::Leaf(_));
+            let is_leaf = matches!(Node::guess(number, page).kind(), Kind::Leaf(_));
             if !(is_gate || is_leaf && *written > recent && !self.turn.handed.contains(&number)) {
                 self.stats.cache_hits += 1;
                 return Ok(Some(page.clone()));

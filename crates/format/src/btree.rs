@@ -75,6 +75,12 @@ impl<'a> Node<'a> {
         Self { bytes, start, kind }
     }
 
+    /// Takes a page for what its first byte says. That is right for one that was reached through a b-tree. For
+    /// any other it is a guess, which will do for scheduling and prefetching, but never for validation.
+    pub fn guess(number: PageNo, bytes: &'a [u8]) -> Self {
+        Self::new(number, bytes, PageNo(0))
+    }
+
     /// What the page is.
     pub fn kind(&self) -> Kind {
         self.kind

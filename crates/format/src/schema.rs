@@ -15,7 +15,7 @@ pub fn describe(root: PageNo, mut read: impl FnMut(PageNo) -> Option<Page>) -> O
     for _ in 0..MOST_PAGES {
         let number = unread.pop()?;
         let Some(page) = read(number) else { continue };
-        let node = Node::new(number, &page, PageNo(0));
+        let node = Node::guess(number, &page);
         unread.extend(node.children());
         let rows = node.cells().filter(|_| !node.is_interior()).unwrap_or_default();
         if let Some((_, words)) = rows.into_iter().filter_map(parse_row).find(|(page, _)| *page == root) {

@@ -270,7 +270,7 @@ impl<T> Sequencer<T> {
             let is_hopeless = |page: &PageNo| {
                 let content = past.page(*page, *snapshot);
                 *page == PageNo::FIRST
-                    || content.is_some_and(|content| !Node::new(*page, &content, PageNo(0)).is_interior())
+                    || content.is_some_and(|content| !Node::guess(*page, &content).is_interior())
             };
             match (self.ledger.stale(*snapshot, reads, past).into_iter().find(is_hopeless), want) {
                 (Some(page), _) => Err(page),
@@ -287,7 +287,7 @@ impl<T> Sequencer<T> {
 
 /// Whether a write looks like the update of a row that lives in an interior page, rather than like a split.
 fn changes_an_entry(Rewrite { number, before, after, .. }: &Rewrite) -> bool {
-    let node = |page| Node::new(*number, page, PageNo(0));
+    let node = |page| Node::guess(*number, page);
     node(after).kind() == Kind::Interior(Tree::Index)
         && before.as_ref().is_some_and(|before| node(before).cell_count() == node(after).cell_count())
 }

@@ -173,5 +173,5 @@ impl Seen {
 
 /// An overflow page is never taken for a b-tree page in a file of under 33 million pages, which will do here.
 pub fn node(number: PageNo, page: &[u8]) -> Node<'_> {
-    Node::new(number, page, PageNo(0))
+    Node::guess(number, page)
 }

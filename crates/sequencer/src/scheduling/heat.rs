@@ -27,7 +27,7 @@ pub struct Heat(HashMap<PageNo, Vec<RangeInclusive<usize>>>);
 impl Heat {
     /// Notes a commit to a leaf that many wait for. Now and then, says how many cells to cut off its left.
     pub fn contended(&mut self, leaf: PageNo, before: &[u8], after: &[u8]) -> Option<usize> {
-        let [before, after] = [before, after].map(|page| Node::new(leaf, page, PageNo(0)));
+        let [before, after] = [before, after].map(|page| Node::guess(leaf, page));
         let Kind::Leaf(tree) = after.kind() else { return None };
         // Where rows come and go, SQLite moves the borders between leaves itself.
         if before.cell_count() != after.cell_count() {

@@ -62,7 +62,7 @@ impl Owner {
             level.truncate(most - found.len());
             let pages = self.read_some(std::mem::take(&mut level), commit.version).await;
             for (number, page) in pages.into_iter().flatten() {
-                let node = Node::new(number, &page.content, PageNo(0));
+                let node = Node::guess(number, &page.content);
                 level.extend(node.children());
                 roots.extend(schema::roots(&node));
                 found.push((number, page));

@@ -86,7 +86,7 @@ impl Owner {
     }
 
     fn submit_claim(self: &Arc<Self>, caller: Caller, claim: Claim, wanted: Option<Stored>, reply: Reply) {
-        let kind = wanted.map(|stored| Node::new(PageNo(0), &stored.page, PageNo(0)).kind());
+        let kind = wanted.map(|stored| Node::guess(PageNo(0), &stored.page).kind());
         let errand = Errand::Claim { snapshot: claim.snapshot, want: claim.want };
         let waiter = Waiter { reply, seen: claim.seen, errand };
         self.submit(caller, Request::Claim { claim, is_leaf: matches!(kind, Some(Kind::Leaf(_))) }, waiter);
