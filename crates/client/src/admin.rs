@@ -136,7 +136,7 @@ impl Admin {
 
     pub(crate) fn manage(&self, name: &str, request: Manage) -> Result<Answer, Error> {
         let network = &self.client.process()?.network;
-        Remote::open(network, &name.parse()?, false, |mut remote| {
+        Remote::open(network, &name.parse()?, false, |mut remote, _| {
             let (mut retries, mut lost) = (network.deadline(), false);
             loop {
                 let outcome = remote.manage(request.clone(), &mut retries, Deadline::after(LONGEST_WORK));

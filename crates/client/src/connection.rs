@@ -135,38 +135,43 @@ impl Connection {
     pub fn open_lazily(client: Client, target: Target) -> Result<Self, Error> {
         let (process, fixed) = (client.process()?, target.at != At::Latest);
         let read_only = target.read_only || fixed;
-        Remote::open(&process.network, &target.name.parse()?, target.create && !read_only, |remote| {
-            let snapshot = Snapshot::default();
-            let mut connection = Self {
-                client: client.clone(),
-                process: process.clone(),
-                read_only: read_only || !remote.is_writable(),
-                remote,
-                fixed,
-                staleness: Duration::ZERO,
-                purpose: None,
-                snapshot,
-                epoch: Epoch::default(),
-                view: View::exact(snapshot.shape, 0),
-                trail: Trail::default(),
-                predictor: Predictor::default(),
-                ahead: Ahead::default(),
-                buffer: Buffer::over(snapshot.shape),
-                turn: Turn::default(),
-                stranded: None,
-                failure: None,
-                streak: Streak::default(),
-                quickest_answer: Duration::MAX,
-                wants_exact_view: false,
-                stats: Stats::default(),
-            };
-            // A name that was looked up just now needs no second proof that its database exists.
-            if fixed || connection.stats().round_trips == 0 {
-                connection.take_snapshot(target.at, Purpose::Read, None, &mut || None)?;
-                connection.end();
-            }
-            Ok(connection)
-        })
+        Remote::open(
+            &process.network,
+            &target.name.parse()?,
+            target.create && !read_only,
+            |remote, exists| {
+                let snapshot = Snapshot::default();
+                let mut connection = Self {
+                    client: client.clone(),
+                    process: process.clone(),
+                    read_only: read_only || !remote.is_writable(),
+                    remote,
+                    fixed,
+                    staleness: Duration::ZERO,
+                    purpose: None,
+                    snapshot,
+                    epoch: Epoch::default(),
+                    view: View::exact(snapshot.shape, 0),
+                    trail: Trail::default(),
+                    predictor: Predictor::default(),
+                    ahead: Ahead::default(),
+                    buffer: Buffer::over(snapshot.shape),
+                    turn: Turn::default(),
+                    stranded: None,
+                    failure: None,
+                    streak: Streak::default(),
+                    quickest_answer: Duration::MAX,
+                    wants_exact_view: false,
+                    stats: Stats::default(),
+                };
+                // A name that was looked up just now needs no second proof that its database exists.
+                if fixed || !exists {
+                    connection.take_snapshot(target.at, Purpose::Read, None, &mut || None)?;
+                    connection.end();
+                }
+                Ok(connection)
+            },
+        )
     }
 
     /// Lets a reader take a snapshot that is up to this old, and so make no round trip. It still sees every

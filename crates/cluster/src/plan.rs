@@ -14,6 +14,9 @@ use crate::secret::Secret;
 /// How many members vote in an etcd group, or among Ceph's monitors.
 pub const VOTERS: usize = 3;
 
+/// With fewer servers than this for each group, a dead one's databases would have too few heirs in its own.
+const SMALLEST_CREW: usize = 8;
+
 /// Every machine and node of one cluster. All supervisors work from the same plan.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Plan {
@@ -130,6 +133,13 @@ impl Plan {
 
     pub(crate) fn with_role(&self, role: Role) -> impl Iterator<Item = &NodePlan> {
         self.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    /// The group whose databases a server is given. In a small cluster, all have the first and share the rest.
+    pub(crate) fn home(&self, server: &NodePlan) -> usize {
+        let (servers, groups) = (self.with_role(Role::Server).count(), self.etcd_groups().len().max(1));
+        let place = self.with_role(Role::Server).take_while(|other| other.name != server.name).count();
+        if servers >= SMALLEST_CREW * groups { place % groups } else { 0 }
     }
 
     /// The other nodes with the same role: for a voter, the rest of its group.

@@ -37,6 +37,7 @@ impl Service for Server {
         command.arg("serve").arg("--data").arg(node.folder());
         command.args(["--listen", &plan.address(&node.me), "--advertise", &plan.advertised(&node.me)]);
         command.args(groups.iter().flat_map(|group| ["--etcd", group]));
+        command.args(["--home", &plan.home(&node.me).to_string()]);
         // The bucket's address has a key in it, and anyone can read a command line.
         command.env("PAGEFOLD_PACKS", plan.packs(&node.machine().name).context("it has no pack store")?);
         command.envs(credentials.into_env());

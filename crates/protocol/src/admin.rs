@@ -20,6 +20,8 @@ pub enum Cluster {
         name: Name,
         /// Whether to create it if it is missing.
         create: bool,
+        /// Whether an answer from the server's memory will do.
+        may_recall: bool,
     },
     /// Finds a database's owner, and replaces one that is gone.
     Route {
@@ -95,6 +97,8 @@ pub enum Answer {
         directions: Directions,
         /// Whether the client's token lets it write there.
         writable: bool,
+        /// Whether this is from memory, so that the database may have been dropped since.
+        is_recalled: bool,
     },
     /// For `Route`.
     Routed(Directions),

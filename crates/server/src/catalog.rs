@@ -4,7 +4,7 @@
 
 use pagefold_access::Scope;
 use pagefold_format::DatabaseId;
-use pagefold_protocol::admin::{Destination, Listing, MAX_ENTRIES};
+use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
 use pagefold_protocol::{Name, Refusal};
 
 use crate::groups::Group;
@@ -17,16 +17,9 @@ fn key<'a>(first: &'a Group, name: &str) -> Key<'a, Listing> {
 }
 
 impl Node {
-    /// The database with this name, and where to go for it.
-    pub async fn open(&self, name: &Name, create: bool) -> Result<(DatabaseId, Destination), Refusal> {
-        if let Some(listing) = key(&self.groups.first(), name.as_str()).get().await? {
-            match self.route(listing.id, Vec::new(), false).await {
-                Err(Refusal::NoDatabase) => {}
-                routed => return Ok((listing.id, routed?)),
-            }
-        }
-        let database = if create { self.create(name).await? } else { return Err(Refusal::NoDatabase) };
-        Ok((database, self.route(database, Vec::new(), false).await?))
+    /// The database that the catalog has for this name, which may be on its way out.
+    pub async fn listed(&self, name: &Name) -> Result<Option<DatabaseId>, Refusal> {
+        Ok(key(&self.groups.first(), name.as_str()).get().await?.map(|listing| listing.id))
     }
 
     /// The database with this name. One that is being dropped has none.
@@ -42,8 +35,12 @@ impl Node {
     }
 
     /// Creates an empty database, unless another has just taken the name, and returns whichever has it.
-    async fn create(&self, name: &Name) -> Result<DatabaseId, Refusal> {
-        let group = fastrand::choice(self.groups.all()).expect("there is a first group");
+    pub async fn create(&self, name: &Name) -> Result<DatabaseId, Refusal> {
+        self.groups.refresh().await?;
+        let mut group = self.group_for(name);
+        if group.check_number().await.is_err() {
+            group = self.groups.first();
+        }
         let id = group.database_id(fastrand::u64(..));
         if self.register(name, &group, id).await? {
             return Ok(id);
@@ -67,6 +64,7 @@ impl Node {
         let key = key(&first, name.as_str());
         if key.swap(None, Some(&deed.listing)).await? || key.get().await?.is_some_and(|named| named.id == id)
         {
+            self.post(name, Some(id)).await;
             return Ok(true);
         }
         deed_key.swap(Some(&deed), None).await?;
@@ -94,6 +92,7 @@ impl Node {
         self.archive.destroy(listing.id).await.map_err(crate::refusal::of)?;
         let key = key(&first, listing.name.as_str());
         if let Some(named) = key.get().await?.filter(|named| named.id == listing.id) {
+            self.post(&listing.name, None).await;
             key.swap(Some(&named), None).await?;
         }
         Deed::key(&group, listing.id).set(None).await

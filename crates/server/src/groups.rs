@@ -119,7 +119,7 @@ impl Groups {
         Ok(Arc::new(Self { known, unpublished: RwLock::new(unpublished), host }))
     }
 
-    /// The group that holds the catalog and the list of servers.
+    /// The group that holds the catalog and the list of groups.
     pub fn first(&self) -> Arc<Group> {
         self.known.read()[&0].clone()
     }
@@ -128,9 +128,13 @@ impl Groups {
         self.known.read().values().cloned().collect()
     }
 
+    pub fn numbered(&self, number: u16) -> Option<Arc<Group>> {
+        self.known.read().get(&number).cloned()
+    }
+
     /// A database's group, if this server has heard of it.
     pub fn known(&self, database: DatabaseId) -> Option<Arc<Group>> {
-        self.known.read().get(&((database.0 >> GROUP_SHIFT) as u16)).cloned()
+        self.numbered((database.0 >> GROUP_SHIFT) as u16)
     }
 
     /// A database's group, which may have been added since this server started.
@@ -145,9 +149,12 @@ impl Groups {
     pub async fn refresh(&self) -> Result<(), Refusal> {
         let (first, unpublished) = (self.first(), self.unpublished.read().clone());
         let key = |number: u16| Key::<(u16, String)>::new(&*first.store, format!("group/{number:05}"));
-        for entry in (0..).zip(unpublished) {
+        if !unpublished.is_empty() {
             first.check_number().await?;
-            key(entry.0).set(Some(&entry)).await?;
+            let published = key(0).following(u16::MAX.into()).await?;
+            for entry in (0..).zip(unpublished).skip(1).filter(|entry| !published.contains(entry)) {
+                key(entry.0).set(Some(&entry)).await?;
+            }
         }
         self.unpublished.write().clear();
         let last = self.known.read().keys().next_back().copied().unwrap_or(0);

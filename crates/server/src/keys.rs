@@ -3,7 +3,8 @@
 //! | key | in | holds |
 //! | --- | --- | --- |
 //! | `name/<name>` | the first group | a database's listing |
-//! | `member/<hash>` | the first group | a server's address and load |
+//! | `sign/<name>` | the group that the name picks | the database's id, again |
+//! | `member/<hash>` | the server's home group | a server's address and load |
 //! | `group/<number>` | the first group | where a group is |
 //! | `number` | every group | the group's own number |
 //! | `deed/<database>` | the database's group | who owns it |

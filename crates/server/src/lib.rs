@@ -2,7 +2,7 @@
 //!
 //! A request travels from `net`, which reads it, through `node`, which finds its database, to that
 //! database's `owner`, all in one call. A commit goes on to its group's `log` writer. `ownership` decides
-//! which server owns what; it, the `catalog` and `members` are off a transaction's path.
+//! which server owns what; it, the `catalog`, `names` and `members` are off a transaction's path.
 
 mod budget;
 mod catalog;
@@ -13,6 +13,7 @@ mod log;
 mod manage;
 mod members;
 mod monitor;
+mod names;
 mod net;
 mod node;
 mod owner;

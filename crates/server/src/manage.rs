@@ -21,17 +21,22 @@ impl Node {
     /// Does what any server can.
     pub async fn answer(&self, grant: &Grant, request: Cluster) -> Result<admin::Answer, Refusal> {
         Ok(match request {
-            Cluster::Open { name, create } => {
+            Cluster::Open { name, create, may_recall } => {
                 allow(grant, &name, Access::Read)?;
                 let writable = grant.access >= Access::Write;
-                let first = self.groups.first();
-                let (opened, ()) = tokio::join!(
-                    self.open(&name, create && writable),
-                    self.members.refresh_for_client(&first)
-                );
-                let (database, directions) =
-                    opened.map(|(id, destination)| (id, self.directions(destination)))?;
-                admin::Answer::Opened { database, directions, writable }
+                let recalled = self.recall(&name).filter(|_| may_recall);
+                let is_recalled = recalled.is_some();
+                let (database, destination) = match recalled {
+                    Some(recalled) => recalled,
+                    None => self.open(&name, create && writable).await?,
+                };
+                self.members.meet_for_client().await;
+                admin::Answer::Opened {
+                    database,
+                    directions: self.directions(destination),
+                    writable,
+                    is_recalled,
+                }
             }
             Cluster::Route { database, suspects, chosen } => {
                 if !grant.databases.is_everything() {
@@ -139,14 +144,17 @@ impl Node {
     }
 
     async fn status(&self) -> admin::Answer {
-        let (first, groups) = (self.groups.first(), self.groups.all());
-        let (members, nodes) =
-            tokio::join!(members::all(&first), join_all(groups.iter().map(|it| health(it))));
-        let mut servers = match members {
-            Ok(members) => members.into_iter().map(|member| member.address).collect(),
-            Err(_) => self.members.addresses(),
-        };
+        // The groups that are known already can be reported on without it.
+        let _ = self.groups.refresh().await;
+        let groups = self.groups.all();
+        let (crews, nodes) = tokio::join!(
+            join_all(groups.iter().map(|group| members::all(group))),
+            join_all(groups.iter().map(|group| health(group)))
+        );
+        let mut servers = if crews.iter().all(Result::is_ok) { Vec::new() } else { self.members.addresses() };
+        servers.extend(crews.into_iter().flatten().flatten().map(|member| member.address));
         servers.sort();
+        servers.dedup();
         admin::Answer::Status(Status { nodes: nodes.concat(), supervisor: self.supervisor.clone() }, servers)
     }
 }

@@ -1,7 +1,10 @@
 //! The other servers. All of this is advice on where to put a database; no promise rests on it.
 //!
-//! A server looks at a fixed number of others, so its cost does not grow with the cluster.
+//! Each server has a *home* among the groups, and reports there. Those at home in one group are its *crew*, and
+//! get its databases. So a server usually has one lease and one log writer, and a group hears from its crew
+//! alone. A server looks at a fixed number of others, so its cost does not grow with the cluster.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,14 +13,17 @@ use pagefold_history::Clock;
 use pagefold_protocol::Refusal;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::flight::Flights;
 use crate::groups::Group;
 use crate::keys::Key;
 
 /// How often a server reports its load and looks at others'.
 pub const HEARTBEAT: Duration = Duration::from_secs(3);
+/// The same, while databases are being placed. On older figures, all would go to the same few servers.
+pub const QUICK_BEAT: Duration = Duration::from_millis(200);
 /// A server that has not reported for this long is given no databases.
 const STALE: Duration = Duration::from_secs(10);
 /// After this long `status` stops asking for it.
@@ -33,85 +39,110 @@ pub struct Member {
     pub address: String,
     /// Requests a second.
     pub load: u64,
+    pub databases: u64,
     pub reported: Timestamp,
 }
 
-/// A changing sample of the cluster's servers.
+/// A changing sample of each crew that this server has needed to know.
 pub struct Members {
-    sample: Mutex<Vec<Member>>,
-    /// When it was last taken for a client.
-    shown: Mutex<Option<Instant>>,
+    pub home: Arc<Group>,
+    samples: Mutex<BTreeMap<u16, (Instant, Vec<Member>)>>,
+    sampling: Flights<u16, Result<(), Refusal>>,
+    started: Instant,
     clock: Arc<dyn Clock>,
 }
 
-fn key(first: &Group, position: u64) -> Key<'_, Member> {
-    Key::new(&*first.store, format!("member/{position:016x}"))
+fn key(home: &Group, position: u64) -> Key<'_, Member> {
+    Key::new(&*home.store, format!("member/{position:016x}"))
 }
 
 fn position(address: &str) -> u64 {
     xxh3_64(address.as_bytes())
 }
 
-/// Every server that has not left.
-pub async fn all(first: &Group) -> Result<Vec<Member>, Refusal> {
-    key(first, 0).following(MAX_MEMBERS).await
+/// Every server of a crew that has not left.
+pub async fn all(group: &Group) -> Result<Vec<Member>, Refusal> {
+    key(group, 0).following(MAX_MEMBERS).await
 }
 
 impl Members {
-    pub fn new(clock: Arc<dyn Clock>) -> Self {
-        Self { sample: Mutex::default(), shown: Mutex::default(), clock }
+    pub fn new(home: Arc<Group>, clock: Arc<dyn Clock>) -> Self {
+        Self { home, samples: Mutex::default(), sampling: Flights::default(), started: Instant::now(), clock }
     }
 
-    /// Reports a server's load, or with `None` takes it off the list.
-    pub async fn report(&self, first: &Group, address: &str, load: Option<u64>) -> Result<(), Refusal> {
-        let member = load.map(|load| Member { address: address.into(), load, reported: self.clock.wall() });
-        key(first, position(address)).set(member.as_ref()).await
+    pub async fn report(&self, address: &str, load: u64, databases: u64) -> Result<(), Refusal> {
+        let member = Member { address: address.into(), load, databases, reported: self.clock.wall() };
+        key(&self.home, position(address)).set(Some(&member)).await
     }
 
-    /// Takes a new sample.
-    pub async fn refresh(&self, first: &Group) -> Result<(), Refusal> {
-        let mut sample = key(first, fastrand::u64(..)).following(SAMPLE).await?;
-        if sample.len() < SAMPLE {
-            sample.extend(key(first, 0).following(SAMPLE - sample.len()).await?);
+    pub async fn leave(&self, address: &str) -> Result<(), Refusal> {
+        key(&self.home, position(address)).set(None).await
+    }
+
+    /// Takes a new sample of a crew.
+    pub async fn refresh(&self, group: &Group) -> Result<(), Refusal> {
+        let work = async {
+            let mut sample = key(group, fastrand::u64(..)).following(SAMPLE).await?;
+            if sample.len() < SAMPLE {
+                sample.extend(key(group, 0).following(SAMPLE - sample.len()).await?);
+            }
+            sample.sort_by(|a, b| a.address.cmp(&b.address));
+            sample.dedup_by(|a, b| a.address == b.address);
+            for gone in sample.iter().filter(|member| self.is_silent(member, FORGOTTEN)) {
+                key(group, position(&gone.address)).swap(Some(gone), None).await?;
+            }
+            self.samples.lock().insert(group.number, (Instant::now(), sample));
+            Ok(())
+        };
+        self.sampling.share(group.number, work).await
+    }
+
+    /// Those of a crew that have reported lately. If its group cannot say, the last sample will do.
+    pub async fn crew(&self, group: &Group) -> Vec<Member> {
+        let age = self.samples.lock().get(&group.number).map(|(taken, _)| taken.elapsed());
+        match age {
+            Some(age) if age < QUICK_BEAT => {}
+            // The heartbeat keeps this sample young, and a home that is down must not delay other groups' databases.
+            Some(_) if group.number == self.home.number => _ = timeout(QUICK_BEAT, self.refresh(group)).await,
+            _ => _ = self.refresh(group).await,
         }
-        sample.sort_by(|a, b| a.address.cmp(&b.address));
-        sample.dedup_by(|a, b| a.address == b.address);
-        for gone in sample.iter().filter(|member| self.is_silent(member, FORGOTTEN)) {
-            key(first, position(&gone.address)).swap(Some(gone), None).await?;
-        }
-        *self.sample.lock() = sample;
-        Ok(())
+        let sample = self.samples.lock().get(&group.number).map(|(_, sample)| sample.clone());
+        sample.into_iter().flatten().filter(|member| !self.is_silent(member, STALE)).collect()
     }
 
-    /// Takes a new sample for a client that may know of no server but this one, unless another just had one.
-    pub async fn refresh_for_client(&self, first: &Group) {
-        let is_due = self.shown.lock().is_none_or(|shown| shown.elapsed() > HEARTBEAT / 3);
-        if is_due && self.refresh(first).await.is_ok() {
-            *self.shown.lock() = Some(Instant::now());
+    /// Looks for company on behalf of a client that may know of no other server. Those that started a moment
+    /// after this one would otherwise go unmentioned until the next heartbeat.
+    pub async fn meet_for_client(&self) {
+        if self.started.elapsed() < 2 * HEARTBEAT || self.addresses().len() < 2 {
+            self.crew(&self.home).await;
         }
     }
 
     /// Whether a server has reported lately.
-    pub async fn is_reporting(&self, first: &Group, address: &str) -> Result<bool, Refusal> {
-        Ok(key(first, position(address)).get().await?.is_some_and(|member| !self.is_silent(&member, STALE)))
+    pub async fn is_reporting(&self, home: &Group, address: &str) -> Result<bool, Refusal> {
+        Ok(key(home, position(address)).get().await?.is_some_and(|member| !self.is_silent(&member, STALE)))
     }
 
+    /// Some of this server's own crew.
     pub fn addresses(&self) -> Vec<String> {
-        self.sample.lock().iter().map(|member| member.address.clone()).collect()
+        let samples = self.samples.lock();
+        let sample = samples.get(&self.home.number).into_iter().flat_map(|(_, sample)| sample);
+        sample.map(|member| member.address.clone()).collect()
     }
 
-    /// The servers that have reported lately.
-    pub fn fresh(&self) -> Vec<Member> {
-        self.sample.lock().iter().filter(|member| !self.is_silent(member, STALE)).cloned().collect()
-    }
-
-    /// A home for a database: the less loaded of two servers that its id picks. Always taking the least
-    /// loaded would send all of a dead server's databases to one survivor.
-    pub fn choose(&self, database: DatabaseId, avoid: &[String]) -> Option<String> {
-        let mut members = self.fresh();
-        members.retain(|member| !avoid.contains(&member.address));
-        members.sort_by_key(|member| xxh3_64_with_seed(member.address.as_bytes(), database.0));
-        members.into_iter().take(2).min_by_key(|member| member.load / LOAD_STEP).map(|member| member.address)
+    /// An owner for a database: the less burdened of two servers that its id picks, from its group's crew or
+    /// else from ours. Always taking the least would send all of a dead server's databases to one survivor.
+    pub async fn choose(&self, group: &Group, database: DatabaseId, avoid: &[String]) -> Option<String> {
+        for group in [group, &self.home] {
+            let mut crew = self.crew(group).await;
+            crew.retain(|member| !avoid.contains(&member.address));
+            crew.sort_by_key(|member| xxh3_64_with_seed(member.address.as_bytes(), database.0));
+            let burden = |member: &Member| (member.load / LOAD_STEP, member.databases);
+            if let Some(member) = crew.into_iter().take(2).min_by_key(burden) {
+                return Some(member.address);
+            }
+        }
+        None
     }
 
     fn is_silent(&self, member: &Member, limit: Duration) -> bool {

@@ -29,6 +29,8 @@ pub struct Config {
     pub supervisor: Option<String>,
     /// Where commits are kept.
     pub commits: CommitStores,
+    /// The number of the group in which it reports, and whose databases it is given first.
+    pub home: u16,
     /// Where packs are kept. All servers must share it.
     pub packs: Arc<dyn PackStore>,
     /// The sizes of the caches.
@@ -64,8 +66,10 @@ impl Server {
         let address = config.advertise.map_or_else(|| own_address(&listener), Ok).map_err(cannot_listen)?;
         let groups =
             Groups::new(config.commits, Host::REAL).map_err(|error| StartError::Store(error.to_string()))?;
-        let node =
-            Node::new(address, config.supervisor, groups, config.packs, config.options, config.turn_lease);
+        let no_home = || StartError::Store(format!("there is no group {} to be its home", config.home));
+        let home = groups.numbered(config.home).ok_or_else(no_home)?;
+        let Config { supervisor, packs, options, turn_lease, .. } = config;
+        let node = Node::new(address, supervisor, groups, home, packs, options, turn_lease);
 
         let give_up = Instant::now() + START_PATIENCE;
         while let Err(refusal) = node.announce().await {

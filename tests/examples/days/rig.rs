@@ -109,6 +109,7 @@ impl Rig {
             turn_lease: Duration::from_millis(50),
             supervisor: None,
             commits: CommitStores::Given(vec![self.commits.clone()]),
+            home: 0,
             packs: self.packs.clone(),
             options: Options { clock: self.clock.clone(), pin_grace: Duration::ZERO, ..Options::default() },
         };

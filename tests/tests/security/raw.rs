@@ -52,7 +52,11 @@ impl Raw {
     }
 
     pub fn id_of(&mut self, name: &str) -> DatabaseId {
-        match self.ask(&Request::Cluster(Cluster::Open { name: name.parse().unwrap(), create: false })) {
+        match self.ask(&Request::Cluster(Cluster::Open {
+            name: name.parse().unwrap(),
+            create: false,
+            may_recall: false,
+        })) {
             Ok(Answer::Admin(admin::Answer::Opened { database, .. })) => database,
             other => panic!("{other:?}"),
         }

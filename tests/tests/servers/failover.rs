@@ -30,7 +30,7 @@ impl Cluster {
     }
 
     /// Signals the server at `address`, and returns its process.
-    fn signal(&self, address: &str, signal: Signal) -> Pid {
+    pub fn signal(&self, address: &str, signal: Signal) -> Pid {
         let node = || self.pagefold.nodes().into_iter().find(|node| node["address"] == address).unwrap();
         eventually("the server was up", || node()["ready"] == true);
         let pid = Pid::from_raw(node()["pid"].as_i64().unwrap() as i32).unwrap();

@@ -1,6 +1,6 @@
 //! A cluster that grows, and ownership that follows load.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 
@@ -42,6 +42,21 @@ fn a_server_and_a_group_can_be_added_while_running() {
         assert_eq!(cluster.pagefold.open(&name).number("SELECT count(*) FROM t"), 1);
     }
     old.run("INSERT INTO t VALUES (1)");
+}
+
+#[test]
+fn in_a_large_cluster_each_server_gets_databases_of_one_group() {
+    let cluster = Cluster::with(&["--servers", "16", "--groups", "2"]);
+    let (admin, mut groups_of) = (admin(&cluster.pagefold.url), BTreeMap::<_, BTreeSet<_>>::new());
+    let mut names = (0..).map(|number| format!("shop{number}"));
+    eventually("every server had a database", || {
+        let name = names.next().unwrap();
+        cluster.pagefold.open(&name).run("CREATE TABLE t(x)");
+        let info = admin.info(&name).unwrap();
+        groups_of.entry(info.owner).or_default().insert(info.listing.group);
+        groups_of.len() == 16
+    });
+    assert!(groups_of.values().all(|groups| groups.len() == 1), "{groups_of:?}");
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod failover;
 mod growth;
 mod ledger;
 mod lost_answers;
+mod names;
 mod rack;
 
 use std::thread;

@@ -78,6 +78,7 @@ impl Rack {
                 listen: ([127, 0, 0, 1], 0).into(),
                 advertise: None,
                 commits: CommitStores::Given(vec![cable.clone()]),
+                home: 0,
                 packs: packs.clone(),
                 options: Options::default(),
             };

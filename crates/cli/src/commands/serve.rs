@@ -28,6 +28,9 @@ pub struct Args {
     /// Keep commits in this etcd group; repeat it for each group, in the same order on every server
     #[arg(long, value_name = "URL,URL,URL")]
     etcd: Vec<String>,
+    /// The number of the etcd group whose databases this server is given first, counting from 0
+    #[arg(long, value_name = "GROUP", default_value_t = 0)]
+    home: u16,
     /// Where to keep packs, which all servers must share [default: DIR/packs]
     #[arg(long, value_name = "PATH|s3://BUCKET", env = "PAGEFOLD_PACKS", hide_env_values = true)]
     packs: Option<String>,
@@ -112,6 +115,7 @@ impl Args {
             advertise: self.advertise,
             supervisor: self.supervisor,
             commits,
+            home: self.home,
             security,
             packs: Arc::new(packs),
             options,

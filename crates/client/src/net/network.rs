@@ -1,10 +1,12 @@
 //! The servers that a process knows of, and its links to them.
 
 use std::collections::{HashMap, VecDeque};
+use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use foldhash::quality::FixedState;
 use pagefold_protocol::admin::{self, Cluster};
 use pagefold_protocol::{Answer, Handle, Name, Refusal, Request, Response};
 
@@ -19,6 +21,8 @@ use crate::{Error, lock};
 const MAX_LEARNED: usize = 16;
 /// How long a server that failed is passed over.
 const SUSPECT_FOR: Duration = Duration::from_secs(5);
+/// And how long it is not asked for names, which another can look up as well.
+const SHUN_FOR: Duration = Duration::from_secs(600);
 /// A cluster that has never been reached is more likely misnamed than restarting.
 const FIRST_CONTACT: Duration = Duration::from_secs(2);
 
@@ -64,9 +68,18 @@ impl Network {
 
     /// Asks whichever server will answer.
     pub fn ask_any(&self, request: Cluster) -> Result<Result<admin::Answer, Refusal>, Error> {
+        self.ask_first(None, request)
+    }
+
+    /// The same, but it starts with a server of the caller's choice.
+    fn ask_first(
+        &self,
+        mut first: Option<String>,
+        request: Cluster,
+    ) -> Result<Result<admin::Answer, Refusal>, Error> {
         let (request, mut deadline) = (Request::Cluster(request), self.deadline());
         loop {
-            match self.ask_at(&self.any_server(), &request, &mut deadline) {
+            match self.ask_at(&first.take().unwrap_or_else(|| self.any_server()), &request, &mut deadline) {
                 Ok(Ok(Answer::Admin(answer))) => return Ok(Ok(answer)),
                 Ok(Ok(_)) => return Err(Error::unexpected_answer()),
                 Ok(Err(refusal)) => return Ok(Err(refusal)),
@@ -110,21 +123,35 @@ impl Network {
         Err(reason)
     }
 
-    /// The route to a database, and whether it was remembered and so may be to a dropped one.
-    pub(super) fn route(&self, name: &Name, create: bool) -> Result<(Arc<Route>, bool), Error> {
-        if let Some(route) = lock(&self.routes).get(name) {
-            return Ok((route.clone(), true));
-        }
-        let answer = self.ask_any(Cluster::Open { name: name.clone(), create })?;
-        let admin::Answer::Opened { database, directions, writable } =
-            answer.map_err(|why| Error::refused(why, name))?
+    /// The route that this process has for a name. It may be to a database that was dropped since.
+    pub(super) fn known_route(&self, name: &Name) -> Option<Arc<Route>> {
+        lock(&self.routes).get(name).cloned()
+    }
+
+    /// Asks for the route to a database. Says whether the server only recalled it, so that it may be as stale.
+    pub(super) fn look_up(
+        &self,
+        name: &Name,
+        create: bool,
+        may_recall: bool,
+    ) -> Result<(Arc<Route>, bool), Error> {
+        let request = Cluster::Open { name: name.clone(), create, may_recall };
+        let admin::Answer::Opened { database, directions, writable, is_recalled } =
+            self.ask_first(self.server_for(name), request)?.map_err(|why| Error::refused(why, name))?
         else {
             return Err(Error::unexpected_answer());
         };
         self.learn(directions.others);
         let route = Arc::new(Route::new(name.clone(), database, writable, directions.destination));
         lock(&self.routes).insert(name.clone(), route.clone());
-        Ok((route, false))
+        Ok((route, is_recalled))
+    }
+
+    /// The server that every process with this URL asks for a name, and that therefore knows it by heart.
+    fn server_for(&self, name: &Name) -> Option<String> {
+        let Servers { seeds, suspects, .. } = &*lock(&self.servers);
+        let is_well = |seed: &&String| suspects.get(*seed).is_none_or(|since| since.elapsed() > SHUN_FOR);
+        seeds.iter().filter(is_well).max_by_key(|seed| FixedState::default().hash_one((name, seed))).cloned()
     }
 
     /// Forgets a database that no longer exists, so that its name is looked up again.
@@ -179,8 +206,9 @@ impl Network {
     /// The servers that have failed lately.
     pub(super) fn suspects(&self) -> Vec<String> {
         let mut servers = lock(&self.servers);
-        servers.suspects.retain(|_, since| since.elapsed() < SUSPECT_FOR);
-        servers.suspects.keys().cloned().collect()
+        servers.suspects.retain(|_, since| since.elapsed() < SHUN_FOR);
+        let recent = servers.suspects.iter().filter(|(_, since)| since.elapsed() < SUSPECT_FOR);
+        recent.map(|(address, _)| address.clone()).collect()
     }
 
     fn hurry_if_unreached(&self, deadline: &mut Deadline) {

@@ -40,7 +40,7 @@ pub struct Remote {
 }
 
 impl Remote {
-    /// Finds a database by name, and does `first` with it.
+    /// Finds a database by name, and does `first` with it, telling it whether the database is known to exist.
     ///
     /// A name is looked up once for each process, which keeps the catalog off the path of applications that
     /// connect for every transaction. If `first` finds that database gone, the name is looked up again.
@@ -48,17 +48,22 @@ impl Remote {
         network: &Arc<Network>,
         name: &Name,
         create: bool,
-        mut first: impl FnMut(Self) -> Result<T, Error>,
+        mut first: impl FnMut(Self, bool) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let line = |(route, remembered): (_, bool)| Self {
-            traffic: Traffic { round_trips: u64::from(!remembered), ..Traffic::default() },
+        let line = |route, round_trips| Self {
+            traffic: Traffic { round_trips, ..Traffic::default() },
             network: network.clone(),
             route,
             handle: network.handle(),
         };
-        let (route, remembered) = network.route(name, create)?;
-        match first(line((route, remembered))) {
-            Err(Error::NotFound(_)) if remembered => first(line(network.route(name, create)?)),
+        let ((route, is_old), round_trips) = match network.known_route(name) {
+            Some(route) => ((route, true), 0),
+            None => (network.look_up(name, create, true)?, 1),
+        };
+        match first(line(route, round_trips), !is_old) {
+            Err(Error::NotFound(_)) if is_old => {
+                first(line(network.look_up(name, create, false)?.0, 1), true)
+            }
             result => result,
         }
     }

@@ -13,14 +13,18 @@ use pagefold_history::{Archive, Clock, Options};
 use pagefold_protocol::Refusal;
 use pagefold_store::PackStore;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 pub use self::visitor::Visitor;
 use crate::budget::Budgets;
 use crate::flight::Flights;
-use crate::groups::Groups;
-use crate::members::{HEARTBEAT, Members};
+use crate::groups::{Group, Groups};
+use crate::members::{HEARTBEAT, Members, QUICK_BEAT};
+use crate::names::Recent;
 use crate::owner::Owner;
+
+const BEATS_BETWEEN_GROUP_LISTS: u32 = 20;
 
 /// One server's state.
 pub struct Node {
@@ -32,10 +36,13 @@ pub struct Node {
     /// Its time of day is only ever shown, or used as advice.
     pub clock: Arc<dyn Clock>,
     pub members: Members,
+    pub recent: Recent,
     pub turn_lease: Duration,
     pub budgets: Budgets,
     pub claims: Flights<DatabaseId, Result<bool, Refusal>>,
     table: Mutex<Table>,
+    /// Tells of a new seat in the table.
+    gained: Notify,
     leaving: AtomicBool,
     /// Held while reporting, so that a heartbeat cannot put back a server that has left.
     reporting: tokio::sync::Mutex<()>,
@@ -51,13 +58,24 @@ struct Table {
     former: BTreeMap<DatabaseId, Version>,
 }
 
-/// An owner, and the requests that it has had since the last heartbeat.
+/// An owner, and how much it is asked.
 struct Seat {
     owner: Arc<Owner>,
+    /// Since the last heartbeat.
     requests: AtomicU64,
+    /// Requests a second, over the last few.
+    load: AtomicU64,
 }
 
 impl Seat {
+    /// Counts the requests of the period that has just ended into the load, and returns that.
+    fn weigh(&self, period: Duration) -> u64 {
+        let latest = (self.requests.swap(0, Relaxed) as f64 / period.as_secs_f64()) as u64;
+        let load = latest.midpoint(self.load.load(Relaxed));
+        self.load.store(load, Relaxed);
+        load
+    }
+
     fn is_serving(&self) -> bool {
         self.owner.is_serving() && !self.owner.lease().is_lost()
     }
@@ -68,6 +86,7 @@ impl Node {
         address: String,
         supervisor: Option<String>,
         groups: Arc<Groups>,
+        home: Arc<Group>,
         packs: Arc<dyn PackStore>,
         options: Options,
         turn_lease: Duration,
@@ -80,12 +99,14 @@ impl Node {
             supervisor,
             groups,
             clock: options.clock.clone(),
-            members: Members::new(options.clock.clone()),
+            members: Members::new(home, options.clock.clone()),
+            recent: Recent::default(),
             archive: Archive::new(Arc::new(placement), packs, options),
             turn_lease,
             budgets: Budgets::default(),
             claims: Flights::default(),
             table: Mutex::default(),
+            gained: Notify::new(),
             leaving: AtomicBool::new(false),
             reporting: tokio::sync::Mutex::default(),
             load: AtomicU64::new(0),
@@ -121,9 +142,9 @@ impl Node {
         let accepted = self.accepting().is_ok();
         if accepted {
             table.former.remove(&owner.deed().listing.id);
-            table
-                .owners
-                .insert(owner.deed().listing.id, Arc::new(Seat { owner, requests: AtomicU64::new(0) }));
+            let (requests, load) = Default::default();
+            table.owners.insert(owner.deed().listing.id, Arc::new(Seat { owner, requests, load }));
+            self.gained.notify_one();
         }
         accepted
     }
@@ -155,18 +176,22 @@ impl Node {
         Ok(format!("databases: {databases}, requests a second: {}", self.load.load(Relaxed)))
     }
 
-    /// Reports to the cluster, and learns of other servers and groups.
+    /// Tells the cluster of this server, and learns of other groups.
     pub async fn announce(&self) -> Result<(), Refusal> {
-        let (_reporting, first) = (self.reporting.lock().await, self.groups.first());
-        self.accepting()?;
         self.groups.refresh().await?;
-        self.members.report(&first, &self.address, Some(self.load.load(Relaxed))).await?;
-        self.members.refresh(&first).await
+        self.report().await
+    }
+
+    async fn report(&self) -> Result<(), Refusal> {
+        let _reporting = self.reporting.lock().await;
+        self.accepting()?;
+        let databases = self.table.lock().owners.len() as u64;
+        self.members.report(&self.address, self.load(), databases).await
     }
 
     /// Does the chores until it is cancelled.
     pub async fn keep_house(self: Arc<Self>) {
-        tokio::join!(self.keep_ticking(), self.keep_reporting(), self.keep_patrolling());
+        tokio::join!(self.keep_ticking(), self.keep_reporting(), self.keep_count(), self.keep_patrolling());
     }
 
     async fn keep_ticking(&self) {
@@ -182,18 +207,31 @@ impl Node {
     }
 
     async fn keep_reporting(&self) {
-        let mut since = Instant::now();
+        let (mut since, mut busy_beats) = (Instant::now(), 0);
         loop {
             // The jitter keeps servers that started together from reporting, and rebalancing, in step.
             sleep(HEARTBEAT.mul_f64(0.75 + fastrand::f64() / 2.0)).await;
-            let millis = std::mem::replace(&mut since, Instant::now()).elapsed().as_millis() as u64;
-            let load = |seat: Arc<Seat>| (seat.owner.clone(), seat.requests.swap(0, Relaxed) * 1000 / millis);
-            let loads: Vec<_> = self.seats().into_iter().map(load).collect();
+            let period = std::mem::replace(&mut since, Instant::now()).elapsed();
+            let loads: Vec<_> =
+                self.seats().iter().map(|seat| (seat.owner.clone(), seat.weigh(period))).collect();
             self.load.store(loads.iter().map(|(_, load)| load).sum(), Relaxed);
-            match self.announce().await {
-                Ok(()) => self.balance(loads).await,
+            match async { self.report().await.and(self.members.refresh(&self.members.home).await) }.await {
+                Ok(()) => self.balance(loads, &mut busy_beats).await,
                 Err(refusal) => tracing::debug!(%refusal, "could not report to the cluster"),
             }
+            // Every server asks the first group this, so each does it seldom. A failure can wait as long.
+            if fastrand::u32(..BEATS_BETWEEN_GROUP_LISTS) == 0 {
+                let _ = self.groups.refresh().await;
+            }
+        }
+    }
+
+    /// Reports new databases without waiting for the heartbeat, which would repeat a report that fails.
+    async fn keep_count(&self) {
+        loop {
+            self.gained.notified().await;
+            let _ = self.report().await;
+            sleep(QUICK_BEAT).await;
         }
     }
 
@@ -202,7 +240,7 @@ impl Node {
         self.leaving.store(true, Relaxed);
         let leave = async {
             let _reporting = self.reporting.lock().await;
-            self.members.report(&self.groups.first(), &self.address, None).await
+            self.members.leave(&self.address).await
         };
         let hand_over = async {
             join_all(self.seats().iter().map(|seat| Self::retire(&seat.owner))).await;

@@ -1,27 +1,32 @@
 //! Ownership follows load: a busy server hands databases to a quieter one.
 //!
 //! It never moves its busiest, which would only stall the most clients and take the problem along. It moves
-//! the others away, and so a hot database gets room.
+//! the others away, and so a hot database gets room. A move costs a stall and a cold cache, so it waits until
+//! the difference has lasted.
 
 use std::sync::Arc;
 
 use super::Title;
+use crate::members::Member;
 use crate::node::Node;
 use crate::owner::Owner;
 
 /// A gap smaller than this, in requests a second, is not worth a cold cache.
 const MIN_GAP: u64 = 2000;
 const MAX_MOVES: usize = 8;
+/// For how many heartbeats in a row a server must be among the busy ones. When load rises everywhere, each
+/// sees its own rise before it hears of the others'.
+const BUSY_BEATS: u32 = 3;
 
 impl Node {
-    /// Hands over some databases if another server has much less to do. `loads` are in requests a second.
-    pub async fn balance(&self, loads: Vec<(Arc<Owner>, u64)>) {
-        let mut others = self.members.fresh();
-        others.retain(|member| member.address != self.address);
-        // The quieter of two, since every busy server would pick the same quietest.
-        fastrand::shuffle(&mut others);
-        let Some(heir) = others.into_iter().take(2).min_by_key(|member| member.load) else { return };
+    /// Hands over some databases if another server has much less to do. `loads` are in requests a second, and
+    /// `busy_beats` is carried from one heartbeat to the next.
+    pub async fn balance(&self, loads: Vec<(Arc<Owner>, u64)>, busy_beats: &mut u32) {
+        let heir = if loads.len() > 1 { self.find_heir().await } else { None };
+        *busy_beats = if heir.is_some() { *busy_beats + 1 } else { 0 };
+        let Some(heir) = heir.filter(|_| *busy_beats >= BUSY_BEATS) else { return };
         for owner in moves(loads, heir.load) {
+            *busy_beats = 0;
             let (database, title) =
                 (&owner.deed().listing.name, Title::Vacant { heir: Some(heir.address.clone()) });
             match self.release(&owner, title).await {
@@ -30,21 +35,51 @@ impl Node {
             }
         }
     }
+
+    /// A server with much less to do: of this one's crew if most of that has, or else of another crew.
+    async fn find_heir(&self) -> Option<Member> {
+        let own = self.load();
+        if own < MIN_GAP {
+            return None;
+        }
+        let other_group = fastrand::choice(self.groups.all()).expect("there is a first group");
+        for group in [&self.members.home, &other_group] {
+            let mut crew = self.members.crew(group).await;
+            crew.retain(|member| member.address != self.address);
+            let everyone = crew.len();
+            crew.retain(|member| is_far_below(member.load, own));
+            if !crew.is_empty() && 2 * crew.len() >= everyone {
+                // The quieter of two, since every busy server would pick the same quietest.
+                fastrand::shuffle(&mut crew);
+                return crew.into_iter().take(2).min_by_key(|member| member.load);
+            }
+        }
+        None
+    }
+}
+
+fn is_far_below(other: u64, own: u64) -> bool {
+    own.saturating_sub(other) >= MIN_GAP.max(own / 3)
 }
 
 /// Which databases to give a server whose load is `other`.
 fn moves<T>(mut loads: Vec<(T, u64)>, other: u64) -> Vec<T> {
     let own: u64 = loads.iter().map(|(_, load)| load).sum();
-    let gap = own.saturating_sub(other);
-    if gap < MIN_GAP.max(own / 3) {
+    if !is_far_below(other, own) {
         return Vec::new();
     }
     loads.sort_by_key(|(_, load)| std::cmp::Reverse(*load));
-    // Giving up half of the gap would level the two, but reports are a little old and others give too.
-    let mut room = gap / 3;
-    let fits =
-        |(_, load): &(T, u64)| *load > gap / 200 && room.checked_sub(*load).map(|left| room = left).is_some();
-    loads.into_iter().skip(1).filter(fits).take(MAX_MOVES).map(|(database, _)| database).collect()
+    let (gap, mut given, mut chosen) = (own - other, 0, Vec::new());
+    for (database, load) in loads.into_iter().skip(1) {
+        // Giving up half of the gap would level the two, but reports are a little old and others give too.
+        // One database may be larger, or two hot ones would never part.
+        let room = if chosen.is_empty() { gap * 2 / 3 } else { gap / 3 };
+        if load > gap / 200 && given + load <= room && chosen.len() < MAX_MOVES {
+            given += load;
+            chosen.push(database);
+        }
+    }
+    chosen
 }
 
 #[cfg(test)]
@@ -55,6 +90,11 @@ mod tests {
     fn a_hot_database_stays_and_its_neighbours_leave() {
         let loads = vec![("idle", 0), ("warm", 3000), ("hot", 90_000), ("mild", 900)];
         assert_eq!(moves(loads, 1000), ["warm", "mild"]);
+    }
+
+    #[test]
+    fn two_hot_databases_part() {
+        assert_eq!(moves(vec![("a", 21_000), ("b", 20_000), ("c", 500)], 3000), ["b"]);
     }
 
     #[test]

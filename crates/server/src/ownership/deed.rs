@@ -35,6 +35,8 @@ pub enum Title {
     /// This server's, for as long as the lease exists.
     Held {
         server: String,
+        /// The group in which it reports.
+        home: u16,
         lease: LeaseId,
         /// Random for each claim, so that a write delayed from an earlier one cannot match this deed.
         claim: u64,
@@ -87,8 +89,12 @@ impl Node {
                     None
                 }
             };
-            let candidate = heir.or_else(|| self.members.choose(database, &suspects));
-            if let Some(other) = candidate.filter(|candidate| !chosen && *candidate != self.address) {
+            let candidate = match heir {
+                _ if chosen => None,
+                None => self.members.choose(&group, database, &suspects).await,
+                heir => heir,
+            };
+            if let Some(other) = candidate.filter(|candidate| *candidate != self.address) {
                 return Ok(Destination::Candidate(other));
             }
             if self.claims.share(database, self.claim(&group, deed)).await? {
@@ -111,8 +117,8 @@ impl Node {
         }
         let (lease, key) = (group.leases.take().await?, Deed::key(group, database));
         lease.note_use();
-        let deed =
-            old.with(Title::Held { server: self.address.clone(), lease: lease.id, claim: fastrand::u64(..) });
+        let (server, home) = (self.address.clone(), self.members.home.number);
+        let deed = old.with(Title::Held { server, home, lease: lease.id, claim: fastrand::u64(..) });
         if !key.swap(Some(&old), Some(&deed)).await? {
             return Ok(false);
         }

@@ -2,7 +2,7 @@
 //!
 //! A client brings about a takeover when it needs one. But only an owner folds and collects, so an idle
 //! database that has lost its owner would keep its expired history for ever. Each server looks at a few deeds
-//! now and then, at a rate that does not depend on how many there are.
+//! now and then, at a rate that does not depend on how many there are: in its home, and in groups with no crew.
 
 use std::mem::discriminant;
 use std::time::Duration;
@@ -28,7 +28,10 @@ impl Node {
 
     /// Looks into one deed. If it is an orphan's, takes it and those nearby that are in the same case.
     async fn patrol(&self) -> Result<(), Refusal> {
-        let group = fastrand::choice(self.groups.all()).expect("there is a first group");
+        let mut group = fastrand::choice(self.groups.all()).expect("there is a first group");
+        if group.number != self.members.home.number && !self.members.crew(&group).await.is_empty() {
+            group = self.members.home.clone();
+        }
         let mut deeds = Deed::key(&group, group.database_id(fastrand::u64(..))).following(DEEDS).await?;
         if deeds.len() < DEEDS {
             deeds.extend(Deed::key(&group, group.database_id(0)).following(DEEDS - deeds.len()).await?);
@@ -36,9 +39,10 @@ impl Node {
         deeds.retain(|deed| self.owner(deed.listing.id).is_none());
         let Some(Deed { title, .. }) = fastrand::choice(&deeds) else { return Ok(()) };
         let suspects = match title {
-            Title::Held { server, lease, .. } => {
+            Title::Held { server, home, lease, .. } => {
                 let is_theirs = *server != self.address && !group.leases.is_over(*lease).await?;
-                if is_theirs && self.members.is_reporting(&self.groups.first(), server).await? {
+                let Some(home) = self.groups.numbered(*home) else { return Ok(()) };
+                if is_theirs && self.members.is_reporting(&home, server).await? {
                     return Ok(());
                 }
                 vec![server.clone()]

@@ -73,7 +73,8 @@ impl Client {
 
     async fn open(&mut self) {
         let name = format!("shop{}", self.number % DATABASES).parse().unwrap();
-        let opened = self.ask(Request::Cluster(Cluster::Open { name, create: true })).await;
+        let opened =
+            self.ask(Request::Cluster(Cluster::Open { name, create: true, may_recall: false })).await;
         let Ok(Answer::Admin(admin::Answer::Opened { database, .. })) = opened else { panic!("{opened:?}") };
         self.database = database;
         if self.number < DATABASES {

@@ -140,8 +140,10 @@ impl Machine {
         };
         let packs =
             Cable { world: self.world.clone(), wiring: wiring.clone(), store: self.world.packs.clone() };
+        let groups = groups.unwrap();
+        let home = groups.numbered(self.number as u16 % 2).unwrap();
         let node =
-            Node::new(self.number.to_string(), None, groups.unwrap(), Arc::new(packs), options, TURN_LEASE);
+            Node::new(self.number.to_string(), None, groups, home, Arc::new(packs), options, TURN_LEASE);
         *wiring.process.lock() = Some((node.clone(), runtime.handle().clone()));
         runtime.spawn(async move {
             let _ = node.announce().await;

@@ -1,0 +1,108 @@
+//! Opening a name without the catalog, which all databases share.
+//!
+//! Each name picks a group, where its database is created and a *signpost* repeats the catalog's entry. A
+//! signpost can be missing or stale, but not misleading: a name changes hands only after its database's deed
+//! says that it is being dropped, and whoever follows a signpost reads that deed.
+//!
+//! Hundreds of processes open each name, and all ask the same server. That one remembers its answer for a few
+//! seconds, and says so. The client then has the owner confirm that the database is there.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagefold_format::DatabaseId;
+use pagefold_protocol::admin::Destination;
+use pagefold_protocol::{Name, Refusal};
+use quick_cache::sync::Cache;
+use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::groups::Group;
+use crate::keys::Key;
+use crate::node::Node;
+
+const REMEMBER_FOR: Duration = Duration::from_secs(10);
+const MOST_REMEMBERED: usize = 8192;
+
+/// Where names led lately.
+pub struct Recent(Cache<Name, (DatabaseId, String, Instant)>);
+
+impl Default for Recent {
+    fn default() -> Self {
+        Self(Cache::new(MOST_REMEMBERED))
+    }
+}
+
+/// The first group has the catalog itself, and needs no signposts.
+fn signpost<'a>(group: &'a Group, name: &Name) -> Option<Key<'a, DatabaseId>> {
+    (group.number > 0).then(|| Key::new(&*group.store, format!("sign/{name}")))
+}
+
+impl Node {
+    /// The group that a name picks. A group that is added takes over only its own share of the names.
+    pub fn group_for(&self, name: &Name) -> Arc<Group> {
+        let rank = |group: &Arc<Group>| xxh3_64_with_seed(name.as_str().as_bytes(), group.number.into());
+        self.groups.all().into_iter().max_by_key(rank).expect("there is a first group")
+    }
+
+    /// Where a name led a moment ago, unless that was here: an owner is sure of it at no cost.
+    pub fn recall(&self, name: &Name) -> Option<(DatabaseId, Destination)> {
+        let (database, owner, learned) = self.recent.0.get(name)?;
+        (learned.elapsed() < REMEMBER_FOR && owner != self.address)
+            .then_some((database, Destination::Owner(owner)))
+    }
+
+    /// The database with this name, and where to go for it.
+    pub async fn open(&self, name: &Name, create: bool) -> Result<(DatabaseId, Destination), Refusal> {
+        let (database, destination) = self.find(name, create).await?;
+        if let Destination::Owner(owner) = &destination {
+            self.recent.0.insert(name.clone(), (database, owner.clone(), Instant::now()));
+        }
+        Ok((database, destination))
+    }
+
+    async fn find(&self, name: &Name, create: bool) -> Result<(DatabaseId, Destination), Refusal> {
+        if let Some(found) = self.follow(self.recent.0.get(name).map(|(database, ..)| database)).await? {
+            return Ok(found);
+        }
+        let group = self.group_for(name);
+        let mut needs_signpost = false;
+        if let Some(key) = signpost(&group, name)
+            && let Ok(posted) = key.get().await
+        {
+            match self.follow(posted).await? {
+                Some(found) => return Ok(found),
+                None => needs_signpost = true,
+            }
+        }
+        if let Some(found) = self.follow(self.listed(name).await?).await? {
+            if needs_signpost {
+                self.post(name, Some(found.0)).await;
+            }
+            return Ok(found);
+        }
+        let created = if create { Some(self.create(name).await?) } else { None };
+        self.follow(created).await?.ok_or(Refusal::NoDatabase)
+    }
+
+    /// The way to a database, if it still exists.
+    async fn follow(
+        &self,
+        database: Option<DatabaseId>,
+    ) -> Result<Option<(DatabaseId, Destination)>, Refusal> {
+        let Some(database) = database else { return Ok(None) };
+        match self.route(database, Vec::new(), false).await {
+            Err(Refusal::NoDatabase) => Ok(None),
+            routed => Ok(Some((database, routed?))),
+        }
+    }
+
+    /// Sets a name's signpost, which must repeat what the catalog has said, or removes it.
+    pub async fn post(&self, name: &Name, database: Option<DatabaseId>) {
+        if let Some(key) = signpost(&self.group_for(name), name)
+            && let Err(refusal) = key.set(database.as_ref()).await
+        {
+            tracing::debug!(%name, %refusal, "left a signpost for whoever opens the name next");
+        }
+    }
+}

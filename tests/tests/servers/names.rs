@@ -1,0 +1,64 @@
+//! Opening a name depends on little, and never leads to a database that was dropped.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use pagefold_tests::{Sql, connect};
+use rustix::process::Signal;
+
+use crate::failover::Cluster;
+use crate::rack::Rack;
+use crate::{admin, uri};
+
+/// A URL for one server that no earlier connection has used, so that it stands for a new process.
+fn newcomer(server: &str, number: usize) -> String {
+    vec![server; number + 2].join(",")
+}
+
+#[test]
+fn names_can_be_opened_while_the_catalog_is_down() {
+    let cluster = Cluster::with(&["--servers", "2", "--groups", "2"]);
+    let (first, second) = cluster.pagefold.url.split_once(',').unwrap();
+    for number in 0..40 {
+        connect(&uri(&format!("shop{number}"), first)).unwrap().run("CREATE TABLE t(x)");
+    }
+    let mut listings = admin(first).list().unwrap();
+    listings.retain(|listing| listing.group == 1);
+    assert!(!listings.is_empty());
+
+    let members = cluster.pagefold.nodes().into_iter().filter(|node| node["role"] == "etcd");
+    let catalog: Vec<_> = members.take(3).map(|node| node["address"].as_str().unwrap().to_owned()).collect();
+    let paused: Vec<_> = catalog.iter().map(|member| cluster.signal(member, Signal::STOP)).collect();
+    for listing in listings {
+        connect(&uri(listing.name.as_str(), second)).unwrap().run("INSERT INTO t VALUES (1)");
+    }
+    paused.into_iter().for_each(|pid| rustix::process::kill_process(pid, Signal::CONT).unwrap());
+}
+
+#[test]
+fn a_name_that_a_server_recalls_never_leads_to_a_dropped_database() {
+    let rack = Rack::of(2);
+    connect(&uri("shop", rack.address(0))).unwrap().run("CREATE TABLE t AS SELECT 0 AS round");
+    for round in 0..4 {
+        let owner = rack.owner("shop");
+        let db = connect(&uri("shop", &newcomer(rack.address(1 - owner), 2 * round))).unwrap();
+        assert_eq!(db.number("SELECT round FROM t"), round as i64);
+        admin(rack.address(owner)).drop("shop").unwrap();
+        let missing = uri("shop", &newcomer(rack.address(1 - owner), 2 * round + 1)) + "&mode=rw";
+        assert!(connect(&missing).is_err());
+        let again = connect(&uri("shop", rack.address(owner))).unwrap();
+        again.run(&format!("CREATE TABLE t AS SELECT {} AS round", round + 1));
+    }
+}
+
+#[test]
+fn most_processes_open_a_name_without_the_commit_store() {
+    const PROCESSES: usize = 50;
+    let rack = Rack::of(2);
+    connect(&uri("shop", rack.address(0))).unwrap().run("CREATE TABLE t(x)");
+    let other = 1 - rack.owner("shop");
+    let before = rack.cable(other).database_calls.load(SeqCst);
+    for number in 0..PROCESSES {
+        connect(&uri("shop", &newcomer(rack.address(other), number))).unwrap().run("SELECT * FROM t");
+    }
+    assert!(rack.cable(other).database_calls.load(SeqCst) - before < PROCESSES as u64);
+}
