@@ -86,6 +86,18 @@ fn import_leaves_out_a_transaction_that_never_committed() {
 }
 
 #[test]
+fn import_takes_every_page_of_a_file_whose_header_has_a_stale_count() {
+    let pagefold = Pagefold::serve();
+    let original = local(&pagefold, "file", "");
+    // SQLite before 3.7 raised the change counter, but left the count of pages as it was.
+    let mut bytes = fs::read(pagefold.path("file")).unwrap();
+    bytes[24..32].copy_from_slice(&[0, 0, 9, 9, 0, 0, 0, 3]);
+    fs::write(pagefold.path("old"), bytes).unwrap();
+    pagefold.command(&["import", "old", "shop"]);
+    assert_same_rows(&original, &pagefold.open("shop"));
+}
+
+#[test]
 fn import_turns_auto_vacuum_off_in_the_copy_alone() {
     let pagefold = Pagefold::serve();
     let original = local(&pagefold, "file", "PRAGMA auto_vacuum = FULL");

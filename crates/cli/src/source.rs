@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
+use pagefold_format::Shape;
 use pagefold_format::header::{self, Header};
 use rusqlite::{Connection, OpenFlags};
 use tempfile::TempDir;
@@ -17,9 +18,7 @@ pub const SIDE_FILES: [&str; 2] = ["-wal", "-journal"];
 pub struct Source {
     /// The user's file, or a private copy if it needed work.
     pub path: PathBuf,
-    /// How much of it is the database.
-    pub length: u64,
-    pub page_size: usize,
+    pub shape: Shape,
     original: PathBuf,
     seen: Vec<Option<(u64, SystemTime)>>,
     _scratch: Option<TempDir>,
@@ -31,8 +30,7 @@ impl Source {
         let original = file.canonicalize()?;
         ensure!(original.is_file(), "it is not a file");
         let seen = fingerprint(&original);
-        let mut start = Vec::new();
-        File::open(&original)?.take(header::LENGTH as u64).read_to_end(&mut start)?;
+        let start = start_of(&original)?;
         let header = Header::parse(&start)
             .context("it is not a SQLite database; if it is SQL text, load it into one with sqlite3 first")?;
 
@@ -42,11 +40,11 @@ impl Source {
         let has_side_files = seen[1..].iter().flatten().any(|&(length, _)| length > 0);
         let scratch = (header.wal || header.auto_vacuum || has_side_files).then(TempDir::new).transpose()?;
         let path = scratch.as_ref().map_or_else(|| original.clone(), |folder| folder.path().join("copy"));
-        let mut source = Self { path, length: 0, page_size: 0, original, seen, _scratch: scratch };
+        let mut source = Self { path, shape: Shape::default(), original, seen, _scratch: scratch };
         let checked = source.settle().and_then(|()| check(&source.path));
         // A file that is being written to may look damaged, and this is the better explanation.
         source.ensure_unchanged()?;
-        (source.length, source.page_size) = checked?;
+        source.shape = checked?;
         Ok(source)
     }
 
@@ -85,8 +83,8 @@ impl Source {
 
 const DAMAGED: &str = "it is damaged; restore it from a backup, or try sqlite3's .recover";
 
-/// Checks the file's structure, and returns the database's length and page size.
-fn check(path: &Path) -> anyhow::Result<(u64, usize)> {
+/// Checks the file's structure, and returns the database's shape.
+fn check(path: &Path) -> anyhow::Result<Shape> {
     let db = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
     db.execute_batch("PRAGMA ignore_check_constraints = ON")?;
     let verdict = |pragma| db.query_row(pragma, [], |row| row.get::<_, String>(0));
@@ -100,11 +98,23 @@ fn check(path: &Path) -> anyhow::Result<(u64, usize)> {
     };
     let verdict = verdict.context(DAMAGED)?;
     ensure!(verdict == "ok", "{DAMAGED}: {}", verdict.replace('\n', " "));
-    let number = |pragma| db.query_row(pragma, [], |row| row.get::<_, u32>(0));
-    let page_size = number("PRAGMA page_size")?;
-    let length = u64::from(page_size) * u64::from(number("PRAGMA page_count")?);
-    ensure!(fs::metadata(path)?.len() >= length, "{DAMAGED}: its last page is cut short");
-    Ok((length, page_size as usize))
+    let header = Header::parse(&start_of(path)?).context(DAMAGED)?;
+    let shape = Shape {
+        page_size: header.page_size,
+        // The header's own count is stale if a SQLite before 3.7 wrote last, and SQLite knows when that is.
+        page_count: db.query_row("PRAGMA page_count", [], |row| row.get(0))?,
+        free_count: header.free_count,
+        first_free: header.first_trunk,
+    };
+    ensure!(fs::metadata(path)?.len() >= shape.file_size(), "{DAMAGED}: its last page is cut short");
+    Ok(shape)
+}
+
+/// A file's header, or as much of one as it has.
+fn start_of(path: &Path) -> io::Result<Vec<u8>> {
+    let mut start = Vec::new();
+    File::open(path)?.take(header::LENGTH as u64).read_to_end(&mut start)?;
+    Ok(start)
 }
 
 /// `quick_check` opens every index, which takes a collation of the right name, but compares no keys.

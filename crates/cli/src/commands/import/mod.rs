@@ -1,9 +1,14 @@
+#[cfg(test)]
+mod fuzz;
+
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use pagefold_client::{At, Connection, Name, Purpose, Target};
+use indicatif::ProgressBar;
+use pagefold_client::{At, Client, Connection, Name, Purpose, Target};
+use pagefold_format::{Version, header};
 
 use crate::options::patience;
 use crate::output;
@@ -29,25 +34,36 @@ fn import(Args { file, name }: &Args) -> anyhow::Result<()> {
     let checking = output::spinner("checking");
     let source = Source::prepare(file)?;
     drop(checking);
-    let file = File::open(&source.path)?;
-    let mut page = vec![0; source.page_size];
+    let progress = output::progress("importing", source.shape.file_size());
+    let version = copy(&source, Client::from_env()?, name, &progress)?;
+    drop(progress);
+    output::print(format!(
+        "Imported {} as {name}, version {version}.",
+        output::size(source.shape.file_size())
+    ))
+}
 
-    let mut db =
-        Connection::open(Target { name: name.to_string(), at: At::Latest, create: true, read_only: false })?;
+fn copy(source: &Source, client: Client, name: &Name, progress: &ProgressBar) -> anyhow::Result<Version> {
+    let file = File::open(&source.path)?;
+    let mut page = vec![0; source.shape.page_size.bytes()];
+
+    let target = Target { name: name.to_string(), at: At::Latest, create: true, read_only: false };
+    let mut db = Connection::open_with(client, target)?;
     db.begin(Purpose::Bulk, &mut patience())?;
     // Reading, as against asking for the size, makes the commit fail if someone else fills it first.
     let is_empty = db.read(&mut page, 0, &mut patience())? == 0;
     ensure!(is_empty, "{name} exists already; choose another name, or `pagefold drop {name}` first");
     db.begin_write()?;
 
-    let progress = output::progress("importing", source.length);
-    for offset in (0..source.length).step_by(page.len()) {
+    for offset in (0..source.shape.file_size()).step_by(page.len()) {
         file.read_exact_at(&mut page, offset)?;
+        if offset == 0 {
+            header::stamp(&mut page, 1, &source.shape);
+        }
         db.write(&page, offset)?;
         progress.set_position(offset);
     }
     source.ensure_unchanged()?;
     db.commit(&mut patience())?;
-    drop(progress);
-    output::print(format!("Imported {} as {name}, version {}.", output::size(source.length), db.version()))
+    Ok(db.version())
 }
