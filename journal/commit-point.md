@@ -81,11 +81,12 @@ an attached Pagefold database answering from a stale cache. The options, judged 
 | | why not |
 | --- | --- |
 | ask for the mode at each lock, read and commit | Built first, and kept as a second line. It needs a call to come. |
-| have SQLite call `xFetch` for cached pages | It never does for page 1, and the mode may be NORMAL again by then. |
 | `cache_size=0`, so that page 1 is read again | A build that pools its caches, as rusqlite's does, keeps the page anyway. |
 | an authorizer or a trace callback | A connection has one of each. Ours would silently remove the application's, or the reverse. |
 | give `:memory:` a pretend file | SQLite asserts that it has none, and some versions would read overflow pages from it. |
-| **listen in front of the main file's `xFileControl`; with no file, ask for a promise in the URI** | Chosen. The price is that a plain `ATTACH` to `:memory:` fails, with a message that says what to add. |
+| refuse `ATTACH` to `:memory:` unless the URI promises NORMAL (0e5200f) | Airtight, but that is how the shell and many scripts begin. |
+| **listen in front of the main file's `xFileControl`** | Chosen where there is a file. |
+| **have SQLite call `xFetch` for cached pages, and ask for the mode there** | Chosen where there is none. SQLite never calls it for page 1, and the mode may be NORMAL again by then, so promise 3 states that assumption. A join of 200,000 rows took 0.85 s of CPU this way, against 0.20 s (one run each). |
 
 ## Copies of a padded file
 

@@ -55,6 +55,8 @@ The short runs passed. The long ones found these, all fixed:
 - **The embedded store read a value after its transaction had ended.** redb's documentation says that the value keeps
   the transaction alive; its code does not. One of its debug assertions fired in the long run.
 - **Import accepted headers with mixed format versions,** which SQLite could then not open through Pagefold.
+- **Import cut a file short without a word** if the page count in its header was stale, as SQLite before 3.7 leaves it.
+  The fuzzer in one process found this in its first thousand files.
 - **`drop` once said that there was no such database,** on a nearly full and busy disk. The one path that we found
   to this is a write that timed out and landed, which is now reported as in doubt. It has not come back, but we did
   not reproduce it.

@@ -50,8 +50,8 @@ pub struct Database {
     pub host: Option<Host>,
     pub waiter: Waiter,
     pub last_error: String,
-    /// Whether it may be attached where nothing can refuse `locking_mode=EXCLUSIVE`.
-    may_go_unguarded: bool,
+    /// Whether it is attached where nothing can refuse `locking_mode=EXCLUSIVE`.
+    pub is_unguarded: bool,
     lock: c_int,
     write: Write,
     /// Why a write could not be buffered. SQLite hears of it from the commit, where a busy error is safe.
@@ -80,13 +80,13 @@ enum Write {
 }
 
 impl Database {
-    pub fn new(connection: Connection, may_go_unguarded: bool) -> Self {
+    pub fn new(connection: Connection) -> Self {
         Self {
             connection,
             host: None,
             waiter: Waiter::default(),
             last_error: String::new(),
-            may_go_unguarded,
+            is_unguarded: false,
             lock: ffi::LOCK_NONE,
             write: Write::Nothing,
             lost: None,
@@ -120,9 +120,7 @@ impl Database {
             if host.locks_exclusively() {
                 return Err(Failure::new(ffi::IOERR_LOCK, exclusive::REFUSED));
             }
-            if !(self.may_go_unguarded || host.forbid_exclusive_mode() || purpose::is_vacuum(host)) {
-                return Err(Failure::new(ffi::CANTOPEN, exclusive::UNGUARDED));
-            }
+            self.is_unguarded = !host.forbid_exclusive_mode();
             if !self.connection.is_read_only() {
                 purpose = purpose::guess(host);
             }
@@ -139,8 +137,10 @@ impl Database {
     }
 
     /// Fails from when `locking_mode` is found EXCLUSIVE until SQLite lets go of the snapshot.
-    fn refuse_exclusive_mode(&mut self, code: c_int) -> Result<(), Failure> {
-        if self.held_exclusively || self.host.is_some_and(|host| host.locks_exclusively()) {
+    pub fn refuse_exclusive_mode(&mut self, code: c_int) -> Result<(), Failure> {
+        if self.held_exclusively
+            || self.is_unguarded && self.host.is_some_and(|host| host.locks_exclusively())
+        {
             self.held_exclusively = true;
             return Err(Failure::new(code, exclusive::REFUSED));
         }
@@ -325,9 +325,6 @@ impl Contents for Database {
     }
 
     fn failed(&mut self, failure: Failure) {
-        if failure.code == ffi::CANTOPEN {
-            failure.print();
-        }
         self.last_error = failure.message;
     }
 }

@@ -3,9 +3,12 @@
 //! In that mode SQLite never ends a read. It answers from its own cache without calling the file at all,
 //! so the mode has to be refused as it is set. But the pragma applies to all of a connection's databases,
 //! and is shown only to the main one's file. So if that is a local file, we listen in front of it.
+//!
+//! `:memory:` has no file. There we have SQLite believe that ours is mapped, so that it asks `xFetch` for
+//! each page before it looks in its cache, and each time we ask what the mode is.
 
 use std::ffi::{c_char, c_int, c_void};
-use std::mem::MaybeUninit;
+use std::mem::{MaybeUninit, offset_of};
 use std::ptr::{self, null_mut};
 use std::sync::{Mutex, PoisonError};
 
@@ -14,9 +17,6 @@ use crate::ffi;
 
 pub const REFUSED: &str = "locking_mode=EXCLUSIVE would hide transactions from Pagefold and never see \
     other writers' commits; leave it NORMAL, or set it for a local database by name before attaching";
-pub const UNGUARDED: &str = "with a main database that has no file, Pagefold cannot stop \
-    locking_mode=EXCLUSIVE from making an attached one stale; open Pagefold or a file as the main database, \
-    or promise never to set that mode by adding &locking_mode=normal to the URI";
 
 /// A file control of our own, which only a file with a listener answers.
 const IS_LISTENING: c_int = i32::from_be_bytes(*b"PgFd");
@@ -25,9 +25,8 @@ const IS_LISTENING: c_int = i32::from_be_bytes(*b"PgFd");
 #[repr(C)]
 struct Listener {
     methods: ffi::IoMethods,
-    /// Those of versions 2 and 3, as far as the original has them.
-    later_methods: [MaybeUninit<*const c_void>; 6],
-    original: &'static ffi::IoMethods,
+    /// It may be of an earlier version, and so shorter.
+    original: *const ffi::IoMethods,
     api: Api,
 }
 
@@ -52,18 +51,22 @@ pub unsafe fn forbid(api: Api, file: *mut ffi::File) -> bool {
 unsafe fn listener(api: Api, original: *const ffi::IoMethods) -> &'static Listener {
     static ALL: Mutex<Vec<&Listener>> = Mutex::new(Vec::new());
     let mut all = ALL.lock().unwrap_or_else(PoisonError::into_inner);
-    if let Some(known) = all.iter().find(|known| ptr::eq(known.original, original) && known.api == api) {
+    if let Some(known) = all.iter().find(|known| known.original == original && known.api == api) {
         return known;
     }
-    let mut later_methods = [MaybeUninit::uninit(); 6];
-    // SAFETY: version 2 adds four methods to the table, and version 3 two more.
-    let original = unsafe {
-        let count = [0, 4, 6][(*original).version.clamp(1, 3) as usize - 1];
-        ptr::copy_nonoverlapping(original.add(1).cast(), later_methods.as_mut_ptr(), count);
-        &*original
+    // SAFETY: version 2 adds four methods to the table, and version 3 two more. Those not copied are null.
+    let methods = unsafe {
+        let version = (*original).version.clamp(1, 3);
+        let length = match version {
+            1 => offset_of!(ffi::IoMethods, shared_memory),
+            2 => offset_of!(ffi::IoMethods, fetch),
+            _ => size_of::<ffi::IoMethods>(),
+        };
+        let mut copy = MaybeUninit::<ffi::IoMethods>::zeroed();
+        copy.as_mut_ptr().cast::<u8>().copy_from(original.cast(), length);
+        ffi::IoMethods { version, file_control, ..copy.assume_init() }
     };
-    let methods = ffi::IoMethods { version: original.version.min(3), file_control, ..*original };
-    all.push(Box::leak(Box::new(Listener { methods, later_methods, original, api })));
+    all.push(Box::leak(Box::new(Listener { methods, original, api })));
     all[all.len() - 1]
 }
 
@@ -84,7 +87,7 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
         if operation == IS_LISTENING {
             ffi::OK
         } else {
-            (listener.original.file_control)(file, operation, argument)
+            ((*listener.original).file_control)(file, operation, argument)
         }
     }
 }

@@ -1,7 +1,6 @@
 //! What SQLite is told when something goes wrong.
 
 use std::ffi::c_int;
-use std::io::{self, Write};
 
 use pagefold_client::Error;
 
@@ -32,11 +31,6 @@ impl Failure {
     /// A code that SQLite acts on by itself, and that nobody else needs to hear of.
     pub fn quiet(code: c_int) -> Self {
         Self::new(code, "")
-    }
-
-    /// Prints it, for when there will be no database to ask for `pagefold_error`.
-    pub fn print(&self) {
-        let _ = writeln!(io::stderr(), "pagefold: {}", self.message);
     }
 
     pub fn of(error: &Error, during: During) -> Self {

@@ -57,7 +57,7 @@ pub struct File {
     pub methods: *const IoMethods,
 }
 
-/// Version 1 of `sqlite3_io_methods`. Without the later ones SQLite uses neither a WAL nor mmap.
+/// Version 3 of `sqlite3_io_methods`.
 #[repr(C)]
 pub struct IoMethods {
     pub version: c_int,
@@ -73,6 +73,10 @@ pub struct IoMethods {
     pub file_control: unsafe extern "C" fn(*mut File, c_int, *mut c_void) -> c_int,
     pub sector_size: unsafe extern "C" fn(*mut File) -> c_int,
     pub device_characteristics: unsafe extern "C" fn(*mut File) -> c_int,
+    /// `xShmMap` and its three fellows. Without them SQLite uses no write-ahead log.
+    pub shared_memory: [Option<unsafe extern "C" fn()>; 4],
+    pub fetch: Option<unsafe extern "C" fn(*mut File, i64, c_int, *mut *mut c_void) -> c_int>,
+    pub unfetch: Option<unsafe extern "C" fn(*mut File, i64, *mut c_void) -> c_int>,
 }
 
 /// Version 2 of `sqlite3_vfs`.

@@ -36,7 +36,15 @@ struct Open<T> {
 pub const BYTES: usize = size_of::<Open<Database>>();
 
 static JOURNAL: ffi::IoMethods = methods::<Journal>();
-static DATABASE: ffi::IoMethods = ffi::IoMethods { lock, unlock, file_control, ..methods::<Database>() };
+static DATABASE: ffi::IoMethods = ffi::IoMethods {
+    version: 3,
+    lock,
+    unlock,
+    file_control,
+    fetch: Some(fetch),
+    unfetch: Some(unfetch),
+    ..methods::<Database>()
+};
 
 /// Puts a database in `file`, which must have room for [`BYTES`].
 pub unsafe fn open_database(file: *mut ffi::File, api: Api, database: Database) {
@@ -100,6 +108,9 @@ const fn methods<T: Contents>() -> ffi::IoMethods {
         file_control: no_file_control,
         sector_size,
         device_characteristics,
+        shared_memory: [None; 4],
+        fetch: None,
+        unfetch: None,
     }
 }
 
@@ -152,8 +163,31 @@ unsafe extern "C" fn file_size<T: Contents>(file: *mut ffi::File, size: *mut i64
 }
 
 unsafe extern "C" fn lock(file: *mut ffi::File, level: c_int) -> c_int {
+    let mut unguarded = None;
     // SAFETY: SQLite passes its open file.
-    unsafe { enter::<Database>(file, ffi::IOERR_LOCK, |database| database.lock(level)) }
+    let code = unsafe {
+        enter::<Database>(file, ffi::IOERR_LOCK, |database| {
+            database.lock(level)?;
+            unguarded = database.host.filter(|_| database.is_unguarded && level == ffi::LOCK_SHARED);
+            Ok(())
+        })
+    };
+    // From now on SQLite calls `fetch`.
+    unguarded.inspect(|host| host.run_pragma("mmap_size = 1"));
+    code
+}
+
+/// Maps nothing, but is the one call that SQLite makes for a page that it has cached.
+unsafe extern "C" fn fetch(file: *mut ffi::File, _: i64, _: c_int, page: *mut *mut c_void) -> c_int {
+    // SAFETY: SQLite passes its open file and a place for the answer.
+    unsafe {
+        page.write(std::ptr::null_mut());
+        enter::<Database>(file, ffi::IOERR_READ, |database| database.refuse_exclusive_mode(ffi::IOERR_READ))
+    }
+}
+
+extern "C" fn unfetch(_: *mut ffi::File, _: i64, _: *mut c_void) -> c_int {
+    ffi::OK
 }
 
 unsafe extern "C" fn unlock(file: *mut ffi::File, level: c_int) -> c_int {
@@ -186,7 +220,7 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
                 unread = database.host.filter(|_| database.connection.is_unread());
                 Ok(())
             });
-            unread.iter().for_each(Host::read_header);
+            unread.inspect(|host| host.run_pragma("schema_version"));
         }
         enter::<Database>(file, on_panic, |database| {
             match operation {

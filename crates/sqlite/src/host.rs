@@ -96,12 +96,12 @@ impl Host {
         (!file.is_null()).then_some(file)
     }
 
-    /// Has SQLite read this file's header. The file must not be in use, since this comes back to it.
-    pub fn read_header(&self) {
+    /// Runs a pragma on this file's database. The file must not be in use, since this comes back to it.
+    pub fn run_pragma(&self, pragma: &str) {
         let Some(schema) = self.schemas().find(Schema::is_this_file) else { return };
-        let sql = format!("PRAGMA \"{}\".schema_version", schema.name.to_string_lossy().replace('"', "\"\""));
+        let sql = format!("PRAGMA \"{}\".{pragma}", schema.name.to_string_lossy().replace('"', "\"\""));
         let (api, mut statement) = (self.api, null_mut());
-        // SAFETY: the statement is ours alone, and SQLite takes a null one. Its own next read reports any error.
+        // SAFETY: the statement is ours alone, and SQLite takes a null one. An error shows again in its next read.
         unsafe {
             api.prepare_v2(self.db(), sql.as_ptr().cast(), sql.len() as c_int, &mut statement, null_mut());
             api.step(statement);

@@ -46,12 +46,9 @@ pub fn database(name: &str, parameters: &dyn Parameters, flags: c_int) -> Result
         settings.url = parameters.text(c"url").unwrap_or(settings.url);
         settings.token = parameters.text(c"token").or(settings.token);
         let staleness = staleness(parameters)?;
-        // The past cannot go stale.
-        let may_go_unguarded = target.at != At::Latest
-            || parameters.text(c"locking_mode").is_some_and(|mode| mode.eq_ignore_ascii_case("normal"));
         let mut connection = Connection::open_lazily(Client::shared(settings)?, target)?;
         connection.accept_staleness(staleness);
-        Ok(Database::new(connection, may_go_unguarded))
+        Ok(Database::new(connection))
     };
     open().map_err(|error| {
         let failure = Failure::of(&error, During::Open);

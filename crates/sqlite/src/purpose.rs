@@ -41,13 +41,6 @@ pub fn is_bulk(host: &Host) -> bool {
         })
 }
 
-/// Whether the connection is in a `VACUUM`, which attaches its output only for as long as it runs.
-pub fn is_vacuum(host: &Host) -> bool {
-    host.running()
-        .filter_map(|statement| sql::tokens(statement.sql()?).next())
-        .any(|verb| sql::is_any(verb, &["vacuum"]))
-}
-
 fn is_bulk_verb(token: &[u8]) -> bool {
     sql::is_any(token, &["create", "alter", "drop", "vacuum", "reindex", "analyze"])
 }

@@ -1,6 +1,7 @@
 //! The VFS, which decides what each of SQLite's files really is.
 
 use std::ffi::{CStr, c_char, c_int};
+use std::io::{self, Write};
 use std::ptr;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -72,8 +73,9 @@ unsafe fn enter(
     let (api, local, files) = unsafe { ((*this).api, (*this).local, (*this).files.as_ref()) };
     guard(ffi::IOERR, || {
         call(api, local, files).unwrap_or_else(|failure| {
+            // There is no connection yet to ask for `pagefold_error`.
             api.log(failure.code, &failure.message);
-            failure.print();
+            let _ = writeln!(io::stderr(), "pagefold: {}", failure.message);
             failure.code
         })
     })

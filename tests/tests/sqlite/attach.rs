@@ -36,10 +36,10 @@ fn writing_two_databases_is_refused_before_either_commits() {
             let db = connect(main).unwrap();
             let name = if main.starts_with("file:") { "main" } else { "first" };
             if name == "first" {
-                db.run(&format!("ATTACH '{}&locking_mode=normal' AS first", pagefold.uri("db")));
+                db.run(&format!("ATTACH '{}' AS first", pagefold.uri("db")));
             }
             db.run(&format!(
-                "ATTACH '{}&locking_mode=normal' AS second; {}",
+                "ATTACH '{}' AS second; {}",
                 pagefold.uri("second"),
                 setting.replace("first", name)
             ));

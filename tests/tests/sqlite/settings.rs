@@ -75,22 +75,9 @@ fn exclusive_locking_is_refused_by_a_local_main_database_even_inside_a_transacti
 }
 
 #[test]
-fn a_main_database_without_a_file_attaches_the_present_only_with_a_promise() {
-    let (pagefold, writer, _) = counter();
-    let uri = pagefold.uri("db");
-    for (copy, main) in [":memory:", ""].into_iter().enumerate() {
-        let db = connect(main).unwrap();
-        assert_eq!(code(db.execute_batch(&format!("ATTACH '{uri}' AS remote"))), SQLITE_CANTOPEN);
-        db.run(&format!("ATTACH '{uri}&version={}' AS past", writer.version()));
-        db.run(&format!("ATTACH '{uri}&locking_mode=normal' AS remote"));
-        db.run(&format!("CREATE TABLE t(a); VACUUM INTO '{}'", pagefold.uri(&format!("copy{copy}"))));
-    }
-}
-
-#[test]
 fn exclusive_locking_is_refused_when_only_a_local_main_database_hears_of_it() {
     let (pagefold, _, other) = counter();
-    let attach = format!("ATTACH '{}&locking_mode=normal' AS remote", pagefold.uri("db"));
+    let attach = format!("ATTACH '{}' AS remote", pagefold.uri("db"));
     let db = connect(":memory:").unwrap();
     db.run("PRAGMA locking_mode = EXCLUSIVE");
     db.execute_batch(&attach).unwrap_err();
@@ -106,7 +93,7 @@ fn exclusive_locking_is_refused_when_only_a_local_main_database_hears_of_it() {
 fn exclusive_locking_that_begins_inside_a_write_fails_its_commit_and_all_later_reads() {
     let (pagefold, _, other) = counter();
     let db = connect(":memory:").unwrap();
-    db.run(&format!("ATTACH '{}&locking_mode=normal' AS remote", pagefold.uri("db")));
+    db.run(&format!("ATTACH '{}' AS remote", pagefold.uri("db")));
     db.run("BEGIN; UPDATE counter SET n = 1; PRAGMA locking_mode = EXCLUSIVE");
     assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_IOERR_WRITE);
     add(&other, 10);
@@ -122,12 +109,13 @@ fn exclusive_locking_that_begins_inside_a_write_fails_its_commit_and_all_later_r
 }
 
 #[test]
-fn exclusive_locking_that_begins_inside_a_read_is_given_no_more_pages_and_cannot_commit() {
+fn exclusive_locking_that_begins_inside_a_read_is_shown_no_more_pages_and_cannot_commit() {
     let (pagefold, _, other) = counter();
     fill(&other, 10);
-    for sql in ["SELECT count(*) FROM big", "UPDATE counter SET n = -1"] {
-        let db = connect(":memory:").unwrap();
-        db.run(&format!("ATTACH '{}&locking_mode=normal' AS remote", pagefold.uri("db")));
+    let attempts = ["SELECT count(*) FROM big", "SELECT n FROM counter", "UPDATE counter SET n = -1"];
+    for (main, sql) in [":memory:", ""].into_iter().flat_map(|main| attempts.map(|sql| (main, sql))) {
+        let db = connect(main).unwrap();
+        db.run(&format!("ATTACH '{}' AS remote; PRAGMA mmap_size = 0", pagefold.uri("db")));
         db.run("BEGIN; SELECT n FROM counter; PRAGMA locking_mode = EXCLUSIVE; COMMIT");
         other.run("DELETE FROM big");
         db.execute_batch(sql).unwrap_err();
