@@ -56,6 +56,7 @@ fn config() -> Config {
         listen: ([127, 0, 0, 1], 0).into(),
         advertise: None,
         supervisor: None,
+        home: 0,
         commits: CommitStores::Given(vec![Arc::new(Memory::default())]),
         packs: Arc::new(Objects::memory()),
         options: Options::default(),
