@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sysconfig
+import tempfile
 from pathlib import Path
 
 from hatchling.builders.hooks.plugin.interface import BuildHookInterface
@@ -17,8 +18,18 @@ class Native(BuildHookInterface):
                 ["cargo", "build", "--release", "--target-dir", "target"], cwd=repository, check=True
             )
             built = repository / "target/release"
-        build_data["force_include"][f"{built}/libpagefold.so"] = "pagefold/libpagefold.so"
-        build_data["shared_scripts"][f"{built}/pagefold"] = "pagefold"
+        # Line tables are most of both files.
+        self.stripped = tempfile.TemporaryDirectory()
+        for kind, name, place in [
+            ("force_include", "libpagefold.so", "pagefold/libpagefold.so"),
+            ("shared_scripts", "pagefold", "pagefold"),
+        ]:
+            copy = f"{self.stripped.name}/{name}"
+            subprocess.run(["strip", "--strip-debug", "-o", copy, f"{built}/{name}"], check=True)
+            build_data[kind][copy] = place
         # Nothing in it is linked to Python, so one wheel serves every version.
         build_data["pure_python"] = False
         build_data["tag"] = "py3-none-" + sysconfig.get_platform().replace("-", "_").replace(".", "_")
+
+    def finalize(self, version, build_data, artifact_path):
+        self.stripped.cleanup()
