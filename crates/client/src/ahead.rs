@@ -4,9 +4,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::HashMap;
 use pagefold_format::row::Chain;
-use pagefold_format::{Page, PageNo, Version};
-use pagefold_protocol::transaction::{Answer, Fetched, PREFETCH_BYTES, Request};
+use pagefold_format::{Key, Page, PageNo, Version};
+use pagefold_protocol::transaction::{Answer, Fetched, Lookup, PREFETCH_BYTES, Request};
 
+use crate::foresight::Occasion;
 use crate::{Connection, Error};
 
 /// A process's connections share its sockets. When more than this many prefetch at once, their batches shrink.
@@ -70,6 +71,27 @@ impl Connection {
         let answer = self.remote.ask(&Request::Prefetch { snapshot: self.snapshot.version, chains });
         self.process.prefetches.fetch_sub(1, Relaxed);
         let Answer::Pages(pages) = answer? else { return Err(Error::unexpected_answer()) };
+        self.keep_ahead(pages)
+    }
+
+    /// Fetches a page along with the others that the running statement will need, if any are known.
+    pub(crate) fn look_ahead(&mut self, number: PageNo) -> Result<(), Error> {
+        let snapshot = self.snapshot.version;
+        let mut lookups = self.lookups(Occasion::Fetch(number), snapshot);
+        if lookups.is_empty() {
+            return Ok(());
+        }
+        if lookups.iter().all(|lookup| lookup.from != number) {
+            lookups.push(Lookup { tree: number, from: number, is_cached: false, key: Key::default() });
+        }
+        match self.remote.ask(&Request::LookUp { snapshot, lookups })? {
+            Answer::Pages(pages) => self.keep_ahead(pages),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+
+    /// Takes pages that SQLite has not asked for yet.
+    pub(crate) fn keep_ahead(&mut self, pages: Vec<(PageNo, Fetched)>) -> Result<(), Error> {
         self.stats.prefetched += pages.len() as u64;
         for (number, fetched) in pages {
             self.receive_page(number, fetched.clone())?;

@@ -7,6 +7,7 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use pagefold_format::CommitId;
 
 use crate::cache::Cache;
+use crate::foresight::Lessons;
 use crate::habits::Habits;
 use crate::net::{Credentials, Network};
 use crate::{Error, Settings};
@@ -30,6 +31,7 @@ pub(crate) struct Process {
     pub network: Arc<Network>,
     pub cache: Cache,
     pub habits: Habits,
+    pub lessons: Lessons,
     /// How many prefetches are under way.
     pub prefetches: AtomicUsize,
     random: u128,
@@ -86,6 +88,7 @@ impl Process {
             network: Network::new(settings.servers()?, Credentials::new(settings)?, settings.timeout),
             cache: Cache::new(settings.cache_bytes),
             habits: Habits::default(),
+            lessons: Lessons::default(),
             prefetches: AtomicUsize::new(0),
             random: u128::from_le_bytes(random),
             commits: AtomicU64::new(0),

@@ -183,6 +183,7 @@ impl Connection {
         self.turn.finish();
         self.streak.won();
         self.view.keep(&plan.header, plan.first_page, plan.free_list);
+        self.study();
         self.trail.keep(plan.footprint.reads | plan.written);
         std::mem::replace(&mut self.buffer, Buffer::over(self.view.shape()))
     }

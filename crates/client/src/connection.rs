@@ -11,6 +11,7 @@ use crate::ahead::Ahead;
 use crate::buffer::Buffer;
 use crate::cache::Head;
 use crate::client::Process;
+use crate::foresight::{Foresight, Occasion};
 use crate::habits::Streak;
 use crate::net::Remote;
 use crate::prefetch::Predictor;
@@ -105,6 +106,7 @@ pub struct Connection {
     pub(crate) view: View,
     pub(crate) trail: Trail,
     pub(crate) predictor: Predictor,
+    pub(crate) foresight: Foresight,
     pub(crate) ahead: Ahead,
     pub(crate) buffer: Buffer,
     pub(crate) turn: Turn,
@@ -154,6 +156,7 @@ impl Connection {
                     view: View::exact(snapshot.shape, 0),
                     trail: Trail::default(),
                     predictor: Predictor::default(),
+                    foresight: Foresight::default(),
                     ahead: Ahead::default(),
                     buffer: Buffer::over(snapshot.shape),
                     turn: Turn::default(),
@@ -320,6 +323,7 @@ impl Connection {
             if let Purpose::Unsure { statement } = purpose {
                 self.process.habits.learn(statement, self.turn.is_writing);
             }
+            self.study();
             self.remote.hold(self.fixed.then_some(self.snapshot.version));
         }
         self.rollback();
@@ -405,20 +409,27 @@ impl Connection {
         patience: &mut dyn Patience,
     ) -> Result<(), Error> {
         let database = self.remote.database();
-        let request = Request::Begin { at, seen: self.process.cache.seen(database), standing };
+        let seen = self.process.cache.seen(database);
+        // A writer may have to wait for its pages, and they may change meanwhile.
+        let lookups = match seen.filter(|_| standing.is_none_or(|standing| standing.tentative)) {
+            Some(seen) => self.lookups(Occasion::Begin, seen),
+            None => Vec::new(),
+        };
+        let request = Request::Begin { at, seen, standing, lookups };
         let asked = Instant::now();
         let answer = match standing {
             Some(_) => self.await_turn(&request, patience)?,
             None => self.remote.ask(&request)?,
         };
         match answer {
-            Answer::Begun { snapshot, epoch, changes, advice, first_pages } => {
+            Answer::Begun { snapshot, epoch, changes, advice, first_pages, found } => {
                 self.process.cache.advance(database, &changes);
                 if at == At::Latest {
                     self.process.cache.confirm(database, Head { snapshot, epoch, asked });
                 }
                 self.epoch = epoch;
                 self.start(snapshot, purpose, standing, advice);
+                self.keep_ahead(found)?;
                 first_pages
                     .into_iter()
                     .try_for_each(|(number, page)| self.receive_page(number, page).map(drop))

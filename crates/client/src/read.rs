@@ -70,6 +70,10 @@ impl Connection {
             self.stats.cache_hits += 1;
             return Ok(Some(page));
         }
+        self.look_ahead(number)?;
+        if let Some(page) = self.page_at_hand(number) {
+            return Ok(Some(page));
+        }
         match self.remote.ask(&Request::Fetch { snapshot: self.snapshot.version, page: number })? {
             Answer::Page(fetched) => fetched.map(|fetched| self.receive_page(number, fetched)).transpose(),
             _ => Err(Error::unexpected_answer()),

@@ -32,6 +32,11 @@ impl Trail {
         }
     }
 
+    /// The pages that are at hand, in the order of reading.
+    pub fn pages(&self) -> &[(PageNo, Page)] {
+        &self.kept
+    }
+
     /// A page as it was read, if it is at hand.
     pub fn page(&self, number: PageNo) -> Option<&Page> {
         self.kept.iter().find(|(kept, _)| *kept == number).map(|(_, page)| page)

@@ -11,6 +11,7 @@ use pagefold_format::btree::{Kind, Node};
 use pagefold_format::{Page, PageNo, schema};
 use pagefold_protocol::transaction::{Advice, Answer, Claim, Fetched, Loss, Request, Standing, Want};
 
+use crate::foresight::Occasion;
 use crate::net::{Deadline, Outcome};
 use crate::{Connection, Error, Patience};
 
@@ -59,6 +60,11 @@ impl Turn {
         }
     }
 
+    /// Whether it should claim this interior page before reading it.
+    pub fn is_gate(&self, page: PageNo) -> bool {
+        self.advice.as_ref().is_some_and(|advice| advice.gates.contains(&page))
+    }
+
     /// From now on the snapshot must not move.
     pub fn stay(&mut self) {
         self.advice = None;
@@ -80,7 +86,7 @@ impl Connection {
         let is_new =
             number != PageNo::FIRST && !self.trail.reads().contains(number.0) && self.trail.is_short();
         let Some(advice) = self.turn.advice.as_ref().filter(|_| is_new) else { return Ok(None) };
-        let (recent, is_gate) = (advice.recent, advice.gates.contains(&number));
+        let (recent, is_gate) = (advice.recent, self.turn.is_gate(number));
         if self.turn.class.is_none() {
             self.turn.class = Some(number);
             if advice.crowded.contains(&number) && !self.turn.is_tentative {
@@ -177,8 +183,10 @@ impl Connection {
         };
         let sent = Instant::now();
         // Others may be queueing behind this writer, and going to sleep costs as much as a nearby server does.
-        let is_prompt =
-            matches!(request, Request::Claim(Claim { want: Want::Page { .. }, .. }) | Request::Begin { .. });
+        let is_prompt = matches!(
+            request,
+            Request::Claim(Claim { want: Want::Page { .. }, .. }, _) | Request::Begin { .. }
+        );
         if is_prompt && self.quickest_answer < STAY_AWAKE && !self.view.is_exact() {
             call.link.watch(STAY_AWAKE);
         }
@@ -204,7 +212,12 @@ impl Connection {
 
     fn claim(&mut self, want: Want, patience: &mut dyn Patience) -> Result<Option<Fetched>, Error> {
         let database = self.remote.database();
-        let request = Request::Claim(Claim {
+        let lookups = match want {
+            Want::Page { route, .. } => self.lookups(Occasion::Claim(route.page), self.snapshot.version),
+            Want::Admission => self.lookups(Occasion::Claim(PageNo::FIRST), self.snapshot.version),
+            Want::Protection => Vec::new(),
+        };
+        let claim = Claim {
             want,
             snapshot: self.snapshot.version,
             reads: self.trail.reads().clone(),
@@ -212,9 +225,9 @@ impl Connection {
             seen: self.process.cache.seen(database),
             class: self.turn.class.unwrap_or(PageNo::FIRST),
             losses: self.turn.losses,
-        });
+        };
         self.turn.heard.get_or_insert_with(Instant::now);
-        match self.await_turn(&request, patience)? {
+        match self.await_turn(&Request::Claim(claim, lookups), patience)? {
             Answer::Granted { moved, page, companions, gates } => {
                 if let Some(advice) = &mut self.turn.advice {
                     advice.gates = gates;
@@ -224,10 +237,8 @@ impl Connection {
                     self.adopt(snapshot);
                     self.stats.snapshot_moves += 1;
                 }
-                for (number, fetched) in companions {
-                    self.receive_page(number, fetched)?;
-                    self.turn.handed.push(number);
-                }
+                self.turn.handed.extend(companions.iter().map(|(number, _)| *number));
+                self.keep_ahead(companions)?;
                 Ok(page)
             }
             Answer::Lost(loss) => {

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use pagefold_format::row::Chain;
-use pagefold_format::{CommitId, Delta, Epoch, Page, PageNo, PageSet, PageSize, Shape, Timestamp, Version};
+use pagefold_format::{
+    CommitId, Delta, Epoch, Key, Page, PageNo, PageSet, PageSize, Shape, Timestamp, Version,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::At;
@@ -17,6 +19,9 @@ pub const BATCH_PAGES: u64 = 4096;
 /// The most bytes of pages in the answer to a [`Request::Prefetch`].
 pub const PREFETCH_BYTES: usize = 2 << 20;
 
+/// The most [`Lookup`]s in one request. An owner ignores any more.
+pub const MOST_LOOKUPS: usize = 16;
+
 /// What a client asks of an owner.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -29,6 +34,9 @@ pub enum Request {
         seen: Option<Version>,
         /// Present if the transaction expects to write.
         standing: Option<Standing>,
+        /// What its first statement is likely to read.
+        #[serde(deserialize_with = "crate::bounded::list")]
+        lookups: Vec<Lookup>,
     },
     /// Reads a page. It never waits for a writer.
     Fetch {
@@ -44,10 +52,19 @@ pub enum Request {
         /// Which. The owner follows each chain, since only an overflow page knows the next.
         chains: Vec<Chain>,
     },
+    /// Reads the pages on the way to some keys. The owner may leave out any of them.
+    LookUp {
+        /// As of when.
+        snapshot: Version,
+        /// Which.
+        #[serde(deserialize_with = "crate::bounded::list")]
+        lookups: Vec<Lookup>,
+    },
     /// Lists a snapshot's free pages.
     FreePages(Version),
     /// Waits for a writer's turn, and moves its snapshot forward if it can't tell the difference.
-    Claim(Claim),
+    /// It also gets the leaves of those lookups for which it need not wait.
+    Claim(Claim, #[serde(deserialize_with = "crate::bounded::list")] Vec<Lookup>),
     /// Sends part of a commit ahead of it.
     Stage(Batch),
     /// Saves a transaction, unless its reads are stale. It must never be sent twice with one id.
@@ -70,6 +87,19 @@ pub enum Request {
         /// The root of the tree in which it lost, if it did.
         blamed: Option<PageNo>,
     },
+}
+
+/// A search of a tree, which the client has taken as far as its cache reaches.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lookup {
+    /// The tree's root.
+    pub tree: PageNo,
+    /// The page to go on from.
+    pub from: PageNo,
+    /// Whether the client has that page, and wants it only if it has changed.
+    pub is_cached: bool,
+    /// What to search for. An empty key asks for that one page.
+    pub key: Key,
 }
 
 /// What a writer says of itself.
@@ -269,6 +299,8 @@ pub enum Answer {
         advice: Option<Advice>,
         /// The schema and the roots that it names, for a process that has seen nothing yet.
         first_pages: Vec<(PageNo, Fetched)>,
+        /// What its lookups led to.
+        found: Vec<(PageNo, Fetched)>,
     },
     /// A page, or `None` if it has no content.
     Page(Option<Fetched>),

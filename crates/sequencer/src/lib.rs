@@ -162,7 +162,7 @@ impl<T> Sequencer<T> {
         }
     }
 
-    /// Takes their turns from writers that have fallen silent. Call it every few milliseconds unless idle.
+    /// Takes their turns from writers that have fallen silent. Call it every few milliseconds while any wait.
     pub fn tick(&mut self, now: Instant) {
         self.scheduler.tick(now);
     }
@@ -170,6 +170,11 @@ impl<T> Sequencer<T> {
     /// Has the next writers take turns, without waiting to see two of them overlap.
     pub fn expect_company(&mut self, now: Instant) {
         self.scheduler.expect_company(now);
+    }
+
+    /// Whether any request is waiting for its answer.
+    pub fn has_waiters(&self) -> bool {
+        !self.waiting.is_empty()
     }
 
     /// Whether nobody is writing.
@@ -191,6 +196,13 @@ impl<T> Sequencer<T> {
     pub fn companions(&self, page: PageNo) -> Vec<PageNo> {
         let is_settled = |page: &PageNo| !self.ledger.lately_changed(*page, self.ledger.saved());
         self.scheduler.companions(page).iter().copied().filter(is_settled).collect()
+    }
+
+    /// Gives a writer its turn on some leaves, each with its tree's root, that it is about to read as of
+    /// `snapshot`. It gets none if it would have to wait for any.
+    pub fn take_if_free(&mut self, id: WriterId, leaves: &[(PageNo, PageNo)], snapshot: Version) -> bool {
+        leaves.iter().all(|(leaf, _)| !self.ledger.lately_changed(*leaf, snapshot))
+            && self.scheduler.take_if_free(id, leaves)
     }
 
     /// The waits and conflicts of each tree so far.

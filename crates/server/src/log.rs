@@ -1,8 +1,8 @@
 //! Group commit: one writer for each group of the commit store.
 //!
-//! There is no timer. Whatever was ordered during one write goes in the next, across databases. Only a commit
-//! that others queue behind doesn't wait for that: it starts the next write at once. Each write is guarded by
-//! the version before it, so one that overtakes another fails, and is made again in its turn.
+//! Whatever was ordered during one write goes in the next, across databases. When that starts depends on the
+//! most [`Urgency`] among them. Each write is guarded by the version before it, so one that overtakes another
+//! fails, and is made again in its turn.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,10 +11,11 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesOrdered;
+use pagefold_format::DatabaseId;
 use pagefold_store::{CommitStore, MAX_WRITE_BYTES, MAX_WRITE_OPS, StoreError};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::monitor::LOG_WRITES;
 use crate::owner::{Acknowledgement, Batch, Owner};
@@ -22,9 +23,23 @@ use crate::owner::{Acknowledgement, Batch, Owner};
 /// How long a write is tried again: enough for the store to replace its leader a few times.
 const PATIENCE: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
+/// A write costs etcd as much processor time as thirty requests cost a server, whatever it holds.
+const SPACING: Duration = Duration::from_millis(8);
 const MOST_IN_FLIGHT: usize = 3;
 /// Sending more acknowledgements than this takes longer than waking another thread to do it.
 const FEW: usize = 2;
+
+/// How soon a commit should be written.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// It holds up nothing but its own transaction. A log that serves many databases spaces such writes out.
+    #[default]
+    Low,
+    /// As soon as the write under way is done, since more commits are waiting for it.
+    Usual,
+    /// At once, beside that write, since it holds the page that holds its database back.
+    High,
+}
 
 /// What became of a write.
 #[derive(Clone)]
@@ -43,7 +58,7 @@ pub struct Log(mpsc::UnboundedSender<Notice>);
 
 enum Notice {
     Ready(Arc<Owner>),
-    Hurry,
+    Hurry(Urgency),
 }
 
 impl Log {
@@ -71,18 +86,18 @@ impl Log {
         }
     }
 
-    /// Says that what has been submitted should not wait for the write that is under way.
-    pub fn hurry(&self) {
+    /// Says that what has been submitted is urgent.
+    pub fn hurry(&self, urgency: Urgency) {
         // If the writer is gone, `submit` has dealt with it.
-        let _ = self.0.send(Notice::Hurry);
+        let _ = self.0.send(Notice::Hurry(urgency));
     }
 }
 
 async fn run(store: Arc<dyn CommitStore>, mut notices: mpsc::UnboundedReceiver<Notice>, shared: Handle) {
     let (store, mut flights) = (&*store, FuturesOrdered::new());
-    let (mut ready, mut is_urgent) = (VecDeque::new(), false);
+    let (mut ready, mut urgency, mut pace) = (VecDeque::new(), Urgency::Low, Pace::default());
     loop {
-        let mut first = None;
+        let (mut first, resume) = (None, pace.resume_at(&ready).filter(|_| flights.is_empty()));
         tokio::select! {
             biased;
             Some((batches, outcome)) = flights.next() => acknowledge(land(store, batches, outcome).await, &shared),
@@ -90,16 +105,25 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: mpsc::UnboundedReceiver<N
                 Some(notice) => first = Some(notice),
                 None => return,
             },
+            () = sleep_until(resume.unwrap_or_else(Instant::now)), if resume.is_some() => {}
         }
         for notice in first.into_iter().chain(std::iter::from_fn(|| notices.try_recv().ok())) {
             match notice {
                 Notice::Ready(owner) => ready.push_back(owner),
-                Notice::Hurry => is_urgent = true,
+                Notice::Hurry(asked) => urgency = urgency.max(asked),
             }
         }
-        if flights.len() < if is_urgent { MOST_IN_FLIGHT } else { 1 } {
-            is_urgent = false;
+        let is_due = match urgency {
+            Urgency::Low => {
+                flights.is_empty() && pace.resume_at(&ready).is_none_or(|at| at <= Instant::now())
+            }
+            Urgency::Usual => flights.is_empty(),
+            Urgency::High => flights.len() < MOST_IN_FLIGHT,
+        };
+        if is_due {
+            pace.note(&ready);
             let batches = gather(&mut ready);
+            urgency = if ready.is_empty() { Urgency::Low } else { Urgency::Usual };
             if !batches.is_empty() {
                 flights.push_back(async move {
                     let outcome = send(store, &batches).await;
@@ -107,6 +131,22 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: mpsc::UnboundedReceiver<N
                 });
             }
         }
+    }
+}
+
+/// When the last write began, and for which database.
+#[derive(Default)]
+struct Pace(Option<(Instant, DatabaseId)>);
+
+impl Pace {
+    fn note(&mut self, ready: &VecDeque<Arc<Owner>>) {
+        self.0 = ready.back().map(|owner| (Instant::now(), owner.deed().listing.id)).or(self.0);
+    }
+
+    /// When to make a write that is not urgent. A database that has the log to itself never waits.
+    fn resume_at(&self, ready: &VecDeque<Arc<Owner>>) -> Option<Instant> {
+        let (began, last) = self.0?;
+        ready.iter().any(|owner| owner.deed().listing.id != last).then_some(began + SPACING)
     }
 }
 

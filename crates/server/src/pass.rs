@@ -96,9 +96,10 @@ pub fn needed_to_transact(request: &transaction::Request) -> Access {
         Begin { standing: None, .. }
         | Fetch { .. }
         | Prefetch { .. }
+        | LookUp { .. }
         | FreePages(_)
         | End { blamed: None } => Access::Read,
-        Begin { .. } | Claim(_) | Stage(_) | Commit(_) | Resolve { .. } | Renew | GiveUp | End { .. } => {
+        Begin { .. } | Claim(..) | Stage(_) | Commit(_) | Resolve { .. } | Renew | GiveUp | End { .. } => {
             Access::Write
         }
     }

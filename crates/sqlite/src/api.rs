@@ -28,6 +28,7 @@ routines! {
     22 fn column_count(statement: *mut Stmt) -> c_int;
     36 fn column_text(statement: *mut Stmt, column: c_int) -> *const c_char;
     57 fn finalize(statement: *mut Stmt) -> c_int;
+    58 fn free(memory: *mut c_void) -> ();
     60 fn get_autocommit(db: *mut Db) -> c_int;
     65 fn last_insert_rowid(db: *mut Db) -> i64;
     67 fn libversion_number() -> c_int;
@@ -42,6 +43,7 @@ routines! {
     185 fn stmt_readonly(statement: *mut Stmt) -> c_int;
     187 fn uri_boolean(file: *const c_char, key: *const c_char, default: c_int) -> c_int;
     189 fn uri_parameter(file: *const c_char, key: *const c_char) -> *const c_char;
+    215 fn expanded_sql(statement: *mut Stmt) -> *mut c_char;
     216 fn set_last_insert_rowid(db: *mut Db, rowid: i64) -> ();
     252 fn txn_state(db: *mut Db, schema: *const c_char) -> c_int;
     264 fn db_name(db: *mut Db, index: c_int) -> *const c_char;

@@ -226,7 +226,10 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
             match operation {
                 ffi::FCNTL_SYNC => database.sync()?,
                 ffi::FCNTL_COMMIT_PHASETWO => database.confirm()?,
-                ffi::FCNTL_PDB => database.host = Host::new(api, argument.cast(), file),
+                ffi::FCNTL_PDB => {
+                    database.host = Host::new(api, argument.cast(), file);
+                    database.host.into_iter().for_each(|host| database.connection.watch(host));
+                }
                 ffi::FCNTL_BUSYHANDLER => database.waiter.handler = Handler(Some(*argument.cast())),
                 ffi::FCNTL_VFSNAME => *argument.cast() = api.string("pagefold"),
                 ffi::FCNTL_PRAGMA => {

@@ -4,9 +4,15 @@ use std::ffi::{CStr, c_int};
 use std::iter;
 use std::ptr::{self, null_mut};
 
+use pagefold_client::Statements;
+use pagefold_format::Key;
+
 use crate::api::{Api, optional};
 use crate::database::Database;
-use crate::{exclusive, ffi, file};
+use crate::{exclusive, ffi, file, sql, values};
+
+/// A statement that is longer than this with its values written out is not looked into.
+const LONGEST_EXPANSION: usize = 8 << 10;
 
 /// A file's connection. It is only used from inside the file's methods, where SQLite holds the
 /// connection's mutex, so no statement or schema can go away meanwhile.
@@ -130,6 +136,29 @@ impl Host {
                 && optional(api.column_text(statement, 0)) == Some(c"exclusive");
             api.finalize(statement);
             exclusive
+        }
+    }
+}
+
+// SAFETY: it is used only from inside its file's methods, on whichever thread SQLite is calling them.
+unsafe impl Send for Host {}
+
+impl Statements for Host {
+    fn fingerprint(&self) -> Option<u64> {
+        self.running().next()?.sql().map(sql::fingerprint)
+    }
+
+    fn values(&self) -> Option<Key> {
+        let (api, statement) = (self.api, self.running().next()?);
+        // SAFETY: a running statement may be expanded, as trace callbacks do. The text is ours to free.
+        unsafe {
+            let text = api.expanded_sql(statement.raw);
+            let values = optional(text)
+                .map(CStr::to_bytes)
+                .filter(|text| text.len() <= LONGEST_EXPANSION)
+                .map(values::of);
+            api.free(text.cast());
+            values
         }
     }
 }

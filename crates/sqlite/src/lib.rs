@@ -30,6 +30,7 @@ mod purpose;
 mod register;
 mod rerun;
 mod sql;
+mod values;
 #[allow(unsafe_code)]
 mod vfs;
 

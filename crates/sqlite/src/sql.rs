@@ -4,7 +4,12 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::iter;
 
 /// The words and signs of `sql`, without spaces, comments, numbers and strings.
-pub fn tokens(mut sql: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub fn tokens(sql: &[u8]) -> impl Iterator<Item = &[u8]> {
+    pieces(sql).filter(|piece| !matches!(piece, [b'\'' | b'0'..=b'9', ..]))
+}
+
+/// The same with the numbers and strings.
+pub fn pieces(mut sql: &[u8]) -> impl Iterator<Item = &[u8]> {
     iter::from_fn(move || {
         loop {
             let run = |part: fn(u8) -> bool| sql.iter().position(|&byte| !part(byte)).unwrap_or(sql.len());
@@ -16,9 +21,9 @@ pub fn tokens(mut sql: &[u8]) -> impl Iterator<Item = &[u8]> {
                 [] => return None,
                 [b'-', b'-', ..] => (through(2, b"\n"), false),
                 [b'/', b'*', ..] => (through(2, b"*/"), false),
-                [b'\'', ..] => (through(1, b"'"), false),
+                [b'\'', ..] => (through(1, b"'"), true),
                 [b'"', ..] => (through(1, b"\""), true),
-                [b'0'..=b'9', ..] => (run(|byte| in_word(byte) || byte == b'.'), false),
+                [b'0'..=b'9', ..] => (run(|byte| in_word(byte) || byte == b'.'), true),
                 [first, ..] if in_word(*first) => (run(in_word), true),
                 [first, ..] => (1, !first.is_ascii_whitespace() && *first != b';'),
             };

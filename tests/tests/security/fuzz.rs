@@ -173,6 +173,17 @@ impl Forger {
         }
     }
 
+    fn lookups(&mut self) -> Vec<transaction::Lookup> {
+        let count = self.rng.usize(..3).pow(5);
+        let lookup = |_| transaction::Lookup {
+            tree: self.page(),
+            from: self.page(),
+            is_cached: self.rng.bool(),
+            key: [pagefold_format::row::Value::Integer(self.near(0) as i64)].into_iter().collect(),
+        };
+        (0..count).map(lookup).collect()
+    }
+
     fn at(&mut self) -> At {
         let choices =
             [At::Latest, At::Version(self.version()), At::Time(Timestamp(self.near(self.head.time.0)))];
@@ -186,11 +197,17 @@ impl Forger {
             0..4 => {
                 let standing =
                     Standing { losses: self.near(0) as u8, alone: self.rarely(), tentative: false };
-                Begin { at: self.at(), seen: Some(snapshot), standing: self.rng.bool().then_some(standing) }
+                Begin {
+                    at: self.at(),
+                    seen: Some(snapshot),
+                    standing: self.rng.bool().then_some(standing),
+                    lookups: self.lookups(),
+                }
             }
-            4..7 => Fetch { snapshot, page: self.page() },
+            4..6 => Fetch { snapshot, page: self.page() },
+            6 => LookUp { snapshot, lookups: self.lookups() },
             7 => FreePages(snapshot),
-            8..16 => Claim(self.claim()),
+            8..16 => Claim(self.claim(), self.lookups()),
             16 => {
                 let pages = self
                     .pages(3)
@@ -263,7 +280,8 @@ impl Forger {
 
     /// Learns the newest version, which also waits for the server to have read all that was sent.
     fn catch_up(&mut self, client: &mut Raw) -> std::io::Result<()> {
-        let begin = transaction::Request::Begin { at: At::Latest, seen: None, standing: None };
+        let begin =
+            transaction::Request::Begin { at: At::Latest, seen: None, standing: None, lookups: Vec::new() };
         match client.try_ask(&Request::Transaction(self.database, Handle(9), begin))? {
             Ok(Answer::Transaction(transaction::Answer::Begun { snapshot, epoch, .. })) => {
                 (self.head, self.epoch) = (snapshot, epoch);

@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 
 use foldhash::HashSet;
 use pagefold_format::PageNo;
-use pagefold_format::btree::{Kind, Node, Tree};
+use pagefold_format::btree::{Kind, Tree};
 use pagefold_format::row::Value;
 
 use super::SHORTEST_STREAK;
@@ -164,7 +164,7 @@ fn search(sight: &Sight<'_>, root: PageNo, key: &[Value<'_>]) -> Option<Found> {
     for _ in 0..DEEPEST {
         let Some(page) = sight.page(number) else { return Some(Found::Page(number)) };
         let node = node(number, &page);
-        let index = first_not_below(&node, key)?;
+        let index = node.seek(key)?;
         let is_here = node.kind() == Kind::Interior(Tree::Index)
             && node.row(index).is_some_and(|row| row.place(key).is_eq());
         if is_here || !node.is_interior() {
@@ -173,13 +173,4 @@ fn search(sight: &Sight<'_>, root: PageNo, key: &[Value<'_>]) -> Option<Found> {
         number = node.child(index)?;
     }
     None
-}
-
-fn first_not_below(node: &Node<'_>, key: &[Value<'_>]) -> Option<usize> {
-    let (mut low, mut high) = (0, node.cell_count());
-    while low < high {
-        let middle = low.midpoint(high);
-        if node.row(middle)?.place(key).is_gt() { low = middle + 1 } else { high = middle }
-    }
-    Some(low)
 }

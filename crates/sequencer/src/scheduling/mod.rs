@@ -206,6 +206,20 @@ impl Scheduler {
         }
     }
 
+    /// As [`Scheduler::claim`], for a writer that will not wait. Says whether it may read the leaves.
+    pub fn take_if_free(&mut self, id: WriterId, leaves: &[(PageNo, PageNo)]) -> bool {
+        let is_free = leaves.iter().all(|(leaf, _)| self.intents.holder(*leaf).is_none());
+        let Some(writer) = self.writers.get_mut(&id).filter(|_| is_free) else { return false };
+        for &(leaf, tree) in leaves {
+            writer.leaves.push((leaf, tree));
+            if (writer.losses > 0 || self.trees.is_written(tree)) && !self.lease.is_zero() {
+                self.intents.take(leaf, id);
+                writer.intents.push(leaf);
+            }
+        }
+        true
+    }
+
     /// A writer can't go on until more of the log is durable.
     pub fn await_log(&mut self, id: WriterId, now: Instant) {
         self.wait(id, Place::Log, now);

@@ -7,11 +7,11 @@ use std::sync::{Arc, Weak};
 use pagefold_access::Access;
 use pagefold_format::DatabaseId;
 use pagefold_protocol::frame::Frame;
-use pagefold_protocol::transaction::{self, Commit, Footprint};
+use pagefold_protocol::transaction::{self, Commit, Footprint, Lookup};
 use pagefold_protocol::{Answer, Refusal, Request};
 
 use super::{Node, Seat};
-use crate::owner::Owner;
+use crate::owner::{MOST_FOUND, Owner};
 use crate::pass::{Pass, Security, allow, needed_to_manage, needed_to_transact};
 use crate::reply::{Caller, Peer, PeerId, Reply};
 
@@ -129,9 +129,16 @@ fn expansion(owner: &Owner, request: &Request) -> usize {
     /// A writer that has company sees a file that is padded by less than this, which never comes to exist.
     const HEADROOM: u64 = 1 << 17;
     let Request::Transaction(_, _, request) = request else { return 0 };
+    let found_by = |lookups: &[Lookup]| match lookups {
+        [] => 0,
+        _ => size_of_val(lookups) + MOST_FOUND * owner.history().head().shape.page_size.bytes(),
+    };
     let (pages, page_size, listed) = match request {
         transaction::Request::Prefetch { .. } => return transaction::PREFETCH_BYTES,
-        transaction::Request::Claim(claim) => (0, 0, claim.reads.len()),
+        transaction::Request::Begin { lookups, .. } | transaction::Request::LookUp { lookups, .. } => {
+            return found_by(lookups);
+        }
+        transaction::Request::Claim(claim, lookups) => (1, found_by(lookups), claim.reads.len()),
         transaction::Request::Stage(batch) => (batch.pages.len(), batch.page_size.bytes(), 0),
         transaction::Request::Commit(Commit { footprint, writes, .. }) => {
             let Footprint { reads, allocated, freed, page_size, page_count, .. } = footprint;

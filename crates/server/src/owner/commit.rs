@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use pagefold_format::{CommitId, Epoch, Page, PageNo, PageSet, Version};
 use pagefold_history::{Change, Commit, Record, Staged};
@@ -12,12 +13,15 @@ use pagefold_store::{MAX_WRITE_BYTES, Write};
 
 use super::turns::{Errand, now};
 use super::{Owner, State, behind, snapshot_of};
-use crate::log::Fate;
+use crate::log::{Fate, Urgency};
 use crate::monitor;
-use crate::reply::Reply;
+use crate::reply::{PeerId, Reply};
 
 /// Rather than remember more barred ids than this, an owner stops. The next epoch bars them all.
 const MAX_BARRED: usize = 10_000;
+
+/// A process that commits again this soon is probably waiting for each commit in order to make the next.
+const BACK_TO_BACK: Duration = Duration::from_millis(25);
 
 /// The commits that are ordered and not yet in the history.
 #[derive(Default)]
@@ -28,6 +32,10 @@ pub struct Unsaved {
     receipts: VecDeque<Receipt>,
     /// Whether the log writer knows that there are records to take.
     is_submitted: bool,
+    /// What it has been told of them.
+    urgency: Urgency,
+    /// The processes that have committed in the last [`BACK_TO_BACK`], oldest first.
+    lately: VecDeque<(Instant, PeerId)>,
 }
 
 /// What is needed to answer for a commit.
@@ -55,6 +63,23 @@ pub struct Acknowledgement(Arc<Owner>, Receipt);
 impl Unsaved {
     pub fn is_empty(&self) -> bool {
         self.receipts.is_empty()
+    }
+
+    /// Whether the log writer should now be told that the records have become this urgent.
+    pub fn needs_hurrying(&mut self, urgency: Urgency) -> bool {
+        let is_news = !self.records.is_empty() && urgency > self.urgency;
+        if is_news {
+            self.urgency = urgency;
+        }
+        is_news
+    }
+
+    /// Notes a process's commit, and says whether it has only just made another.
+    pub fn is_back_to_back(&mut self, peer: PeerId, now: Instant) -> bool {
+        self.lately.drain(..self.lately.partition_point(|(at, _)| *at + BACK_TO_BACK < now));
+        let is_again = self.lately.iter().any(|(_, other)| *other == peer);
+        self.lately.push_back((now, peer));
+        is_again
     }
 
     /// Whether the log writer should now be told of records.
@@ -107,7 +132,7 @@ impl Owner {
             records.push(record);
             images.push(its_images);
         }
-        state.unsaved.is_submitted = false;
+        (state.unsaved.is_submitted, state.unsaved.urgency) = (false, Urgency::Low);
         self.proceed(state);
         (!records.is_empty()).then(|| Batch {
             write: self.history.log_write(&records),

@@ -5,6 +5,7 @@
 
 mod activity;
 mod commit;
+mod lookup;
 mod prefetch;
 mod prepare;
 mod read;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::FutureExt;
 use pagefold_format::{CommitId, PageSet, Version};
 use pagefold_history::{Brief, Commit, History};
 use pagefold_protocol::Refusal;
@@ -26,6 +28,7 @@ use tokio::sync::Notify;
 
 use self::commit::Unsaved;
 pub use self::commit::{Acknowledgement, Batch};
+pub use self::lookup::MOST_PAGES as MOST_FOUND;
 use self::turns::{Waiter, now};
 use crate::log::Log;
 use crate::ownership::{Deed, Lease};
@@ -117,7 +120,10 @@ impl Owner {
     /// Carries out a request, or starts to. It does not wait.
     pub fn handle(self: &Arc<Self>, caller: Caller, request: Request, reply: Reply) {
         match request {
-            Request::Begin { at, seen, standing } => self.begin(caller, at, seen, standing, reply),
+            Request::Begin { at, seen, standing, lookups } => {
+                self.begin(caller, at, seen, standing, lookups, reply)
+            }
+            Request::LookUp { snapshot, lookups } => self.search(snapshot, lookups, reply),
             Request::Fetch { snapshot, page } => self.fetch(snapshot, page, reply),
             Request::Prefetch { snapshot, chains } => {
                 self.later(reply, async move |owner| owner.prefetch(snapshot, chains).await)
@@ -125,7 +131,7 @@ impl Owner {
             Request::FreePages(snapshot) => {
                 self.later(reply, async move |owner| owner.free_pages(snapshot).await)
             }
-            Request::Claim(claim) => self.claim(caller, claim, reply),
+            Request::Claim(claim, lookups) => self.claim(caller, claim, lookups, reply),
             Request::Stage(batch) => self.later(reply, async move |owner| owner.stage(caller, batch).await),
             Request::Commit(commit) => self.commit(caller, commit, reply),
             Request::Resolve { id, snapshot, epoch } => self.resolve(id, snapshot, epoch, reply),
@@ -170,6 +176,10 @@ impl Owner {
     pub fn tick(&self) {
         let State { pins, uploads, sequencer, .. } = &mut *self.state.lock();
         pins.tick();
+        // With nobody waiting, a writer's lease can run out late, and calls for no answers.
+        if !sequencer.has_waiters() {
+            sequencer.tick(now());
+        }
         if pins.is_empty() {
             sequencer.shrink();
         }
@@ -254,6 +264,23 @@ impl Owner {
     {
         let (work, owner) = (work(self.clone()), self.clone());
         tokio::spawn(async move { reply.send(work.await.inspect_err(|refusal| owner.heed(refusal))) });
+    }
+
+    /// The same for a request that reads only a few pages, and so may not have to wait at all.
+    fn promptly<F>(self: &Arc<Self>, reply: Reply, work: impl FnOnce(Arc<Self>) -> F)
+    where
+        F: Future<Output = Result<pagefold_protocol::transaction::Answer, Refusal>> + Send + 'static,
+    {
+        let (work, owner) = (work(self.clone()), self.clone());
+        start_here(async move { reply.send(work.await.inspect_err(|refusal| owner.heed(refusal))) });
+    }
+}
+
+/// Runs a task on this thread until it first has to wait. Waking another costs more than reading a page does.
+fn start_here(task: impl Future<Output = ()> + Send + 'static) {
+    let mut task = Box::pin(task);
+    if task.as_mut().now_or_never().is_none() {
+        tokio::spawn(task);
     }
 }
 

@@ -73,7 +73,11 @@ impl Owner {
         found
     }
 
-    async fn read_some(&self, pages: Vec<PageNo>, snapshot: Version) -> Vec<Option<(PageNo, Fetched)>> {
+    pub(super) async fn read_some(
+        &self,
+        pages: Vec<PageNo>,
+        snapshot: Version,
+    ) -> Vec<Option<(PageNo, Fetched)>> {
         let stored = self.history.read_many(&pages, snapshot).await.unwrap_or_default();
         let fetched =
             |(page, stored): (PageNo, Option<_>)| Some((page, self.fetched(page, snapshot, stored?)));

@@ -89,7 +89,7 @@ impl Owner {
         let Context { bases, staged } = context;
         match proposal(commit, bases, staged.as_ref()) {
             Ok(proposal) => {
-                let waiter = Waiter { reply, seen, errand: Errand::Commit { id, staged } };
+                let waiter = Waiter { reply, seen, errand: Errand::Commit { id, peer: caller.peer, staged } };
                 self.submit(caller, Request::Commit(proposal.into()), waiter);
             }
             Err(complaint) => reply.refuse(Refusal::Invalid(format!("the commit is malformed: {complaint}"))),

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use pagefold_format::{PageNo, PageSet, Version};
 use pagefold_history::{Commit, Stored};
-use pagefold_protocol::transaction::{Advice, Answer, Changes, Fetched, Standing};
+use pagefold_protocol::transaction::{Advice, Answer, Changes, Fetched, Lookup, Standing};
 use pagefold_protocol::{At, Refusal};
 use pagefold_sequencer::Request;
 
+use super::lookup::still_needed;
 use super::turns::{Errand, Waiter};
 use super::{Owner, behind, snapshot_of};
 use crate::manage::locate;
@@ -21,20 +22,25 @@ impl Owner {
         at: At,
         seen: Option<Version>,
         standing: Option<Standing>,
+        lookups: Vec<Lookup>,
         reply: Reply,
     ) {
         match (at, standing) {
             _ if seen > Some(self.history.head().version) => reply.refuse(behind()),
-            (At::Latest, None) => self.begin_at_head(seen, None, reply),
+            (At::Latest, None) => self.begin_at_head(seen, None, lookups, reply),
             (At::Latest, Some(standing)) => {
-                self.submit(caller, Request::Begin(standing), Waiter { reply, seen, errand: Errand::Begin });
+                self.submit(
+                    caller,
+                    Request::Begin(standing),
+                    Waiter { reply, seen, errand: Errand::Begin(lookups) },
+                );
             }
             _ => self.later(reply, async move |owner| {
                 // Only the owner may say that a version is in the future.
                 owner.lease.check()?;
                 let commit = locate(&owner.history, at).await?;
                 owner.hold(caller, commit.version)?;
-                owner.catch_up(&commit, seen, None).await
+                owner.begun(&commit, seen, None, lookups).await
             }),
         }
     }
@@ -43,29 +49,15 @@ impl Owner {
         self: &Arc<Self>,
         seen: Option<Version>,
         advice: Option<Advice>,
+        lookups: Vec<Lookup>,
         reply: Reply,
     ) {
-        let head = match self.pin_head() {
-            Ok(head) => head,
-            Err(refusal) => return reply.refuse(refusal),
-        };
-        match self.changes(seen, head.version) {
-            Changes { from: None, .. } => {
-                self.later(reply, async move |owner| owner.catch_up(&head, seen, advice).await)
+        match self.pin_head() {
+            Ok(head) => {
+                self.promptly(reply, async move |owner| owner.begun(&head, seen, advice, lookups).await)
             }
-            changes => reply.send(self.begun(&head, changes, advice, Vec::new())),
+            Err(refusal) => reply.refuse(refusal),
         }
-    }
-
-    /// Begins for a process that is new, or further behind than memory reaches.
-    async fn catch_up(
-        &self,
-        commit: &Commit,
-        seen: Option<Version>,
-        advice: Option<Advice>,
-    ) -> Result<Answer, Refusal> {
-        let first_pages = if seen.is_none() { self.first_pages(commit).await } else { Vec::new() };
-        self.begun(commit, self.look_up_changes(seen, commit.version).await, advice, first_pages)
     }
 
     /// The newest durable commit, kept for long enough that a short transaction needs no pin of its own.
@@ -76,13 +68,20 @@ impl Owner {
         Ok(head)
     }
 
-    fn begun(
+    async fn begun(
         &self,
         commit: &Commit,
-        changes: Changes,
+        seen: Option<Version>,
         advice: Option<Advice>,
-        first_pages: Vec<(PageNo, Fetched)>,
+        lookups: Vec<Lookup>,
     ) -> Result<Answer, Refusal> {
+        let (mut changes, mut first_pages) = (self.changes(seen, commit.version), Vec::new());
+        if seen.is_none() {
+            first_pages = Box::pin(self.first_pages(commit)).await;
+        } else if changes.from.is_none() {
+            changes = Box::pin(self.look_up_changes(seen, commit.version)).await;
+        }
+        let found = self.look_up(still_needed(lookups, Some(&changes)), commit.version).await;
         // The snapshot is already chosen, so a pause before this point cannot make it stale unnoticed.
         self.lease.check()?;
         Ok(Answer::Begun {
@@ -91,6 +90,7 @@ impl Owner {
             changes,
             advice,
             first_pages,
+            found: found.into_iter().map(Into::into).collect(),
         })
     }
 
@@ -114,7 +114,17 @@ impl Owner {
         if snapshot > self.history.head().version {
             return reply.refuse(behind());
         }
-        self.with_page(page, snapshot, reply, Answer::Page);
+        self.promptly(reply, async move |owner| owner.page(page, snapshot).await.map(Answer::Page));
+    }
+
+    pub(super) fn search(self: &Arc<Self>, snapshot: Version, lookups: Vec<Lookup>, reply: Reply) {
+        if snapshot > self.history.head().version {
+            return reply.refuse(behind());
+        }
+        self.promptly(reply, async move |owner| {
+            let found = owner.look_up(still_needed(lookups, None), snapshot).await;
+            Ok(Answer::Pages(found.into_iter().map(Into::into).collect()))
+        });
     }
 
     pub(super) async fn free_pages(&self, snapshot: Version) -> Result<Answer, Refusal> {
@@ -125,21 +135,9 @@ impl Owner {
         Ok(Answer::FreePages(PageSet::clone(&pages)))
     }
 
-    /// Answers with a page: at once if it is in memory, and otherwise from a task of its own.
-    pub(super) fn with_page(
-        self: &Arc<Self>,
-        page: PageNo,
-        snapshot: Version,
-        reply: Reply,
-        answer: impl FnOnce(Option<Fetched>) -> Answer + Send + 'static,
-    ) {
-        match self.history.cached(page, snapshot) {
-            Some(stored) => reply.answer(answer(stored.map(|stored| self.fetched(page, snapshot, stored)))),
-            None => self.later(reply, async move |owner| {
-                let stored = owner.history.read(page, snapshot).await.map_err(|error| owner.failed(error))?;
-                Ok(answer(stored.map(|stored| owner.fetched(page, snapshot, stored))))
-            }),
-        }
+    pub(super) async fn page(&self, page: PageNo, snapshot: Version) -> Result<Option<Fetched>, Refusal> {
+        let stored = self.history.read(page, snapshot).await.map_err(|error| self.failed(error))?;
+        Ok(stored.map(|stored| self.fetched(page, snapshot, stored)))
     }
 
     /// A process's cache may be ahead of one transaction's snapshot. It can keep the page if that is still live.

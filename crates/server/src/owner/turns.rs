@@ -7,16 +7,18 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::btree::{Kind, Node};
 use pagefold_format::{CommitId, Page, PageNo, PageSet, Version};
-use pagefold_history::{History, Staged, Stored};
+use pagefold_history::{History, Staged};
 use pagefold_protocol::Refusal;
-use pagefold_protocol::transaction::{Advice, Answer, Claim, Snapshot, Want};
+use pagefold_protocol::transaction::{Advice, Answer, Claim, Lookup, Snapshot, Want};
 use pagefold_sequencer::{Answer as Decision, Past, Request, WriterId};
 use parking_lot::MutexGuard;
 
-use super::{Owner, Phase, State, behind, snapshot_of};
-use crate::reply::{Caller, Reply};
+use super::lookup::still_needed;
+use super::{Owner, Phase, State, behind, snapshot_of, start_here};
+use crate::log::Urgency;
+use crate::reply::{Caller, PeerId, Reply};
 
-/// How often leases on turns are looked at, while there are writers.
+/// How often leases on turns are looked at, while anyone is waiting.
 const TICK: Duration = Duration::from_millis(10);
 
 /// A request that is with the sequencer.
@@ -29,23 +31,30 @@ pub struct Waiter {
 
 /// What the owner must remember of a request in order to answer it.
 pub enum Errand {
-    Begin,
-    Claim { snapshot: Version, want: Want },
-    Commit { id: CommitId, staged: Option<Staged> },
+    Begin(Vec<Lookup>),
+    Claim(Asked),
+    Commit { id: CommitId, peer: PeerId, staged: Option<Staged> },
+}
+
+/// What a claim was for.
+pub struct Asked {
+    caller: Caller,
+    snapshot: Version,
+    want: Want,
+    lookups: Vec<Lookup>,
 }
 
 /// An answer that is decided, and not yet sent.
 enum Due {
-    Begin(Option<Advice>),
+    Begin(Option<Advice>, Vec<Lookup>),
     Grant(Grant),
     Verdict(Result<Answer, Refusal>),
 }
 
-/// A turn, with the snapshot before it, and the one after if that has moved.
+/// A turn, with the snapshot after it if that has moved.
 struct Grant {
-    from: Version,
+    asked: Asked,
     to: Option<Snapshot>,
-    want: Want,
     companions: Vec<PageNo>,
     gates: Vec<PageNo>,
 }
@@ -65,31 +74,28 @@ impl Past for InMemory<'_> {
 
 impl Owner {
     /// Has a writer wait its turn. What a page is decides whether it has to, so that is found out first.
-    pub(super) fn claim(self: &Arc<Self>, caller: Caller, claim: Claim, reply: Reply) {
-        let head = self.history.head().version;
+    pub(super) fn claim(self: &Arc<Self>, caller: Caller, claim: Claim, lookups: Vec<Lookup>, reply: Reply) {
+        let (head, owner) = (self.history.head().version, self.clone());
         if claim.seen.max(Some(claim.snapshot)) > Some(head) {
             return reply.refuse(behind());
         }
-        let Want::Page { route, .. } = claim.want else {
-            return self.submit_claim(caller, claim, None, reply);
-        };
-        if let Some(stored) = self.history.cached(route.page, head) {
-            return self.submit_claim(caller, claim, stored, reply);
-        }
-        let owner = self.clone();
-        tokio::spawn(async move {
-            match owner.history.read(route.page, head).await {
-                Ok(stored) => owner.submit_claim(caller, claim, stored, reply),
-                Err(error) => reply.refuse(owner.failed(error)),
-            }
+        start_here(async move {
+            let wanted = match claim.want {
+                Want::Page { route, .. } => owner.history.read(route.page, head).await,
+                Want::Admission | Want::Protection => Ok(None),
+            };
+            let kind = match wanted {
+                Ok(wanted) => wanted.map(|stored| Node::guess(PageNo(0), &stored.page).kind()),
+                Err(error) => return reply.refuse(owner.failed(error)),
+            };
+            let errand = Errand::Claim(Asked { caller, snapshot: claim.snapshot, want: claim.want, lookups });
+            let waiter = Waiter { reply, seen: claim.seen, errand };
+            owner.submit(
+                caller,
+                Request::Claim { claim, is_leaf: matches!(kind, Some(Kind::Leaf(_))) },
+                waiter,
+            );
         });
-    }
-
-    fn submit_claim(self: &Arc<Self>, caller: Caller, claim: Claim, wanted: Option<Stored>, reply: Reply) {
-        let kind = wanted.map(|stored| Node::guess(PageNo(0), &stored.page).kind());
-        let errand = Errand::Claim { snapshot: claim.snapshot, want: claim.want };
-        let waiter = Waiter { reply, seen: claim.seen, errand };
-        self.submit(caller, Request::Claim { claim, is_leaf: matches!(kind, Some(Kind::Leaf(_))) }, waiter);
     }
 
     /// Hands a request to the sequencer.
@@ -98,7 +104,7 @@ impl Owner {
             Ok(state) => state,
             Err(refusal) => return waiter.reply.refuse(refusal),
         };
-        if state.is_closing && matches!(waiter.errand, Errand::Begin) {
+        if state.is_closing && matches!(waiter.errand, Errand::Begin(_)) {
             return waiter.reply.refuse(Refusal::Later("the database is moving to another server".into()));
         }
         if matches!(&waiter.errand, Errand::Commit { id, .. } if state.barred.contains(id)) {
@@ -106,9 +112,6 @@ impl Owner {
         }
         self.follow_history(&mut state);
         state.sequencer.submit(caller.into(), request, waiter, &InMemory(&self.history), now());
-        if !std::mem::replace(&mut state.is_ticking, true) {
-            tokio::spawn(self.clone().keep_time());
-        }
         self.proceed(state);
     }
 
@@ -124,75 +127,92 @@ impl Owner {
 
     /// Acts on all that the sequencer has decided. Every change to the sequencer is followed by this.
     pub(super) fn proceed(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
-        let (now, mut due, mut is_urgent) = (now(), Vec::new(), false);
+        let (now, mut due, mut urgency) = (now(), Vec::new(), Urgency::Low);
         while let Some((Waiter { reply, seen, errand }, decision)) =
             state.sequencer.poll(&InMemory(&self.history), now)
         {
             let answer = match (decision, errand) {
-                (Decision::Save { effects, is_awaited }, Errand::Commit { id, staged }) => {
-                    is_urgent |= is_awaited;
+                (Decision::Save { effects, is_awaited }, Errand::Commit { id, peer, staged }) => {
+                    if is_awaited {
+                        urgency = Urgency::High;
+                    } else if state.unsaved.is_back_to_back(peer, now) {
+                        urgency = urgency.max(Urgency::Usual);
+                    }
                     self.enqueue(&mut state, id, effects, staged, (reply, seen));
                     continue;
                 }
-                (Decision::Begin(advice), _) => Due::Begin(advice),
-                (Decision::Proceed(version), Errand::Claim { snapshot, want }) => {
-                    let to = (version > snapshot).then_some(state.saved);
-                    let companions = match want {
+                (Decision::Begin(advice), Errand::Begin(lookups)) => Due::Begin(advice, lookups),
+                (Decision::Proceed(version), Errand::Claim(asked)) => {
+                    let to = (version > asked.snapshot).then_some(state.saved);
+                    let companions = match asked.want {
                         Want::Page { route, .. } if to.is_some() => state.sequencer.companions(route.page),
                         _ => Vec::new(),
                     };
-                    Due::Grant(Grant { from: snapshot, to, want, companions, gates: state.sequencer.gates() })
+                    Due::Grant(Grant { asked, to, companions, gates: state.sequencer.gates() })
                 }
                 (Decision::Lost(loss), _) => Due::Verdict(Ok(Answer::Lost(loss))),
                 (Decision::Malformed(why), _) => {
                     Due::Verdict(Err(Refusal::Invalid(format!("the commit is malformed: {why}"))))
                 }
-                (Decision::Save { .. } | Decision::Proceed(_), _) => {
+                (Decision::Begin(_) | Decision::Save { .. } | Decision::Proceed(_), _) => {
                     unreachable!("an answer fits its request")
                 }
             };
             due.push((reply, seen, answer));
         }
-        let needs_submitting = state.unsaved.needs_submitting();
+        if state.sequencer.has_waiters() {
+            urgency = urgency.max(Urgency::Usual);
+            if !std::mem::replace(&mut state.is_ticking, true) {
+                tokio::spawn(self.clone().keep_time());
+            }
+        }
+        let (needs_submitting, needs_hurrying) =
+            (state.unsaved.needs_submitting(), state.unsaved.needs_hurrying(urgency));
         drop(state);
         if needs_submitting {
             self.log.submit(self);
         }
-        if is_urgent {
-            self.log.hurry();
+        if needs_hurrying {
+            self.log.hurry(urgency);
         }
         for (reply, seen, answer) in due {
             match answer {
-                Due::Begin(advice) => self.begin_at_head(seen, advice, reply),
-                Due::Grant(grant) => self.grant(grant, seen, reply),
+                Due::Begin(advice, lookups) => self.begin_at_head(seen, advice, lookups, reply),
+                Due::Grant(grant) => self.promptly(reply, async move |owner| owner.grant(grant, seen).await),
                 Due::Verdict(verdict) => reply.send(verdict),
             }
         }
     }
 
-    fn grant(self: &Arc<Self>, grant: Grant, seen: Option<Version>, reply: Reply) {
-        let Grant { from, to, want, companions, gates } = grant;
+    async fn grant(&self, grant: Grant, seen: Option<Version>) -> Result<Answer, Refusal> {
+        let Grant { asked: Asked { caller, snapshot: from, want, lookups }, to, companions, gates } = grant;
         let version = to.map_or(from, |to| to.version);
         let at_hand = |page| Some((page, self.fetched(page, version, self.history.cached(page, version)??)));
-        let companions = companions.into_iter().filter_map(at_hand).collect();
+        let mut companions: Vec<_> = companions.into_iter().filter_map(at_hand).collect();
         let moved = to.map(|to| (to, self.changes(seen, to.version)));
-        let Want::Page { route, is_cached } = want else {
-            return reply.answer(Answer::Granted { moved, page: None, companions, gates });
+        let (wanted, page) = match want {
+            Want::Page { route, is_cached } => {
+                let page = self.page(route.page, version).await?;
+                (Some(route.page), page.filter(|page| !is_cached || page.written > from))
+            }
+            Want::Admission | Want::Protection => (None, None),
         };
-        self.with_page(route.page, version, reply, move |page| Answer::Granted {
-            moved,
-            companions,
-            gates,
-            page: page.filter(|page| !is_cached || page.written > from),
+        let lookups = still_needed(lookups, moved.as_ref().map(|(_, changes)| changes));
+        let mut found = self.look_up(lookups, version).await;
+        found.retain(|it| {
+            Some(it.number) != wanted && companions.iter().all(|(other, _)| *other != it.number)
         });
+        self.hand_over(caller, version, &mut found);
+        companions.extend(found.into_iter().map(Into::into));
+        Ok(Answer::Granted { moved, page, companions, gates })
     }
 
-    /// Lets leases run out, until nobody is writing.
+    /// Lets leases run out, until nobody is waiting.
     async fn keep_time(self: Arc<Self>) {
         loop {
             tokio::time::sleep(TICK).await;
             let mut state = self.state.lock();
-            if state.phase != Phase::Serving || state.sequencer.is_idle() {
+            if state.phase != Phase::Serving || !state.sequencer.has_waiters() {
                 state.is_ticking = false;
                 return;
             }

@@ -134,7 +134,8 @@ impl Client {
     async fn begin(&mut self, at: At) -> Option<(Version, Epoch)> {
         let standing = (at == At::Latest && fastrand::bool()).then(Standing::default);
         let acknowledged = self.note(|record| record.acknowledged());
-        match self.step(transaction::Request::Begin { at, seen: None, standing }).await? {
+        match self.step(transaction::Request::Begin { at, seen: None, standing, lookups: Vec::new() }).await?
+        {
             transaction::Answer::Begun { snapshot, epoch, .. } => {
                 assert!(
                     at != At::Latest || snapshot.version >= acknowledged,

@@ -1,0 +1,169 @@
+//! Asking for all of a statement's pages at once.
+//!
+//! SQLite asks for one page at a time, so a cold lookup costs a round trip for each level of each tree. But the
+//! keys are usually among the statement's values, and an application runs the same statements again and again.
+//! A process learns which values lead into which trees ([`lesson`]), follows them as far as its cache reaches,
+//! and has the owner go on from there, in a request that it was making anyway.
+//!
+//! Pages still enter the read set only when SQLite reads them, so a wrong guess costs only time.
+//! journal/fleet-cost.md has the figures.
+
+mod lesson;
+
+use std::sync::{Arc, Mutex};
+
+use foldhash::HashMap;
+use pagefold_format::btree::Node;
+use pagefold_format::{Key, Page, PageNo, Version};
+use pagefold_protocol::transaction::{Lookup, MOST_LOOKUPS};
+
+use self::lesson::{End, Lesson};
+use crate::{Connection, lock};
+
+/// The odds at which a page is worth its bytes.
+const WORTH_FETCHING: f32 = 0.45;
+/// The odds at which it is worth keeping other writers from it.
+const WORTH_CLAIMING: f32 = 0.75;
+/// The odds that will do for a key which leads through the very page that SQLite wants.
+const WORTH_FOLLOWING: f32 = 0.2;
+/// A statement's first runs are all studied, and after that one in so many.
+const FIRST_RUNS: u32 = 48;
+const STUDY_EVERY: u32 = 32;
+const MOST_STATEMENTS: usize = 1024;
+/// A transaction that has read more pages is no longer a few lookups.
+const LONGEST_TRAIL: usize = 64;
+
+/// Tells which statement SQLite is running.
+pub trait Statements: Send {
+    /// A hash that is the same whatever its values are.
+    fn fingerprint(&self) -> Option<u64>;
+    /// Its literals and bound parameters, in order. `None` if they are too long to be worth looking at.
+    fn values(&self) -> Option<Key>;
+}
+
+/// What a process has learned, by fingerprint. It serves every database: a fleet's have the same roots, and
+/// where they differ the scores fall.
+#[derive(Default)]
+pub struct Lessons(Mutex<HashMap<u64, Course>>);
+
+#[derive(Clone, Default)]
+struct Course {
+    lesson: Arc<Lesson>,
+    runs: u32,
+    has_long_values: bool,
+}
+
+impl Lessons {
+    fn update<T>(&self, statement: u64, change: impl FnOnce(&mut Course) -> T) -> T {
+        let mut courses = lock(&self.0);
+        if courses.len() >= MOST_STATEMENTS {
+            courses.clear();
+        }
+        change(courses.entry(statement).or_default())
+    }
+}
+
+/// One connection's part.
+#[derive(Default)]
+pub struct Foresight {
+    statements: Option<Box<dyn Statements>>,
+    /// This transaction's statements that have had to ask for something, with their values if they are to be studied.
+    met: Vec<(u64, Option<Key>)>,
+}
+
+/// The request that lookups will travel with.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Occasion {
+    Begin,
+    Fetch(PageNo),
+    Claim(PageNo),
+}
+
+impl Connection {
+    /// Lets the connection see the statements that it reads for, which spares round trips.
+    pub fn watch(&mut self, statements: impl Statements + 'static) {
+        self.foresight.statements = Some(Box::new(statements));
+    }
+
+    /// What the running statement will probably need and the cache lacks, as of `version`.
+    pub(crate) fn lookups(&mut self, occasion: Occasion, version: Version) -> Vec<Lookup> {
+        let Some((lesson, values)) = self.meet_statement() else { return Vec::new() };
+        let (wanted, least_odds) = match occasion {
+            Occasion::Begin => (None, WORTH_FETCHING),
+            Occasion::Fetch(page) => (Some(page), WORTH_FETCHING),
+            Occasion::Claim(page) => (Some(page), WORTH_CLAIMING),
+        };
+        // What lies behind a gate is for whoever holds the gate.
+        let is_shut = |page| matches!(occasion, Occasion::Claim(_)) && self.turn.is_gate(page);
+        let was_read = |page| self.trail.page(page).filter(|_| occasion != Occasion::Begin);
+        let at_hand = |page| {
+            let cached = || Some(self.process.cache.peek(self.remote.database(), page, version)?.1);
+            was_read(page).cloned().or_else(cached).filter(|_| !is_shut(page))
+        };
+        let mut lookups = Vec::new();
+        lesson.foresee(&values.values(), WORTH_FOLLOWING, &at_hand, |tree, odds, key, end| {
+            let (from, is_cached) = match end {
+                End::Missing(page) if !is_shut(page) => (page, false),
+                // These two may move the snapshot past a change to it.
+                End::Leaf(page, _) if !matches!(occasion, Occasion::Fetch(_)) && was_read(page).is_none() => {
+                    (page, true)
+                }
+                _ => return,
+            };
+            if odds >= least_odds || Some(from) == wanted {
+                lookups.push(Lookup { tree, from, is_cached, key: key.iter().copied().collect() });
+            }
+        });
+        lookups.truncate(MOST_LOOKUPS - 1);
+        lookups
+    }
+
+    /// Learns from the transaction that is ending.
+    pub(crate) fn study(&mut self) {
+        let met = std::mem::take(&mut self.foresight.met);
+        // If SQLite has not read page 1, it has kept its cache, and we have not seen all that it used.
+        if met.iter().all(|(_, values)| values.is_none())
+            || self.trail.page(PageNo::FIRST).is_none()
+            || self.trail.pages().len() > LONGEST_TRAIL
+        {
+            return;
+        }
+        let is_root = |(number, page): &&(PageNo, Page)| {
+            *number != PageNo::FIRST
+                && Node::guess(*number, page).is_interior()
+                && self.trail.route(*number).parent.is_none()
+        };
+        let trees: Vec<_> = self.trail.pages().iter().filter(is_root).map(|(number, _)| *number).collect();
+        for (statement, values) in met {
+            let Some(values) = values else { continue };
+            let mut lesson = self.process.lessons.update(statement, |course| Lesson::clone(&course.lesson));
+            lesson.study(&values.values(), &trees, &|page| self.trail.page(page).cloned());
+            self.process.lessons.update(statement, |course| course.lesson = lesson.into());
+        }
+    }
+
+    /// The running statement's lesson and values, if there is a use for them.
+    fn meet_statement(&mut self) -> Option<(Arc<Lesson>, Key)> {
+        let (Foresight { statements, met }, lessons) = (&mut self.foresight, &self.process.lessons);
+        let statements = statements.as_ref().filter(|_| self.trail.pages().len() <= LONGEST_TRAIL)?;
+        let statement = statements.fingerprint()?;
+        let is_new = met.len() < LONGEST_TRAIL && met.iter().all(|(other, _)| *other != statement);
+        let Course { lesson, runs, has_long_values } = lessons.update(statement, |course| {
+            course.runs = course.runs.wrapping_add(is_new.into());
+            course.clone()
+        });
+        let is_studied = is_new && (runs <= FIRST_RUNS || runs.is_multiple_of(STUDY_EVERY));
+        met.extend(is_new.then_some((statement, None)));
+        if has_long_values || !is_studied && lesson.odds() < WORTH_FOLLOWING {
+            return None;
+        }
+        let Some(values) = statements.values() else {
+            lessons.update(statement, |course| course.has_long_values = true);
+            return None;
+        };
+        if is_studied {
+            *met.last_mut()? = (statement, Some(values.clone()));
+        }
+        Some((lesson, values))
+    }
+}

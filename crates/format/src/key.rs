@@ -1,0 +1,77 @@
+//! Keys, and finding one in a b-tree.
+
+use serde::{Deserialize, Serialize};
+
+use crate::btree::Node;
+use crate::row::{Row, Value};
+
+/// With these bounds every number in a record's header takes one byte.
+const MOST_VALUES: usize = 32;
+const LONGEST_STRING: usize = 57;
+
+/// A few values, laid out as SQLite lays out a row. Any bytes at all make a key, if a short one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Key(bytes::Bytes);
+
+impl<'a> FromIterator<Value<'a>> for Key {
+    /// Keeps only the first values and the starts of long strings, which nearly always lead to the same leaf.
+    fn from_iter<I: IntoIterator<Item = Value<'a>>>(values: I) -> Self {
+        let (mut header, mut body) = (vec![0], Vec::new());
+        for value in values.into_iter().take(MOST_VALUES) {
+            let mut put = |bytes: &[u8]| {
+                let kept = &bytes[..bytes.len().min(LONGEST_STRING)];
+                body.extend_from_slice(kept);
+                kept.len() as u8
+            };
+            header.push(match value {
+                Value::Null => 0,
+                Value::Integer(number) => {
+                    put(&number.to_be_bytes());
+                    6
+                }
+                Value::Real(number) => {
+                    put(&number.to_be_bytes());
+                    7
+                }
+                Value::Blob(bytes) => 12 + 2 * put(bytes),
+                Value::Text(bytes) => 13 + 2 * put(bytes),
+            });
+        }
+        header[0] = header.len() as u8;
+        Self([header, body].concat().into())
+    }
+}
+
+impl Key {
+    /// What it is made of.
+    pub fn values(&self) -> Vec<Value<'_>> {
+        Row { rowid: None, record: &self.0, overflow: None }.values().take(MOST_VALUES).collect()
+    }
+}
+
+impl Node<'_> {
+    /// The first cell that is not below a key, or the start of one. In an interior page that is also the place
+    /// of the child to search next. `None` if the page is malformed.
+    pub fn seek(&self, key: &[Value<'_>]) -> Option<usize> {
+        let (mut low, mut high) = (0, self.cell_count());
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.row(middle)?.place(key).is_gt() { low = middle + 1 } else { high = middle }
+        }
+        Some(low)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_gives_back_its_values_with_long_strings_cut_short() {
+        let values =
+            [Value::Integer(-7), Value::Null, Value::Real(0.5), Value::Blob(&[1]), Value::Text(&[9; 99])];
+        let key = Key::from_iter(values);
+        assert_eq!(key.values()[..4], values[..4]);
+        assert_eq!(key.values()[4..], [Value::Text(&[9; LONGEST_STRING])]);
+    }
+}
