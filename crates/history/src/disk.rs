@@ -6,10 +6,10 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +18,8 @@ use pagefold_store::PackStore;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use quick_cache::{DefaultHashBuilder, Lifecycle, OptionsBuilder, Weighter};
+use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
+use rustix::io::{ReadWriteFlags, preadv2};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
@@ -100,8 +102,11 @@ impl DiskCache {
     pub(crate) async fn read(&self, pack: &str, range: Range<u64>) -> Option<Bytes> {
         let file = self.file(pack);
         self.files.get(&file)?;
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        if read_from_memory(&file, &mut bytes, range.start) == Ok(bytes.len()) {
+            return Some(bytes.into());
+        }
         let read = offload(move || {
-            let mut bytes = vec![0; (range.end - range.start) as usize];
             // A failure is passed on as damage, so that the copy is made again.
             File::open(file)
                 .and_then(|file| file.read_exact_at(&mut bytes, range.start))
@@ -155,4 +160,10 @@ impl DiskCache {
     fn file(&self, pack: &str) -> PathBuf {
         self.folder.join(pack.replace('/', "+"))
     }
+}
+
+/// Reads a file if the kernel can do so without waiting for the disk, which spares waking two threads.
+fn read_from_memory(file: &Path, bytes: &mut [u8], offset: u64) -> rustix::io::Result<usize> {
+    let file = openat2(CWD, file, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty(), ResolveFlags::CACHED)?;
+    preadv2(file, &mut [IoSliceMut::new(bytes)], offset, ReadWriteFlags::NOWAIT)
 }

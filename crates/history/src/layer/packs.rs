@@ -1,6 +1,7 @@
 //! Reading blocks from packs, through a cache.
 
 use std::any::Any;
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use pagefold_store::{PackError, PackStore};
@@ -17,6 +18,10 @@ const MAX_GAP: u32 = 64 << 10;
 /// The most that one request fetches, and the most that it may decompress to.
 const MAX_SPAN: u32 = 1 << 20;
 const MAX_RAW_SPAN: u32 = 2 << 20;
+
+thread_local! {
+ static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
+}
 
 /// The pack store, and the blocks lately read from it.
 pub(crate) struct Packs {
@@ -49,7 +54,7 @@ impl Weighed for Cached {
 
 impl Packs {
     pub fn new(store: Arc<dyn PackStore>, disk: Option<Arc<DiskCache>>, cache_bytes: u64) -> Self {
-        Self { store, disk, blocks: bounded(cache_bytes, 128 << 10, 0.7) }
+        Self { store, disk, blocks: bounded(cache_bytes, 32 << 10, 0.7) }
     }
 
     pub async fn root(&self, layer: &Layer) -> Result<Arc<Root>, Error> {
@@ -133,7 +138,8 @@ async fn decode_span<B: Block>(name: &str, span: &[Extent], bytes: &[u8]) -> Res
 
 pub(super) fn decode<B: Block>(stored: &[u8], extent: &Extent) -> Option<B> {
     (xxh3_64(stored) == extent.hash).then_some(())?;
-    B::decode(zstd::bulk::decompress(stored, extent.raw_length as usize).ok()?.into())
+    let raw = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(stored, extent.raw_length as usize));
+    B::decode(raw.ok()?.into())
 }
 
 impl Extent {

@@ -18,7 +18,9 @@ use crate::{Error, History};
 /// A pack's first bytes. The last is the format's version.
 const MAGIC: &[u8; 8] = b"PGFPACK1";
 /// Sizes before compression. A cold read of one page fetches and decompresses one block.
-const BLOCK_BYTES: usize = 64 << 10;
+const BLOCK_BYTES: usize = 16 << 10;
+/// The versions of one page compress well together, so they may fill a larger one.
+const BUSY_BLOCK_BYTES: usize = 64 << 10;
 const PACK_BYTES: usize = 8 << 20;
 const COMMITS_PER_BLOCK: usize = 2048;
 /// How many packs are compressed and stored at once.
@@ -71,7 +73,8 @@ impl LayerWriter {
     pub async fn push(&mut self, key: Key, revision: &Revision) -> Result<(), Error> {
         let (page, version) = (key.0.0, key.1);
         let new_page = self.root.pages.try_push(page).is_ok();
-        if self.pages.len() >= BLOCK_BYTES && (new_page || revision.stands_alone()) {
+        let full = if new_page { BLOCK_BYTES } else { BUSY_BLOCK_BYTES };
+        if self.pages.len() >= full && (new_page || revision.stands_alone()) {
             self.end_page_block();
             self.store_if_full().await?;
         }
