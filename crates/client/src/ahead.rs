@@ -18,17 +18,22 @@ const SIDE_BY_SIDE: usize = 4;
 /// The process's cache has them too, if it will take them. They are read from here so that it does not mistake
 /// a scan for pages in demand, and so that a small cache or an old snapshot can't lose them.
 #[derive(Default)]
-pub struct Ahead(HashMap<PageNo, Fetched>);
+pub struct Ahead {
+    prefetched: HashMap<PageNo, Fetched>,
+    foreseen: HashMap<PageNo, Fetched>,
+}
 
 impl Ahead {
     fn get(&self, number: PageNo, snapshot: Version) -> Option<(Version, Page)> {
-        let page = self.0.get(&number).filter(|page| (page.written..=page.until).contains(&snapshot))?;
+        let page = self.foreseen.get(&number).or_else(|| self.prefetched.get(&number));
+        let page = page.filter(|page| (page.written..=page.until).contains(&snapshot))?;
         Some((page.written, page.content.clone()))
     }
 
-    /// Says whether the page was here.
+    /// Says whether the page had been prefetched.
     pub fn remove(&mut self, number: PageNo) -> bool {
-        self.0.remove(&number).is_some()
+        self.foreseen.remove(&number);
+        self.prefetched.remove(&number).is_some()
     }
 }
 
@@ -64,14 +69,19 @@ impl Connection {
         if chains.is_empty() {
             return Ok(());
         }
-        if self.ahead.0.len() > 2 * self.pages_in_a_batch() {
-            self.ahead.0.clear();
+        if self.ahead.prefetched.len() > 2 * self.pages_in_a_batch() {
+            self.ahead.prefetched.clear();
         }
         self.process.prefetches.fetch_add(1, Relaxed);
         let answer = self.remote.ask(&Request::Prefetch { snapshot: self.snapshot.version, chains });
         self.process.prefetches.fetch_sub(1, Relaxed);
         let Answer::Pages(pages) = answer? else { return Err(Error::unexpected_answer()) };
-        self.keep_ahead(pages)
+        self.stats.prefetched += pages.len() as u64;
+        for (number, fetched) in pages {
+            self.receive_page(number, fetched.clone())?;
+            self.ahead.prefetched.insert(number, fetched);
+        }
+        Ok(())
     }
 
     /// Fetches a page along with the others that the running statement will need, if any are known.
@@ -90,12 +100,15 @@ impl Connection {
         }
     }
 
-    /// Takes pages that SQLite has not asked for yet.
+    /// Takes the pages that lookups have led to.
     pub(crate) fn keep_ahead(&mut self, pages: Vec<(PageNo, Fetched)>) -> Result<(), Error> {
-        self.stats.prefetched += pages.len() as u64;
+        if self.ahead.foreseen.len() > self.pages_in_a_batch() {
+            self.ahead.foreseen.clear();
+        }
+        self.stats.foreseen += pages.len() as u64;
         for (number, fetched) in pages {
             self.receive_page(number, fetched.clone())?;
-            self.ahead.0.insert(number, fetched);
+            self.ahead.foreseen.insert(number, fetched);
         }
         Ok(())
     }

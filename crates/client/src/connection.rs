@@ -79,6 +79,8 @@ pub struct Stats {
     pub prefetched: u64,
     /// Those of these that it then asked for.
     pub prefetch_hits: u64,
+    /// Pages that came because a statement's values led to them.
+    pub foreseen: u64,
     /// Waits for a turn.
     pub waits: u64,
     /// Times that a running transaction's snapshot moved forward.

@@ -2,6 +2,7 @@
 
 mod caches;
 mod disk;
+mod foresight;
 mod prefetch;
 mod staleness;
 

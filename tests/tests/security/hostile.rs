@@ -15,8 +15,12 @@ use crate::raw::Raw;
 const SNAPSHOT: Version = Version(2);
 
 fn reading(database: DatabaseId) -> Vec<Request> {
-    let steps =
-        [Step::Begin { at: At::Latest, seen: None, standing: None }, Step::FreePages(SNAPSHOT), fetch()];
+    let steps = [
+        Step::Begin { at: At::Latest, seen: None, standing: None, lookups: Vec::new() },
+        Step::LookUp { snapshot: SNAPSHOT, lookups: Vec::new() },
+        Step::FreePages(SNAPSHOT),
+        fetch(),
+    ];
     let mut requests = transact(database, steps);
     requests.extend([
         Request::Hold(database, Handle(0), SNAPSHOT),
@@ -35,7 +39,7 @@ fn changing(database: DatabaseId) -> Vec<Request> {
         (CommitId(1), Epoch(1), Some(Standing { losses: 0, alone: true, tentative: false }));
     let footprint = Footprint::default();
     let steps = [
-        Step::Begin { at: At::Latest, seen: None, standing },
+        Step::Begin { at: At::Latest, seen: None, standing, lookups: Vec::new() },
         Step::Stage(Batch {
             number: 0,
             snapshot: SNAPSHOT,

@@ -1,0 +1,66 @@
+use std::ops::Range;
+
+use pagefold_tests::{Pagefold, Sql, is_busy};
+use rusqlite::Connection;
+
+use crate::{cost, stranger};
+
+/// 2,000 owners, four to a leaf, with four items each that lie far apart. Both tables have three levels.
+fn shop(pagefold: &Pagefold) -> Connection {
+    let db = pagefold.open("db");
+    db.run(
+        "CREATE TABLE owners(id INTEGER PRIMARY KEY, n, body);
+         CREATE TABLE items(id INTEGER PRIMARY KEY, owner TEXT, n, body);
+         CREATE INDEX by_owner ON items(owner);
+         CREATE TABLE clock(n); INSERT INTO clock VALUES (0);
+         WITH RECURSIVE each(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM each LIMIT 8000)
+         INSERT INTO items SELECT i, printf('owner %040d', (i + 1000) % 2000), 1, zeroblob(900) FROM each;
+         INSERT INTO owners SELECT id, n, body FROM items WHERE id < 2000",
+    );
+    db
+}
+
+/// Reads some owners and their items, each in a new version, so that SQLite starts with nothing.
+fn visit(db: &Connection, other: &Connection, turns: Range<i64>) {
+    for id in turns.map(|turn| turn * 613 % 2000) {
+        other.run("UPDATE clock SET n = n + 1");
+        let sql = "SELECT (SELECT n FROM owners WHERE id = ?) + (SELECT sum(n) FROM items WHERE owner = ?)";
+        assert_eq!(db.query_row(sql, (id, format!("owner {id:040}")), |row| row.get(0)), Ok(5));
+    }
+}
+
+#[test]
+fn a_statement_that_has_been_seen_before_gets_its_pages_together() {
+    let pagefold = Pagefold::serve();
+    let (other, db) = (shop(&pagefold), stranger(&pagefold, 1, ""));
+    visit(&db, &other, 0..20);
+    let mut round_trips = 0;
+    let pages =
+        cost(&db, "cache_misses", || round_trips = cost(&db, "round_trips", || visit(&db, &other, 20..70)));
+    // One for the snapshot with the owner and the index, and one for the items.
+    assert!(pages >= 250 && round_trips <= 110, "{pages} pages took {round_trips} round trips");
+    assert!(pages <= 50 * 7, "{pages} pages are more than were used");
+}
+
+#[test]
+fn a_foreseen_page_that_is_not_read_is_no_conflict() {
+    let pagefold = Pagefold::serve();
+    let (other, db) = (shop(&pagefold), stranger(&pagefold, 1, ""));
+    let begin = |id: i64| {
+        other.run("UPDATE clock SET n = n + 1");
+        db.run(&format!("BEGIN; SELECT n FROM owners WHERE id = {id}"));
+    };
+    for id in (0..20).map(|turn| turn * 90) {
+        begin(id);
+        db.run(&format!("SELECT n FROM items WHERE id = {id}; COMMIT"));
+    }
+    for (id, reads_item) in [(1900, false), (1950, true)] {
+        assert!(cost(&db, "foreseen", || begin(id)) >= 2, "the item was not foreseen");
+        other.run(&format!("UPDATE items SET n = 7 WHERE id = {id}"));
+        if reads_item {
+            assert_eq!(db.number(&format!("SELECT n FROM items WHERE id = {id}")), 1);
+        }
+        let result = db.execute_batch("UPDATE owners SET n = n + 1 WHERE id = 1; COMMIT");
+        assert_eq!(result.map_err(|error| is_busy(&error)), if reads_item { Err(true) } else { Ok(()) });
+    }
+}
