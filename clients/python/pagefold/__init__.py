@@ -17,22 +17,28 @@ from ._load import EXTENSION, load
 
 __all__ = ["EXTENSION", "connect", "is_busy", "retry", "transaction", "uri"]
 
+_PARAMETERS = ("at", "version", "staleness", "url", "token", "mode")
+
 load()
 
 
-def uri(name, *, at=None, version=None, url=None, token=None, mode=None):
+def uri(name, **parameters):
     """The SQLite URI of a database. `at`, a datetime or RFC 3339 text, and `version` open the past."""
-    if isinstance(at, datetime):
-        at = at.astimezone().isoformat()
-    given = {"vfs": "pagefold", "at": at, "version": version, "url": url, "token": token, "mode": mode}
-    query = urlencode({key: value for key, value in given.items() if value is not None}, quote_via=quote)
-    return f"file:{quote(str(name), safe='')}?{query}"
+    if unknown := parameters.keys() - _PARAMETERS:
+        raise TypeError(f"Pagefold takes {', '.join(_PARAMETERS)}, but not {', '.join(unknown)}")
+    if isinstance(parameters.get("at"), datetime):
+        parameters["at"] = parameters["at"].astimezone().isoformat()
+    given = {key: value for key, value in parameters.items() if value is not None}
+    return f"file:{quote(str(name), safe='')}?{urlencode({'vfs': 'pagefold', **given}, quote_via=quote)}"
 
 
-def connect(name, *, at=None, version=None, url=None, token=None, mode=None, **options):
-    """An ordinary `sqlite3.Connection` to a database. Other options go to `sqlite3.connect`."""
-    target = uri(name, at=at, version=version, url=url, token=token, mode=mode)
-    return sqlite3.connect(target, uri=True, **options)
+def connect(name, **options):
+    """An ordinary `sqlite3.Connection` to a database.
+
+    It takes `at`, `version`, `staleness`, `url`, `token` and `mode`. Other options go to `sqlite3.connect`.
+    """
+    parameters = {key: options.pop(key) for key in _PARAMETERS if key in options}
+    return sqlite3.connect(uri(name, **parameters), uri=True, **options)
 
 
 def is_busy(error):
@@ -77,6 +83,12 @@ def transaction(db, work, *, timeout=30.0):
             result = work()
             db.execute("COMMIT")
             return result
+        except sqlite3.Error as error:
+            # SQLite's own words are only "database is locked" or "disk I/O error".
+            if is_busy(error) or getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_IOERR:
+                for (reason,) in db.execute("PRAGMA pagefold_error"):
+                    error.add_note(reason)
+            raise
         finally:
             if db.in_transaction:
                 db.execute("ROLLBACK")

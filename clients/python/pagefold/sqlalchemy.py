@@ -1,4 +1,4 @@
-"""SQLAlchemy's `sqlite+pagefold:///NAME`. Its query takes `at`, `version`, `url`, `token` and `timeout`."""
+"""SQLAlchemy's `sqlite+pagefold:///NAME`. Its query takes `timeout`, and what `pagefold.uri` does."""
 
 from sqlalchemy.dialects.sqlite.pysqlite import SQLiteDialect_pysqlite
 from sqlalchemy.pool import QueuePool

@@ -4,6 +4,7 @@
 //! one removes or mends the pages that changed, which costs in proportion to the change.
 
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -44,8 +45,6 @@ struct Known {
     /// Raising it disowns all of the database's entries.
     generation: u32,
     head: Option<Head>,
-    /// The last version that this process committed.
-    committed: Version,
 }
 
 /// A snapshot that was the newest at some time after it was asked for.
@@ -53,7 +52,31 @@ struct Known {
 pub struct Head {
     pub snapshot: Snapshot,
     pub epoch: Epoch,
-    pub asked: Instant,
+    pub asked: Moment,
+}
+
+/// A time, and how many commits to a database this process had made by then.
+#[derive(Clone, Copy)]
+pub struct Moment {
+    time: Instant,
+    commits: u64,
+}
+
+impl Moment {
+    pub fn now(database: DatabaseId) -> Self {
+        Self { time: Instant::now(), commits: commits(database).load(SeqCst) }
+    }
+}
+
+/// Notes a commit of this process, which no later reader may miss, whichever client and cache it has.
+pub fn count_commit(database: DatabaseId) {
+    commits(database).fetch_add(1, SeqCst);
+}
+
+/// It needs no lock, which a fork could leave held. Databases that share a count only cost each other round trips.
+fn commits(database: DatabaseId) -> &'static AtomicU64 {
+    static COUNTS: [AtomicU64; 4093] = [const { AtomicU64::new(0) }; _];
+    &COUNTS[database.0 as usize % COUNTS.len()]
 }
 
 impl Cache {
@@ -73,7 +96,8 @@ impl Cache {
         let state = lock(&self.0);
         let known = state.databases.get(&database)?;
         let Head { snapshot, epoch, asked } = known.head?;
-        (snapshot.version >= known.committed && asked.elapsed() <= staleness).then_some((snapshot, epoch))
+        let now = Moment::now(database);
+        (now.commits == asked.commits && now.time - asked.time <= staleness).then_some((snapshot, epoch))
     }
 
     /// Notes the newest snapshot, unless another thread has learned of a newer one.
@@ -82,13 +106,6 @@ impl Cache {
             && known.head.is_none_or(|known| known.snapshot.version <= head.snapshot.version)
         {
             known.head = Some(head);
-        }
-    }
-
-    /// Notes a commit of this process, which no later reader may miss.
-    pub fn committed(&self, database: DatabaseId, version: Version) {
-        if let Some(known) = lock(&self.0).databases.get_mut(&database) {
-            known.committed = known.committed.max(version);
         }
     }
 

@@ -13,7 +13,7 @@ use crate::buffer::Buffer;
 use crate::net::{Deadline, Outcome};
 use crate::plan::Plan;
 use crate::stranded::Stranded;
-use crate::{Connection, Error, Patience};
+use crate::{Connection, Error, Patience, cache};
 
 /// How many interior pages a staged commit keeps back, in case the owner has to merge them.
 const MERGEABLE: usize = 8;
@@ -43,7 +43,7 @@ impl Connection {
             match self.attempt(&plan, &parcel, patience)? {
                 Outcome::Answered(Answer::Saved { snapshot, changes, altered, read_no_stale_page }) => {
                     self.stats.commits += 1;
-                    self.process.cache.committed(self.remote.database(), snapshot.version);
+                    cache::count_commit(self.remote.database());
                     self.remember(&plan, &parcel, &changes, altered.as_ref());
                     let is_successor = snapshot.version == self.snapshot.version.next()
                         && altered.map_or(plan.footprint.exact, |pages| pages.is_empty());

@@ -1,7 +1,7 @@
 //! One SQLite connection's view of a database.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use pagefold_format::{Epoch, Timestamp, Version};
 use pagefold_protocol::transaction::{Advice, Answer, Loss, Request, Snapshot, Standing};
@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use crate::ahead::Ahead;
 use crate::buffer::Buffer;
-use crate::cache::Head;
+use crate::cache::{Head, Moment};
 use crate::client::Process;
 use crate::foresight::{Foresight, Occasion};
 use crate::habits::Streak;
@@ -418,7 +418,7 @@ impl Connection {
             None => Vec::new(),
         };
         let request = Request::Begin { at, seen, standing, lookups };
-        let asked = Instant::now();
+        let asked = Moment::now(database);
         let answer = match standing {
             Some(_) => self.await_turn(&request, patience)?,
             None => self.remote.ask(&request)?,

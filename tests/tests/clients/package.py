@@ -1,6 +1,7 @@
 """What the Python package promises beyond its examples."""
 
 import multiprocessing
+import os
 import sqlite3
 import subprocess
 import sys
@@ -48,6 +49,22 @@ class Package(unittest.TestCase):
     def test_django_loses_no_update(self):
         pagefold.retry(transaction.atomic(self.add_one_and_lose_twice))(connection.cursor().execute)
         self.assertEqual((count(), self.attempts), (21, 3))
+
+    def test_a_transaction_that_gives_up_says_why(self):
+        mine = pagefold.connect("counter")
+        with self.assertRaises(sqlite3.OperationalError) as caught:
+            pagefold.transaction(mine, lambda: self.add_one_and_lose_twice(mine.execute), timeout=0)
+        self.assertIn("table counter", caught.exception.__notes__[0])
+
+    def test_djangos_shell_opens_the_database_and_no_file(self):
+        connection.client.runshell(["UPDATE counter SET n = 3"])
+        self.assertEqual((count(), os.path.exists("counter")), (3, False))
+
+    def test_a_stale_reader_sees_what_its_process_wrote_with_another_token(self):
+        reader = pagefold.connect("counter", staleness="1h", token="another")
+        for n in 0, 1, 2:
+            self.assertEqual(reader.execute("SELECT n FROM counter").fetchall(), [(n,)])
+            add(1)
 
     def test_django_tests_get_a_database_of_their_own_and_leave_it_empty(self):
         name = connection.creation.create_test_db(verbosity=0, serialize=False)

@@ -3,9 +3,13 @@ use std::time::Duration;
 use pagefold_tests::{Pagefold, Sql, connect, retry};
 use rusqlite::backup::Backup;
 
-use crate::{cost, fill, stranger};
+use crate::{cost, fill, shell, stranger};
 
 const SUM: &str = "SELECT sum(n) FROM t";
+
+fn in_another_process(pagefold: &Pagefold, sql: &str) {
+    shell(pagefold, "1MB", &pagefold.uri("db"), sql);
+}
 
 #[test]
 fn a_reader_that_accepts_staleness_makes_no_round_trip_and_sees_one_version() {
@@ -14,7 +18,7 @@ fn a_reader_that_accepts_staleness_makes_no_round_trip_and_sees_one_version() {
     fill(&writer, "t", 400);
     let reader = stranger(&pagefold, 1, "&staleness=1h");
     assert_eq!(reader.number("SELECT n FROM t WHERE id = 1"), 2);
-    writer.run("UPDATE t SET n = 3");
+    in_another_process(&pagefold, "UPDATE t SET n = 3");
     // Most of these pages are fetched only now.
     assert_eq!(reader.number(SUM), 800);
     assert_eq!(cost(&reader, "round_trips", || assert_eq!(reader.number(SUM), 800)), 0);
@@ -28,7 +32,7 @@ fn it_sees_every_commit_of_its_own_process_and_loses_no_update() {
     fill(&other, "t", 1);
     let [one, two] = [1, 1].map(|number| stranger(&pagefold, number, "&staleness=1h"));
     for round in 1..=3 {
-        other.run("UPDATE t SET n = n + 1");
+        in_another_process(&pagefold, "UPDATE t SET n = n + 1");
         retry(&one, || one.execute_batch(&format!("BEGIN; {SUM}; UPDATE t SET n = n + 1; COMMIT")));
         assert_eq!([two.number(SUM), one.number(SUM)], [2 + 2 * round; 2]);
     }
@@ -41,7 +45,7 @@ fn it_is_never_staler_than_it_said() {
     fill(&writer, "t", 1);
     let reader = stranger(&pagefold, 1, "&staleness=50ms");
     assert_eq!(reader.number(SUM), 2);
-    writer.run("UPDATE t SET n = 3");
+    in_another_process(&pagefold, "UPDATE t SET n = 3");
     std::thread::sleep(Duration::from_millis(50));
     assert_eq!(reader.number(SUM), 3);
     assert!(connect(&format!("{}&staleness=soon", pagefold.uri("db"))).is_err());

@@ -1,10 +1,25 @@
 import sqlite3
 from contextlib import closing
 
+from django.db.backends.base.client import BaseDatabaseClient
 from django.db.backends.base.creation import BaseDatabaseCreation
 from django.db.backends.sqlite3 import base
 
 import pagefold
+
+
+class DatabaseClient(BaseDatabaseClient):
+    """`manage.py dbshell`. SQLite's own would make a local file of the database's name."""
+
+    executable_name = "sqlite3"
+
+    @classmethod
+    def settings_to_cmd_args_env(cls, settings_dict, parameters):
+        load, database = f".load '{pagefold.EXTENSION}'", f".open {pagefold.uri(settings_dict['NAME'])}"
+        # Others can read a command line, so the token stays out of it.
+        given = {"PAGEFOLD_URL": settings_dict["HOST"], "PAGEFOLD_TOKEN": settings_dict["PASSWORD"]}
+        environment = {name: value for name, value in given.items() if value}
+        return [cls.executable_name, "-cmd", load, "-cmd", database, ":memory:", *parameters], environment
 
 
 class DatabaseCreation(BaseDatabaseCreation):
@@ -38,6 +53,7 @@ class DatabaseCreation(BaseDatabaseCreation):
 class DatabaseWrapper(base.DatabaseWrapper):
     """HOST stands for PAGEFOLD_URL and PASSWORD for PAGEFOLD_TOKEN. OPTIONS are those of SQLite's backend."""
 
+    client_class = DatabaseClient
     creation_class = DatabaseCreation
 
     def uri(self, name):
