@@ -27,8 +27,7 @@ struct Parcel {
 
 impl Connection {
     /// Commits the write buffer.
-    pub(crate) fn save(&mut self, patience: &mut dyn Patience) -> Result<(), Error> {
-        let plan = self.plan()?;
+    pub(crate) fn save(&mut self, plan: Plan, patience: &mut dyn Patience) -> Result<(), Error> {
         let parcel = self.pack(&plan)?;
         if parcel.inline.is_empty() && parcel.staged.is_empty() && plan.footprint.freed.is_empty() {
             // It changed nothing, so it is as good as a reader of its snapshot.

@@ -297,7 +297,7 @@ impl Connection {
         let result = match &self.failure {
             Some(failure) => Err(failure.clone()),
             None if self.stranded.is_some() => Err(Stranded::error()),
-            None => self.follow_fork().and_then(|()| self.save(patience)),
+            None => self.follow_fork().and_then(|()| self.plan()).and_then(|plan| self.save(plan, patience)),
         };
         result.inspect_err(|error| {
             if let (Error::Conflict { .. } | Error::Busy(_), Some(purpose)) = (error, self.purpose)

@@ -8,7 +8,7 @@ use pagefold_format::{PageNo, PageSet, Version, free_list, header};
 use pagefold_protocol::Answer;
 use pagefold_protocol::admin::{self, Manage};
 
-use crate::{Admin, At, Connection, Error, Purpose, Target};
+use crate::{Admin, At, Connection, Error, Patience, Purpose, Target};
 
 /// How long a restore waits for other writers.
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
@@ -29,13 +29,19 @@ impl Admin {
         }
         // Most of the search is done before others have to wait.
         let mut pages = self.differences(name, past.version(), live.version())?;
-        let (searched, deadline) = (live.version(), Instant::now() + LONGEST_WAIT);
+        let (mut searched, deadline) = (live.version(), Instant::now() + LONGEST_WAIT);
         let mut patience = || deadline.checked_duration_since(Instant::now());
-        live.begin(Purpose::Bulk, &mut patience)?;
-        pages |= self.differences(name, searched, live.version())?;
-        live.overwrite(&mut past, pages)?;
-        live.commit(&mut patience)?;
-        Ok(live.version())
+        loop {
+            live.begin(Purpose::Bulk, &mut patience)?;
+            pages |= self.differences(name, searched, live.version())?;
+            searched = live.version();
+            let outcome = live.overwrite(&mut past, pages.clone());
+            match outcome.and_then(|()| live.save_directly_after(searched, &mut patience)) {
+                // Its turn lapsed, or the owner changed, and another writer got in.
+                Err(Error::Conflict { .. } | Error::Busy(_)) if patience().is_some() => {}
+                outcome => return outcome.map(|()| live.version()),
+            }
+        }
     }
 
     fn differences(&self, name: &str, from: Version, to: Version) -> Result<PageSet, Error> {
@@ -47,6 +53,17 @@ impl Admin {
 }
 
 impl Connection {
+    /// A restore reads only the pages that differ, yet a commit to any other page would spoil it too.
+    fn save_directly_after(&mut self, version: Version, patience: &mut dyn Patience) -> Result<(), Error> {
+        self.failure.clone().map_or(Ok(()), Err)?;
+        let mut plan = self.plan()?;
+        if plan.footprint.snapshot != version {
+            return Err(Error::no_turn());
+        }
+        plan.footprint.reshapes = true;
+        self.save(plan, patience)
+    }
+
     /// Makes this file the same as `past`, from which it differs only in `pages` and in what is not stored.
     fn overwrite(&mut self, past: &mut Self, mut pages: PageSet) -> Result<(), Error> {
         self.inspect()?;

@@ -223,7 +223,7 @@ pub struct Footprint {
     pub page_count: u32,
     /// Whether it saw the file's true length and free list.
     pub exact: bool,
-    /// Whether it shrinks the file or changes the page size.
+    /// Whether it shrinks the file, changes the page size or restores, and so must directly follow its snapshot.
     pub reshapes: bool,
     /// Whether its pages have reserved bytes, such as a checksum, and so must not be altered.
     pub opaque: bool,

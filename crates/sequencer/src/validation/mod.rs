@@ -8,7 +8,7 @@
 //! 3. In an index, every entry of that page still exists, there or in a child. A seek can end on any of them.
 //! 4. If it rewrote such a page, it replaced other slots than the later commits did, and both edits fit.
 //! 5. Each of its new pages is free, or can be renumbered.
-//! 6. If it shrank the file or changed the page size, there is no later version.
+//! 6. If it shrank the file, changed the page size or is a restore, there is no later version.
 //!
 //! Whatever can't be parsed, or isn't at hand, is a conflict.
 
