@@ -6,7 +6,7 @@ use std::time::Duration;
 use pagefold_history::Pin;
 use pagefold_protocol::Refusal;
 
-use crate::reply::{Caller, PeerId};
+use crate::reply::Caller;
 
 /// How many seconds a caller's pin lasts without being renewed.
 const LIFETIME: u8 = 30;
@@ -58,10 +58,6 @@ impl Pins {
 
     pub fn release(&mut self, caller: &Caller) {
         self.held.remove(caller);
-    }
-
-    pub fn disconnected(&mut self, peer: PeerId) {
-        self.held.retain(|caller, _| caller.peer != peer);
     }
 
     /// Call it every second. Counting ticks, not time, spares the pins when it is the server that stalls.

@@ -8,6 +8,7 @@ mod ledger;
 mod lost_answers;
 mod names;
 mod rack;
+mod snapshots;
 
 use std::thread;
 use std::time::{Duration, Instant};

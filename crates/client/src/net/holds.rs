@@ -1,14 +1,15 @@
 //! Keeping open snapshots pinned.
 //!
 //! An owner lets go of a pin that is not renewed, and a new owner has none. An application may sit inside a
-//! transaction for hours without calling us, so this takes the client's only background thread.
+//! transaction for hours without calling us, so this takes the client's only background threads.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::sync::{Arc, Mutex, Weak};
-use std::thread;
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use pagefold_format::Version;
+use pagefold_format::{DatabaseId, Version};
 use pagefold_protocol::Handle;
 
 use super::route::Route;
@@ -72,12 +73,24 @@ impl Holds {
 }
 
 fn run(network: Weak<Network>) {
+    let mut renewing = HashMap::<DatabaseId, JoinHandle<()>>::new();
     loop {
         thread::sleep(RENEW_EVERY);
         let Some(network) = network.upgrade() else { return };
-        let Some(due) = network.holds.due() else { return };
-        for (handle, hold) in due {
-            Remote::renew(network.clone(), hold.route, handle, hold.snapshot);
+        let Some(mut due) = network.holds.due() else { return };
+        // An owner that is out of reach takes seconds to give up on, and must not hold up another's pins.
+        renewing.retain(|_, thread| !thread.is_finished());
+        due.sort_unstable_by_key(|(_, hold)| hold.route.id);
+        for holds in due.chunk_by(|(_, a), (_, b)| a.route.id == b.route.id) {
+            if let Entry::Vacant(entry) = renewing.entry(holds[0].1.route.id) {
+                let (network, holds) = (network.clone(), holds.to_vec());
+                let renew = move || {
+                    for (handle, hold) in holds {
+                        Remote::renew(network.clone(), hold.route, handle, hold.snapshot);
+                    }
+                };
+                _ = thread::Builder::new().name("pagefold".into()).spawn(renew).map(|it| entry.insert(it));
+            }
         }
     }
 }

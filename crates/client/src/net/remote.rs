@@ -146,7 +146,7 @@ impl Remote {
 
     /// Pins a snapshot at the owner once more, for a [`Remote::hold`].
     pub(super) fn renew(network: Arc<Network>, route: Arc<Route>, handle: Handle, snapshot: Version) {
-        // The process's other holds wait behind this one, and the next round will try again.
+        // The database's other holds wait behind this one, and the next round will try again.
         let (request, mut deadline) =
             (Request::Hold(route.id, handle, snapshot), Deadline::after(Duration::from_secs(1)));
         let mut remote = Self { traffic: Traffic::default(), network, route, handle };

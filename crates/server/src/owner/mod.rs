@@ -163,10 +163,9 @@ impl Owner {
         self.state.lock().pins.brief_beyond(window)
     }
 
-    /// Forgets a client process whose connection has closed.
+    /// Forgets a client process whose connection has closed. Its pins run their time, since it may be back.
     pub fn disconnected(self: &Arc<Self>, peer: PeerId) {
         let mut state = self.state.lock();
-        state.pins.disconnected(peer);
         state.uploads.retain(|caller, _| caller.peer != peer);
         state.sequencer.disconnect(peer.0, now());
         self.proceed(state);
