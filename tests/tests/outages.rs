@@ -1,0 +1,94 @@
+//! A running server whose pack store or disk fails it, as stock SQLite sees that.
+
+use std::process::Command;
+use std::time::{Duration, Instant};
+use std::{env, fs, io, thread};
+
+use pagefold_tests::{Pagefold, Sql, binary, connect, is_busy, output};
+use rusqlite::Connection;
+
+/// Commits rows that do not compress until one is refused, and returns how many were saved and why no more.
+fn insert_until_refused(db: &Connection) -> (i64, String) {
+    for saved in 0..1000 {
+        if let Err(error) = db.execute_batch("INSERT INTO t VALUES (randomblob(700000))") {
+            let why = db.text("PRAGMA pagefold_error");
+            assert!(is_busy(&error), "{error}: {why}");
+            return (saved, why);
+        }
+    }
+    panic!("the log has no bound");
+}
+
+/// Checks that commits resume unaided, and that a crash then finds exactly those that were acknowledged.
+fn check_recovery(mut pagefold: Pagefold, db: Connection, rows: i64) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while let Err(error) = db.execute_batch("INSERT INTO t VALUES (randomblob(700000))") {
+        assert!(is_busy(&error) && Instant::now() < deadline, "{}", db.text("PRAGMA pagefold_error"));
+        thread::sleep(Duration::from_millis(100));
+    }
+    pagefold.kill();
+    pagefold.start();
+    pagefold.command(&["verify", "shop"]);
+    // Another address has another cache.
+    let db = connect(&pagefold.uri("shop").replace("127.0.0.1", "localhost")).unwrap();
+    assert_eq!(db.number("SELECT count(*) FROM t"), rows + 1);
+    db.check();
+}
+
+#[test]
+fn without_the_pack_store_commits_go_on_until_a_bound_and_none_is_lost() {
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    db.run("CREATE TABLE t(body)");
+    pagefold.command(&["gc", "shop"]);
+    let (packs, away) = (pagefold.data().join("packs"), pagefold.path("away"));
+    fs::rename(&packs, &away).unwrap();
+    fs::write(&packs, "not a folder").unwrap();
+
+    let (saved, why) = insert_until_refused(&db);
+    assert!(saved > 300 && why.contains("pack store"), "after {saved} commits: {why}");
+    assert_eq!(db.number("SELECT count(*) FROM t"), saved);
+
+    fs::remove_file(&packs).unwrap();
+    fs::rename(&away, &packs).unwrap();
+    check_recovery(pagefold, db, saved);
+}
+
+#[test]
+fn a_server_whose_disk_fills_refuses_commits_serves_reads_and_recovers() {
+    // The test runs itself again, in a namespace in which it can have a small disk.
+    const INSIDE: &str = "PAGEFOLD_TEST_SMALL_DISK";
+    if env::var_os(INSIDE).is_none() {
+        let unshare = || {
+            let mut command = Command::new("unshare");
+            command.args(["--map-root-user", "--mount"]);
+            command
+        };
+        if !unshare().arg("true").status().is_ok_and(|status| status.success()) {
+            return eprintln!("skipped: this machine allows no mount namespace");
+        }
+        binary();
+        let disk = tempfile::tempdir().unwrap();
+        let script = r#"mount -t tmpfs -o size=200m small "$TMPDIR" && exec "$0" --exact "$1""#;
+        let mut again = unshare();
+        again.args(["sh", "-c", script]).arg(env::current_exe().unwrap()).args(thread::current().name());
+        assert!(output(again.env(INSIDE, "1").env("TMPDIR", disk.path())).contains("1 passed"));
+        return;
+    }
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    db.run("CREATE TABLE t(body)");
+    let mut ballast = fs::File::create(pagefold.path("ballast")).unwrap();
+    io::copy(&mut io::Read::take(io::repeat(1), 140 << 20), &mut ballast).unwrap();
+
+    let (saved, why) = insert_until_refused(&db);
+    assert!(saved > 0 && why.contains("the disk is full"), "after {saved} commits: {why}");
+    assert_eq!(db.number("SELECT count(*) FROM t"), saved);
+
+    // Something else takes the reserve too, down to the last byte.
+    assert_eq!(io::copy(&mut io::repeat(1), &mut ballast).unwrap_err().kind(), io::ErrorKind::StorageFull);
+    assert_eq!(insert_until_refused(&db).0, 0);
+
+    ballast.set_len(0).unwrap();
+    check_recovery(pagefold, db, saved);
+}
