@@ -1,7 +1,6 @@
 //! Old versions, while connections break and other writers get in the way.
 
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{io, thread};
@@ -22,23 +21,18 @@ fn a_restore_equals_the_old_commit_even_if_writers_get_past_its_turn() {
     let pagefold = Pagefold::serve_with(&["--turn-lease", "1ms"]);
     let db = pagefold.open("shop");
     db.run(&format!("CREATE TABLE other(n); INSERT INTO other VALUES (0); {FILL}"));
-    let old = Version(db.version());
-    for _ in 0..3 {
+    let admin = admin(&pagefold.url);
+    for millis in [1, 2, 4, 6, 8, 12, 16, 24, 32, 48, 64, 128] {
+        let (old, count) = (Version(db.version()), db.number("SELECT n FROM other"));
         db.run(FILL);
-        let (done, admin) = (AtomicBool::new(false), admin(&pagefold.url));
         let restored = thread::scope(|scope| {
-            let restore =
-                scope.spawn(|| (admin.restore("shop", At::Version(old)), done.store(true, SeqCst)).0);
-            for pause in 0..8 {
-                thread::sleep(Duration::from_millis(2 << pause));
-                if !done.load(SeqCst) {
-                    retry(&db, || db.execute_batch("UPDATE other SET n = n + 1"));
-                }
-            }
+            let restore = scope.spawn(|| admin.restore("shop", At::Version(old)));
+            thread::sleep(Duration::from_millis(millis));
+            retry(&db, || db.execute_batch("UPDATE other SET n = n + 1"));
             restore.join().unwrap().unwrap()
         });
         let restored = connect(&format!("{}&version={restored}", pagefold.uri("shop"))).unwrap();
-        assert_eq!(restored.number("SELECT n FROM other"), 0);
+        assert_eq!(restored.number("SELECT n FROM other"), count);
     }
 }
 
