@@ -1,61 +1,88 @@
 //! Old versions, while connections break and other writers get in the way.
 
+use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
+use std::thread;
 use std::time::Duration;
-use std::{io, thread};
 
 use pagefold_client::At;
 use pagefold_format::Version;
 use pagefold_tests::{Pagefold, Sql, connect, retry};
 
-use crate::{admin, uri};
+use crate::{admin, eventually};
 
 const FILL: &str = "CREATE TABLE IF NOT EXISTS t(id INTEGER PRIMARY KEY, body BLOB);
     WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 2000)
     REPLACE INTO t SELECT i, randomblob(1000) FROM n";
 
-#[test]
-fn a_restore_equals_the_old_commit_even_if_writers_get_past_its_turn() {
-    // So short a turn lapses between any two of the restorer's requests.
-    let pagefold = Pagefold::serve_with(&["--turn-lease", "1ms"]);
-    let db = pagefold.open("shop");
-    db.run(&format!("CREATE TABLE other(n); INSERT INTO other VALUES (0); {FILL}"));
-    let admin = admin(&pagefold.url);
-    for millis in [1, 2, 4, 6, 8, 12, 16, 24, 32, 48, 64, 128] {
-        let (old, count) = (Version(db.version()), db.number("SELECT n FROM other"));
-        db.run(FILL);
-        let restored = thread::scope(|scope| {
-            let restore = scope.spawn(|| admin.restore("shop", At::Version(old)));
-            thread::sleep(Duration::from_millis(millis));
-            retry(&db, || db.execute_batch("UPDATE other SET n = n + 1"));
-            restore.join().unwrap().unwrap()
+/// What lies between a server and its clients.
+#[derive(Default)]
+struct Relay {
+    sockets: Mutex<Vec<TcpStream>>,
+    /// While this is set, a client that sends many pages is held up.
+    is_narrow: AtomicBool,
+    has_held_up: AtomicBool,
+}
+
+impl Relay {
+    fn before_a_server() -> (Arc<Self>, Pagefold) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let pagefold = Pagefold::serve_with(&["--advertise", &listener.local_addr().unwrap().to_string()]);
+        let (port, this) = (pagefold.port(), Arc::new(Self::default()));
+        let relay = this.clone();
+        thread::spawn(move || {
+            for client in listener.incoming().map_while(Result::ok) {
+                let Ok(server) = TcpStream::connect(("127.0.0.1", port)) else { return };
+                let copies = || [&client, &server].map(|socket| socket.try_clone().unwrap());
+                relay.sockets.lock().unwrap().extend(copies());
+                let (relay, [from, to]) = (relay.clone(), copies());
+                thread::spawn(move || relay.forward(from, to));
+                thread::spawn(move || io::copy(&mut &server, &mut &client));
+            }
         });
-        let restored = connect(&format!("{}&version={restored}", pagefold.uri("shop"))).unwrap();
-        assert_eq!(restored.number("SELECT n FROM other"), count);
+        (this, pagefold)
+    }
+
+    fn forward(&self, mut client: TcpStream, mut server: TcpStream) -> io::Result<()> {
+        let mut buffer = vec![0; 1 << 20];
+        while let count @ 1.. = client.read(&mut buffer)? {
+            while count > 16_000 && self.is_narrow.load(SeqCst) {
+                self.has_held_up.store(true, SeqCst);
+                thread::sleep(Duration::from_millis(10));
+            }
+            server.write_all(&buffer[..count])?;
+        }
+        Ok(())
     }
 }
 
 #[test]
+fn a_restore_equals_the_old_commit_even_if_a_writer_gets_past_its_turn() {
+    let (relay, pagefold) = Relay::before_a_server();
+    let db = pagefold.open("shop");
+    db.run(&format!("CREATE TABLE other(n); INSERT INTO other VALUES (0); {FILL}"));
+    let (old, admin) = (At::Version(Version(db.version())), admin(&pagefold.url));
+    db.run(FILL);
+
+    relay.is_narrow.store(true, SeqCst);
+    let restore = thread::spawn(move || admin.restore("shop", old));
+    eventually("the restore sent its pages", || relay.has_held_up.load(SeqCst));
+    retry(&db, || db.execute_batch("UPDATE other SET n = 1"));
+    relay.is_narrow.store(false, SeqCst);
+    restore.join().unwrap().unwrap();
+    assert_eq!(db.number("SELECT n FROM other"), 0);
+}
+
+#[test]
 fn an_open_snapshot_stays_pinned_when_its_connection_is_reset() {
-    let relay = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = relay.local_addr().unwrap().to_string();
-    let pagefold = Pagefold::serve_with(&["--advertise", &address]);
-    let (port, sockets) = (pagefold.port(), Arc::new(Mutex::new(Vec::new())));
-    let accepted = sockets.clone();
-    thread::spawn(move || {
-        for client in relay.incoming().map_while(Result::ok) {
-            let Ok(server) = TcpStream::connect(("127.0.0.1", port)) else { return };
-            for (from, to) in [(&client, &server), (&server, &client)] {
-                let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
-                thread::spawn(move || io::copy(&mut from, &mut to));
-            }
-            accepted.lock().unwrap().extend([client, server]);
-        }
-    });
+    let (relay, pagefold) = Relay::before_a_server();
     let db = pagefold.open("shop");
     db.run(FILL);
-    let snapshot = connect(&format!("{}&version={}", uri("shop", &address), db.version())).unwrap();
+    // Another address has another cache, so these pages must come from the server.
+    let uri = pagefold.uri("shop").replace("127.0.0.1", "localhost");
+    let snapshot = connect(&format!("{uri}&version={}", db.version())).unwrap();
     pagefold.command(&["gc", "shop"]);
     db.run(FILL);
     pagefold.command(&["retention", "shop", "1s"]);
@@ -63,7 +90,7 @@ fn an_open_snapshot_stays_pinned_when_its_connection_is_reset() {
     // This waits for the pins that every snapshot is given unasked.
     pagefold.command(&["gc", "shop"]);
 
-    sockets.lock().unwrap().iter().for_each(|socket| _ = socket.shutdown(Shutdown::Both));
+    relay.sockets.lock().unwrap().iter().for_each(|socket| _ = socket.shutdown(Shutdown::Both));
     pagefold.command(&["gc", "shop"]);
     assert_eq!(snapshot.number("SELECT count(hex(body)) FROM t"), 2000);
 }
