@@ -22,6 +22,10 @@ other commit would make it lose.
 | Letting writers of other tables go on | Staged pages cannot be renumbered, so any other commit that grows the file would take their places. That needs reservations, which the commit path does without. So all writers stall, for as long as the table below says. |
 | Restoring inside the owner (built in cf55b41, removed in 06d8c67) | It saves sending the changed pages twice, but needed its own way through scheduling and exactly-once commits. |
 
+Batches were at first matched to their commit by connection, snapshot and count. A batch that was held up by the
+pack store could then finish after its client had rolled back and begun again, and its pages were committed in the
+next transaction's place. Each batch now names the attempt that it belongs to.
+
 A restore at first relied on its turn to keep other writers out. But turns are advice: one lapsed, a writer changed
 a page that the restore had no reason to read, and validation passed both. A restore now commits only directly after
 its snapshot, as a `VACUUM` does, and otherwise starts again.

@@ -116,11 +116,11 @@ impl Connection {
         parcel: &Parcel,
         patience: &mut dyn Patience,
     ) -> Result<Outcome, Error> {
-        let batches = match self.stage(plan, &parcel.staged) {
+        let id = self.process.commit_id();
+        let batches = match self.stage(id, plan, &parcel.staged) {
             Ok(batches) => batches,
             Err(interruption) => return Ok(*interruption),
         };
-        let id = self.process.commit_id();
         let request = Request::Commit(Commit {
             id,
             epoch: self.epoch,
@@ -142,7 +142,7 @@ impl Connection {
     }
 
     /// Sends pages ahead, and returns the number of batches, or else what interrupted them.
-    fn stage(&mut self, plan: &Plan, pages: &PageSet) -> Result<u32, Box<Outcome>> {
+    fn stage(&mut self, attempt: CommitId, plan: &Plan, pages: &PageSet) -> Result<u32, Box<Outcome>> {
         let (snapshot, page_size) = (self.snapshot.version, plan.header.page_size);
         let (mut numbers, mut batches, mut sent) = (pages.iter().map(PageNo), 0, None);
         loop {
@@ -158,7 +158,7 @@ impl Connection {
                 None | Some(Outcome::Answered(Answer::Staged)) => {}
                 Some(outcome) => return Err(outcome.into()),
             }
-            let request = Request::Stage(Batch { number: batches, snapshot, page_size, pages });
+            let request = Request::Stage(Batch { attempt, number: batches, snapshot, page_size, pages });
             sent = Some(self.remote.send(&request, &mut deadline).map_err(Outcome::Failed)?);
             batches += 1;
         }

@@ -177,6 +177,8 @@ pub struct Route {
 /// Some pages of a commit that is too large for one message, or that reshapes the file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Batch {
+    /// The id that its commit will have. An earlier attempt's batches may still be in the owner's hands.
+    pub attempt: CommitId,
     /// How many batches came before. 0 starts afresh.
     pub number: u32,
     /// The transaction's snapshot.

@@ -124,6 +124,11 @@ impl Forger {
         Delta::image(&page)
     }
 
+    /// Batches count only for a commit with their id.
+    fn staged_attempt(&self) -> CommitId {
+        CommitId(self.head.version.0.into())
+    }
+
     fn commit(&mut self) -> Commit {
         let count = self.head.shape.page_count;
         let (rewritten, freed) = (self.pages(3), if self.rarely() { self.pages(3) } else { PageSet::new() });
@@ -216,13 +221,20 @@ impl Forger {
                     .map(|page| (PageNo(page), Some(self.staged_content())))
                     .collect();
                 Stage(Batch {
+                    attempt: self.staged_attempt(),
                     number: self.near(0) as u32,
                     snapshot,
                     page_size: self.head.shape.page_size,
                     pages,
                 })
             }
-            17..25 => Commit(self.commit()),
+            17..25 => {
+                let mut commit = self.commit();
+                if commit.batches > 0 {
+                    commit.id = self.staged_attempt();
+                }
+                Commit(commit)
+            }
             25 => {
                 Resolve { id: CommitId(self.rng.u128(..)), snapshot, epoch: Epoch(self.near(self.epoch.0)) }
             }

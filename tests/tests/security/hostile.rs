@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use pagefold_format::{CommitId, DatabaseId, Epoch, PageNo, PageSize, Timestamp, Version};
 use pagefold_protocol::admin::{Cluster, Manage};
-use pagefold_protocol::transaction::{Batch, Commit, Footprint, Request as Step, Standing};
-use pagefold_protocol::{At, Handle, Refusal, Request, frame};
+use pagefold_protocol::transaction::{Answer as Reply, Batch, Commit, Footprint, Request as Step, Standing};
+use pagefold_protocol::{Answer, At, Handle, Refusal, Request, frame};
 use pagefold_tests::*;
 
 use crate::guarded::Guarded;
@@ -41,6 +41,7 @@ fn changing(database: DatabaseId) -> Vec<Request> {
     let steps = [
         Step::Begin { at: At::Latest, seen: None, standing, lookups: Vec::new() },
         Step::Stage(Batch {
+            attempt: id,
             number: 0,
             snapshot: SNAPSHOT,
             page_size: PageSize::default(),
@@ -97,6 +98,28 @@ fn knowing_a_databases_id_gives_no_more_than_the_token_does() {
     assert_denied(reader, &changing(theirs));
     assert_denied(connect("ours/*", "admin"), &everything);
     assert_denied(Raw::connect(&server.pagefold, None), &everything);
+}
+
+#[test]
+fn pages_staged_for_one_attempt_never_end_up_in_another() {
+    let server = Guarded::start();
+    let mut client = Raw::connect(&server.pagefold, Some(&server.keys.token("ours/*", "write")));
+    let database = client.id_of("ours/shop");
+    let mut ask = |step| match client.ask(&Request::Transaction(database, Handle(0), step)) {
+        Ok(Answer::Transaction(reply)) => reply,
+        other => panic!("{other:?}"),
+    };
+    let (abandoned, id, snapshot, page_size) = (CommitId(1), CommitId(2), SNAPSHOT, PageSize::default());
+    let batch =
+        |attempt, number| Step::Stage(Batch { attempt, number, snapshot, page_size, pages: Vec::new() });
+    let footprint = Footprint { snapshot, page_size, ..Footprint::default() };
+    let commit = Commit { id, epoch: Epoch(1), seen: None, footprint, writes: Vec::new(), batches: 1 };
+    for next in [batch(id, 1), Step::Commit(commit)] {
+        assert!(matches!(ask(batch(id, 0)), Reply::Staged));
+        // As if it had been waiting for the pack store since before the client gave up on it.
+        assert!(matches!(ask(batch(abandoned, 0)), Reply::Staged));
+        assert!(matches!(ask(next), Reply::NotSaved(_)));
+    }
 }
 
 #[test]

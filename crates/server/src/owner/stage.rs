@@ -1,6 +1,6 @@
 //! Commits that are too large for one record of the log. Their pages go to the pack store first.
 
-use pagefold_format::{PageSize, Version};
+use pagefold_format::{CommitId, PageSize, Version};
 use pagefold_history::{Staged, Staging};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::transaction::{Answer, BATCH_BYTES, Batch, Commit};
@@ -15,6 +15,14 @@ const MAX_UPLOADS: usize = 8;
 /// The batches that one caller has sent so far.
 pub struct Upload {
     staging: Staging,
+    progress: Progress,
+}
+
+/// What the next batch, or the commit, must say to continue an upload.
+#[derive(PartialEq)]
+struct Progress {
+    /// A batch that was slow can come back after its caller has given up and begun another transaction.
+    attempt: CommitId,
     batches: u32,
     snapshot: Version,
     page_size: PageSize,
@@ -22,7 +30,7 @@ pub struct Upload {
 
 impl Owner {
     pub(super) async fn stage(&self, caller: Caller, batch: Batch) -> Result<Answer, Refusal> {
-        let Batch { number, snapshot, page_size, pages } = batch;
+        let Batch { attempt, number, snapshot, page_size, pages } = batch;
         if snapshot > self.history.head().version {
             return Err(behind());
         }
@@ -31,7 +39,8 @@ impl Owner {
         }
         self.serving()?.sequencer.renew(caller.into(), now());
         self.hold(caller, snapshot)?;
-        let mut upload = match self.take_upload(caller, number, snapshot, page_size) {
+        let progress = Progress { attempt, batches: number, snapshot, page_size };
+        let mut upload = match self.take_upload(caller, &progress) {
             Some(upload) => upload,
             None if number > 0 => return Ok(Answer::NotSaved(self.history.epoch())),
             None if self.state.lock().uploads.len() >= MAX_UPLOADS => {
@@ -40,11 +49,11 @@ impl Owner {
             None => {
                 let staging =
                     self.history.stage(snapshot, page_size).await.map_err(|error| self.failed(error))?;
-                Upload { staging, batches: 0, snapshot, page_size }
+                Upload { staging, progress }
             }
         };
         upload.staging.push(pages).await.map_err(|error| self.failed(error))?;
-        upload.batches += 1;
+        upload.progress.batches += 1;
         self.serving()?.uploads.insert(caller, upload);
         Ok(Answer::Staged)
     }
@@ -55,8 +64,10 @@ impl Owner {
         caller: Caller,
         commit: &Commit,
     ) -> Result<Option<Staged>, Refusal> {
-        let Commit { footprint, batches, .. } = commit;
-        let Some(upload) = self.take_upload(caller, *batches, footprint.snapshot, footprint.page_size) else {
+        let Commit { id, footprint, batches, .. } = commit;
+        let (snapshot, page_size) = (footprint.snapshot, footprint.page_size);
+        let progress = Progress { attempt: *id, batches: *batches, snapshot, page_size };
+        let Some(upload) = self.take_upload(caller, &progress) else {
             return Ok(None);
         };
         // The staging has a pin of its own, and a short transaction would never say that it has ended.
@@ -64,15 +75,7 @@ impl Owner {
         upload.staging.finish(footprint.page_count).await.map(Some).map_err(|error| self.failed(error))
     }
 
-    fn take_upload(
-        &self,
-        caller: Caller,
-        batches: u32,
-        snapshot: Version,
-        page_size: PageSize,
-    ) -> Option<Upload> {
-        let upload = self.state.lock().uploads.remove(&caller)?;
-        ((upload.batches, upload.snapshot, upload.page_size) == (batches, snapshot, page_size))
-            .then_some(upload)
+    fn take_upload(&self, caller: Caller, progress: &Progress) -> Option<Upload> {
+        self.state.lock().uploads.remove(&caller).filter(|upload| upload.progress == *progress)
     }
 }
