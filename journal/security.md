@@ -21,6 +21,12 @@ extension is 5.0 MB stripped.
 
 **Memory is charged to tenants.** Limits for each connection bounded nothing, since connections are free.
 
+**Being alone is charged to the database.** Each writer could be alone for an hour, "and those who waited go next". But
+those who wait give up after their busy timeout and rejoin at the back, so two hostile connections could hold a database
+for ever. A shorter limit for each has the same flaw. Asking for proof of work fails because a sort or a generated insert
+shows the owner nothing for minutes. So all share one allowance (`scheduling/allowance.rs`). The price: a transaction that
+holds other writers up for longer than that loses its protection, and may need them stopped.
+
 ## What TLS costs
 
 On a shared 32-core machine with a load average of 75 to 92 from other work, at 957e55b, with runs alternating.

@@ -164,7 +164,7 @@ impl<T> Sequencer<T> {
 
     /// Takes their turns from writers that have fallen silent. Call it every few milliseconds while any wait.
     pub fn tick(&mut self, now: Instant) {
-        self.scheduler.tick(now);
+        self.scheduler.tick(self.ledger.shape().file_size(), now);
     }
 
     /// Has the next writers take turns, without waiting to see two of them overlap.

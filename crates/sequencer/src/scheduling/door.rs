@@ -25,7 +25,7 @@ impl Scheduler {
     /// A running transaction has grown too large to be done twice. It gets the database if nobody else has it.
     pub fn protect(&mut self, id: WriterId, losses: u8, now: Instant) {
         self.writer(id, losses, now);
-        if !self.lease.is_zero() {
+        if !self.lease.is_zero() && self.allowance.permits(now) {
             self.sole.get_or_insert(id);
         }
         self.wake(id, now);
@@ -35,6 +35,7 @@ impl Scheduler {
     pub fn ask_to_commit(&mut self, id: WriterId, now: Instant) {
         self.writer(id, 0, now);
         if self.sole.is_some_and(|sole| sole != id) {
+            self.allowance.start_spending(now);
             self.wait(id, Place::Exit, now)
         } else {
             self.wake(id, now)
@@ -43,7 +44,7 @@ impl Scheduler {
 
     pub(super) fn open_door(&mut self, now: Instant) {
         while let (None, Some(&(id, alone))) = (self.sole, self.door.front()) {
-            if alone {
+            if alone && self.allowance.permits(now) {
                 let is_empty = self.writers.len() == self.door.len();
                 if !is_empty && self.writers.get(&id).is_some_and(|writer| now < writer.since + DRAIN) {
                     break;
@@ -52,6 +53,11 @@ impl Scheduler {
             }
             self.door.pop_front();
             self.wake(id, now);
+        }
+        if self.sole.is_none() {
+            self.allowance.stop_spending(now);
+        } else if !self.door.is_empty() {
+            self.allowance.start_spending(now);
         }
     }
 }

@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use pagefold_format::PageNo;
 
+use super::window::LossRate;
+
 /// A gate lifts once nobody has had to wait there for this long.
 const LIFETIME: Duration = Duration::from_secs(1);
 const MEMORY: f32 = 16.0;
@@ -22,6 +24,11 @@ const GATE_SHARE: f32 = 0.65;
 /// This many losses within one `LIFETIME` make a page a gate, for `SENTENCE`.
 const CULPRIT_LOSSES: u32 = 4;
 const SENTENCE: Duration = Duration::from_secs(60);
+/// If the database still loses this share of attempts with one of a class at a time, windows can't help.
+const LOSSES_WHEN_BEATEN: f32 = 0.07;
+/// That is judged over this many attempts, in which the class must lose twice that share, so that a passing
+/// burst is not taken for it.
+const TRIAL: u32 = 128;
 
 /// The pages that are gates, or may become so.
 #[derive(Default)]
@@ -29,6 +36,15 @@ pub struct Gates {
     /// The parents of last leaves that writers have lately waited for.
     parents: HashMap<PageNo, Parent>,
     culprits: HashMap<PageNo, Culprit>,
+    /// For the classes whose windows are shut.
+    trials: HashMap<PageNo, Trial>,
+}
+
+#[derive(Default)]
+struct Trial {
+    attempts: u32,
+    losses: u32,
+    failed_last: bool,
 }
 
 struct Culprit {
@@ -55,8 +71,27 @@ impl Gates {
         self.parents.entry(parent).or_insert(Parent { share: FIRST_SHARE, last_wait: now }).last_wait = now;
     }
 
-    /// Notes that a page cost an attempt which a smaller window would not have saved.
-    pub fn blamed(&mut self, page: PageNo, now: Instant) {
+    /// Notes how an attempt of a class ended, and whether that left its window shut.
+    pub fn attempted(&mut self, class: PageNo, lost: bool, is_shut: bool) {
+        if !is_shut {
+            self.trials.remove(&class);
+            return;
+        }
+        let trial = self.trials.entry(class).or_default();
+        trial.attempts += 1;
+        trial.losses += u32::from(lost);
+        if trial.attempts == TRIAL {
+            let failed_last = trial.losses as f32 > 2.0 * LOSSES_WHEN_BEATEN * TRIAL as f32;
+            *trial = Trial { failed_last, ..Trial::default() };
+        }
+    }
+
+    /// Notes that a page cost an attempt. It counts only if a smaller window would not have saved that.
+    pub fn blamed(&mut self, page: PageNo, class: PageNo, overall: &LossRate, now: Instant) {
+        if overall.0 <= LOSSES_WHEN_BEATEN || !self.trials.get(&class).is_some_and(|trial| trial.failed_last)
+        {
+            return;
+        }
         let culprit = self.culprits.entry(page).or_insert(Culprit { losses: 0, until: now + LIFETIME });
         culprit.losses += 1;
         if culprit.losses == CULPRIT_LOSSES {

@@ -5,11 +5,15 @@
 //! *window*, before it has read anything that can go stale. And for an *intent*, the exclusive use of a leaf,
 //! which passes on when the holder's commit is durable. Whoever falls silent for a lease loses all three.
 
+mod admission;
+mod allowance;
+mod claims;
 mod door;
 mod gates;
 mod heat;
 mod intents;
 mod line;
+mod saving;
 mod trees;
 mod window;
 mod writer;
@@ -19,8 +23,9 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use pagefold_format::{PageNo, Version};
-use pagefold_protocol::transaction::{Advice, Route, TreeReport};
+use pagefold_protocol::transaction::{Advice, TreeReport};
 
+use self::allowance::Allowance;
 use self::gates::Gates;
 use self::heat::Heat;
 use self::intents::Intents;
@@ -30,12 +35,8 @@ use self::writer::{Place, State, Writer};
 
 /// The database counts as contended for this long after two writers overlap.
 const CONTENTION_MEMORY: Duration = Duration::from_secs(2);
-/// A leaf that has not been written for this long is unlikely to be written in the next moment.
-const RECENT: Duration = Duration::from_millis(500);
 /// The head start in a line for each loss, and for holding a page that others may be waiting for.
 const HEAD_START: Duration = Duration::from_millis(100);
-/// Classes are roots of trees, so only a hostile client would name more.
-const MOST_CLASSES: usize = 4096;
 
 /// One connection of one client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -57,6 +58,7 @@ pub struct Scheduler {
     /// Who waits at the door, and whether to be alone.
     door: VecDeque<(WriterId, bool)>,
     sole: Option<WriterId>,
+    allowance: Allowance,
     windows: HashMap<PageNo, Window>,
     losses: LossRate,
     intents: Intents,
@@ -98,13 +100,6 @@ impl Scheduler {
         self.sole == Some(id)
     }
 
-    /// Whether a writer holds the page that is holding the database back.
-    pub fn is_awaited(&self, id: WriterId) -> bool {
-        self.writers
-            .get(&id)
-            .is_some_and(|writer| writer.intents.iter().any(|page| self.intents.is_bottleneck(*page)))
-    }
-
     /// What a writer that has passed the door should do, if it has company.
     pub fn advice(&self, id: WriterId, now: Instant) -> Option<Advice> {
         let is_contended = self.last_overlap.is_some_and(|at| now < at + CONTENTION_MEMORY);
@@ -127,164 +122,6 @@ impl Scheduler {
         self.gates.pages().chain(self.shaken.iter().map(|(_, page)| *page)).collect()
     }
 
-    /// The pages to hand over along with one that is claimed.
-    pub fn companions(&self, page: PageNo) -> &[PageNo] {
-        self.intents.companions(page)
-    }
-
-    /// Whether whoever reads this interior page before the log catches up is sure to lose.
-    pub fn is_shaken(&self, page: PageNo) -> bool {
-        self.shaken.iter().any(|(_, shaken)| *shaken == page)
-    }
-
-    /// Notes that a commit which is not yet durable has changed an entry in an interior page.
-    pub fn shake(&mut self, page: PageNo, version: Version) {
-        self.shaken.push((version, page));
-    }
-
-    /// A writer asks for a seat in its class's window, before its first read.
-    pub fn admit(&mut self, id: WriterId, class: PageNo, losses: u8, now: Instant) {
-        // One who is alone or holds a page can't wait for a seat: those who have them may be waiting for it.
-        let is_exempt = self.is_sole(id) || self.lease.is_zero();
-        let writer = self.writer(id, losses, now);
-        let needs_seat = writer.seat.is_none() && writer.intents.is_empty() && !is_exempt;
-        match self.window(class).filter(|_| needs_seat) {
-            Some(window) => {
-                window.line.join(id, now, HEAD_START * 10 * losses.into());
-                self.wait(id, Place::Window(class), now);
-                self.fill_window(class, now);
-            }
-            None => self.wake(id, now),
-        }
-    }
-
-    /// A writer is about to read a page.
-    pub fn claim(
-        &mut self,
-        id: WriterId,
-        class: PageNo,
-        losses: u8,
-        route: Route,
-        is_leaf: bool,
-        now: Instant,
-    ) {
-        let Route { page, tree, parent, is_last_child } = route;
-        // One who started without asking is counted in if there is room. It's too late to make it wait.
-        if self.writer(id, losses, now).seat.is_none() && self.window(class).is_some_and(|it| it.has_room()) {
-            self.seat(id, class);
-        }
-        if is_leaf {
-            self.writer(id, losses, now).leaves.push((page, tree));
-            parent.inspect(|parent| self.gates.passed(*parent, is_last_child));
-        }
-        let is_worth_holding =
-            if is_leaf { losses > 0 || self.trees.is_written(tree) } else { self.gates.contains(page) };
-        if !is_worth_holding || self.is_sole(id) || self.lease.is_zero() {
-            return self.wake(id, now);
-        }
-        match self.intents.holder(page) {
-            None => {
-                self.intents.take(page, id);
-                self.writer(id, losses, now).intents.push(page);
-                self.wake(id, now);
-            }
-            // One of a cycle has to lose. Letting this one go on leaves that to validation.
-            Some(holder) if self.waits_for(holder, id) => self.wake(id, now),
-            Some(_) => {
-                let holds = !self.writer(id, losses, now).intents.is_empty();
-                self.intents.queue(page, id, now, HEAD_START * (u32::from(losses) + u32::from(holds)));
-                self.wait(id, Place::Intent { page, tree }, now);
-                let appends_under = if is_leaf {
-                    parent.filter(|_| is_last_child)
-                } else {
-                    Some(page).filter(|gate| self.gates.is_for_appends(*gate))
-                };
-                if let Some(parent) = appends_under {
-                    self.gates.waited(parent, now);
-                }
-            }
-        }
-    }
-
-    /// As [`Scheduler::claim`], for a writer that will not wait. Says whether it may read the leaves.
-    pub fn take_if_free(&mut self, id: WriterId, leaves: &[(PageNo, PageNo)]) -> bool {
-        let is_free = leaves.iter().all(|(leaf, _)| self.intents.holder(*leaf).is_none());
-        let Some(writer) = self.writers.get_mut(&id).filter(|_| is_free) else { return false };
-        for &(leaf, tree) in leaves {
-            writer.leaves.push((leaf, tree));
-            if (writer.losses > 0 || self.trees.is_written(tree)) && !self.lease.is_zero() {
-                self.intents.take(leaf, id);
-                writer.intents.push(leaf);
-            }
-        }
-        true
-    }
-
-    /// A writer can't go on until more of the log is durable.
-    pub fn await_log(&mut self, id: WriterId, now: Instant) {
-        self.wait(id, Place::Log, now);
-        self.at_log.push(id);
-    }
-
-    /// Looks at a page that a writer is about to commit. If it is a leaf that would be better as two, says
-    /// which tree it is in, and where to cut it.
-    pub fn suggest_cut(
-        &mut self,
-        id: WriterId,
-        page: PageNo,
-        before: &[u8],
-        after: &[u8],
-    ) -> Option<(PageNo, usize)> {
-        if !self.intents.is_bottleneck(page) {
-            self.heat.calm(page);
-            return None;
-        }
-        let (_, tree) = self.writers.get(&id)?.leaves.iter().find(|(leaf, _)| *leaf == page)?;
-        Some((*tree, self.heat.contended(page, before, after)?))
-    }
-
-    /// A writer's commit has a version. It keeps its intents until that is durable.
-    pub fn sequenced(
-        &mut self,
-        id: WriterId,
-        version: Version,
-        wrote: &[PageNo],
-        new_pages: u64,
-        now: Instant,
-    ) {
-        self.growth += (new_pages as f32 - self.growth) / 256.0;
-        let Some(writer) = self.writers.get_mut(&id) else { return };
-        for page in &writer.intents {
-            self.intents.wrote(*page, wrote);
-            // Its last leaf was handed over with it, and so was not claimed.
-            if !self.intents.companions(*page).is_empty() {
-                self.gates.passed(*page, true);
-            }
-        }
-        for (page, tree) in writer.leaves.drain(..) {
-            self.trees.claimed(tree, wrote.contains(&page));
-        }
-        self.set_state(id, State::Saving(version));
-        self.at_log.push(id);
-        self.unseat(id, false, now);
-    }
-
-    /// Every version up to this one is durable.
-    pub fn saved(&mut self, saved: Version, now: Instant) {
-        if self.marked.is_none_or(|marked| now > marked + RECENT) {
-            (self.marks, self.marked) = ([self.marks[1], saved], Some(now));
-        }
-        self.shaken.retain(|(version, _)| *version > saved);
-        for id in std::mem::take(&mut self.at_log) {
-            match self.writers.get(&id).map(|writer| writer.state) {
-                Some(State::Saving(version)) if version <= saved => self.end(id, now),
-                Some(State::Saving(_)) => self.at_log.push(id),
-                Some(State::Waiting { at: Place::Log, .. }) => self.wake(id, now),
-                _ => {}
-            }
-        }
-    }
-
     /// A writer shows that it is still at work.
     pub fn renew(&mut self, id: WriterId, now: Instant) {
         if let Some(Writer { state: State::Running { heard }, .. }) = self.writers.get_mut(&id) {
@@ -296,9 +133,8 @@ impl Scheduler {
     pub fn lose(&mut self, id: WriterId, page: PageNo, now: Instant) {
         // Fewer writers at a time would not have helped against a change of schema.
         let counts = page != PageNo::FIRST;
-        let window = self.writers.get(&id).and_then(|writer| self.windows.get(&writer.seat?));
-        if counts && window.is_some_and(|window| window.is_beaten(&self.losses)) {
-            self.gates.blamed(page, now);
+        if let Some(class) = self.writers.get(&id).and_then(|writer| writer.seat).filter(|_| counts) {
+            self.gates.blamed(page, class, &self.losses, now);
         }
         self.forget(id, counts, now);
     }
@@ -333,8 +169,11 @@ impl Scheduler {
         self.open_door(now);
     }
 
-    /// Ends the leases that have run out.
-    pub fn tick(&mut self, now: Instant) {
+    /// Ends the leases that have run out, in a database of this many bytes.
+    pub fn tick(&mut self, size: u64, now: Instant) {
+        if let Some(sole) = self.sole.filter(|_| self.allowance.runs_out(size, now)) {
+            self.end(sole, now);
+        }
         for id in self.find(|id, writer| writer.has_lapsed(self.lease, self.is_sole(id), now)) {
             self.end(id, now);
         }
@@ -402,47 +241,5 @@ impl Scheduler {
                 window.blocked + usize::from(is_blocked(state)) - usize::from(is_blocked(writer.state));
         }
         writer.state = state;
-    }
-
-    fn window(&mut self, class: PageNo) -> Option<&mut Window> {
-        let has_room = self.windows.len() < MOST_CLASSES || self.windows.contains_key(&class);
-        has_room.then(|| self.windows.entry(class).or_default())
-    }
-
-    fn seat(&mut self, id: WriterId, class: PageNo) {
-        if let Some(window) = self.window(class) {
-            window.enter();
-            self.writers.entry(id).and_modify(|writer| writer.seat = Some(class));
-        }
-    }
-
-    fn unseat(&mut self, id: WriterId, has_lost: bool, now: Instant) {
-        let Some(class) = self.writers.get_mut(&id).and_then(|writer| writer.seat.take()) else { return };
-        let window = self.windows.entry(class).or_default();
-        window.learn(has_lost, &mut self.losses);
-        window.exit();
-        self.fill_window(class, now);
-    }
-
-    fn fill_window(&mut self, class: PageNo, now: Instant) {
-        while let Some(id) = self.windows.get_mut(&class).and_then(Window::next) {
-            self.seat(id, class);
-            self.wake(id, now);
-        }
-    }
-
-    fn pass_on(&mut self, page: PageNo, now: Instant) {
-        let Some(id) = self.intents.pass_on(page) else { return };
-        self.wake(id, now);
-        self.writers.entry(id).and_modify(|writer| writer.intents.push(page));
-    }
-
-    /// Whether `from` is `to`, or waits for a page whose holder does, and so on.
-    fn waits_for(&self, from: WriterId, to: WriterId) -> bool {
-        let next = |id: &WriterId| match self.writers.get(id)?.state {
-            State::Waiting { at: Place::Intent { page, .. }, .. } => self.intents.holder(page),
-            _ => None,
-        };
-        std::iter::successors(Some(from), next).take(self.writers.len()).any(|id| id == to)
     }
 }

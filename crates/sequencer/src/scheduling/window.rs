@@ -16,11 +16,6 @@ const LOSSES_ALLOWED: f32 = 0.035;
 const SHARE_WHEN_WELL: f32 = 0.07;
 const SHARE_OTHERWISE: f32 = 0.025;
 const LOSSES_NEGLIGIBLE: f32 = 0.005;
-/// If this share is still lost with one transaction at a time, windows can't help.
-const LOSSES_WHEN_BEATEN: f32 = 0.07;
-/// That is judged over this many attempts, in which the class must lose twice that share, so that a passing
-/// burst is not taken for it.
-const TRIAL: u32 = 128;
 /// Long, and the steps small, because losses come in bursts, as when a whole line had read one page.
 const MEMORY: f32 = 1024.0;
 const STEP: f32 = 0.0012;
@@ -29,7 +24,7 @@ const CALM: u32 = 128;
 
 /// The share of recent attempts that were lost.
 #[derive(Default)]
-pub struct LossRate(f32);
+pub struct LossRate(pub f32);
 
 impl LossRate {
     fn note(&mut self, lost: bool) {
@@ -43,12 +38,10 @@ pub struct Window {
     inside: usize,
     /// How many of those inside are waiting for a page.
     pub blocked: usize,
-    /// Attempts since the last loss.
+    /// Attempts since the last loss, which show at once that trouble has begun or ended.
     streak: u32,
+    /// These show trouble that is rare but steady.
     losses: LossRate,
-    /// Attempts and losses in the current trial, while the limit is under 2.
-    trial: (u32, u32),
-    failed_last_trial: bool,
     pub line: Line,
 }
 
@@ -60,8 +53,6 @@ impl Default for Window {
             blocked: 0,
             streak: CALM,
             losses: LossRate::default(),
-            trial: (0, 0),
-            failed_last_trial: false,
             line: Line::default(),
         }
     }
@@ -81,9 +72,9 @@ impl Window {
         could_flood || !self.line.is_empty() || 2 * self.inside >= self.limit as usize
     }
 
-    /// Whether it is as good as shut, and too much is still lost.
-    pub fn is_beaten(&self, overall: &LossRate) -> bool {
-        self.failed_last_trial && overall.0 > LOSSES_WHEN_BEATEN
+    /// Whether it lets in only one at a time.
+    pub fn is_shut(&self) -> bool {
+        self.limit < 2.0
     }
 
     pub fn enter(&mut self) {
@@ -118,17 +109,5 @@ impl Window {
             self.limit *= 1.0 + STEP;
         }
         self.limit = self.limit.clamp(1.0, HIGHEST_LIMIT);
-        self.hold_trial(lost);
-    }
-
-    fn hold_trial(&mut self, lost: bool) {
-        let (attempts, losses) = (self.trial.0 + 1, self.trial.1 + u32::from(lost));
-        if self.limit >= 2.0 || attempts == TRIAL {
-            self.failed_last_trial =
-                attempts == TRIAL && losses as f32 > 2.0 * LOSSES_WHEN_BEATEN * TRIAL as f32;
-            self.trial = (0, 0);
-        } else {
-            self.trial = (attempts, losses);
-        }
     }
 }

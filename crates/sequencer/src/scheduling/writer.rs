@@ -8,9 +8,9 @@ use pagefold_format::{PageNo, Version};
 const MOST_DOUBLINGS: u8 = 5;
 /// The least for one that is alone. It grows with the work done, which a lapse would waste.
 const SOLE_LEASE: Duration = Duration::from_millis(500);
-/// However lively, a writer keeps nothing for longer than this many leases, or than `LONGEST_SOLITUDE`.
+/// However lively, a writer keeps nothing for longer than this many leases. One that is alone has the
+/// database's allowance instead.
 const MOST_LEASES: u32 = 100;
-const LONGEST_SOLITUDE: Duration = Duration::from_secs(3600);
 
 /// A transaction that writes, or may.
 pub struct Writer {
@@ -49,11 +49,10 @@ impl Writer {
     pub fn has_lapsed(&self, lease: Duration, is_sole: bool, now: Instant) -> bool {
         let State::Running { heard } = self.state else { return false };
         let lease = lease * (1 << self.losses.min(MOST_DOUBLINGS));
-        let (lease, longest) = if is_sole {
-            (lease.max(SOLE_LEASE).max(heard - self.since), LONGEST_SOLITUDE)
+        if is_sole {
+            now > heard + lease.max(SOLE_LEASE).max(heard - self.since)
         } else {
-            (lease, lease * MOST_LEASES)
-        };
-        now > heard + lease || now > self.since + longest
+            now > heard + lease || now > self.since + lease * MOST_LEASES
+        }
     }
 }

@@ -143,6 +143,11 @@ impl Ledger {
         self.recent.head()
     }
 
+    /// The database's dimensions at the head.
+    pub fn shape(&self) -> Shape {
+        self.space.shape()
+    }
+
     /// The last durable version, and so the newest that anyone may read.
     pub fn saved(&self) -> Version {
         self.saved

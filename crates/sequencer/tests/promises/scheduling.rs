@@ -204,3 +204,39 @@ impl Run {
 fn claim(want: Want, snapshot: Version, reads: PageSet, class: PageNo, losses: u8) -> Claim {
     Claim { want, snapshot, reads, ceiling: u32::MAX, seen: None, class, losses }
 }
+
+#[test]
+fn clients_that_always_want_to_be_alone_leave_others_half_of_the_time() {
+    const SECOND: Duration = Duration::from_secs(1);
+    const HOURS: usize = 3 * 3600;
+    // However long each keeps the database before it queues again.
+    for stay in [1, 200, HOURS] {
+        let (past, ledger) = Versions::new([leaf("a")], 2);
+        let (mut sequencer, mut now) = (Sequencer::new(ledger, 2 * SECOND), Instant::now());
+        let begin = |sequencer: &mut Sequencer<usize>, writer, now| {
+            let standing = Standing { alone: writer > 0, losses: 200, tentative: false };
+            sequencer.submit(id(writer), Request::Begin(standing), writer, &past, now);
+        };
+        (1..50).for_each(|hog| begin(&mut sequencer, hog, now));
+        let (mut inside, mut served) = (HashMap::new(), vec![false; HOURS]);
+        for (second, is_served) in served.iter_mut().enumerate() {
+            now += SECOND;
+            for (hog, _) in inside.extract_if(|_, since| second >= *since + stay) {
+                begin(&mut sequencer, hog, now);
+            }
+            inside.keys().for_each(|hog| sequencer.renew(id(*hog), now));
+            // The other writer gives up after a second, and tries again.
+            begin(&mut sequencer, 0, now);
+            sequencer.tick(now);
+            while let Some((writer, answer)) = sequencer.poll(&past, now) {
+                match (writer, answer) {
+                    (0, answer) => *is_served |= matches!(answer, Answer::Begin(_)),
+                    (hog, _) => drop(inside.insert(hog, second)),
+                }
+            }
+        }
+        let longest_wait = served.split(|served| *served).map(<[bool]>::len).max().unwrap();
+        assert!((290..310).contains(&longest_wait), "{longest_wait} s, with stays of {stay}");
+        assert!(served.iter().filter(|served| **served).count() > HOURS * 45 / 100, "with stays of {stay}");
+    }
+}

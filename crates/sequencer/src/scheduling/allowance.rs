@@ -1,0 +1,58 @@
+//! How long those who are alone may keep other writers waiting.
+//!
+//! The owner can't tell a long `VACUUM` from a client that only pretends, and a limit on each would be no use
+//! against one that keeps coming back. So the database has one allowance. It is spent while anyone is held up,
+//! and earned back at the same rate while nobody is. Once it has run out, nobody may be alone until it is whole
+//! again, so the other writers have at least half of the time.
+
+use std::time::{Duration, Instant};
+
+const LEAST: Duration = Duration::from_secs(5 * 60);
+/// About three times what `VACUUM` has taken on a busy cluster.
+const FOR_EACH_GIB: Duration = Duration::from_secs(2 * 60);
+const MOST: Duration = Duration::from_secs(3600);
+
+#[derive(Default)]
+pub struct Allowance {
+    spent: Duration,
+    /// When `spent` was brought up to date.
+    settled: Option<Instant>,
+    is_being_spent: bool,
+    is_suspended: bool,
+}
+
+impl Allowance {
+    /// Somebody has to wait for one who is alone. That counts even after it has given up, as it will be back.
+    pub fn start_spending(&mut self, now: Instant) {
+        self.settle(now);
+        self.is_being_spent = true;
+    }
+
+    /// Nobody is alone.
+    pub fn stop_spending(&mut self, now: Instant) {
+        if self.is_being_spent {
+            self.settle(now);
+            self.is_being_spent = false;
+        }
+    }
+
+    /// Whether the one who is alone, in a database of this many bytes, must now make way.
+    pub fn runs_out(&mut self, size: u64, now: Instant) -> bool {
+        self.settle(now);
+        self.is_suspended |= self.spent > MOST.min(LEAST + FOR_EACH_GIB * (size >> 30) as u32);
+        self.is_suspended
+    }
+
+    /// Whether a writer may begin to be alone.
+    pub fn permits(&mut self, now: Instant) -> bool {
+        self.settle(now);
+        !self.is_suspended
+    }
+
+    fn settle(&mut self, now: Instant) {
+        let passed = self.settled.replace(now).map_or(Duration::ZERO, |settled| now - settled);
+        self.spent =
+            if self.is_being_spent { self.spent + passed } else { self.spent.saturating_sub(passed) };
+        self.is_suspended &= !self.spent.is_zero();
+    }
+}

@@ -1,0 +1,117 @@
+//! Deciding whether a writer takes a page, waits for it, or reads it without a turn.
+
+use std::time::Instant;
+
+use pagefold_format::PageNo;
+use pagefold_protocol::transaction::Route;
+
+use super::writer::{Place, State};
+use super::{HEAD_START, Scheduler, WriterId};
+
+impl Scheduler {
+    /// A writer is about to read a page.
+    pub fn claim(
+        &mut self,
+        id: WriterId,
+        class: PageNo,
+        losses: u8,
+        route: Route,
+        is_leaf: bool,
+        now: Instant,
+    ) {
+        let Route { page, tree, parent, is_last_child } = route;
+        // One who started without asking is counted in if there is room. It's too late to make it wait.
+        if self.writer(id, losses, now).seat.is_none() && self.window(class).is_some_and(|it| it.has_room()) {
+            self.seat(id, class);
+        }
+        if is_leaf {
+            self.writer(id, losses, now).leaves.push((page, tree));
+            parent.inspect(|parent| self.gates.passed(*parent, is_last_child));
+        }
+        let is_worth_holding =
+            if is_leaf { losses > 0 || self.trees.is_written(tree) } else { self.gates.contains(page) };
+        if !is_worth_holding || self.is_sole(id) || self.lease.is_zero() {
+            return self.wake(id, now);
+        }
+        match self.intents.holder(page) {
+            None => {
+                self.intents.take(page, id);
+                self.writer(id, losses, now).intents.push(page);
+                self.wake(id, now);
+            }
+            // One of a cycle has to lose. Letting this one go on leaves that to validation.
+            Some(holder) if self.waits_for(holder, id) => self.wake(id, now),
+            Some(_) => {
+                let holds = !self.writer(id, losses, now).intents.is_empty();
+                self.intents.queue(page, id, now, HEAD_START * (u32::from(losses) + u32::from(holds)));
+                self.wait(id, Place::Intent { page, tree }, now);
+                let appends_under = if is_leaf {
+                    parent.filter(|_| is_last_child)
+                } else {
+                    Some(page).filter(|gate| self.gates.is_for_appends(*gate))
+                };
+                if let Some(parent) = appends_under {
+                    self.gates.waited(parent, now);
+                }
+            }
+        }
+    }
+
+    /// As [`Scheduler::claim`], for a writer that will not wait. Says whether it may read the leaves.
+    pub fn take_if_free(&mut self, id: WriterId, leaves: &[(PageNo, PageNo)]) -> bool {
+        let is_free = leaves.iter().all(|(leaf, _)| self.intents.holder(*leaf).is_none());
+        let Some(writer) = self.writers.get_mut(&id).filter(|_| is_free) else { return false };
+        for &(leaf, tree) in leaves {
+            writer.leaves.push((leaf, tree));
+            if (writer.losses > 0 || self.trees.is_written(tree)) && !self.lease.is_zero() {
+                self.intents.take(leaf, id);
+                writer.intents.push(leaf);
+            }
+        }
+        true
+    }
+
+    /// The pages to hand over along with one that is claimed.
+    pub fn companions(&self, page: PageNo) -> &[PageNo] {
+        self.intents.companions(page)
+    }
+
+    /// Whether a writer holds the page that is holding the database back.
+    pub fn is_awaited(&self, id: WriterId) -> bool {
+        self.writers
+            .get(&id)
+            .is_some_and(|writer| writer.intents.iter().any(|page| self.intents.is_bottleneck(*page)))
+    }
+
+    /// Looks at a page that a writer is about to commit. If it is a leaf that would be better as two, says
+    /// which tree it is in, and where to cut it.
+    pub fn suggest_cut(
+        &mut self,
+        id: WriterId,
+        page: PageNo,
+        before: &[u8],
+        after: &[u8],
+    ) -> Option<(PageNo, usize)> {
+        if !self.intents.is_bottleneck(page) {
+            self.heat.calm(page);
+            return None;
+        }
+        let (_, tree) = self.writers.get(&id)?.leaves.iter().find(|(leaf, _)| *leaf == page)?;
+        Some((*tree, self.heat.contended(page, before, after)?))
+    }
+
+    pub(super) fn pass_on(&mut self, page: PageNo, now: Instant) {
+        let Some(id) = self.intents.pass_on(page) else { return };
+        self.wake(id, now);
+        self.writers.entry(id).and_modify(|writer| writer.intents.push(page));
+    }
+
+    /// Whether `from` is `to`, or waits for a page whose holder does, and so on.
+    fn waits_for(&self, from: WriterId, to: WriterId) -> bool {
+        let next = |id: &WriterId| match self.writers.get(id)?.state {
+            State::Waiting { at: Place::Intent { page, .. }, .. } => self.intents.holder(page),
+            _ => None,
+        };
+        std::iter::successors(Some(from), next).take(self.writers.len()).any(|id| id == to)
+    }
+}

@@ -1,0 +1,71 @@
+//! The time between a commit's place in the order and its being durable, in which nobody may read it.
+
+use std::time::{Duration, Instant};
+
+use pagefold_format::{PageNo, Version};
+
+use super::writer::{Place, State};
+use super::{Scheduler, WriterId};
+
+/// A leaf that has not been written for this long is unlikely to be written in the next moment.
+const RECENT: Duration = Duration::from_millis(500);
+
+impl Scheduler {
+    /// A writer's commit has a version. It keeps its intents until that is durable.
+    pub fn sequenced(
+        &mut self,
+        id: WriterId,
+        version: Version,
+        wrote: &[PageNo],
+        new_pages: u64,
+        now: Instant,
+    ) {
+        self.growth += (new_pages as f32 - self.growth) / 256.0;
+        let Some(writer) = self.writers.get_mut(&id) else { return };
+        for page in &writer.intents {
+            self.intents.wrote(*page, wrote);
+            // Its last leaf was handed over with it, and so was not claimed.
+            if !self.intents.companions(*page).is_empty() {
+                self.gates.passed(*page, true);
+            }
+        }
+        for (page, tree) in writer.leaves.drain(..) {
+            self.trees.claimed(tree, wrote.contains(&page));
+        }
+        self.set_state(id, State::Saving(version));
+        self.at_log.push(id);
+        self.unseat(id, false, now);
+    }
+
+    /// Notes that a commit which is not yet durable has changed an entry in an interior page.
+    pub fn shake(&mut self, page: PageNo, version: Version) {
+        self.shaken.push((version, page));
+    }
+
+    /// Whether whoever reads this interior page before the log catches up is sure to lose.
+    pub fn is_shaken(&self, page: PageNo) -> bool {
+        self.shaken.iter().any(|(_, shaken)| *shaken == page)
+    }
+
+    /// A writer can't go on until more of the log is durable.
+    pub fn await_log(&mut self, id: WriterId, now: Instant) {
+        self.wait(id, Place::Log, now);
+        self.at_log.push(id);
+    }
+
+    /// Every version up to this one is durable.
+    pub fn saved(&mut self, saved: Version, now: Instant) {
+        if self.marked.is_none_or(|marked| now > marked + RECENT) {
+            (self.marks, self.marked) = ([self.marks[1], saved], Some(now));
+        }
+        self.shaken.retain(|(version, _)| *version > saved);
+        for id in std::mem::take(&mut self.at_log) {
+            match self.writers.get(&id).map(|writer| writer.state) {
+                Some(State::Saving(version)) if version <= saved => self.end(id, now),
+                Some(State::Saving(_)) => self.at_log.push(id),
+                Some(State::Waiting { at: Place::Log, .. }) => self.wake(id, now),
+                _ => {}
+            }
+        }
+    }
+}
