@@ -49,7 +49,7 @@ the retention window can end in an error that says the version has expired.
 ## The owner's disk
 
 A new owner answers from the packs at once, with the reads of one batch in parallel. Each pack that a read
-touches is then copied whole to `DIR/cache`, four at a time. It is on by default with S3 (`--disk-cache 10GB`).
+touches is then copied whole to `DIR/cache`, four at a time, and so is each pack that it writes. It is on by default with S3 (`--disk-cache 10GB`).
 
 I weighed three designs, and built only the last.
 

@@ -38,7 +38,7 @@ pub struct Options {
     pub disk: Option<Arc<DiskCache>>,
     /// A tail is folded once it is this large. It bounds what a takeover has to replay.
     pub fold_bytes: u64,
-    /// A smaller tail is folded after this long.
+    /// A smaller tail is folded after this long at most, and half of it at least.
     pub fold_after: Duration,
     /// Commits slow down when all tails together are half this large, and are refused at this size.
     pub log_bytes: u64,
@@ -54,7 +54,7 @@ impl Default for Options {
             cache_bytes: 1 << 30,
             disk: None,
             fold_bytes: 16 << 20,
-            fold_after: Duration::from_secs(60),
+            fold_after: Duration::from_secs(80),
             log_bytes: 256 << 20,
             pin_grace: Duration::from_secs(15),
             clock: Arc::new(SystemClock),
@@ -145,7 +145,7 @@ impl Archive {
         let stored = stored.ok_or_else(|| Error::Damaged("the database has no manifest".into()))?;
         let mut manifest: Manifest = keys::decode(&stored)?;
         for layer in &mut manifest.layers {
-            layer.claim = claims.claim(layer.id);
+            layer.claim = claims.claim(layer);
         }
         let free = commits::free_in_layers(&self.packs, &manifest, manifest.folded.version).await?;
         let mut state = State::new(Arc::new(manifest), free, self.pages.new_shelf());
@@ -162,7 +162,7 @@ impl Archive {
             timeline: Mutex::new(Timeline::new(&state.manifest, &state.head, &*self.options.clock)),
             publisher: tokio::sync::Mutex::new(Publisher { stored, unsettled: None }),
             pins: Pins::above(state.manifest.floor.version),
-            claims,
+            claims: claims.into(),
             upkeep: Upkeep::new(if epoch > Epoch(1) { self.options.pin_grace } else { Duration::ZERO }),
             state: crate::Brief::new(RwLock::new(state)),
         })

@@ -1,8 +1,9 @@
 //! Copies of packs on the server's own disk.
 //!
-//! A read that misses is answered from the pack store at once, and its whole pack is copied behind it. Packs
-//! never change, and every block is checked against a hash that comes from elsewhere, so the copies need no
-//! checksums, index or fsync of their own: one that is missing, torn or damaged is a miss.
+//! A pack is copied as it is stored. A read that misses is answered from the pack store at once, and its whole
+//! pack is copied behind it. Packs never change, and every block is checked against a hash that comes from
+//! elsewhere, so the copies need no checksums, index or fsync of their own: one that is missing, torn or damaged
+//! is a miss.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
@@ -28,6 +29,8 @@ use crate::offload::offload;
 
 /// Warming up must leave most of the pack store's bandwidth to the reads that somebody waits for.
 const PARALLEL_COPIES: usize = 4;
+/// How many new packs may wait for a disk that has stalled.
+const PARALLEL_KEEPS: usize = 12;
 const MOST_WAITING: usize = 1024;
 /// A disk that takes longer is no better than the pack store.
 const SLOWEST_READ: Duration = Duration::from_millis(250);
@@ -44,6 +47,7 @@ pub struct DiskCache {
     /// The packs that are being copied, or wait to be.
     wanted: Mutex<HashSet<String>>,
     copies: Semaphore,
+    keeps: Arc<Semaphore>,
 }
 
 #[derive(Clone)]
@@ -95,6 +99,7 @@ impl DiskCache {
             files,
             wanted: Mutex::default(),
             copies: Semaphore::new(PARALLEL_COPIES),
+            keeps: Semaphore::new(PARALLEL_KEEPS).into(),
         }))
     }
 
@@ -120,6 +125,14 @@ impl DiskCache {
         if let Some((file, _)) = self.files.remove(&self.file(pack)) {
             tokio::task::spawn_blocking(|| fs::remove_file(file));
         }
+    }
+
+    /// Copies a pack that has just been stored, unless the disk is slow. The next cold read will need its root,
+    /// and the next merge all of it.
+    pub(crate) async fn keep(self: &Arc<Self>, pack: &str, content: Bytes) {
+        let Ok(permit) = self.keeps.clone().try_acquire_owned() else { return };
+        let (this, file) = (self.clone(), self.file(pack));
+        _ = timeout(SLOWEST_READ, offload(move || (this.write(file, &content), permit).0)).await;
     }
 
     /// Copies a pack in the background, unless it is here already.
@@ -148,13 +161,16 @@ impl DiskCache {
             content => content?,
         };
         let (this, file) = (self.clone(), self.file(pack));
-        let write = offload(move || {
-            fs::create_dir_all(&this.folder)?;
-            fs::write(&file, &content).inspect_err(|_| _ = fs::remove_file(&file))?;
-            this.files.insert(file, content.len() as u64);
-            Ok(())
-        });
-        write.await?.map_err(|error: io::Error| Error::Unavailable(error.to_string()))
+        offload(move || this.write(file, &content))
+            .await?
+            .map_err(|error| Error::Unavailable(error.to_string()))
+    }
+
+    fn write(&self, file: PathBuf, content: &[u8]) -> io::Result<()> {
+        fs::create_dir_all(&self.folder)?;
+        fs::write(&file, content).inspect_err(|_| _ = fs::remove_file(&file))?;
+        self.files.insert(file, content.len() as u64);
+        Ok(())
     }
 
     fn file(&self, pack: &str) -> PathBuf {

@@ -40,7 +40,7 @@ pub struct History {
     pub(crate) timeline: Mutex<Timeline>,
     pub(crate) publisher: tokio::sync::Mutex<Publisher>,
     pub(crate) pins: Arc<Pins>,
-    pub(crate) claims: Claims,
+    pub(crate) claims: Arc<Claims>,
     pub(crate) upkeep: Upkeep,
 }
 

@@ -84,9 +84,9 @@ pub(crate) async fn replay(
                     return Err(Error::Damaged(format!("the log lacks version {expected}")));
                 }
                 let staged = match staged.map(Cow::into_owned) {
-                    Some(layer) => Some(
-                        Staged::recover(Layer { claim: claims.claim(layer.id), ..layer }, archive).await?,
-                    ),
+                    Some(layer) => {
+                        Some(Staged::recover(Layer { claim: claims.claim(&layer), ..layer }, archive).await?)
+                    }
                     None => None,
                 };
                 let record = Record { commit, changes: changes.into_owned(), staged };

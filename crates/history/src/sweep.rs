@@ -4,13 +4,14 @@
 //! own lists the layers that each fork uses. Whoever lets go of a layer looks for other users afterwards,
 //! so of two that let go at once at least one finds none.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_format::{DatabaseId, Version};
 use pagefold_store::{Guard, Op, Write};
 
+use crate::claims::PackCount;
 use crate::keys::{self, Fence, Keys};
 use crate::layer::LayerId;
 use crate::manifest::Manifest;
@@ -42,15 +43,16 @@ impl History {
         }
         // The manifest and the log lack these layers, and so will any that a successor starts from.
         self.confirm_ownership().await?;
-        for home in abandoned.iter().map(|layer| layer.home).collect::<BTreeSet<_>>() {
-            let layers = abandoned.iter().copied().filter(|layer| layer.home == home).collect();
+        for home in abandoned.keys().map(|layer| layer.home).collect::<BTreeSet<_>>() {
+            let mut layers = abandoned.clone();
+            layers.retain(|layer, _| layer.home == home);
             if home == self.id {
                 self.archive.delete_unused(home, &layers, None).await?;
             } else {
                 self.archive.give_back(home, self.id, &layers).await?;
             }
         }
-        self.claims.forget(&abandoned);
+        self.claims.forget(abandoned.into_keys());
         Ok(())
     }
 }
@@ -78,9 +80,9 @@ impl Archive {
             ));
         }
 
-        self.delete_unused(id, &self.stored_layers(id).await?, None).await?;
+        self.delete_unused(id, &uncounted(self.stored_layers(id).await?), None).await?;
         for lender in emptied.lenders {
-            self.give_back(lender, id, &self.held(lender, id).await?).await?;
+            self.give_back(lender, id, &uncounted(self.held(lender, id).await?)).await?;
         }
         keys::write(&*store, Write { guards: Vec::new(), ops: vec![Op::Delete(only(&keys.manifest))] })
             .await?;
@@ -101,11 +103,12 @@ impl Archive {
         &self,
         home: DatabaseId,
         holder: DatabaseId,
-        layers: &BTreeSet<LayerId>,
+        layers: &BTreeMap<LayerId, PackCount>,
     ) -> Result<(), Error> {
         // Once the hold is gone nothing remembers these layers, so a crash then must find them deleted.
         self.delete_unused(home, layers, Some(holder)).await?;
-        let (key, rest) = (Keys::of(home).hold(holder), &self.held(home, holder).await? - layers);
+        let (key, mut rest) = (Keys::of(home).hold(holder), self.held(home, holder).await?);
+        rest.retain(|layer| !layers.contains_key(layer));
         let op = if rest.is_empty() { Op::Delete(only(&key)) } else { Op::Put(key, keys::encode(&rest)) };
         keys::write(&*(self.placement)(home), Write { guards: Vec::new(), ops: vec![op] }).await?;
         self.delete_unused(home, layers, None).await
@@ -115,7 +118,7 @@ impl Archive {
     async fn delete_unused(
         &self,
         home: DatabaseId,
-        layers: &BTreeSet<LayerId>,
+        layers: &BTreeMap<LayerId, PackCount>,
         holder: Option<DatabaseId>,
     ) -> Result<(), Error> {
         let (store, keys) = ((self.placement)(home), Keys::of(home));
@@ -134,15 +137,25 @@ impl Archive {
         }
         for (_, hold) in holds.iter().filter(|(key, _)| holder.is_none_or(|holder| *key != keys.hold(holder)))
         {
-            unused = &unused - &keys::decode(hold)?;
+            let held: BTreeSet<LayerId> = keys::decode(hold)?;
+            unused.retain(|layer, _| !held.contains(layer));
         }
-        for layer in unused {
-            let packs = self.packs.store.list(&layer.to_string()).await?;
-            let deletes: Vec<_> = packs.iter().map(|pack| self.packs.delete(&pack.name).boxed()).collect();
-            stream::iter(deletes).buffer_unordered(PARALLEL_DELETES).try_collect::<()>().await?;
+        let mut names = Vec::new();
+        for (layer, count) in unused {
+            match count {
+                Some(count) => names.extend((0..count).map(|pack| layer.pack_name(pack))),
+                None => names.extend(
+                    self.packs.store.list(&layer.to_string()).await?.into_iter().map(|pack| pack.name),
+                ),
+            }
         }
-        Ok(())
+        let deletes: Vec<_> = names.iter().map(|name| self.packs.delete(name).boxed()).collect();
+        Ok(stream::iter(deletes).buffer_unordered(PARALLEL_DELETES).try_collect().await?)
     }
+}
+
+fn uncounted(layers: BTreeSet<LayerId>) -> BTreeMap<LayerId, PackCount> {
+    layers.into_iter().map(|layer| (layer, None)).collect()
 }
 
 /// The range that has only this key.

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::clock::micros;
 use crate::layer::{Layer, LayerId};
@@ -175,7 +176,9 @@ async fn fold_loop(mut pacer: Pacer) {
         let (options, unfolded) = (&history.archive.options, history.state.read().unfolded);
         waiting_since = (unfolded > 0).then(|| waiting_since.unwrap_or_else(Instant::now));
         // A commit must be folded before it can be collected, so a short window calls for early folds.
-        let patience = options.fold_after.min(history.retention() / 4);
+        // Each database has a period of its own, or those that woke together would fold together for ever.
+        let share = 1.0 - (xxh3_64(&history.id.0.to_le_bytes()) % 512) as f64 / 1024.0;
+        let patience = options.fold_after.min(history.retention() / 4).mul_f64(share);
         let due = unfolded >= options.fold_bytes
             || (unfolded >= WORTH_FOLDING && history.archive.fullness() > CROWDED)
             || waiting_since.is_some_and(|since| since.elapsed() >= patience);

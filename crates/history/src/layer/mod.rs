@@ -39,7 +39,7 @@ pub(crate) struct LayerId {
 }
 
 impl LayerId {
-    fn pack_name(&self, pack: u32) -> String {
+    pub fn pack_name(&self, pack: u32) -> String {
         format!("{self}/{pack}.pack")
     }
 
@@ -85,6 +85,11 @@ pub(crate) struct Layer {
 }
 
 impl Layer {
+    /// The root is in the last one.
+    pub fn pack_count(&self) -> u32 {
+        self.root.pack.saturating_add(1)
+    }
+
     pub fn date(&mut self, first: &Commit, last: &Commit) {
         (self.first, self.first_time) = (first.version, first.time);
         (self.last, self.last_time) = (last.version, last.time);

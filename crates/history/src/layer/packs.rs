@@ -4,6 +4,7 @@ use std::any::Any;
 use std::cell::RefCell;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use pagefold_store::{PackError, PackStore};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -110,6 +111,14 @@ impl Packs {
             disk.want(layer.pack_name(first.pack), &self.store);
         }
         Ok(blocks)
+    }
+
+    pub async fn put(&self, name: &str, content: Bytes) -> Result<(), PackError> {
+        self.store.put(name, content.clone()).await?;
+        if let Some(disk) = &self.disk {
+            disk.keep(name, content).await;
+        }
+        Ok(())
     }
 
     pub async fn delete(&self, name: &str) -> Result<(), PackError> {

@@ -3,17 +3,16 @@
 use std::sync::Arc;
 
 use pagefold_format::{PageSet, Timestamp, Version};
-use pagefold_store::PackStore;
 use tokio::task::JoinSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::block::{PageBlockBuilder, encode};
-use super::{CommitBlock, Directory, Extent, Key, Kind, Layer, LayerId, Root};
-use crate::claims::Claim;
+use super::{CommitBlock, Directory, Extent, Key, Kind, Layer, LayerId, Packs, Root};
+use crate::claims::{Claim, Claims};
 use crate::offload::offload;
 use crate::record::Footprint;
 use crate::revision::Revision;
-use crate::{Error, History};
+use crate::{Archive, Error, History};
 
 /// A pack's first bytes. The last is the format's version.
 const MAGIC: &[u8; 8] = b"PGFPACK1";
@@ -35,7 +34,8 @@ enum Label {
 
 /// Takes revisions in key order and commits in version order. Dropping it leaves garbage for the sweep.
 pub(crate) struct LayerWriter {
-    store: Arc<dyn PackStore>,
+    archive: Arc<Archive>,
+    claims: Arc<Claims>,
     id: LayerId,
     claim: Claim,
     root: Root,
@@ -55,7 +55,8 @@ impl LayerWriter {
     pub fn new(history: &History) -> Self {
         let (id, claim) = history.claims.create(history.id, history.epoch);
         Self {
-            store: history.archive.packs.store.clone(),
+            archive: history.archive.clone(),
+            claims: history.claims.clone(),
             id,
             claim,
             root: Root::default(),
@@ -125,7 +126,7 @@ impl LayerWriter {
             pack.add(&mut compressor()?, &encode(&root)).map(|extent| (pack, extent, root))
         })
         .await??;
-        let bytes = self.stored_bytes + pack.store(&*self.store, self.id).await?.length;
+        let bytes = self.stored_bytes + pack.store(&self.archive.packs, self.id).await?.length;
         let (first, first_time, last, last_time) = Default::default();
         let layer = Layer {
             id: self.id,
@@ -138,6 +139,7 @@ impl LayerWriter {
             root: extent,
             claim: self.claim,
         };
+        self.claims.note_finished(&layer);
         Ok((layer, root))
     }
 
@@ -162,10 +164,10 @@ impl LayerWriter {
         tokio::task::yield_now().await;
         if self.block_bytes >= PACK_BYTES {
             self.wait_until_storing(PARALLEL_PACKS - 1).await?;
-            let (store, id, number, blocks) =
-                (self.store.clone(), self.id, self.packs, std::mem::take(&mut self.blocks));
+            let (archive, id, number, blocks) =
+                (self.archive.clone(), self.id, self.packs, std::mem::take(&mut self.blocks));
             self.storing.spawn(async move {
-                offload(move || Pack::of(number, blocks)).await??.store(&*store, id).await
+                offload(move || Pack::of(number, blocks)).await??.store(&archive.packs, id).await
             });
             (self.packs, self.block_bytes) = (number + 1, 0);
         }
@@ -227,8 +229,8 @@ impl Pack {
         root.commits.extend(&self.commits);
     }
 
-    async fn store(mut self, store: &dyn PackStore, layer: LayerId) -> Result<Self, Error> {
-        store.put(&layer.pack_name(self.number), std::mem::take(&mut self.bytes).into()).await?;
+    async fn store(mut self, packs: &Packs, layer: LayerId) -> Result<Self, Error> {
+        packs.put(&layer.pack_name(self.number), std::mem::take(&mut self.bytes).into()).await?;
         Ok(self)
     }
 }

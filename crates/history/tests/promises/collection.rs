@@ -4,9 +4,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use pagefold_format::{PageNo, PageSize, Version};
-use pagefold_history::Error;
+use pagefold_history::{DiskCache, Error};
 
-use crate::world::{DAY, World};
+use crate::world::{DAY, Stores, World};
 
 #[tokio::test]
 async fn space_levels_off_and_ends_near_that_of_a_fresh_load() {
@@ -100,6 +100,27 @@ async fn upkeep_runs_by_itself_and_then_makes_no_requests() {
     world.clock.pass(40 * DAY);
     tokio::time::sleep(DAY).await;
     assert_eq!(world.stores.requests.load(SeqCst), requests);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_with_a_disk_neither_reads_back_nor_lists_the_packs_that_it_wrote() {
+    let (mut world, folder) = (World::new(), tempfile::tempdir().unwrap());
+    world.options.disk = Some(DiskCache::open(folder.path().into(), 1 << 30).unwrap());
+    world.options.cache_bytes = 64 << 10;
+    let mut db = world.create(1).await;
+    db.load(1000).await;
+    // A commit and a cold read each second, for an hour.
+    for _ in 0..3600 {
+        world.clock.pass(Duration::from_secs(1));
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let pages = [(); 2].map(|()| db.rng.u32(1..=1000));
+        db.edit([pages[0]]).await;
+        db.history.read(PageNo(pages[1]), db.head().version).await.unwrap();
+    }
+    let Stores { requests, gets, lists, .. } = &*world.stores;
+    println!("{requests:?} requests, and {} layers", db.history.usage().layers);
+    assert_eq!([gets, lists].map(|count| count.load(SeqCst)), [0, 0]);
+    assert!(db.history.usage().layers < 20 && world.packs().await.len() < 30);
 }
 
 #[tokio::test]

@@ -53,6 +53,9 @@ pub struct Stores {
     /// The change that takes this to zero is made but reported as failed. Later ones just fail.
     pub changes_left: AtomicI64,
     pub requests: AtomicU64,
+    /// Those of them that read a pack, and those that list packs.
+    pub gets: AtomicU64,
+    pub lists: AtomicU64,
     pub bytes_put: AtomicU64,
     /// If set, it chooses how long each request and each answer is on its way.
     pub delays: Mutex<Option<Rng>>,
@@ -134,16 +137,19 @@ impl PackStore for Stores {
     }
 
     async fn get(&self, name: &str) -> Result<Bytes, PackError> {
+        self.gets.fetch_add(1, SeqCst);
         self.reach_packs()?.get(name).await
     }
 
     async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, PackError> {
+        self.gets.fetch_add(1, SeqCst);
         let held = self.next_read.lock().take();
         OptionFuture::from(held).await;
         self.delayed(self.reach_packs()?.get_range(name, range)).await
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
+        self.lists.fetch_add(1, SeqCst);
         self.delayed(self.reach_packs()?.list(folder)).await
     }
 
@@ -167,6 +173,8 @@ impl World {
             packs_down: false.into(),
             changes_left: i64::MAX.into(),
             requests: 0.into(),
+            gets: 0.into(),
+            lists: 0.into(),
             bytes_put: 0.into(),
             delays: None.into(),
             next_read: None.into(),
