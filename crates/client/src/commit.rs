@@ -26,6 +26,31 @@ struct Parcel {
 }
 
 impl Connection {
+    /// Saves the buffered writes. A failure repeats until [`Connection::end`], or at least the rollback.
+    ///
+    /// SQLite keeps its cache across a commit while a cursor is open. If the commit directly followed its
+    /// snapshot, that cache is the new version, and the connection carries on from there. Otherwise it is
+    /// *stranded* until the cursor closes: it can't write, and reads only what the others left alone.
+    pub fn commit(&mut self, patience: &mut dyn Patience) -> Result<(), Error> {
+        if self.buffer.blocks.is_empty() {
+            return Ok(());
+        }
+        let result = match &self.failure {
+            Some(failure) => Err(failure.clone()),
+            None if self.stranded.is_some() => Err(Stranded::error()),
+            None => self.follow_fork().and_then(|()| self.plan()).and_then(|plan| self.save(plan, patience)),
+        };
+        result.inspect_err(|error| {
+            if let (Error::Conflict { .. } | Error::Busy(_), Some(purpose)) = (error, self.purpose)
+                && !std::mem::replace(&mut self.turn.has_lost, true)
+            {
+                self.stats.conflicts += 1;
+                self.streak.lost(purpose, self.turn.is_large);
+            }
+            self.failure = Some(error.clone());
+        })
+    }
+
     /// Commits the write buffer.
     pub(crate) fn save(&mut self, plan: Plan, patience: &mut dyn Patience) -> Result<(), Error> {
         let parcel = self.pack(&plan)?;
@@ -180,7 +205,7 @@ impl Connection {
     /// Leaves things right for a cursor that stays open, and so keeps SQLite's cache. Returns the writes.
     fn carry_on(&mut self, plan: Plan) -> Buffer {
         self.turn.finish();
-        self.streak.won();
+        self.streak.end();
         self.view.keep(&plan.header, plan.first_page, plan.free_list);
         self.study();
         self.trail.keep(plan.footprint.reads | plan.written);

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use pagefold_protocol::transaction::Standing;
 
-use crate::{Purpose, lock};
+use crate::lock;
 
 /// A transaction that begins this soon after a loss is taken for its retry.
 const RETRY_WITHIN: Duration = Duration::from_secs(2);
@@ -18,6 +18,22 @@ const ALWAYS: f32 = 0.92;
 /// One that does so this often is given a view that can move, in case it does.
 const SOMETIMES: f32 = 0.05;
 const MEMORY: f32 = 32.0;
+
+/// What a transaction is expected to do. This is a hint for scheduling; safety never rests on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// It only reads.
+    Read,
+    /// It writes.
+    Write,
+    /// It writes much of the database.
+    Bulk,
+    /// It began with a read, and may go on to write.
+    Unsure {
+        /// A hash of its first statement.
+        statement: u64,
+    },
+}
 
 /// For each statement that has followed a plain `BEGIN` in this process, how often a write came after it.
 #[derive(Default)]
@@ -57,33 +73,37 @@ pub struct Streak {
 }
 
 impl Streak {
-    /// What to tell the owner, if the transaction is likely to write.
-    pub fn standing(&self, purpose: Purpose, habits: &Habits) -> Option<Standing> {
-        let lost = self.last_loss.filter(|(at, _)| at.elapsed() < RETRY_WITHIN).map(|(_, purpose)| purpose);
+    /// A transaction begins. Returns what to tell the owner, if it is likely to write.
+    pub fn begin(&mut self, purpose: Purpose, habits: &Habits) -> Option<Standing> {
+        if self.last_loss.is_some_and(|(at, _)| at.elapsed() >= RETRY_WITHIN) {
+            self.end();
+        }
+        let is_retry = self.last_loss.is_some_and(|(_, lost)| lost == purpose);
         let write_share = match purpose {
             Purpose::Read => 0.0,
-            Purpose::Unsure { statement } if lost != Some(purpose) => habits.write_share(statement),
+            Purpose::Unsure { statement } if !is_retry => habits.write_share(statement),
             Purpose::Unsure { .. } | Purpose::Write | Purpose::Bulk => 1.0,
         };
         let tentative = write_share < ALWAYS;
-        let losses = if lost.is_some() { self.losses } else { 0 };
-        let alone =
-            purpose == Purpose::Bulk || losses >= LOSSES_BEFORE_ALONE || (self.was_large && losses > 0);
-        (write_share > SOMETIMES).then_some(Standing { losses, alone: alone && !tentative, tentative })
+        let alone = !tentative && (purpose == Purpose::Bulk || self.needs_protection());
+        (write_share > SOMETIMES).then_some(Standing { losses: self.losses, alone, tentative })
     }
 
-    /// Whether a write that came unannounced should ask for protection at once.
+    /// Whether the next write should have the database to itself.
     pub fn needs_protection(&self) -> bool {
-        self.standing(Purpose::Write, &Habits::default()).is_some_and(|standing| standing.alone)
+        self.was_large || self.losses >= LOSSES_BEFORE_ALONE
     }
 
     pub fn lost(&mut self, purpose: Purpose, was_large: bool) {
-        let is_retry = self.last_loss.is_some_and(|(at, _)| at.elapsed() < 30 * RETRY_WITHIN) || was_large;
-        self.losses = if is_retry { self.losses.saturating_add(1) } else { 1 };
-        (self.last_loss, self.was_large) = (Some((Instant::now(), purpose)), was_large);
+        *self = Self {
+            losses: self.losses.saturating_add(1),
+            last_loss: Some((Instant::now(), purpose)),
+            was_large,
+        };
     }
 
-    pub fn won(&mut self) {
+    /// A write has committed, or the application has given up on it.
+    pub fn end(&mut self) {
         *self = Self::default();
     }
 }

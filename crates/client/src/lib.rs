@@ -3,6 +3,9 @@
 //! This crate runs inside other people's processes, so it has no async runtime, survives `fork`, and
 //! bounds every wait. A [`Connection`] keeps a transaction's snapshot, read set and write buffer; `net`
 //! gets its messages to whichever server owns the database.
+//!
+//! A transaction goes through `snapshot`, `read`, `write`, `plan` and `commit`, and is shown the file by `view`.
+//! `turn`, `habits`, `prefetch` and `foresight` only make it faster.
 
 mod admin;
 mod ahead;
@@ -21,20 +24,26 @@ mod prefetch;
 mod read;
 mod restore;
 mod settings;
+mod snapshot;
+mod stats;
 mod stranded;
 mod trail;
 mod turn;
 mod view;
+mod write;
 
 pub use admin::Admin;
 pub use client::Client;
-pub use connection::{Connection, Patience, Purpose, Stats, Target};
+pub use connection::{Connection, Target};
 pub use error::Error;
 pub use foresight::Statements;
+pub use habits::Purpose;
 pub use pagefold_protocol::admin::{Activity, Info, Listing, LogEntry, NodeStatus, Status};
 pub use pagefold_protocol::transaction::TreeReport;
 pub use pagefold_protocol::{At, Name};
 pub use settings::{SCHEME, Settings, TLS_SCHEME};
+pub use stats::Stats;
+pub use turn::Patience;
 
 /// Locks a mutex even if a thread panicked in it, so that one caught panic does not take every other
 /// connection with it. The standard mutex is used because it has no global table for `fork` to freeze.

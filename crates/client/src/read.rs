@@ -5,9 +5,34 @@ use std::sync::Arc;
 use pagefold_format::{Page, PageNo};
 use pagefold_protocol::transaction::{Answer, Fetched, Request};
 
-use crate::{Connection, Error, Patience};
+use crate::{Connection, Error, Patience, Purpose};
 
 impl Connection {
+    /// The file's length, as this transaction sees it.
+    pub fn size(&self) -> u64 {
+        self.buffer.size
+    }
+
+    /// Reads from the file, and returns how many bytes it had. The rest of `buffer` is zeroed.
+    ///
+    /// Outside a transaction, as when SQLite peeks at the header on opening, this reads the last
+    /// snapshot, or an empty file if there has been none. SQLite looks again once it has a lock.
+    pub fn read(
+        &mut self,
+        buffer: &mut [u8],
+        offset: u64,
+        patience: &mut dyn Patience,
+    ) -> Result<usize, Error> {
+        if self.purpose.is_some() {
+            self.follow_fork()?;
+            return self.read_file(buffer, offset, patience);
+        }
+        self.start(self.snapshot, Purpose::Read, None, None);
+        let result = self.read_file(buffer, offset, patience);
+        self.end();
+        result
+    }
+
     /// Reads the snapshot as the buffered writes leave it.
     pub(crate) fn read_file(
         &mut self,

@@ -17,7 +17,7 @@ impl Admin {
     /// Makes a new commit that equals an old one, and returns its version. Other writers wait meanwhile.
     pub fn restore(&self, name: &str, at: At) -> Result<Version, Error> {
         let open = |at| {
-            Connection::open_with(
+            Connection::open(
                 self.client.clone(),
                 Target { name: name.into(), at, create: false, read_only: false },
             )

@@ -13,7 +13,7 @@ use pagefold_protocol::transaction::{Advice, Answer, Claim, Fetched, Loss, Reque
 
 use crate::foresight::Occasion;
 use crate::net::{Deadline, Outcome};
-use crate::{Connection, Error, Patience};
+use crate::{Connection, Error};
 
 /// An answer that comes this soon doesn't trouble the application's busy handler.
 const GRACE: Duration = Duration::from_millis(40);
@@ -23,6 +23,18 @@ const STAY_AWAKE: Duration = Duration::from_micros(200);
 const RENEW_AFTER: Duration = Duration::from_millis(15);
 /// A writer that has read or written this many pages has too much to lose.
 const LARGE: usize = 1024;
+
+/// How long the caller will wait for a turn.
+pub trait Patience {
+    /// Asked once a wait has lasted a while: how much longer, or `None` to stop waiting.
+    fn more(&mut self) -> Option<Duration>;
+}
+
+impl<F: FnMut() -> Option<Duration>> Patience for F {
+    fn more(&mut self) -> Option<Duration> {
+        self()
+    }
+}
 
 /// Where a transaction stands with the owner's scheduler.
 #[derive(Default)]

@@ -4,7 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use pagefold_client::{Connection, Name, Purpose, Target};
+use pagefold_client::{Client, Connection, Name, Purpose, Target};
 
 use crate::options::{When, patience};
 use crate::output;
@@ -40,8 +40,10 @@ fn export(Args { name, file, when, force }: &Args) -> anyhow::Result<()> {
         ensure!(!has_content(&side_file), "SQLite would apply {} to it; move that away", side_file.display());
     }
 
-    let mut db =
-        Connection::open(Target { name: name.to_string(), at: when.at(), create: false, read_only: true })?;
+    let mut db = Connection::open(
+        Client::from_env()?,
+        Target { name: name.to_string(), at: when.at(), create: false, read_only: true },
+    )?;
     db.begin(Purpose::Read, &mut patience())?;
     let length = db.size();
 

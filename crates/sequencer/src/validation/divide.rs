@@ -7,6 +7,11 @@
 use pagefold_format::btree::{Interior, Kind, Node, Tree, leaf_page};
 use pagefold_format::{Page, PageNo};
 
+use super::{Ledger, Past, Proposal, Repairs, Rewrite};
+
+/// A leaf is divided only in the commit of a short transaction.
+const MOST_READS_TO_CUT: u64 = 256;
+
 /// Where to divide a leaf.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cut {
@@ -18,10 +23,47 @@ pub struct Cut {
     pub at: usize,
 }
 
+impl Ledger {
+    /// Adds the division of a leaf to a valid proposal, if that only updates pages in place.
+    pub(super) fn make_cut(
+        &self,
+        cut: Cut,
+        proposal: &mut Proposal,
+        repairs: &mut Repairs,
+        past: &impl Past,
+    ) -> Option<()> {
+        let Proposal { footprint, writes, staged, .. } = proposal;
+        let is_plain = footprint.allocated.is_empty() && footprint.freed.is_empty() && staged.is_empty();
+        if !is_plain || footprint.exact || footprint.opaque || footprint.reads.len() > MOST_READS_TO_CUT {
+            return None;
+        }
+        // It read the way to the leaf, and has been found to be right about it.
+        let as_left = |page: PageNo| match writes.iter().find(|write| write.number == page) {
+            Some(write) => Some((page, write.after.clone())),
+            None => Some((page, self.newest(page, past)?)),
+        };
+        let pages: Vec<_> = footprint.reads.iter().map(PageNo).map(as_left).collect::<Option<_>>()?;
+        let vacancies = self.space.vacancies().map(PageNo);
+        for (number, after) in divide(cut, &pages, self.highest(footprint), vacancies)? {
+            let before = match writes.iter().position(|write| write.number == number) {
+                Some(place) => writes.remove(place).before,
+                None => pages.iter().find(|(page, _)| *page == number).map(|(_, content)| content.clone()),
+            };
+            if before.is_none() {
+                footprint.allocated.insert(number.0);
+            }
+            writes.push(Rewrite::new(number, before, after));
+            repairs.altered.insert(number.0);
+        }
+        repairs.divided += 1;
+        Some(())
+    }
+}
+
 /// The pages that a cut rewrites or adds, or `None` if it can't be made.
 ///
 /// `pages` are live pages, the path from the root to the leaf among them. `vacancies` are free numbers.
-pub fn divide(
+fn divide(
     cut: Cut,
     pages: &[(PageNo, Page)],
     highest: PageNo,

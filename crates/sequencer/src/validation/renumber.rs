@@ -8,17 +8,50 @@ use foldhash::{HashMap, HashMapExt};
 use pagefold_format::btree::{Node, write_link};
 use pagefold_format::{PageNo, PageSet};
 
-use super::Rewrite;
+use super::{Ledger, Proposal, Repairs, Rewrite};
+
+impl Ledger {
+    /// Rule 5. Returns the file's new length, or a page that is taken and can't move.
+    pub(super) fn place_new_pages(
+        &self,
+        proposal: &mut Proposal,
+        repairs: &mut Repairs,
+    ) -> Result<u32, PageNo> {
+        let Proposal { footprint, writes, staged, .. } = proposal;
+        let may_move = !footprint.allocated.is_empty() && !footprint.opaque && staged.is_empty();
+        let links =
+            may_move.then(|| Links::find(writes, &footprint.allocated, self.highest(footprint))).flatten();
+        let movable = links.as_ref().map(Links::movable).unwrap_or_default();
+        let fixed = &footprint.allocated - &movable;
+        if let Some(taken) = fixed.iter().find(|page| !self.space.is_vacant(*page)) {
+            return Err(PageNo(taken));
+        }
+        let places: PageSet = self
+            .space
+            .vacancies()
+            .filter(|page| !fixed.contains(*page))
+            .take(movable.len() as usize)
+            .collect();
+        if let Some(links) = links {
+            let moves = movable.iter().map(PageNo).zip(places.iter().map(PageNo));
+            let moves = moves.filter(|(from, to)| from != to).collect();
+            links.renumber(writes, &moves, &mut repairs.altered);
+            repairs.renumbered = moves.len() as u64;
+        }
+        footprint.allocated = fixed | places;
+        Ok(self.space.page_count().max(footprint.allocated.max().unwrap_or(0)))
+    }
+}
 
 /// The links in a commit's pages that lead to its new pages.
-pub struct Links {
+struct Links {
     /// For each new page that is linked to: the index of the write that holds the link, and its offset.
     to: HashMap<PageNo, (usize, usize)>,
 }
 
 impl Links {
     /// Finds the links, unless a page can't be understood or two links lead to one page.
-    pub fn find(writes: &[Rewrite], allocated: &PageSet, highest: PageNo) -> Option<Self> {
+    fn find(writes: &[Rewrite], allocated: &PageSet, highest: PageNo) -> Option<Self> {
         let mut to = HashMap::new();
         for (index, write) in writes.iter().enumerate() {
             let node = Node::new(write.number, &write.after, highest);
@@ -33,12 +66,12 @@ impl Links {
     }
 
     /// The new pages that can move. A tree's root can't: its number is a value in a row of the schema.
-    pub fn movable(&self) -> PageSet {
+    fn movable(&self) -> PageSet {
         self.to.keys().map(|page| page.0).collect()
     }
 
     /// Moves pages and mends the links to them. Notes the former number of each write that this changes.
-    pub fn renumber(&self, writes: &mut [Rewrite], moves: &HashMap<PageNo, PageNo>, altered: &mut PageSet) {
+    fn renumber(&self, writes: &mut [Rewrite], moves: &HashMap<PageNo, PageNo>, altered: &mut PageSet) {
         let mut mended: HashMap<usize, Vec<u8>> = HashMap::new();
         for (from, to) in moves {
             let (index, link) = self.to[from];

@@ -15,6 +15,11 @@ impl Space {
         Self { page_size: shape.page_size, page_count: shape.page_count, free }
     }
 
+    /// A file with no pages.
+    pub fn empty(page_size: PageSize) -> Self {
+        Self { page_size, ..Self::default() }
+    }
+
     pub fn shape(&self) -> Shape {
         Shape {
             page_size: self.page_size,

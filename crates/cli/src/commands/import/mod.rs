@@ -48,7 +48,7 @@ fn copy(source: &Source, client: Client, name: &Name, progress: &ProgressBar) ->
     let mut page = vec![0; source.shape.page_size.bytes()];
 
     let target = Target { name: name.to_string(), at: At::Latest, create: true, read_only: false };
-    let mut db = Connection::open_with(client, target)?;
+    let mut db = Connection::open(client, target)?;
     db.begin(Purpose::Bulk, &mut patience())?;
     // Reading, as against asking for the size, makes the commit fail if someone else fills it first.
     let is_empty = db.read(&mut page, 0, &mut patience())? == 0;

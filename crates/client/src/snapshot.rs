@@ -1,0 +1,191 @@
+//! Beginning and ending a transaction: which version it reads, and in which view.
+
+use std::time::Duration;
+
+use pagefold_format::{Epoch, Timestamp, Version};
+use pagefold_protocol::transaction::{Advice, Answer, Loss, Request, Snapshot, Standing};
+
+use crate::ahead::Ahead;
+use crate::buffer::Buffer;
+use crate::cache::{Head, Moment};
+use crate::foresight::Occasion;
+use crate::stranded::Stranded;
+use crate::turn::Turn;
+use crate::view::View;
+use crate::{At, Connection, Error, Patience, Purpose};
+
+impl Connection {
+    /// Lets a reader take a snapshot that is up to this old, and so make no round trip. It still sees every
+    /// commit of this process.
+    pub fn accept_staleness(&mut self, staleness: Duration) {
+        self.staleness = staleness;
+    }
+
+    /// Takes a snapshot.
+    pub fn begin(&mut self, purpose: Purpose, patience: &mut dyn Patience) -> Result<(), Error> {
+        self.follow_fork()?;
+        self.end();
+        if self.fixed {
+            self.purpose = Some(Purpose::Read);
+            return Ok(());
+        }
+        let standing = self.streak.begin(purpose, &self.process.habits).filter(|_| !self.read_only);
+        if standing.is_none()
+            && !self.staleness.is_zero()
+            && let Some((snapshot, epoch)) = self.process.cache.head(self.remote.database(), self.staleness)
+        {
+            self.epoch = epoch;
+            self.start(snapshot, purpose, None, None);
+            return Ok(());
+        }
+        self.take_snapshot(At::Latest, purpose, standing, patience)
+    }
+
+    /// Drops the buffered writes and the snapshot.
+    pub fn end(&mut self) {
+        let Some(purpose) = self.purpose.take() else { return };
+        if self.process.is_current() {
+            if let Purpose::Unsure { statement } = purpose {
+                self.process.habits.learn(statement, self.turn.is_writing);
+            }
+            self.study();
+            self.remote.hold(self.fixed.then_some(self.snapshot.version));
+        }
+        self.rollback();
+        self.failure = None;
+        self.trail.release();
+        self.predictor.rest();
+        self.ahead = Ahead::default();
+        if let Some(Stranded { saved, .. }) = self.stranded.take() {
+            self.snapshot = saved;
+            self.view = View::open(saved.shape, 0, self.view.change_counter());
+        }
+    }
+
+    /// Fails if this transaction's view would not pass SQLite's integrity check. The next one's then will,
+    /// and so will the next one's if none is open: the check may be what begins it.
+    pub fn inspect(&mut self) -> Result<(), Error> {
+        if self.stranded.is_some() {
+            return Err(Stranded::error());
+        }
+        if self.purpose.is_some() && self.view.is_exact() {
+            return Ok(());
+        }
+        self.wants_exact_view = true;
+        if self.purpose.is_none() {
+            return Ok(());
+        }
+        Err(Error::Busy(
+            "a transaction that writes beside others cannot see the file's true length and free list".into(),
+        ))
+    }
+
+    /// Whether no snapshot has been taken yet.
+    pub fn is_unread(&self) -> bool {
+        self.epoch == Epoch::default()
+    }
+
+    /// Learns the newest version, if no snapshot has been taken yet.
+    pub fn look(&mut self) -> Result<(), Error> {
+        if self.is_unread() {
+            self.begin(Purpose::Read, &mut || None)?;
+            self.end();
+        }
+        Ok(())
+    }
+
+    /// The version that this connection last read or committed.
+    pub fn version(&self) -> Version {
+        self.latest().version
+    }
+
+    /// When that version was committed.
+    pub fn time(&self) -> Timestamp {
+        self.latest().time
+    }
+
+    /// Makes `snapshot` the version that this connection reads.
+    pub(crate) fn adopt(&mut self, snapshot: Snapshot) {
+        self.snapshot = snapshot;
+        self.remote.hold(Some(snapshot.version));
+    }
+
+    pub(crate) fn latest(&self) -> Snapshot {
+        self.stranded.as_ref().map_or(self.snapshot, |stranded| stranded.saved)
+    }
+
+    pub(crate) fn take_snapshot(
+        &mut self,
+        at: At,
+        purpose: Purpose,
+        standing: Option<Standing>,
+        patience: &mut dyn Patience,
+    ) -> Result<(), Error> {
+        let database = self.remote.database();
+        let seen = self.process.cache.seen(database);
+        // A writer may have to wait for its pages, and they may change meanwhile.
+        let lookups = match seen.filter(|_| standing.is_none_or(|standing| standing.tentative)) {
+            Some(seen) => self.lookups(Occasion::Begin, seen),
+            None => Vec::new(),
+        };
+        let request = Request::Begin { at, seen, standing, lookups };
+        let asked = Moment::now(database);
+        let answer = match standing {
+            Some(_) => self.await_turn(&request, patience)?,
+            None => self.remote.ask(&request)?,
+        };
+        match answer {
+            Answer::Begun { snapshot, epoch, changes, advice, first_pages, found } => {
+                self.process.cache.advance(database, &changes);
+                if at == At::Latest {
+                    self.process.cache.confirm(database, Head { snapshot, epoch, asked });
+                }
+                self.epoch = epoch;
+                self.start(snapshot, purpose, standing, advice);
+                self.keep_ahead(found)?;
+                first_pages
+                    .into_iter()
+                    .try_for_each(|(number, page)| self.receive_page(number, page).map(drop))
+            }
+            Answer::Lost(Loss::NoTurn) => Err(Error::no_turn()),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+
+    pub(crate) fn start(
+        &mut self,
+        snapshot: Snapshot,
+        purpose: Purpose,
+        standing: Option<Standing>,
+        advice: Option<Advice>,
+    ) {
+        let wants_exact_view =
+            standing.is_some_and(|standing| std::mem::take(&mut self.wants_exact_view) || standing.alone);
+        let advice = advice.filter(|_| snapshot.shape.page_count > 0 && !wants_exact_view);
+
+        // SQLite drops its cache when the change counter differs, and we must see every page that a writer
+        // reads. Between plain reads of one version the cache may stay, as the read set does: a backup that
+        // is made in steps starts over whenever it is dropped.
+        let is_unchanged = snapshot == self.snapshot
+            && self.view.is_exact()
+            // A commit that changed nothing is not saved, but may have added free pages to the view.
+            && self.view.shape().page_count == snapshot.shape.page_count;
+        if !is_unchanged || purpose != Purpose::Read || self.turn.is_writing {
+            // SQLite may have added 1 itself, in a commit that failed.
+            let change_counter = self.view.change_counter().wrapping_add(2);
+            let view = match &advice {
+                Some(advice) => View::open(snapshot.shape, advice.headroom, change_counter),
+                None => View::exact(snapshot.shape, change_counter),
+            };
+            let earlier = std::mem::replace(&mut self.view, view);
+            if let Some(free) = earlier.free_pages().filter(|_| is_unchanged && advice.is_none()) {
+                self.view.set_free_pages(free.clone());
+            }
+            (self.trail, self.predictor) = Default::default();
+        }
+        self.turn = Turn::new(standing, advice);
+        self.buffer = Buffer::over(self.view.shape());
+        self.purpose = Some(purpose);
+        self.adopt(snapshot);
+    }
+}

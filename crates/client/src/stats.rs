@@ -1,0 +1,43 @@
+//! The counts behind `PRAGMA pagefold_stats`.
+
+use serde::Serialize;
+
+use crate::Connection;
+
+/// What a connection has cost so far.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Stats {
+    /// Requests that were waited for.
+    pub round_trips: u64,
+    /// Bytes sent to servers.
+    pub bytes_sent: u64,
+    /// Bytes received from them.
+    pub bytes_received: u64,
+    /// Pages found in the process's cache.
+    pub cache_hits: u64,
+    /// Pages asked of a server.
+    pub cache_misses: u64,
+    /// Those of them that came before SQLite had asked for them.
+    pub prefetched: u64,
+    /// Those of these that it then asked for.
+    pub prefetch_hits: u64,
+    /// Pages that came because a statement's values led to them.
+    pub foreseen: u64,
+    /// Waits for a turn.
+    pub waits: u64,
+    /// Times that a running transaction's snapshot moved forward.
+    pub snapshot_moves: u64,
+    /// Commits that were saved.
+    pub commits: u64,
+    /// Commits that were refused for a conflict.
+    pub conflicts: u64,
+}
+
+impl Connection {
+    /// What this connection has cost so far.
+    pub fn stats(&self) -> Stats {
+        let traffic = self.remote.traffic;
+        let (bytes_sent, bytes_received) = (traffic.bytes_sent, traffic.bytes_received);
+        Stats { round_trips: traffic.round_trips, bytes_sent, bytes_received, ..self.stats }
+    }
+}

@@ -1,0 +1,65 @@
+//! Buffering what SQLite writes. None of it leaves the process before the commit.
+
+use crate::buffer::Buffer;
+use crate::stranded::Stranded;
+use crate::{Connection, Error};
+
+impl Connection {
+    /// Says that the transaction is about to write.
+    pub fn begin_write(&mut self) -> Result<(), Error> {
+        match (self.read_only, self.purpose) {
+            (true, _) => Err(Error::ReadOnly),
+            _ if self.stranded.is_some() => Err(Stranded::error()),
+            (_, None) => Err(Error::Invalid("a write needs a transaction; do not turn locking off".into())),
+            _ => {
+                self.turn.is_large |= !self.turn.is_writing && self.streak.needs_protection();
+                self.turn.is_writing = true;
+                Ok(())
+            }
+        }
+    }
+
+    /// Says that the open transaction is about to write much of the database.
+    pub fn expect_bulk(&mut self) {
+        self.turn.is_large = true;
+    }
+
+    /// Buffers a write.
+    pub fn write(&mut self, mut bytes: &[u8], mut offset: u64) -> Result<(), Error> {
+        self.begin_write()?;
+        self.follow_fork()?;
+        self.keep_turn();
+        let block_size = self.buffer.block_size.bytes();
+        while !bytes.is_empty() {
+            let (number, start) = self.buffer.locate(offset).ok_or_else(Error::too_large)?;
+            let (part, rest) = bytes.split_at(bytes.len().min(block_size - start));
+            let mut block = vec![0; block_size];
+            if part.len() < block_size {
+                self.read_file(&mut block, offset - start as u64, &mut || None)?;
+            }
+            block[start..][..part.len()].copy_from_slice(part);
+            self.buffer
+                .blocks
+                .insert(number, block.into())
+                .inspect_err(|error| self.failure = Some(error.clone()))?;
+            (bytes, offset) = (rest, offset + part.len() as u64);
+            self.buffer.size = self.buffer.size.max(offset);
+        }
+        Ok(())
+    }
+
+    /// Buffers a change of the file's length.
+    pub fn truncate(&mut self, size: u64) -> Result<(), Error> {
+        self.begin_write()?;
+        self.buffer.truncate(size);
+        Ok(())
+    }
+
+    /// Drops the buffered writes, and keeps the snapshot and the read set.
+    pub fn rollback(&mut self) {
+        self.buffer = Buffer::over(self.view.shape());
+        // A conflict stands for as long as the snapshot does.
+        self.failure.take_if(|failure| !matches!(failure, Error::Conflict { .. }));
+        self.release_turn();
+    }
+}

@@ -1,0 +1,60 @@
+//! What no correct client gets wrong. These checks keep a hostile one from breaking the ledger.
+
+use pagefold_format::{PageNo, PageSet};
+
+use super::space::Space;
+use super::{Ledger, Proposal, Rewrite};
+
+impl Ledger {
+    /// Whether the proposal agrees with itself.
+    pub(super) fn check_form(&self, proposal: &Proposal) -> Result<(), &'static str> {
+        let Proposal { footprint, writes, staged, .. } = proposal;
+        let inline = PageSet::from_sorted_iter(writes.iter().map(|write| write.number.0))
+            .map_err(|_| "its pages are out of order")?;
+        let written = &inline | staged;
+        let is_as_declared = |write: &Rewrite| {
+            write.after.len() == footprint.page_size.bytes()
+                && write.before.is_none() == footprint.allocated.contains(write.number.0)
+        };
+        let rules = [
+            (footprint.snapshot <= self.saved, "its snapshot doesn't exist"),
+            (footprint.reads.contains(PageNo::FIRST.0), "it didn't read page 1"),
+            (footprint.exact || !footprint.reshapes, "it reshapes a file that it saw only part of"),
+            (inline.is_disjoint(staged) && written.is_disjoint(&footprint.freed), "it changes a page twice"),
+            (writes.iter().all(is_as_declared), "a page isn't what it declares"),
+            (footprint.allocated.is_subset(&written), "a new page has no content"),
+            ((written - &footprint.allocated).is_subset(&footprint.reads), "it overwrites a page unread"),
+            (footprint.freed.is_subset(&footprint.reads), "it frees a page unread"),
+        ];
+        first_broken(rules)
+    }
+
+    /// Whether the proposal, its reads being current, agrees with the database.
+    pub(super) fn check_space(&self, proposal: &Proposal, page_count: u32) -> Result<(), &'static str> {
+        let Proposal { footprint, writes, staged, .. } = proposal;
+        let fresh = Space::empty(footprint.page_size);
+        let is_resized = footprint.page_size != self.space.page_size();
+        let space = if is_resized { &fresh } else { &self.space };
+        let written = writes.iter().map(|write| write.number.0).chain(staged);
+        let mut replaced =
+            written.clone().filter(|page| !footprint.allocated.contains(*page)).chain(&footprint.freed);
+        let rules = [
+            (
+                footprint.reshapes || !(is_resized || page_count < space.page_count()),
+                "it reshapes the file unsaid",
+            ),
+            (written.max() <= Some(page_count), "it writes past the end"),
+            (footprint.allocated.iter().all(|page| space.is_vacant(page)), "a new page is in use"),
+            (replaced.all(|page| space.is_used(page)), "it changes a page that has no content"),
+            (
+                space.used_above(page_count).all(|page| footprint.freed.contains(page)),
+                "it cuts off pages in use",
+            ),
+        ];
+        first_broken(rules)
+    }
+}
+
+fn first_broken(rules: impl IntoIterator<Item = (bool, &'static str)>) -> Result<(), &'static str> {
+    rules.into_iter().try_for_each(|(holds, complaint)| if holds { Ok(()) } else { Err(complaint) })
+}

@@ -1,0 +1,81 @@
+//! What goes into validation, and what comes out.
+
+use pagefold_format::{Checksum, Delta, Page, PageNo, PageSet, Shape, Version};
+use pagefold_protocol::transaction::Footprint;
+
+/// A transaction that asks to commit.
+#[derive(Clone, Debug)]
+pub struct Proposal {
+    /// Which pages it touched.
+    pub footprint: Footprint,
+    /// The pages that it wrote, in ascending order, apart from those that are staged.
+    pub writes: Vec<Rewrite>,
+    /// The pages that it wrote whose content is already in the pack store, and so can't be altered.
+    pub staged: PageSet,
+    /// What the freed, dropped and staged pages do to the database's checksum.
+    pub checksum_change: Checksum,
+}
+
+/// One page's new content.
+#[derive(Clone, Debug)]
+pub struct Rewrite {
+    /// Which page.
+    pub number: PageNo,
+    /// What it replaces; `None` for a new page.
+    pub before: Option<Page>,
+    /// What it becomes.
+    pub after: Page,
+    /// From `before` to `after`, or an image of a new page.
+    pub delta: Delta,
+}
+
+impl Rewrite {
+    pub(super) fn new(number: PageNo, before: Option<Page>, after: Page) -> Self {
+        let delta =
+            before.as_ref().map_or_else(|| Delta::image(&after), |before| Delta::between(before, &after));
+        Self { number, before, after, delta }
+    }
+}
+
+/// A commit that has its place in the order.
+#[derive(Debug)]
+pub struct Effects {
+    /// Its place.
+    pub version: Version,
+    /// The database's dimensions afterwards.
+    pub shape: Shape,
+    /// The database's checksum afterwards.
+    pub checksum: Checksum,
+    /// Its writes, against the version before it.
+    pub writes: Vec<Rewrite>,
+    /// The pages that it frees.
+    pub freed: PageSet,
+    /// What it took to fit it in.
+    pub repairs: Repairs,
+}
+
+/// How a proposal was reconciled with the commits that came after its snapshot.
+#[derive(Debug, Default)]
+pub struct Repairs {
+    /// Its pages that were merged, renumbered or relinked.
+    pub altered: PageSet,
+    /// How many interior pages had changed under it.
+    pub passed: u64,
+    /// How many of those had lost index entries to their children.
+    pub displaced: u64,
+    /// How many of those it had rewritten too.
+    pub merged: u64,
+    /// How many of its new pages moved.
+    pub renumbered: u64,
+    /// How many of its leaves were divided, which is for the sake of later commits.
+    pub divided: u64,
+}
+
+/// Why a proposal doesn't commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rejection {
+    /// Another commit got to this page first.
+    Stale(PageNo),
+    /// No correct client would have sent it.
+    Malformed(&'static str),
+}
