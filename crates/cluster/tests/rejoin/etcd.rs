@@ -53,6 +53,28 @@ async fn left_alone_an_old_disk_erases_acknowledged_writes() {
     assert_eq!(count(&rig, "late").await, 0);
 }
 
+#[tokio::test]
+async fn a_read_from_before_ones_own_write_is_refused() {
+    let [a, b, x] = MEMBERS;
+    let rig = Rig::start(true).await;
+    let writer = store(&rig);
+    rig.back_up(b);
+    rig.signal(x, Signal::STOP);
+    let ops = vec![Op::Put("late".into(), Bytes::new())];
+    until(async || writer.write(vec![Write { guards: Vec::new(), ops: ops.clone() }]).await).await;
+    rig.signal(a, Signal::STOP);
+    rig.signal(b, Signal::STOP);
+    rig.swap_disk(b);
+    rig.lift_rule(b);
+    rig.lift_rule(x);
+    rig.crash(&[b, x]).await;
+    until(async || match writer.get("late".into()).await {
+        Ok(stale) => panic!("it read {stale:?}"),
+        Err(why) => why.to_string().contains("gone back").then_some(()).ok_or(why),
+    })
+    .await;
+}
+
 async fn the_hard_case_waits_and_loses_nothing(members @ [a, b, x]: [&str; 3], old_disk: bool) {
     let rig = hard_case(members, old_disk).await;
     rig.crash(&[b, x]).await;

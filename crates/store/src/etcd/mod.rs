@@ -8,6 +8,7 @@ mod wire;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -17,7 +18,9 @@ use self::leader::Leader;
 pub use self::member::MemberClient;
 pub use self::tls::Credentials;
 pub use self::wire::Member;
-use self::wire::{Compare, DeleteRangeRequest, KeyValue, PutRequest, RangeRequest, RequestOp, TxnRequest};
+use self::wire::{
+    Compare, DeleteRangeRequest, KeyValue, PutRequest, RangeRequest, RequestOp, ResponseHeader, TxnRequest,
+};
 use crate::commit::{CommitStore, Guard, Op, StoreError, Write, check_writes};
 
 /// The etcd engine.
@@ -26,6 +29,8 @@ use crate::commit::{CommitStore, Guard, Op, StoreError, Write, check_writes};
 /// should have an `Etcd` to itself.
 pub struct Etcd {
     leader: Arc<Leader>,
+    /// The highest revision that any answer has had.
+    revision: AtomicI64,
 }
 
 impl Etcd {
@@ -37,17 +42,36 @@ impl Etcd {
 
     /// The same, with credentials from elsewhere.
     pub fn with_credentials(urls: &str, credentials: &Credentials) -> Result<Self, StoreError> {
-        Ok(Self { leader: Leader::new(urls, credentials)? })
+        Ok(Self { leader: Leader::new(urls, credentials)?, revision: AtomicI64::new(0) })
     }
 
     async fn read(&self, request: RangeRequest) -> Result<Vec<KeyValue>, StoreError> {
-        let response = match self.leader.call(&request).await {
+        match self.read_once(&request).await {
             // Unlike a write, a read can be repeated, so it rides out a change of leader.
-            Err(Failure::InDoubt(_)) => self.leader.call(&request).await,
+            Err(Failure::InDoubt(_)) => self.read_once(&request).await,
             outcome => outcome,
-        }?;
-        self.leader.observe(response.header.as_ref());
+        }
+        .map_err(Into::into)
+    }
+
+    /// A member that has been paused is known to give a stale answer now and then (etcd's issue 20418). A new
+    /// owner that missed the end of the log would overwrite it. It has just written, so the revision tells.
+    async fn read_once(&self, request: &RangeRequest) -> Result<Vec<KeyValue>, Failure> {
+        let seen = self.revision.load(SeqCst);
+        let response = self.leader.call(request).await?;
+        if self.observe(response.header.as_ref()) < seen {
+            let advice = "if that lasts, see docs/operations.md on recovering a lost majority";
+            return Err(Failure::InDoubt(format!("etcd has gone back behind revision {seen}; {advice}")));
+        }
         Ok(response.kvs)
+    }
+
+    /// Notes what an answer says of the group, and returns its revision.
+    fn observe(&self, header: Option<&ResponseHeader>) -> i64 {
+        self.leader.observe(header);
+        let revision = header.map_or(0, |header| header.revision);
+        self.revision.fetch_max(revision, SeqCst);
+        revision
     }
 }
 
@@ -72,7 +96,7 @@ impl CommitStore for Etcd {
         // one member's memory, which may be stale.
         let request = TxnRequest { compare: Vec::new(), success: writes.into_iter().map(nested).collect() };
         let response = self.leader.call(&request).await?;
-        self.leader.observe(response.header.as_ref());
+        self.observe(response.header.as_ref());
         let held: Vec<bool> =
             response.responses.into_iter().filter_map(|op| Some(op.txn?.succeeded)).collect();
         if held.len() != count {

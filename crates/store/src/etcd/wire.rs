@@ -35,6 +35,8 @@ methods! {
 pub struct ResponseHeader {
     #[prost(uint64, tag = 2)]
     pub member_id: u64,
+    #[prost(int64, tag = 3)]
+    pub revision: i64,
     #[prost(uint64, tag = 4)]
     pub raft_term: u64,
 }
