@@ -1,6 +1,6 @@
 //! Ports that no other test will take, even while nothing listens on them.
 
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 
 /// Below the ports that Linux gives to outgoing connections.
 const RANGE: std::ops::Range<u16> = 12_000..32_000;
@@ -19,10 +19,11 @@ impl Ports {
 
     /// Finds some, and keeps them until this is dropped.
     pub fn claim() -> Self {
-        let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+        // Not by listening: another test's child could inherit the socket, and hold it for a moment too long.
+        let is_free = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
         let claim = |port| {
-            let ports = Self { first: port + 1, _claim: bind(port)? };
-            (ports.first..ports.first + Self::COUNT).all(|port| bind(port).is_some()).then_some(ports)
+            let ports = Self { first: port + 1, _claim: TcpListener::bind(("127.0.0.1", port)).ok()? };
+            (ports.first..ports.first + Self::COUNT).all(is_free).then_some(ports)
         };
         RANGE.step_by(usize::from(Self::COUNT) + 1).find_map(claim).expect("no ports are free")
     }

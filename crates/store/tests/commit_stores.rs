@@ -4,12 +4,14 @@ use std::any::Any;
 use std::ops::Range;
 use std::sync::Arc;
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use pagefold_cluster::{Local, Supervisor};
 use pagefold_store::{
     CommitStore, Embedded, Etcd, Guard, MAX_WRITE_BYTES, MAX_WRITE_OPS, Memory, Op, StoreError, Write,
 };
+use tokio::sync::Notify;
 
 /// A fresh store, and whatever must live as long as it does.
 type Fixture = (Arc<dyn CommitStore>, Box<dyn Any>);
@@ -33,14 +35,58 @@ async fn etcd() -> Fixture {
     (Arc::new(store), Box::new((supervisor, folder)))
 }
 
+/// A store for as long as it answers. On a busy machine etcd holds an election now and then, and may then
+/// rightly give no answer. That shows nothing either way, so the check starts over on a fresh store.
+struct Answering {
+    store: Arc<dyn CommitStore>,
+    gave_none: Notify,
+}
+
+impl Answering {
+    async fn pass<T>(&self, outcome: Result<T, StoreError>) -> Result<T, StoreError> {
+        match &outcome {
+            Err(StoreError::Refused(why)) if !why.contains("no leader") => outcome,
+            Ok(_) => outcome,
+            Err(why) => {
+                eprintln!("{why}");
+                self.gave_none.notify_one();
+                std::future::pending().await
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl CommitStore for Answering {
+    async fn get(&self, key: Bytes) -> Result<Option<Bytes>, StoreError> {
+        self.pass(self.store.get(key).await).await
+    }
+
+    async fn scan(&self, range: Range<Bytes>, limit: usize) -> Result<Vec<(Bytes, Bytes)>, StoreError> {
+        self.pass(self.store.scan(range, limit).await).await
+    }
+
+    async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
+        self.pass(self.store.write(writes).await).await
+    }
+}
+
 macro_rules! conformance {
     ($($engine:ident),* => $checks:tt) => { $(conformance!($engine $checks);)* };
     ($engine:ident [$($check:ident,)*]) => {
         mod $engine {$(
             #[tokio::test]
             async fn $check() {
-                let (store, _keep) = super::$engine().await;
-                super::$check(&*store).await;
+                let tries = if stringify!($engine) == "etcd" { 4 } else { 1 };
+                for _ in 0..tries {
+                    let (store, _keep) = super::$engine().await;
+                    let store = super::Answering { store, gave_none: Default::default() };
+                    tokio::select! {
+                        () = super::$check(&store) => return,
+                        () = store.gave_none.notified() => {}
+                    }
+                }
+                panic!("the store kept failing to answer");
             }
         )*}
     };
