@@ -8,6 +8,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use pagefold_tests::{Sql, binary, connect, repository};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
 use tempfile::TempDir;
 
 const NAMES: [&str; 3] = ["a", "b", "c"];
@@ -73,6 +75,17 @@ impl Machines {
         until(|| Some(self.command(arguments)).filter(|output| !output.status.success()));
     }
 
+    fn pause_owners_gateway(&self) -> Pid {
+        let info: Value = serde_json::from_slice(&self.command(&["info", "shop", "--json"]).stdout).unwrap();
+        let lists = NAMES.map(|name| fs::read(self.path(name).join("nodes.json")).unwrap());
+        let mut lists = lists.iter().map(|list| serde_json::from_slice::<Vec<Value>>(list).unwrap());
+        let nodes = lists.find(|nodes| nodes.iter().any(|node| node["address"] == info["owner"])).unwrap();
+        let gateway = nodes.iter().find(|node| node["role"] == "gateway").unwrap();
+        let pid = Pid::from_raw(gateway["pid"].as_i64().unwrap() as i32).unwrap();
+        kill_process(pid, Signal::STOP).unwrap();
+        pid
+    }
+
     fn uri(&self) -> String {
         format!("file:shop?vfs=pagefold&url={}", self.url())
     }
@@ -104,7 +117,10 @@ fn a_machine_is_replaced_and_all_lose_power_without_an_operator_or_a_lost_row() 
     strangers_are_kept_out(&machines);
     let db = connect(&machines.uri()).unwrap();
     db.run("CREATE TABLE t(id INTEGER PRIMARY KEY, filler); INSERT INTO t VALUES (1, randomblob(500000))");
+    // Whichever server owns the database must now store its packs through another machine's gateway.
+    let gateway = machines.pause_owners_gateway();
     machines.until_it_succeeds(&["gc", "shop"]);
+    kill_process(gateway, Signal::CONT).unwrap();
 
     machines.kill(1);
     until(|| db.execute("INSERT OR REPLACE INTO t VALUES (2, 'while b is down')", []).err());

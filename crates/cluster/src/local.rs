@@ -88,7 +88,7 @@ impl Local {
         }
         if plan.own_packs.is_none() {
             for (role, count) in
-                [(Role::Mon, VOTERS), (Role::Mgr, 1), (Role::Osd, VOTERS), (Role::Gateway, 1)]
+                [(Role::Mon, VOTERS), (Role::Mgr, 1), (Role::Osd, VOTERS), (Role::Gateway, 2)]
             {
                 for number in 0..count {
                     self.add(&mut plan, format!("{}{number}", role.name()), role)?;

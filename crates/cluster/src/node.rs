@@ -16,6 +16,8 @@ use crate::rejoin::{self, Admission, Position, Standing};
 use crate::{ceph, etcd, files, process, report, server};
 
 const PROOF_LIMIT: Duration = Duration::from_secs(3);
+/// Within this, `pagefold status` can still say which node it was that gave no answer.
+const CHECK_LIMIT: Duration = Duration::from_secs(8);
 const RESTART_DELAY: Duration = Duration::from_millis(500);
 const LONGEST_DELAY: Duration = Duration::from_secs(4);
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(10);
@@ -122,7 +124,10 @@ impl Node {
             (false, _) => Some(format!("is down: {waiting}")),
             _ if state.pid.is_some_and(process::is_paused) => Some("is paused".into()),
             (true, false) => Some(format!("is catching up: {waiting}")),
-            (true, true) => self.service.check(self).await.err().map(|why| format!("is not well: {why:#}")),
+            (true, true) => match timeout(CHECK_LIMIT, self.service.check(self)).await {
+                Ok(checked) => checked.err().map(|why| format!("is not well: {why:#}")),
+                Err(_) => Some("is not well: no answer in time".into()),
+            },
         }
     }
 

@@ -86,8 +86,8 @@ impl Role {
     /// How many ports in a row it needs.
     pub fn ports(self) -> u16 {
         match self {
-            Self::Server | Self::Mon | Self::Gateway => 1,
-            Self::Etcd { .. } | Self::Mgr => 2,
+            Self::Server | Self::Mon => 1,
+            Self::Etcd { .. } | Self::Mgr | Self::Gateway => 2,
             // Four, and as many again to move to when it is wrongly marked down.
             Self::Osd => 8,
         }
@@ -119,10 +119,7 @@ impl Plan {
         match &self.own_packs {
             Some(bucket) if bucket.contains("://") => Some(bucket.clone()),
             Some(folder) => Some(self.machines[index].data.join(folder).display().to_string()),
-            None => self
-                .with_role(Role::Gateway)
-                .find(|it| it.machine == index)
-                .map(|it| ceph::bucket_url(self, it)),
+            None => ceph::bucket_url(self, index),
         }
     }
 
@@ -149,7 +146,7 @@ impl Plan {
 
     pub(crate) fn host(&self, node: &NodePlan) -> &str {
         let host = &self.machines[node.machine].host;
-        // Only the server beside it uses a gateway, so S3's traffic never leaves the machine.
+        // This port is for the server beside it, and has no TLS.
         if node.role == Role::Gateway && !host.starts_with("127.") { "127.0.0.1" } else { host }
     }
 

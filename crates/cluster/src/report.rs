@@ -26,8 +26,8 @@ const MAX_CALLERS: usize = 512;
 /// Anyone may ask for a survey, and each makes work for every machine.
 const MAX_SURVEYS: usize = 2;
 const SETTLED_LIMIT: Duration = Duration::from_secs(1);
-const MACHINE_LIMIT: Duration = Duration::from_secs(20);
-const CLUSTER_LIMIT: Duration = Duration::from_secs(45);
+const MACHINE_LIMIT: Duration = Duration::from_secs(10);
+const CLUSTER_LIMIT: Duration = Duration::from_secs(25);
 /// A change of the guard is several of Ceph's commands in a row, and may have to wait for another.
 const ERRAND_LIMIT: Duration = Duration::from_secs(60);
 

@@ -70,10 +70,10 @@ impl Machine {
     }
 }
 
-/// Makes a machine's folder of keys, and the certificate with which it serves and calls etcd.
+/// Makes a machine's folder of keys, and the certificate with which it serves S3, and serves and calls etcd.
 pub fn issue(plan: &Plan, machine: &Machine) -> Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(machine.keys())?;
-    if !plan.has_etcd_tls() {
+    if plan.secret.is_none() {
         return Ok(());
     }
     let key_pair = |purpose: &str| KeyPair::try_from([ED25519_PREFIX, &plan.key(purpose)].concat());

@@ -7,6 +7,7 @@
 
 mod commit;
 mod embedded;
+mod endpoints;
 pub mod etcd;
 mod folder;
 mod memory;

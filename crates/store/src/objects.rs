@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -12,16 +13,17 @@ use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{BackoffConfig, Certificate, ClientOptions, ObjectMeta, ObjectStoreExt, RetryConfig};
 use url::Url;
 
+use crate::endpoints::Endpoints;
 use crate::folder::Folder;
 use crate::pack::{PackEntry, PackError, PackStore};
 
 /// Packs in a folder, in an S3 bucket or in memory.
 #[derive(Debug)]
 pub struct Objects {
-    store: Box<dyn ObjectStore>,
+    endpoints: Arc<Endpoints>,
     /// `object_store` hides the file of a put that a crash cut short, so a folder is listed and emptied here.
     folder: Option<Folder>,
 }
@@ -30,7 +32,8 @@ impl Objects {
     /// Opens a folder's path, or `s3://BUCKET[/PREFIX][?endpoint=http://HOST:PORT]`.
     ///
     /// S3's keys and region come from the usual `AWS_*` environment variables. Any of them can be
-    /// given in the query instead, in lower case and without the `AWS_`.
+    /// given in the query instead, in lower case and without the `AWS_`. Spare endpoints may follow
+    /// the first, after commas, and `authority=FILE` names the certificate that signed theirs.
     pub fn open(location: &str) -> Result<Self, PackError> {
         match Url::parse(location) {
             Ok(url) if url.scheme() == "s3" => Self::s3(&url),
@@ -45,50 +48,73 @@ impl Objects {
             .and_then(|()| std::fs::File::open(folder.join(".."))?.sync_all())
             .map_err(|e| unavailable(format!("cannot create {}: {e}", folder.display())))?;
         let store = LocalFileSystem::new_with_prefix(folder).map_err(unavailable)?;
-        Ok(Self { store: Box::new(store.with_fsync(true)), folder: Some(Folder(folder.into())) })
+        Ok(Self {
+            endpoints: Endpoints::new(vec![Box::new(store.with_fsync(true))]),
+            folder: Some(Folder(folder.into())),
+        })
     }
 
     /// Keeps packs for as long as the process lasts, for tests and simulations.
     pub fn memory() -> Self {
-        Self { store: Box::new(InMemory::new()), folder: None }
+        Self { endpoints: Endpoints::new(vec![Box::new(InMemory::new())]), folder: None }
     }
 
     fn s3(url: &Url) -> Result<Self, PackError> {
         let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..Default::default() };
         // A token or an endpoint that goes with other keys must not be mixed in.
         let has_keys = url.query_pairs().any(|(key, _)| key == "access_key_id");
-        let mut builder = if has_keys { AmazonS3Builder::new() } else { AmazonS3Builder::from_env() }
+        let mut builder = if has_keys { AmazonS3Builder::new() } else { AmazonS3Builder::from_env() };
+        if let Some((_, file)) = url.query_pairs().find(|(key, _)| key == "authority") {
+            let pem = std::fs::read(&*file).map_err(|e| unavailable(format!("cannot read {file}: {e}")))?;
+            let authority = Certificate::from_pem(&pem).map_err(unavailable)?;
+            builder = builder.with_client_options(ClientOptions::new().with_root_certificate(authority));
+        }
+        builder = builder
             .with_bucket_name(url.host_str().ok_or_else(|| unavailable("name a bucket: s3://BUCKET"))?)
             .with_allow_http(true)
             .with_retry(RetryConfig { backoff, max_retries: 5, retry_timeout: Duration::from_secs(30) });
+        let mut endpoints = vec![None];
         for (key, value) in url.query_pairs() {
-            builder = builder.with_config(key.parse().map_err(unavailable)?, value);
+            match &*key {
+                "authority" => {}
+                "endpoint" => endpoints = value.split(',').map(|it| Some(it.to_owned())).collect(),
+                key => builder = builder.with_config(key.parse().map_err(unavailable)?, value),
+            }
         }
         let prefix = Path::from_url_path(url.path()).map_err(unavailable)?;
-        Ok(Self {
-            store: Box::new(PrefixStore::new(builder.build().map_err(unavailable)?, prefix)),
-            folder: None,
-        })
+        let open = |endpoint: Option<String>| {
+            let bucket = endpoint.into_iter().fold(builder.clone(), AmazonS3Builder::with_endpoint).build();
+            Ok(Box::new(PrefixStore::new(bucket.map_err(unavailable)?, prefix.clone())) as _)
+        };
+        let stores = endpoints.into_iter().map(open).collect::<Result<_, PackError>>()?;
+        Ok(Self { endpoints: Endpoints::new(stores), folder: None })
     }
 }
 
 #[async_trait]
 impl PackStore for Objects {
     async fn put(&self, name: &str, content: Bytes) -> Result<(), PackError> {
-        self.store.put(&Path::from(name), content.into()).await.map(drop).map_err(unavailable)
+        let path = Path::from(name);
+        self.endpoints
+            .call(|store| store.put(&path, content.clone().into()))
+            .await
+            .map(drop)
+            .map_err(unavailable)
     }
 
     async fn get(&self, name: &str) -> Result<Bytes, PackError> {
-        let found = self.store.get(&Path::from(name)).await.map_err(|e| failed(name, e))?;
-        found.bytes().await.map_err(|e| failed(name, e))
+        let path = &Path::from(name);
+        let read = self.endpoints.call(|store| async move { store.get(path).await?.bytes().await });
+        read.await.map_err(|e| failed(name, e))
     }
 
     async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, PackError> {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
-        let bytes =
-            self.store.get_range(&Path::from(name), range.clone()).await.map_err(|e| failed(name, e))?;
+        let path = Path::from(name);
+        let read = self.endpoints.call(|store| store.get_range(&path, range.clone()));
+        let bytes = read.await.map_err(|e| failed(name, e))?;
         if bytes.len() as u64 != range.end - range.start {
             return Err(unavailable(format!("{name} is shorter than {} bytes", range.end)));
         }
@@ -99,12 +125,14 @@ impl PackStore for Objects {
         if let Some(root) = &self.folder {
             return root.list(folder).await.map_err(unavailable);
         }
-        let listing = self.store.list(Some(&Path::from(folder))).map_ok(|object| PackEntry {
+        let path = Path::from(folder);
+        let listing = self.endpoints.call(|store| store.list(Some(&path)).try_collect::<Vec<_>>());
+        let entry = |object: ObjectMeta| PackEntry {
             name: object.location.into(),
             size: object.size,
             stored: object.last_modified.into(),
-        });
-        let mut entries: Vec<_> = listing.try_collect().await.map_err(unavailable)?;
+        };
+        let mut entries: Vec<_> = listing.await.map_err(unavailable)?.into_iter().map(entry).collect();
         entries.sort_unstable_by(|a, b| a.name.cmp(&b.name));
         Ok(entries)
     }
@@ -113,7 +141,8 @@ impl PackStore for Objects {
         if let Some(root) = &self.folder {
             return root.delete(name).await.map_err(unavailable);
         }
-        match self.store.delete(&Path::from(name)).await {
+        let path = Path::from(name);
+        match self.endpoints.call(|store| store.delete(&path)).await {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
             Err(e) => Err(unavailable(e)),
         }

@@ -5,6 +5,7 @@ use async_trait::async_trait;
 use pagefold_store::{Objects, PackError, PackStore};
 use tokio::process::Command;
 use tokio::time::timeout;
+use url::form_urlencoded;
 
 use super::map::OsdMap;
 use super::{ASK_LIMIT, SETUP_LIMIT, daemon, program, tell};
@@ -19,15 +20,58 @@ const DATA_POOL: &str = "default.rgw.buckets.data";
 const INDEX_POOL: &str = "default.rgw.buckets.index";
 /// With three copies, each OSD then holds 48 to 96: enough to fill them evenly, and few enough for its memory.
 const GROUPS_PER_OSD: usize = 16;
+/// How many other machines' gateways a server turns to when its own fails.
+const SPARES: usize = 2;
 
 pub struct Gateway;
 
-/// The bucket, as [`Objects::open`] takes it.
-pub fn bucket_url(plan: &Plan, gateway: &NodePlan) -> String {
-    let (address, secret) = (plan.address(gateway), secret_key(plan));
+/// The bucket, as [`Objects::open`] takes it: through a machine's own gateway, or else the next ones in the plan.
+pub fn bucket_url(plan: &Plan, machine: usize) -> Option<String> {
+    let mut gateways: Vec<_> = plan.with_role(Role::Gateway).collect();
+    let own = gateways.iter().position(|gateway| gateway.machine == machine)?;
+    gateways.rotate_left(own);
+    gateways.truncate(1 + SPARES);
+    Some(url_through(plan, &gateways))
+}
+
+/// For the machine of the first of these gateways.
+fn url_through(plan: &Plan, gateways: &[&NodePlan]) -> String {
+    let here = gateways[0].machine;
+    let endpoint = |gateway: &&NodePlan| match gateway.machine == here {
+        true => format!("http://{}", plan.address(gateway)),
+        false if plan.secret.is_some() => format!("https://{}", outer_address(plan, gateway)),
+        false => format!("http://{}", outer_address(plan, gateway)),
+    };
+    let hosts = gateways.iter().flat_map(|it| [plan.host(it), &plan.machines[it.machine].host]);
+    let mut query = form_urlencoded::Serializer::new(String::new());
+    query.append_pair("endpoint", &gateways.iter().map(endpoint).collect::<Vec<_>>().join(","));
+    query.append_pair("access_key_id", USER).append_pair("secret_access_key", &secret_key(plan));
     // The only way to keep clear of a proxy that the environment names is to name one, and exclude us.
-    let direct = format!("proxy_url=http://unused&proxy_excludes={}", plan.host(gateway));
-    format!("s3://packs?endpoint=http://{address}&access_key_id={USER}&secret_access_key={secret}&{direct}")
+    query.append_pair("proxy_url", "http://unused");
+    query.append_pair("proxy_excludes", &hosts.collect::<Vec<_>>().join(","));
+    if plan.secret.is_some() {
+        let [authority, ..] = plan.machines[here].tls_files();
+        query.append_pair("authority", &authority.to_string_lossy());
+    }
+    format!("s3://packs?{}", query.finish())
+}
+
+/// Where other machines reach a gateway.
+fn outer_address(plan: &Plan, gateway: &NodePlan) -> String {
+    format!("{}:{}", plan.machines[gateway.machine].host, gateway.port + 1)
+}
+
+fn frontend(node: &Node) -> String {
+    let (inner, outer) = (node.plan.address(&node.me), outer_address(&node.plan, &node.me));
+    let outer = match node.plan.secret {
+        // The paths are relative to the data folder, since Ceph would split them at any space.
+        Some(_) => format!(
+            "ssl_endpoint={outer} ssl_certificate=keys/machine.pem ssl_private_key=keys/machine-key.pem"
+        ),
+        None => format!("endpoint={outer}"),
+    };
+    // Without `tcp_nodelay` a small ranged read takes 50 ms.
+    format!("beast endpoint={inner} {outer} tcp_nodelay=1")
 }
 
 fn secret_key(plan: &Plan) -> String {
@@ -44,14 +88,13 @@ impl Service for Gateway {
             create_pool(node, &map).await?;
         }
         let mut command = daemon(node, "radosgw");
-        // Without `tcp_nodelay` a small ranged read takes 50 ms.
-        command.arg(format!("--rgw-frontends=beast endpoint={} tcp_nodelay=1", node.plan.address(&node.me)));
+        command.arg(format!("--rgw-frontends={}", frontend(node)));
         command.arg("--rgw-data").arg(node.folder());
         Ok(command)
     }
 
     async fn check(&self, node: &Node) -> Result<()> {
-        let bucket = Objects::open(&bucket_url(&node.plan, &node.me))?;
+        let bucket = Objects::open(&url_through(&node.plan, &[&node.me]))?;
         timeout(ASK_LIMIT, bucket.list("probe")).await.context("it does not answer")??;
         Ok(())
     }
@@ -90,7 +133,7 @@ async fn create_bucket(node: &Node) -> Result<()> {
     process::output(user.args(["--secret-key", &secret_key(&node.plan)]), SETUP_LIMIT).await?;
     // In S3, putting the object that has no name creates the bucket. The answer lacks an object's
     // tag, and so counts as a failure.
-    let bucket = Objects::open(&bucket_url(&node.plan, &node.me))?;
+    let bucket = Objects::open(&url_through(&node.plan, &[&node.me]))?;
     let _: Result<(), PackError> = bucket.put("", Default::default()).await;
     Ok(())
 }

@@ -77,7 +77,7 @@ fn program(node: &Node, name: &str) -> Command {
 fn daemon(node: &Node, name: &str) -> Command {
     let mut command = program(node, name);
     command.arg("--foreground").stdout(process::log_to(&node.log()));
-    if node.me.role.ports() > 1 {
+    if matches!(node.me.role, Role::Mgr | Role::Osd) {
         command.args(["--public-addr", &node.machine().host, "--cluster-addr", &node.machine().host]);
         command.arg(format!("--ms-bind-port-min={}", node.me.port));
         command.arg(format!("--ms-bind-port-max={}", node.me.port + node.me.role.ports() - 1));
