@@ -3,8 +3,11 @@
 //! The lease is a counter. Its holder trusts it for [`TERM`] from *before* it last raised it. Anyone else
 //! may delete it once it has stood still for longer than that, counted from *after* they read it. So the
 //! two clocks need to agree only in rate, and never on the time.
+//!
+//! A holder that reaches the store but none of its clients would renew for ever. So the counter is odd after a
+//! renewal since which no request has come, and someone who sees that while a client waits asks it to resign.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -29,6 +32,10 @@ const POLL_EVERY: Duration = Duration::from_millis(50);
 /// A lease that is not used for this many renewals is left to lapse, so that an idle server costs nothing.
 /// It is still the holder's, and can be renewed again, until somebody revokes it.
 const IDLE_RENEWALS: u32 = 25;
+/// After this many more such renewals in a row, a holder that is suspected is asked to resign.
+const UNUSED_RENEWALS: u32 = 2;
+/// The counter that asks for that. The holder can no longer renew, and spares others the wait if it can.
+const RESIGN: u64 = u64::MAX;
 const NEVER: u64 = u64::MAX;
 
 /// Names one lease. It is never used again.
@@ -88,16 +95,22 @@ impl Lease {
     }
 
     /// Tries once to raise the counter from `count`, and says whether it did.
-    async fn renew(&self, store: &dyn CommitStore, count: &mut u64) -> Result<bool, Refusal> {
+    async fn renew(&self, store: &dyn CommitStore, count: &mut u64, was_used: bool) -> Result<bool, Refusal> {
         let (key, started) = (key(store, self.id), self.now());
         self.trying_since.fetch_min(started, Relaxed);
-        if key.swap(Some(count), Some(&(*count + 1))).await? {
-            *count += 1;
+        let next = (*count | 1) + 1 + u64::from(!was_used);
+        if key.swap(Some(count), Some(&next)).await? {
+            *count = next;
             self.valid_until.store(started + TERM.as_micros() as u64, Relaxed);
             self.trying_since.store(NEVER, Relaxed);
             return Ok(true);
         }
         match key.get().await? {
+            Some(RESIGN) => {
+                tracing::warn!("clients cannot reach this server, so its databases are given up");
+                self.lost.store(true, SeqCst);
+                key.set(None).await?;
+            }
             // An earlier try arrived after all.
             Some(stored) if stored > *count => *count = stored,
             _ => {
@@ -121,7 +134,7 @@ async fn keep_renewed(lease: Weak<Lease>, store: Arc<dyn CommitStore>, wake: Arc
         idle = if lease.used.swap(false, Relaxed) { 0 } else { idle.saturating_add(1) };
         pause = if idle >= IDLE_RENEWALS {
             Duration::ZERO
-        } else if lease.renew(&*store, &mut count).await == Ok(true) {
+        } else if lease.renew(&*store, &mut count, idle == 0).await == Ok(true) {
             RENEW_EVERY
         } else {
             idle = 0;
@@ -198,18 +211,28 @@ impl Leases {
         Ok(key(&*self.store, id).get().await?.is_none())
     }
 
-    /// Watches a lease until it is renewed, or else revokes it. Says whether it is over.
+    /// Watches a lease until it is renewed and in use, or else revokes it. Says whether it is over.
     pub async fn outlive(&self, id: LeaseId) -> Result<bool, Refusal> {
         let key = key(&*self.store, id);
         let work = async {
-            let Some(count) = key.get().await? else { return Ok(true) };
-            let run_out = Instant::now() + WAIT_OUT;
+            let Some(mut count) = key.get().await? else { return Ok(true) };
+            let (mut run_out, mut unused) = (Instant::now() + WAIT_OUT, 0);
             while Instant::now() < run_out {
                 sleep(POLL_EVERY).await;
                 // A failed look costs nothing: the deletion below checks the count again.
-                match key.get().await {
-                    Ok(now) if now != Some(count) => return Ok(now.is_none()),
-                    _ => {}
+                let Ok(now) = key.get().await else { continue };
+                match now {
+                    None => return Ok(true),
+                    Some(now) if now == count => continue,
+                    Some(now) if now % 2 == 0 || count % 2 == 0 => return Ok(false),
+                    Some(now) => (count, run_out, unused) = (now, Instant::now() + WAIT_OUT, unused + 1),
+                }
+                if unused >= UNUSED_RENEWALS
+                    && count != RESIGN
+                    && key.swap(Some(&count), Some(&RESIGN)).await?
+                {
+                    // It was last renewed before `run_out` was set, and cannot be again.
+                    count = RESIGN;
                 }
             }
             Ok(key.swap(Some(&count), None).await? || self.is_over(id).await?)
