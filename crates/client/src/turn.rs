@@ -159,8 +159,8 @@ impl Connection {
         let Loss::Stale(page) = loss else { return Error::no_turn() };
         let tree = *self.turn.blamed.insert(self.trail.route(page).tree);
         let what = match page {
-            // It also stands for a file that has outgrown the view, or for changes too old to tell apart.
-            PageNo::FIRST => Some("the schema, or too much else,".into()),
+            // It stands for the schema, but also for a file that has outgrown the view, or for changes too old to tell apart.
+            PageNo::FIRST => Some("the database".into()),
             _ => schema::describe(tree, |number| self.page_at_hand(number)),
         };
         Error::Conflict { page, what: what.unwrap_or_else(|| format!("page {page}")) }
