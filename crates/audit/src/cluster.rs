@@ -38,7 +38,7 @@ pub fn run(command: &mut Command) -> Result<String> {
 }
 
 /// An entry of `nodes.json`, or a client.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 pub struct Node {
     pub name: String,
     pub role: String,
@@ -188,6 +188,10 @@ impl Cluster {
         let info: serde_json::Value =
             serde_json::from_str(&self.command(&["info", database, "--json"]).ok()?).ok()?;
         Some(info["owner"].as_str()?.into())
+    }
+
+    pub fn url(&self) -> &str {
+        &self.url
     }
 
     pub fn data(&self) -> PathBuf {

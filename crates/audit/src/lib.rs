@@ -13,4 +13,5 @@ pub mod fault;
 pub mod record;
 pub mod report;
 pub mod round;
+pub mod stalls;
 pub mod watch;

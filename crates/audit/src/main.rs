@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use pagefold_audit::fault::isolation::isolated;
-use pagefold_audit::{client, report, round, watch};
+use pagefold_audit::{client, report, round, stalls, watch};
 
 /// Checks Pagefold's promises from outside, under load and faults
 #[derive(Parser)]
@@ -16,6 +16,8 @@ enum Command {
     Run(round::Options),
     /// Records against a running cluster while its faults come from elsewhere, and checks the record
     Watch(watch::Options),
+    /// Measures how long each single fault stalls a database under `peak` load, and its bystanders
+    Stalls(stalls::Options),
     /// Checks the record of an earlier round again
     Check {
         /// That round's output folder
@@ -24,6 +26,9 @@ enum Command {
     /// Runs a round inside the namespaces that `run` made for it
     #[command(hide = true)]
     Isolated(round::Options),
+    /// Measures stalls inside the namespaces that `stalls` made for it
+    #[command(hide = true)]
+    IsolatedStalls(stalls::Options),
     /// Is one of a round's client processes
     #[command(hide = true)]
     Client { orders: String },
@@ -33,6 +38,11 @@ fn main() -> Result<ExitCode> {
     let kept = match Command::parse() {
         Command::Run(options) => run(&options)?,
         Command::Watch(options) => watch::run(&options).and_then(|()| report::judge(&options.setup.out))?,
+        Command::Stalls(_) => {
+            ensure!(again_isolated("isolated-stalls")?, "the measurement could not run; it needs root");
+            true
+        }
+        Command::IsolatedStalls(options) => stalls::run(&options).map(|()| true)?,
         Command::Check { folder } => report::judge(&folder)?,
         Command::Isolated(options) => round::run(&options).map(|()| true)?,
         Command::Client { orders } => client::main(&orders).map(|()| true)?,
@@ -41,14 +51,17 @@ fn main() -> Result<ExitCode> {
     Ok(if kept { ExitCode::SUCCESS } else { ExitCode::from(3) })
 }
 
+/// Runs this program with the same arguments but another command, in namespaces of its own.
+fn again_isolated(command: &str) -> Result<bool> {
+    let status = isolated(&env::current_exe()?).arg(command).args(env::args_os().skip(2)).status();
+    Ok(status.context("cannot run unshare")?.success())
+}
+
 fn run(options: &round::Options) -> Result<bool> {
     if options.unprivileged {
         round::run(options)?;
     } else {
-        let mut command = isolated(&env::current_exe()?);
-        let status =
-            command.arg("isolated").args(env::args_os().skip(2)).status().context("cannot run unshare")?;
-        ensure!(status.success(), "the round could not run; without root, pass --unprivileged");
+        ensure!(again_isolated("isolated")?, "the round could not run; without root, pass --unprivileged");
     }
     let kept = report::judge(&options.setup.out)?;
     if kept {

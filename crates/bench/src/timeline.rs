@@ -1,5 +1,6 @@
 //! How a run went, second by second, and its picture.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
@@ -10,7 +11,13 @@ use crate::tally::Latency;
 
 /// The requests that ended in each second of a run.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Timeline(Vec<Second>);
+pub(crate) struct Timeline {
+    seconds: Vec<Second>,
+    /// The steps of [`TICK_MS`] in which a write ended.
+    write_ticks: BTreeSet<u32>,
+}
+
+const TICK_MS: u128 = 10;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Second {
@@ -30,10 +37,12 @@ impl Timeline {
     pub fn record(&mut self, since_start: Duration, writes: bool, latency: Duration) {
         let second = self.second(since_start.as_secs() as usize);
         if writes { &mut second.writes } else { &mut second.reads }.record(latency);
+        self.write_ticks.extend(writes.then_some((since_start.as_millis() / TICK_MS) as u32));
     }
 
     pub fn add(&mut self, other: Self) {
-        for (number, theirs) in other.0.iter().enumerate() {
+        self.write_ticks.extend(other.write_ticks);
+        for (number, theirs) in other.seconds.iter().enumerate() {
             let ours = self.second(number);
             ours.reads.add(&theirs.reads);
             ours.writes.add(&theirs.writes);
@@ -46,12 +55,20 @@ impl Timeline {
             read_p99_ms: second.reads.quantile_ms(0.99),
             write_p99_ms: second.writes.quantile_ms(0.99),
         };
-        self.0.iter().take(duration.as_secs() as usize).map(report).collect()
+        self.seconds.iter().take(duration.as_secs() as usize).map(report).collect()
+    }
+
+    /// The longest time in which no write ended.
+    pub fn write_stall_ms(&self, duration: Duration) -> f64 {
+        let end = (duration.as_millis() / TICK_MS) as u32;
+        let ticks = || self.write_ticks.range(..end);
+        let gaps = [&0].into_iter().chain(ticks()).zip(ticks().chain([&end])).map(|(from, to)| to - from);
+        f64::from(gaps.max().unwrap_or(0)) * TICK_MS as f64
     }
 
     fn second(&mut self, number: usize) -> &mut Second {
-        self.0.resize_with(self.0.len().max(number + 1), Second::default);
-        &mut self.0[number]
+        self.seconds.resize_with(self.seconds.len().max(number + 1), Second::default);
+        &mut self.seconds[number]
     }
 }
 
