@@ -82,6 +82,6 @@ dividers are bare keys, and a leaf can be divided down to one row.
 
 ## What is left
 
-A cycle is still one etcd write and four round trips. The three misses can't be foreseen, because the keys aren't known
-until the application binds them. Letting writers read commits before they are durable would break the promise of one
+A cycle was then one etcd write and four round trips. I thought that the three misses couldn't be foreseen, because the keys
+aren't known until the application binds them. They now come in one ([fleet-cost.md](fleet-cost.md)). Letting writers read commits before they are durable would break the promise of one
 committed version.

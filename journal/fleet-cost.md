@@ -1,0 +1,81 @@
+# What a transaction costs in the fleet
+
+## The problem
+
+The first `fleet` run cost the servers 579 µs for each transaction. A profile (100 databases, 75 processes, 4,800 a
+second, on a shared machine) showed two things, and neither was our own code being slow:
+
+| | cores | sleeps a second |
+| --- | --- | --- |
+| etcd, three members | 2.47 | 55,543 |
+| the threads that read sockets | 0.86 | 19,690 |
+| the log writers | 0.26 | 3,593 |
+| the rest of the page servers, mostly a timer for each write | 0.14 | 3,717 |
+
+- **etcd took two thirds.** It was sent about one write for each commit, and a write costs it about 2 ms of processor
+  time whatever it holds.
+- **The rest is round trips.** Each costs the server about 45 µs, over half of it in the kernel, and the client as
+  much. There were 3.9 for each transaction on databases of 4 MB, and 6.0 on separate machines with databases of 150 MB.
+
+So the work was to do less often, not faster.
+
+## Round trips: foresight
+
+SQLite asks for a page only when it has read the parent, so a cold lookup costs a round trip for each level of each
+tree. Prefetch does not help: a short transaction has no course to follow. [hand-over.md](hand-over.md) took its
+misses to be unforeseeable, because the keys aren't known until the application binds them. But by the time that SQLite
+reads, they *are* bound, and `sqlite3_expanded_sql` shows them.
+
+So a process learns, for each statement, which of its values make a key in which tree (`client/foresight`). It tries
+values against the pages that a transaction really read, and keeps scores. It reads no schema and understands no SQL.
+On a miss it follows every good key as far as its cache reaches, and the owner goes on from there
+(`server/owner/lookup.rs`). The lookups travel with a request that was being made anyway: the snapshot, a claim, or the miss.
+
+| round trips, on a 4 MB database that is mostly not cached | before | after |
+| --- | --- | --- |
+| search: a resource and its slots | 2 | 1, or 2 if the day is in another leaf |
+| history: a customer, the index, and *n* bookings | 3 + *n* | 2 |
+| book, from the claim of the slots to the commit | 5 | 3 |
+
+A later statement's leaves are foreseen too, if an earlier one has their keys, and so are the rows that an index leaf
+names. A writer with company is given its turn on all of a statement's leaves or on none, since holding one while
+waiting for another would invite a cycle.
+
+What was weighed and not built:
+
+| | |
+| --- | --- |
+| send all interior pages on opening | About 500 KB for a database of 150 MB, for each of 1.2 million pairs of process and database. It leaves the leaves. |
+| mend cached leaves instead of forgetting them | Between two visits of one process, 300 others have made about 75 commits, however busy the database is. Nearly all are to leaves that this process will never read. |
+| read the keys from `EXPLAIN` | It is no stable interface, and a plan does not say what the next statement will read. |
+| begin a write without a round trip | Its first reads could be stale. |
+
+**Limits.** There is one guess for each tree, so a statement that looks up two keys in one tree gets one. Keys are
+compared in the default order. Lessons are kept by root page for all of a process's databases, so where schemas differ
+the scores fall and nothing is foreseen. A transaction teaches nothing if SQLite kept its cache for it. A statement
+that is over 8 KB with its values is written out once for each process, and then left alone.
+
+**A wrong guess of mine.** The first version took `hot` only from 7.7 round trips to 7.3. It learned at the end of a
+transaction, and a commit has dropped its pages by then, so it had learned from the aborts alone.
+
+## etcd: spacing the writes
+
+The log writer sent a write as soon as the last one was done. Now a log that serves several databases leaves a gap
+between writes, unless somebody is waiting (`server/log.rs`). A commit is not held back if its database has the log to
+itself, if any writer of its database is waiting for a turn, or if its process committed there in the last 25 ms. So
+`hot` and a single writer never meet the gap.
+
+An owner also started a 10 ms timer for every write, to end the leases of silent writers. That matters only to someone
+who is waiting, so now the first waiter starts it.
+
+## A miss in the owner's memory
+
+With 600 GB, most leaves come from the owner's disk. Each cost three changes of thread, and decompressing 64 KB to get 4.
+
+- A block now ends after 16 KB, unless it holds many versions of one page. The packs of 511 MB of databases grew from
+  250 to 255 MB.
+- A request starts on the thread that read it, and moves only if it has to wait. A read of the disk cache is first tried
+  with `RWF_NOWAIT`, which succeeds if the kernel has the bytes.
+
+With 30 MB of memory in each of three servers for those databases and 3,000 transactions a second, the server side went from 895 to 732 µs
+for each transaction, etcd included. That is one run each on a machine with a load of 90, and the first fell behind.
