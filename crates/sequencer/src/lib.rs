@@ -25,7 +25,7 @@ const IDLE_MEMORY: usize = 512;
 
 /// Something that a writer may have to wait for.
 #[derive(Debug)]
-pub enum Request {
+pub enum Request<C = ()> {
     /// To start a transaction.
     Begin(Standing),
     /// To go on with one.
@@ -35,23 +35,32 @@ pub enum Request {
         /// Whether it wants a leaf.
         is_leaf: bool,
     },
-    /// To finish one.
-    Commit(Box<Proposal>),
+    /// To finish one. The `C` comes back if it is to be saved.
+    Commit(Box<Proposal>, C),
 }
 
 /// The answer to a [`Request`].
 #[derive(Debug)]
-pub enum Answer {
+pub enum Answer<C = ()> {
     /// Start at the saved version.
     Begin(Option<Advice>),
-    /// Go on, at this snapshot: the writer's own, or the saved version.
-    Proceed(Version),
+    /// Go on.
+    Proceed {
+        /// What the writer wanted.
+        want: Want,
+        /// The snapshot that it had.
+        from: Version,
+        /// The same, or the saved version.
+        to: Version,
+    },
     /// Make this durable, and then call [`Sequencer::saved`].
     Save {
         /// What it does.
         effects: Effects,
         /// Whether many are queueing for one of its pages.
         is_awaited: bool,
+        /// What came with the request.
+        cargo: C,
     },
     /// The transaction can't commit.
     Lost(Loss),
@@ -60,14 +69,14 @@ pub enum Answer {
 }
 
 /// One database's ledger and scheduler, and the requests that wait on them. A `T` says whom to answer.
-pub struct Sequencer<T> {
+pub struct Sequencer<T, C = ()> {
     ledger: Ledger,
     scheduler: Scheduler,
-    waiting: HashMap<WriterId, (Request, T)>,
-    decided: VecDeque<(T, Answer)>,
+    waiting: HashMap<WriterId, (Request<C>, T)>,
+    decided: VecDeque<(T, Answer<C>)>,
 }
 
-impl<T> Sequencer<T> {
+impl<T, C> Sequencer<T, C> {
     /// Starts with nobody writing. A writer that is silent for `lease` loses its turns.
     pub fn new(ledger: Ledger, lease: Duration) -> Self {
         Self {
@@ -84,7 +93,7 @@ impl<T> Sequencer<T> {
     }
 
     /// Takes a request. Each gets exactly one answer from [`Sequencer::poll`], now or later.
-    pub fn submit(&mut self, id: WriterId, request: Request, token: T, past: &impl Past, now: Instant) {
+    pub fn submit(&mut self, id: WriterId, request: Request<C>, token: T, past: &impl Past, now: Instant) {
         self.give_up(id, now);
         match &request {
             Request::Begin(Standing { tentative: true, .. }) => {
@@ -92,7 +101,7 @@ impl<T> Sequencer<T> {
                 return self.decided.push_back((token, Answer::Begin(self.scheduler.advice(id, now))));
             }
             Request::Begin(standing) => self.scheduler.begin(id, *standing, now),
-            Request::Commit(_) => self.scheduler.ask_to_commit(id, now),
+            Request::Commit(..) => self.scheduler.ask_to_commit(id, now),
             Request::Claim { claim, is_leaf } => match claim.want {
                 Want::Admission => self.scheduler.admit(id, claim.class, claim.losses, now),
                 // It would only keep others waiting.
@@ -110,7 +119,7 @@ impl<T> Sequencer<T> {
     }
 
     /// The next answer that is due. Call it until there is none, after every other call.
-    pub fn poll(&mut self, past: &impl Past, now: Instant) -> Option<(T, Answer)> {
+    pub fn poll(&mut self, past: &impl Past, now: Instant) -> Option<(T, Answer<C>)> {
         while let Some(id) = self.scheduler.next_ready() {
             if self.waiting.get(&id).is_some_and(|(request, _)| self.needs_log(id, request)) {
                 self.scheduler.await_log(id, now);
@@ -142,9 +151,9 @@ impl<T> Sequencer<T> {
     }
 
     /// Has the waiting requests that fit a description give up.
-    pub fn turn_away(&mut self, fits: impl Fn(&T) -> bool, now: Instant) {
+    pub fn turn_away(&mut self, fits: impl Fn(&Request<C>) -> bool, now: Instant) {
         let ids: Vec<_> =
-            self.waiting.iter().filter(|(_, (_, token))| fits(token)).map(|(id, _)| *id).collect();
+            self.waiting.iter().filter(|(_, (request, _))| fits(request)).map(|(id, _)| *id).collect();
         ids.into_iter().for_each(|id| self.give_up(id, now));
     }
 
@@ -220,7 +229,7 @@ impl<T> Sequencer<T> {
     }
 
     /// Nobody reads a commit that isn't durable, so one who needs it has to wait.
-    fn needs_log(&self, id: WriterId, request: &Request) -> bool {
+    fn needs_log(&self, id: WriterId, request: &Request<C>) -> bool {
         let saved = self.ledger.saved();
         match request {
             Request::Begin(_) => self.scheduler.is_sole(id) && saved < self.ledger.head(),
@@ -228,17 +237,18 @@ impl<T> Sequencer<T> {
                 self.ledger.lately_changed(route.page, saved)
                     && (*is_leaf || self.scheduler.is_shaken(route.page))
             }
-            Request::Claim { .. } | Request::Commit(_) => false,
+            Request::Claim { .. } | Request::Commit(..) => false,
         }
     }
 
-    fn answer(&mut self, id: WriterId, request: Request, past: &impl Past, now: Instant) -> Answer {
+    fn answer(&mut self, id: WriterId, request: Request<C>, past: &impl Past, now: Instant) -> Answer<C> {
         let outcome = match request {
             Request::Begin(_) => Ok(Answer::Begin(self.scheduler.advice(id, now))),
             Request::Claim { claim, is_leaf } => {
-                self.snapshot_for(&claim, is_leaf, past).map(Answer::Proceed).map_err(Rejection::Stale)
+                let proceed = |to| Answer::Proceed { want: claim.want, from: claim.snapshot, to };
+                self.snapshot_for(&claim, is_leaf, past).map(proceed).map_err(Rejection::Stale)
             }
-            Request::Commit(proposal) => self.commit(id, *proposal, past, now),
+            Request::Commit(proposal, cargo) => self.commit(id, *proposal, cargo, past, now),
         };
         outcome.unwrap_or_else(|rejection| match rejection {
             Rejection::Stale(page) => {
@@ -256,9 +266,10 @@ impl<T> Sequencer<T> {
         &mut self,
         id: WriterId,
         proposal: Proposal,
+        cargo: C,
         past: &impl Past,
         now: Instant,
-    ) -> Result<Answer, Rejection> {
+    ) -> Result<Answer<C>, Rejection> {
         let new_pages = proposal.footprint.allocated.len();
         let cut = proposal.writes.iter().find_map(|Rewrite { number, before, after, .. }| {
             let (root, at) = self.scheduler.suggest_cut(id, *number, before.as_ref()?, after)?;
@@ -271,7 +282,7 @@ impl<T> Sequencer<T> {
         let wrote: Vec<PageNo> = effects.writes.iter().map(|write| write.number).collect();
         let is_awaited = self.scheduler.is_awaited(id);
         self.scheduler.sequenced(id, effects.version, &wrote, new_pages, now);
-        Ok(Answer::Save { effects, is_awaited })
+        Ok(Answer::Save { effects, is_awaited, cargo })
     }
 
     /// The newest snapshot that a writer can go on at, or the page to blame if it is sure to lose.

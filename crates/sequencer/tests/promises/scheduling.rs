@@ -103,7 +103,7 @@ impl Run {
         match if is_traffic { self.rng.u32(..2000) } else { self.rng.u32(100..2000) } {
             0..2 => self.sequencer.give_up(id, now),
             2 => self.sequencer.disconnect(id.link, now),
-            3 => self.sequencer.turn_away(|token| token % 7 == 0, now),
+            3 => self.sequencer.turn_away(|request| matches!(request, Request::Commit(..)), now),
             4 => writer.awaits = None,
             5 => writer.stalled_for = self.rng.u32(..700),
             6 => *writer = Writer::default(),
@@ -138,7 +138,7 @@ impl Run {
             ..60 if reads.is_empty() => (Want::Admission, false),
             ..30 => {
                 let write = (reads[rng.usize(..reads.len())], leaf(&rng.u32(..).to_string()));
-                return Request::Commit(self.past.propose(snapshot, reads, &[write]).into());
+                return Request::Commit(self.past.propose(snapshot, reads, &[write]).into(), ());
             }
             60 => (Want::Protection, false),
             61..75 => (Want::Page { route: route(root, None), is_cached: true }, false),
@@ -163,7 +163,7 @@ impl Run {
             let saved = self.sequencer.ledger().saved();
             let (snapshot, losses) = match answer {
                 Answer::Begin(_) => (Some(saved), writer.losses),
-                Answer::Proceed(version) => (Some(version), writer.losses),
+                Answer::Proceed { to, .. } => (Some(to), writer.losses),
                 Answer::Save { effects, .. } => {
                     self.log.push_back(effects);
                     (None, 0)

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pagefold_format::{CommitId, Epoch, Page, PageNo, PageSet, Version};
-use pagefold_history::{Change, Commit, Record, Staged};
+use pagefold_history::{Change, Commit, Record};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::transaction::{Answer, Changes, Snapshot};
-use pagefold_sequencer::{Effects, Rewrite};
+use pagefold_sequencer::{Effects, Request, Rewrite};
 use pagefold_store::{MAX_WRITE_BYTES, Write};
 
-use super::turns::{Errand, now};
+use super::turns::{Cargo, Waiter, now};
 use super::{Owner, State, behind, snapshot_of};
 use crate::log::{Fate, Urgency};
 use crate::monitor;
@@ -93,10 +93,9 @@ impl Owner {
     pub(super) fn enqueue(
         &self,
         state: &mut State,
-        id: CommitId,
         effects: Effects,
-        staged: Option<Staged>,
-        asker: (Reply, Option<Version>),
+        Cargo { id, staged }: Cargo,
+        waiter: Waiter,
     ) {
         let Effects { version, shape, checksum, writes, freed, repairs } = effects;
         monitor::count(&repairs);
@@ -115,7 +114,7 @@ impl Owner {
             snapshot: snapshot_of(&commit),
             read_no_stale_page: repairs.passed == 0,
             altered: repairs.altered,
-            askers: vec![asker],
+            askers: vec![(waiter.reply, waiter.seen)],
         };
         state.unsaved.records.push_back((Record { commit, changes, staged }, images));
         state.unsaved.receipts.push_back(receipt);
@@ -158,7 +157,7 @@ impl Owner {
         }
         state
             .sequencer
-            .turn_away(|waiter| matches!(waiter.errand, Errand::Commit { id: its, .. } if its == id), now());
+            .turn_away(|request| matches!(request, Request::Commit(_, cargo) if cargo.id == id), now());
         self.proceed(state);
         self.later(reply, async move |owner| match owner.history.find(id, snapshot).await {
             Ok(Some(commit)) => Ok(found(snapshot_of(&commit))),

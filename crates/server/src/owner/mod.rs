@@ -29,7 +29,7 @@ use tokio::sync::Notify;
 use self::commit::Unsaved;
 pub use self::commit::{Acknowledgement, Batch};
 pub use self::lookup::MOST_PAGES as MOST_FOUND;
-use self::turns::{Waiter, now};
+use self::turns::{Cargo, Waiter, now};
 use crate::log::Log;
 use crate::ownership::{Deed, Lease};
 use crate::pins::Pins;
@@ -63,7 +63,7 @@ struct State {
     phase: Phase,
     /// Whether new writers are asked to wait for the next owner.
     is_closing: bool,
-    sequencer: Sequencer<Waiter>,
+    sequencer: Sequencer<Waiter, Cargo>,
     /// Whether a task is letting the sequencer's leases run out.
     is_ticking: bool,
     /// The last commit that the sequencer knows to be durable.

@@ -9,7 +9,7 @@ use pagefold_protocol::Refusal;
 use pagefold_protocol::transaction::{Answer, BATCH_BYTES, BATCH_PAGES, Commit};
 use pagefold_sequencer::{Proposal, Request, Rewrite};
 
-use super::turns::{Errand, InMemory, Waiter};
+use super::turns::{Cargo, InMemory, Waiter};
 use super::{Owner, behind};
 use crate::reply::{Caller, Reply};
 
@@ -89,8 +89,8 @@ impl Owner {
         let Context { bases, staged } = context;
         match proposal(commit, bases, staged.as_ref()) {
             Ok(proposal) => {
-                let waiter = Waiter { reply, seen, errand: Errand::Commit { id, peer: caller.peer, staged } };
-                self.submit(caller, Request::Commit(proposal.into()), waiter);
+                let waiter = Waiter { caller, reply, seen, lookups: Vec::new() };
+                self.submit(Request::Commit(proposal.into(), Cargo { id, staged }), waiter);
             }
             Err(complaint) => reply.refuse(Refusal::Invalid(format!("the commit is malformed: {complaint}"))),
         }

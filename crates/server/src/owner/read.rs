@@ -9,7 +9,7 @@ use pagefold_protocol::{At, Refusal};
 use pagefold_sequencer::Request;
 
 use super::lookup::still_needed;
-use super::turns::{Errand, Waiter};
+use super::turns::Waiter;
 use super::{Owner, behind, snapshot_of};
 use crate::manage::locate;
 use crate::refusal;
@@ -29,11 +29,7 @@ impl Owner {
             _ if seen > Some(self.history.head().version) => reply.refuse(behind()),
             (At::Latest, None) => self.begin_at_head(seen, None, lookups, reply),
             (At::Latest, Some(standing)) => {
-                self.submit(
-                    caller,
-                    Request::Begin(standing),
-                    Waiter { reply, seen, errand: Errand::Begin(lookups) },
-                );
+                self.submit(Request::Begin(standing), Waiter { caller, reply, seen, lookups });
             }
             _ => self.later(reply, async move |owner| {
                 // Only the owner may say that a version is in the future.

@@ -16,44 +16,38 @@ use parking_lot::MutexGuard;
 use super::lookup::still_needed;
 use super::{Owner, Phase, State, behind, snapshot_of, start_here};
 use crate::log::Urgency;
-use crate::reply::{Caller, PeerId, Reply};
+use crate::reply::{Caller, Reply};
 
 /// How often leases on turns are looked at, while anyone is waiting.
 const TICK: Duration = Duration::from_millis(10);
 
 /// A request that is with the sequencer.
 pub struct Waiter {
+    pub caller: Caller,
     pub reply: Reply,
     /// How far the client's cache is right.
     pub seen: Option<Version>,
-    pub errand: Errand,
+    /// What to look up once it may read.
+    pub lookups: Vec<Lookup>,
 }
 
-/// What the owner must remember of a request in order to answer it.
-pub enum Errand {
-    Begin(Vec<Lookup>),
-    Claim(Asked),
-    Commit { id: CommitId, peer: PeerId, staged: Option<Staged> },
-}
-
-/// What a claim was for.
-pub struct Asked {
-    caller: Caller,
-    snapshot: Version,
-    want: Want,
-    lookups: Vec<Lookup>,
+/// What the log needs of a commit and the sequencer does not.
+pub struct Cargo {
+    pub id: CommitId,
+    pub staged: Option<Staged>,
 }
 
 /// An answer that is decided, and not yet sent.
 enum Due {
-    Begin(Option<Advice>, Vec<Lookup>),
+    Begin(Option<Advice>),
     Grant(Grant),
     Verdict(Result<Answer, Refusal>),
 }
 
-/// A turn, with the snapshot after it if that has moved.
+/// A turn, with the snapshot before it, and the one after if that has moved.
 struct Grant {
-    asked: Asked,
+    want: Want,
+    from: Version,
     to: Option<Snapshot>,
     companions: Vec<PageNo>,
     gates: Vec<PageNo>,
@@ -88,30 +82,25 @@ impl Owner {
                 Ok(wanted) => wanted.map(|stored| Node::guess(PageNo(0), &stored.page).kind()),
                 Err(error) => return reply.refuse(owner.failed(error)),
             };
-            let errand = Errand::Claim(Asked { caller, snapshot: claim.snapshot, want: claim.want, lookups });
-            let waiter = Waiter { reply, seen: claim.seen, errand };
-            owner.submit(
-                caller,
-                Request::Claim { claim, is_leaf: matches!(kind, Some(Kind::Leaf(_))) },
-                waiter,
-            );
+            let (seen, is_leaf) = (claim.seen, matches!(kind, Some(Kind::Leaf(_))));
+            owner.submit(Request::Claim { claim, is_leaf }, Waiter { caller, reply, seen, lookups });
         });
     }
 
     /// Hands a request to the sequencer.
-    pub(super) fn submit(self: &Arc<Self>, caller: Caller, request: Request, waiter: Waiter) {
+    pub(super) fn submit(self: &Arc<Self>, request: Request<Cargo>, waiter: Waiter) {
         let mut state = match self.serving() {
             Ok(state) => state,
             Err(refusal) => return waiter.reply.refuse(refusal),
         };
-        if state.is_closing && matches!(waiter.errand, Errand::Begin(_)) {
+        if state.is_closing && matches!(request, Request::Begin(_)) {
             return waiter.reply.refuse(Refusal::Later("the database is moving to another server".into()));
         }
-        if matches!(&waiter.errand, Errand::Commit { id, .. } if state.barred.contains(id)) {
+        if matches!(&request, Request::Commit(_, cargo) if state.barred.contains(&cargo.id)) {
             return waiter.reply.answer(Answer::NotSaved(self.history.epoch()));
         }
         self.follow_history(&mut state);
-        state.sequencer.submit(caller.into(), request, waiter, &InMemory(&self.history), now());
+        state.sequencer.submit(waiter.caller.into(), request, waiter, &InMemory(&self.history), now());
         self.proceed(state);
     }
 
@@ -128,37 +117,32 @@ impl Owner {
     /// Acts on all that the sequencer has decided. Every change to the sequencer is followed by this.
     pub(super) fn proceed(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
         let (now, mut due, mut urgency) = (now(), Vec::new(), Urgency::Low);
-        while let Some((Waiter { reply, seen, errand }, decision)) =
-            state.sequencer.poll(&InMemory(&self.history), now)
-        {
-            let answer = match (decision, errand) {
-                (Decision::Save { effects, is_awaited }, Errand::Commit { id, peer, staged }) => {
+        while let Some((waiter, decision)) = state.sequencer.poll(&InMemory(&self.history), now) {
+            let answer = match decision {
+                Decision::Save { effects, is_awaited, cargo } => {
                     if is_awaited {
                         urgency = Urgency::High;
-                    } else if state.unsaved.is_back_to_back(peer, now) {
+                    } else if state.unsaved.is_back_to_back(waiter.caller.peer, now) {
                         urgency = urgency.max(Urgency::Usual);
                     }
-                    self.enqueue(&mut state, id, effects, staged, (reply, seen));
+                    self.enqueue(&mut state, effects, cargo, waiter);
                     continue;
                 }
-                (Decision::Begin(advice), Errand::Begin(lookups)) => Due::Begin(advice, lookups),
-                (Decision::Proceed(version), Errand::Claim(asked)) => {
-                    let to = (version > asked.snapshot).then_some(state.saved);
-                    let companions = match asked.want {
+                Decision::Begin(advice) => Due::Begin(advice),
+                Decision::Proceed { want, from, to } => {
+                    let to = (to > from).then_some(state.saved);
+                    let companions = match want {
                         Want::Page { route, .. } if to.is_some() => state.sequencer.companions(route.page),
                         _ => Vec::new(),
                     };
-                    Due::Grant(Grant { asked, to, companions, gates: state.sequencer.gates() })
+                    Due::Grant(Grant { want, from, to, companions, gates: state.sequencer.gates() })
                 }
-                (Decision::Lost(loss), _) => Due::Verdict(Ok(Answer::Lost(loss))),
-                (Decision::Malformed(why), _) => {
+                Decision::Lost(loss) => Due::Verdict(Ok(Answer::Lost(loss))),
+                Decision::Malformed(why) => {
                     Due::Verdict(Err(Refusal::Invalid(format!("the commit is malformed: {why}"))))
                 }
-                (Decision::Begin(_) | Decision::Save { .. } | Decision::Proceed(_), _) => {
-                    unreachable!("an answer fits its request")
-                }
             };
-            due.push((reply, seen, answer));
+            due.push((waiter, answer));
         }
         if state.sequencer.has_waiters() {
             urgency = urgency.max(Urgency::Usual);
@@ -175,17 +159,25 @@ impl Owner {
         if needs_hurrying {
             self.log.hurry(urgency);
         }
-        for (reply, seen, answer) in due {
+        for (Waiter { caller, reply, seen, lookups }, answer) in due {
             match answer {
-                Due::Begin(advice, lookups) => self.begin_at_head(seen, advice, lookups, reply),
-                Due::Grant(grant) => self.promptly(reply, async move |owner| owner.grant(grant, seen).await),
+                Due::Begin(advice) => self.begin_at_head(seen, advice, lookups, reply),
+                Due::Grant(grant) => {
+                    self.promptly(reply, async move |owner| owner.grant(grant, caller, seen, lookups).await)
+                }
                 Due::Verdict(verdict) => reply.send(verdict),
             }
         }
     }
 
-    async fn grant(&self, grant: Grant, seen: Option<Version>) -> Result<Answer, Refusal> {
-        let Grant { asked: Asked { caller, snapshot: from, want, lookups }, to, companions, gates } = grant;
+    async fn grant(
+        &self,
+        grant: Grant,
+        caller: Caller,
+        seen: Option<Version>,
+        lookups: Vec<Lookup>,
+    ) -> Result<Answer, Refusal> {
+        let Grant { want, from, to, companions, gates } = grant;
         let version = to.map_or(from, |to| to.version);
         let at_hand = |page| Some((page, self.fetched(page, version, self.history.cached(page, version)??)));
         let mut companions: Vec<_> = companions.into_iter().filter_map(at_hand).collect();
