@@ -100,8 +100,26 @@ at random in simulated time, 2 of some 400 seeds showed it.
 | **A read that meets damage settles the manifest and tries again** | Free until it happens. Damage is reported only if the same manifest fails again and the epoch is still this owner's. |
 
 Two leaks were found by killing a real server. `object_store` hides the file of a put that was cut short, and
-it leaves empty folders; a folder of packs is now listed and emptied directly. Two remain, and cost only
-space: a server that dies between making a fork and naming it, and a put that lands after its database's drop.
+it leaves empty folders; a folder of packs is now listed and emptied directly.
+
+Two more were found by reading. A server could die between making a fork and naming it, and the fork's holds then
+kept its parent's packs for good. A put could land after its database's drop. Both now leave a deed, `Unnamed` or
+`Dropped`, which the patrol follows up ten minutes later. A server that is paused for longer than that in the middle of a
+put, while the database is dropped, can still leave one fold's packs.
+
+## Thousands of lukewarm databases
+
+In a fleet nearly every database folds about once a minute, a few kilobytes each time. One that has a commit and a
+cold read each second, for a simulated hour, with a disk cache:
+
+| | requests to both stores, the log aside | reads of packs | listings |
+| --- | --- | --- | --- |
+| at first | 558 | 158 | 58 |
+| **new packs kept on the owner's disk, and deleted by name** | **379** | **0** | **0** |
+
+The reads mattered most: every cold read needs the newest layer's root, so after each fold one transaction waited for
+the pack store. A listing asks every shard of a Ceph bucket's index. Databases also fold at periods of their own, from 40
+to 80 s, or those that woke together would go on folding in the same second.
 
 ## 60 TB, on paper
 

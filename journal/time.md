@@ -26,15 +26,22 @@ is found ahead of it, that is a jump or an outage, and one machine cannot tell w
 | never believe it | Each restart adds to the lag for good, and a clock that was put right from 1970 stops collection. |
 | catch up a little faster than real time | A clock that stays wrong still eats a share of the window. Not built. |
 | believe it once a whole window has passed | Built first (cf55b41), and failed: see below. |
-| **believe it after the window and ten times its size (30 days at most), or after the window if a second clock agrees** | After an outage, history is kept too long for a while. |
+| believe it after the window and ten times its size | Built second (it is in 0a3a86a). A mistake that lasts longer still eats the window. |
+| **believe only what a second clock has shown** | A lone machine's downtime adds to the lag, until an operator runs `pagefold gc`. |
 
 I had reasoned that after one window everything from before the step has expired anyway. That is true only if
 the clock stays ahead. The fault check set an owner's clock 120 s ahead for 40 s, with a window of 20 s. When
 the clock came back, the true present fell in the gap before the first wrongly stamped commit, whose
 predecessor had been collected, and 1,666 reads of "now" were refused as expired.
 
-Any rule that ever believes a step fails for a mistake that lasts long enough. The present one makes that ten
-times the mistake's size. The second clock is that of whoever runs `pagefold gc`.
+Any rule that ever believes a lone clock fails for a mistake that lasts long enough. So each server has a
+*witness*: the earlier of its own time and the latest in the heartbeats of servers on other hosts, carried forward
+by the steady clock. In a cluster that is a few seconds behind, and a new owner counts an outage at once. One
+machine has only a tally of the time that it has seen pass, which it saves every ten seconds. Without that, each
+restart would lose all the time since an idle database's last fold.
+
+`pagefold gc` sends its machine's time. That may be the very clock in question, so it counts only once a step has
+been doubted for a window. An operator who runs it on a machine whose clock has been wrong for that long is believed.
 
 Refusing a time as expired can be undone, so there the wall clock is trusted for up to five minutes.
 

@@ -18,7 +18,7 @@ use crate::manifest::{Manifest, Publisher};
 use crate::pins::Pins;
 use crate::time::Timeline;
 use crate::upkeep::Upkeep;
-use crate::{Clock, DiskCache, Error, History, SystemClock, commits, log};
+use crate::{Clock, DiskCache, Error, History, SystemClock, Witness, commits, log};
 
 /// The longest that one commit is held back before commits are refused altogether.
 const LONGEST_DELAY: Duration = Duration::from_millis(200);
@@ -79,6 +79,7 @@ pub struct Archive {
     pub(crate) packs: Packs,
     pub(crate) pages: PageCache,
     pub(crate) options: Options,
+    witness: Witness,
     /// The weight of all that this server's databases have not folded yet.
     pub(crate) unfolded: AtomicU64,
     pub(crate) folds: Semaphore,
@@ -93,11 +94,17 @@ impl Archive {
             placement,
             packs: Packs::new(packs, options.disk.clone(), block_bytes),
             pages: PageCache::new(options.cache_bytes - block_bytes),
+            witness: Witness::new(options.clock.clone()),
             options,
             unfolded: AtomicU64::new(0),
             folds: Semaphore::new(CONCURRENT_FOLDS),
             rewrites: Semaphore::new(CONCURRENT_REWRITES),
         })
+    }
+
+    /// What lets collection count the time for which a database had no owner, or was idle under another.
+    pub fn witness(&self) -> &Witness {
+        &self.witness
     }
 
     /// Fences out every earlier owner, and opens the history under the next epoch. An id that was never
@@ -159,7 +166,7 @@ impl Archive {
             epoch,
             keys,
             inherited: state.head.version,
-            timeline: Mutex::new(Timeline::new(&state.manifest, &state.head, &*self.options.clock)),
+            timeline: Mutex::new(Timeline::new(&state.manifest, &state.head, self)),
             publisher: tokio::sync::Mutex::new(Publisher { stored, unsettled: None }),
             pins: Pins::above(state.manifest.floor.version),
             claims: claims.into(),

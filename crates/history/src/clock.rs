@@ -1,9 +1,10 @@
 //! Where the time comes from.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use pagefold_format::Timestamp;
+use parking_lot::Mutex;
 
 /// A machine's two clocks.
 pub trait Clock: Send + Sync + 'static {
@@ -25,6 +26,30 @@ impl Clock for SystemClock {
     fn steady(&self) -> Duration {
         static START: LazyLock<Instant> = LazyLock::new(Instant::now);
         START.elapsed()
+    }
+}
+
+/// A time that has come even if this machine's wall clock is wrong.
+pub struct Witness {
+    clock: Arc<dyn Clock>,
+    /// The last evidence, and the steady clock when it arrived.
+    seen: Mutex<Option<(Timestamp, Duration)>>,
+}
+
+impl Witness {
+    pub(crate) fn new(clock: Arc<dyn Clock>) -> Self {
+        Self { clock, seen: Mutex::default() }
+    }
+
+    /// Takes a time that another machine's clock has shown, or that an earlier witness gave.
+    pub fn set(&self, time: Timestamp) {
+        *self.seen.lock() = Some((time.min(self.clock.wall()), self.clock.steady()));
+    }
+
+    /// That time, plus what has passed since.
+    pub fn now(&self) -> Option<Timestamp> {
+        let (time, at) = (*self.seen.lock())?;
+        Some(Timestamp(time.0 + micros(self.clock.steady().saturating_sub(at))).min(self.clock.wall()))
     }
 }
 

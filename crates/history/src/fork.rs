@@ -13,7 +13,7 @@ use crate::{Commit, Error, History};
 impl History {
     /// Makes the unused id `child` a database with this one's history up to `version`. No page is copied.
     ///
-    /// The child must not be opened unless this succeeds. If it fails, destroy the child.
+    /// The child must be placed in this database's commit store. If this fails, destroy the child.
     pub async fn fork(&self, version: Version, child: DatabaseId) -> Result<Commit, Error> {
         let _pin = self.pin(version)?;
         let commit = self.commit(version).await?;
@@ -31,24 +31,21 @@ impl History {
         }
         manifest.lenders = holds.keys().copied().collect();
 
-        // The manifest goes first, so that destroying a child that was left half made finds its holds.
+        // In one write, so that no hold can outlive a child that was dropped half made. The second guard is
+        // because a successor could have retired those layers already.
         let Keys { fence, manifest: key, .. } = Keys::of(child);
-        let create = Write {
-            guards: vec![Guard { key: fence.clone(), value: None }],
-            ops: vec![
-                Op::Put(fence, keys::encode(&Fence::Owned(Epoch(0)))),
-                Op::Put(key, keys::encode(&manifest)),
-            ],
-        };
-        if !keys::write(&*(self.archive.placement)(child), create).await? {
+        let guards = vec![Guard { key: fence.clone(), value: None }, self.keys.owned_in(self.epoch)];
+        let mut ops = vec![
+            Op::Put(fence, keys::encode(&Fence::Owned(Epoch(0)))),
+            Op::Put(key, keys::encode(&manifest)),
+        ];
+        ops.extend(
+            holds.iter().map(|(home, layers)| Op::Put(Keys::of(*home).hold(child), keys::encode(layers))),
+        );
+        if !keys::write(&*self.store, Write { guards, ops }).await? {
+            self.confirm_ownership().await?;
             return Err(Error::Invalid(format!("the id {child} has been used before")));
         }
-        for (home, layers) in holds {
-            let ops = vec![Op::Put(Keys::of(home).hold(child), keys::encode(&layers))];
-            keys::write(&*(self.archive.placement)(home), Write { guards: Vec::new(), ops }).await?;
-        }
-        // A successor could have retired those layers before the holds were there to stop it.
-        self.confirm_ownership().await?;
         Ok(commit)
     }
 }

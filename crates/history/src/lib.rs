@@ -43,7 +43,7 @@ mod upkeep;
 
 pub use archive::{Archive, Options, Placement, Pressure};
 pub use brief::Brief;
-pub use clock::{Clock, SystemClock};
+pub use clock::{Clock, SystemClock, Witness};
 pub use disk::DiskCache;
 pub use error::Error;
 pub use history::{History, Usage};

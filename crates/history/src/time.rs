@@ -7,25 +7,22 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::micros;
 use crate::manifest::Manifest;
-use crate::{Clock, Commit, Error, History};
+use crate::{Archive, Commit, Error, History};
 
 /// The shortest window. A reader needs a moment between learning the head and pinning it.
 const MIN_RETENTION: Duration = Duration::from_secs(1);
 /// How far the wall clock is taken at its word when a time is refused. That can be undone, unlike
 /// collection, and an ordinary restart should not reopen times that had expired.
 const SMALL_STEP: Duration = Duration::from_secs(300);
-/// With no other clock to ask, a step is doubted for the window and this many times its size, within reason.
-const DOUBT: u64 = 10;
-const LONGEST_DOUBT: Duration = Duration::from_secs(30 * 24 * 3600);
 /// How long a question about the present waits for commits that are on their way to the log.
 const SETTLE_LIMIT: Duration = Duration::from_secs(10);
 
 /// The time as far as collection believes it.
 ///
-/// It advances with the steady clock, and never past the wall clock. When the wall clock is found ahead,
-/// nobody can tell a wrong clock from a long outage. Such a step is doubted for a whole window, by when all
-/// that came before it has expired either way. It is then believed if another machine's clock agrees, or
-/// else once it has lasted too long to be a mistake that somebody is about to put right.
+/// It advances with the steady clock or the server's [`Witness`](crate::Witness), and never past the wall clock.
+/// A wall clock that is further ahead is never believed on its own word: nobody can tell a wrong clock from a long
+/// outage. An operator can vouch for it, but may be reading the same clock. So that counts only once the step
+/// has been doubted for a whole window, by when all that came before it has expired either way.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Believed {
     time: Timestamp,
@@ -38,15 +35,13 @@ impl Believed {
         Self { time, step: None }
     }
 
-    /// `vouched` is a time that another machine's clock has shown.
-    fn advance(&mut self, elapsed: Duration, wall: Timestamp, vouched: Timestamp, retention: Duration) {
-        self.time = self.time.max(wall.min(Timestamp(self.time.0 + micros(elapsed))));
+    /// `certain` is a time that has certainly come.
+    fn advance(&mut self, certain: Timestamp, wall: Timestamp, vouched: Timestamp, retention: Duration) {
+        self.time = self.time.max(wall.min(certain));
         if let Some((noticed, size)) = self.step
-            && let Some(beyond_window) = (self.time.0 - noticed.0).checked_sub(micros(retention))
+            && self.time.0 - noticed.0 >= micros(retention)
         {
-            let has_lasted = beyond_window >= size.saturating_mul(DOUBT).min(micros(LONGEST_DOUBT));
-            let credible = vouched.max(Timestamp(self.time.0 + if has_lasted { size } else { 0 }));
-            let gain = wall.min(credible).0.saturating_sub(self.time.0);
+            let gain = wall.min(vouched).0.saturating_sub(self.time.0);
             self.time.0 += gain;
             self.step = (gain < size).then(|| (Timestamp(noticed.0 + gain), size - gain));
         }
@@ -63,17 +58,22 @@ pub(crate) struct Timeline {
     /// The last version that was given a time.
     stamped: Version,
     believed: Believed,
-    /// The latest time that another machine is known to have seen.
+    /// The latest time that an operator's machine is known to have shown.
     vouched: Timestamp,
     /// The steady clock when `believed` was last advanced.
     believed_at: Duration,
 }
 
 impl Timeline {
-    pub fn new(manifest: &Manifest, head: &Commit, clock: &dyn Clock) -> Self {
+    pub fn new(manifest: &Manifest, head: &Commit, archive: &Archive) -> Self {
         let (spent, mut believed) = (manifest.sealed.max(head.time), manifest.believed);
-        let vouched = Timestamp::default();
-        believed.advance(Duration::ZERO, clock.wall(), vouched, manifest.retention);
+        let (vouched, clock) = (Timestamp::default(), &archive.options.clock);
+        believed.advance(
+            archive.witness().now().unwrap_or_default(),
+            clock.wall(),
+            vouched,
+            manifest.retention,
+        );
         Self { spent, stamped: head.version, believed, vouched, believed_at: clock.steady() }
     }
 }
@@ -123,7 +123,7 @@ impl History {
         self.publish(|manifest| manifest.retention = retention).await
     }
 
-    /// Notes the time on another machine's clock, which can settle a doubt about this one's.
+    /// Notes the time on an operator's clock, which can settle a doubt about this one's.
     pub fn vouch_for(&self, time: Timestamp) {
         self.timeline.lock().vouched = time;
     }
@@ -151,7 +151,9 @@ impl History {
         let steady = Duration::from_micros(micros(clock.steady()));
         let elapsed = steady.saturating_sub(std::mem::replace(&mut timeline.believed_at, steady));
         let vouched = timeline.vouched;
-        timeline.believed.advance(elapsed, clock.wall(), vouched, retention);
+        let counted = Timestamp(timeline.believed.time.0 + micros(elapsed));
+        let certain = counted.max(self.archive.witness().now().unwrap_or_default());
+        timeline.believed.advance(certain, clock.wall(), vouched, retention);
         timeline.believed
     }
 

@@ -28,9 +28,19 @@ impl Node {
         if self.owner(listing.id).is_some() {
             return Ok(Some(listing.id));
         }
-        match Deed::key(&*self.groups.of(listing.id).await?, listing.id).get().await? {
-            Some(deed) if deed.title != Title::Dropping => Ok(Some(listing.id)),
-            _ => self.finish_drop(&listing).await.map(|()| None),
+        let group = self.groups.of(listing.id).await?;
+        let key = Deed::key(&group, listing.id);
+        let mut deed = key.get().await?;
+        if let Some(unnamed) = deed.as_ref().filter(|deed| deed.title == Title::Unnamed) {
+            // A patrol that looked before the name was there may be about to drop it. This settles who wins.
+            key.swap(Some(unnamed), Some(&unnamed.with(Title::Vacant { heir: None }))).await?;
+            deed = key.get().await?;
+        }
+        match deed.map(|deed| deed.title) {
+            Some(Title::Dropping | Title::Dropped(_)) | None => {
+                self.finish_drop(&listing).await.map(|()| None)
+            }
+            Some(_) => Ok(Some(listing.id)),
         }
     }
 
@@ -42,33 +52,35 @@ impl Node {
             group = self.groups.first();
         }
         let id = group.database_id(fastrand::u64(..));
-        if self.register(name, &group, id).await? {
+        if self.register(&self.reserve(name, &group, id).await?).await? {
             return Ok(id);
         }
+        Deed::key(&group, id).set(None).await?;
         self.look_up(name)
             .await?
             .ok_or_else(|| Refusal::Later("the name is being created and dropped".into()))
     }
 
-    /// Gives a name to a new id, and says whether the name was free. It is safe to repeat.
-    pub async fn register(&self, name: &Name, group: &Group, id: DatabaseId) -> Result<bool, Refusal> {
+    /// Makes the deed of a new id, by which all that is then stored for it can be found.
+    pub async fn reserve(&self, name: &Name, group: &Group, id: DatabaseId) -> Result<Listing, Refusal> {
         group.check_number().await?;
         let listing = Listing { name: name.clone(), id, group: group.number, created: self.clock.wall() };
-        let (deed, deed_key) = (Deed { listing, title: Title::Vacant { heir: None } }, Deed::key(group, id));
-        if !deed_key.swap(None, Some(&deed)).await?
-            && deed_key.get().await?.is_none_or(|earlier| earlier.listing.name != *name)
-        {
+        let deed = Deed { listing, title: Title::Unnamed };
+        if !Deed::key(group, id).swap(None, Some(&deed)).await? {
             return Err(Refusal::Later("two databases drew the same id".into()));
         }
+        Ok(deed.listing)
+    }
+
+    /// Gives a reserved id its name, and says whether the name was free.
+    pub async fn register(&self, listing: &Listing) -> Result<bool, Refusal> {
         let first = self.groups.first();
-        let key = key(&first, name.as_str());
-        if key.swap(None, Some(&deed.listing)).await? || key.get().await?.is_some_and(|named| named.id == id)
-        {
-            self.post(name, Some(id)).await;
-            return Ok(true);
+        let key = key(&first, listing.name.as_str());
+        let is_ours = key.swap(None, Some(listing)).await? || key.get().await?.as_ref() == Some(listing);
+        if is_ours {
+            self.post(&listing.name, Some(listing.id)).await;
         }
-        deed_key.swap(Some(&deed), None).await?;
-        Ok(false)
+        Ok(is_ours)
     }
 
     /// Names are in order, so those in a scope are next to each other.
@@ -86,7 +98,7 @@ impl Node {
         Ok(deed.ok_or(Refusal::NoDatabase)?.listing.name)
     }
 
-    /// Deletes a database whose deed says that it is being dropped. Whoever finds such a deed calls this.
+    /// Deletes a database that is being dropped, or will never be named. Whoever finds such a deed calls this.
     pub async fn finish_drop(&self, listing: &Listing) -> Result<(), Refusal> {
         let (first, group) = (self.groups.first(), self.groups.of(listing.id).await?);
         self.archive.destroy(listing.id).await.map_err(crate::refusal::of)?;
@@ -95,6 +107,7 @@ impl Node {
             self.post(&listing.name, None).await;
             key.swap(Some(&named), None).await?;
         }
-        Deed::key(&group, listing.id).set(None).await
+        let deed = Deed { listing: listing.clone(), title: Title::Dropped(self.clock.wall()) };
+        Deed::key(&group, listing.id).set(Some(&deed)).await
     }
 }

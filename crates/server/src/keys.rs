@@ -6,6 +6,7 @@
 //! | `sign/<name>` | the group that the name picks | the database's id, again |
 //! | `member/<hash>` | the server's home group | a server's address and load |
 //! | `group/<number>` | the first group | where a group is |
+//! | `clock` | the first group | a time that has certainly come |
 //! | `number` | every group | the group's own number |
 //! | `deed/<database>` | the database's group | who owns it |
 //! | `lease/<id>` | every group | how often a lease was renewed |

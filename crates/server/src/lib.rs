@@ -25,6 +25,7 @@ mod reply;
 mod server;
 #[cfg(test)]
 mod simulation;
+mod witness;
 
 pub use groups::CommitStores;
 pub use pagefold_history::{DiskCache, Options};

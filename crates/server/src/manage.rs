@@ -131,11 +131,12 @@ impl Node {
             return Ok(());
         }
         let version = locate(parent.history(), at).await?.version;
+        let listing = self.reserve(name, &group, child).await?;
         let forked = parent.history().fork(version, child).await;
-        if forked.is_ok() && self.register(name, &group, child).await? {
-            return Ok(());
+        if forked.is_err() || !self.register(&listing).await? {
+            self.finish_drop(&listing).await?;
+            forked.map_err(refusal::of)?;
         }
-        self.archive.destroy(child).await.and(forked).map_err(refusal::of)?;
         is_done().await?.then_some(()).ok_or(Refusal::Later("the name is being created and dropped".into()))
     }
 

@@ -130,6 +130,13 @@ impl Members {
         sample.map(|member| member.address.clone()).collect()
     }
 
+    /// What the clocks of some of this server's own crew have shown.
+    pub fn reports(&self) -> Vec<(String, Timestamp)> {
+        let samples = self.samples.lock();
+        let sample = samples.get(&self.home.number).into_iter().flat_map(|(_, sample)| sample);
+        sample.map(|member| (member.address.clone(), member.reported)).collect()
+    }
+
     /// An owner for a database: the less burdened of two servers that its id picks, from its group's crew or
     /// else from ours. Always taking the least would send all of a dead server's databases to one survivor.
     pub async fn choose(&self, group: &Group, database: DatabaseId, avoid: &[String]) -> Option<String> {

@@ -5,6 +5,7 @@ mod cut_off;
 mod failover;
 mod growth;
 mod ledger;
+mod leftovers;
 mod lost_answers;
 mod names;
 mod rack;

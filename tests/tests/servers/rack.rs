@@ -7,11 +7,14 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use pagefold_format::Timestamp;
+use pagefold_history::{Clock, SystemClock};
 use pagefold_server::{CommitStores, Config, Options, Server};
-use pagefold_store::{CommitStore, Memory, Objects, StoreError, Write};
+use pagefold_store::{CommitStore, Guard, Memory, Objects, StoreError, Write};
 use tokio::runtime::{Builder, Runtime};
 
 /// One server's way to the commit store.
+#[derive(Default)]
 pub struct Cable {
     store: Arc<Memory>,
     /// Calls wait until this is unset, and writes are then made, however late.
@@ -20,6 +23,8 @@ pub struct Cable {
     pub deaf: AtomicBool,
     /// Only small writes are taken, as by a store whose disk is nearly full.
     pub full: AtomicBool,
+    /// No name can be given, as if the server died each time that it was about to.
+    pub nameless: AtomicBool,
     /// Calls on any key of a database or a lease.
     pub database_calls: AtomicU64,
 }
@@ -49,6 +54,10 @@ impl CommitStore for Cable {
 
     async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
         self.carry(writes[0].guards.first().map_or(b"member/", |guard| &guard.key)).await;
+        let gives_name = |guard: &Guard| guard.key.starts_with(b"name/") && guard.value.is_none();
+        if self.nameless.load(SeqCst) && writes[0].guards.iter().any(gives_name) {
+            return Err(StoreError::Unknown("no answer came".into()));
+        }
         if self.full.load(SeqCst) && writes.iter().any(|write| write.bytes() > 512) {
             return Err(StoreError::Refused("the disk is full".into()));
         }
@@ -61,30 +70,50 @@ impl CommitStore for Cable {
 pub struct Rack {
     pub servers: Vec<(Server, Arc<Cable>)>,
     pub store: Arc<Memory>,
-    _runtime: Runtime,
+    pub packs: Arc<Objects>,
+    pub clock: Arc<Hurried>,
+    runtime: Runtime,
+}
+
+/// The system's clocks, with time that can be made to pass at once.
+#[derive(Default)]
+pub struct Hurried {
+    pub seconds_passed: AtomicU64,
+}
+
+impl Clock for Hurried {
+    fn wall(&self) -> Timestamp {
+        Timestamp(SystemClock.wall().0 + self.seconds_passed.load(SeqCst) * 1_000_000)
+    }
+
+    fn steady(&self) -> Duration {
+        SystemClock.steady() + Duration::from_secs(self.seconds_passed.load(SeqCst))
+    }
 }
 
 impl Rack {
     pub fn of(count: usize) -> Self {
         let runtime = Builder::new_multi_thread().worker_threads(4).enable_all().build().unwrap();
-        let (store, packs) = (Arc::new(Memory::default()), Arc::new(Objects::memory()));
-        let start = |_| {
-            let (cut, deaf, full, database_calls) = Default::default();
-            let cable = Arc::new(Cable { store: store.clone(), cut, deaf, full, database_calls });
-            let config = Config {
-                security: Default::default(),
-                supervisor: None,
-                turn_lease: Duration::from_millis(50),
-                listen: ([127, 0, 0, 1], 0).into(),
-                advertise: None,
-                commits: CommitStores::Given(vec![cable.clone()]),
-                home: 0,
-                packs: packs.clone(),
-                options: Options::default(),
-            };
-            (runtime.block_on(Server::start(config)).unwrap(), cable)
+        let (servers, store, clock) = Default::default();
+        let mut rack = Self { servers, store, packs: Arc::new(Objects::memory()), clock, runtime };
+        (0..count).for_each(|_| rack.add());
+        rack
+    }
+
+    pub fn add(&mut self) {
+        let cable = Arc::new(Cable { store: self.store.clone(), ..Cable::default() });
+        let config = Config {
+            security: Default::default(),
+            supervisor: None,
+            turn_lease: Duration::from_millis(50),
+            listen: ([127, 0, 0, 1], 0).into(),
+            advertise: None,
+            commits: CommitStores::Given(vec![cable.clone()]),
+            home: 0,
+            packs: self.packs.clone(),
+            options: Options { clock: self.clock.clone(), ..Options::default() },
         };
-        Self { servers: (0..count).map(start).collect(), store, _runtime: runtime }
+        self.servers.push((self.runtime.block_on(Server::start(config)).unwrap(), cable));
     }
 
     pub fn address(&self, server: usize) -> &str {

@@ -70,12 +70,14 @@ async fn a_database_idle_for_longer_than_the_window_opens_at_any_time_inside_it(
 
 #[tokio::test]
 async fn a_clock_that_jumps_forward_does_not_eat_the_window() {
+    jump_forward(1, false).await;
     jump_forward(100, false).await;
 }
 
 #[tokio::test]
-async fn nor_does_it_when_another_clock_jumps_with_it() {
+async fn nor_does_it_when_an_operator_reads_the_same_clock() {
     jump_forward(1, true).await;
+    jump_forward(100, true).await;
 }
 
 /// Each commit after the jump changes this many pages.
@@ -106,34 +108,73 @@ async fn jump_forward(pages: u32, is_vouched_for: bool) {
     assert_eq!(db.history.version_at(first.time).await.unwrap(), first);
     db.check(Version(1)).await;
 
-    // A step that lasts is believed in the end, or the commits made since would never expire.
+    // What came before the step expires by the time that passes. The rest does once somebody vouches for it.
+    let fresh = db.history.usage().pack_bytes / if pages == 1 { 5 } else { 8 };
     for _ in 0..2 {
         world.clock.pass(31 * DAY);
         collect(&db).await;
     }
+    assert!(db.history.pin(Version(4)).is_err());
+    if !is_vouched_for {
+        db.check(Version(5)).await;
+        db.history.vouch_for(world.clock.wall());
+        collect(&db).await;
+    }
     assert_eq!(db.history.oldest().await.unwrap(), db.head());
-    assert!(db.history.pin(Version(7)).is_err());
+    assert!(matches!(db.history.version_at(db.versions[7].0.time).await, Err(Error::OutOfRange(_))));
+    assert!(world.pack_bytes().await * 10 <= fresh * 13);
+    // Three small commits on their own are not worth rewriting the database for.
+    assert!(db.history.pin(Version(7)).is_err() || (pages, is_vouched_for) == (1, false));
 }
 
 #[tokio::test]
 async fn a_clock_that_is_wrong_for_longer_than_the_window_does_not_eat_the_present() {
     const SECOND: Duration = Duration::from_secs(1);
+    for pause in [SECOND, HOUR, 100 * DAY] {
+        let world = World::new();
+        let (mut db, server) = (world.create(1).await, world.server());
+        db.move_to(server.clone()).await;
+        db.history.set_retention(20 * SECOND).await.unwrap();
+        db.load(100).await;
+        world.clock.jump(120_000_000);
+        let true_time = || Timestamp(world.clock.wall().0 - 120_000_000);
+        for _ in 0..60 {
+            db.load(100).await;
+            world.clock.pass(pause);
+            db.history.vouch_for(true_time());
+            server.witness().set(true_time());
+            db.history.collect_now().await.unwrap();
+        }
+        db.load(100).await;
+        world.clock.pass(30 * SECOND);
+        db.history.collect_now().await.unwrap();
+        world.clock.jump(-120_000_000);
+        db.move_to(world.server()).await;
+        let now = world.clock.wall();
+        let (expected, _) = db.versions.iter().rfind(|(commit, _)| commit.time <= now).unwrap();
+        assert_eq!(db.history.version_at(now).await.unwrap(), *expected);
+        db.check(expected.version).await;
+    }
+}
+
+#[tokio::test]
+async fn a_witness_lets_a_new_owner_count_the_time_before_it_came() {
     let world = World::new();
     let mut db = world.create(1).await;
-    db.history.set_retention(20 * SECOND).await.unwrap();
+    db.history.set_retention(HOUR).await.unwrap();
     db.load(100).await;
-    let before = db.head();
-    world.clock.jump(120_000_000);
-    for _ in 0..60 {
-        db.load(100).await;
-        world.clock.pass(SECOND);
-        db.history.vouch_for(Timestamp(world.clock.wall().0 - 120_000_000));
-        db.history.collect_now().await.unwrap();
-    }
-    world.clock.jump(-120_000_000);
-    db.move_to(world.server()).await;
-    assert_eq!(db.history.version_at(world.clock.wall()).await.unwrap(), before);
-    db.check(before.version).await;
+    db.load(100).await;
+    db.history.close();
+    world.clock.pass(DAY);
+    let server = world.server();
+    // The other machine's clock is the wrong one.
+    server.witness().set(Timestamp(u64::MAX));
+    db.move_to(server).await;
+    assert!(matches!(db.history.version_at(db.head().time).await, Err(Error::OutOfRange(_))));
+    db.load(100).await;
+    db.history.collect_now().await.unwrap();
+    assert!(db.history.pin(Version(1)).is_err());
+    db.check(Version(2)).await;
 }
 
 #[tokio::test]

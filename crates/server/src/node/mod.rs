@@ -191,7 +191,13 @@ impl Node {
 
     /// Does the chores until it is cancelled.
     pub async fn keep_house(self: Arc<Self>) {
-        tokio::join!(self.keep_ticking(), self.keep_reporting(), self.keep_count(), self.keep_patrolling());
+        tokio::join!(
+            self.keep_ticking(),
+            self.keep_reporting(),
+            self.keep_count(),
+            self.keep_patrolling(),
+            self.keep_witnessing()
+        );
     }
 
     async fn keep_ticking(&self) {

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagefold_format::DatabaseId;
+use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::admin::{Destination, Listing};
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,10 @@ pub enum Title {
     },
     /// On its way out.
     Dropping,
+    /// Being made. Whoever has its name may treat it as vacant. If it never gets one, it is dropped.
+    Unnamed,
+    /// Gone at this time. Its packs are looked for once more, since a put may have been on its way.
+    Dropped(Timestamp),
 }
 
 impl Deed {
@@ -50,7 +54,7 @@ impl Deed {
         Key::new(&*group.store, format!("deed/{database}"))
     }
 
-    fn with(&self, title: Title) -> Self {
+    pub fn with(&self, title: Title) -> Self {
         Self { listing: self.listing.clone(), title }
     }
 }
@@ -74,6 +78,8 @@ impl Node {
                 Title::Dropping => {
                     return self.finish_drop(&deed.listing).await.and(Err(Refusal::NoDatabase));
                 }
+                Title::Dropped(_) => return Err(Refusal::NoDatabase),
+                Title::Unnamed => None,
                 Title::Vacant { heir } => heir.clone().filter(|heir| !suspects.contains(heir)),
                 Title::Held { lease, .. } if self.may_keep(&group, *lease).await? => {
                     Some(self.address.clone())

@@ -7,13 +7,18 @@
 use std::mem::discriminant;
 use std::time::Duration;
 
+use pagefold_format::Timestamp;
 use pagefold_protocol::Refusal;
 
 use super::{Deed, Title};
+use crate::groups::Group;
 use crate::node::Node;
+use crate::refusal;
 
 const EVERY: Duration = Duration::from_secs(10);
 const DEEDS: usize = 32;
+/// Longer than any request to a store can be on its way.
+const SETTLING: Duration = Duration::from_secs(600);
 
 impl Node {
     /// Patrols until it is cancelled.
@@ -36,7 +41,12 @@ impl Node {
         if deeds.len() < DEEDS {
             deeds.extend(Deed::key(&group, group.database_id(0)).following(DEEDS - deeds.len()).await?);
         }
-        deeds.retain(|deed| self.owner(deed.listing.id).is_none());
+        for deed in &deeds {
+            self.tidy(&group, deed).await?;
+        }
+        deeds.retain(|deed| {
+            self.owner(deed.listing.id).is_none() && !matches!(deed.title, Title::Unnamed | Title::Dropped(_))
+        });
         let Some(Deed { title, .. }) = fastrand::choice(&deeds) else { return Ok(()) };
         let suspects = match title {
             Title::Held { server, home, lease, .. } => {
@@ -47,10 +57,33 @@ impl Node {
                 }
                 vec![server.clone()]
             }
-            Title::Vacant { .. } | Title::Dropping => Vec::new(),
+            _ => Vec::new(),
         };
         for deed in deeds.iter().filter(|deed| are_alike(&deed.title, title)) {
             self.route(deed.listing.id, suspects.clone(), true).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes what a fork that was cut short, or a put that came after a drop, has left in the stores.
+    async fn tidy(&self, group: &Group, deed: &Deed) -> Result<(), Refusal> {
+        let Deed { listing, title } = deed;
+        let now = self.archive.witness().now().unwrap_or_default();
+        let has_settled = |since: Timestamp| Duration::from_micros(now.0.saturating_sub(since.0)) > SETTLING;
+        let key = Deed::key(group, listing.id);
+        match *title {
+            Title::Unnamed if has_settled(listing.created) => {
+                let is_named = self.listed(&listing.name).await? == Some(listing.id);
+                let title = if is_named { Title::Vacant { heir: None } } else { Title::Dropping };
+                if key.swap(Some(deed), Some(&deed.with(title))).await? && !is_named {
+                    self.finish_drop(listing).await?;
+                }
+            }
+            Title::Dropped(time) if has_settled(time) => {
+                self.archive.destroy(listing.id).await.map_err(refusal::of)?;
+                key.set(None).await?;
+            }
+            _ => {}
         }
         Ok(())
     }
