@@ -35,8 +35,9 @@ pub fn still_needed(mut lookups: Vec<Lookup>, changes: Option<&Changes>) -> Vec<
 impl Owner {
     /// Every page on the way to each key, once. The searches go side by side, and so do their reads.
     pub(super) async fn look_up(&self, mut lookups: Vec<Lookup>, snapshot: Version) -> Vec<Found> {
-        let mut found: Vec<Found> = Vec::new();
-        while !lookups.is_empty() && found.len() + lookups.len() <= MOST_PAGES {
+        let (mut found, mut steps) = (Vec::<Found>::new(), 0);
+        while !lookups.is_empty() && steps + lookups.len() <= MOST_PAGES {
+            steps += lookups.len();
             let pages = self.read_some(lookups.iter().map(|lookup| lookup.from).collect(), snapshot).await;
             let deeper = lookups.into_iter().zip(pages).filter_map(|(lookup, page)| {
                 let (number, page) = page?;
