@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The protocol's version. Peers must agree on it.
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 
 /// What each side sends first.
 pub const GREETING: [u8; 9] = [b'p', b'a', b'g', b'e', b'f', b'o', b'l', b'd', VERSION];

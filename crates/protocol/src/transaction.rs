@@ -50,6 +50,7 @@ pub enum Request {
         /// As of when.
         snapshot: Version,
         /// Which. The owner follows each chain, since only an overflow page knows the next.
+        #[serde(deserialize_with = "crate::bounded::list")]
         chains: Vec<Chain>,
     },
     /// Reads the pages on the way to some keys. The owner may leave out any of them.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use std::{env, fs, thread};
 
 use fastrand::Rng;
+use pagefold_format::row::Chain;
 use pagefold_format::{
     CommitId, DatabaseId, Delta, Epoch, Page, PageNo, PageSet, PageSize, Timestamp, Version,
 };
@@ -240,6 +241,10 @@ impl Forger {
             }
             26 => Renew,
             27 => GiveUp,
+            28 => {
+                let chain = |_| Chain { first: self.page(), length: self.near(3) as u32 };
+                Prefetch { snapshot, chains: (0..3).map(chain).collect() }
+            }
             _ => End { blamed: Some(self.page()) },
         }
     }
