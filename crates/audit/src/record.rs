@@ -20,6 +20,8 @@ pub type Element = u64;
 pub type Lists = Vec<(Key, Vec<Element>)>;
 /// A point or a length of time, in microseconds.
 pub type Micros = i64;
+/// How many clients share a process. Their numbers are next to each other.
+pub const CLIENTS_PER_PROCESS: u32 = 3;
 /// One second.
 pub const SECOND: Micros = 1_000_000;
 
@@ -62,8 +64,23 @@ pub enum Mode {
     AtVersion(u64),
     /// On a connection opened with `at=`.
     AtTime(Micros),
+    /// On a connection opened with `staleness=`.
+    Stale(Micros),
+    /// On a copy of this version.
+    Copy(Via, Stamp),
     /// The reading of a whole database that ends a round.
     Survey,
+}
+
+/// How a copy is made.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Via {
+    /// `pagefold fork`.
+    Fork,
+    /// `pagefold restore`, in a fork of the present.
+    Restore,
+    /// `pagefold export`.
+    Export,
 }
 
 /// How a transaction ended, as far as its client was told.
@@ -159,7 +176,12 @@ impl Transaction {
 
     /// Whether it asked for the past rather than the present.
     pub fn is_snapshot(&self) -> bool {
-        matches!(self.request.mode, Mode::AtVersion(_) | Mode::AtTime(_))
+        matches!(self.request.mode, Mode::AtVersion(_) | Mode::AtTime(_) | Mode::Copy(..))
+    }
+
+    /// Whether it must see all that was acknowledged before it began.
+    pub fn is_fresh(&self) -> bool {
+        !self.is_snapshot() && !matches!(self.request.mode, Mode::Stale(_))
     }
 }
 

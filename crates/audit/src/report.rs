@@ -9,7 +9,7 @@ use anyhow::Result;
 
 use crate::check::check;
 use crate::client::DATABASES;
-use crate::record::{Mark, Micros, Mode, Op, Outcome, Record, SECOND, Transaction};
+use crate::record::{Mark, Micros, Mode, Op, Outcome, Record, SECOND, Transaction, Via};
 
 /// How many violations of one promise are printed, and how much of each. `violations.txt` has them all.
 const SHOWN: (usize, usize) = (3, 700);
@@ -46,7 +46,11 @@ pub fn judge(folder: &Path) -> Result<bool> {
 fn counts(record: &Record) -> Result<String> {
     let ended = |transaction: &Transaction, outcome| transaction.answer.outcome == outcome;
     let has = |transaction: &Transaction, op: fn(&Op) -> bool| transaction.request.ops.iter().any(op);
-    let kinds: [(&str, Filter); 12] = [
+    let copied = |transaction: &Transaction, wanted| {
+        matches!(transaction.request.mode, Mode::Copy(via, _) if via == wanted)
+            && transaction.answer.saw.is_some()
+    };
+    let kinds: [(&str, Filter); 17] = [
         ("transactions", &|_| true),
         ("acknowledged writes", &|t| t.made().is_some()),
         ("refused", &|t| ended(t, Outcome::Failed)),
@@ -58,6 +62,15 @@ fn counts(record: &Record) -> Result<String> {
         ("snapshots refused as expired", &|t| {
             t.answer.failure.as_ref().is_some_and(|f| f.text.contains("expired"))
         }),
+        ("snapshots refused as future", &|t| {
+            t.answer.failure.as_ref().is_some_and(|f| f.text.contains("future"))
+        }),
+        ("reads that accept staleness", &|t| {
+            matches!(t.request.mode, Mode::Stale(_)) && t.answer.saw.is_some()
+        }),
+        ("forks", &|t| copied(t, Via::Fork)),
+        ("restores", &|t| copied(t, Via::Restore)),
+        ("exports", &|t| copied(t, Via::Export)),
         ("readers that outlasted the window", &|t| {
             ended(t, Outcome::Committed) && has(t, |op| matches!(op, Op::Wait(1000..)))
         }),

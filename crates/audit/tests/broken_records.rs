@@ -2,7 +2,9 @@
 
 use pagefold_audit::check::check;
 use pagefold_audit::record::*;
-use rusqlite::ffi::{SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_CORRUPT, SQLITE_IOERR_FSYNC, SQLITE_IOERR_WRITE};
+use rusqlite::ffi::{
+    SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_CORRUPT, SQLITE_IOERR_FSYNC, SQLITE_IOERR_READ, SQLITE_IOERR_WRITE,
+};
 
 const X: Key = 1;
 const Y: Key = 2;
@@ -178,6 +180,38 @@ fn a_time_is_refused_when_it_has_expired_and_not_before() {
 }
 
 #[test]
+fn a_time_far_in_the_future_is_refused() {
+    assert_caught("exact history", |t| t[READER].request.mode = Mode::AtTime(3600 * SECOND));
+}
+
+#[test]
+fn a_copy_must_equal_its_version() {
+    for via in [Via::Fork, Via::Restore, Via::Export] {
+        let mut record = right();
+        record.transactions[SNAPSHOT].request.mode = Mode::Copy(via, stamp(2).unwrap());
+        assert_eq!(violated(&record), [""; 0]);
+        for wrong in [&[][..], &[10, 20], &[10, 50]] {
+            read(&mut record.transactions[SNAPSHOT], 2, wrong, wrong);
+            assert!(violated(&record).contains(&"equal copies"));
+        }
+    }
+}
+
+#[test]
+fn a_stale_reader_misses_only_other_processes_latest_commits() {
+    let verdict = |staleness, client| {
+        let mut record = right();
+        let reader = &mut record.transactions[READER];
+        (reader.request.mode, reader.request.client) = (Mode::Stale(staleness), client);
+        read(reader, 2, &[10], &[10]);
+        violated(&record)
+    };
+    assert_eq!(verdict(200, 500), [""; 0]);
+    assert_eq!(verdict(100, 500), ["one version"]);
+    assert_eq!(verdict(200, right().transactions[SECOND_WRITER].request.client + 1), ["one version"]);
+}
+
+#[test]
 fn an_abandoned_undone_or_partial_transaction_must_not_show() {
     assert_caught("all or nothing", |t| read(&mut t[SURVEY], 4, &[10, 20, 40], &[10, 20, 40]));
     assert_caught("all or nothing", |t| t[FIRST].request.ops[1] = Op::Undone(X, 10, 0));
@@ -216,6 +250,25 @@ fn a_conflict_is_never_another_error() {
     for code in [SQLITE_IOERR_WRITE, SQLITE_CORRUPT] {
         assert_caught("honest errors", |t| t[REFUSED].answer.failure = failure(code, ""));
     }
+}
+
+#[test]
+fn a_healthy_cluster_refuses_a_snapshot_only_for_its_time() {
+    assert_caught("honest errors", |t| t[SNAPSHOT].answer.failure = failure(SQLITE_CANTOPEN, "no answer"));
+}
+
+#[test]
+fn a_brief_fault_neither_damages_a_pack_nor_ends_an_open_snapshot() {
+    let verdict = |text| {
+        let mut record = right();
+        record.marks.push(Mark { start: 250, end: 450, recovered: 550, ..Mark::default() });
+        record.transactions[REFUSED].answer.failure =
+            failure(SQLITE_IOERR_READ, text).map(|failure| Failure { from_commit: false, ..failure });
+        violated(&record)
+    };
+    assert_eq!(verdict("no answer"), [""; 0]);
+    assert_eq!(verdict("version 2 has expired"), ["honest errors"]);
+    assert_eq!(verdict("the history is damaged"), ["honest errors"]);
 }
 
 #[test]

@@ -2,10 +2,15 @@
 //!
 //! A client that chose a short timeout may give up, but only after that long.
 
-use rusqlite::ffi::{SQLITE_AUTH, SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_IOERR, SQLITE_IOERR_FSYNC};
+use rusqlite::ffi::{SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_IOERR, SQLITE_IOERR_FSYNC};
 
 use super::history::History;
-use crate::record::{Failure, Mark, Mode, Outcome, Transaction};
+use crate::record::{Failure, Mark, Micros, Mode, Outcome, SECOND, Transaction};
+
+/// What the refusal of a snapshot may say when all is well.
+const REASONS: [&str; 3] = ["expired", "in the future", "before the database was created"];
+/// A pin outlasts this much silence with time to spare, after a takeover too.
+const BRIEF: Micros = 10 * SECOND;
 
 pub fn check(history: &History) -> Vec<String> {
     let mut violations = Vec::new();
@@ -33,7 +38,15 @@ fn objection(transaction: &Transaction, failure: &Failure, marks: &[&Mark]) -> O
     let Transaction { request, answer } = transaction;
     let gave_up =
         request.timeout.zip(answer.end).is_some_and(|(timeout, end)| end - request.start >= timeout);
+    let may_lose_pin = |mark: &&Mark| {
+        mark.recovered - mark.start > BRIEF || mark.kinds.iter().any(|kind| kind.starts_with("Clients"))
+    };
+    let says = |words: &str| failure.text.contains(words);
     match failure.code & 0xff {
+        _ if says("is damaged") => Some("word of damage, though no fault does any"),
+        SQLITE_IOERR if says("has expired") && !marks.iter().any(may_lose_pin) => {
+            Some("its open snapshot collected, though it was alive and in touch")
+        }
         SQLITE_BUSY => None,
         _ if failure.code == SQLITE_IOERR_FSYNC && !failure.from_commit => {
             Some("an unknown outcome before its commit")
@@ -41,7 +54,7 @@ fn objection(transaction: &Transaction, failure: &Failure, marks: &[&Mark]) -> O
         _ if failure.code == SQLITE_IOERR_FSYNC => (!gave_up && !marks.iter().any(|mark| mark.outage))
             .then_some("an unknown outcome though a majority stayed up"),
         SQLITE_IOERR if from_commit_alone => Some("an I/O error from its commit"),
-        SQLITE_CANTOPEN | SQLITE_AUTH if transaction.is_snapshot() => None,
+        SQLITE_CANTOPEN if transaction.is_snapshot() && REASONS.into_iter().any(says) => None,
         SQLITE_IOERR | SQLITE_CANTOPEN => {
             (!gave_up && marks.is_empty()).then_some("an error from a healthy cluster")
         }

@@ -1,5 +1,5 @@
 //! Promise 4: a snapshot at a time inside the window is the last commit at or before that time, whenever
-//! it is asked for. An expired time is refused, and the error says so.
+//! it is asked for. An expired or future time is refused, and the error says so.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -10,6 +10,8 @@ use crate::record::{Micros, Mode, SECOND, Transaction};
 const DEFAULT_WINDOW: Micros = 30 * 24 * 3600 * SECOND;
 /// How long after its expiry a time may still be answered.
 const GRACE: Micros = 5 * SECOND;
+/// No clock is ever this far ahead, so no commit time is.
+const FAR_AHEAD: Micros = 1800 * SECOND;
 
 pub fn check(history: &History) -> Vec<String> {
     let mut violations = Vec::new();
@@ -56,6 +58,7 @@ fn check_expiry(history: &History, times: &BTreeMap<u64, Micros>) -> Vec<String>
         let time = match transaction.request.mode {
             Mode::AtTime(time) => Some(time),
             Mode::AtVersion(version) => times.get(&version).copied(),
+            Mode::Copy(_, original) => Some(original.time),
             _ => None,
         };
         let (Some(time), Some(end)) = (time, transaction.answer.end) else { continue };
@@ -73,7 +76,8 @@ fn check_expiry(history: &History, times: &BTreeMap<u64, Micros>) -> Vec<String>
             ));
         }
         let by_time = matches!(transaction.request.mode, Mode::AtTime(_));
-        if by_time && transaction.answer.saw.is_some() && age(transaction.request.start) > window + GRACE {
+        let is_outside = age(transaction.request.start) > window + GRACE || age(end) < -FAR_AHEAD;
+        if by_time && transaction.answer.saw.is_some() && is_outside {
             violations.push(format!("{transaction} was answered at an age of {} µs", age(end)));
         }
     }

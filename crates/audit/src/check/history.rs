@@ -81,12 +81,7 @@ impl<'a> History<'a> {
             }
             known.extend(transaction.answer.end.zip(stamps(transaction).map(|stamp| stamp.version).max()));
         }
-        known.sort_unstable();
-        let mut newest = 0;
-        for (_, version) in &mut known {
-            newest = newest.max(*version);
-            *version = newest;
-        }
+        running_maximum(&mut known);
 
         let mut history =
             Self { record, database, transactions, spans: Vec::new(), lists, writers, versions, known };
@@ -96,9 +91,7 @@ impl<'a> History<'a> {
 
     /// The newest version that any client had been told of before `moment`.
     pub fn known_before(&self, moment: Micros) -> u64 {
-        self.known[..self.known.partition_point(|&(end, _)| end < moment)]
-            .last()
-            .map_or(0, |&(_, version)| version)
+        newest_before(&self.known, moment)
     }
 
     /// Whether the survey found this element in this list.
@@ -165,4 +158,19 @@ impl<'a> History<'a> {
 /// Every version that a transaction was told of.
 pub fn stamps(transaction: &Transaction) -> impl Iterator<Item = Stamp> {
     transaction.answer.saw.into_iter().chain(transaction.answer.committed)
+}
+
+/// Sorts versions by when they were learned, and raises each to the newest so far.
+pub fn running_maximum(versions: &mut [(Micros, u64)]) {
+    versions.sort_unstable();
+    let mut newest = 0;
+    for (_, version) in versions {
+        newest = newest.max(*version);
+        *version = newest;
+    }
+}
+
+/// The newest version that was learned before `moment`, in a [`running_maximum`].
+pub fn newest_before(versions: &[(Micros, u64)], moment: Micros) -> u64 {
+    versions[..versions.partition_point(|&(end, _)| end < moment)].last().map_or(0, |&(_, version)| version)
 }

@@ -1,6 +1,7 @@
 //! One checker for each promise. Each is a pure function of the record.
 
 mod all_or_nothing;
+mod copies;
 mod durable;
 mod errors;
 mod exact_history;
@@ -20,12 +21,13 @@ use history::History;
 /// Describes each violation that it finds in one database's history.
 type Checker = fn(&History) -> Vec<String>;
 
-const CHECKERS: [(&str, Checker); 9] = [
+const CHECKERS: [(&str, Checker); 10] = [
     ("durable", durable::check),
     ("serializable", serializable::check),
     ("strict order (adya)", strict_order::check),
     ("one version", one_version::check),
     ("exact history", exact_history::check),
+    ("equal copies", copies::check),
     ("all or nothing", all_or_nothing::check),
     ("no forks", no_forks::check),
     ("no stale votes", no_stale_votes::check),

@@ -1,10 +1,14 @@
 //! Promise 3: every transaction, even one that later fails, sees exactly one committed version, which
-//! holds every commit acknowledged before it began.
+//! holds every commit acknowledged before it began. A reader that accepts staleness may miss the latest of
+//! those, but none of its own process's.
 
-use super::history::{History, Misread};
+use std::collections::HashMap;
+
+use super::history::{History, Misread, newest_before, running_maximum};
+use crate::record::{CLIENTS_PER_PROCESS, Micros, Mode};
 
 pub fn check(history: &History) -> Vec<String> {
-    let mut violations = Vec::new();
+    let (mut violations, own_commits) = (Vec::new(), commits_by_process(history));
     for (&transaction, span) in history.transactions.iter().zip(&history.spans) {
         let span = match span {
             Ok(span) => *span,
@@ -13,7 +17,15 @@ pub fn check(history: &History) -> Vec<String> {
                 continue;
             }
         };
-        let due = if transaction.is_snapshot() { 0 } else { history.known_before(transaction.request.start) };
+        let (start, process) = (transaction.request.start, transaction.request.client / CLIENTS_PER_PROCESS);
+        let due = match transaction.request.mode {
+            _ if transaction.is_snapshot() => 0,
+            Mode::Stale(staleness) => {
+                let own = own_commits.get(&process).map_or(0, |commits| newest_before(commits, start));
+                history.known_before(start - staleness).max(own)
+            }
+            _ => history.known_before(start),
+        };
         let saw = transaction.answer.saw.map(|stamp| stamp.version);
         if span.first > span.last {
             violations.push(format!("{transaction} saw a mix of versions: it {span}"));
@@ -27,4 +39,15 @@ pub fn check(history: &History) -> Vec<String> {
         }
     }
     violations
+}
+
+/// For each process, the newest version that it had made, as each of its commits ended.
+fn commits_by_process(history: &History) -> HashMap<u32, Vec<(Micros, u64)>> {
+    let mut commits = HashMap::<_, Vec<_>>::new();
+    for transaction in &history.transactions {
+        let made = transaction.answer.end.zip(transaction.made().map(|stamp| stamp.version));
+        commits.entry(transaction.request.client / CLIENTS_PER_PROCESS).or_default().extend(made);
+    }
+    commits.values_mut().for_each(|commits| running_maximum(commits));
+    commits
 }

@@ -1,5 +1,6 @@
 //! A client process: stock SQLite with the extension loaded.
 
+mod copy;
 mod lists;
 pub(crate) mod pool;
 mod session;
@@ -13,7 +14,7 @@ use anyhow::{Context, Result, anyhow};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use crate::record::{Micros, Outcome, SECOND};
+use crate::record::{CLIENTS_PER_PROCESS, Micros, Outcome, SECOND};
 use session::Session;
 pub(crate) use workload::DATABASES;
 use workload::{Database, Plan, Workload};
@@ -23,7 +24,7 @@ use workload::{Database, Plan, Workload};
 /// The first runs only short transactions on the present, so a gap in its writes is a stall and not a wait
 /// for old packs. The second runs every kind. The third only reads, so it keeps asking an owner on which
 /// the others' commits are stuck.
-const THREADS: u32 = 3;
+const THREADS: u32 = CLIENTS_PER_PROCESS;
 
 /// What a client process is for.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,17 +53,23 @@ pub(crate) struct Orders {
 }
 
 impl Orders {
+    fn name(&self) -> String {
+        format!("{}{}", self.prefix, DATABASES[self.database].name)
+    }
+
     fn uri(&self) -> String {
-        format!("file:{}{}?vfs=pagefold", self.prefix, DATABASES[self.database].name)
+        format!("file:{}?vfs=pagefold", self.name())
     }
 
     fn log(&self) -> PathBuf {
         self.record.join(format!("process-{}.log", self.process))
     }
 
-    /// One worker in five gives up early, so that an outage of seconds leaves outcomes unknown.
+    /// Some workers give up early, one on each database to begin with, so that an outage of seconds leaves
+    /// outcomes unknown.
     fn timeout(&self) -> Option<Micros> {
-        (self.task == Task::Work && self.process.is_multiple_of(5)).then_some(2 * SECOND)
+        let is_chosen = self.process.is_multiple_of(5) || self.process.is_multiple_of(12);
+        (self.task == Task::Work && is_chosen).then_some(2 * SECOND)
     }
 }
 

@@ -8,18 +8,19 @@ use anyhow::Result;
 use jiff::Timestamp;
 use rusqlite::{Connection, ErrorCode, OpenFlags, ffi, types::Value};
 
+use super::copy::Duplicate;
 use super::workload::{Ending, Plan};
 use super::{DATABASES, Orders, lists};
 use crate::record::{
-    Answer, Event, Failure, Micros, Mode, Op, Outcome, Recorder, Request, Stamp, Transaction, now,
+    Answer, Event, Failure, Mode, Op, Outcome, Recorder, Request, Stamp, Transaction, Via, now,
 };
 
 pub struct Session {
     client: u32,
-    database: &'static str,
-    uri: String,
-    timeout: Option<Micros>,
+    orders: Orders,
     connection: Option<Connection>,
+    /// Opening takes a fresh snapshot, so only a connection that is kept can be stale.
+    stale_connection: Option<Connection>,
     recorder: Recorder,
     /// This process's standard error, where the extension says why it refused to open something.
     complaints: fs::File,
@@ -29,10 +30,9 @@ impl Session {
     pub fn new(orders: &Orders, client: u32) -> Result<Self> {
         Ok(Self {
             client,
-            database: DATABASES[orders.database].name,
-            uri: orders.uri(),
-            timeout: orders.timeout(),
+            orders: orders.clone(),
             connection: None,
+            stale_connection: None,
             recorder: Recorder::create(&orders.record, &format!("client-{client}"))?,
             complaints: fs::File::open(orders.log())?,
         })
@@ -43,30 +43,67 @@ impl Session {
         let Plan { mode, ops, ending } = plan;
         let request = Request {
             client: self.client,
-            database: self.database.into(),
-            timeout: self.timeout,
+            database: DATABASES[self.orders.database].name.into(),
+            timeout: self.orders.timeout(),
             mode,
             ops,
             start: now(),
         };
         self.recorder.write(&Event::Request(request.clone()))?;
         let mut transaction = Transaction { request, answer: Answer::default() };
-
-        let kept = if transaction.is_snapshot() { None } else { self.connection.take() };
-        match kept.map_or_else(|| self.open(mode), Ok) {
-            Ok(db) => {
-                self.attempt(&db, &mut transaction, ending)?;
-                let reusable =
-                    ending != Ending::Close && (db.is_autocommit() || db.execute_batch("ROLLBACK").is_ok());
-                if reusable && !transaction.is_snapshot() {
-                    self.connection = Some(db);
-                }
-            }
-            Err((error, complaint)) => fail(&mut transaction.answer, &error, false, &complaint),
+        match mode {
+            Mode::Copy(via, original) => self.read_copy(&mut transaction, via, original)?,
+            _ => self.transact(&mut transaction, ending)?,
         }
         transaction.answer.end = Some(now());
         self.recorder.write(&Event::Answer(transaction.answer.clone()))?;
         Ok(transaction)
+    }
+
+    fn transact(&mut self, transaction: &mut Transaction, ending: Ending) -> Result<()> {
+        let mode = transaction.request.mode;
+        let kept = self.place_for(transaction).and_then(Option::take);
+        match kept.map_or_else(|| self.open(mode), Ok) {
+            Ok(db) => {
+                self.attempt(&db, transaction, ending)?;
+                let reusable =
+                    ending != Ending::Close && (db.is_autocommit() || db.execute_batch("ROLLBACK").is_ok());
+                if reusable && let Some(place) = self.place_for(transaction) {
+                    *place = Some(db);
+                }
+            }
+            Err((error, complaint)) => fail(&mut transaction.answer, &error, false, &complaint),
+        }
+        Ok(())
+    }
+
+    /// Where the connection for such a transaction is kept between them, if it is.
+    fn place_for(&mut self, transaction: &Transaction) -> Option<&mut Option<Connection>> {
+        let place = if transaction.is_fresh() { &mut self.connection } else { &mut self.stale_connection };
+        (!transaction.is_snapshot()).then_some(place)
+    }
+
+    fn read_copy(&mut self, transaction: &mut Transaction, via: Via, original: Stamp) -> Result<()> {
+        let first_key = |op: &Op| if let Op::Read(from, _) = *op { Some(from) } else { None };
+        let watched: Vec<_> = transaction.request.ops.iter().filter_map(first_key).collect();
+        let copy = Duplicate::new(&self.orders, self.client, via);
+        match copy.make(original.version, &watched) {
+            Ok(db) => {
+                self.attempt(&db, transaction, Ending::Commit)?;
+                // A copy has versions of its own, or none. Its reads stand for the original's.
+                let answer = &mut transaction.answer;
+                answer.saw = (!answer.reads.is_empty()).then_some(original);
+                answer.committed = (answer.outcome == Outcome::Committed).then_some(original);
+            }
+            Err(error) => {
+                let text = format!("{error:#}");
+                let code =
+                    if text.contains("nothing was saved") { ffi::SQLITE_BUSY } else { ffi::SQLITE_CANTOPEN };
+                transaction.answer.outcome = Outcome::Failed;
+                transaction.answer.failure = Some(Failure { code, from_commit: false, text });
+            }
+        }
+        Ok(())
     }
 
     fn open(&mut self, mode: Mode) -> Result<Connection, (rusqlite::Error, String)> {
@@ -81,11 +118,12 @@ impl Session {
         let past = match mode {
             Mode::AtVersion(version) => format!("&version={version}"),
             Mode::AtTime(time) => format!("&at={:.6}", Timestamp::from_microsecond(time).unwrap_or_default()),
+            Mode::Stale(staleness) => format!("&mode=ro&staleness={staleness}us"),
             _ => String::new(),
         };
         // Without the create flag, a database that the cluster has lost is an error and not an empty one.
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_URI;
-        let db = Connection::open_with_flags(format!("{}{past}", self.uri), flags)?;
+        let db = Connection::open_with_flags(format!("{}{past}", self.orders.uri()), flags)?;
         db.busy_timeout(Duration::from_millis([2000, 0, 200][self.client as usize % 3]))?;
         Ok(db)
     }

@@ -1,11 +1,12 @@
 //! Which transactions a client runs.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use fastrand::Rng;
 
 use super::lists::{KEYS, KEYS_PER_TABLE};
-use crate::record::{Element, Key, Micros, Mode, Op, SECOND, Stamp, now};
+use crate::record::{Element, Key, Micros, Mode, Op, SECOND, Stamp, Via, now};
 
 /// A database, and the way that its clients use it.
 #[derive(Debug)]
@@ -34,6 +35,8 @@ pub const DATABASES: [Database; 4] = [
 const NEW_LISTS_PER_SECOND: i64 = 100;
 /// How many old versions a client keeps in mind, to open them later.
 const REMEMBERED: usize = 2000;
+/// What a reader that accepts staleness asks for.
+const STALENESS: Micros = SECOND / 5;
 
 /// What a client does once its steps have succeeded.
 #[derive(Clone, Copy, PartialEq)]
@@ -98,9 +101,11 @@ impl Workload {
         match self.rng.u32(..10_000) {
             0..4 => Plan::commit(Mode::Deferred, vec![self.read(), Op::CheckIntegrity]),
             4..6 if self.database.window.is_some() => self.long_reader(),
-            10..40 if self.database.bulk => self.large(),
+            10..40 if self.database.bulk => self.large(4_000..100_000),
             40..60 if self.database.bulk => self.maintenance(),
+            60..75 => self.copy(),
             100..1000 => self.snapshot(),
+            1000..1100 if self.database.bulk => self.large(4_000..8_000),
             _ => self.next_short(),
         }
     }
@@ -118,7 +123,12 @@ impl Workload {
     }
 
     pub fn next_read(&mut self) -> Plan {
-        let mode = if self.rng.u8(..20) == 0 { self.about_now() } else { Mode::Deferred };
+        let mode = match self.rng.u8(..200) {
+            0 => Mode::AtTime(jiff::Timestamp::now().as_microsecond() + 3600 * SECOND),
+            1..11 => self.about_now(),
+            11..31 => Mode::Stale(STALENESS),
+            _ => Mode::Deferred,
+        };
         Plan::commit(mode, vec![self.read(), self.read()])
     }
 
@@ -152,9 +162,9 @@ impl Workload {
     }
 
     /// Writes up to 25 MB, which is more than SQLite's cache or one etcd request holds.
-    fn large(&mut self) -> Plan {
+    fn large(&mut self, pads: Range<usize>) -> Plan {
         let mut ops = vec![self.read(), self.append()];
-        let pad = self.rng.usize(4_000..100_000);
+        let pad = self.rng.usize(pads);
         // These keys are in the table whose padding is replaced, so the database does not grow for ever.
         ops.extend((0..250).map(|n| Op::Append(n * (KEYS_PER_TABLE / 250), self.element(), pad)));
         ops.extend([self.append(), self.read()]);
@@ -176,6 +186,21 @@ impl Workload {
         let mut ops = vec![self.read(), Op::Wait(wait)];
         ops.extend((0..20).map(|_| self.scan()));
         Plan::commit(Mode::Deferred, ops)
+    }
+
+    /// Copies a version that is a moment old. Some forks are read only after the source has let that version go.
+    fn copy(&mut self) -> Plan {
+        let Some(&(stamp, key)) = self.past.iter().rev().nth(self.rng.usize(..20)) else {
+            return self.next_short();
+        };
+        let via = [Via::Fork, Via::Restore, Via::Export][self.rng.usize(..3)];
+        let mut ops = vec![Op::Read(key, key)];
+        if via == Via::Fork && self.database.window.is_some() && self.rng.bool() {
+            ops.extend(self.long_reader().ops);
+        }
+        ops.extend((0..40).map(|_| self.scan()));
+        ops.push(Op::CheckIntegrity);
+        Plan::commit(Mode::Copy(via, stamp), ops)
     }
 
     fn snapshot(&mut self) -> Plan {

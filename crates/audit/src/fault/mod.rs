@@ -98,7 +98,7 @@ impl Injector {
         }
         nodes.truncate(match target {
             Target::AllServers | Target::AllEtcd | Target::AllOsds | Target::Everything => nodes.len(),
-            Target::EtcdMajority => nodes.len() - 1,
+            Target::EtcdMajority | Target::MonMajority => nodes.len() - 1,
             Target::Clients => DATABASES.len(),
             _ => 1,
         });
