@@ -11,7 +11,7 @@ use crate::client::{DATABASES, Task};
 use crate::cluster::{Cluster, PATIENCE, wait_until};
 use crate::fault::Injector;
 use crate::fault::isolation::Isolation;
-use crate::fault::schedule::{Fault, Schedule};
+use crate::fault::schedule::{Action, Fault, Schedule};
 use crate::record::{Event, Mark, Micros, Recorder, SECOND, now};
 
 /// The clients of a round, and where their record goes.
@@ -95,10 +95,15 @@ impl Round {
     fn torment(&mut self, options: &Options) -> Result<()> {
         self.recover(now())?;
         let nodes = [self.injector.cluster.nodes(), self.injector.clients.nodes()].concat();
+        let can_fill_disks = self.injector.can_fill_disks();
+        if !can_fill_disks && !options.unprivileged {
+            eprintln!("full disks are left out: they take CAP_SYS_RESOURCE");
+        }
         let wanted = |fault: Fault| {
             let is_in = |parts: &[String]| parts.iter().any(|part| fault.to_string().contains(part));
             nodes.iter().any(|node| node.role == fault.1.role())
                 && !(options.unprivileged && fault.needs_isolation())
+                && (can_fill_disks || fault.0 != Action::FullDisk)
                 && (options.only.is_empty() || is_in(&options.only))
                 && !is_in(&options.except)
         };

@@ -272,6 +272,16 @@ fn a_brief_fault_neither_damages_a_pack_nor_ends_an_open_snapshot() {
 }
 
 #[test]
+fn a_server_that_is_asked_to_stop_fails_no_transaction() {
+    let mut record = right();
+    let kinds = vec!["Server:Restart".into()];
+    record.marks.push(Mark { kinds, start: 250, end: 450, recovered: 550, ..Mark::default() });
+    record.transactions[SNAPSHOT].answer.failure = failure(SQLITE_CANTOPEN, "no answer");
+    record.transactions[SNAPSHOT].request.start = 500;
+    assert_eq!(violated(&record), ["honest errors"]);
+}
+
+#[test]
 fn an_outcome_may_be_unknown_only_in_an_outage() {
     let mut record = right();
     let answer = &mut record.transactions[REFUSED].answer;

@@ -24,7 +24,9 @@ pub fn check(history: &History) -> Vec<String> {
         let overlaps = |mark: &&Mark| {
             mark.start <= answer.end.unwrap_or(i64::MAX) && transaction.request.start <= mark.recovered
         };
-        let marks: Vec<_> = history.record.marks.iter().filter(overlaps).collect();
+        // A server that is asked to stop hands its databases over, so that excuses nothing.
+        let is_fault = |mark: &&Mark| mark.kinds != ["Server:Restart"];
+        let marks: Vec<_> = history.record.marks.iter().filter(overlaps).filter(is_fault).collect();
         if let Some(wrong) = objection(transaction, failure, &marks) {
             let kinds: Vec<_> = marks.iter().flat_map(|mark| &mark.kinds).collect();
             violations.push(format!("{transaction} got {wrong}, during {kinds:?}: {failure:?}"));

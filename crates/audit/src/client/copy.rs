@@ -42,7 +42,7 @@ impl Duplicate {
             }
             Via::Fork => {
                 run(&mut self.command(&["fork", &self.source, &self.name, &version]))?;
-                self.open("")
+                self.open("&mode=ro")
             }
             Via::Restore => {
                 run(&mut self.command(&["fork", &self.source, &self.name]))?;

@@ -11,6 +11,7 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
+use rustix::io::Errno;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
 use crate::client::DATABASES;
@@ -65,6 +66,11 @@ impl Injector {
             self.lift(*fault, victims).with_context(|| format!("after {fault}"))?;
         }
         Ok(())
+    }
+
+    /// Each node has a group of its own, so this takes `CAP_SYS_RESOURCE`, which root in a container often lacks.
+    pub fn can_fill_disks(&self) -> bool {
+        self.isolation.is_some() && limit_files(&self.with_role("server"), None).is_ok()
     }
 
     fn with_role(&self, role: &str) -> Vec<Node> {
@@ -122,7 +128,7 @@ impl Injector {
             }
             Action::EmptyDisk => victims.iter().try_for_each(|node| self.swap_disk(node))?,
             Action::OldDisk => victims.iter().try_for_each(|node| self.copy_disk(node))?,
-            Action::FullDisk => limit_files(victims, Some(0)),
+            Action::FullDisk => limit_files(victims, Some(0))?,
             Action::Cut(direction) => self.isolation()?.partition(victims, None, direction)?,
             Action::SplitBrain => self.isolation()?.partition(victims, None, Direction::Both)?,
             Action::CutFromEtcd | Action::LoseAnswers => {
@@ -171,7 +177,7 @@ impl Injector {
             Action::Pause | Action::OldMajority | Action::EmptyMajority => signal(victims, Signal::CONT),
             Action::KeepDown => self.cluster.supervisor().signal(Signal::CONT),
             Action::OldDisk => victims.iter().try_for_each(|node| self.swap_disk(node))?,
-            Action::FullDisk => limit_files(victims, None),
+            Action::FullDisk => limit_files(victims, None)?,
             Action::Cut(_) | Action::CutFromEtcd | Action::SplitBrain => self.isolation()?.heal()?,
             Action::LoseAnswers => {
                 // Without the reset, the kernel would still deliver the dead server's answers.
@@ -229,8 +235,13 @@ fn signal(victims: &[Node], signal: Signal) {
 }
 
 /// With a limit of nothing every write to a file fails, which needs no file system of the node's own.
-fn limit_files(victims: &[Node], bytes: Option<u64>) {
+fn limit_files(victims: &[Node], bytes: Option<u64>) -> Result<()> {
     for pid in victims.iter().filter_map(|node| Pid::from_raw(node.pid? as i32)) {
-        _ = prlimit(Some(pid), Resource::Fsize, Rlimit { current: bytes, maximum: None });
+        match prlimit(Some(pid), Resource::Fsize, Rlimit { current: bytes, maximum: None }) {
+            // A full disk may well have ended it.
+            Ok(_) | Err(Errno::SRCH) => {}
+            Err(error) => return Err(error).context("cannot limit a node's files"),
+        }
     }
+    Ok(())
 }
