@@ -127,13 +127,15 @@ From the figures above and the prior studies; none of this was run.
 
 | | |
 | --- | --- |
-| live data | Quayline's 180 MB packs into 92 MB: 31 TB, and up to 6 TB more that is expired but not yet worth collecting |
-| history | 10% churn is 360 million commits a day; at 900 bytes, for 32 days, 10 TB. At the peak's 20,000 commits a second all day, 50 TB. |
-| disks | 47 TB in three copies at 70% full: 200 TB, in about 12 million packs. The studies planned 1 PB for whole pages. |
-| etcd | 20,000 commits a second of 1.3 KB are 26 MB/s. With no batching at all, and groups at half of their 5,000 writes a second: 8 groups, each holding under 200 MB of log. |
-| pack requests | 4,000 databases folding once a minute: about 80 puts, 300 gets, 80 lists and 80 deletes a second |
-| rewriting | about 20 MB/s for merges, and 20 MB/s for collection, which rewrites a database every 19 days |
+| live data | Quayline packs into half its size (511 MB into 255): 30 TB, and up to 6 TB more that is expired but not yet worth collecting |
+| history | 10% churn is 6 TB of pages a day: 360 million commits of 16.7 KB, or 4,200 a second. At 900 bytes, for 32 days, 10 TB. At the peak's 20,000 commits a second all day, 50 TB. |
+| disks for packs | 46 TB in three copies at 70% full: 200 TB, in about 11 million packs of 4 MB. The studies planned 1 PB for whole pages. |
+| disks for servers | Live data and history share packs, so to cache them all takes 46 GB on each of 1,000 servers. The default is 10 GB. |
+| etcd | 20,000 commits a second of 1.3 KB are 26 MB/s. With no batching at all, and groups at half of their 5,000 writes a second: 8 groups. Each holds 100 MB of log on average, and 200 MB if all its databases are about to fold. |
+| folds and small merges | 4,000 databases, each once a minute: about 80 puts, 80 deletes and 80 writes of a manifest a second. No listings, and no reads but 300 a second where servers have no disk cache. |
+| large rewrites | Merges write each byte of history about five times: 20 MB/s. Collection rewrites a database when it has gained a fifth, every 19 days: 18 MB/s. Together 10 puts, 10 deletes and up to 40 reads a second. |
+| cold reads | The largest item, unless the servers' disks hold what is read. A page that is on no disk costs a read in each layer from its last image on, often one or two, and a copy of each of those packs. |
 
 Back-pressure is for each server: commits slow down at 128 MB of unfolded log and are refused at 256 MB. With
-the pack store down, more than 30 busy servers on one etcd group could still fill its 8 GB. etcd then refuses
-writes, and loses nothing, but needs an operator.
+the pack store down, more than 30 busy servers on one etcd group could still fill its 8 GB, in 40 minutes at the peak's
+rate. etcd then refuses writes, and loses nothing, but needs an operator. So 1,000 servers call for 34 groups, not 8.

@@ -1,11 +1,14 @@
 //! Time travel, forks and collection, as stock SQLite and the command see them.
 
+use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use pagefold_tests::{Pagefold, Sql, binary, code, connect};
+use pagefold_tests::{Pagefold, Sql, binary, code, connect, extension};
 use rusqlite::{Connection, ffi};
+use serde_json::Value;
 
 /// About 2 MB that does not compress.
 const FILL: &str = "CREATE TABLE IF NOT EXISTS t(id INTEGER PRIMARY KEY, body BLOB);
@@ -28,6 +31,15 @@ fn files_in(folder: &Path) -> Vec<PathBuf> {
 
 fn pack_bytes(pagefold: &Pagefold) -> u64 {
     files_in(&pagefold.data().join("packs")).iter().flat_map(fs::metadata).map(|file| file.len()).sum()
+}
+
+#[track_caller]
+fn eventually(what: &str, happened: impl Fn() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(180);
+    while !happened() {
+        assert!(Instant::now() < deadline, "it never happened that {what}");
+        thread::sleep(Duration::from_millis(200));
+    }
 }
 
 /// Lets all that has been committed leave a window of one second, and collects it.
@@ -121,6 +133,49 @@ fn an_open_snapshot_outlives_the_window_and_its_space_is_freed_when_it_closes() 
     assert!(pack_bytes(&pagefold) * 10 <= fresh * 13);
     pagefold.command(&["verify", "shop"]);
     db.check();
+}
+
+#[test]
+fn a_dead_clients_pin_expires() {
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    db.run(FILL);
+    pagefold.command(&["gc", "shop"]);
+    let (fresh, library, uri) = (pack_bytes(&pagefold), extension(), pagefold.uri("shop"));
+    let mut shell = pagefold.client("sqlite3").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let script = format!(".load {}\n.open {uri}\nBEGIN; SELECT count(*) FROM t;\n", library.display());
+    shell.stdin.as_ref().unwrap().write_all(script.as_bytes()).unwrap();
+    shell.stdout.as_mut().unwrap().read_exact(&mut [0; 4]).unwrap();
+    db.run(FILL);
+    expire(&pagefold, "shop");
+    assert!(pack_bytes(&pagefold) * 10 > fresh * 13);
+
+    shell.kill().unwrap();
+    shell.wait().unwrap();
+    eventually("its snapshot was collected", || pack_bytes(&pagefold) * 10 <= fresh * 13);
+}
+
+#[test]
+fn history_is_kept_forked_restored_and_collected_in_ceph() {
+    let pagefold = Pagefold::cluster(&[]);
+    let stored =
+        |name| pagefold.command(&["info", name, "--json"]).parse::<Value>().unwrap()["stored"].as_u64();
+    let db = pagefold.open("shop");
+    db.run(FILL);
+    pagefold.command(&["gc", "shop"]);
+    let (time, digest, fresh) = (time_of(&db), db.text(DIGEST), stored("shop").unwrap());
+    db.run(&format!("{FILL}; CREATE INDEX by_body ON t(body); VACUUM"));
+    assert_eq!(open_at(&pagefold, "shop", &time).unwrap().text(DIGEST), digest);
+
+    pagefold.command(&["fork", "shop", "trial", "--at", &time]);
+    pagefold.command(&["restore", "shop", "--at", &time]);
+    expire(&pagefold, "shop");
+    eventually("the past was collected", || stored("shop").unwrap() * 10 <= fresh * 13);
+    for name in ["shop", "trial"] {
+        assert_eq!(pagefold.open(name).text(DIGEST), digest);
+        pagefold.command(&["verify", name]);
+        pagefold.command(&["drop", name]);
+    }
 }
 
 #[test]

@@ -86,7 +86,10 @@ fn run(network: Weak<Network>) {
                 let (network, holds) = (network.clone(), holds.to_vec());
                 let renew = move || {
                     for (handle, hold) in holds {
-                        Remote::renew(network.clone(), hold.route, handle, hold.snapshot);
+                        // A renewal that came after the end would keep the snapshot for nobody.
+                        if lock(&network.holds.state).open.contains_key(&handle) {
+                            Remote::renew(network.clone(), hold.route, handle, hold.snapshot);
+                        }
                     }
                 };
                 _ = thread::Builder::new().name("pagefold".into()).spawn(renew).map(|it| entry.insert(it));
