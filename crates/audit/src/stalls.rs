@@ -100,6 +100,7 @@ pub fn run(options: &Options) -> Result<()> {
     let faults = if options.only.is_empty() { Fault::value_variants() } else { &options.only };
     (0..options.rounds).flat_map(|_| faults).try_for_each(|fault| trial.measure(*fault))?;
     trial.cluster.stop()?;
+    fs::rename(trial.cluster.data().join("logs"), folder.join("logs"))?;
     Ok(fs::remove_dir_all(trial.cluster.data())?)
 }
 
