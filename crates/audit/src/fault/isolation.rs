@@ -103,8 +103,16 @@ impl Isolation {
         ))
     }
 
+    /// The kernel must go on following connections. If it missed part of one, it would take the rest for
+    /// invalid and give it no mark, so that the busiest connections would pass through the next partition.
     pub fn heal(&self) -> Result<()> {
-        nft("flush ruleset")
+        nft("flush ruleset
+            table inet partition {
+                chain sent {
+                    type filter hook output priority 0;
+                    ct mark 0 accept
+                }
+            }")
     }
 
     /// Resets the open connections of some nodes, or of all, and discards whatever they had yet to deliver.
