@@ -94,16 +94,18 @@ impl Service for Gateway {
     }
 
     async fn check(&self, node: &Node) -> Result<()> {
-        let bucket = Objects::open(&url_through(&node.plan, &[&node.me]))?;
-        timeout(ASK_LIMIT, bucket.list("probe")).await.context("it does not answer")??;
-        Ok(())
+        match timeout(ASK_LIMIT, bucket(node)?.get("probe")).await.context("it does not answer")? {
+            Ok(_) | Err(PackError::Missing(_)) => Ok(()),
+            Err(why) => Err(why.into()),
+        }
     }
 
     async fn settle(&self, node: &Node) -> Result<()> {
         // It listens only once it has made its pools, which `radosgw-admin` would race to make.
         tokio::net::TcpStream::connect(node.plan.address(&node.me)).await.context("it is starting")?;
-        if is_founder(node) && self.check(node).await.is_err() {
+        if is_founder(node) && check_bucket(node).await.is_err() {
             create_bucket(node).await?;
+            check_bucket(node).await?;
         }
         self.check(node).await
     }
@@ -126,6 +128,17 @@ async fn create_pool(node: &Node, map: &OsdMap) -> Result<()> {
     Ok(())
 }
 
+/// The bucket, through this gateway alone.
+fn bucket(node: &Node) -> Result<Objects> {
+    Ok(Objects::open(&url_through(&node.plan, &[&node.me]))?)
+}
+
+/// Only a listing tells a missing bucket from a missing pack. It asks every shard of the index.
+async fn check_bucket(node: &Node) -> Result<()> {
+    timeout(ASK_LIMIT, bucket(node)?.list("probe")).await.context("it does not answer")??;
+    Ok(())
+}
+
 /// Each step is harmless if it has been taken before.
 async fn create_bucket(node: &Node) -> Result<()> {
     let mut user = program(node, "radosgw-admin");
@@ -133,7 +146,6 @@ async fn create_bucket(node: &Node) -> Result<()> {
     process::output(user.args(["--secret-key", &secret_key(&node.plan)]), SETUP_LIMIT).await?;
     // In S3, putting the object that has no name creates the bucket. The answer lacks an object's
     // tag, and so counts as a failure.
-    let bucket = Objects::open(&url_through(&node.plan, &[&node.me]))?;
-    let _: Result<(), PackError> = bucket.put("", Default::default()).await;
+    let _: Result<(), PackError> = bucket(node)?.put("", Default::default()).await;
     Ok(())
 }
