@@ -29,7 +29,7 @@ pub const NO_AUTO_VACUUM: &str = "Pagefold does not support auto_vacuum, which m
     conflict; free pages take no space here, and `pagefold import` converts a file that has it";
 const TWO_DATABASES: &str = "one transaction cannot write two Pagefold databases atomically; nothing \
     was saved, so write each in a transaction of its own";
-const FORKED: &str = "this transaction began before a fork, and only the parent can commit it";
+pub const FORKED: &str = "this transaction began before a fork, and only the parent can commit it";
 const NOT_SAVED: &str = "SQLite ended a commit that Pagefold did not recognize; nothing was saved";
 const ALREADY_SAVED: &str = "the last commit is saved, but SQLite has not ended its transaction: \
     either an attached file failed to commit with it, or locking_mode is EXCLUSIVE";
@@ -182,11 +182,11 @@ impl Database {
 
     fn commit(&mut self, header: Header) -> Result<(), Failure> {
         self.refuse_exclusive_mode(ffi::IOERR_WRITE)?;
-        if let Some(error) = &self.lost {
-            return Err(Failure::of(error, During::Commit));
-        }
         if self.writer != process::id() {
             return Err(Failure::new(ffi::ERROR, FORKED));
+        }
+        if let Some(error) = &self.lost {
+            return Err(Failure::of(error, During::Commit));
         }
         if header.auto_vacuum {
             return Err(Failure::new(ffi::ERROR, NO_AUTO_VACUUM));
@@ -255,6 +255,10 @@ impl Database {
             Write::Saved => return Err(Failure::new(ffi::IOERR_WRITE, ALREADY_SAVED)),
         };
         self.write = Write::Buffered(header.unwrap_or(before));
+        if self.writer != process::id() {
+            // Even a rollback would write to the temporary file that holds the parent's pages.
+            self.lost = Some(Error::Invalid(FORKED.into()));
+        }
         if self.lost.is_some() {
             return Ok(());
         }

@@ -4,9 +4,11 @@
 //! since writes only leave the process in a commit, so the journal needs neither a name nor a disk.
 
 use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::process;
 
 use tempfile::SpooledTempFile;
 
+use crate::database::FORKED;
 use crate::failure::Failure;
 use crate::ffi;
 use crate::file::Contents;
@@ -14,34 +16,48 @@ use crate::file::Contents;
 /// Above this, a journal moves to an unnamed temporary file.
 const IN_MEMORY_BYTES: usize = 4 << 20;
 
-pub struct Journal(SpooledTempFile);
+pub struct Journal {
+    file: SpooledTempFile,
+    /// The process that opened it.
+    writer: u32,
+}
 
 impl Default for Journal {
     fn default() -> Self {
-        Self(SpooledTempFile::new(IN_MEMORY_BYTES))
+        Self { file: SpooledTempFile::new(IN_MEMORY_BYTES), writer: process::id() }
+    }
+}
+
+impl Journal {
+    /// A forked child has a copy of a journal in memory, but shares one on disk, and its position too.
+    fn file(&mut self) -> Result<&mut SpooledTempFile, Failure> {
+        if self.file.is_rolled() && self.writer != process::id() {
+            return Err(Failure::new(ffi::IOERR, FORKED));
+        }
+        Ok(&mut self.file)
     }
 }
 
 impl Contents for Journal {
     fn read(&mut self, buffer: &mut [u8], offset: u64) -> Result<usize, Failure> {
         let found = self.size()?.saturating_sub(offset).min(buffer.len() as u64) as usize;
-        self.0.seek(SeekFrom::Start(offset))?;
-        self.0.read_exact(&mut buffer[..found])?;
+        self.file()?.seek(SeekFrom::Start(offset))?;
+        self.file()?.read_exact(&mut buffer[..found])?;
         buffer[found..].fill(0);
         Ok(found)
     }
 
     fn write(&mut self, bytes: &[u8], offset: u64) -> Result<(), Failure> {
-        self.0.seek(SeekFrom::Start(offset))?;
-        Ok(self.0.write_all(bytes)?)
+        self.file()?.seek(SeekFrom::Start(offset))?;
+        Ok(self.file()?.write_all(bytes)?)
     }
 
     fn truncate(&mut self, size: u64) -> Result<(), Failure> {
-        Ok(self.0.set_len(size)?)
+        Ok(self.file()?.set_len(size)?)
     }
 
     fn size(&mut self) -> Result<u64, Failure> {
-        Ok(self.0.seek(SeekFrom::End(0))?)
+        Ok(self.file()?.seek(SeekFrom::End(0))?)
     }
 }
 

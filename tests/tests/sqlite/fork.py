@@ -52,6 +52,19 @@ wait(fork(writing.close))
 wait(fork(commit_the_parents_transaction))
 writing.execute("COMMIT")
 
+# This one is too large for memory, so its pages and its journal are in files that the child shares.
+writing.executescript("""PRAGMA journal_mode = truncate; CREATE TABLE large(n, padding);
+    WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE i < 6000)
+    INSERT INTO large SELECT 0, zeroblob(3000) FROM r""")
+for sql in "BEGIN", "SAVEPOINT s", "UPDATE large SET n = 5":
+    writing.execute(sql)
+wait(fork(writing.close))
+writing.execute("ROLLBACK TO s")
+writing.execute("UPDATE large SET n = n + 2")
+wait(fork(writing.close))
+writing.execute("COMMIT")
+assert idle.execute("SELECT DISTINCT n FROM large").fetchall() == [(2,)]
+
 children = [fork(lambda: add(connect(), 20)) for _ in range(2)]
 children += [fork(lambda: add(idle, 20)) for _ in range(2)]
 add(idle, 20)
