@@ -38,7 +38,8 @@ Nothing is reserved, so nothing leaks or runs out, and a new owner has nothing t
 
 - `integrity_check` inside a write transaction with company is busy once. The retry gets an exact view.
 - A root's number is a value in the schema, so it can't move. Schema changes run alone, in an exact view.
-- Staged pages can't be mended, so other writers wait for a very large transaction.
+- The owner can't mend staged pages, so other writers wait for a very large transaction, and its client moves its new
+  pages into the file's holes itself ([audit.md](audit.md)).
 - It needs to know which pages are b-tree pages. The first four bytes tell, while the file has under 2^25 pages. Above
   that an ambiguous page is validated by its bytes, and its commit keeps its numbers or conflicts.
 

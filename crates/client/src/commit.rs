@@ -52,8 +52,8 @@ impl Connection {
     }
 
     /// Commits the write buffer.
-    pub(crate) fn save(&mut self, plan: Plan, patience: &mut dyn Patience) -> Result<(), Error> {
-        let parcel = self.pack(&plan)?;
+    pub(crate) fn save(&mut self, mut plan: Plan, patience: &mut dyn Patience) -> Result<(), Error> {
+        let parcel = self.pack(&mut plan)?;
         if parcel.inline.is_empty() && parcel.staged.is_empty() && plan.footprint.freed.is_empty() {
             // It changed nothing, so it is as good as a reader of its snapshot.
             self.release_turn();
@@ -70,6 +70,7 @@ impl Connection {
                     cache::count_commit(self.remote.database());
                     self.remember(&plan, &parcel, &changes, altered.as_ref());
                     let is_successor = snapshot.version == self.snapshot.version.next()
+                        && plan.relocation.is_none()
                         && altered.map_or(plan.footprint.exact, |pages| pages.is_empty());
                     let writes = self.carry_on(plan);
                     if is_successor {
@@ -91,8 +92,8 @@ impl Connection {
         }
     }
 
-    fn pack(&mut self, plan: &Plan) -> Result<Parcel, Error> {
-        let Plan { footprint, written, .. } = plan;
+    fn pack(&mut self, plan: &mut Plan) -> Result<Parcel, Error> {
+        let Plan { footprint, written, .. } = &*plan;
         let drops_pages = footprint.reshapes && self.snapshot.shape.page_count > 0;
         if !drops_pages && written.len() + footprint.freed.len() <= BATCH_PAGES {
             let inline = self.encode(plan, written)?;
@@ -104,6 +105,8 @@ impl Connection {
         self.turn.stay();
         self.protect();
         self.failure.clone().map_or(Ok(()), Err)?;
+        self.relocate(plan)?;
+        let Plan { footprint, written, .. } = &*plan;
         let is_mergeable = |page: &u32| {
             let read = self
                 .trail

@@ -22,6 +22,7 @@ mod net;
 mod plan;
 mod prefetch;
 mod read;
+mod relocate;
 mod restore;
 mod settings;
 mod snapshot;

@@ -4,6 +4,7 @@ use pagefold_format::header::{self, Header};
 use pagefold_format::{Page, PageNo, PageSet};
 use pagefold_protocol::transaction::Footprint;
 
+use crate::relocate::Relocation;
 use crate::view::FreeList;
 use crate::{Connection, Error};
 
@@ -17,6 +18,8 @@ pub struct Plan {
     pub written: PageSet,
     /// The free list that it leaves, unless it never looked at one.
     pub free_list: Option<FreeList>,
+    /// Where its new pages have moved, if it is to be staged. The sets above have their new numbers.
+    pub relocation: Option<Relocation>,
 }
 
 impl Connection {
@@ -81,17 +84,23 @@ impl Connection {
             opaque: header.reserved_bytes != 0,
         };
         let first_page = self.buffer.page(PageNo::FIRST, page_size)?;
-        Ok(Plan { header, first_page, footprint, written, free_list })
+        Ok(Plan { header, first_page, footprint, written, free_list, relocation: None })
     }
 
     /// One of a plan's pages, as it is to be stored.
     pub(crate) fn planned_page(&self, plan: &Plan, number: PageNo) -> Result<Page, Error> {
-        if number != PageNo::FIRST {
-            return self.buffer.page(number, plan.header.page_size);
-        }
-        let mut page = plan.first_page.to_vec();
-        header::unstamp(&mut page);
-        Ok(page.into())
+        let origin = plan.relocation.as_ref().map_or(number, |relocation| relocation.origin(number));
+        let page = if number == PageNo::FIRST {
+            let mut page = plan.first_page.to_vec();
+            header::unstamp(&mut page);
+            page.into()
+        } else {
+            self.buffer.page(origin, plan.header.page_size)?
+        };
+        Ok(match &plan.relocation {
+            Some(relocation) => relocation.mend(number, &page, PageNo(plan.header.page_count)),
+            None => page,
+        })
     }
 }
 

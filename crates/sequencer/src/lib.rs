@@ -74,6 +74,8 @@ pub struct Sequencer<T, C = ()> {
     scheduler: Scheduler,
     waiting: HashMap<WriterId, (Request<C>, T)>,
     decided: VecDeque<(T, Answer<C>)>,
+    /// Whether the last commit had reserved bytes, and so pages that can't be renumbered.
+    is_opaque: bool,
 }
 
 impl<T, C> Sequencer<T, C> {
@@ -84,6 +86,7 @@ impl<T, C> Sequencer<T, C> {
             scheduler: Scheduler::new(lease),
             waiting: HashMap::default(),
             decided: VecDeque::new(),
+            is_opaque: false,
         }
     }
 
@@ -98,7 +101,7 @@ impl<T, C> Sequencer<T, C> {
         match &request {
             Request::Begin(Standing { tentative: true, .. }) => {
                 self.scheduler.end(id, now);
-                return self.decided.push_back((token, Answer::Begin(self.scheduler.advice(id, now))));
+                return self.decided.push_back((token, Answer::Begin(self.advice(id, now))));
             }
             Request::Begin(standing) => self.scheduler.begin(id, *standing, now),
             Request::Commit(..) => self.scheduler.ask_to_commit(id, now),
@@ -241,9 +244,14 @@ impl<T, C> Sequencer<T, C> {
         }
     }
 
+    /// Advice brings a padded view, and new pages that stayed behind the padding would lengthen the file for ever.
+    fn advice(&self, id: WriterId, now: Instant) -> Option<Advice> {
+        self.scheduler.advice(id, now).filter(|_| !self.is_opaque)
+    }
+
     fn answer(&mut self, id: WriterId, request: Request<C>, past: &impl Past, now: Instant) -> Answer<C> {
         let outcome = match request {
-            Request::Begin(_) => Ok(Answer::Begin(self.scheduler.advice(id, now))),
+            Request::Begin(_) => Ok(Answer::Begin(self.advice(id, now))),
             Request::Claim { claim, is_leaf } => {
                 let proceed = |to| Answer::Proceed { want: claim.want, from: claim.snapshot, to };
                 self.snapshot_for(&claim, is_leaf, past).map(proceed).map_err(Rejection::Stale)
@@ -270,7 +278,9 @@ impl<T, C> Sequencer<T, C> {
         past: &impl Past,
         now: Instant,
     ) -> Result<Answer<C>, Rejection> {
-        let new_pages = proposal.footprint.allocated.len();
+        self.is_opaque = proposal.footprint.opaque;
+        // One large commit says nothing of how fast the file grows while writers wait for each other.
+        let new_pages = if proposal.staged.is_empty() { proposal.footprint.allocated.len() } else { 0 };
         let cut = proposal.writes.iter().find_map(|Rewrite { number, before, after, .. }| {
             let (root, at) = self.scheduler.suggest_cut(id, *number, before.as_ref()?, after)?;
             Some(Cut { leaf: *number, root, at })

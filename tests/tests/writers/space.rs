@@ -5,12 +5,12 @@ use std::process::Child;
 use std::thread;
 use std::time::Duration;
 
-use pagefold_tests::{Pagefold, Sql, connect};
+use pagefold_tests::{Pagefold, Sql, connect, extension, output};
 use rusqlite::Connection;
 
-use crate::bank;
 use crate::traffic::{Traffic, transfer};
 use crate::waiting::shell;
+use crate::{bank, overlap};
 
 /// The traffic's letters fill about 270 pages, and could never fill more than 600.
 const MOST_PAGES: i64 = 650;
@@ -44,6 +44,44 @@ fn the_file_does_not_grow_under_steady_churn() {
     // These allocate over ten times `MOST_PAGES`.
     Traffic::during(&pagefold, |traffic| traffic.wait_for(4000));
     assert_sound(&pagefold.open("db"));
+}
+
+#[test]
+fn the_file_does_not_grow_under_large_commits_that_have_company() {
+    let pagefold = bank("0");
+    let (db, other) = (pagefold.open("db"), pagefold.open("db"));
+    for round in 0..30 {
+        let body: Vec<u8> = std::iter::repeat_with(|| fastrand::u8(..)).take(1 << 20).collect();
+        overlap(&db, &other);
+        db.run("BEGIN IMMEDIATE");
+        db.execute("INSERT INTO letters VALUES (?, ?)", (round, &body)).unwrap();
+        db.run("COMMIT");
+        other.run(&format!("DELETE FROM letters WHERE id < {round}"));
+        assert!(other.value::<Vec<u8>>("SELECT body FROM letters") == body);
+    }
+    other.check();
+    // Two letters fill 512 pages, and all thirty would fill 7,700.
+    assert!(other.number("PRAGMA page_count") < 2500);
+}
+
+#[test]
+fn a_file_with_reserved_bytes_does_not_grow_under_churn() {
+    let pagefold = bank("0");
+    let mut shell = pagefold.client("sqlite3");
+    let load = format!(".load {}", extension().display());
+    output(shell.args([
+        ":memory:",
+        &load,
+        ".open file:db?vfs=pagefold",
+        ".filectrl reserve_bytes 12",
+        "VACUUM",
+    ]));
+    let (db, other) = (pagefold.open("db"), pagefold.open("db"));
+    for round in 0..20 {
+        overlap(&db, &other);
+        db.run(&format!("REPLACE INTO letters VALUES (1, zeroblob({round} % 2 * 9000))"));
+    }
+    assert_sound(&db);
 }
 
 /// Processes that are in the middle of their transfers.
