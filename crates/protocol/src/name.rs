@@ -14,7 +14,9 @@ pub struct Name(String);
 
 /// Text that cannot name a database.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0:?} cannot name a database: use 1 to {MAX_LENGTH} ASCII letters, digits and any of . _ - /")]
+#[error(
+    "{0:?} cannot name a database: use 1 to {MAX_LENGTH} ASCII letters, digits and any of . _ - /, and do not begin it like a path"
+)]
 pub struct BadName(String);
 
 impl Name {
@@ -29,7 +31,9 @@ impl TryFrom<String> for Name {
 
     fn try_from(text: String) -> Result<Self, BadName> {
         let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-/".contains(&byte);
-        if (1..=MAX_LENGTH).contains(&text.len()) && text.bytes().all(allowed) {
+        // SQLite could never open it: there such a name stands for a local file.
+        let is_path = ["/", "./", "../"].iter().any(|start| text.starts_with(start));
+        if (1..=MAX_LENGTH).contains(&text.len()) && text.bytes().all(allowed) && !is_path {
             Ok(Self(text))
         } else {
             Err(BadName(text.chars().take(MAX_LENGTH).collect()))
