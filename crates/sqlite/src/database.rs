@@ -286,11 +286,14 @@ impl Contents for Database {
                 self.look_for_bulk();
             }
         }
-        let during = if self.host.is_some() { During::Read } else { During::Open };
-        let found = self
-            .connection
-            .read(buffer, offset, &mut self.waiter)
-            .map_err(|error| Failure::of(&error, during))?;
+        let found = self.connection.read(buffer, offset, &mut self.waiter).map_err(|error| {
+            let during = match &self.host {
+                None => During::Open,
+                Some(host) if host.is_writing_elsewhere() => During::Copy,
+                Some(_) => During::Read,
+            };
+            Failure::of(&error, during)
+        })?;
 
         if let Write::Nothing = self.write
             && let Some(at) = (CACHE_CHECK.start as u64).checked_sub(offset)

@@ -19,6 +19,8 @@ pub enum During {
     Open,
     Lock,
     Read,
+    /// Reading for a statement that writes to another file, inside a transaction.
+    Copy,
     Write,
     Commit,
 }
@@ -40,7 +42,7 @@ impl Failure {
             (During::Read, Error::Busy(_)) => ffi::BUSY_SNAPSHOT,
             // Only an I/O error makes SQLite undo a statement that it is in the middle of. After any
             // other code the application could go on and commit half of it.
-            (During::Read, _) => ffi::IOERR_READ,
+            (During::Read | During::Copy, _) => ffi::IOERR_READ,
             (During::Write, _) => ffi::IOERR_WRITE,
             (_, Error::Denied(_)) => ffi::AUTH,
             (During::Open, _) | (_, Error::NotFound(_)) => ffi::CANTOPEN,

@@ -95,6 +95,13 @@ impl Host {
         self.schemas().filter(|schema| !schema.is_this_file())
     }
 
+    /// Whether a statement may be halfway through changing another database, in a transaction that outlasts it.
+    pub fn is_writing_elsewhere(&self) -> bool {
+        !self.autocommit()
+            && self.running().any(Statement::writes)
+            && self.others().any(|other| other.is_writing())
+    }
+
     fn pointer(&self, schema: &CStr, operation: c_int) -> Option<*mut ffi::File> {
         let mut file: *mut ffi::File = null_mut();
         // SAFETY: both operations store one pointer, and neither calls the file.

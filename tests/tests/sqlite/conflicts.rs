@@ -100,6 +100,20 @@ fn a_cursor_left_open_across_a_commit_shows_no_state_that_never_was() {
 }
 
 #[test]
+fn a_copy_that_cannot_read_on_beside_an_open_cursor_leaves_no_half() {
+    let (_pagefold, db, other) = counter();
+    fill(&db, 200);
+    db.run("CREATE TEMP TABLE copy(body)");
+    let mut select = db.prepare("SELECT id FROM big").unwrap();
+    let mut rows = select.query([]).unwrap();
+    rows.next().unwrap();
+    other.run("UPDATE big SET body = randomblob(length(body)) WHERE id = 100");
+    add(&db, 1);
+    db.execute_batch("BEGIN; INSERT INTO copy SELECT body FROM big WHERE id > 0").unwrap_err();
+    assert_eq!(db.number("SELECT count(*) FROM copy"), 0);
+}
+
+#[test]
 fn a_write_is_refused_once_the_schema_has_changed_under_it() {
     let (_pagefold, db, other) = counter();
     fill(&db, 100);
