@@ -1,6 +1,7 @@
 //! Ports that no other test will take, even while nothing listens on them.
 
 use std::net::{TcpListener, TcpStream};
+use std::sync::Mutex;
 
 /// Below the ports that Linux gives to outgoing connections.
 const RANGE: std::ops::Range<u16> = 12_000..32_000;
@@ -25,6 +26,12 @@ impl Ports {
             let ports = Self { first: port + 1, _claim: TcpListener::bind(("127.0.0.1", port)).ok()? };
             (ports.first..ports.first + Self::COUNT).all(is_free).then_some(ports)
         };
-        RANGE.step_by(usize::from(Self::COUNT) + 1).find_map(claim).expect("no ports are free")
+        // A process keeps what it has learned for each URL, so a test must not get that of one before it.
+        static NEXT: Mutex<u16> = Mutex::new(RANGE.start);
+        let mut next = NEXT.lock().unwrap();
+        let mut firsts = (*next..RANGE.end).chain(RANGE.start..*next).step_by(usize::from(Self::COUNT) + 1);
+        let ports = firsts.find_map(claim).expect("no ports are free");
+        *next = ports.first + Self::COUNT;
+        ports
     }
 }
