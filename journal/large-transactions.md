@@ -52,9 +52,19 @@ little about a real disk.
 | the client's peak memory, with a cache of 256 MB | 534 MB | 489 MB |
 | the server's, with a cache of 256 MB | 622 MB | **870 MB** |
 
-The limit was 512 MB beyond the cache, and the cluster's server misses it by about 100 MB.
+The limit is 512 MB beyond the cache, and the cluster's server missed it by about 100 MB. Run again at 0a3a86a, with
+`PAGEFOLD_SERVER_CACHE=256MB` and on a quieter machine, it is well inside:
 
-Most of the excess is the allocator's reserve, not data. With 700 MB tables the server peaked at 714 MB under
+| cluster with Ceph | time | the reader's slowest query | client's peak | server's peak |
+| --- | --- | --- | --- | --- |
+| insert of 3.2 GB | 23 s | 40 ms | 47 MB | 133 MB |
+| `CREATE INDEX` of 3.0 GB | 55 s | 51 ms | 477 MB | 391 MB |
+| `VACUUM` of 6.1 GB | 201 s | 93 ms | 547 MB | **464 MB** |
+
+Nothing had been changed for the sake of memory, and I did not isolate the cause. In between, blocks shrank from 64 KB to
+16, reads stopped moving between threads, and new packs went straight to the disk cache.
+
+In the first runs most of the excess was the allocator's reserve, not data. With 700 MB tables the server peaked at 714 MB under
 glibc, and at 347 MB when glibc was held to one arena. With 400 MB tables and mimalloc:
 
 | | peak |

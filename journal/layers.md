@@ -40,6 +40,7 @@ Four choices keep it simple.
 | --- | --- |
 | deltas as they arrive | 923 (147,597 commits), 930 (88,128) |
 | **a delta of more than half a page kept as an image** | **899** (82,648) |
+| the same, with blocks of 16 KB for the sake of cold reads | 898 (147,878) |
 
 The target was 1,500 and the aim 400. I had guessed 400, from the size of a typical delta, and was wrong.
 Taking the packs of the second run apart: 89% of the 339,524 deltas were under 256 bytes, but the 7% of 2 KB
@@ -50,17 +51,17 @@ level 6 or 9 instead of 3 saved 3%. The commits' own records and all indexes too
 `cargo run --release -p pagefold-tests --example days` drives a real server through stock SQLite for 70
 simulated days, rewriting a tenth of 100,000 rows each day, with old snapshots open throughout.
 
-![Space in packs levels off at about 62 MB after day 30](history-space.svg)
+![Space in packs levels off at about 71 MB after day 30](history-space.svg)
 
 | | |
 | --- | --- |
 | 1,000 random times on day 35, every row compared with an independent record | all equal |
-| space from day 31 to day 70 | 56 to 67 MB; the database alone takes 9.4 |
-| for each commit | 40,944 bytes of pages, 1,527 kept, 9,466 written to packs in all |
-| bytes written for each byte committed | 0.23; 6.2 for each byte kept |
+| space from day 31 to day 70 | 67 to 74 MB |
+| for each commit | 40,944 bytes of pages, 1,770 kept, 11,322 written to packs in all. With blocks of 64 KB instead of 16 it was 1,527 and 9,466. |
+| bytes written for each byte committed | 0.28; 6.4 for each byte kept |
 | after the window has passed | 1.00 times a fresh copy |
-| opening and one point query, all caches cold, 30 ms a pack read: the present | 377 ms, 67 reads |
-| the same, 29 days ago | 348 ms, 15 reads |
+| opening and one point query, all caches cold, 30 ms a pack read: the present | 382 ms, 78 reads |
+| the same, 29 days ago | 347 ms, 20 reads |
 
 The past is the cheaper of the two, because it needs none of the newer layers.
 
@@ -91,7 +92,7 @@ orphans leaves a successor's alone. The tests fail fold, collection and drop at 
 exist". Claims stop only an owner's own sweep. When parent and fork had both rewritten a shared layer, the fork
 found it in no manifest and deleted it, while a read that had begun before the parent's merge still wanted it.
 Nothing was lost, but the read failed, and as damage. So did reads on a deposed owner. With the stores delayed
-at random in simulated time, 2 of some 400 seeds showed it.
+at random in simulated time, 3 of 400 seeds showed it; with the fix, none of 1,000.
 
 | option | |
 | --- | --- |
