@@ -42,16 +42,17 @@ struct Answering {
     gave_none: Notify,
 }
 
+const ELECTION: [&str; 4] = ["leader changed", "no leader", "request timed out", "gone silent"];
+
 impl Answering {
     async fn pass<T>(&self, outcome: Result<T, StoreError>) -> Result<T, StoreError> {
         match &outcome {
-            Err(StoreError::Refused(why)) if !why.contains("no leader") => outcome,
-            Ok(_) => outcome,
-            Err(why) => {
+            Err(why) if ELECTION.iter().any(|words| why.to_string().contains(words)) => {
                 eprintln!("{why}");
                 self.gave_none.notify_one();
                 std::future::pending().await
             }
+            _ => outcome,
         }
     }
 }
