@@ -9,6 +9,7 @@ use pagefold_store::{CommitStore, Etcd};
 use tokio::process::Command;
 
 use crate::node::{Node, Service};
+use crate::plan::{Plan, Role};
 use crate::process;
 
 pub struct Server {
@@ -19,6 +20,20 @@ pub struct Server {
 /// Where the server's standard output goes, on which it says that it is ready.
 fn output(node: &Node) -> PathBuf {
     node.log().with_extension("out")
+}
+
+/// Fails if a machine's servers would serve their metrics on a port that one of its nodes needs.
+pub fn check_metrics_port(plan: &Plan, machine: usize) -> Result<()> {
+    let Ok(wish) = std::env::var("PAGEFOLD_METRICS") else { return Ok(()) };
+    let Some(Ok(number)) = wish.rsplit(':').next().map(str::parse::<u16>) else { return Ok(()) };
+    let nodes = || plan.nodes.iter().filter(|node| node.machine == machine);
+    for server in nodes().filter(|node| node.role == Role::Server) {
+        let port = if wish.starts_with('+') { server.port.saturating_add(number) } else { number };
+        let is_taken = port == plan.machines[machine].port
+            || nodes().any(|node| (node.port..node.port + node.role.ports()).contains(&port));
+        ensure!(!is_taken, "the cluster needs port {port} itself; try PAGEFOLD_METRICS=+2000");
+    }
+    Ok(())
 }
 
 #[async_trait]

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::node::Node;
 use crate::plan::{Plan, Role};
-use crate::{ceph, files, process, report, secret};
+use crate::{ceph, files, process, report, secret, server};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 /// After this, running servers are enough to call a machine ready, whatever else is missing.
@@ -49,6 +49,7 @@ impl Supervisor {
         })?;
         let machine = &plan.machines[index];
         process::find_programs(&plan, index)?;
+        server::check_metrics_port(&plan, index)?;
         files::create_folder(&machine.data)?;
         files::create_folder(&machine.data.join("logs"))?;
         let lock = files::lock(&machine.data)?;

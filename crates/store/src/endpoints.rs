@@ -23,14 +23,16 @@ const RETURN_RECHECK: Duration = Duration::from_secs(5);
 pub struct Endpoints {
     /// Best first.
     stores: Vec<Box<dyn ObjectStore>>,
+    /// What an answer must contain to mean that a pack is missing.
+    missing: &'static str,
     current: AtomicUsize,
     /// When the last probe ended. It is held during one, so that all slow calls share it.
     probed: Mutex<Option<Instant>>,
 }
 
 impl Endpoints {
-    pub fn new(stores: Vec<Box<dyn ObjectStore>>) -> Arc<Self> {
-        Arc::new(Self { stores, current: AtomicUsize::new(0), probed: Mutex::default() })
+    pub fn new(stores: Vec<Box<dyn ObjectStore>>, missing: &'static str) -> Arc<Self> {
+        Arc::new(Self { stores, missing, current: AtomicUsize::new(0), probed: Mutex::default() })
     }
 
     /// Makes a call that is safe to repeat.
@@ -51,7 +53,7 @@ impl Endpoints {
             };
             tokio::select! {
                 outcome = call(&*self.stores[used]) => {
-                    if is_answer(&outcome) || !self.is_replaced(used).await {
+                    if self.is_answer(&outcome) || !self.is_replaced(used).await {
                         return outcome;
                     }
                 }
@@ -93,11 +95,16 @@ impl Endpoints {
     }
 
     async fn probe(&self, endpoint: usize, limit: Duration) -> Result<usize, ()> {
-        let outcome = timeout(limit, self.stores[endpoint].head(&Path::from("probe"))).await;
-        outcome.is_ok_and(|outcome| is_answer(&outcome)).then_some(endpoint).ok_or(())
+        let outcome = timeout(limit, self.stores[endpoint].get(&Path::from("probe"))).await;
+        outcome.is_ok_and(|outcome| self.is_answer(&outcome)).then_some(endpoint).ok_or(())
     }
-}
 
-fn is_answer<T>(outcome: &Result<T, Error>) -> bool {
-    matches!(outcome, Ok(_) | Err(Error::NotFound { .. }))
+    fn is_answer<T>(&self, outcome: &Result<T, Error>) -> bool {
+        outcome.as_ref().err().is_none_or(|error| self.is_missing(error))
+    }
+
+    /// Whether the store itself says that there is no such pack.
+    pub fn is_missing(&self, error: &Error) -> bool {
+        matches!(error, Error::NotFound { source, .. } if source.to_string().contains(self.missing))
+    }
 }

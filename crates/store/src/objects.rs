@@ -49,14 +49,14 @@ impl Objects {
             .map_err(|e| unavailable(format!("cannot create {}: {e}", folder.display())))?;
         let store = LocalFileSystem::new_with_prefix(folder).map_err(unavailable)?;
         Ok(Self {
-            endpoints: Endpoints::new(vec![Box::new(store.with_fsync(true))]),
+            endpoints: Endpoints::new(vec![Box::new(store.with_fsync(true))], ""),
             folder: Some(Folder(folder.into())),
         })
     }
 
     /// Keeps packs for as long as the process lasts, for tests and simulations.
     pub fn memory() -> Self {
-        Self { endpoints: Endpoints::new(vec![Box::new(InMemory::new())]), folder: None }
+        Self { endpoints: Endpoints::new(vec![Box::new(InMemory::new())], ""), folder: None }
     }
 
     fn s3(url: &Url) -> Result<Self, PackError> {
@@ -87,7 +87,12 @@ impl Objects {
             Ok(Box::new(PrefixStore::new(bucket.map_err(unavailable)?, prefix.clone())) as _)
         };
         let stores = endpoints.into_iter().map(open).collect::<Result<_, PackError>>()?;
-        Ok(Self { endpoints: Endpoints::new(stores), folder: None })
+        // A 404 alone may be about the bucket, or come from something that is no S3 at all.
+        Ok(Self { endpoints: Endpoints::new(stores, "NoSuchKey"), folder: None })
+    }
+
+    fn failed(&self, name: &str, error: object_store::Error) -> PackError {
+        if self.endpoints.is_missing(&error) { PackError::Missing(name.into()) } else { unavailable(error) }
     }
 }
 
@@ -105,7 +110,7 @@ impl PackStore for Objects {
     async fn get(&self, name: &str) -> Result<Bytes, PackError> {
         let path = &Path::from(name);
         let read = self.endpoints.call(|store| async move { store.get(path).await?.bytes().await });
-        read.await.map_err(|e| failed(name, e))
+        read.await.map_err(|e| self.failed(name, e))
     }
 
     async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, PackError> {
@@ -114,7 +119,7 @@ impl PackStore for Objects {
         }
         let path = Path::from(name);
         let read = self.endpoints.call(|store| store.get_range(&path, range.clone()));
-        let bytes = read.await.map_err(|e| failed(name, e))?;
+        let bytes = read.await.map_err(|e| self.failed(name, e))?;
         if bytes.len() as u64 != range.end - range.start {
             return Err(unavailable(format!("{name} is shorter than {} bytes", range.end)));
         }
@@ -143,16 +148,9 @@ impl PackStore for Objects {
         }
         let path = Path::from(name);
         match self.endpoints.call(|store| store.delete(&path)).await {
-            Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
-            Err(e) => Err(unavailable(e)),
+            Err(e) if !self.endpoints.is_missing(&e) => Err(unavailable(e)),
+            _ => Ok(()),
         }
-    }
-}
-
-fn failed(name: &str, error: object_store::Error) -> PackError {
-    match error {
-        object_store::Error::NotFound { .. } => PackError::Missing(name.into()),
-        error => unavailable(error),
     }
 }
 

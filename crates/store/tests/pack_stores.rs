@@ -1,5 +1,10 @@
 //! What every pack store promises.
 
+use std::io::{Read, Write};
+use std::net::TcpListener;
+use std::thread;
+use std::time::Instant;
+
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagefold_cluster::{Local, Supervisor};
@@ -25,6 +30,32 @@ async fn ceph_conforms() {
     let supervisor = Supervisor::start(plan, Local::MACHINE, "pagefold".as_ref()).await.unwrap();
     supervisor.ready().await;
     conforms(&Objects::open(&bucket.replacen('?', "/some/prefix?", 1)).unwrap()).await;
+
+    let elsewhere = Objects::open(&bucket.replacen("packs", "no-such-bucket", 1)).unwrap();
+    assert!(matches!(elsewhere.get("1.pack").await, Err(PackError::Unavailable(_))));
+    assert!(elsewhere.delete("1.pack").await.is_err());
+
+    let endpoints = format!("endpoint={},", stranger());
+    let beside_a_stranger = Objects::open(&bucket.replacen("endpoint=", &endpoints, 1)).unwrap();
+    let began = Instant::now();
+    // The search for another endpoint has a limit, which a busy machine can miss.
+    while let Err(error) = beside_a_stranger.get("some/prefix/db2/1").await {
+        assert!(matches!(error, PackError::Unavailable(_)) && began.elapsed().as_secs() < 120, "{error}");
+    }
+}
+
+/// A web server that knows no page.
+fn stranger() -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for mut socket in listener.incoming().flatten() {
+            let _ = socket.read(&mut [0; 4096]);
+            let _ =
+                socket.write_all(b"HTTP/1.1 404 Not Found\r\nconnection: close\r\ncontent-length: 0\r\n\r\n");
+        }
+    });
+    url
 }
 
 async fn conforms(store: &dyn PackStore) {

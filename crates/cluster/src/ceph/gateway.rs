@@ -103,9 +103,8 @@ impl Service for Gateway {
     async fn settle(&self, node: &Node) -> Result<()> {
         // It listens only once it has made its pools, which `radosgw-admin` would race to make.
         tokio::net::TcpStream::connect(node.plan.address(&node.me)).await.context("it is starting")?;
-        if is_founder(node) && check_bucket(node).await.is_err() {
+        if is_founder(node) && self.check(node).await.is_err() {
             create_bucket(node).await?;
-            check_bucket(node).await?;
         }
         self.check(node).await
     }
@@ -131,12 +130,6 @@ async fn create_pool(node: &Node, map: &OsdMap) -> Result<()> {
 /// The bucket, through this gateway alone.
 fn bucket(node: &Node) -> Result<Objects> {
     Ok(Objects::open(&url_through(&node.plan, &[&node.me]))?)
-}
-
-/// Only a listing tells a missing bucket from a missing pack. It asks every shard of the index.
-async fn check_bucket(node: &Node) -> Result<()> {
-    timeout(ASK_LIMIT, bucket(node)?.list("probe")).await.context("it does not answer")??;
-    Ok(())
 }
 
 /// Each step is harmless if it has been taken before.
