@@ -19,5 +19,7 @@ and no hole was found in the six rules. The faults were all around them:
 | One test failed whenever it got the port of the test before it. | A process keeps its habits for each URL. | No test gets such a port. |
 
 For the growth we also considered refusing such a commit once, so that its retry would run alone in an exact view. That is
-shorter, but a large transaction must commit on its first try. What remains: a table or index that is created inside
-`BEGIN IMMEDIATE` beside other writers has its root behind the padding, and leaves a gap for later commits to fill.
+shorter, but a large transaction must commit on its first try. It is what we do for a root, which nobody can move: creating and
+dropping a table 300 times inside `BEGIN IMMEDIATE`, beside another writer, had left 456,751 pages. Such a commit, if it is
+small, now conflicts once when the file has 2^18 more holes than pages. A limit of 4,096 was tried first, and dropped because
+it would fail a migration of any database that deletions had half emptied.

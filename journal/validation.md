@@ -37,7 +37,8 @@ So there are two views, chosen at `xLock(SHARED)` from a hint:
 Nothing is reserved, so nothing leaks or runs out, and a new owner has nothing to rebuild but the free set. What it costs:
 
 - `integrity_check` inside a write transaction with company is busy once. The retry gets an exact view.
-- A root's number is a value in the schema, so it can't move. Schema changes run alone, in an exact view.
+- A root's number is a value in the schema, so it can't move. A schema change that begins its transaction runs alone, in
+  an exact view. A later one leaves a gap, or conflicts once if the file has too many.
 - The owner can't mend staged pages, so other writers wait for a very large transaction, and its client moves its new
   pages into the file's holes itself ([audit.md](audit.md)).
 - It needs to know which pages are b-tree pages. The first four bytes tell, while the file has under 2^25 pages. Above

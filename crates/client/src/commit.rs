@@ -98,6 +98,10 @@ impl Connection {
         if !drops_pages && written.len() + footprint.freed.len() <= BATCH_PAGES {
             let inline = self.encode(plan, written)?;
             if inline.iter().map(|(_, delta)| delta.as_bytes().len()).sum::<usize>() <= BATCH_BYTES {
+                // Only a change of the schema, which changes page 1, makes a root.
+                if inline.first().is_some_and(|(number, _)| *number == PageNo::FIRST) {
+                    self.check_roots(plan)?;
+                }
                 return Ok(Parcel { inline, staged: PageSet::new() });
             }
         }

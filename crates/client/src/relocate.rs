@@ -2,14 +2,18 @@
 //!
 //! In a padded view SQLite numbers new pages past the end. The owner renumbers those of a small commit, but can't
 //! alter staged ones. Left where they are, each such commit would lengthen the file by its pages and its padding,
-//! and nothing that it freed would be used again.
+//! and nothing that it freed would be used again. The same goes for a new tree's root, which nobody can move.
 
 use pagefold_format::btree::{Node, write_link};
-use pagefold_format::{Page, PageNo, PageSet};
+use pagefold_format::{Page, PageNo, PageSet, Shape};
 use pagefold_protocol::transaction::{Answer, Request};
 
 use crate::plan::Plan;
 use crate::{Connection, Error};
+
+/// A file may have this many more holes than pages before a commit is refused for adding to them. Migrations are
+/// seldom retried, so it is far more than deletions usually leave.
+const SPARE_HOLES: u32 = 1 << 18;
 
 /// The nth page of `from`, as SQLite numbered it, is stored as the nth of `to`.
 pub struct Relocation {
@@ -60,6 +64,21 @@ impl Connection {
         }
         plan.relocation = (!to.is_empty()).then_some(Relocation { from, to });
         Ok(())
+    }
+
+    /// Fails if a small commit would put a root behind the padding of a file that is mostly holes already. Its
+    /// retry then runs alone, in an exact view.
+    pub(crate) fn check_roots(&mut self, plan: &Plan) -> Result<(), Error> {
+        let Shape { page_count, free_count, .. } = self.snapshot.shape;
+        let is_hollow = free_count > (page_count - free_count).saturating_add(SPARE_HOLES);
+        if plan.footprint.exact
+            || !is_hollow
+            || self.linked_new_pages(plan)?.is_none_or(|linked| linked == plan.footprint.allocated)
+        {
+            return Ok(());
+        }
+        (self.turn.is_large, self.wants_exact_view) = (true, true);
+        Err(Error::Conflict { page: PageNo::FIRST, what: "the file's free space".into() })
     }
 
     /// The new pages that can move, which a root can't. `None` if some page's links can't be known.

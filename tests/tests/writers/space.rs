@@ -5,7 +5,7 @@ use std::process::Child;
 use std::thread;
 use std::time::Duration;
 
-use pagefold_tests::{Pagefold, Sql, connect, extension, output};
+use pagefold_tests::{Pagefold, Sql, connect, extension, output, retry};
 use rusqlite::Connection;
 
 use crate::traffic::{Traffic, transfer};
@@ -62,6 +62,20 @@ fn the_file_does_not_grow_under_large_commits_that_have_company() {
     other.check();
     // Two letters fill 512 pages, and all thirty would fill 7,700.
     assert!(other.number("PRAGMA page_count") < 2500);
+}
+
+#[test]
+fn the_file_does_not_grow_while_tables_come_and_go_beside_other_writers() {
+    let pagefold = bank("50ms");
+    let (db, other) = (pagefold.open("db"), pagefold.open("db"));
+    for _ in 0..300 {
+        overlap(&db, &other);
+        retry(&db, || db.execute_batch("BEGIN IMMEDIATE; CREATE TABLE scratch(a); COMMIT"));
+        db.run("DROP TABLE scratch");
+    }
+    other.check();
+    // Gaps are put up with until there are 2^18 holes. These roots would leave about 450,000.
+    assert!(other.number("PRAGMA page_count") < 270_000);
 }
 
 #[test]
