@@ -43,6 +43,16 @@ pub struct Member {
     pub reported: Timestamp,
 }
 
+impl Member {
+    /// Small differences are ignored, or hundreds of databases that are placed at once would all follow them.
+    fn has_much_less_than(&self, other: &Self) -> bool {
+        if self.load.abs_diff(other.load) >= LOAD_STEP {
+            return self.load < other.load;
+        }
+        self.databases + self.databases / 16 < other.databases
+    }
+}
+
 /// A changing sample of each crew that this server has needed to know.
 pub struct Members {
     pub home: Arc<Group>,
@@ -144,9 +154,12 @@ impl Members {
             let mut crew = self.crew(group).await;
             crew.retain(|member| !avoid.contains(&member.address));
             crew.sort_by_key(|member| xxh3_64_with_seed(member.address.as_bytes(), database.0));
-            let burden = |member: &Member| (member.load / LOAD_STEP, member.databases);
-            if let Some(member) = crew.into_iter().take(2).min_by_key(burden) {
-                return Some(member.address);
+            match &crew[..] {
+                [first, second, ..] if second.has_much_less_than(first) => {
+                    return Some(second.address.clone());
+                }
+                [first, ..] => return Some(first.address.clone()),
+                [] => {}
             }
         }
         None

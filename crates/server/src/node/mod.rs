@@ -23,6 +23,7 @@ use crate::groups::{Group, Groups};
 use crate::members::{HEARTBEAT, Members, QUICK_BEAT};
 use crate::names::Recent;
 use crate::owner::Owner;
+use crate::ownership::Strain;
 
 const BEATS_BETWEEN_GROUP_LISTS: u32 = 20;
 
@@ -213,7 +214,7 @@ impl Node {
     }
 
     async fn keep_reporting(&self) {
-        let (mut since, mut busy_beats) = (Instant::now(), 0);
+        let (mut since, mut strain) = (Instant::now(), Strain::default());
         loop {
             // The jitter keeps servers that started together from reporting, and rebalancing, in step.
             sleep(HEARTBEAT.mul_f64(0.75 + fastrand::f64() / 2.0)).await;
@@ -222,7 +223,7 @@ impl Node {
                 self.seats().iter().map(|seat| (seat.owner.clone(), seat.weigh(period))).collect();
             self.load.store(loads.iter().map(|(_, load)| load).sum(), Relaxed);
             match async { self.report().await.and(self.members.refresh(&self.members.home).await) }.await {
-                Ok(()) => self.balance(loads, &mut busy_beats).await,
+                Ok(()) => self.balance(loads, period, &mut strain).await,
                 Err(refusal) => tracing::debug!(%refusal, "could not report to the cluster"),
             }
             // Every server asks the first group this, so each does it seldom. A failure can wait as long.

@@ -5,6 +5,9 @@
 //! the difference has lasted.
 
 use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
 
 use super::Title;
 use crate::members::Member;
@@ -17,12 +20,33 @@ const MAX_MOVES: usize = 8;
 /// For how many heartbeats in a row a server must be among the busy ones. When load rises everywhere, each
 /// sees its own rise before it hears of the others'.
 const BUSY_BEATS: u32 = 3;
+/// A server that uses less of a core than this delays nobody, however much less the others use. It is not a part
+/// of all its cores, since one lane can be the limit.
+const BUSY_CORES: f64 = 0.5;
+
+/// What is carried from one heartbeat to the next.
+#[derive(Default)]
+pub struct Strain {
+    cpu_time: Duration,
+    busy_beats: u32,
+}
+
+impl Strain {
+    /// How many cores the process has used in the period that has just ended.
+    fn cores(&mut self, period: Duration) -> f64 {
+        let before = self.cpu_time;
+        self.cpu_time = clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is not negative");
+        self.cpu_time.saturating_sub(before).div_duration_f64(period)
+    }
+}
 
 impl Node {
-    /// Hands over some databases if another server has much less to do. `loads` are in requests a second, and
-    /// `busy_beats` is carried from one heartbeat to the next.
-    pub async fn balance(&self, loads: Vec<(Arc<Owner>, u64)>, busy_beats: &mut u32) {
-        let heir = if loads.len() > 1 { self.find_heir().await } else { None };
+    /// Hands over some databases if this server is busy and another has much less to do. `loads` are in
+    /// requests a second.
+    pub async fn balance(&self, loads: Vec<(Arc<Owner>, u64)>, period: Duration, strain: &mut Strain) {
+        let is_busy = strain.cores(period) > BUSY_CORES;
+        let busy_beats = &mut strain.busy_beats;
+        let heir = if is_busy && loads.len() > 1 { self.find_heir().await } else { None };
         *busy_beats = if heir.is_some() { *busy_beats + 1 } else { 0 };
         let Some(heir) = heir.filter(|_| *busy_beats >= BUSY_BEATS) else { return };
         for owner in moves(loads, heir.load) {

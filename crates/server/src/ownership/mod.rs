@@ -9,5 +9,6 @@ mod deed;
 mod lease;
 mod patrol;
 
+pub use balance::Strain;
 pub use deed::{Deed, Title};
 pub use lease::{Lease, LeaseId, Leases};
