@@ -50,12 +50,15 @@ because it forgot to read page 1; counting the answers showed that.
 
 | target | inputs in the last run | |
 | --- | --- | --- |
-| a running server | 10,560,000 requests | 289,538 commits were saved; peak memory 785 MB |
+| a running server | 10,560,000 requests | 356,611 commits were saved; at 5320661, 4 minutes on 4 cores |
 | blocks of packs | 10,000,000 | found nothing |
-| `import` | 26,400 files | 10,575 were accepted. Each costs a process, so this is far from ten million. |
+| `import` | 10,080,000 files | 3,071,338 were accepted; seeds 1 to 4 at 0455b2c, a core each, 20 to 29 minutes |
 
-The short runs passed. The long ones found these, all fixed:
+The first fuzzer for `import` started a process for each file, and managed 26,400. Calling it in one process, with a
+server in memory, takes 0.45 ms a file. The fuzzers found these, all fixed:
 
+- **A page that was its own child kept the owner in a loop** when it went down a tree for a client. The limit counted
+  only pages that it had not met yet.
 - **A tiny commit took the server past 8 GB.** It only said that the file had grown. The history indexes each page
   that enters unwritten, at some 250 bytes, and weighed it at 32. We had guessed that a listed page costs 16.
 - **The embedded store read a value after its transaction had ended.** redb's documentation says that the value keeps

@@ -1,4 +1,7 @@
 //! Just enough of SQL's syntax to tell what kind of statement some text is.
+//!
+//! It runs as each transaction begins, usually reads one word. A library's
+//! parser would read and allocate the whole statement.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::iter;
