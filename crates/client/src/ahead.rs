@@ -92,7 +92,13 @@ impl Connection {
             return Ok(());
         }
         if lookups.iter().all(|lookup| lookup.from != number) {
-            lookups.push(Lookup { tree: number, from: number, is_cached: false, key: Key::default() });
+            lookups.push(Lookup {
+                tree: number,
+                from: number,
+                is_cached: false,
+                key: Key::default(),
+                table: None,
+            });
         }
         match self.remote.ask(&Request::LookUp { snapshot, lookups })? {
             Answer::Pages(pages) => self.keep_ahead(pages),

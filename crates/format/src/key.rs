@@ -2,12 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::btree::Node;
+use crate::btree::{Kind, Node, Tree};
 use crate::row::{Row, Value};
 
 /// With these bounds every number in a record's header takes one byte.
 const MOST_VALUES: usize = 32;
 const LONGEST_STRING: usize = 57;
+/// More entries than this under one key make a scan.
+const MOST_ENTRIES: usize = 12;
 
 /// A few values, laid out as SQLite lays out a row. Any bytes at all make a key, if a short one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +51,7 @@ impl Key {
     }
 }
 
-impl Node<'_> {
+impl<'a> Node<'a> {
     /// The first cell that is not below a key, or the start of one. In an interior page that is also the place
     /// of the child to search next. `None` if the page is malformed.
     pub fn seek(&self, key: &[Value<'_>]) -> Option<usize> {
@@ -59,6 +61,14 @@ impl Node<'_> {
             if self.row(middle)?.place(key).is_gt() { low = middle + 1 } else { high = middle }
         }
         Some(low)
+    }
+
+    /// In a leaf of an index, the last value of each of the first few entries that start with a key.
+    pub fn rowids(self, key: &[Value<'_>]) -> impl Iterator<Item = Value<'a>> {
+        let first = self.seek(key).filter(|_| self.kind() == Kind::Leaf(Tree::Index));
+        let entries =
+            first.into_iter().flat_map(|first| first..first + MOST_ENTRIES).map_while(move |at| self.row(at));
+        entries.take_while(|entry| entry.place(key).is_eq()).filter_map(|entry| entry.values().last())
     }
 }
 

@@ -101,6 +101,18 @@ pub struct Lookup {
     pub is_cached: bool,
     /// What to search for. An empty key asks for that one page.
     pub key: Key,
+    /// If the tree is an index, where to look up the rows that it has under that key.
+    pub table: Option<Table>,
+}
+
+/// The table that a [`Lookup`] goes on to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Table {
+    /// Its root.
+    pub root: PageNo,
+    /// Those of its upper pages that the client has.
+    #[serde(deserialize_with = "crate::bounded::list")]
+    pub cached: Vec<PageNo>,
 }
 
 /// What a writer says of itself.

@@ -37,8 +37,8 @@ fn a_statement_that_has_been_seen_before_gets_its_pages_together() {
     let mut round_trips = 0;
     let pages =
         cost(&db, "cache_misses", || round_trips = cost(&db, "round_trips", || visit(&db, &other, 20..70)));
-    // One for the snapshot with the owner and the index, and one for the items.
-    assert!(pages >= 250 && round_trips <= 110, "{pages} pages took {round_trips} round trips");
+    // All come with the snapshot, unless the entries go on in the next leaf.
+    assert!(pages >= 250 && round_trips <= 70, "{pages} pages took {round_trips} round trips");
     assert!(pages <= 50 * 7, "{pages} pages are more than were used");
 }
 

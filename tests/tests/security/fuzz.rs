@@ -186,6 +186,10 @@ impl Forger {
             from: self.page(),
             is_cached: self.rng.bool(),
             key: [pagefold_format::row::Value::Integer(self.near(0) as i64)].into_iter().collect(),
+            table: self
+                .rng
+                .bool()
+                .then(|| transaction::Table { root: self.page(), cached: vec![self.page()] }),
         };
         (0..count).map(lookup).collect()
     }

@@ -3,9 +3,13 @@
 use std::io::Write;
 use std::time::Duration;
 
-use pagefold_format::{CommitId, DatabaseId, Epoch, PageNo, PageSize, Timestamp, Version};
+use pagefold_format::btree::{Interior, Tree};
+use pagefold_format::row::Value;
+use pagefold_format::{CommitId, DatabaseId, Delta, Epoch, PageNo, PageSize, Timestamp, Version};
 use pagefold_protocol::admin::{Cluster, Manage};
-use pagefold_protocol::transaction::{Answer as Reply, Batch, Commit, Footprint, Request as Step, Standing};
+use pagefold_protocol::transaction::{
+    Answer as Reply, Batch, Commit, Footprint, Lookup, Request as Step, Standing,
+};
 use pagefold_protocol::{Answer, At, Handle, Refusal, Request, frame};
 use pagefold_tests::*;
 
@@ -120,6 +124,35 @@ fn pages_staged_for_one_attempt_never_end_up_in_another() {
         assert!(matches!(ask(batch(abandoned, 0)), Reply::Staged));
         assert!(matches!(ask(next), Reply::NotSaved(_)));
     }
+}
+
+#[test]
+fn a_lookup_in_a_tree_that_is_its_own_child_comes_to_an_end() {
+    let server = Guarded::start();
+    let mut client = Raw::connect(&server.pagefold, Some(&server.keys.token("ours/*", "write")));
+    let database = client.id_of("ours/shop");
+    let mut ask = |step| match client.ask(&Request::Transaction(database, Handle(0), step)) {
+        Ok(Answer::Transaction(reply)) => reply,
+        other => panic!("{other:?}"),
+    };
+    let root = PageNo(2);
+    let Reply::Page(Some(before)) = ask(Step::Fetch { snapshot: SNAPSHOT, page: root }) else { panic!() };
+    let cycle = Interior { tree: Tree::Table, children: vec![root, root], dividers: vec![&[1]] };
+    let writes = vec![(root, Delta::between(&before.content, &cycle.to_page(4096).unwrap()))];
+    let footprint = Footprint {
+        snapshot: SNAPSHOT,
+        reads: [1, 2].into(),
+        page_count: 2,
+        exact: true,
+        ..Footprint::default()
+    };
+    let commit = Commit { id: CommitId(1), epoch: Epoch(1), seen: None, footprint, writes, batches: 0 };
+    let Reply::Saved { snapshot, .. } = ask(Step::Commit(commit)) else { panic!() };
+    let key = [Value::Integer(1)].into_iter().collect();
+    let lookups = vec![Lookup { tree: root, from: root, is_cached: false, key, table: None }];
+    assert!(
+        matches!(ask(Step::LookUp { snapshot: snapshot.version, lookups }), Reply::Pages(pages) if pages.len() == 1)
+    );
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! and is scored by whether that key leads to a leaf that was read. For a tree whose best guess has just
 //! failed, every single value is tried, and every way of making that guess one value longer.
 
-use pagefold_format::btree::{Kind, Node, Tree};
+use pagefold_format::btree::Node;
 use pagefold_format::row::Value;
 use pagefold_format::{Page, PageNo};
 
@@ -12,8 +12,6 @@ use crate::prefetch::DEEPEST;
 
 const LONGEST_KEY: usize = 4;
 const MOST_GUESSES: usize = 32;
-/// More rows than this with one key are left to prefetch.
-const MOST_ROWS: usize = 12;
 /// About how many tries a score stands for.
 const MEMORY: f32 = 32.0;
 
@@ -82,6 +80,12 @@ impl Lesson {
         }
     }
 
+    /// The table whose rows are read after their entries in an index, with at least these odds.
+    pub fn table_of(&self, index: PageNo, least_odds: f32) -> Option<PageNo> {
+        let guess = self.guesses.iter().find(|guess| guess.source == Source::Entries(index));
+        guess.filter(|guess| guess.odds() >= least_odds).map(|guess| guess.tree)
+    }
+
     /// Learns from one transaction. `read` has the pages that it read and no others, and `trees` their roots.
     pub fn study(&mut self, values: &[Value<'_>], trees: &[PageNo], read: AtHand<'_>) {
         let mut guesses = self.guesses.clone();
@@ -139,12 +143,7 @@ impl Lesson {
                 let Source::Values(places) = &self.best(*index)?.source else { return None };
                 let key = pick(values, places)?;
                 let End::Leaf(number, page) = search(*index, &key, at_hand)? else { return None };
-                let node =
-                    Some(Node::guess(number, &page)).filter(|node| node.kind() == Kind::Leaf(Tree::Index))?;
-                let entries = (node.seek(&key)?..).map_while(|cell| node.row(cell));
-                for entry in entries.take_while(|entry| entry.place(&key).is_eq()).take(MOST_ROWS) {
-                    visit(&[entry.values().last()?]);
-                }
+                Node::guess(number, &page).rowids(&key).for_each(|rowid| visit(&[rowid]));
             }
         }
         Some(())

@@ -15,9 +15,9 @@ use std::sync::{Arc, Mutex};
 use foldhash::HashMap;
 use pagefold_format::btree::Node;
 use pagefold_format::{Key, Page, PageNo, Version};
-use pagefold_protocol::transaction::{Lookup, MOST_LOOKUPS};
+use pagefold_protocol::transaction::{Lookup, MOST_LOOKUPS, Table};
 
-use self::lesson::{End, Lesson};
+use self::lesson::{AtHand, End, Lesson};
 use crate::{Connection, lock};
 
 /// The odds at which a page is worth its bytes.
@@ -111,7 +111,11 @@ impl Connection {
                 _ => return,
             };
             if odds >= least_odds || Some(from) == wanted {
-                lookups.push(Lookup { tree, from, is_cached, key: key.iter().copied().collect() });
+                let table = lesson
+                    .table_of(tree, least_odds)
+                    .filter(|_| !is_cached)
+                    .map(|root| table(root, &at_hand));
+                lookups.push(Lookup { tree, from, is_cached, key: key.iter().copied().collect(), table });
             }
         });
         lookups.truncate(MOST_LOOKUPS - 1);
@@ -166,4 +170,11 @@ impl Connection {
         }
         Some((lesson, values))
     }
+}
+
+/// A table, with those of its root and the root's children that the owner need not send.
+fn table(root: PageNo, at_hand: AtHand<'_>) -> Table {
+    let Some(page) = at_hand(root) else { return Table { root, cached: Vec::new() } };
+    let children = Node::guess(root, &page).children().filter(|child| at_hand(*child).is_some());
+    Table { root, cached: children.chain([root]).collect() }
 }

@@ -7,8 +7,8 @@ use pagefold_protocol::transaction::{Changes, Fetched, Lookup, MOST_LOOKUPS};
 use super::Owner;
 use crate::reply::Caller;
 
-/// However many levels and cycles the trees have.
-pub const MOST_PAGES: usize = 2 * MOST_LOOKUPS;
+/// How many pages one request may read, however many levels and cycles the trees have.
+pub const MOST_PAGES: usize = 3 * MOST_LOOKUPS;
 
 /// A page on the way to a key.
 pub struct Found {
@@ -23,33 +23,34 @@ impl From<Found> for (PageNo, Fetched) {
     }
 }
 
-/// Leaves out the lookups whose leaves the client has, and will still have after `changes`.
-pub fn still_needed(mut lookups: Vec<Lookup>, changes: Option<&Changes>) -> Vec<Lookup> {
-    let is_lost =
-        |page| changes.is_some_and(|changes| changes.from.is_none() || changes.pages.contains(&page));
-    lookups.truncate(MOST_LOOKUPS);
-    lookups.retain(|lookup| !lookup.is_cached || is_lost(lookup.from));
-    lookups
-}
-
 impl Owner {
-    /// Every page on the way to each key, once. The searches go side by side, and so do their reads.
-    pub(super) async fn look_up(&self, mut lookups: Vec<Lookup>, snapshot: Version) -> Vec<Found> {
+    /// Every page on the way to each key, once, but for those that the client will still have after `changes`.
+    /// The searches go side by side, and so do their reads.
+    pub(super) async fn look_up(
+        &self,
+        mut lookups: Vec<Lookup>,
+        snapshot: Version,
+        changes: Option<&Changes>,
+    ) -> Vec<Found> {
+        let is_kept = |page| changes.is_none_or(|it| it.from.is_some() && !it.pages.contains(&page));
+        lookups.truncate(MOST_LOOKUPS);
+        lookups.retain(|lookup| !(lookup.is_cached && is_kept(lookup.from)));
+        let tables = lookups.iter_mut().filter_map(|lookup| lookup.table.as_mut());
+        let cached: Vec<_> = tables.flat_map(|table| std::mem::take(&mut table.cached)).collect();
         let (mut found, mut steps) = (Vec::<Found>::new(), 0);
-        while !lookups.is_empty() && steps + lookups.len() <= MOST_PAGES {
+        while !lookups.is_empty() {
             steps += lookups.len();
             let pages = self.read_some(lookups.iter().map(|lookup| lookup.from).collect(), snapshot).await;
-            let deeper = lookups.into_iter().zip(pages).filter_map(|(lookup, page)| {
-                let (number, page) = page?;
-                let node = Node::guess(number, &page.content);
-                let key = Some(lookup.key.values()).filter(|key| node.is_interior() && !key.is_empty());
-                let next = key.and_then(|key| node.child(node.seek(&key)?));
-                if found.iter().all(|other| other.number != number) {
-                    found.push(Found { tree: lookup.tree, number, page });
+            for (lookup, page) in std::mem::take(&mut lookups).into_iter().zip(pages) {
+                let (tree, Some((number, page))) = (lookup.tree, page) else { continue };
+                lookups.extend(go_on(lookup, &Node::guess(number, &page.content)).unwrap_or_default());
+                if !(cached.contains(&number) && is_kept(number))
+                    && found.iter().all(|it| it.number != number)
+                {
+                    found.push(Found { tree, number, page });
                 }
-                Some(Lookup { from: next?, ..lookup })
-            });
-            lookups = deeper.collect();
+            }
+            lookups.truncate(MOST_PAGES - steps);
         }
         found
     }
@@ -64,4 +65,22 @@ impl Owner {
             found.retain(is_interior);
         }
     }
+}
+
+/// Where a lookup leads from the page that it has reached: down, or from an index to the rows that it names.
+fn go_on(lookup: Lookup, node: &Node<'_>) -> Option<Vec<Lookup>> {
+    let key = Some(lookup.key.values()).filter(|key| !key.is_empty())?;
+    if node.is_interior() {
+        let from = node.child(node.seek(&key)?)?;
+        return Some(vec![Lookup { from, ..lookup }]);
+    }
+    let tree = lookup.table?.root;
+    let row = |rowid| Lookup {
+        tree,
+        from: tree,
+        is_cached: false,
+        key: [rowid].into_iter().collect(),
+        table: None,
+    };
+    Some(node.rowids(&key).map(row).collect())
 }

@@ -8,7 +8,6 @@ use pagefold_protocol::transaction::{Advice, Answer, Changes, Fetched, Lookup, S
 use pagefold_protocol::{At, Refusal};
 use pagefold_sequencer::Request;
 
-use super::lookup::still_needed;
 use super::turns::Waiter;
 use super::{Owner, behind, snapshot_of};
 use crate::manage::locate;
@@ -77,7 +76,7 @@ impl Owner {
         } else if changes.from.is_none() {
             changes = Box::pin(self.look_up_changes(seen, commit.version)).await;
         }
-        let found = self.look_up(still_needed(lookups, Some(&changes)), commit.version).await;
+        let found = self.look_up(lookups, commit.version, Some(&changes)).await;
         // The snapshot is already chosen, so a pause before this point cannot make it stale unnoticed.
         self.lease.check()?;
         Ok(Answer::Begun {
@@ -118,7 +117,7 @@ impl Owner {
             return reply.refuse(behind());
         }
         self.promptly(reply, async move |owner| {
-            let found = owner.look_up(still_needed(lookups, None), snapshot).await;
+            let found = owner.look_up(lookups, snapshot, None).await;
             Ok(Answer::Pages(found.into_iter().map(Into::into).collect()))
         });
     }

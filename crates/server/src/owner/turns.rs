@@ -13,7 +13,6 @@ use pagefold_protocol::transaction::{Advice, Answer, Claim, Lookup, Snapshot, Wa
 use pagefold_sequencer::{Answer as Decision, Past, Request, WriterId};
 use parking_lot::MutexGuard;
 
-use super::lookup::still_needed;
 use super::{Owner, Phase, State, behind, snapshot_of, start_here};
 use crate::log::Urgency;
 use crate::reply::{Caller, Reply};
@@ -189,8 +188,7 @@ impl Owner {
             }
             Want::Admission | Want::Protection => (None, None),
         };
-        let lookups = still_needed(lookups, moved.as_ref().map(|(_, changes)| changes));
-        let mut found = self.look_up(lookups, version).await;
+        let mut found = self.look_up(lookups, version, moved.as_ref().map(|(_, changes)| changes)).await;
         found.retain(|it| {
             Some(it.number) != wanted && companions.iter().all(|(other, _)| *other != it.number)
         });
