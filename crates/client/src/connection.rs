@@ -40,6 +40,8 @@ pub struct Connection {
     /// Whether it was opened in the past, and so keeps one snapshot for life.
     pub(crate) fixed: bool,
     pub(crate) read_only: bool,
+    /// Whether its name may have been dropped before it was opened, which its first snapshot will tell.
+    pub(crate) is_unproven: bool,
     pub(crate) staleness: Duration,
     /// What the open transaction is for.
     pub(crate) purpose: Option<Purpose>,
@@ -75,10 +77,13 @@ impl Connection {
     pub fn open_lazily(client: Client, target: Target) -> Result<Self, Error> {
         let (process, name, fixed) = (client.process()?, target.name.parse()?, target.at != At::Latest);
         let read_only = target.read_only || fixed;
-        Remote::open(&process.network, &name, target.create && !read_only, |remote, exists| {
+        let create = target.create && !read_only;
+        Remote::open(&process.network, &name, create, |remote, exists| {
             let mut connection = Self::new(client.clone(), process.clone(), remote, fixed, read_only);
-            // A name that was looked up just now needs no second proof that its database exists.
-            if fixed || !exists {
+            // A name that was looked up just now needs no second proof that its database exists. Nor does
+            // opening depend on one, if a missing database would be made.
+            connection.is_unproven = !exists && create && !connection.read_only;
+            if fixed || !exists && !connection.is_unproven {
                 connection.take_snapshot(target.at, Purpose::Read, None, &mut || None)?;
                 connection.end();
             }
@@ -94,6 +99,7 @@ impl Connection {
             read_only: read_only || !remote.is_writable(),
             remote,
             fixed,
+            is_unproven: false,
             staleness: Duration::ZERO,
             purpose: None,
             snapshot,

@@ -32,13 +32,21 @@ impl Connection {
         let standing = self.streak.begin(purpose, &self.process.habits).filter(|_| !self.read_only);
         if standing.is_none()
             && !self.staleness.is_zero()
+            && !self.is_unproven
             && let Some((snapshot, epoch)) = self.process.cache.head(self.remote.database(), self.staleness)
         {
             self.epoch = epoch;
             self.start(snapshot, purpose, None, None);
             return Ok(());
         }
-        self.take_snapshot(At::Latest, purpose, standing, patience)
+        match self.take_snapshot(At::Latest, purpose, standing, patience) {
+            Err(Error::NotFound(_)) if self.is_unproven => {
+                self.remote.find_or_create()?;
+                self.is_unproven = false;
+                self.take_snapshot(At::Latest, purpose, standing, patience)
+            }
+            result => result.inspect(|()| self.is_unproven = false),
+        }
     }
 
     /// Drops the buffered writes and the snapshot.

@@ -69,3 +69,14 @@ assert len(sockets) == 1 and len(files) < 10 and len(os.listdir('/proc/self/task
     let pagefold = Pagefold::serve();
     output(pagefold.client("/usr/bin/python3").args(["-c", PROGRAM]).arg(extension()));
 }
+
+#[test]
+fn opening_a_database_again_takes_no_round_trip_and_still_notices_a_drop() {
+    let pagefold = Pagefold::serve();
+    stranger(&pagefold, 1, "").run("CREATE TABLE t AS SELECT 7 AS n");
+    let db = stranger(&pagefold, 1, "");
+    assert_eq!(db.number("SELECT n FROM t"), 7);
+    assert_eq!(db.stat("round_trips"), 2, "one for the schema and one for the query");
+    pagefold.command(&["drop", "db"]);
+    assert_eq!(stranger(&pagefold, 1, "&staleness=1h").number("SELECT count(*) FROM sqlite_schema"), 0);
+}

@@ -68,6 +68,13 @@ impl Remote {
         }
     }
 
+    /// Turns to whichever database has the name now.
+    pub fn find_or_create(&mut self) -> Result<(), Error> {
+        self.traffic.round_trips += 1;
+        (self.route, _) = self.network.look_up(&self.route.name, true, false)?;
+        Ok(())
+    }
+
     /// A line to the same database for a forked child.
     pub fn reopen(&self, network: &Arc<Network>) -> Self {
         let route = Arc::new(self.route.afresh());
