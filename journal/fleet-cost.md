@@ -34,7 +34,7 @@ On a miss it follows every good key as far as its cache reaches, and the owner g
 | round trips, on a 4 MB database that is mostly not cached | before | after |
 | --- | --- | --- |
 | search: a resource and its slots | 2 | 1, or 2 if the day is in another leaf |
-| history: a customer, the index, and *n* bookings | 3 + *n* | 2 |
+| history: a customer, the index, and *n* bookings | 3 + *n* | 1 |
 | book, from the claim of the slots to the commit | 5 | 3 |
 
 A later statement's leaves are foreseen too, if an earlier one has their keys, and so are the rows that an index leaf
@@ -52,11 +52,21 @@ What was weighed and not built:
 
 **Limits.** There is one guess for each tree, so a statement that looks up two keys in one tree gets one. Keys are
 compared in the default order. Lessons are kept by root page for all of a process's databases, so where schemas differ
-the scores fall and nothing is foreseen. A transaction teaches nothing if SQLite kept its cache for it. A statement
-that is over 8 KB with its values is written out once for each process, and then left alone.
+the scores fall and nothing is foreseen. A transaction teaches nothing if SQLite kept its cache for it. SQLite
+writes out a bound blob at 45 ms for each megabyte, and won't tell its length first: with the first version, storing
+200 MB took 9.2 s instead of 0.2. Now a statement is looked into only after two short transactions in a row, and never
+again once it has been over 8 KB. One that usually has short values still pays once, in each process, for a huge one that is bound
+without a copy, where `sqlite3_stmt_status` can't see it.
 
 **A wrong guess of mine.** The first version took `hot` only from 7.7 round trips to 7.3. It learned at the end of a
 transaction, and a commit has dropped its pages by then, so it had learned from the aborts alone.
+
+## Opening again
+
+A process that can't keep every database open paid three round trips for a query on a new connection: one to prove that
+the name it remembered had not been dropped, one for the schema and one for the query. An open that may create its
+database can't fail for that reason, so it now leaves the proof to its first snapshot, and creates the database then if
+need be. The schema's round trip stays ([prefetch.md](prefetch.md) says why).
 
 ## etcd: spacing the writes
 

@@ -72,6 +72,10 @@ impl Turn {
         }
     }
 
+    pub fn touched(&self) -> usize {
+        self.touched
+    }
+
     /// Whether it should claim this interior page before reading it.
     pub fn is_gate(&self, page: PageNo) -> bool {
         self.advice.as_ref().is_some_and(|advice| advice.gates.contains(&page))

@@ -39,6 +39,7 @@ routines! {
     142 fn vfs_register(vfs: *mut Vfs, make_default: c_int) -> c_int;
     152 fn next_stmt(db: *mut Db, previous: *mut Stmt) -> *mut Stmt;
     153 fn sql(statement: *mut Stmt) -> *const c_char;
+    170 fn stmt_status(statement: *mut Stmt, which: c_int, reset: c_int) -> c_int;
     184 fn stmt_busy(statement: *mut Stmt) -> c_int;
     185 fn stmt_readonly(statement: *mut Stmt) -> c_int;
     187 fn uri_boolean(file: *const c_char, key: *const c_char, default: c_int) -> c_int;

@@ -44,6 +44,7 @@ pub const FCNTL_JOURNAL_POINTER: c_int = 28;
 pub const FCNTL_PDB: c_int = 30;
 
 pub const IOCAP_POWERSAFE_OVERWRITE: c_int = 0x1000;
+pub const STMTSTATUS_MEMUSED: c_int = 99;
 pub const TXN_WRITE: c_int = 2;
 
 /// `sqlite3`, a connection.

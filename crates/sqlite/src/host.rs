@@ -13,6 +13,8 @@ use crate::{exclusive, ffi, file, sql, values};
 
 /// A statement that is longer than this with its values written out is not looked into.
 const LONGEST_EXPANSION: usize = 8 << 10;
+/// Nor is one that takes more memory than this, which counts the values that SQLite has copied.
+const LARGEST_STATEMENT: c_int = 256 << 10;
 
 /// A file's connection. It is only used from inside the file's methods, where SQLite holds the
 /// connection's mutex, so no statement or schema can go away meanwhile.
@@ -157,8 +159,11 @@ impl Statements for Host {
 
     fn values(&self) -> Option<Key> {
         let (api, statement) = (self.api, self.running().next()?);
-        // SAFETY: a running statement may be expanded, as trace callbacks do. The text is ours to free.
+        // SAFETY: a running statement may be measured and expanded, as trace callbacks do. The text is ours to free.
         unsafe {
+            if api.stmt_status(statement.raw, ffi::STMTSTATUS_MEMUSED, 0) > LARGEST_STATEMENT {
+                return None;
+            }
             let text = api.expanded_sql(statement.raw);
             let values = optional(text)
                 .map(CStr::to_bytes)

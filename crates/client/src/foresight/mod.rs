@@ -29,8 +29,9 @@ const WORTH_FOLLOWING: f32 = 0.2;
 /// A statement's first runs are all studied, and after that one in so many.
 const FIRST_RUNS: u32 = 48;
 const STUDY_EVERY: u32 = 32;
+const SHORT_RUNS_FIRST: u8 = 2;
 const MOST_STATEMENTS: usize = 1024;
-/// A transaction that has read more pages is no longer a few lookups.
+/// A transaction that has read or written more pages is no longer a few lookups.
 const LONGEST_TRAIL: usize = 64;
 
 /// Tells which statement SQLite is running.
@@ -50,6 +51,9 @@ pub struct Lessons(Mutex<HashMap<u64, Course>>);
 struct Course {
     lesson: Arc<Lesson>,
     runs: u32,
+    /// How many of its transactions in a row were short. Writing out a long value takes 45 ms for each megabyte,
+    /// and its length can't be asked beforehand, but the transactions that store one are long.
+    short_runs: u8,
     has_long_values: bool,
 }
 
@@ -125,10 +129,17 @@ impl Connection {
     /// Learns from the transaction that is ending.
     pub(crate) fn study(&mut self) {
         let met = std::mem::take(&mut self.foresight.met);
+        let is_short = self.turn.touched() <= LONGEST_TRAIL;
+        for (statement, _) in &met {
+            let count = |course: &mut Course| {
+                course.short_runs = if is_short { course.short_runs.saturating_add(1) } else { 0 }
+            };
+            self.process.lessons.update(*statement, count);
+        }
         // If SQLite has not read page 1, it has kept its cache, and we have not seen all that it used.
-        if met.iter().all(|(_, values)| values.is_none())
+        if !is_short
+            || met.iter().all(|(_, values)| values.is_none())
             || self.trail.page(PageNo::FIRST).is_none()
-            || self.trail.pages().len() > LONGEST_TRAIL
         {
             return;
         }
@@ -152,13 +163,14 @@ impl Connection {
         let statements = statements.as_ref().filter(|_| self.trail.pages().len() <= LONGEST_TRAIL)?;
         let statement = statements.fingerprint()?;
         let is_new = met.len() < LONGEST_TRAIL && met.iter().all(|(other, _)| *other != statement);
-        let Course { lesson, runs, has_long_values } = lessons.update(statement, |course| {
+        let Course { lesson, runs, short_runs, has_long_values } = lessons.update(statement, |course| {
             course.runs = course.runs.wrapping_add(is_new.into());
             course.clone()
         });
         let is_studied = is_new && (runs <= FIRST_RUNS || runs.is_multiple_of(STUDY_EVERY));
         met.extend(is_new.then_some((statement, None)));
-        if has_long_values || !is_studied && lesson.odds() < WORTH_FOLLOWING {
+        if has_long_values || short_runs < SHORT_RUNS_FIRST || !is_studied && lesson.odds() < WORTH_FOLLOWING
+        {
             return None;
         }
         let Some(values) = statements.values() else {
