@@ -191,9 +191,11 @@ async fn a_lost_pack_does_not_stop_later_layers_from_being_merged() {
     db.load(4).await;
     db.history.fold().await.unwrap();
     world.stores.packs.delete(&world.packs().await[0].name).await.unwrap();
+    let mut failures = Vec::new();
     for _ in 0..100 {
         db.edit([1]).await;
-        assert!(matches!(db.history.collect_now().await, Ok(()) | Err(Error::Damaged(_))));
+        failures.extend(db.history.collect_now().await.err());
+        assert!(db.history.usage().layers < 25);
     }
-    assert!(db.history.usage().layers < 25);
+    assert!(matches!(failures[..], [Error::Damaged(_)]), "{failures:?}");
 }
