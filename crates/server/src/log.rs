@@ -23,8 +23,7 @@ use crate::owner::{Acknowledgement, Batch, Owner};
 /// How long a write is tried again: enough for the store to replace its leader a few times.
 const PATIENCE: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
-/// A write costs etcd as much processor time as thirty requests cost a server, whatever it holds.
-const SPACING: Duration = Duration::from_millis(8);
+const LONGEST_REST: Duration = Duration::from_millis(5);
 const MOST_IN_FLIGHT: usize = 3;
 /// Sending more acknowledgements than this takes longer than waking another thread to do it.
 const FEW: usize = 2;
@@ -100,7 +99,10 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: mpsc::UnboundedReceiver<N
         let (mut first, resume) = (None, pace.resume_at(&ready).filter(|_| flights.is_empty()));
         tokio::select! {
             biased;
-            Some((batches, outcome)) = flights.next() => acknowledge(land(store, batches, outcome).await, &shared),
+            Some((batches, outcome)) = flights.next() => {
+                acknowledge(land(store, batches, outcome).await, &shared);
+                pace.ended();
+            }
             notice = notices.recv() => match notice {
                 Some(notice) => first = Some(notice),
                 None => return,
@@ -121,7 +123,7 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: mpsc::UnboundedReceiver<N
             Urgency::High => flights.len() < MOST_IN_FLIGHT,
         };
         if is_due {
-            pace.note(&ready);
+            pace.began(&ready);
             let batches = gather(&mut ready);
             urgency = if ready.is_empty() { Urgency::Low } else { Urgency::Usual };
             if !batches.is_empty() {
@@ -134,19 +136,28 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: mpsc::UnboundedReceiver<N
     }
 }
 
-/// When the last write began, and for which database.
+/// A write costs etcd as much processor time as forty requests cost a server, whatever it holds. So after each,
+/// the log rests for as long as it took, and lets commits gather.
 #[derive(Default)]
-struct Pace(Option<(Instant, DatabaseId)>);
+struct Pace {
+    /// When the last write began, and one of its databases.
+    last: Option<(Instant, DatabaseId)>,
+    rests_until: Option<Instant>,
+}
 
 impl Pace {
-    fn note(&mut self, ready: &VecDeque<Arc<Owner>>) {
-        self.0 = ready.back().map(|owner| (Instant::now(), owner.deed().listing.id)).or(self.0);
+    fn began(&mut self, ready: &VecDeque<Arc<Owner>>) {
+        self.last = ready.back().map(|owner| (Instant::now(), owner.deed().listing.id)).or(self.last);
+    }
+
+    fn ended(&mut self) {
+        self.rests_until = self.last.map(|(began, _)| Instant::now() + began.elapsed().min(LONGEST_REST));
     }
 
     /// When to make a write that is not urgent. A database that has the log to itself never waits.
     fn resume_at(&self, ready: &VecDeque<Arc<Owner>>) -> Option<Instant> {
-        let (began, last) = self.0?;
-        ready.iter().any(|owner| owner.deed().listing.id != last).then_some(began + SPACING)
+        let (_, last) = self.last?;
+        self.rests_until.filter(|_| ready.iter().any(|owner| owner.deed().listing.id != last))
     }
 }
 
