@@ -47,10 +47,12 @@ only when one reports a leader in a later term. Longest gap between acknowledged
 | leader paused | 5 | 0.30-0.49 s |
 | follower killed or paused | 4 | 0.02-0.07 s |
 
-A leader that is cut off is replaced as quickly, with one exception that the fault check found and we have not
-cured. Within some seconds of an *earlier* partition in the same group, a second fault stalled writes for up to
-5.8 s. We think that the surviving members' link was still dead from the first: etcd waits 5 s before it makes
-a link again, and version 3.4 has no flag for that. `pagefold status` cannot see such a link.
+A leader that is cut off is replaced as quickly. We once thought that it was not, just after an earlier partition;
+[stalls.md](stalls.md) says what that was.
+
+A member that has been paused is known to give a stale "linearizable" read now and then (etcd's issue 20418). We have not
+seen it, but a new owner that missed the end of its log would overwrite it. So the client refuses a read whose revision is
+below that of any answer it had before, and an owner always writes before it reads.
 
 Two cautions come from how etcd handles requests, not from failures that we saw. A transaction with guards
 but no operations can be answered from one member's memory, so we always nest. A write that crosses the
@@ -90,6 +92,13 @@ longest write took 78 ms. Memory reached 1.75 GB, since Raft keeps up to 10,000 
 multiplies that. We then set `GOMEMLIMIT=1GiB` and kept fewer old log files. Through two minutes of `hot` with 200
 writers (1,639 commits a second, on a machine with a load of 65), the file was then at most 46 MB, the folder
 291 MB and memory 528 MB. We have not run it for an hour.
+
+## Ceph on many machines
+
+At first each OSD's supervisor asked Ceph for the state of every placement group, twice a second while it waited, and the
+packs' pool had 32 groups however many OSDs there were. Seven OSDs then held from 8.4 to 13 GB. Now the pool starts with 48 to
+96 groups for each OSD, and the supervisors ask a monitor's supervisor, which looks once for all who are waiting. Only one
+gateway sets up a new cluster. These came from reading the code with 100 machines in mind, not from a failure.
 
 ## Ceph on one machine
 

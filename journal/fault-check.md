@@ -66,9 +66,9 @@ Faults that touch no commit, such as a wrong clock on a client, show gaps of up 
 | 9, 12 | **Promise 4 was broken.** An owner's clock was ahead for longer than the window (40 s against 20 s). Collection believed it, and for 100 s after the clock was right again the present was refused as expired. | Fixed in fe68225. Both seeds pass. |
 | 4 | An OSD whose clock had been set forward and back stayed down after a 12 s partition, for over 180 s. | Fixed in 96250d5: the supervisor restarts it. Seed not run again. |
 | 5 | Such an OSD stopped reporting, so `status` stayed red for over 180 s. | Fixed in 68307d3, likewise. Seed not run again. |
-| 10 | When etcd's leader is cut off within seconds of another member's partition or pause, writes stop for the whole cut: 3.9 s and 5.4 s. | **Open.** See [engines.md](engines.md). |
-| 7 | While the one gateway was cut off, a database whose owner lacked its pages took no write for 11 s. | By design, but one gateway is a single point of delay. |
-| 7 | A busy error said "changed the schema first" 21 times, on databases whose schema never changes. | Reported; only the words are wrong. Not checked again. |
+| 10 | When etcd's leader is cut off within seconds of another member's partition or pause, writes stop for the whole cut: 3.9 s and 5.4 s. | The check's partitions leaked on busy connections, in every round before 5320661. See [stalls.md](stalls.md). |
+| 7 | While the one gateway was cut off, a database whose owner lacked its pages took no write for 11 s. | A server now turns to another gateway. |
+| 7 | A busy error said "changed the schema first" 21 times, on databases whose schema never changes. | Page 1 also stands for changes too old to tell apart. The error now says "the database". |
 | 12, 15, 17, 18 | After etcd's majority has been down, writes resume 4 to 5 s after the restart is allowed. | A cost, not a violation. |
 
 The baseline, 5701ed7, kept every promise in 99 faults and 848,701 transactions.

@@ -54,7 +54,7 @@ fault, so single requests also queued for seconds. No run had an error, an unkno
 | etcd's leader killed | 0.47 s, 0.21 s; no database moved |
 
 Nearly all of a failover is the lease. It cannot be much shorter, since it has to outlast an election in etcd.
-[fault-check.md](fault-check.md) has stalls under partitions.
+[stalls.md](stalls.md) has later figures, with partitions.
 
 **Idle servers**, with no databases, over 30 s on one machine: each of 10 made 1.54 calls a second to etcd and used
 0.56 ms of CPU a second; each of 200 made 1.25 and used 0.43 ms. Each took 11 MB. They all call the first group, which
@@ -90,8 +90,8 @@ new owner, which took itself to be alone and claimed nothing.
 
 ## Left open
 
-- Names and the list of servers are in the first group. While it is down, open databases in other groups work and
-  fail over, but a process cannot open a name that it has not opened before.
-- A client that cannot reach an owner which others can reach gets errors. No server relays for it.
+- The catalog and the list of servers are in the first group. While it is down, databases in other groups open, work and
+  fail over, but none can be created or dropped.
+- A client that cannot reach an owner which others are using gets errors. No server relays for it.
 - A database never changes its group.
 - Load is counted in requests, not in CPU time.
