@@ -122,7 +122,7 @@ impl Driver<'_> {
         Ok(Tally::default())
     }
 
-    /// Asks about each of these databases, with one worker for each core.
+    /// Asks about each of these databases, with one worker for each core, or more if it takes only round trips.
     fn ask_about<T: DeserializeOwned + Send>(
         &self,
         job: &Job,
@@ -132,7 +132,8 @@ impl Driver<'_> {
     ) -> anyhow::Result<BTreeMap<usize, T>> {
         let numbers: Vec<_> = numbers.collect();
         let progress = progress(doing, numbers.len());
-        let width = thread::available_parallelism()?.get().min(numbers.len());
+        let least = if matches!(request(0), Request::Sizes(_)) { 16 } else { 1 };
+        let width = thread::available_parallelism()?.get().max(least).min(numbers.len());
         let waiting = Mutex::new(numbers.into_iter());
         let take_turns = || -> anyhow::Result<Vec<(usize, T)>> {
             let mut worker = Worker::spawn((self.worker)()?, job)?;

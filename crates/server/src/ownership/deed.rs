@@ -84,15 +84,19 @@ impl Node {
                 Title::Held { lease, .. } if self.may_keep(&group, *lease).await? => {
                     Some(self.address.clone())
                 }
-                Title::Held { server, lease, .. } => {
+                Title::Held { server, home, lease, .. } => {
                     // Under our own address and another lease, it was ours before a restart.
                     let doubted = suspects.contains(server) || *server == self.address;
                     let leases = &group.leases;
                     if !if doubted { leases.outlive(*lease).await? } else { leases.is_over(*lease).await? } {
                         return Ok(Destination::Owner(server.clone()));
                     }
+                    // A server that was only restarted still has the packs on its disk.
+                    let is_back = !suspects.contains(server)
+                        && (*server == self.address
+                            || *home == group.number && self.members.is_reporting(&group, server).await?);
                     suspects.push(server.clone());
-                    None
+                    is_back.then(|| server.clone())
                 }
             };
             let candidate = match heir {

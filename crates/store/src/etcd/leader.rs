@@ -3,11 +3,11 @@
 //! Only speed depends on this. Any member gives a right answer or none, but a follower adds a round
 //! trip, and a request to a leader that has been deposed would wait for seconds.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::select_all;
+use tokio::sync::broadcast::{self, error::RecvError};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::channel::{Channel, Failure};
@@ -17,7 +17,9 @@ use crate::StoreError;
 
 /// A call that takes longer than this makes us ask around.
 const SUSPICION: Duration = Duration::from_millis(100);
-const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// A survey asks ever less often, since trouble that outlasts an election may be too much work.
+const FIRST_POLL: Duration = Duration::from_millis(20);
+const LAST_POLL: Duration = Duration::from_millis(100);
 /// Longer than an election. After this we settle for a follower that can reach the leader.
 const SEARCH_LIMIT: Duration = Duration::from_millis(1500);
 /// A member that says nothing at all for this long is taken to be cut off from us.
@@ -34,16 +36,44 @@ struct Route {
     direct: bool,
 }
 
+/// A member's number, and the way to a leader that it offers, if any.
+type Report = (usize, Result<Option<Route>, String>);
+
+/// Asks each member for reports, at its own pace, until nobody listens. All slow calls share one: if each
+/// asked for itself, a group that fell behind would be buried in questions.
+struct Survey {
+    reports: broadcast::Receiver<Report>,
+    _askers: JoinSet<()>,
+}
+
+/// A survey's reports from now on.
+struct Reports {
+    receiver: broadcast::Receiver<Report>,
+    _survey: Arc<Survey>,
+}
+
+impl Reports {
+    async fn next(&mut self) -> Option<Report> {
+        loop {
+            match self.receiver.recv().await {
+                Err(RecvError::Lagged(_)) => {}
+                report => return report.ok(),
+            }
+        }
+    }
+}
+
 pub struct Leader {
-    members: Vec<Channel>,
+    members: Vec<Arc<Channel>>,
+    survey: Mutex<Weak<Survey>>,
     route: Mutex<Option<Route>>,
 }
 
 impl Leader {
     pub fn new(urls: &str, credentials: &Credentials) -> Result<Arc<Self>, StoreError> {
-        let members =
-            urls.split(',').map(|url| Channel::new(url.trim(), credentials)).collect::<Result<_, _>>()?;
-        Ok(Arc::new(Self { members, route: Mutex::default() }))
+        let connect = |url: &str| Channel::new(url.trim(), credentials).map(Arc::new);
+        let members = urls.split(',').map(connect).collect::<Result<_, _>>()?;
+        Ok(Arc::new(Self { members, survey: Mutex::default(), route: Mutex::default() }))
     }
 
     /// Sends a request to the leader, once at most.
@@ -135,29 +165,37 @@ impl Leader {
         "it has gone silent"
     }
 
-    /// Asks each member, again and again and at its own pace, whether it offers a way to a leader.
-    fn reports(&self) -> impl futures::Stream<Item = (usize, Result<Option<Route>, Failure>)> + Unpin {
-        select_all((0..self.members.len()).map(|member| {
-            Box::pin(futures::stream::unfold(false, move |asked| async move {
-                if asked {
-                    sleep(POLL_INTERVAL).await;
-                }
-                Some(((member, self.ask(member).await), true))
-            }))
-        }))
-    }
-
-    async fn ask(&self, member: usize) -> Result<Option<Route>, Failure> {
-        let status = self.members[member].call_within(SEARCH_LIMIT / 2, &StatusRequest {}).await?;
-        let direct = status.header.is_some_and(|header| header.member_id == status.leader);
-        Ok((status.leader != 0 && !status.is_learner).then_some(Route {
-            member,
-            term: status.raft_term,
-            direct,
-        }))
+    /// Joins the survey that is under way, or starts one.
+    fn reports(&self) -> Reports {
+        let mut current = self.survey.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(survey) = current.upgrade() {
+            return Reports { receiver: survey.reports.resubscribe(), _survey: survey };
+        }
+        let (sender, receiver) = broadcast::channel(16);
+        let mut askers = JoinSet::new();
+        for (member, channel) in self.members.iter().enumerate() {
+            askers.spawn(keep_asking(member, channel.clone(), sender.clone()));
+        }
+        let survey = Arc::new(Survey { reports: receiver.resubscribe(), _askers: askers });
+        *current = Arc::downgrade(&survey);
+        Reports { receiver, _survey: survey }
     }
 
     fn route(&self) -> MutexGuard<'_, Option<Route>> {
         self.route.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+async fn keep_asking(member: usize, channel: Arc<Channel>, reports: broadcast::Sender<Report>) {
+    let mut pause = FIRST_POLL;
+    while reports.send((member, ask(member, &channel).await.map_err(|why| why.to_string()))).is_ok() {
+        sleep(pause).await;
+        pause = LAST_POLL.min(pause + pause / 16);
+    }
+}
+
+async fn ask(member: usize, channel: &Channel) -> Result<Option<Route>, Failure> {
+    let status = channel.call_within(SEARCH_LIMIT / 2, &StatusRequest {}).await?;
+    let direct = status.header.is_some_and(|header| header.member_id == status.leader);
+    Ok((status.leader != 0 && !status.is_learner).then_some(Route { member, term: status.raft_term, direct }))
 }

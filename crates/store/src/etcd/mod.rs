@@ -3,6 +3,7 @@
 mod channel;
 mod leader;
 mod member;
+mod queue;
 mod tls;
 mod wire;
 
@@ -16,6 +17,7 @@ use bytes::Bytes;
 use self::channel::Failure;
 use self::leader::Leader;
 pub use self::member::MemberClient;
+use self::queue::ReadQueue;
 pub use self::tls::Credentials;
 pub use self::wire::Member;
 use self::wire::{
@@ -31,6 +33,7 @@ pub struct Etcd {
     leader: Arc<Leader>,
     /// The highest revision that any answer has had.
     revision: AtomicI64,
+    reads: ReadQueue<(Bytes, Bytes, i64), Vec<KeyValue>>,
 }
 
 impl Etcd {
@@ -42,16 +45,22 @@ impl Etcd {
 
     /// The same, with credentials from elsewhere.
     pub fn with_credentials(urls: &str, credentials: &Credentials) -> Result<Self, StoreError> {
-        Ok(Self { leader: Leader::new(urls, credentials)?, revision: AtomicI64::new(0) })
+        Ok(Self {
+            leader: Leader::new(urls, credentials)?,
+            revision: AtomicI64::new(0),
+            reads: ReadQueue::new(),
+        })
     }
 
     async fn read(&self, request: RangeRequest) -> Result<Vec<KeyValue>, StoreError> {
-        match self.read_once(&request).await {
-            // Unlike a write, a read can be repeated, so it rides out a change of leader.
-            Err(Failure::InDoubt(_)) => self.read_once(&request).await,
-            outcome => outcome,
-        }
-        .map_err(Into::into)
+        let read = async {
+            Ok(match self.read_once(&request).await {
+                // Unlike a write, a read can be repeated, so it rides out a change of leader.
+                Err(Failure::InDoubt(_)) => self.read_once(&request).await?,
+                outcome => outcome?,
+            })
+        };
+        self.reads.share((request.key.clone(), request.range_end.clone(), request.limit), read).await
     }
 
     /// A member that has been paused is known to give a stale answer now and then (etcd's issue 20418). A new

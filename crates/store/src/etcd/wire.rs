@@ -41,7 +41,7 @@ pub struct ResponseHeader {
     pub raft_term: u64,
 }
 
-#[derive(Message)]
+#[derive(Clone, Message)]
 pub struct KeyValue {
     #[prost(bytes = "bytes", tag = 1)]
     pub key: Bytes,
