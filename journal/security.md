@@ -50,7 +50,7 @@ because it forgot to read page 1; counting the answers showed that.
 
 | target | inputs in the last run | |
 | --- | --- | --- |
-| a running server | 10,560,000 requests | 356,611 commits were saved; at 5320661, 4 minutes on 4 cores |
+| a running server | 10,560,000 requests | 392,329 commits were saved; at 4573b23, 4 minutes on 4 cores |
 | blocks of packs | 10,000,000 | found nothing |
 | `import` | 10,080,000 files | 3,071,338 were accepted; seeds 1 to 4 at 0455b2c, a core each, 20 to 29 minutes |
 

@@ -77,11 +77,12 @@ replay holds such reads to the version that the connection committed.
 
 ## Does it catch a broken rule?
 
-`scripts/break-rules` breaks 35 things, one at a time, and each is noticed.
+`scripts/break-rules` breaks 36 things, one at a time. At fadc00f all but one were noticed: no test had a merge whose cells fit
+the page but not beside its header. One does now.
 
 | noticed by | broken |
 | --- | --- |
-| the replay | rule 1 for leaves, overflow pages and page 1; rule 2 in three ways; rule 3 in two; merging, and its check for overlap; placing new pages, and mending their links; moving a snapshot past a changed leaf or interior page; four duties of the client |
+| the replay | rule 1 for leaves, overflow pages and page 1; rule 2 in three ways; rule 3 in two; merging, and its check for overlap; placing new pages, and mending their links; moving a snapshot past a changed leaf or interior page; five duties of the client |
 | directed tests | forgotten and unsaved commits; freed and staged interior pages; reserved bytes; a page that may be an overflow page; a page's sort and order; a replaced child; a merge that doesn't fit; five limits on renumbering; rule 6; the ceiling |
 
 The second row is left to directed tests, as SQLite gets there rarely or never. For example a row's bytes can pass

@@ -132,11 +132,14 @@ fn two_edits_of_one_entry_conflict_though_neither_read_a_child() {
 
 #[test]
 fn edits_that_do_not_fit_one_page_together_conflict() {
-    let [b, d, h, m, q] = ["b", "d", "h", "m", "q"].map(|key| key.repeat(100));
-    let mut world = World::with(interior(&format!("3 {d} 4 {h} 5 {m} 6")), ELSEWHERE);
-    world.write(&[(ROOT, interior(&format!("3 {b} 100 {d} 4 {h} 5 {m} 6"))), (NEW, leaf("c"))]);
-    let root = interior(&format!("3 {d} 4 {h} 5 {m} 6 {q} 100"));
-    world.assert_loses(world.early(&[6], &[(ROOT, root), (NEW, leaf("r"))]), ROOT);
+    // The shorter keys would fit, but for the page's header.
+    for length in [96, 100] {
+        let [b, d, h, m, q] = ["b", "d", "h", "m", "q"].map(|key| key.repeat(length));
+        let mut world = World::with(interior(&format!("3 {d} 4 {h} 5 {m} 6")), ELSEWHERE);
+        world.write(&[(ROOT, interior(&format!("3 {b} 100 {d} 4 {h} 5 {m} 6"))), (NEW, leaf("c"))]);
+        let root = interior(&format!("3 {d} 4 {h} 5 {m} 6 {q} 100"));
+        world.assert_loses(world.early(&[6], &[(ROOT, root), (NEW, leaf("r"))]), ROOT);
+    }
 }
 
 #[test]
