@@ -23,3 +23,11 @@ shorter, but a large transaction must commit on its first try. It is what we do 
 dropping a table 300 times inside `BEGIN IMMEDIATE`, beside another writer, had left 456,751 pages. Such a commit, if it is
 small, now conflicts once when the file has 2^18 more holes than pages. A limit of 4,096 was tried first, and dropped because
 it would fail a migration of any database that deletions had half emptied.
+
+The same reader tried each command, option and pragma, with bad input too, on `serve` and on `cluster up`. What is left:
+
+- A cold point query through a secondary index takes 6 round trips with its opening, at 40,000 rows, and
+  `WHERE id IN (SELECT …)` took 821 to reach 4,829 pages.
+- Python ignores an error from closing a blob or an unfinished `RETURNING`, and so can miss a conflict. It and two pragmas
+  that see the padding are now in [compatibility.md](../docs/compatibility.md).
+- When a statement is run again by itself, a column whose default is `changes()` gets 0.
