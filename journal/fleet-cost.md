@@ -75,6 +75,21 @@ between writes, unless somebody is waiting (`server/log.rs`). A commit is not he
 itself, if any writer of its database is waiting for a turn, or if its process committed there in the last 25 ms. So
 `hot` and a single writer never meet the gap.
 
+With 100 databases and 4,800 transactions a second, a gap of 8 ms and the change below took the server side from 675 to
+441 µs for each (a loaded machine). With 400 databases and 19,200 a second it does much less, since a server's busiest
+database nearly always has a waiter. One run each, on a quiet 32-core machine, at 13985e7 with the constant changed:
+
+| from the start of one write to the next | etcd µs | page servers µs | write p50 ms | read p99 ms, best second |
+| --- | --- | --- | --- | --- |
+| no gap | 195 | 282 | 10.4 | 10 |
+| 4 ms | 172 | 288 | 9.7 | 11 |
+| 8 ms | 173 | 288 | 12.7 | 17 |
+| 8 ms, and 2 threads for sockets in place of 8 | 156 | 255 | 14.8 | 16 |
+
+A process with one thread makes its reads wait for its writes, so the gap shows in the reads. A fixed 4 ms would do
+nothing where a write takes 5. So the log now rests for as long as its last write took, and at most 5 ms (b27b391).
+Fewer threads sleep less often, and saved a tenth; I kept eight, which `hot` was tuned with.
+
 An owner also started a 10 ms timer for every write, to end the leases of silent writers. That matters only to someone
 who is waiting, so now the first waiter starts it.
 
@@ -89,3 +104,32 @@ With 600 GB, most leaves come from the owner's disk. Each cost three changes of 
 
 With 30 MB of memory in each of three servers for those databases and 3,000 transactions a second, the server side went from 895 to 732 µs
 for each transaction, etcd included. That is one run each on a machine with a load of 90, and the first fell behind.
+
+## The figures
+
+"Before" is 250b7a6. All are `pagefold bench`, with three etcd members and three page servers, and every check passed.
+Machine A is a quiet 32-core AMD EPYC, with packs in a folder; its "after" is 13985e7, which lacks the step from an index
+to its rows and the cheaper opening.
+
+| `fleet --databases 400 --rate 19200`, 4 MB | server-side µs | a second for each core | client µs | round trips | KB in | read p50 / p99 ms | write p50 / p99 ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A, before | 546 | 1,830 | 621 | 4.42 | 17.4 | 3,260 / 8,356 | 3,359 / 8,454 |
+| A, after | 462 | 2,160 | 559 | 2.65 | 17.3 | 1.1 / 295 | 12.7 / 354 |
+| A, before, `--threads 4` | 610 | 1,640 | 741 | 4.43 | 17.0 | 440 / 5,734 | 672 / 6,750 |
+| A, after, `--threads 4` | 481 | 2,080 | 597 | 2.66 | 18.3 | 1.1 / 2,802 | 14.3 / 3,277 |
+| Intel, d18ec8e, with Ceph, beside up to ten cores of other work | 271 | 3,690 | 349 | 2.24 | 14.6 | 119 / 2,867 | 180 / 2,933 |
+
+A's runs count 10 s after 14 of warm-up, and the last row 40 s after 25. In it the page servers took 153 µs, etcd 106 and
+Ceph 12. Three more runs at b27b391 fell on a host that starved the machine: they carried only 7,086 to 9,682 a second,
+and `hot` ran there at a third of its usual speed on both builds.
+
+| commits a second | before | after |
+| --- | --- | --- |
+| `hot`, on A | 7,356; 7,346; 7,254 | 7,224; 6,966; 6,381 |
+| `hot`, on the starved host, at b27b391 | 2,483; 2,207; 2,617; 2,693; 2,850; 2,720 | 2,388; 2,239; 2,835; 2,960; 4,770; 3,041 |
+| `hot --processes 1`, on A | 276 | 323 |
+| `hot --keys serial --mb 50`, on A | 812 | 841 |
+
+`hot` went from 7.7 round trips to 5.7, with the same aborts, and I had expected it to gain. On one machine it did not:
+the two round trips saved are a small part of a cycle that is mostly the write to etcd. On A it came out 2 to 12% lower.
+Those runs each followed two runs of `fleet` on the same cluster, and the others one at most; I did not get to repeat them.
