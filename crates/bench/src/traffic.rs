@@ -71,7 +71,7 @@ impl<'a> Traffic<'a> {
     fn work(&self, start: Instant) -> anyhow::Result<Tally> {
         let mut tally = Tally::default();
         loop {
-            let due = self.next_due();
+            let due = self.next_due(start);
             if due.max(Instant::now()) >= start + self.job.duration {
                 break;
             }
@@ -88,13 +88,15 @@ impl<'a> Traffic<'a> {
     }
 
     /// With a fixed rate, arrivals are a Poisson process that does not wait for slow requests.
-    /// Each goes to the first thread that is free.
-    fn next_due(&self) -> Instant {
+    /// Each goes to the first thread that is free. The rate rises through the first half of the warm-up.
+    fn next_due(&self, start: Instant) -> Instant {
         match (self.companion, self.job.rate) {
             (Some(companion), _) => Instant::now() + companion.pause,
             (None, None) => Instant::now(),
             (None, Some(rate)) => {
-                let mean_gap = self.job.processes as f64 / rate;
+                let to_go = start.saturating_duration_since(Instant::now()).div_duration_f64(self.job.warmup);
+                let share = if to_go > 0.5 { (2.0 - 2.0 * to_go).max(0.1) } else { 1.0 };
+                let mean_gap = self.job.processes as f64 / (rate * share);
                 let gap = Duration::from_secs_f64(-(1.0 - fastrand::f64()).ln() * mean_gap);
                 let mut last = self.last_due.lock().expect("no holder panics");
                 let due = last.unwrap_or_else(Instant::now) + gap;

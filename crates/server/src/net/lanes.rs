@@ -15,6 +15,8 @@ use tokio::sync::oneshot;
 
 /// A server with few clients needs few threads.
 const CONNECTIONS_PER_LANE: usize = 4;
+/// Or one busy database would leave most of a small machine idle.
+const FEWEST_LANES: usize = 3;
 const MOST_LANES: usize = 16;
 
 /// Lanes, started as they are needed. Dropping them ends their threads, and so closes their connections.
@@ -34,7 +36,8 @@ impl Lanes {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let most = (std::thread::available_parallelism().map_or(1, NonZero::get) / 4).clamp(1, MOST_LANES);
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let most = (cores / 4).clamp(cores.min(FEWEST_LANES), MOST_LANES);
         if self.0.len() < most
             && self.0.iter().all(|lane| Arc::strong_count(&lane.load) > CONNECTIONS_PER_LANE)
         {

@@ -66,6 +66,8 @@ struct State {
     sequencer: Sequencer<Waiter, Cargo>,
     /// Whether a task is letting the sequencer's leases run out.
     is_ticking: bool,
+    /// While writers wait, how far each link has said that its cache is right.
+    seen_by: HashMap<PeerId, Version>,
     /// The last commit that the sequencer knows to be durable.
     saved: Snapshot,
     unsaved: Unsaved,
@@ -96,6 +98,7 @@ impl Owner {
             is_closing: false,
             sequencer,
             is_ticking: false,
+            seen_by: HashMap::new(),
             saved: snapshot_of(&head),
             unsaved: Unsaved::default(),
             barred: HashSet::new(),

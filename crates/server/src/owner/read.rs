@@ -26,7 +26,10 @@ impl Owner {
     ) {
         match (at, standing) {
             _ if seen > Some(self.history.head().version) => reply.refuse(behind()),
-            (At::Latest, None) => self.begin_at_head(seen, None, lookups, reply),
+            (At::Latest, None) => {
+                self.state.lock().note_seen(caller, seen);
+                self.begin_at_head(seen, None, lookups, reply);
+            }
             (At::Latest, Some(standing)) => {
                 self.submit(Request::Begin(standing), Waiter { caller, reply, seen, lookups });
             }

@@ -99,6 +99,7 @@ impl Owner {
             return waiter.reply.answer(Answer::NotSaved(self.history.epoch()));
         }
         self.follow_history(&mut state);
+        state.note_seen(waiter.caller, waiter.seen);
         state.sequencer.submit(waiter.caller.into(), request, waiter, &InMemory(&self.history), now());
         self.proceed(state);
     }
@@ -141,7 +142,10 @@ impl Owner {
                     Due::Verdict(Err(Refusal::Invalid(format!("the commit is malformed: {why}"))))
                 }
             };
-            due.push((waiter, answer));
+            // Its process's other threads have kept the cache current meanwhile. If each that had waited were sent
+            // all that it had missed, a long line would fill the network, and so grow longer.
+            let seen = waiter.seen.max(waiter.seen.and(state.seen_by.get(&waiter.caller.peer).copied()));
+            due.push((Waiter { seen, ..waiter }, answer));
         }
         if state.sequencer.has_waiters() {
             urgency = urgency.max(Urgency::Usual);
@@ -203,11 +207,21 @@ impl Owner {
             tokio::time::sleep(TICK).await;
             let mut state = self.state.lock();
             if state.phase != Phase::Serving || !state.sequencer.has_waiters() {
-                state.is_ticking = false;
+                (state.is_ticking, state.seen_by) = Default::default();
                 return;
             }
             state.sequencer.tick(now());
             self.proceed(state);
+        }
+    }
+}
+
+impl State {
+    /// Notes what a request says of its process's cache, for the answers to those that are waiting.
+    pub(super) fn note_seen(&mut self, caller: Caller, seen: Option<Version>) {
+        if let Some(seen) = seen.filter(|_| self.is_ticking) {
+            let known = self.seen_by.entry(caller.peer).or_default();
+            *known = seen.max(*known);
         }
     }
 }
