@@ -13,7 +13,9 @@ use super::{Orders, lists};
 use crate::cluster::run;
 use crate::record::{Key, Via, now};
 
-/// A write that takes this long has waited for the restore.
+/// A restore that has no turn after this many steps is left to run.
+const MOST_STEPS: u32 = 300;
+/// A writer that takes this long to begin has waited for the restore.
 const HELD_UP: Duration = Duration::from_millis(300);
 
 /// A database or a file of one client's own. Dropping it deletes it.
@@ -32,8 +34,8 @@ impl Duplicate {
         Self { program, source: orders.name(), name, file, via }
     }
 
-    /// Makes the copy, and opens it. A rival writes to the `watched` lists while a restore is under way.
-    pub fn make(&self, version: u64, watched: &[Key]) -> Result<Connection> {
+    /// Makes the copy, and opens it. A rival writes to the list `watched` while a restore is under way.
+    pub fn make(&self, version: u64, watched: Key) -> Result<Connection> {
         let version = format!("--version={version}");
         match self.via {
             Via::Export => {
@@ -52,20 +54,25 @@ impl Duplicate {
         }
     }
 
-    /// Lets the restore run in short steps, with a commit after each, until one has broken into its turn.
+    /// Lets the restore run in short steps until it keeps a writer waiting, and commits once its turn has lapsed.
     /// Returns the version that the restore made.
-    fn restore_beside_a_writer(&self, version: &str, watched: &[Key]) -> Result<u64> {
+    fn restore_beside_a_writer(&self, version: &str, watched: Key) -> Result<u64> {
         let rival = self.open("")?;
         let mut command = self.command(&["restore", &self.name, version]);
-        let restore = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
-        for &key in watched {
+        let mut restore =
+            command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+        for _ in 0..MOST_STEPS {
             thread::sleep(Duration::from_millis(1));
             _ = kill_process(Pid::from_child(&restore), Signal::STOP);
             let began = Instant::now();
-            // Saved or not, before the restore or after it, this is no part of the restored version.
-            _ = lists::append(&rival, key, &[0], 0);
+            _ = rival.execute_batch("BEGIN IMMEDIATE; ROLLBACK");
+            let was_held_up = began.elapsed() > HELD_UP;
+            if was_held_up {
+                // Saved or not, before the restore or after it, this is no part of the restored version.
+                _ = lists::append(&rival, watched, &[0], 0);
+            }
             _ = kill_process(Pid::from_child(&restore), Signal::CONT);
-            if began.elapsed() > HELD_UP {
+            if was_held_up || restore.try_wait()?.is_some() {
                 break;
             }
         }

@@ -4,7 +4,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 use std::{fs, io, thread};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use jiff::Timestamp;
 use rusqlite::{Connection, ErrorCode, OpenFlags, ffi, types::Value};
 
@@ -84,10 +84,11 @@ impl Session {
     }
 
     fn read_copy(&mut self, transaction: &mut Transaction, via: Via, original: Stamp) -> Result<()> {
-        let first_key = |op: &Op| if let Op::Read(from, _) = *op { Some(from) } else { None };
-        let watched: Vec<_> = transaction.request.ops.iter().filter_map(first_key).collect();
+        let Some(&Op::Read(watched, _)) = transaction.request.ops.first() else {
+            bail!("a copy's plan must begin with a read")
+        };
         let copy = Duplicate::new(&self.orders, self.client, via);
-        match copy.make(original.version, &watched) {
+        match copy.make(original.version, watched) {
             Ok(db) => {
                 self.attempt(&db, transaction, Ending::Commit)?;
                 // A copy has versions of its own, or none. Its reads stand for the original's.

@@ -190,11 +190,13 @@ impl Workload {
 
     /// Copies a version that is a moment old. Some forks are read only after the source has let that version go.
     fn copy(&mut self) -> Plan {
-        let Some(&(stamp, key)) = self.past.iter().rev().nth(self.rng.usize(..20)) else {
+        let Some(&(stamp, key)) = self.past.iter().rev().nth(self.rng.usize(..3)) else {
             return self.next_short();
         };
         let via = [Via::Fork, Via::Restore, Via::Export][self.rng.usize(..3)];
-        let mut ops = vec![Op::Read(key, key)];
+        // A list that nobody else has, in a page that has probably not changed since.
+        let idle = self.rng.u64(..KEYS);
+        let mut ops = vec![Op::Read(idle, idle), Op::Read(key, key)];
         if via == Via::Fork && self.database.window.is_some() && self.rng.bool() {
             ops.extend(self.long_reader().ops);
         }
