@@ -31,3 +31,66 @@ The same reader tried each command, option and pragma, with bad input too, on `s
 - Python ignores an error from closing a blob or an unfinished `RETURNING`, and so can miss a conflict. It and two pragmas
   that see the padding are now in [compatibility.md](../docs/compatibility.md).
 - When a statement is run again by itself, a column whose default is `changes()` gets 0.
+
+## Wrong answers under faults
+
+Another reader who had written none of it listed what the documents promise, and then went through validation, the
+client's commit, ownership, the log writer and collection, looking for an interleaving that breaks one.
+
+### What is promised
+
+| promise | held against the record by | or else |
+| --- | --- | --- |
+| 1. Durable; exactly once; busy means not saved | `durable`, `serializable`, `strict_order` | |
+| 2. Serializable; a conflict is busy and leaves no trace | `serializable`, `strict_order`, `errors` | |
+| 3. One version, fresh, for failed transactions too | `one_version`, `strict_order` | |
+| `staleness=` is a bound, and hides none of the process's own commits | `one_version` (new) | |
+| 4. Exact history; times only rise; expired times are refused | `exact_history` | |
+| Future times are refused; a healthy cluster refuses for no other reason | `exact_history`, `errors` (new) | |
+| An open snapshot outlives the window while its client lives | `errors` (new); before, any fault excused its loss | |
+| A fork, a restore and an export equal their version; dropping a fork spares its source | `copies` (new) | |
+| 5. All or nothing | `all_or_nothing`, up to 25 MB | tests, for gigabytes |
+| 6. No forks | `no_forks` | |
+| 7. No stale votes | `no_stale_votes`, by their effects | the rejoin tests |
+| No outcome is unknown while a majority is up; errors are the documented ones | `errors` | |
+| SIGTERM fails no transaction; no fault damages a pack | `errors` (new) | |
+| The cluster heals with no operator; `status` and `verify` agree; nothing panics | "recovers" | |
+| Power loss | `pagefold-audit watch` (new), on separate machines | |
+| Stalls are short, and other databases don't notice | | measured: [stalls.md](stalls.md) |
+| Cursors across a commit, `ATTACH`, journal modes, backups, `fork`, read-only snapshots | | tests and the replay |
+| Tokens, TLS and the limits on hostile clients | | tests and fuzzers |
+| Growing, upgrading and overrides | | tests, for growing and overrides; an upgrade across versions is not tested |
+
+### Findings
+
+The rounds of the fault check had found none of these. Each was found by reading.
+
+| what happened | why | now |
+| --- | --- | --- |
+| **A transaction that was rolled back was saved in place of one that was acknowledged.** `UPDATE` to A got busy; `UPDATE` to B committed; 223 rows were A and 177 B. 6 tries of 6 with 20 ms to the client, and 3 of 6 with none. | A's first batch waited for the pack store, came back late, and replaced B's upload. Uploads were told apart only by caller and snapshot. | Batches carry their attempt's id (b71a1e7). 0 of 6. |
+| A restore was not equal to the old commit, 4 times of 4. | It read only the pages that differed, so only its turn kept other writers out, and a turn is advice. | It must directly follow its snapshot (13373ce). 0 of 4. |
+| A reset connection ended a live reader's snapshot, 2 times of 2. | Pins were dropped with the socket. | They run their time (f005b6a). 0 of 2. |
+| A reader with `staleness=` missed its own process's commit. | It had another token, and so another cache. | Fixed in 951b431. |
+| With a window of 10 s, a time 100 s old was opened after an idle spell and a restart. | The window ran from the time in the last manifest. | Changed in c2e4bf6; promises.md states what remains. Not tried again. |
+| Not reproduced: a takeover could overwrite the end of the log. | It trusted a plain read, and a paused etcd member is known to give a stale one (etcd's issue 20418). | Reads have a floor on their revision (86b7b44). |
+
+The first took three tries to show. With Ceph's gateway paused it did not appear in 21 runs; it took a pack store that held
+one read. The recorded check still can't reach it, since the two transactions need one snapshot and its databases are never
+that quiet. `pages_staged_for_one_attempt_never_end_up_in_another` guards it.
+
+Nothing was found in the six rules of validation, in the lease and its resignation, in deeds, in resolving a lost answer,
+in sealing a time, or in the sweep.
+
+### Where the checks were wrong
+
+- **No round on one machine had ever filled a disk.** The limit on a node's files takes `CAP_SYS_RESOURCE`, which was
+  missing, and the refusal was ignored. It showed when all three etcd members were "full" and nothing stalled. Earlier totals
+  of faults include these. A round now says that it leaves them out; real ones were tried on separate machines, with `watch`.
+- **Partitions after a round's first leaked** on their busiest connections, until 637b8ba.
+- `scripts/broken-builds` had rotted: one case named a file that had been split, and one no longer compiled.
+- `a_lost_pack_does_not_stop_later_layers_from_being_merged` passed with its fix taken out. It looked only at the last
+  count of layers, which happened to be 9, after 32 on the way.
+- The commit stores' conformance test had been made to start over after any unknown outcome, which would have hidden a
+  false "gone back" three times in four. It now does so only after an election.
+- The check of restores missed the real bug at first, and then a planted one, because its rival seldom wrote inside the
+  restore's turn. The rival now steps the restore until it is kept waiting.
