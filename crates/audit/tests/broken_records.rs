@@ -282,12 +282,15 @@ fn a_server_that_is_asked_to_stop_fails_no_transaction() {
 }
 
 #[test]
-fn an_outcome_may_be_unknown_only_in_an_outage() {
+fn an_outcome_may_be_unknown_only_in_an_outage_that_outlasts_the_timeout() {
     let mut record = right();
     let answer = &mut record.transactions[REFUSED].answer;
     (answer.outcome, answer.failure) = (Outcome::Unknown, failure(SQLITE_IOERR_FSYNC, ""));
     record.marks.push(Mark { start: 250, end: 450, recovered: 550, ..Mark::default() });
+    record.transactions[REFUSED].answer.end = Some(60 * SECOND);
     assert_eq!(violated(&record), ["honest errors"]);
     record.marks[0].outage = true;
     assert_eq!(violated(&record), [""; 0]);
+    record.transactions[REFUSED].answer.end = Some(7 * SECOND);
+    assert_eq!(violated(&record), ["honest errors"]);
 }

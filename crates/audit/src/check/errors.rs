@@ -9,6 +9,8 @@ use crate::record::{Failure, Mark, Micros, Mode, Outcome, SECOND, Transaction};
 
 /// What the refusal of a snapshot may say when all is well.
 const REASONS: [&str; 3] = ["expired", "in the future", "before the database was created"];
+/// The default of `PAGEFOLD_TIMEOUT`.
+const TIMEOUT: Micros = 20 * SECOND;
 /// A pin outlasts this much silence with time to spare, after a takeover too.
 const BRIEF: Micros = 10 * SECOND;
 
@@ -40,6 +42,7 @@ fn objection(transaction: &Transaction, failure: &Failure, marks: &[&Mark]) -> O
     let Transaction { request, answer } = transaction;
     let gave_up =
         request.timeout.zip(answer.end).is_some_and(|(timeout, end)| end - request.start >= timeout);
+    let is_hasty = answer.end.is_some_and(|end| end - request.start < request.timeout.unwrap_or(TIMEOUT));
     let may_lose_pin = |mark: &&Mark| {
         mark.recovered - mark.start > BRIEF || mark.kinds.iter().any(|kind| kind.starts_with("Clients"))
     };
@@ -52,6 +55,9 @@ fn objection(transaction: &Transaction, failure: &Failure, marks: &[&Mark]) -> O
         SQLITE_BUSY => None,
         _ if failure.code == SQLITE_IOERR_FSYNC && !failure.from_commit => {
             Some("an unknown outcome before its commit")
+        }
+        _ if failure.code == SQLITE_IOERR_FSYNC && !says("expired") && is_hasty => {
+            Some("an unknown outcome before its timeout")
         }
         _ if failure.code == SQLITE_IOERR_FSYNC => (!gave_up && !marks.iter().any(|mark| mark.outage))
             .then_some("an unknown outcome though a majority stayed up"),
