@@ -63,7 +63,7 @@ client's commit, ownership, the log writer and collection, looking for an interl
 
 ### Findings
 
-The rounds of the fault check had found none of these. Each was found by reading.
+The rounds of the fault check had found none of these. Each was found by reading, apart from the last.
 
 | what happened | why | now |
 | --- | --- | --- |
@@ -73,6 +73,7 @@ The rounds of the fault check had found none of these. Each was found by reading
 | A reader with `staleness=` missed its own process's commit. | It had another token, and so another cache. | Fixed in 951b431. |
 | With a window of 10 s, a time 100 s old was opened after an idle spell and a restart. | The window ran from the time in the last manifest. | Changed in c2e4bf6; promises.md states what remains. Not tried again. |
 | Not reproduced: a takeover could overwrite the end of the log. | It trusted a plain read, and a paused etcd member is known to give a stale one (etcd's issue 20418). | Reads have a floor on their revision (86b7b44). |
+| After a restart of everything, four commits were called unknown after 7 to 11 s, and not the promised 60. Sixteen other transactions got a final error. Seen in the record of seed 70202. | By reading: a server that lost a race for a database said "not the owner", and a client that was asking for the way took that as final. | The check now flags it. Not yet run again. |
 
 The first took three tries to show. With Ceph's gateway paused it did not appear in 21 runs; it took a pack store that held
 one read. The recorded check still can't reach it, since the two transactions need one snapshot and its databases are never
@@ -87,10 +88,25 @@ in sealing a time, or in the sweep.
   missing, and the refusal was ignored. It showed when all three etcd members were "full" and nothing stalled. Earlier totals
   of faults include these. A round now says that it leaves them out; real ones were tried on separate machines, with `watch`.
 - **Partitions after a round's first leaked** on their busiest connections, until 637b8ba.
-- `scripts/broken-builds` had rotted: one case named a file that had been split, and one no longer compiled.
+- `scripts/broken-builds` had rotted: one case named a file that had been split, one used a variable that was gone,
+  and a newer rule stopped the stale vote of a third. With those mended and one added, all eight are caught.
 - `a_lost_pack_does_not_stop_later_layers_from_being_merged` passed with its fix taken out. It looked only at the last
-  count of layers, which happened to be 9, after 32 on the way.
+  count of layers, which happened to be 9, after 32 on the way. It now looks at every step.
 - The commit stores' conformance test had been made to start over after any unknown outcome, which would have hidden a
   false "gone back" three times in four. It now does so only after an election.
 - The check of restores missed the real bug at first, and then a planted one, because its rival seldom wrote inside the
   restore's turn. The rival now steps the restore until it is kept waiting.
+- An outage excused any unknown outcome, however soon it came.
+
+### Rounds
+
+With Ceph and the default timeouts and limits, on a machine whose load average was 20 to 70. The check now has 31 more kinds of fault,
+most of them on Ceph's daemons. Each round ran once.
+
+| seed | commit | etcd groups | faults | transactions | acknowledged writes | forks, restores, exports | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 70101 | b71a1e7 | 1 | 111 | 1,694,721 | 425,417 | 132, 133, 161 | all kept; but its four full disks did nothing, and its partitions leaked |
+| 70202 | 4573b23 | 2 | 54 | 1,112,275 | 334,885 | 101, 78, 88 | the seven kept; `errors` passed it, and once tightened finds the four early unknown outcomes |
+
+In seed 70202 one database took no write for 28.5 s. That followed a pause of two monitors, together with a cut in etcd and wrong
+clocks, after which two OSDs had to be restarted. Probably its takeover was waiting for packs.
