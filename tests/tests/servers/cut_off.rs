@@ -52,6 +52,14 @@ fn a_write_that_stays_in_doubt_is_never_called_lost() {
 }
 
 #[test]
+fn a_takeover_that_loses_a_race_is_tried_again() {
+    let rack = Rack::of(1);
+    rack.cable(0).outrun.store(true, SeqCst);
+    connect(&uri("shop", rack.address(0))).unwrap().run("CREATE TABLE t(x)");
+    assert!(!rack.cable(0).outrun.load(SeqCst));
+}
+
+#[test]
 fn a_full_disk_refuses_commits_and_loses_nothing() {
     let rack = Rack::of(1);
     let db = connect(&uri("shop", rack.address(0))).unwrap();

@@ -25,6 +25,8 @@ pub struct Cable {
     pub full: AtomicBool,
     /// No name can be given, as if the server died each time that it was about to.
     pub nameless: AtomicBool,
+    /// The next write to a fence finds that a rival has raised it first.
+    pub outrun: AtomicBool,
     /// Calls on any key of a database or a lease.
     pub database_calls: AtomicU64,
 }
@@ -57,6 +59,10 @@ impl CommitStore for Cable {
         let gives_name = |guard: &Guard| guard.key.starts_with(b"name/") && guard.value.is_none();
         if self.nameless.load(SeqCst) && writes[0].guards.iter().any(gives_name) {
             return Err(StoreError::Unknown("no answer came".into()));
+        }
+        let is_fenced = writes[0].guards.first().is_some_and(|guard| guard.key.ends_with(b"fence"));
+        if is_fenced && self.outrun.swap(false, SeqCst) {
+            return Ok(vec![false; writes.len()]);
         }
         if self.full.load(SeqCst) && writes.iter().any(|write| write.bytes() > 512) {
             return Err(StoreError::Refused("the disk is full".into()));

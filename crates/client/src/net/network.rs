@@ -103,7 +103,8 @@ impl Network {
                     self.reached.store(true, Ordering::Relaxed);
                     match frame.message {
                         Err(Refusal::Later(reason) | Refusal::Ailing(reason)) => break reason,
-                        Err(refusal @ Refusal::Abandoned) => break refusal.to_string(),
+                        // A server that loses the race to take a database over says that it is not the owner.
+                        Err(refusal @ (Refusal::Abandoned | Refusal::NotOwner)) => break refusal.to_string(),
                         response => {
                             self.trust(address);
                             return Ok(response);
