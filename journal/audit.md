@@ -73,7 +73,7 @@ The rounds of the fault check had found none of these. Each was found by reading
 | A reader with `staleness=` missed its own process's commit. | It had another token, and so another cache. | Fixed in 951b431. |
 | With a window of 10 s, a time 100 s old was opened after an idle spell and a restart. | The window ran from the time in the last manifest. | Changed in c2e4bf6; promises.md states what remains. Not tried again. |
 | Not reproduced: a takeover could overwrite the end of the log. | It trusted a plain read, and a paused etcd member is known to give a stale one (etcd's issue 20418). | Reads have a floor on their revision (86b7b44). |
-| After a restart of everything, four commits were called unknown after 7 to 11 s, and not the promised 60. Sixteen other transactions got a final error. Seen in the record of seed 70202. | By reading: a server that lost a race for a database said "not the owner", and a client that was asking for the way took that as final. | The check now flags it. Not yet run again. |
+| After a restart of everything, four commits were called unknown after 7 to 11 s, and not the promised 60. Sixteen other transactions got a final error. Seen in the record of seed 70202. | By reading: a server that lost a race for a database said "not the owner", and a client that was asking for the way took that as final. | Fixed in 633e784, and the check now flags it. No round has run since. |
 
 The first took three tries to show. With Ceph's gateway paused it did not appear in 21 runs; it took a pack store that held
 one read. The recorded check still can't reach it, since the two transactions need one snapshot and its databases are never
@@ -105,7 +105,7 @@ most of them on Ceph's daemons. Each round ran once.
 
 | seed | commit | etcd groups | faults | transactions | acknowledged writes | forks, restores, exports | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 70101 | b71a1e7 | 1 | 111 | 1,694,721 | 425,417 | 132, 133, 161 | all kept; but its four full disks did nothing, and its partitions leaked |
+| 70101 | b71a1e7 | 1 | 111 | 1,694,721 | 425,417 | 132, 133, 161 | all kept; but its five full disks did nothing, and its partitions leaked |
 | 70202 | 4573b23 | 2 | 54 | 1,112,275 | 334,885 | 101, 78, 88 | the seven kept; `errors` passed it, and once tightened finds the four early unknown outcomes |
 
 In seed 70202 one database took no write for 28.5 s. That followed a pause of two monitors, together with a cut in etcd and wrong
