@@ -64,6 +64,10 @@ pub struct Job {
     pub deferred: bool,
     /// The application's own time in each write, just before `COMMIT`.
     pub app_time: Duration,
+    /// What the rate is multiplied by in the middle third of the run.
+    pub surge: f64,
+    /// A request that is this late is dropped, where it would otherwise be tried.
+    pub deadline: Option<Duration>,
     /// SQLite's busy timeout.
     pub busy_timeout: Duration,
     /// Traffic that is not counted, before the part that is.
@@ -90,6 +94,8 @@ impl Job {
             only: None,
             deferred: false,
             app_time: scenario.app_time,
+            surge: 1.0,
+            deadline: None,
             busy_timeout: Duration::from_secs(5),
             warmup: Duration::from_secs(3),
             duration: Duration::from_secs(20),

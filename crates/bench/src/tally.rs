@@ -26,6 +26,10 @@ pub(crate) struct Tally {
     pub unknown: u64,
     /// Requests that were still being retried when the run ended.
     pub unfinished: u64,
+    /// Requests that were given up at the job's deadline.
+    pub dropped: u64,
+    /// How long the attempts took that ended in a busy error.
+    pub until_busy: Latency<2>,
     pub violations: u64,
     pub complaints: Vec<String>,
 }
@@ -51,6 +55,8 @@ impl Tally {
         self.errors += other.errors;
         self.unknown += other.unknown;
         self.unfinished += other.unfinished;
+        self.dropped += other.dropped;
+        self.until_busy.add(&other.until_busy);
         self.violations += other.violations;
         self.complaints.extend(other.complaints);
         self.complaints.truncate(COMPLAINTS_KEPT);

@@ -76,6 +76,10 @@ impl<'a> Traffic<'a> {
                 break;
             }
             sleep(due.saturating_duration_since(Instant::now()));
+            if self.is_late(due) {
+                tally.dropped += u64::from(due >= start);
+                continue;
+            }
             let number = zipf_rank(fastrand::f64(), self.sizes.len() as i64) as usize;
             let connection = self.pool.take(self.job, number, Instant::now() >= start)?;
             self.serve(&connection.db, number, due, start, &mut tally);
@@ -96,13 +100,19 @@ impl<'a> Traffic<'a> {
             (None, Some(rate)) => {
                 let to_go = start.saturating_duration_since(Instant::now()).div_duration_f64(self.job.warmup);
                 let share = if to_go > 0.5 { (2.0 - 2.0 * to_go).max(0.1) } else { 1.0 };
-                let mean_gap = self.job.processes as f64 / (rate * share);
+                let middle = self.job.duration / 3..self.job.duration * 2 / 3;
+                let surge = if middle.contains(&start.elapsed()) { self.job.surge } else { 1.0 };
+                let mean_gap = self.job.processes as f64 / (rate * share * surge);
                 let gap = Duration::from_secs_f64(-(1.0 - fastrand::f64()).ln() * mean_gap);
                 let mut last = self.last_due.lock().expect("no holder panics");
                 let due = last.unwrap_or_else(Instant::now) + gap;
                 *last.insert(due)
             }
         }
+    }
+
+    fn is_late(&self, due: Instant) -> bool {
+        self.job.deadline.is_some_and(|deadline| due.elapsed() > deadline)
     }
 
     fn draw_kind(&self) -> Kind {
@@ -124,6 +134,7 @@ impl<'a> Traffic<'a> {
         let ledger = tally.ledgers.entry(number).or_default();
         let mut backoff = FIRST_BACKOFF;
         loop {
+            let began = Instant::now();
             let ending = attempt(db, &kind, arguments.clone(), self.job.app_time);
             let measured = u64::from((start..end).contains(&Instant::now()));
             if !matches!(ending, Ending::NothingToDo) {
@@ -145,12 +156,21 @@ impl<'a> Traffic<'a> {
                     tally.unknown += 1;
                     break;
                 }
-                Ending::Busy => counts.aborts += measured,
+                Ending::Busy => {
+                    counts.aborts += measured;
+                    if measured > 0 {
+                        tally.until_busy.record(began.elapsed());
+                    }
+                }
                 Ending::NotSaved => tally.errors += 1,
             }
             if Instant::now() >= end {
                 tally.unfinished += 1;
                 break;
+            }
+            if self.is_late(due) {
+                tally.dropped += measured;
+                return;
             }
             sleep(backoff.mul_f64(fastrand::f64()));
             backoff = LAST_BACKOFF.min(2 * backoff);

@@ -51,6 +51,12 @@ pub struct Args {
     /// The application's own time inside each write, just before COMMIT
     #[arg(long, value_name = "MS", value_parser = seconds)]
     app_ms: Option<Duration>,
+    /// Multiply --rate by this in the middle third of the run
+    #[arg(long, value_name = "FACTOR", default_value = "1", value_parser = positive)]
+    surge: f64,
+    /// Drop a request that is this late, such as 500ms, as an application with impatient users would
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    deadline: Option<Duration>,
     /// SQLite's busy timeout
     #[arg(long, value_name = "MS", default_value_t = 5000)]
     busy_timeout: u16,
@@ -107,6 +113,8 @@ impl Args {
             only: self.only.clone(),
             deferred: self.begin == "deferred",
             app_time: self.app_ms.map_or(defined.app_time, |as_seconds| as_seconds / 1000),
+            surge: self.surge,
+            deadline: self.deadline,
             busy_timeout: Duration::from_millis(self.busy_timeout.into()),
             warmup: self.warmup,
             duration: Duration::from_secs_f64(self.seconds),
