@@ -84,7 +84,11 @@ impl Connection {
             // opening depend on one, if a missing database would be made.
             connection.is_unproven = !exists && create && !connection.read_only;
             if fixed || !exists && !connection.is_unproven {
-                connection.take_snapshot(target.at, Purpose::Read, None, &mut || None)?;
+                match connection.take_snapshot(target.at, Purpose::Read, None, &mut || None) {
+                    // An owner that is too busy for it is proof enough.
+                    Err(Error::Busy(_)) if !fixed => {}
+                    taken => taken?,
+                }
                 connection.end();
             }
             Ok(connection)

@@ -14,7 +14,7 @@ pub enum Error {
         /// That page's table or index, or else its number, in words.
         what: String,
     },
-    /// There was no turn in time, or the owner changed. Nothing was saved: run it again.
+    /// There was no turn in time, the server is overloaded, or the owner changed. Nothing was saved: run it again.
     #[error("{0}; nothing was saved, so roll back and try again")]
     Busy(String),
     /// The cluster cannot be reached or cannot serve. Nothing was saved: try later.
@@ -72,6 +72,7 @@ impl From<Refusal> for Error {
             Refusal::NoDatabase | Refusal::OutOfRange(_) => Self::NotFound(reason),
             Refusal::Denied(_) => Self::Denied(reason),
             Refusal::Invalid(_) => Self::Invalid(reason),
+            Refusal::Overloaded => Self::Busy(reason),
             _ => Self::Unavailable(reason),
         }
     }

@@ -40,7 +40,7 @@ pub struct Options {
     pub fold_bytes: u64,
     /// A smaller tail is folded after this long at most, and half of it at least.
     pub fold_after: Duration,
-    /// Commits slow down when all tails together are half this large, and are refused at this size.
+    /// Commits slow down, those of long tails first, so that all tails together stay below this size.
     pub log_bytes: u64,
     /// Collection waits this long after a takeover, for readers to pin their versions again.
     pub pin_grace: Duration,
@@ -180,10 +180,15 @@ impl Archive {
         self.unfolded.load(Ordering::Relaxed) as f64 / self.options.log_bytes as f64
     }
 
-    pub(crate) fn pressure(&self) -> Pressure {
-        match self.fullness() {
-            ..0.5 => Pressure::None,
-            fullness @ ..1.0 => Pressure::Slow(LONGEST_DELAY.mul_f64((2.0 * fullness - 1.0).powi(2))),
+    /// For a database whose own tail has this weight. That counts for half as much again, so one database can
+    /// fill no more than two thirds of the log, and below that mark those with short tails feel nothing.
+    pub(crate) fn pressure(&self, own: u64) -> Pressure {
+        const SLOW_FROM: f64 = 2.0 / 3.0;
+        match self.fullness() + own as f64 / 2.0 / self.options.log_bytes as f64 {
+            ..SLOW_FROM => Pressure::None,
+            fullness @ ..1.0 => {
+                Pressure::Slow(LONGEST_DELAY.mul_f64(((fullness - SLOW_FROM) / (1.0 - SLOW_FROM)).powi(2)))
+            }
             _ => Pressure::Refuse,
         }
     }

@@ -87,7 +87,7 @@ impl History {
 
     /// How to treat the next commit.
     pub fn pressure(&self) -> Pressure {
-        self.archive.pressure()
+        self.archive.pressure(self.state.read().unfolded)
     }
 
     /// How long a version stays open to users after it has been superseded.

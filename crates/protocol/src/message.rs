@@ -106,4 +106,7 @@ pub enum Refusal {
     /// Tell the user to get another token.
     #[error("{0}")]
     Denied(String),
+    /// Give the user a busy error.
+    #[error("the database's server is overloaded")]
+    Overloaded,
 }

@@ -21,10 +21,15 @@ use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
 use crate::node::Node;
+use crate::overload::Work;
 
 /// How long each write to the commit store took, in seconds.
 pub static LOG_WRITES: LazyLock<Histogram> =
     LazyLock::new(|| Histogram::new(exponential_buckets(0.00025, 2.0, 16)));
+
+/// Transactions that had to wait before they could begin, and requests that were refused as too much.
+pub static HELD_AT_DOOR: LazyLock<Counter> = LazyLock::new(Counter::default);
+pub static REFUSED: LazyLock<Counter> = LazyLock::new(Counter::default);
 
 /// The ways in which validation spares a commit a conflict, and how many pages each has applied to.
 static REPAIRS: LazyLock<[(&str, &str, Counter); 5]> = LazyLock::new(|| {
@@ -99,6 +104,19 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value as f64));
     }
+    for (name, work) in [("read_backlog", Work::Reads), ("commit_backlog", Work::Commits)] {
+        registry.register(
+            name,
+            "Unfinished work, as a part of its limit",
+            ConstGauge::new(node.backlog.fullness(work)),
+        );
+    }
+    registry.register(
+        "held",
+        "Transactions that waited to begin, the server being busy",
+        HELD_AT_DOOR.clone(),
+    );
+    registry.register("overloaded", "Requests that were refused, the server being too busy", REFUSED.clone());
     registry.register("log_write_seconds", "Durable writes to the commit store", LOG_WRITES.clone());
     for (name, help, counter) in REPAIRS.iter() {
         registry.register(*name, *help, counter.clone());

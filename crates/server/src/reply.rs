@@ -5,6 +5,7 @@ use std::sync::Arc;
 use pagefold_protocol::{Answer, Handle, Refusal, Response, frame};
 
 use crate::budget::Charge;
+use crate::overload::Debt;
 
 /// The way back to one client process.
 pub trait Peer: Send + Sync {
@@ -32,11 +33,13 @@ pub struct Reply {
     id: u32,
     /// The memory that the request holds until it is answered.
     pub charge: Option<Charge>,
+    /// And its part in the server's backlog.
+    pub debt: Option<Debt>,
 }
 
 impl Reply {
     pub fn new(peer: Arc<dyn Peer>, id: u32) -> Self {
-        Self { peer, id, charge: None }
+        Self { peer, id, charge: None, debt: None }
     }
 
     pub fn answer(self, answer: impl Into<Answer>) {

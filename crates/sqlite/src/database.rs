@@ -129,9 +129,12 @@ impl Database {
         self.counter = 0;
         self.waiter.renew();
         let asked = Instant::now();
-        self.connection
-            .begin(purpose, &mut self.waiter)
-            .map_err(|error| Failure::of(&error, During::Lock))?;
+        let begun = self.connection.begin(purpose, &mut self.waiter);
+        if let Err(Error::Busy(_)) = begun {
+            // SQLite tries again while its busy handler says so, and that counts only the time it has slept.
+            self.waiter.allows(asked.elapsed());
+        }
+        begun.map_err(|error| Failure::of(&error, During::Lock))?;
         self.rerun.begin(self.host.as_ref().filter(|_| purpose != Purpose::Read), asked);
         Ok(())
     }

@@ -13,6 +13,8 @@ use std::sync::Arc;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
+use crate::overload::Door;
+
 /// A server with few clients needs few threads.
 const CONNECTIONS_PER_LANE: usize = 4;
 /// Or one busy database would leave most of a small machine idle.
@@ -25,6 +27,7 @@ pub struct Lanes(Vec<Lane>);
 
 struct Lane {
     runtime: Handle,
+    door: Arc<Door>,
     /// Each of its connections holds a clone.
     load: Arc<()>,
     _stop: oneshot::Sender<()>,
@@ -32,7 +35,7 @@ struct Lane {
 
 impl Lanes {
     /// Serves a connection on the least busy lane. `start` is called there, to register its socket.
-    pub fn spawn<F>(&mut self, start: impl FnOnce() -> F + Send + 'static) -> io::Result<()>
+    pub fn spawn<F>(&mut self, start: impl FnOnce(Arc<Door>) -> F + Send + 'static) -> io::Result<()>
     where
         F: Future<Output = ()> + Send + 'static,
     {
@@ -44,25 +47,40 @@ impl Lanes {
             self.0.push(Lane::start()?);
         }
         let lane = self.0.iter().min_by_key(|lane| Arc::strong_count(&lane.load)).expect("there is a lane");
-        let (shared, load) = (Handle::current(), lane.load.clone());
-        lane.runtime.spawn(async move {
-            let mut connection = pin!(start());
-            poll_fn(|context| {
-                let _spawn_there = shared.enter();
-                connection.as_mut().poll(context)
-            })
-            .await;
-            drop(load);
+        let (door, load) = (lane.door.clone(), lane.load.clone());
+        lane.run(move || {
+            let connection = start(door);
+            async move {
+                connection.await;
+                drop(load);
+            }
         });
         Ok(())
     }
 }
 
 impl Lane {
+    fn run<F: Future<Output = ()> + Send>(&self, start: impl FnOnce() -> F + Send + 'static) {
+        let shared = Handle::current();
+        self.runtime.spawn(async move {
+            let mut task = pin!(start());
+            poll_fn(|context| {
+                let _spawn_there = shared.enter();
+                task.as_mut().poll(context)
+            })
+            .await;
+        });
+    }
+
     fn start() -> io::Result<Self> {
-        let (runtime, (stop, stopped)) =
-            (Builder::new_current_thread().enable_io().build()?, oneshot::channel());
-        let lane = Self { runtime: runtime.handle().clone(), load: Arc::default(), _stop: stop };
+        let (door, (stop, stopped)) = (Arc::<Door>::default(), oneshot::channel());
+        let [its_door, kept] = [door.clone(), door.clone()];
+        let runtime = Builder::new_current_thread()
+            .enable_io()
+            .on_thread_park(move || its_door.start_round())
+            .build()?;
+        let lane = Self { runtime: runtime.handle().clone(), door, load: Arc::default(), _stop: stop };
+        lane.run(async move || kept.keep().await);
         std::thread::Builder::new().name("lane".into()).spawn(move || drop(runtime.block_on(stopped)))?;
         Ok(lane)
     }

@@ -20,6 +20,7 @@ use self::lanes::Lanes;
 use self::outbox::Outbox;
 use crate::budget::Charge;
 use crate::node::{Node, Visitor};
+use crate::overload::Door;
 use crate::pass::Security;
 use crate::reply::Peer;
 
@@ -33,6 +34,8 @@ const STRANGERS_STAY: Duration = Duration::from_secs(10);
 const STRANGERS_BUFFER: usize = 64 << 10;
 /// What a connection is charged apart from its buffers, for its task, its TLS and its small requests.
 const CONNECTION_BYTES: usize = 48 << 10;
+/// After this many, the other connections of its lane get a turn.
+const REQUESTS_IN_A_ROUND: usize = 16;
 
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -48,10 +51,10 @@ pub async fn accept(listener: TcpListener, node: Arc<Node>, security: Security) 
         let (node, security) = (node.clone(), security.clone());
         let accepted = listener.accept().await.and_then(|(socket, client)| {
             let socket = socket.into_std()?;
-            lanes.spawn(move || {
+            lanes.spawn(move |door| {
                 let socket = TcpStream::from_std(socket);
                 async move {
-                    if let Err(error) = async { serve(socket?, node, security).await }.await {
+                    if let Err(error) = async { serve(socket?, node, door, security).await }.await {
                         tracing::debug!(%client, %error, "closed a connection");
                     }
                 }
@@ -64,7 +67,12 @@ pub async fn accept(listener: TcpListener, node: Arc<Node>, security: Security) 
     }
 }
 
-async fn serve(mut socket: TcpStream, node: Arc<Node>, security: Security) -> io::Result<()> {
+async fn serve(
+    mut socket: TcpStream,
+    node: Arc<Node>,
+    door: Arc<Door>,
+    security: Security,
+) -> io::Result<()> {
     let charge = node.budgets.strangers.charge(CONNECTION_BYTES).ok_or_else(no_room)?;
     socket.set_nodelay(true)?;
     sockopt::set_socket_keepalive(&socket, true)?;
@@ -80,7 +88,7 @@ async fn serve(mut socket: TcpStream, node: Arc<Node>, security: Security) -> io
     let sealed = session.is_some().then(|| vec![0; 16 << 10]);
     let outbox = Arc::new(Outbox::new(writer, session, node.budgets.strangers.clone()));
     outbox.send(frame::GREETING.into());
-    let visitor = Visitor::new(node, outbox.clone(), &security);
+    let visitor = Visitor::new(node, outbox.clone(), door, &security);
     let inbox = Inbox { socket, sealed, decoder: Decoder::default(), charge, visitor, outbox: &outbox };
     let result = tokio::select! {
         biased;
@@ -144,8 +152,12 @@ impl Inbox<'_> {
             Some(sealed) => self.outbox.open(&sealed[..count], &mut self.decoder)?,
             None => self.decoder.filled(count),
         }
-        while let Some(frame) = self.decoder.frame().map_err(io::Error::other)? {
+        for count in 1.. {
+            let Some(frame) = self.decoder.frame().map_err(io::Error::other)? else { break };
             self.visitor.handle(frame);
+            if count % REQUESTS_IN_A_ROUND == 0 {
+                tokio::task::yield_now().await;
+            }
         }
         Ok(())
     }

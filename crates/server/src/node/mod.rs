@@ -22,6 +22,7 @@ use crate::flight::Flights;
 use crate::groups::{Group, Groups};
 use crate::members::{HEARTBEAT, Members, QUICK_BEAT};
 use crate::names::Recent;
+use crate::overload::{Backlog, Share};
 use crate::owner::Owner;
 use crate::ownership::Strain;
 
@@ -40,6 +41,7 @@ pub struct Node {
     pub recent: Recent,
     pub turn_lease: Duration,
     pub budgets: Budgets,
+    pub backlog: Arc<Backlog>,
     pub claims: Flights<DatabaseId, Result<bool, Refusal>>,
     table: Mutex<Table>,
     /// Tells of a new seat in the table.
@@ -62,6 +64,7 @@ struct Table {
 /// An owner, and how much it is asked.
 struct Seat {
     owner: Arc<Owner>,
+    share: Arc<Share>,
     /// Since the last heartbeat.
     requests: AtomicU64,
     /// Requests a second, over the last few.
@@ -75,6 +78,10 @@ impl Seat {
         let load = latest.midpoint(self.load.load(Relaxed));
         self.load.store(load, Relaxed);
         load
+    }
+
+    fn is_in_use(&self) -> bool {
+        self.requests.load(Relaxed) + self.load.load(Relaxed) > 0
     }
 
     fn is_serving(&self) -> bool {
@@ -105,6 +112,7 @@ impl Node {
             archive: Archive::new(Arc::new(placement), packs, options),
             turn_lease,
             budgets: Budgets::default(),
+            backlog: Arc::default(),
             claims: Flights::default(),
             table: Mutex::default(),
             gained: Notify::new(),
@@ -143,8 +151,8 @@ impl Node {
         let accepted = self.accepting().is_ok();
         if accepted {
             table.former.remove(&owner.deed().listing.id);
-            let (requests, load) = Default::default();
-            table.owners.insert(owner.deed().listing.id, Arc::new(Seat { owner, requests, load }));
+            let (share, (requests, load)) = (Share::of(&self.backlog), Default::default());
+            table.owners.insert(owner.deed().listing.id, Arc::new(Seat { owner, share, requests, load }));
             self.gained.notify_one();
         }
         accepted
@@ -204,7 +212,12 @@ impl Node {
     async fn keep_ticking(&self) {
         loop {
             sleep(Duration::from_secs(1)).await;
-            self.seats().iter().for_each(|seat| seat.owner.tick());
+            let seats = self.seats();
+            let in_use = seats.iter().filter(|seat| seat.is_in_use()).count();
+            for seat in seats {
+                seat.owner.tick();
+                seat.share.set_has_neighbours(in_use > usize::from(seat.is_in_use()));
+            }
             let mut table = self.table.lock();
             let over = |seat: &Seat| seat.owner.is_stopped() || seat.owner.lease().is_lost();
             let over: Vec<_> =

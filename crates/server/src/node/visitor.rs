@@ -8,9 +8,10 @@ use pagefold_access::Access;
 use pagefold_format::DatabaseId;
 use pagefold_protocol::frame::Frame;
 use pagefold_protocol::transaction::{self, Commit, Footprint, Lookup};
-use pagefold_protocol::{Answer, Refusal, Request};
+use pagefold_protocol::{Answer, At, Refusal, Request};
 
 use super::{Node, Seat};
+use crate::overload::{Arrival, Door};
 use crate::owner::{MOST_FOUND, Owner};
 use crate::pass::{Pass, Security, allow, needed_to_manage, needed_to_transact};
 use crate::reply::{Caller, Peer, PeerId, Reply};
@@ -26,14 +27,15 @@ pub struct Visitor {
     id: PeerId,
     pub pass: Pass,
     peer: Arc<dyn Peer>,
+    door: Arc<Door>,
     /// The owners that it has used. Looking here first keeps the node's table off a transaction's path.
     seats: BTreeMap<DatabaseId, Weak<Seat>>,
 }
 
 impl Visitor {
-    pub fn new(node: Arc<Node>, peer: Arc<dyn Peer>, security: &Security) -> Self {
+    pub fn new(node: Arc<Node>, peer: Arc<dyn Peer>, door: Arc<Door>, security: &Security) -> Self {
         let (id, pass) = (PeerId(node.visitors.fetch_add(1, Relaxed)), Pass::new(security, &node.budgets));
-        Self { id, pass, node, peer, seats: BTreeMap::new() }
+        Self { id, pass, node, peer, door, seats: BTreeMap::new() }
     }
 
     /// Carries out a request, or starts to. It does not wait.
@@ -47,7 +49,9 @@ impl Visitor {
             (Request::Authenticate(token), _) => self.pass.show(token, &self.node.budgets),
             (Request::Transaction(_, handle, request), Some(seat)) => {
                 seat.requests.fetch_add(1, Relaxed);
-                seat.owner.handle(Caller { peer, handle }, request, reply);
+                let (owner, share, caller) =
+                    (seat.owner.clone(), seat.share.clone(), Caller { peer, handle });
+                self.pass_on(Arrival { owner, share, caller, request, reply });
             }
             (Request::Hold(_, handle, snapshot), Some(seat)) => {
                 // An owner whose clients only read old snapshots must still find out if it is deposed.
@@ -74,6 +78,15 @@ impl Visitor {
                 reply.refuse(Refusal::NotOwner);
             }
         }
+    }
+
+    fn pass_on(&self, arrival: Arrival) {
+        match arrival.request {
+            transaction::Request::Begin { at: At::Latest, .. } => return self.door.enter(arrival),
+            transaction::Request::GiveUp => self.door.withdraw(|caller| caller == arrival.caller),
+            _ => {}
+        }
+        arrival.proceed();
     }
 
     /// The one way to a database's owner: it checks the token, and that there is room for the request.
@@ -155,6 +168,7 @@ fn expansion(owner: &Owner, request: &Request) -> usize {
 
 impl Drop for Visitor {
     fn drop(&mut self) {
+        self.door.withdraw(|caller| caller.peer == self.id);
         self.seats.values().filter_map(Weak::upgrade).for_each(|seat| seat.owner.disconnected(self.id));
     }
 }

@@ -20,6 +20,7 @@ use super::{CLIENTS, NOW, World, millis, paused_runtime, step};
 use crate::groups::{CommitStores, Groups, Host};
 use crate::log::Log;
 use crate::node::{Node, Visitor};
+use crate::overload::Door;
 use crate::ownership::Title;
 use crate::pass::Security;
 use crate::reply::Peer;
@@ -46,8 +47,10 @@ impl Wiring {
         let (node, runtime) = self.process.lock().clone()?;
         let (sender, mut requests) = mpsc::unbounded_channel();
         runtime.spawn(async move {
-            let mut visitor = Visitor::new(node, peer, &Security::default());
+            let door = Arc::<Door>::default();
+            let mut visitor = Visitor::new(node, peer, door.clone(), &Security::default());
             while let Some(message) = requests.recv().await {
+                door.start_round();
                 visitor.handle(Frame { id: 1, length: 0, message });
             }
         });

@@ -1,0 +1,28 @@
+//! What happens when a server is asked for more than it can do.
+//!
+//! Work that has begun is finished, since it holds turns that others wait for. New transactions wait at the
+//! [`Door`], where databases take turns, and are refused if that takes long. A database's [`Share`] says how much
+//! of the server's unfinished work is its own, and keeps its large requests from crowding out its neighbours.
+//!
+//! Nothing here measures speed, so a slow machine with few clients refuses nobody.
+
+mod door;
+mod share;
+
+use std::sync::Arc;
+
+use pagefold_protocol::transaction::Request;
+
+pub use self::door::Door;
+pub use self::share::{Backlog, Debt, Share, Work};
+use crate::owner::Owner;
+use crate::reply::{Caller, Reply};
+
+/// A request on its way to an owner.
+pub struct Arrival {
+    pub owner: Arc<Owner>,
+    pub share: Arc<Share>,
+    pub caller: Caller,
+    pub request: Request,
+    pub reply: Reply,
+}

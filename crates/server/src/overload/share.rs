@@ -1,0 +1,176 @@
+//! Each database's part of the work that a server has taken on and not finished.
+//!
+//! A writer that waits for its turn is not work: a crowded database is not an overloaded server.
+
+use std::num::NonZero;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use pagefold_protocol::transaction::{Answer, Request};
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Arrival;
+
+/// The backlog that four cores may have, of each kind. The log takes hundreds of commits in one write.
+const BACKLOG: usize = 256;
+const COMMIT: usize = 1;
+const READ: usize = 4;
+const LARGE: usize = 16;
+/// From these sizes on a request is large. A commit's bytes go through the log, which is slower than a socket.
+const LARGE_READ_BYTES: usize = 256 << 10;
+const LARGE_COMMIT_BYTES: usize = 64 << 10;
+/// A large request keeps the database's next one waiting for as long as it takes, up to this, and then for
+/// [`REST`] times as long again. One that takes longer is waiting itself, perhaps for that next one.
+const LONGEST_TURN: Duration = Duration::from_millis(25);
+const REST: u32 = 2;
+/// How many large requests of one database may wait.
+const MOST_LARGE: usize = 128;
+
+/// The kinds of work are counted apart, so that a slow log stops no reader.
+#[derive(Clone, Copy)]
+pub enum Work {
+    Reads,
+    Commits,
+}
+
+/// A server's unfinished work.
+pub struct Backlog {
+    /// The server's size, in fours of cores.
+    size: usize,
+    total: [AtomicUsize; 2],
+    /// How many databases have a part in it.
+    debtors: [AtomicUsize; 2],
+}
+
+/// One database's part.
+pub struct Share {
+    backlog: Arc<Backlog>,
+    owed: [AtomicUsize; 2],
+    /// Whether other databases here are in use. One that has the server to itself may have all of it.
+    has_neighbours: AtomicBool,
+    large_turns: Semaphore,
+}
+
+/// One request's part, until it is answered.
+pub struct Debt {
+    share: Arc<Share>,
+    work: Work,
+    weight: usize,
+    on_answer: Option<oneshot::Sender<()>>,
+}
+
+impl Default for Backlog {
+    fn default() -> Self {
+        let size = std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(4);
+        Self { size, total: Default::default(), debtors: Default::default() }
+    }
+}
+
+impl Backlog {
+    /// At 1, the door closes on the databases that have most of it.
+    pub fn fullness(&self, work: Work) -> f64 {
+        self.total[work as usize].load(Relaxed) as f64 / (self.size * BACKLOG) as f64
+    }
+}
+
+impl Share {
+    pub fn of(backlog: &Arc<Backlog>) -> Arc<Self> {
+        let (owed, has_neighbours) = Default::default();
+        Arc::new(Self {
+            backlog: backlog.clone(),
+            owed,
+            has_neighbours,
+            large_turns: Semaphore::new(backlog.size),
+        })
+    }
+
+    pub fn set_has_neighbours(&self, has_neighbours: bool) {
+        self.has_neighbours.store(has_neighbours, Relaxed);
+    }
+
+    /// Whether another transaction may begin.
+    pub fn has_room(&self, is_writer: bool) -> bool {
+        !(self.is_exceeded(Work::Reads) || is_writer && self.is_exceeded(Work::Commits))
+    }
+
+    /// Whether the backlog is full, and this database has an even part of it or more.
+    fn is_exceeded(&self, work: Work) -> bool {
+        let Backlog { size, total, debtors } = &*self.backlog;
+        let [total, debtors, owed] = [total, debtors, &self.owed].map(|it| it[work as usize].load(Relaxed));
+        total.min(owed.saturating_mul(debtors)) >= size * BACKLOG
+    }
+
+    fn owe(self: &Arc<Self>, work: Work, weight: usize) -> Debt {
+        self.backlog.total[work as usize].fetch_add(weight, Relaxed);
+        if self.owed[work as usize].fetch_add(weight, Relaxed) == 0 {
+            self.backlog.debtors[work as usize].fetch_add(1, Relaxed);
+        }
+        Debt { share: self.clone(), work, weight, on_answer: None }
+    }
+}
+
+impl Drop for Debt {
+    fn drop(&mut self) {
+        let Self { share, work, weight, .. } = self;
+        share.backlog.total[*work as usize].fetch_sub(*weight, Relaxed);
+        if share.owed[*work as usize].fetch_sub(*weight, Relaxed) == *weight {
+            share.backlog.debtors[*work as usize].fetch_sub(1, Relaxed);
+        }
+    }
+}
+
+impl Arrival {
+    /// Counts the request into the backlog, and passes it to its owner.
+    pub fn proceed(mut self) {
+        match self.weigh().map(|(work, weight)| self.share.owe(work, weight)) {
+            Some(debt) if debt.weight == LARGE && self.share.has_neighbours.load(Relaxed) => self.pace(debt),
+            debt => {
+                self.reply.debt = debt;
+                self.owner.handle(self.caller, self.request, self.reply);
+            }
+        }
+    }
+
+    /// Whether it may wait for other writers.
+    pub(super) fn is_writer(&self) -> bool {
+        matches!(self.request, Request::Begin { standing: Some(_), .. } | Request::Claim(..))
+    }
+
+    fn weigh(&self) -> Option<(Work, usize)> {
+        Some(match &self.request {
+            _ if self.is_writer() => return None,
+            Request::Prefetch { chains, .. } => {
+                let pages: usize = chains.iter().map(|chain| chain.length as usize).sum();
+                let bytes = pages.saturating_mul(self.owner.history().head().shape.page_size.bytes());
+                (Work::Reads, if bytes < LARGE_READ_BYTES { READ } else { LARGE })
+            }
+            Request::Commit(commit) => {
+                let bytes: usize = commit.writes.iter().map(|(_, delta)| delta.as_bytes().len()).sum();
+                (Work::Commits, if bytes < LARGE_COMMIT_BYTES { COMMIT } else { LARGE })
+            }
+            Request::Resolve { .. } | Request::Stage(_) => (Work::Commits, COMMIT),
+            _ => (Work::Reads, READ),
+        })
+    }
+
+    fn pace(mut self, mut debt: Debt) {
+        if self.share.owed[debt.work as usize].load(Relaxed) > MOST_LARGE * LARGE {
+            return match debt.work {
+                // A transaction can do without these pages, and a read must not fail.
+                Work::Reads => self.reply.answer(Answer::Pages(Vec::new())),
+                Work::Commits => self.refuse(),
+            };
+        }
+        let (on_answer, answered) = oneshot::channel();
+        debt.on_answer = Some(on_answer);
+        self.reply.debt = Some(debt);
+        tokio::spawn(async move {
+            let (_turn, began) = (self.share.large_turns.acquire().await, Instant::now());
+            self.owner.handle(self.caller, self.request, self.reply);
+            let _ = timeout(LONGEST_TURN, answered).await;
+            sleep(began.elapsed() * REST).await;
+        });
+    }
+}
