@@ -8,6 +8,7 @@ mod ledger;
 mod leftovers;
 mod lost_answers;
 mod names;
+mod overload;
 mod rack;
 mod snapshots;
 

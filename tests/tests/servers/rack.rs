@@ -10,7 +10,7 @@ use bytes::Bytes;
 use pagefold_format::Timestamp;
 use pagefold_history::{Clock, SystemClock};
 use pagefold_server::{CommitStores, Config, Options, Server};
-use pagefold_store::{CommitStore, Guard, Memory, Objects, StoreError, Write};
+use pagefold_store::{CommitStore, Guard, Memory, Objects, PackStore, StoreError, Write};
 use tokio::runtime::{Builder, Runtime};
 
 /// One server's way to the commit store.
@@ -76,7 +76,7 @@ impl CommitStore for Cable {
 pub struct Rack {
     pub servers: Vec<(Server, Arc<Cable>)>,
     pub store: Arc<Memory>,
-    pub packs: Arc<Objects>,
+    pub packs: Arc<dyn PackStore>,
     pub clock: Arc<Hurried>,
     runtime: Runtime,
 }

@@ -155,6 +155,21 @@ async fn without_the_pack_store_commits_go_on_then_slow_down_then_stop() {
 }
 
 #[tokio::test]
+async fn a_database_that_fills_the_log_is_stopped_before_its_neighbour_is() {
+    let mut world = World::new();
+    world.options.log_bytes = 1_000_000;
+    let server = world.server();
+    let (mut greedy, modest) = (world.create_on(server.clone(), 1).await, world.create_on(server, 2).await);
+    greedy.load(10).await;
+    world.stores.packs_down.store(true, SeqCst);
+    while greedy.history.pressure() != Pressure::Refuse {
+        assert_eq!(modest.history.pressure(), Pressure::None);
+        greedy.edit([1, 2]).await;
+    }
+    assert_ne!(modest.history.pressure(), Pressure::Refuse);
+}
+
+#[tokio::test]
 async fn a_damaged_pack_gives_an_error_and_never_a_wrong_page() {
     let world = World::new();
     let mut db = world.create(1).await;

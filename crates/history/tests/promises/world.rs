@@ -195,7 +195,11 @@ impl World {
     }
 
     pub async fn create(&self, id: u64) -> Database {
-        let history = self.server().take_over(DatabaseId(id)).await.unwrap();
+        self.create_on(self.server(), id).await
+    }
+
+    pub async fn create_on(&self, server: Arc<Archive>, id: u64) -> Database {
+        let history = server.take_over(DatabaseId(id)).await.unwrap();
         let versions = vec![(history.head(), BTreeMap::new())];
         Database {
             id: DatabaseId(id),
