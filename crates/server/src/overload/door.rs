@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use super::{Arrival, Share};
+use super::{Arrival, DOMINANT, Share};
 use crate::monitor::{HELD_AT_DOOR, REFUSED};
 use crate::reply::{Caller, PeerId};
 
@@ -26,8 +26,7 @@ const LOOK_AGAIN: Duration = Duration::from_millis(1);
 /// One lane's waiting transactions.
 #[derive(Default)]
 pub struct Door {
-    /// Databases take turns, and so do the processes of each.
-    lines: Mutex<VecDeque<Line>>,
+    lines: Mutex<Vec<Line>>,
     begun_this_round: AtomicUsize,
     knock: Notify,
 }
@@ -36,6 +35,8 @@ pub struct Door {
 struct Line {
     share: Arc<Share>,
     is_writer: bool,
+    length: usize,
+    /// They take turns.
     processes: VecDeque<(PeerId, VecDeque<(Instant, Arrival)>)>,
 }
 
@@ -54,7 +55,12 @@ impl Door {
             return arrival.proceed();
         }
         let place = place.unwrap_or_else(|| {
-            lines.push_back(Line { share: arrival.share.clone(), is_writer, processes: VecDeque::new() });
+            lines.push(Line {
+                share: arrival.share.clone(),
+                is_writer,
+                length: 0,
+                processes: VecDeque::new(),
+            });
             lines.len() - 1
         });
         lines[place].push(arrival);
@@ -83,7 +89,7 @@ impl Door {
             tokio::task::yield_now().await;
             let mut begun = 0;
             while begun < BEGINS_IN_A_ROUND
-                && let Some(arrival) = self.next()
+                && let Some(arrival) = self.next(begun % 2 == 0)
             {
                 arrival.proceed();
                 begun += 1;
@@ -99,15 +105,18 @@ impl Door {
         }
     }
 
-    fn next(&self) -> Option<Arrival> {
+    /// Whoever has waited longest: on every other turn among the dominant lines, and in between among the rest.
+    fn next(&self, is_for_the_rest: bool) -> Option<Arrival> {
         let mut lines = self.lines.lock();
-        let place = lines.iter().position(|line| line.share.has_room(line.is_writer))?;
-        let mut line = lines.remove(place)?;
-        let (peer, mut queue) = line.processes.pop_front()?;
-        let (_, arrival) = queue.pop_front()?;
-        line.processes.extend((!queue.is_empty()).then_some((peer, queue)));
-        lines.extend((!line.processes.is_empty()).then_some(line));
-        Some(arrival)
+        let waiting: usize = lines.iter().map(|line| line.length).sum();
+        let rank = |line: &Line| ((line.length * DOMINANT > waiting) == is_for_the_rest, line.since());
+        let open = lines.iter().enumerate().filter(|(_, line)| line.share.has_room(line.is_writer));
+        let (place, _) = open.min_by_key(|(_, line)| rank(line))?;
+        let arrival = lines[place].pop();
+        if lines[place].length == 0 {
+            lines.swap_remove(place);
+        }
+        arrival
     }
 
     fn refuse(&self, is_meant: impl Fn(&(Instant, Arrival)) -> bool) {
@@ -116,6 +125,7 @@ impl Door {
                 while let Some((_, arrival)) =
                     queue.iter().position(&is_meant).and_then(|at| queue.remove(at))
                 {
+                    line.length -= 1;
                     arrival.refuse();
                 }
                 !queue.is_empty()
@@ -126,8 +136,22 @@ impl Door {
 }
 
 impl Line {
+    /// When the one who is next came.
+    fn since(&self) -> Option<Instant> {
+        Some(self.processes.front()?.1.front()?.0)
+    }
+
+    fn pop(&mut self) -> Option<Arrival> {
+        let (peer, mut queue) = self.processes.pop_front()?;
+        let (_, arrival) = queue.pop_front()?;
+        self.processes.extend((!queue.is_empty()).then_some((peer, queue)));
+        self.length -= 1;
+        Some(arrival)
+    }
+
     fn push(&mut self, arrival: Arrival) {
         let (peer, waiting) = (arrival.caller.peer, (Instant::now(), arrival));
+        self.length += 1;
         match self.processes.iter_mut().find(|(other, _)| *other == peer) {
             Some((_, queue)) => queue.push_back(waiting),
             None => self.processes.push_back((peer, [waiting].into())),

@@ -1,7 +1,7 @@
 //! What happens when a server is asked for more than it can do.
 //!
 //! Work that has begun is finished, since it holds turns that others wait for. New transactions wait at the
-//! [`Door`], where databases take turns, and are refused if that takes long. A database's [`Share`] says how much
+//! [`Door`], and are refused if that takes long. A database's [`Share`] says how much
 //! of the server's unfinished work is its own, and keeps its large requests from crowding out its neighbours.
 //!
 //! Nothing here measures speed, so a slow machine with few clients refuses nobody.
@@ -17,6 +17,11 @@ pub use self::door::Door;
 pub use self::share::{Backlog, Debt, Share, Work};
 use crate::owner::Owner;
 use crate::reply::{Caller, Reply};
+
+/// A database that has one part in this many of a queue is taken to be its cause, and others may pass it.
+/// Short of that, first come is first served: equal shares for all would favour the many databases that are
+/// seldom used, whose pages no cache has.
+const DOMINANT: usize = 4;
 
 /// A request on its way to an owner.
 pub struct Arrival {

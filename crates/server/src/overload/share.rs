@@ -4,14 +4,14 @@
 
 use std::num::NonZero;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use pagefold_protocol::transaction::{Answer, Request};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Arrival;
+use super::{Arrival, DOMINANT};
 
 /// The backlog that four cores may have, of each kind. The log takes hundreds of commits in one write.
 const BACKLOG: usize = 256;
@@ -39,9 +39,9 @@ pub enum Work {
 pub struct Backlog {
     /// The server's size, in fours of cores.
     size: usize,
-    total: [AtomicUsize; 2],
-    /// How many databases have a part in it.
-    debtors: [AtomicUsize; 2],
+    /// No database counts here for more than a [`DOMINANT`] part of the limit, so that one or two can't close
+    /// the door on the rest. It is signed because threads can add and subtract out of order.
+    total: [AtomicIsize; 2],
 }
 
 /// One database's part.
@@ -64,14 +64,24 @@ pub struct Debt {
 impl Default for Backlog {
     fn default() -> Self {
         let size = std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(4);
-        Self { size, total: Default::default(), debtors: Default::default() }
+        Self { size, total: Default::default() }
     }
 }
 
 impl Backlog {
-    /// At 1, the door closes on the databases that have most of it.
+    /// At 1, the door closes.
     pub fn fullness(&self, work: Work) -> f64 {
-        self.total[work as usize].load(Relaxed) as f64 / (self.size * BACKLOG) as f64
+        self.total[work as usize].load(Relaxed) as f64 / self.limit() as f64
+    }
+
+    fn limit(&self) -> usize {
+        self.size * BACKLOG
+    }
+
+    /// Follows a change in one database's part.
+    fn count(&self, work: Work, before: usize, after: usize) {
+        let [before, after] = [before, after].map(|owed| owed.min(self.limit() / DOMINANT) as isize);
+        self.total[work as usize].fetch_add(after - before, Relaxed);
     }
 }
 
@@ -95,29 +105,22 @@ impl Share {
         !(self.is_exceeded(Work::Reads) || is_writer && self.is_exceeded(Work::Commits))
     }
 
-    /// Whether the backlog is full, and this database has an even part of it or more.
     fn is_exceeded(&self, work: Work) -> bool {
-        let Backlog { size, total, debtors } = &*self.backlog;
-        let [total, debtors, owed] = [total, debtors, &self.owed].map(|it| it[work as usize].load(Relaxed));
-        total.min(owed.saturating_mul(debtors)) >= size * BACKLOG
+        let most = self.backlog.limit() / if self.has_neighbours.load(Relaxed) { 2 } else { 1 };
+        self.owed[work as usize].load(Relaxed) >= most || self.backlog.fullness(work) >= 1.0
     }
 
     fn owe(self: &Arc<Self>, work: Work, weight: usize) -> Debt {
-        self.backlog.total[work as usize].fetch_add(weight, Relaxed);
-        if self.owed[work as usize].fetch_add(weight, Relaxed) == 0 {
-            self.backlog.debtors[work as usize].fetch_add(1, Relaxed);
-        }
+        let before = self.owed[work as usize].fetch_add(weight, Relaxed);
+        self.backlog.count(work, before, before + weight);
         Debt { share: self.clone(), work, weight, on_answer: None }
     }
 }
 
 impl Drop for Debt {
     fn drop(&mut self) {
-        let Self { share, work, weight, .. } = self;
-        share.backlog.total[*work as usize].fetch_sub(*weight, Relaxed);
-        if share.owed[*work as usize].fetch_sub(*weight, Relaxed) == *weight {
-            share.backlog.debtors[*work as usize].fetch_sub(1, Relaxed);
-        }
+        let before = self.share.owed[self.work as usize].fetch_sub(self.weight, Relaxed);
+        self.share.backlog.count(self.work, before, before - self.weight);
     }
 }
 
