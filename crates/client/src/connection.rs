@@ -1,7 +1,7 @@
 //! What one SQLite connection keeps of a database, from opening it to closing it.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pagefold_format::Epoch;
 use pagefold_protocol::transaction::{Request, Snapshot};
@@ -60,6 +60,8 @@ pub struct Connection {
     pub(crate) failure: Option<Error>,
     pub(crate) streak: Streak,
     pub(crate) quickest_answer: Duration,
+    /// When an overloaded server last refused it a snapshot.
+    pub(crate) refused: Option<Instant>,
     /// Whether the next transaction needs the file's true length and free list.
     pub(crate) wants_exact_view: bool,
     pub(crate) stats: Stats,
@@ -119,6 +121,7 @@ impl Connection {
             failure: None,
             streak: Streak::default(),
             quickest_answer: Duration::MAX,
+            refused: None,
             wants_exact_view: false,
             stats: Stats::default(),
         }
