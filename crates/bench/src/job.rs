@@ -135,6 +135,11 @@ impl Job {
         Ok(format!("bench-{}{keys}-{:.0}kb-{number}", data.name, self.mb_of(number) * 1000.0))
     }
 
+    /// For loading and checking, which can overload a cluster and are not tried again.
+    pub(crate) fn open_patiently(&self, number: usize) -> anyhow::Result<Db> {
+        Self { busy_timeout: Duration::from_secs(600), ..self.clone() }.open(number)
+    }
+
     pub(crate) fn open(&self, number: usize) -> anyhow::Result<Db> {
         const EVERYWHERE: &str = "PRAGMA foreign_keys = ON;";
         let name = self.database_name(number)?;

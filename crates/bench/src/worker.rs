@@ -59,7 +59,7 @@ pub fn serve() -> anyhow::Result<()> {
 }
 
 fn prepare(job: &Job, number: usize) -> anyhow::Result<Survey> {
-    let mut db = job.open(number)?;
+    let mut db = job.open_patiently(number)?;
     if db.number("SELECT count(*) FROM sqlite_schema")? == 0 {
         // Rows go into a private database first, whose pages are then copied as they are. That
         // leaves them as full as use would, and the history free of a million commits of loading.
@@ -84,7 +84,7 @@ fn generate(job: &Job, number: usize) -> anyhow::Result<Connection> {
 
 fn sizes(job: &Job, number: usize) -> anyhow::Result<Sizes> {
     let mut sizes = Sizes::default();
-    job.open(number)?.0.query_row(job.scenario()?.data.sizes, [], |row| {
+    job.open_patiently(number)?.0.query_row(job.scenario()?.data.sizes, [], |row| {
         let columns = 0..row.as_ref().column_count();
         sizes.iter_mut().zip(columns).try_for_each(|(size, column)| row.get(column).map(|n| *size = n))
     })?;
@@ -105,7 +105,7 @@ fn check(job: &Job, number: usize) -> anyhow::Result<(Survey, Vec<String>)> {
         "integrity_check failed",
         "SELECT count(*) FROM pragma_integrity_check WHERE integrity_check != 'ok'",
     );
-    let db = job.open(number)?;
+    let db = job.open_patiently(number)?;
     db.script("PRAGMA cache_size = -262144; BEGIN")?;
     let mut broken = Vec::new();
     for (complaint, sql) in [INTEGRITY].iter().chain(job.scenario()?.data.rules) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::executor::block_on;
 use pagefold_client::{Admin, At, Client, Settings};
-use pagefold_store::{CommitStore, PackStore};
+use pagefold_store::CommitStore;
 use pagefold_tests::{Sql, connect};
 
 use crate::rack::Rack;
