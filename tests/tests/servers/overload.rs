@@ -95,7 +95,9 @@ fn an_overloaded_database_gets_busy_errors_while_its_neighbour_works_and_then_re
     quiet.run("CREATE TABLE t(x)");
 
     let jam = packs.jam.blocking_write();
-    let _flood = flood(server, "abused");
+    // A server's limit grows with its cores.
+    let floods = thread::available_parallelism().unwrap().get().div_ceil(32);
+    let _floods: Vec<_> = (0..floods).map(|_| flood(server, "abused")).collect();
     [&abused, &quiet].iter().for_each(|db| db.busy_timeout(Duration::ZERO).unwrap());
     for sql in ["SELECT * FROM small", "INSERT INTO small VALUES (1)"] {
         assert!(is_busy(&abused.execute_batch(sql).unwrap_err()));

@@ -13,11 +13,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{Arrival, DOMINANT};
 
-/// The backlog that four cores may have, of each kind. The log takes hundreds of commits in one write.
+/// The requests of each kind that four cores may have under way, and what a small and a large one count as.
 const BACKLOG: usize = 256;
-const COMMIT: usize = 1;
-const READ: usize = 4;
-const LARGE: usize = 16;
+const SMALL: usize = 1;
+const LARGE: usize = 4;
 /// From these sizes on a request is large. A commit's bytes go through the log, which is slower than a socket.
 const LARGE_READ_BYTES: usize = 256 << 10;
 const LARGE_COMMIT_BYTES: usize = 64 << 10;
@@ -147,14 +146,14 @@ impl Arrival {
             Request::Prefetch { chains, .. } => {
                 let pages: usize = chains.iter().map(|chain| chain.length as usize).sum();
                 let bytes = pages.saturating_mul(self.owner.history().head().shape.page_size.bytes());
-                (Work::Reads, if bytes < LARGE_READ_BYTES { READ } else { LARGE })
+                (Work::Reads, if bytes < LARGE_READ_BYTES { SMALL } else { LARGE })
             }
             Request::Commit(commit) => {
                 let bytes: usize = commit.writes.iter().map(|(_, delta)| delta.as_bytes().len()).sum();
-                (Work::Commits, if bytes < LARGE_COMMIT_BYTES { COMMIT } else { LARGE })
+                (Work::Commits, if bytes < LARGE_COMMIT_BYTES { SMALL } else { LARGE })
             }
-            Request::Resolve { .. } | Request::Stage(_) => (Work::Commits, COMMIT),
-            _ => (Work::Reads, READ),
+            Request::Resolve { .. } | Request::Stage(_) => (Work::Commits, SMALL),
+            _ => (Work::Reads, SMALL),
         })
     }
 
