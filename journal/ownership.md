@@ -35,8 +35,7 @@ that clients can reach but that cannot reach the store says so in answer to the 
 other at all.
 
 **Where does it go?** To the less loaded of two servers that the database's id picks from a sample of 16. A busy
-server hands its other databases to a quieter one and keeps its hottest. A server's own chores are a fixed number
-of small reads and writes every few seconds, however large the cluster is.
+server hands its other databases to a quieter one and keeps its hottest. [many-servers.md](many-servers.md) has more.
 
 ## Measured
 
@@ -55,10 +54,6 @@ fault, so single requests also queued for seconds. No run had an error, an unkno
 
 Nearly all of a failover is the lease. It cannot be much shorter, since it has to outlast an election in etcd.
 [stalls.md](stalls.md) has later figures, with partitions.
-
-**Idle servers**, with no databases, over 30 s on one machine: each of 10 made 1.54 calls a second to etcd and used
-0.56 ms of CPU a second; each of 200 made 1.25 and used 0.43 ms. Each took 11 MB. They all call the first group, which
-at that rate would get about 1,300 calls a second from 1,000 servers. That many were not run.
 
 **Draining.** Twenty writers raised one counter while its owner was told to leave, eight times for each row.
 Without a move they get no busy error.
