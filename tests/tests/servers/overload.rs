@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::ops::Range;
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -121,17 +121,23 @@ fn large_commits_that_make_way_for_a_neighbour_are_all_saved() {
     quiet.run("CREATE TABLE t(x)");
     large.run("CREATE TABLE t(x)");
     // A server looks for neighbours once a second.
-    thread::sleep(Duration::from_millis(1500));
-    thread::scope(|scope| {
-        for _ in 0..8 {
-            let db = connect(&uri("large", rack.address(0))).unwrap();
-            scope.spawn(move || {
-                (0..4).for_each(|_| {
-                    retry(&db, || db.execute_batch("INSERT INTO t VALUES (randomblob(400000))"))
-                })
-            });
-        }
+    let began = Instant::now();
+    eventually("the server had looked", || {
+        quiet.number("SELECT count(*) FROM t") == 0 && began.elapsed().as_secs() >= 2
     });
+    let write = |_| {
+        let db = connect(&uri("large", rack.address(0))).unwrap();
+        thread::spawn(move || {
+            for _ in 0..4 {
+                retry(&db, || db.execute_batch("INSERT INTO t VALUES (randomblob(400000))"));
+            }
+        })
+    };
+    let writers: Vec<_> = (0..8).map(write).collect();
+    while !writers.iter().all(|writer| writer.is_finished()) {
+        quiet.run("INSERT INTO t VALUES (1)");
+    }
+    writers.into_iter().for_each(|writer| writer.join().unwrap());
     assert_eq!(large.number("SELECT sum(length(hex(x))) FROM t"), 8 * 4 * 800_000);
     large.check();
 }

@@ -65,6 +65,8 @@ struct Table {
 struct Seat {
     owner: Arc<Owner>,
     share: Arc<Share>,
+    /// Since the last tick.
+    was_asked: AtomicBool,
     /// Since the last heartbeat.
     requests: AtomicU64,
     /// Requests a second, over the last few.
@@ -78,10 +80,6 @@ impl Seat {
         let load = latest.midpoint(self.load.load(Relaxed));
         self.load.store(load, Relaxed);
         load
-    }
-
-    fn is_in_use(&self) -> bool {
-        self.requests.load(Relaxed) + self.load.load(Relaxed) > 0
     }
 
     fn is_serving(&self) -> bool {
@@ -151,8 +149,10 @@ impl Node {
         let accepted = self.accepting().is_ok();
         if accepted {
             table.former.remove(&owner.deed().listing.id);
-            let (share, (requests, load)) = (Share::of(&self.backlog), Default::default());
-            table.owners.insert(owner.deed().listing.id, Arc::new(Seat { owner, share, requests, load }));
+            let (share, (was_asked, requests, load)) = (Share::of(&self.backlog), Default::default());
+            table
+                .owners
+                .insert(owner.deed().listing.id, Arc::new(Seat { owner, share, was_asked, requests, load }));
             self.gained.notify_one();
         }
         accepted
@@ -213,10 +213,12 @@ impl Node {
         loop {
             sleep(Duration::from_secs(1)).await;
             let seats = self.seats();
-            let in_use = seats.iter().filter(|seat| seat.is_in_use()).count();
-            for seat in seats {
+            let asked: Vec<_> =
+                seats.iter().map(|seat| usize::from(seat.was_asked.swap(false, Relaxed))).collect();
+            let in_use: usize = asked.iter().sum();
+            for (seat, asked) in seats.iter().zip(asked) {
                 seat.owner.tick();
-                seat.share.set_has_neighbours(in_use > usize::from(seat.is_in_use()));
+                seat.share.set_has_neighbours(in_use > asked);
             }
             let mut table = self.table.lock();
             let over = |seat: &Seat| seat.owner.is_stopped() || seat.owner.lease().is_lost();

@@ -49,6 +49,7 @@ impl Visitor {
             (Request::Authenticate(token), _) => self.pass.show(token, &self.node.budgets),
             (Request::Transaction(_, handle, request), Some(seat)) => {
                 seat.requests.fetch_add(1, Relaxed);
+                seat.was_asked.store(true, Relaxed);
                 let (owner, share, caller) =
                     (seat.owner.clone(), seat.share.clone(), Caller { peer, handle });
                 self.pass_on(Arrival { owner, share, caller, request, reply });
