@@ -1,7 +1,7 @@
 //! What one SQLite connection keeps of a database, from opening it to closing it.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use pagefold_format::Epoch;
 use pagefold_protocol::transaction::{Request, Snapshot};
@@ -60,8 +60,6 @@ pub struct Connection {
     pub(crate) failure: Option<Error>,
     pub(crate) streak: Streak,
     pub(crate) quickest_answer: Duration,
-    /// When an overloaded server last refused it a snapshot.
-    pub(crate) refused: Option<Instant>,
     /// Whether the next transaction needs the file's true length and free list.
     pub(crate) wants_exact_view: bool,
     pub(crate) stats: Stats,
@@ -121,7 +119,6 @@ impl Connection {
             failure: None,
             streak: Streak::default(),
             quickest_answer: Duration::MAX,
-            refused: None,
             wants_exact_view: false,
             stats: Stats::default(),
         }

@@ -1,9 +1,8 @@
 //! Beginning and ending a transaction: which version it reads, and in which view.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use pagefold_format::{Epoch, Timestamp, Version};
-use pagefold_protocol::Refusal;
 use pagefold_protocol::transaction::{Advice, Answer, Loss, Request, Snapshot, Standing};
 
 use crate::ahead::Ahead;
@@ -14,10 +13,6 @@ use crate::stranded::Stranded;
 use crate::turn::Turn;
 use crate::view::View;
 use crate::{At, Connection, Error, Patience, Purpose};
-
-/// For how long a connection repeats an overloaded server's refusal by itself. Applications try again at once,
-/// and refusing them all would take much of the server's time.
-const KEEP_AWAY: Duration = Duration::from_millis(200);
 
 impl Connection {
     /// Lets a reader take a snapshot that is up to this old, and so make no round trip. It still sees every
@@ -134,9 +129,6 @@ impl Connection {
         standing: Option<Standing>,
         patience: &mut dyn Patience,
     ) -> Result<(), Error> {
-        if self.refused.is_some_and(|refused| refused.elapsed() < KEEP_AWAY) {
-            return Err(Refusal::Overloaded.into());
-        }
         let database = self.remote.database();
         let seen = self.process.cache.seen(database);
         // A writer may have to wait for its pages, and they may change meanwhile.
@@ -147,11 +139,10 @@ impl Connection {
         let request = Request::Begin { at, seen, standing, lookups };
         let asked = Moment::now(database);
         let answer = match standing {
-            Some(_) => self.await_turn(&request, patience),
-            None => self.remote.ask(&request),
+            Some(_) => self.await_turn(&request, patience)?,
+            None => self.remote.ask(&request)?,
         };
-        self.refused = matches!(answer, Err(Error::Busy(_))).then(Instant::now);
-        match answer? {
+        match answer {
             Answer::Begun { snapshot, epoch, changes, advice, first_pages, found } => {
                 self.process.cache.advance(database, &changes);
                 if at == At::Latest {

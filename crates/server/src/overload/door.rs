@@ -19,7 +19,12 @@ use crate::monitor::{HELD_AT_DOOR, REFUSED};
 use crate::reply::{Caller, PeerId};
 
 const BEGINS_IN_A_ROUND: usize = 16;
-const LONGEST_WAIT: Duration = Duration::from_millis(100);
+/// Applications try again at once, so with a shorter wait the refusals would take much of the server's time.
+const LONGEST_WAIT: Duration = Duration::from_millis(250);
+/// Once anyone has waited this long, not all will get in, and the newest go first. Otherwise all who did get in
+/// would have waited the longest time, and less patient callers would never reach the front.
+const HOPELESS: Duration = Duration::from_millis(80);
+const SWEEP_EVERY: Duration = Duration::from_millis(10);
 /// How often to look again, while only a backlog keeps the door shut.
 const LOOK_AGAIN: Duration = Duration::from_millis(1);
 
@@ -95,7 +100,7 @@ impl Door {
                 begun += 1;
             }
             self.begun_this_round.store(begun, Relaxed);
-            if swept.elapsed() > LONGEST_WAIT / 10 {
+            if swept.elapsed() > SWEEP_EVERY {
                 swept = Instant::now();
                 self.refuse(|(since, _)| *since + LONGEST_WAIT < swept);
             }
@@ -105,14 +110,20 @@ impl Door {
         }
     }
 
-    /// Whoever has waited longest: on every other turn among the dominant lines, and in between among the rest.
+    /// Every other turn goes to the dominant lines, and those in between to the rest.
     fn next(&self, is_for_the_rest: bool) -> Option<Arrival> {
-        let mut lines = self.lines.lock();
+        let (mut lines, now) = (self.lines.lock(), Instant::now());
         let waiting: usize = lines.iter().map(|line| line.length).sum();
-        let rank = |line: &Line| ((line.length * DOMINANT > waiting) == is_for_the_rest, line.since());
-        let open = lines.iter().enumerate().filter(|(_, line)| line.share.has_room(line.is_writer));
-        let (place, _) = open.min_by_key(|(_, line)| rank(line))?;
-        let arrival = lines[place].pop();
+        let open = || lines.iter().enumerate().filter(|(_, line)| line.share.has_room(line.is_writer));
+        let is_due = |line: &Line| (line.length * DOMINANT > waiting) != is_for_the_rest;
+        let is_anyone_due = open().any(|(_, line)| is_due(line));
+        let due = || open().filter(|(_, line)| is_due(line) == is_anyone_due);
+        let (mut place, oldest) = due().min_by_key(|(_, line)| line.next().front().map(|it| it.0))?;
+        let is_hopeless = oldest.next().front()?.0 + HOPELESS < now;
+        if is_hopeless {
+            (place, _) = due().max_by_key(|(_, line)| line.next().back().map(|it| it.0))?;
+        }
+        let arrival = lines[place].pop(is_hopeless);
         if lines[place].length == 0 {
             lines.swap_remove(place);
         }
@@ -136,14 +147,14 @@ impl Door {
 }
 
 impl Line {
-    /// When the one who is next came.
-    fn since(&self) -> Option<Instant> {
-        Some(self.processes.front()?.1.front()?.0)
+    /// The queue of the process whose turn it is.
+    fn next(&self) -> &VecDeque<(Instant, Arrival)> {
+        &self.processes[0].1
     }
 
-    fn pop(&mut self) -> Option<Arrival> {
+    fn pop(&mut self, newest: bool) -> Option<Arrival> {
         let (peer, mut queue) = self.processes.pop_front()?;
-        let (_, arrival) = queue.pop_front()?;
+        let (_, arrival) = if newest { queue.pop_back() } else { queue.pop_front() }?;
         self.processes.extend((!queue.is_empty()).then_some((peer, queue)));
         self.length -= 1;
         Some(arrival)

@@ -19,7 +19,7 @@ use crate::owner::Owner;
 use crate::reply::{Caller, Reply};
 
 /// A database that has one part in this many of a queue is taken to be its cause, and others may pass it.
-/// Short of that, first come is first served: equal shares for all would favour the many databases that are
+/// Short of that, all are treated alike: equal shares for all would favour the many databases that are
 /// seldom used, whose pages no cache has.
 const DOMINANT: usize = 4;
 
