@@ -7,18 +7,21 @@
 //! Nothing here measures speed, so a slow machine with few clients refuses nobody.
 
 mod door;
+mod lines;
 mod share;
 
 use std::sync::Arc;
 
+use pagefold_protocol::Refusal;
 use pagefold_protocol::transaction::Request;
 
 pub use self::door::Door;
 pub use self::share::{Backlog, Debt, Share, Work};
+use crate::monitor::REFUSED;
 use crate::owner::Owner;
 use crate::reply::{Caller, Reply};
 
-/// A database that has one part in this many of a queue is taken to be its cause, and others may pass it.
+/// A database or a process that has one part in this many of a queue is taken to be its cause, and others may pass it.
 /// Short of that, all are treated alike: equal shares for all would favour the many databases that are
 /// seldom used, whose pages no cache has.
 const DOMINANT: usize = 4;
@@ -30,4 +33,11 @@ pub struct Arrival {
     pub caller: Caller,
     pub request: Request,
     pub reply: Reply,
+}
+
+impl Arrival {
+    fn refuse(self) {
+        REFUSED.inc();
+        self.reply.refuse(Refusal::Overloaded);
+    }
 }

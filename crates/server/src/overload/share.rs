@@ -99,11 +99,6 @@ impl Share {
         self.has_neighbours.store(has_neighbours, Relaxed);
     }
 
-    /// Whether another transaction may begin.
-    pub fn has_room(&self, is_writer: bool) -> bool {
-        !(self.is_exceeded(Work::Reads) || is_writer && self.is_exceeded(Work::Commits))
-    }
-
     fn is_exceeded(&self, work: Work) -> bool {
         let most = self.backlog.limit() / if self.has_neighbours.load(Relaxed) { 2 } else { 1 };
         self.owed[work as usize].load(Relaxed) >= most || self.backlog.fullness(work) >= 1.0
@@ -135,8 +130,13 @@ impl Arrival {
         }
     }
 
+    /// Whether the backlog allows this transaction to begin.
+    pub(super) fn has_room(&self) -> bool {
+        !(self.share.is_exceeded(Work::Reads) || self.is_writer() && self.share.is_exceeded(Work::Commits))
+    }
+
     /// Whether it may wait for other writers.
-    pub(super) fn is_writer(&self) -> bool {
+    fn is_writer(&self) -> bool {
         matches!(self.request, Request::Begin { standing: Some(_), .. } | Request::Claim(..))
     }
 
