@@ -28,6 +28,7 @@ pub struct Call {
     id: u32,
     database: Option<DatabaseId>,
     probe: Option<u32>,
+    sent: Instant,
     next_probe: Instant,
 }
 
@@ -49,8 +50,9 @@ impl Call {
         database: Option<DatabaseId>,
         request: &impl Serialize,
     ) -> Result<Self, Error> {
-        let (id, next_probe) = (link.expect(), Instant::now() + PROBE_EVERY);
-        let mut call = Self { link, length: 0, id, database, probe: None, next_probe };
+        let (id, sent) = (link.expect(), Instant::now());
+        let mut call =
+            Self { link, length: 0, id, database, probe: None, sent, next_probe: sent + PROBE_EVERY };
         call.length = call.link.send(id, request).map_err(|error| Error::Invalid(error.to_string()))?;
         Ok(call)
     }
@@ -86,6 +88,8 @@ impl Call {
                     return Progress::Suspect(reason);
                 }
             }
+            // A server that is answering others is alive, and if it is overloaded, a probe from each caller adds to it.
+            None if self.sent.elapsed() < 2 * PROBE_EVERY && self.link.heard().elapsed() < PROBE_EVERY => {}
             None if Instant::now() >= self.next_probe => {
                 let id = *self.probe.insert(self.link.expect());
                 self.link.probed();

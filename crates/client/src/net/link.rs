@@ -29,6 +29,8 @@ struct State {
     decoder: Option<Decoder>,
     calls: BTreeMap<u32, Slot>,
     last_id: u32,
+    /// When anything was last heard.
+    heard: Instant,
     /// When the first probe was sent since anything was last heard.
     probed: Option<Instant>,
     failure: Option<String>,
@@ -45,7 +47,14 @@ impl Link {
         let (wire, decoder) = Wire::open(address, credentials)
             .map_err(|error| format!("cannot connect to {address}: {error}"))?;
         let decoder = Some(decoder);
-        let state = State { decoder, calls: BTreeMap::new(), last_id: 0, probed: None, failure: None };
+        let state = State {
+            decoder,
+            calls: BTreeMap::new(),
+            last_id: 0,
+            heard: Instant::now(),
+            probed: None,
+            failure: None,
+        };
         Ok(Self { address: address.into(), wire, state: Mutex::new(state), broken: AtomicBool::new(false) })
     }
 
@@ -125,6 +134,11 @@ impl Link {
         lock(&self.state).probed.get_or_insert_with(Instant::now);
     }
 
+    /// When the server last said anything.
+    pub fn heard(&self) -> Instant {
+        lock(&self.state).heard
+    }
+
     /// How long the server has said nothing at all since it was probed.
     pub fn silence(&self) -> Duration {
         lock(&self.state).probed.map_or(Duration::ZERO, |probed| probed.elapsed())
@@ -147,7 +161,9 @@ impl Link {
             self.fail(&error.to_string());
         }
         let mut state = lock(&self.state);
-        state.probed = state.probed.filter(|_| !heard);
+        if heard {
+            (state.heard, state.probed) = (Instant::now(), None);
+        }
         state.decoder = Some(decoder);
         state
     }
