@@ -85,7 +85,7 @@ new owner, which took itself to be alone and claimed nothing.
 
 ## Left open
 
-- The catalog and the list of servers are in the first group. While it is down, databases in other groups open, work and
+- The catalog is in the first group, and so is the list of servers in a small cluster. While it is down, databases in other groups open, work and
   fail over, but none can be created or dropped.
 - A client that cannot reach an owner which others are using gets errors. No server relays for it.
 - A database never changes its group.
