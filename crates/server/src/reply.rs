@@ -9,7 +9,7 @@ use crate::overload::Debt;
 
 /// The way back to one client process.
 pub trait Peer: Send + Sync {
-    /// Sends a frame without blocking. If the client is gone, or too far behind, it is dropped.
+    /// Sends whole frames without blocking. If the client is gone, or too far behind, it is dropped.
     fn send(&self, frame: Vec<u8>);
 }
 
@@ -48,6 +48,19 @@ impl Reply {
 
     pub fn refuse(self, refusal: Refusal) {
         self.send(Err::<Answer, _>(refusal));
+    }
+
+    /// Refuses many requests with one write to each client, since the write is most of what a refusal costs.
+    pub fn refuse_all(mut replies: Vec<Self>, refusal: Refusal) {
+        let response: Response = Err(refusal);
+        replies.retain(|reply| reply.id != frame::ONE_WAY);
+        replies.sort_by_key(|reply| Arc::as_ptr(&reply.peer).addr());
+        for same in replies.chunk_by_mut(|one, other| Arc::ptr_eq(&one.peer, &other.peer)) {
+            let ids = same.iter_mut().map(|reply| std::mem::replace(&mut reply.id, frame::ONE_WAY));
+            let frames =
+                ids.flat_map(|id| frame::encode(id, &response).expect("a refusal fits in a frame")).collect();
+            same[0].peer.send(frames);
+        }
     }
 
     pub fn send(mut self, result: Result<impl Into<Answer>, Refusal>) {

@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use super::Arrival;
 use super::lines::Lines;
+use super::{Arrival, refuse};
 use crate::monitor::HELD_AT_DOOR;
 use crate::reply::Caller;
 
@@ -49,7 +49,7 @@ impl Door {
     /// Refuses callers that have run out of patience, or have gone.
     pub fn withdraw(&self, is_meant: impl Fn(Caller) -> bool) {
         let withdrawn = self.lines.lock().remove(|arrival| is_meant(arrival.caller));
-        withdrawn.into_iter().for_each(Arrival::refuse);
+        refuse(withdrawn);
     }
 
     /// The lane calls this before it looks at its sockets.
@@ -70,7 +70,7 @@ impl Door {
             let (is_shut, overdue) = (admitted.is_empty(), self.lines.lock().expire(now, LONGEST_WAIT));
             self.begun_this_round.store(admitted.len(), Relaxed);
             admitted.into_iter().for_each(Arrival::proceed);
-            overdue.into_iter().for_each(Arrival::refuse);
+            refuse(overdue);
             if is_shut {
                 sleep(LOOK_AGAIN).await;
             }

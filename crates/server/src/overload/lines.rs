@@ -74,11 +74,14 @@ impl<T> Lines<T> {
         taken
     }
 
-    /// Those that have waited for too long.
+    /// Those that have waited for too long, and with them those that nearly have, to be refused together.
     pub fn expire(&mut self, now: Instant, longest: Duration) -> Vec<T> {
         let mut expired = Vec::new();
         for line in 0..self.lines.len() {
-            while self.lines[line].front().is_some_and(|oldest| oldest.since + longest < now) {
+            let has_waited =
+                |line: &VecDeque<Waiting<T>>, time| line.front().is_some_and(|it| it.since + time < now);
+            let is_due = has_waited(&self.lines[line], longest);
+            while is_due && has_waited(&self.lines[line], longest * 9 / 10) {
                 expired.push(self.leave(line, 0));
             }
         }

@@ -35,9 +35,9 @@ pub struct Arrival {
     pub reply: Reply,
 }
 
-impl Arrival {
-    fn refuse(self) {
-        REFUSED.inc();
-        self.reply.refuse(Refusal::Overloaded);
+fn refuse(arrivals: Vec<Arrival>) {
+    if !arrivals.is_empty() {
+        REFUSED.inc_by(arrivals.len() as u64);
+        Reply::refuse_all(arrivals.into_iter().map(|arrival| arrival.reply).collect(), Refusal::Overloaded);
     }
 }

@@ -11,7 +11,7 @@ use pagefold_protocol::transaction::{Answer, Request};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Arrival, DOMINANT};
+use super::{Arrival, DOMINANT, refuse};
 
 /// The requests of each kind that four cores may have under way, and what a small and a large one count as.
 const BACKLOG: usize = 256;
@@ -162,7 +162,7 @@ impl Arrival {
             return match debt.work {
                 // A transaction can do without these pages, and a read must not fail.
                 Work::Reads => self.reply.answer(Answer::Pages(Vec::new())),
-                Work::Commits => self.refuse(),
+                Work::Commits => refuse(vec![self]),
             };
         }
         let (on_answer, answered) = oneshot::channel();
