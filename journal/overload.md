@@ -1,0 +1,79 @@
+# Overload
+
+## The problem
+
+A server read its sockets in turn and did whatever came. At twice its capacity it went on committing, since every
+client waits for its answer, but the queue was in the sockets, where every request of every database sat through it.
+Writes took a second, a busy error two, and no reader was ever refused. One database could slow all its neighbours.
+
+## The design
+
+Transactions under way go first, and new ones wait at a *door*: a lane lets 16 begin between two looks at its sockets,
+and none while too many reads or commits are unanswered. Those who have waited 0.25 s are refused. The door counts and does not
+time the server, so a slow machine alone refuses nobody, and writers that wait for each other are not counted at all.
+
+## Goodput
+
+One server and three etcd members were pinned to two cores, with packs in a folder and a quarter of the data in the cache:
+
+```sh
+PAGEFOLD_SERVER_CACHE=64MiB taskset -c 30,31 pagefold cluster up --data D --servers 1 --packs D/packs &
+F="fleet --on pagefold://127.0.0.1:7433 --databases 100 --mb 4 --processes 8 --deadline 300ms --busy-timeout 100"
+export PAGEFOLD_CACHE=8MB
+pagefold bench $F --threads 8 --rate 40000 --warmup 6 --seconds 5           # the capacity, C
+pagefold bench $F --threads 256 --rate 0.8C --surge 2.5 --seconds 24        # 2C for the middle 8 s
+```
+
+The machine was shared, with load averages of 15 to 100, and C varied from 3,600 to 7,000 a second. So each run is compared
+with the C measured just before it. Runs marked * were not surges, but 5 or 6 s at a steady 1.8 to 2.4 C.
+
+| | goodput at 2C, of C | p99 of a busy error |
+| --- | --- | --- |
+| no door | 89%; 105%*, 93%*, 85%* | 1.9 to 2.0 s |
+| equal turns for all databases, 0.1 s (e05ec2d) | 52%* | 0.21 s |
+| in order of arrival (f5ae93e) | 68%* | 0.22 s |
+| and a refused connection keeps away for 0.2 s (d3a1367) | 58% (disturbed by other work), 70% | 0.19 s |
+| instead 0.25 s, newest first, a line for each database (e40763b) | 55%; 58%* | 0.29 s |
+| four lines, and no probes while the server is heard (d8fa517) | 87%, 69%, 71% | 0.27 s |
+| **and refusals share one write** (9bff16d) | **78%, 82%** | **0.27 s** |
+
+**The aim of 80% is met only just, and not in every run.** No door at all keeps more, because refusing costs something.
+We pay that for prompt errors and for latency: over a whole run, p99 was 0.33 s for writes and 0.27 s for reads, against 1.8 and 0.9 s.
+In both final runs goodput was back at the offered rate in the first second after the surge. The server's peak memory was 760
+and 781 MB, against 611 and 630 MB after loading, and 805 MB with no door. No run had an I/O error or a wrong answer.
+
+What I got wrong, as far as profiles and counts show:
+
+- I expected a collapse without a door, and there was none.
+- Equal turns are fair and slow. They turn Zipf's law into a uniform one, which no cache suits. So only a database or a process with
+  over a quarter of the queue is set apart.
+- A connection that keeps away does the same, since pools hand out the busy databases' connections again at once.
+- I took refusals to be free. The lane was the bottleneck, and each refused caller also sent it a probe.
+
+`hot` loses nothing: 7,313 and 9,453 commits a second with the door (d8fa517), and 6,250 and 6,166 without, alternating on a busy
+machine, all with 2.5 to 2.9% aborts. The difference is noise, and not a gain.
+
+## Neighbours
+
+`cargo run --release --example neighbours`, against the same two cores with 256 MB of cache; one run each. A quiet database
+reads and writes one row while another is abused. Times are p50 / p99 in ms.
+
+| abuse | reads before | reads now | writes before | writes now | the abuser's rate, before and now |
+| --- | --- | --- | --- | --- | --- |
+| none | 0.3 / 1.0 | 0.2 / 0.6 | 2.8 / 9.7 | 2.2 / 3.3 | |
+| 16 scan 40 MB | 0.5 / 6.8 | 0.2 / 1.5 | 4.3 / 16 | 2.1 / 4.9 | 33, 8 |
+| 8 commit 600 KB | 6.7 / 117 | 0.2 / 2.4 | 73 / 243 | 2.5 / 16 | 40, 20 |
+| 4 commit 20 MB | 0.3 / 9.6 | 0.3 / 7.6 | 4.3 / 128 | 3.1 / 59 | 2.0, 1.7 |
+| 256 read over one socket | 0.1 / 1.1 | 0.1 / 1.9 | 3.1 / 12 | 2.7 / 11 | 12,456, 14,690 |
+| 256 read over 256 sockets | 3.6 / 4.4 | 0.2 / 0.5 | 11 / 17 | 3.6 / 15 | 71,138, 77,567 |
+| 256 write small rows | 4.1 / 14 | 1.8 / 22 | 16 / 53 | 11 / 49 | 12,614, 9,489 |
+
+Large reads and commits of a database with active neighbours go one at a time for every four cores, with rests. The log's
+allowance counts a database's own tail half as much again, so one database can fill two thirds of it and no more.
+
+## Left open
+
+- A flood of small writes that fills the cores, etcd's too, still makes a neighbour's writes five times slower.
+- Staged commits are not paced, and show in a neighbour's p99.
+- One database can still take a server's whole page cache, and four abusive ones count as general overload.
+- Servers that share an etcd group do not know of each other's load on it.
