@@ -92,8 +92,9 @@ async fn serve(
     let inbox = Inbox { socket, sealed, decoder: Decoder::default(), charge, visitor, outbox: &outbox };
     let result = tokio::select! {
         biased;
-        result = inbox.read() => result,
+        // First, or a client that never stops sending would use up each of this task's turns.
         error = outbox.flush() => Err(error),
+        result = inbox.read() => result,
     };
     outbox.close();
     result
