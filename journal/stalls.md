@@ -46,6 +46,9 @@ No run had an unknown outcome or a wrong answer.
 The first round's 0.50 s for an OSD and 0.75 s for a drain's bystander did not come back in the second. I put them down to
 the machine, but did not show that. Its partitions, after the first, still leaked.
 
+After c3bea5d changed how servers look for etcd's leader, seven were run again, on a busy machine: leader killed 0.35 s, paused
+0.36 s; follower paused 0.06 s; owner killed 2.35 s, paused 2.91 s, cut off 2.93 s, cut from etcd 3.08 s. Bystanders saw 0.14 s at most.
+
 ## An owner that nobody can reach
 
 | option | why not |
