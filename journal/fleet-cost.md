@@ -123,13 +123,36 @@ A's runs count 10 s after 14 of warm-up, and the last row 40 s after 25. In it t
 Ceph 12. Three more runs at b27b391 fell on a host that starved the machine: they carried only 7,086 to 9,682 a second,
 and `hot` ran there at a third of its usual speed on both builds.
 
+Three last runs, on a machine like A at d18ec8e, with `PAGEFOLD_CACHE=32MB`, packs in a folder, and 20 s after 25:
+
+| `fleet --databases 400 --rate 19200` | carried | server-side µs | for each core | client µs | round trips | KB in | read p50 / p99 ms | write p50 / p99 ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `--mb 4` | **10,398** | 540 | 1,850 | 404 | 2.28 | 15.5 | 6,291 / 17,695 | 6,390 / 17,826 |
+| `--mb 10` | 18,888 | 471 | 2,120 | 515 | 2.29 | 15.7 | 1.1 / 67 | 14 / 110 |
+| `--mb 10 --threads 4` | 18,866 | 468 | 2,140 | 554 | 2.29 | 15.7 | 0.9 / 3.8 | 12 / 106 |
+
+A `pay` or `cancel` that finds nothing is not counted, so about 18,900 is the whole rate.
+
 | commits a second | before | after |
 | --- | --- | --- |
 | `hot`, on A | 7,356; 7,346; 7,254 | 7,224; 6,966; 6,381 |
+| `hot`, on a machine like A, at d18ec8e, on a cluster of its own | | 7,269; 7,189 |
 | `hot`, on the starved host, at b27b391 | 2,483; 2,207; 2,617; 2,693; 2,850; 2,720 | 2,388; 2,239; 2,835; 2,960; 4,770; 3,041 |
 | `hot --processes 1`, on A | 276 | 323 |
 | `hot --keys serial --mb 50`, on A | 812 | 841 |
 
 `hot` went from 7.7 round trips to 5.7, with the same aborts, and I had expected it to gain. On one machine it did not:
 the two round trips saved are a small part of a cycle that is mostly the write to etcd. On A it came out 2 to 12% lower.
-Those runs each followed two runs of `fleet` on the same cluster, and the others one at most; I did not get to repeat them.
+Those runs each followed two runs of `fleet` on the same cluster, and the others one at most. On a cluster of its own it
+was within 3%.
+
+## What is left
+
+- **No run on one machine met both limits on the p99,** 25 ms for reads and 100 for writes. The nearest missed by 6 ms.
+- A process with one thread makes every read wait for any slow write before it. With four, the reads' p99 fell from 67 ms
+  to 3.8.
+- **The run of 4 MB above collapsed, with processors to spare,** and I have not found why. Its busiest database, which has
+  only 40 resources, must have taken about 290 commits a second where 540 were offered: one for each write to etcd. It
+  also had the fewest aborts. That fits a mistaken gate, which lasts 60 s ([scheduling.md](scheduling.md)), but I did
+  not see one. It may also be what ailed the other runs of 4 MB that were seconds behind.
+- 10,000 transactions a second for each core would be 100 µs for each, which is about what 2.3 round trips cost alone.
