@@ -77,3 +77,6 @@ allowance counts a database's own tail half as much again, so one database can f
 - Staged commits are not paced, and show in a neighbour's p99.
 - One database can still take a server's whole page cache, and four abusive ones count as general overload.
 - Servers that share an etcd group do not know of each other's load on it.
+
+Since these runs, a full backlog of reads no longer shuts out a database that has no read of its own under way. Otherwise four
+databases stuck on a dead pack store would have stopped every commit on their server. The runs were not repeated.

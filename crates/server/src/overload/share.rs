@@ -101,7 +101,10 @@ impl Share {
 
     fn is_exceeded(&self, work: Work) -> bool {
         let most = self.backlog.limit() / if self.has_neighbours.load(Relaxed) { 2 } else { 1 };
-        self.owed[work as usize].load(Relaxed) >= most || self.backlog.fullness(work) >= 1.0
+        let owed = self.owed[work as usize].load(Relaxed);
+        // Others' reads may be stuck on the pack store. A database that is served from memory has no part in that.
+        let is_spared = matches!(work, Work::Reads) && owed == 0;
+        owed >= most || !is_spared && self.backlog.fullness(work) >= 1.0
     }
 
     fn owe(self: &Arc<Self>, work: Work, weight: usize) -> Debt {
@@ -174,5 +177,19 @@ impl Arrival {
             let _ = timeout(LONGEST_TURN, answered).await;
             sleep(began.elapsed() * REST).await;
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stuck_reads_shut_out_only_the_databases_that_have_some() {
+        let backlog = Arc::new(Backlog::default());
+        let stuck = [(); DOMINANT].map(|()| Share::of(&backlog));
+        let _debts = stuck.each_ref().map(|share| share.owe(Work::Reads, backlog.limit() / DOMINANT));
+        assert!(stuck.iter().all(|share| share.is_exceeded(Work::Reads)));
+        assert!(!Share::of(&backlog).is_exceeded(Work::Reads));
     }
 }
