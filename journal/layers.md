@@ -137,6 +137,6 @@ From the figures above and the prior studies; none of this was run.
 | large rewrites | Merges write each byte of history about five times: 20 MB/s. Collection rewrites a database when it has gained a fifth, every 19 days: 18 MB/s. Together 10 puts, 10 deletes and up to 40 reads a second. |
 | cold reads | The largest item, unless the servers' disks hold what is read. A page that is on no disk costs a read in each layer from its last image on, often one or two, and a copy of each of those packs. |
 
-Back-pressure is for each server: commits slow down at 128 MB of unfolded log and are refused at 256 MB. With
+Back-pressure is for each server: commits are refused at 384 MiB of unfolded log, or 256 MiB of one database's. With
 the pack store down, more than 30 busy servers on one etcd group could still fill its 8 GB, in 40 minutes at the peak's
-rate. etcd then refuses writes, and loses nothing, but needs an operator. So 1,000 servers call for 34 groups, not 8.
+rate. etcd then refuses writes, and loses nothing, but needs an operator. So 1,000 servers call for 50 groups, not 8.

@@ -69,7 +69,9 @@ reads and writes one row while another is abused. Times are p50 / p99 in ms.
 | 256 write small rows | 4.1 / 14 | 1.8 / 22 | 16 / 53 | 11 / 49 | 12,614, 9,489 |
 
 Large reads and commits of a database with active neighbours go one at a time for every four cores, with rests. The log's
-allowance counts a database's own tail half as much again, so one database can fill two thirds of it and no more.
+allowance counts a database's own tail half as much again, so one database can fill two thirds of it and no more. At first that
+cut what a lone database could commit without its pack store from 256 MiB to 171, which the test of that outage caught. The
+neighbours' third now comes on top.
 
 ## Left open
 

@@ -55,7 +55,7 @@ impl Default for Options {
             disk: None,
             fold_bytes: 16 << 20,
             fold_after: Duration::from_secs(80),
-            log_bytes: 256 << 20,
+            log_bytes: 384 << 20,
             pin_grace: Duration::from_secs(15),
             clock: Arc::new(SystemClock),
         }
