@@ -1,5 +1,6 @@
 //! One application process: its threads draw requests, retry them as an application would, and count.
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Mutex;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
@@ -69,6 +70,8 @@ impl<'a> Traffic<'a> {
     }
 
     fn work(&self, start: Instant) -> anyhow::Result<Tally> {
+        // The default seed is the time and the thread's number, which two workers that start together can share.
+        fastrand::seed(RandomState::new().hash_one(()));
         let mut tally = Tally::default();
         loop {
             let due = self.next_due(start);
