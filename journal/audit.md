@@ -73,7 +73,7 @@ The rounds of the fault check had found none of these. Each was found by reading
 | A reader with `staleness=` missed its own process's commit. | It had another token, and so another cache. | Fixed in 951b431. |
 | With a window of 10 s, a time 100 s old was opened after an idle spell and a restart. | The window ran from the time in the last manifest. | Changed in c2e4bf6; promises.md states what remains. Not tried again. |
 | Not reproduced: a takeover could overwrite the end of the log. | It trusted a plain read, and a paused etcd member is known to give a stale one (etcd's issue 20418). | Reads have a floor on their revision (86b7b44). |
-| After a restart of everything, four commits were called unknown after 7 to 11 s, and not the promised 60. Sixteen other transactions got a final error. Seen in the record of seed 70202. | By reading: a server that lost a race for a database said "not the owner", and a client that was asking for the way took that as final. | Fixed in 633e784, and the check now flags it. No round has run since. |
+| After a restart of everything, four commits were called unknown after 7 to 11 s, and not the promised 60. Sixteen other transactions got a final error. Seen in the record of seed 70202. | By reading: a server that lost a race for a database said "not the owner", and a client that was asking for the way took that as final. | Fixed in 633e784, and the check now flags it. Not seen in the 19 rounds of the last check. |
 
 The first took three tries to show. With Ceph's gateway paused it did not appear in 21 runs; it took a pack store that held
 one read. The recorded check still can't reach it, since the two transactions need one snapshot and its databases are never
@@ -110,3 +110,74 @@ most of them on Ceph's daemons. Each round ran once.
 
 In seed 70202 one database took no write for 28.5 s. That followed a pause of two monitors, together with a cut in etcd and wrong
 clocks, after which two OSDs had to be restarted. Probably its takeover was waiting for packs.
+
+## The last check
+
+A third reader, who had written none of it either, repeated the check after the last fixes. On fa97f71 no promise was
+violated in **663 faults and 9,997,742 transactions**, 2,394,542 of them acknowledged writes. Its parent a78ac29 differs by one
+constant, and kept them in another 366 faults and 6,240,057 transactions.
+
+### What it found
+
+| what happened | why | now |
+| --- | --- | --- |
+| A large commit failed with an I/O error, "staged page 0 is out of order", 16 times in four rounds. It needs no fault, and no wrong data came of it in those rounds. | roaring 0.11.3's `remove_smallest` turns a run inside out if the cut falls on its end, so the holes that `client/relocate.rs` chose grew by 65,536 pages. | roaring 0.11.5 (a78ac29). The four seeds pass. In 60,000 random sequences of set operations beside a `BTreeSet`, 0.11.3 differed in 2,012 and 0.11.5 in none. |
+| By reading, as another reader had warned: reads that were stuck on the pack store could shut every database of their server out. | They counted as the server's backlog. | A database with no reads under way is let in (a78ac29). Only a unit test covers it. |
+| Promise 7 said that a returning replica's vote could decide nothing. | After a restart of everything, it is that vote which elects the leader. | It says that an old disk may vote before it has caught up, but only for a replica that has every commit. That is less than the design's words, "catches up before it votes": see [rejoin.md](rejoin.md). |
+
+Nothing was found in the newest code for these reasons:
+
+- **Merged reads of etcd** stay linearizable. A read leaves the waiting list before it is sent, also when its first caller has gone.
+- **Giving a restarted server its databases back** only picks a candidate. The deed and the lease still decide.
+- **Sending a writer fewer changes** can't leave a stale page. Changes name the version that they start from, and a cache that is behind it is dropped.
+- **A commit that overload holds back** still meets the list of barred ids when it goes on.
+
+### Rounds
+
+Each ran once, with Ceph unless it says "a folder", and up to five at a time, at a load average of 35 to 90 on 32 cores.
+"Aimed" is `--only Everything,AllServers,Server:`. A seed that appears twice failed, and was repeated on the fix.
+
+| commit | seed | settings | faults | transactions | acknowledged writes | large commits | unknown outcomes | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| b6ecdd4 | 81001 | default | 92 | 1,731,358 | 492,888 | 145 | 8 | **`errors`: 1** |
+| b6ecdd4 | 81002 | default | 83 | 1,887,712 | 526,193 | 164 | 3 | **`errors`: 2** |
+| c71b385 | 82001 | default | 84 | 1,576,284 | 442,894 | 88 | 2 | **`errors`: 6** |
+| c71b385 | 82002 | aimed: 2 groups, a folder | 63 | 355,307 | 101,332 | 35 | 0 | all kept |
+| c71b385 | 82003 | 2 groups | 70 | 1,540,529 | 446,614 | 84 | 1 | **`errors`: 7** |
+| a78ac29 | 81001 | default | 86 | 1,488,921 | 377,176 | 175 | 3 | all kept |
+| a78ac29 | 81002 | default | 78 | 1,533,499 | 376,627 | 175 | 6 | all kept |
+| a78ac29 | 82001 | default | 81 | 1,337,952 | 324,934 | 187 | 0 | all kept |
+| a78ac29 | 82003 | 2 groups | 66 | 1,583,255 | 442,738 | 201 | 0 | all kept |
+| a78ac29 | 83001 | aimed: 2 groups, a folder | 55 | 296,430 | 75,897 | 28 | 4 | all kept |
+| fa97f71 | 84001 | default | 62 | 1,033,655 | 237,421 | 130 | 0 | all kept |
+| fa97f71 | 84002 | default | 53 | 1,167,063 | 270,138 | 131 | 3 | all kept |
+| fa97f71 | 84003 | default | 66 | 1,047,953 | 246,257 | 151 | 0 | all kept |
+| fa97f71 | 84004 | default | 69 | 1,071,344 | 266,559 | 120 | 8 | all kept |
+| fa97f71 | 84005 | default | 51 | 1,084,169 | 243,876 | 111 | 5 | all kept |
+| fa97f71 | 84006 | default | 65 | 1,102,748 | 268,094 | 119 | 9 | all kept |
+| fa97f71 | 84007 | 2 groups | 60 | 1,154,099 | 279,430 | 137 | 2 | all kept |
+| fa97f71 | 84008 | 2 groups | 53 | 1,227,674 | 318,828 | 147 | 0 | all kept |
+| fa97f71 | 84009 | a folder | 184 | 1,109,037 | 263,939 | 131 | 15 | all kept |
+
+Every unknown outcome was one that `errors` allows: in an outage, or after a short timeout of the client's own choosing.
+
+On both a78ac29 and fa97f71 the simulation passed seeds 0 to 9,999, with 193,050 faults and 1,682,820 commits. On a78ac29
+the serial replay passed 300 rounds from seed 840000, with 198,187 attempts, and the late upload above was not saved in any of 6 tries.
+
+**Not covered.** No round filled a disk, for want of `CAP_SYS_RESOURCE`, or cut the power. And 36 clients don't overload a
+server, so its refusals were not recorded under faults; they rest on `tests/tests/servers/overload.rs` and on reading.
+
+### Tests that had been changed
+
+| change | as strict? |
+| --- | --- |
+| 0698006, no test gets the ports of the one before | Yes. Only the choice of ports differs. |
+| c2e4bf6, a clock that jumps forward | Stricter, with four cases for two and a bound on space, but for one thing that changed on purpose: commits stamped by the wrong clock now expire only once somebody vouches for the time. |
+| c2e4bf6, a clock that is wrong for long | Yes. The old case is the first of three, now with a witness. |
+| ce9509a, a lost pack | Stricter. |
+| 04aba97 and 68f08f2, etcd's conformance starts over | Slightly weaker. A wrong answer still fails at once, but up to three false timeouts or "gone silent" pass. |
+| 637b8ba, partitions that don't leak | Stricter. |
+| 951b431, staleness | Yes. A writer in the same process is now always seen, so the stale cases need another. |
+| 0e5200f, a stranded read's error | Yes. It names one extended code, as before. |
+| fadc00f, the fuzzer | Stricter, by one kind of request. |
+| 0455b2c, `tcl_differences.txt` | Weaker. Five files about the shared cache are excused whole, where one had four tests named and the others none. |

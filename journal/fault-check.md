@@ -22,8 +22,12 @@ clock without the C library, so etcd's clock is never wrong.
 
 ## Results
 
-On the code from fe68225 on, which has the last fix below, no promise was violated in
-**617 faults and 5,185,348 transactions**.
+The figure to quote is the last check's: no violation in **663 faults and 9,997,742 transactions** on fa97f71.
+[audit.md](audit.md#the-last-check) has those rounds, and the ones that failed before them.
+
+The rounds on this page came earlier, from fe68225 on. The seven below saw no violation in 617 faults and 5,185,348
+transactions, but **the counts of faults here are too high.** They include full disks that injected nothing, and each round's
+partitions after the first leaked on busy connections. Bugs that they missed were found later.
 
 | seed | commit | packs | client processes | faults | transactions | acknowledged writes |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -99,7 +103,8 @@ The baseline, 5701ed7, kept every promise in 99 faults and 848,701 transactions.
 
 ## Not done
 
-Power loss, separate machines, stalls at `peak` load, and whether other databases notice a fault. Only one round
+At the time; [audit.md](audit.md) and [stalls.md](stalls.md) have what came later. Power loss,
+separate machines, stalls at `peak` load, and whether other databases notice a fault. Only one round
 (seed 11, before the last fix: 68 faults, no violation) had two etcd groups. No client leaves a cursor open across a
 commit, so the gap that [docs/promises.md](../docs/promises.md) admits there is not exercised.
 
