@@ -73,7 +73,7 @@ idle database, which makes no requests.
 
 | | |
 | --- | --- |
-| etcd's file, over 275 s and 627,000 commits | 46 MB after 25 s, 58 MB from 125 s on. A whole hour was not run. |
+| etcd's file, over 275 s and 627,000 commits | 46 MB after 25 s, 58 MB from 125 s on. After a whole hour, 114 MB ([fleet.md](../docs/fleet.md)). |
 | the server's memory in that run, with a cache of 1 GiB | 606 MB after 25 s, 990 MB at the end, and still rising slowly |
 | fold and merges, 30-day window, 3,561 commits a second | 3% of the server's CPU samples |
 | with collection too, 30-second window | 14% |
@@ -138,5 +138,5 @@ From the figures above and the prior studies; none of this was run.
 | cold reads | The largest item, unless the servers' disks hold what is read. A page that is on no disk costs a read in each layer from its last image on, often one or two, and a copy of each of those packs. |
 
 Back-pressure is for each server: commits are refused at 384 MiB of unfolded log, or 256 MiB of one database's. With
-the pack store down, more than 30 busy servers on one etcd group could still fill its 8 GB, in 40 minutes at the peak's
+the pack store down, more than 20 busy servers on one etcd group could still fill its 8 GB, in 40 minutes at the peak's
 rate. etcd then refuses writes, and loses nothing, but needs an operator. So 1,000 servers call for 50 groups, not 8.
