@@ -34,3 +34,10 @@ The kernels that we measure on have no netem, and tokio's timers tick once a mil
 The relay uses a timerfd, delays only replies so that an exchange needs one timer, and subtracts its own measured
 cost. Asked for 1 ms, it gave a median of 1.044 ms on one idle connection. Under load it competes for the same cores,
 so it errs on the slow side.
+
+## A failure that was seen once
+
+One run of `hot` with four processes, over TLS at b6ecdd4, failed with 351 duplicate ids. The likely cause is that two workers
+drew the same arguments: `fastrand` seeds a thread from the clock and the thread's number alone, and workers start together.
+Retries of commits that had been saved would not explain it, as its rate of aborts comes to only about a third as many. Threads are now seeded by the
+system (e4ec373). That is not proof: 248 more runs with the old seeding had neither equal seeds nor a failure.

@@ -80,7 +80,25 @@ idle database, which makes no requests.
 | after the window, against an export imported afresh | 102.1 MB against 101.9 MB |
 
 The CPU shares count zstd and this crate's background code, and not the copying and the kernel's work that
-they cause. The machine was too busy to measure what they take from goodput.
+they cause.
+
+### What they take from goodput
+
+`hot` with 200 writers at c71b385, on a quiet 32-core machine with Ceph, after `pagefold retention NAME 10s`. Runs alternate, each
+on a new cluster, and count 30 s after 10. "Off" is a build whose `History::start_upkeep` spawns no loops and whose `log_bytes` is 1 TB.
+
+| | off | on |
+| --- | --- | --- |
+| commits a second | 6,937, 7,982, 7,737 | 7,126, 6,195, 6,706 |
+| write p99, ms | 101, 83, 85 | 87, 99, 93 |
+| `stored` in `pagefold info`, every 5 s | always 0 | 112 MB at 5 s, then 146 to 182 MB, and 109 to 134 MB after the checks |
+
+**That is 13% by the medians, and the limit was 10%.** The pairs give 3% more, 22% less and 13% less, so three runs do not settle it.
+The window is a harsh one: a database of 100 MB in packs gains a fifth every few seconds, and is rewritten as often. What folding
+alone takes, with the default window, was not measured.
+
+A first comparison, 6,374 against 6,413, was void. It only raised `fold_bytes` and `fold_after`, and folding went on regardless:
+they are not all that starts a fold. That is why these runs watch `stored`.
 
 ## Deleting
 

@@ -29,18 +29,21 @@ holds other writers up for longer than that loses its protection, and may need t
 
 ## What TLS costs
 
-On a shared 32-core machine with a load average of 75 to 92 from other work, at 957e55b, with runs alternating.
-Tokens were on together with TLS.
+`scripts/tls-cost 3 --seconds 10`, which is `hot` with 200 writers on a new cluster each time, at c71b385 on a quiet 32-core
+machine. Runs alternate, and tokens were on together with TLS. Every check passed.
 
 | | plain | TLS |
 | --- | --- | --- |
-| `hot`, 200 writers, cluster, 5 s: commits a second | 1,874, 1,415, 1,647 | 1,681, 1,277, 1,017 |
-| 500 writes a second, one embedded server: server CPU for a commit, median of 5 | 753 µs (712 to 824) | 795 µs (754 to 849) |
-| the same: client CPU | 548 µs (482 to 577) | 610 µs (559 to 653) |
+| commits a second | 7,456, 7,726, 7,016 | 6,573, 7,651, 6,566 |
+| write p99, ms | 80, 81, 84 | 95, 74, 92 |
+| server-side CPU for a commit, µs | 906, 890, 965 | 1,033, 938, 1,064 |
+| client CPU for a commit, µs | 901, 894, 937 | 1,029, 979, 1,062 |
 
-So TLS takes about 100 µs more CPU for a commit of six round trips, or 8%, and the ranges overlap. The goodput
-figures say more about the other work than about TLS, and need repeating on a quiet machine. What the checks add to
-the plain path was not measured apart.
+TLS was slower in every pair, by 12%, 1% and 6%; by the medians, 12%. It added 130 to 260 µs of CPU to a commit of 5.7 round
+trips, both ends together, or 7 to 14%. What the checks add to the plain path was not measured apart.
+
+A first try, at 957e55b under a load average of 75 to 92 from other work, gave 1,874, 1,415 and 1,647 commits a second against
+1,681, 1,277 and 1,017, which said more about the other work. At a fixed 500 writes a second it put the CPU at 8% more.
 
 ## What fuzzing found
 
