@@ -64,5 +64,6 @@ back, and that the client doesn't suspect, now gets its own again.
 - A new owner reads from S3 until its disk fills. For a planned move it could copy the packs first.
 - A small database can fall to a quarter of its capacity under a fixed rate: 335 writes a second in one run of `peak --mb 3.9`,
   where `hot` does 1,571 on 4 MB. Logging the scheduler showed that windows drift down to 1 or 2 there, because every loss shrinks
-  one and it grows only while it has a line. A shut window is what allows a gate of 60 s. The collapse did not recur while I was
-  logging, so the gate is still a guess. A sentence that starts short and doubles is the next thing to try, against `fts5`.
+  one and it grows only while it has a line. One backlog that I did log had no gate: a burst of losses had taken the windows to 2.6 and 1.9, with 220 writers in line. A shut window
+  also allows a gate of 60 s, which would fit the worst runs, but I never saw one. Next I would stop shrinking a window where that does
+  not reduce its losses, and start a gate's sentence short, checking both against `fts5`.
