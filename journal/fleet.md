@@ -19,7 +19,7 @@ I also blamed two spikes of 1 s on moves. The logs put the moves at other times,
 ## The first collapse: asking a slow group how it is
 
 Half a minute into the full load, one etcd group stopped answering and its three machines had no processor to spare. It
-recovered only when the load ended. Its followers had each been asked for their status over 500,000 times, and other groups' about 100.
+recovered only when the load ended. Its followers had each been asked for their status over 500,000 times, and other groups' under 500.
 
 - Every call slower than 100 ms watched for an election by itself, polling three members every 25 ms. So a slow group got 120 more
   calls a second for each call that it was late with. All slow calls of a client now share one survey, which slows down as it lasts.
