@@ -12,7 +12,7 @@ use crate::habits::Habits;
 use crate::net::{Credentials, Network};
 use crate::{Error, Settings};
 
-/// How many different settings a process keeps clients for.
+/// How many different settings a process keeps clients for, beyond those that are in use.
 const MAX_SHARED: usize = 16;
 
 /// Sockets, routes and the page cache. Cloning is cheap.
@@ -60,8 +60,11 @@ impl Client {
             if let Some(client) = known.iter().find(|client| client.0.settings == settings) {
                 return Ok(client.clone());
             }
-            let after = [Self::new(settings.clone())?].into_iter().chain(known.iter().cloned());
-            CLIENTS.compare_and_swap(&before, Some(Arc::new(after.take(MAX_SHARED).collect())));
+            // One that is in use stays, or its settings would get a second cache.
+            let (recent, old) = known.split_at(known.len().min(MAX_SHARED - 1));
+            let kept = recent.iter().chain(old.iter().filter(|client| Arc::strong_count(&client.0) > 1));
+            let after = [Self::new(settings.clone())?].into_iter().chain(kept.cloned());
+            CLIENTS.compare_and_swap(&before, Some(Arc::new(after.collect())));
         }
     }
 

@@ -73,10 +73,23 @@ assert len(sockets) == 1 and len(files) < 10 and len(os.listdir('/proc/self/task
 #[test]
 fn opening_a_database_again_takes_no_round_trip_and_still_notices_a_drop() {
     let pagefold = Pagefold::serve();
-    stranger(&pagefold, 1, "").run("CREATE TABLE t AS SELECT 7 AS n");
+    // It stays open, since other tests in this process would crowd out a client that is not in use.
+    let first = stranger(&pagefold, 1, "");
+    first.run("CREATE TABLE t AS SELECT 7 AS n");
     let db = stranger(&pagefold, 1, "");
     assert_eq!(db.number("SELECT n FROM t"), 7);
     assert_eq!(db.stat("round_trips"), 2, "one for the schema and one for the query");
     pagefold.command(&["drop", "db"]);
     assert_eq!(stranger(&pagefold, 1, "&staleness=1h").number("SELECT count(*) FROM sqlite_schema"), 0);
+}
+
+#[test]
+fn a_cache_that_is_in_use_stays_shared_however_many_others_come_and_go() {
+    let pagefold = Pagefold::serve();
+    let first = stranger(&pagefold, 1, "");
+    first.run("CREATE TABLE t AS SELECT 7 AS n");
+    (2..40).for_each(|number| drop(stranger(&pagefold, number, "")));
+    let db = stranger(&pagefold, 1, "");
+    assert_eq!(db.number("SELECT n FROM t"), 7);
+    assert_eq!(db.stat("round_trips"), 2);
 }
