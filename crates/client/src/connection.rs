@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagefold_format::Epoch;
+use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::transaction::{Request, Snapshot};
 
 use crate::ahead::Ahead;
@@ -122,6 +123,11 @@ impl Connection {
             wants_exact_view: false,
             stats: Stats::default(),
         }
+    }
+
+    /// What the database's owner understands. It is exact from a transaction's first answer until a failover.
+    pub fn server_version(&self) -> ProtocolVersion {
+        self.remote.version()
     }
 
     /// Whether writes are refused.

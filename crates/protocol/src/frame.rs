@@ -2,15 +2,30 @@
 //!
 //! Each side first sends [`GREETING`], without waiting for the other's. Frames follow: the body's length
 //! and a request id, each four bytes in little-endian order, and then the body in postcard's encoding.
+//!
+//! Neither side sends a message that is newer than the other's version. A peer of version 2 does not say which it
+//! is, and shows it by starting with an ordinary frame. So agreeing on a version takes no round trip.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// The protocol's version. Peers must agree on it.
-pub const VERSION: u8 = 2;
+use crate::ProtocolVersion;
 
-/// What each side sends first.
-pub const GREETING: [u8; 9] = [b'p', b'a', b'g', b'e', b'f', b'o', b'l', b'd', VERSION];
+/// How a stream starts. The number is that of the framing, which peers must agree on.
+const MAGIC: [u8; 9] = *b"pagefold\x02";
+
+/// A frame that wants no response, up to its last byte, which is the sender's [`ProtocolVersion`]. To a server
+/// of version 2 it is a hold on no database, and to such a client a refusal of no request. Both ignore it.
+const HELLO: [u8; 17] = *b"\x0a\0\0\0\0\0\0\0\x01\0\0\0hello";
+
+/// What each side sends first: the framing's name and number, and a frame with its protocol version.
+pub const GREETING: [u8; MAGIC.len() + HELLO.len() + 1] = {
+    let mut greeting = [ProtocolVersion::CURRENT.0; _];
+    let (magic, rest) = greeting.split_at_mut(MAGIC.len());
+    magic.copy_from_slice(&MAGIC);
+    rest.split_at_mut(HELLO.len()).0.copy_from_slice(&HELLO);
+    greeting
+};
 
 /// What a server that takes only TLS says to a client that has started without it.
 pub const WANTS_TLS: [u8; 9] = *b"pagefold\0";
@@ -34,7 +49,7 @@ pub enum FrameError {
     #[error("the other side is not Pagefold; check the address and port")]
     Stranger,
     /// The greeting names another version.
-    #[error("the other side speaks protocol version {0} and this one {VERSION}; upgrade the older")]
+    #[error("the other side speaks protocol version {0}, which this release does not; upgrade the older")]
     Version(u8),
     /// The greeting is [`WANTS_TLS`].
     #[error("the server takes only TLS; start the URL with pagefolds://")]
@@ -79,6 +94,7 @@ pub struct Decoder {
     start: usize,
     end: usize,
     greeted: bool,
+    version: Option<ProtocolVersion>,
 }
 
 impl Decoder {
@@ -119,6 +135,11 @@ impl Decoder {
         Ok(self.greeted || self.greeting()?)
     }
 
+    /// The newest version that both sides speak. It is known once a frame has been returned.
+    pub fn version(&self) -> Option<ProtocolVersion> {
+        self.version
+    }
+
     /// The next frame, if all of it has arrived.
     pub fn frame<T: DeserializeOwned>(&mut self) -> Result<Option<Frame<T>>, FrameError> {
         if !self.is_greeted()? {
@@ -134,26 +155,35 @@ impl Decoder {
             return Err(FrameError::Oversized(length));
         }
         let Some(body) = rest.get(..length) else { return Ok(None) };
+        if self.version.is_none() {
+            if let Some(&[theirs, ..]) = self.buffer[self.start..self.end].strip_prefix(&HELLO) {
+                self.version =
+                    Some(ProtocolVersion(theirs).clamp(ProtocolVersion::V2, ProtocolVersion::CURRENT));
+                self.start += HEADER + length;
+                return self.frame();
+            }
+            self.version = Some(ProtocolVersion::V2);
+        }
         let message = postcard::from_bytes(body)?;
         self.start += HEADER + length;
         Ok(Some(Frame { id: u32::from_le_bytes(id), length: HEADER + length, message }))
     }
 
     fn greeting(&mut self) -> Result<bool, FrameError> {
-        let Some(&[ref magic @ .., version]) = self.buffer[..self.end].first_chunk::<{ GREETING.len() }>()
+        let Some(&[ref magic @ .., version]) = self.buffer[..self.end].first_chunk::<{ MAGIC.len() }>()
         else {
             return Ok(false);
         };
-        if !GREETING.starts_with(magic) {
+        if !MAGIC.starts_with(magic) {
             return Err(FrameError::Stranger);
         }
         if self.buffer.starts_with(&WANTS_TLS) {
             return Err(FrameError::WantsTls);
         }
-        if version != VERSION {
+        if !self.buffer.starts_with(&MAGIC) {
             return Err(FrameError::Version(version));
         }
-        (self.start, self.greeted) = (GREETING.len(), true);
+        (self.start, self.greeted) = (MAGIC.len(), true);
         Ok(true)
     }
 }
@@ -193,6 +223,20 @@ mod tests {
         fn any_body_gives_a_message_or_an_error(body in vec(prop_oneof![0..6u8, any::<u8>()], 0..64)) {
             let stream = [&GREETING[..], &[body.len() as u8, 0, 0, 0, 1, 0, 0, 0], &body].concat();
             let _ = (decode::<Request>(&stream, 100), decode::<Response>(&stream, 100));
+        }
+    }
+
+    #[test]
+    fn peers_agree_on_the_older_of_their_versions() {
+        let later = [&MAGIC[..], &HELLO, &[200]].concat();
+        let current = ProtocolVersion::CURRENT;
+        for (greeting, version) in
+            [(&MAGIC[..], ProtocolVersion::V2), (&GREETING, current), (&later, current)]
+        {
+            let mut decoder = Decoder::default();
+            decoder.extend(&[greeting, &encode(7, &"first").unwrap()].concat());
+            assert_eq!(decoder.frame::<String>().unwrap().unwrap().message, "first");
+            assert_eq!(decoder.version(), Some(version));
         }
     }
 

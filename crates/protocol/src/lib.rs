@@ -9,6 +9,8 @@ pub mod frame;
 mod message;
 mod name;
 pub mod transaction;
+mod version;
 
 pub use message::{Answer, At, Handle, Refusal, Request, Response, Token};
 pub use name::{BadName, Name};
+pub use version::ProtocolVersion;

@@ -13,7 +13,7 @@ use crate::node::Node;
 use crate::ownership::{Deed, Title};
 
 fn key<'a>(first: &'a Group, name: &str) -> Key<'a, Listing> {
-    Key::new(&*first.store, format!("name/{name}"))
+    Key::new(&first.records, format!("name/{name}"))
 }
 
 impl Node {

@@ -11,7 +11,7 @@ use pagefold_store::{CommitStore, Etcd, StoreError};
 use parking_lot::RwLock;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::keys::Key;
+use crate::keys::{Key, Records, Upgrade};
 use crate::log::Log;
 use crate::ownership::Leases;
 
@@ -46,6 +46,7 @@ impl Host {
 pub struct Group {
     pub number: u16,
     pub store: Arc<dyn CommitStore>,
+    pub records: Records,
     pub leases: Leases,
     /// The same store, over a connection that nothing else delays.
     log_store: Arc<dyn CommitStore>,
@@ -54,13 +55,19 @@ pub struct Group {
 }
 
 impl Group {
-    fn new(number: u16, [store, log_store]: [Arc<dyn CommitStore>; 2], host: Host) -> Arc<Self> {
-        let leases = Leases::new(store.clone(), host.uptime);
-        Arc::new(Self { number, store, leases, log_store, log: OnceLock::new(), host })
+    fn new(
+        number: u16,
+        [store, log_store]: [Arc<dyn CommitStore>; 2],
+        host: Host,
+        upgrade: &Upgrade,
+    ) -> Arc<Self> {
+        let records = Records::new(store.clone(), upgrade.clone());
+        let leases = Leases::new(records.clone(), host.uptime);
+        Arc::new(Self { number, store, records, leases, log_store, log: OnceLock::new(), host })
     }
 
-    fn etcd(number: u16, urls: &str, host: Host) -> Result<Arc<Self>, StoreError> {
-        Ok(Self::new(number, [Arc::new(Etcd::new(urls)?), Arc::new(Etcd::new(urls)?)], host))
+    fn etcd(number: u16, urls: &str, host: Host, upgrade: &Upgrade) -> Result<Arc<Self>, StoreError> {
+        Ok(Self::new(number, [Arc::new(Etcd::new(urls)?), Arc::new(Etcd::new(urls)?)], host, upgrade))
     }
 
     /// The log writer, which is started by the first database that needs it.
@@ -75,7 +82,7 @@ impl Group {
 
     /// Fails if another server has given this group another number.
     pub async fn check_number(&self) -> Result<(), Refusal> {
-        let key = Key::new(&*self.store, "number".into());
+        let key = Key::new(&self.records, "number".into());
         let number = match key.get().await? {
             None if key.swap(None, Some(&self.number)).await? => return Ok(()),
             None => key.get().await?,
@@ -96,19 +103,23 @@ pub struct Groups {
     known: RwLock<BTreeMap<u16, Arc<Group>>>,
     /// Where the configured groups are, until the catalog has been told.
     unpublished: RwLock<Vec<String>>,
+    are_private: bool,
+    upgrade: Upgrade,
     host: Host,
 }
 
 impl Groups {
     pub fn new(stores: CommitStores, host: Host) -> Result<Arc<Self>, StoreError> {
+        let (upgrade, are_private) = (Upgrade::default(), matches!(stores, CommitStores::Given(_)));
         let (groups, unpublished): (Vec<_>, _) = match stores {
             CommitStores::Given(stores) => {
-                let group =
-                    |(number, store): (u16, Arc<_>)| Group::new(number, [Arc::clone(&store), store], host);
+                let group = |(number, store): (u16, Arc<_>)| {
+                    Group::new(number, [Arc::clone(&store), store], host, &upgrade)
+                };
                 ((0..).zip(stores).map(group).collect(), Vec::new())
             }
             CommitStores::Etcd(urls) => {
-                let groups = (0..).zip(&urls).map(|(number, urls)| Group::etcd(number, urls, host));
+                let groups = (0..).zip(&urls).map(|(number, urls)| Group::etcd(number, urls, host, &upgrade));
                 (groups.collect::<Result<_, _>>()?, urls)
             }
         };
@@ -116,7 +127,17 @@ impl Groups {
             return Err(StoreError::Refused("no group was named".into()));
         }
         let known = RwLock::new(groups.into_iter().map(|group| (group.number, group)).collect());
-        Ok(Arc::new(Self { known, unpublished: RwLock::new(unpublished), host }))
+        Ok(Arc::new(Self { known, unpublished: RwLock::new(unpublished), are_private, upgrade, host }))
+    }
+
+    /// Whether the stores are in this process, so that no other can be using them.
+    pub fn are_private(&self) -> bool {
+        self.are_private
+    }
+
+    /// What these groups have shown of the cluster's upgrade.
+    pub fn upgrade(&self) -> Upgrade {
+        self.upgrade.clone()
     }
 
     /// The group that holds the catalog and the list of groups.
@@ -148,7 +169,7 @@ impl Groups {
     /// Tells the catalog of this server's groups, once, and learns of those after them.
     pub async fn refresh(&self) -> Result<(), Refusal> {
         let (first, unpublished) = (self.first(), self.unpublished.read().clone());
-        let key = |number: u16| Key::<(u16, String)>::new(&*first.store, format!("group/{number:05}"));
+        let key = |number: u16| Key::<(u16, String)>::new(&first.records, format!("group/{number:05}"));
         if !unpublished.is_empty() {
             first.check_number().await?;
             let published = key(0).following(u16::MAX.into()).await?;
@@ -159,8 +180,8 @@ impl Groups {
         self.unpublished.write().clear();
         let last = self.known.read().keys().next_back().copied().unwrap_or(0);
         for (number, urls) in key(last).following(u16::MAX.into()).await? {
-            let group =
-                Group::etcd(number, &urls, self.host).map_err(|error| Refusal::Later(error.to_string()))?;
+            let group = Group::etcd(number, &urls, self.host, &self.upgrade)
+                .map_err(|error| Refusal::Later(error.to_string()))?;
             self.known.write().entry(number).or_insert(group);
         }
         Ok(())

@@ -26,6 +26,7 @@ mod reply;
 mod server;
 #[cfg(test)]
 mod simulation;
+mod upgrade;
 mod witness;
 
 pub use groups::CommitStores;

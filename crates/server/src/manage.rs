@@ -156,7 +156,12 @@ impl Node {
         servers.extend(crews.into_iter().flatten().flatten().map(|member| member.address));
         servers.sort();
         servers.dedup();
-        admin::Answer::Status(Status { nodes: nodes.concat(), supervisor: self.supervisor.clone() }, servers)
+        let mut nodes = nodes.concat();
+        if let Err(detail) = self.upgrader().check().await {
+            // An upgrade goes on to the next machine when all is healthy, so this must not count against that.
+            nodes.push(NodeStatus { name: "upgrade".into(), role: "cluster".into(), healthy: true, detail });
+        }
+        admin::Answer::Status(Status { nodes, supervisor: self.supervisor.clone() }, servers)
     }
 }
 

@@ -1,4 +1,5 @@
-//! The other servers. All of this is advice on where to put a database; no promise rests on it.
+//! The other servers. All of this is advice on where to put a database, and on when to complete an upgrade; no
+//! promise rests on it.
 //!
 //! Each server has a *home* among the groups, and reports there. Those at home in one group are its *crew*, and
 //! get its databases. So a server usually has one lease and one log writer, and a group hears from its crew
@@ -10,9 +11,9 @@ use std::time::Duration;
 
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_history::Clock;
-use pagefold_protocol::Refusal;
+use pagefold_protocol::{ProtocolVersion, Refusal};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -41,6 +42,17 @@ pub struct Member {
     pub load: u64,
     pub databases: u64,
     pub reported: Timestamp,
+    /// Servers of version 2 do not write this, and ignore it.
+    #[serde(skip_serializing_if = "is_version_2", deserialize_with = "version_or_2")]
+    pub version: ProtocolVersion,
+}
+
+fn is_version_2(version: &ProtocolVersion) -> bool {
+    *version == ProtocolVersion::V2
+}
+
+fn version_or_2<'de, D: Deserializer<'de>>(rest: D) -> Result<ProtocolVersion, D::Error> {
+    Ok(ProtocolVersion::deserialize(rest).unwrap_or(ProtocolVersion::V2))
 }
 
 impl Member {
@@ -63,7 +75,7 @@ pub struct Members {
 }
 
 fn key(home: &Group, position: u64) -> Key<'_, Member> {
-    Key::new(&*home.store, format!("member/{position:016x}"))
+    Key::new(&home.records, format!("member/{position:016x}"))
 }
 
 fn position(address: &str) -> u64 {
@@ -81,12 +93,20 @@ impl Members {
     }
 
     pub async fn report(&self, address: &str, load: u64, databases: u64) -> Result<(), Refusal> {
-        let member = Member { address: address.into(), load, databases, reported: self.clock.wall() };
+        let (reported, version) = (self.clock.wall(), ProtocolVersion::CURRENT);
+        let member = Member { address: address.into(), load, databases, reported, version };
         key(&self.home, position(address)).set(Some(&member)).await
     }
 
     pub async fn leave(&self, address: &str) -> Result<(), Refusal> {
         key(&self.home, position(address)).set(None).await
+    }
+
+    /// Every server of a crew that has neither left nor been silent for so long that it is forgotten.
+    pub async fn remembered(&self, group: &Group) -> Result<Vec<Member>, Refusal> {
+        let mut crew = all(group).await?;
+        crew.retain(|member| !self.is_silent(member, FORGOTTEN));
+        Ok(crew)
     }
 
     /// Takes a new sample of a crew.
@@ -101,6 +121,7 @@ impl Members {
             for gone in sample.iter().filter(|member| self.is_silent(member, FORGOTTEN)) {
                 key(group, position(&gone.address)).swap(Some(gone), None).await?;
             }
+            sample.retain(|member| group.records.admits(member.version));
             self.samples.lock().insert(group.number, (Instant::now(), sample));
             Ok(())
         };

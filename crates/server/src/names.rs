@@ -35,7 +35,7 @@ impl Default for Recent {
 
 /// The first group has the catalog itself, and needs no signposts.
 fn signpost<'a>(group: &'a Group, name: &Name) -> Option<Key<'a, DatabaseId>> {
-    (group.number > 0).then(|| Key::new(&*group.store, format!("sign/{name}")))
+    (group.number > 0).then(|| Key::new(&group.records, format!("sign/{name}")))
 }
 
 impl Node {

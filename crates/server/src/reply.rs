@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagefold_protocol::{Answer, Handle, Refusal, Response, frame};
+use pagefold_protocol::{Answer, Handle, ProtocolVersion, Refusal, Response, frame};
 
 use crate::budget::Charge;
 use crate::overload::Debt;
@@ -31,6 +31,8 @@ pub struct Caller {
 pub struct Reply {
     peer: Arc<dyn Peer>,
     id: u32,
+    /// What the client understands.
+    pub version: ProtocolVersion,
     /// The memory that the request holds until it is answered.
     pub charge: Option<Charge>,
     /// And its part in the server's backlog.
@@ -38,8 +40,8 @@ pub struct Reply {
 }
 
 impl Reply {
-    pub fn new(peer: Arc<dyn Peer>, id: u32) -> Self {
-        Self { peer, id, charge: None, debt: None }
+    pub fn new(peer: Arc<dyn Peer>, id: u32, version: ProtocolVersion) -> Self {
+        Self { peer, id, version, charge: None, debt: None }
     }
 
     pub fn answer(self, answer: impl Into<Answer>) {
@@ -52,10 +54,10 @@ impl Reply {
 
     /// Refuses many requests with one write to each client, since the write is most of what a refusal costs.
     pub fn refuse_all(mut replies: Vec<Self>, refusal: Refusal) {
-        let response: Response = Err(refusal);
         replies.retain(|reply| reply.id != frame::ONE_WAY);
         replies.sort_by_key(|reply| Arc::as_ptr(&reply.peer).addr());
         for same in replies.chunk_by_mut(|one, other| Arc::ptr_eq(&one.peer, &other.peer)) {
+            let response: Response = Err(refusal.clone().for_version(same[0].version));
             let ids = same.iter_mut().map(|reply| std::mem::replace(&mut reply.id, frame::ONE_WAY));
             let frames =
                 ids.flat_map(|id| frame::encode(id, &response).expect("a refusal fits in a frame")).collect();
@@ -64,7 +66,15 @@ impl Reply {
     }
 
     pub fn send(mut self, result: Result<impl Into<Answer>, Refusal>) {
-        self.respond(&result.map(Into::into));
+        let response = match result.map(Into::into) {
+            Ok(answer) if answer.since() > self.version => {
+                // It would break the connection that all of the client's threads share.
+                tracing::error!(version = %self.version, "an answer was too new for its client");
+                Err(Refusal::Abandoned)
+            }
+            response => response.map_err(|refusal| refusal.for_version(self.version)),
+        };
+        self.respond(&response);
     }
 
     fn respond(&mut self, response: &Response) {

@@ -36,7 +36,7 @@ impl Node {
 
     async fn keep_tally(&self) -> Result<(), Refusal> {
         let (first, witness) = (self.groups.first(), self.archive.witness());
-        let tally = Key::<Timestamp>::new(&*first.store, "clock".into());
+        let tally = Key::<Timestamp>::new(&first.records, "clock".into());
         if witness.now().is_none() {
             // Only a new cluster has none, and it has no history to lose.
             witness.set(tally.get().await?.unwrap_or_else(|| self.clock.wall()));

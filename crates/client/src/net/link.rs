@@ -5,12 +5,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use pagefold_protocol::Response;
 use pagefold_protocol::frame::{self, Decoder, Frame, FrameError};
+use pagefold_protocol::{ProtocolVersion, Refusal, Response};
 use serde::Serialize;
 
 use super::wire::{Credentials, Wire};
@@ -22,6 +22,7 @@ pub struct Link {
     wire: Wire,
     state: Mutex<State>,
     broken: AtomicBool,
+    version: OnceLock<ProtocolVersion>,
 }
 
 struct State {
@@ -55,11 +56,30 @@ impl Link {
             probed: None,
             failure: None,
         };
-        Ok(Self { address: address.into(), wire, state: Mutex::new(state), broken: AtomicBool::new(false) })
+        Ok(Self {
+            address: address.into(),
+            wire,
+            state: Mutex::new(state),
+            broken: AtomicBool::new(false),
+            version: OnceLock::new(),
+        })
     }
 
     pub fn is_broken(&self) -> bool {
         self.broken.load(Ordering::Relaxed)
+    }
+
+    /// What the server understands, if it has answered anything yet.
+    pub fn version(&self) -> Option<ProtocolVersion> {
+        self.version.get().copied()
+    }
+
+    /// What stands for the response to a request that the server would not understand, and so is not sent.
+    pub fn too_old(&self) -> Refusal {
+        Refusal::Unavailable(format!(
+            "{} runs an older release, which cannot do that; upgrade it",
+            self.address
+        ))
     }
 
     /// Makes room for a response, and returns its id. Follow it with [`Link::forget`].
@@ -170,6 +190,7 @@ impl Link {
 
     fn deliver(&self, decoder: &mut Decoder) -> Result<(), FrameError> {
         while let Some(frame) = decoder.frame()? {
+            self.version.get_or_init(|| decoder.version().expect("a frame has come"));
             let sleeper = lock(&self.state).calls.get_mut(&frame.id).and_then(|slot| {
                 slot.response = Some(frame);
                 slot.sleeper.take()

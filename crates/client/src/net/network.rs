@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::quality::FixedState;
 use pagefold_protocol::admin::{self, Cluster};
-use pagefold_protocol::{Answer, Handle, Name, Refusal, Request, Response};
+use pagefold_protocol::{Answer, Handle, Name, ProtocolVersion, Refusal, Request, Response};
 
 use super::call::{Call, Progress};
 use super::holds::Holds;
@@ -96,6 +96,11 @@ impl Network {
         deadline: &mut Deadline,
     ) -> Result<Response, String> {
         let link = self.link(address).inspect_err(|_| self.hurry_if_unreached(deadline))?;
+        if request.since() > ProtocolVersion::V2
+            && request.since() > Call::version_of(&link).inspect_err(|_| self.suspect(address))?
+        {
+            return Ok(Err(link.too_old()));
+        }
         let mut call = Call::send(link, None, request).map_err(|error| error.to_string())?;
         let reason = loop {
             match call.wait(self.timeout) {

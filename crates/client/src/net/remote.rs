@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use pagefold_format::{DatabaseId, Version};
 use pagefold_protocol::admin::Manage;
-use pagefold_protocol::{Answer, Handle, Name, Refusal, Request, frame, transaction};
+use pagefold_protocol::{Answer, Handle, Name, ProtocolVersion, Refusal, Request, frame, transaction};
 
 use super::call::{Call, Progress};
+use super::link::Link;
 use super::route::Route;
 use super::{Deadline, Network};
 use crate::Error;
@@ -89,6 +90,11 @@ impl Remote {
         self.route.id
     }
 
+    /// What the owner understands. Until it is found and has answered something, this assumes the least.
+    pub fn version(&self) -> ProtocolVersion {
+        self.route.current().and_then(|link| link.version()).unwrap_or(ProtocolVersion::V2)
+    }
+
     /// Sends a request that is safe to repeat until it is answered.
     pub fn ask(&mut self, request: &transaction::Request) -> Result<transaction::Answer, Error> {
         self.ask_until(request, &mut self.network.deadline())
@@ -130,10 +136,12 @@ impl Remote {
         self.wait_any(call, slice).map(Outcome::of_transaction)
     }
 
-    /// Sends a request that needs no answer. It is dropped if there is no link to the owner.
+    /// Sends a request that needs no answer. It is dropped if there is no link to an owner that understands it.
     pub fn tell(&mut self, request: &transaction::Request) {
-        if let Some(link) = self.route.current() {
-            let request = Request::Transaction(self.route.id, self.handle, request);
+        let request = Request::Transaction(self.route.id, self.handle, request);
+        if let Some(link) = self.route.current()
+            && request.since() <= link.version().unwrap_or(ProtocolVersion::V2)
+        {
             self.traffic.bytes_sent += link.send(frame::ONE_WAY, &request).unwrap_or(0) as u64;
         }
     }
@@ -183,10 +191,28 @@ impl Remote {
         request: &Request<&transaction::Request>,
         deadline: &mut Deadline,
     ) -> Result<Call, Error> {
-        let call = Call::send(self.route.link(&self.network, deadline)?, Some(self.route.id), request)?;
+        let call = Call::send(self.link_for(request.since(), deadline)?, Some(self.route.id), request)?;
         self.traffic.round_trips += 1;
         self.traffic.bytes_sent += call.length as u64;
         Ok(call)
+    }
+
+    /// The link to the owner, if that speaks `version`.
+    fn link_for(&self, version: ProtocolVersion, deadline: &mut Deadline) -> Result<Arc<Link>, Error> {
+        loop {
+            let link = self.route.link(&self.network, deadline)?;
+            if version == ProtocolVersion::V2 {
+                return Ok(link);
+            }
+            match Call::version_of(&link) {
+                Ok(theirs) if theirs >= version => return Ok(link),
+                Ok(_) => return Err(Error::refused(link.too_old(), &self.route.name)),
+                Err(reason) => {
+                    self.route.replace(&self.network, &link);
+                    deadline.retry(&reason)?;
+                }
+            }
+        }
     }
 
     fn wait_any(&mut self, call: &mut Call, slice: Duration) -> Option<Outcome<Answer>> {

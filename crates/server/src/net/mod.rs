@@ -155,7 +155,7 @@ impl Inbox<'_> {
         }
         for count in 1.. {
             let Some(frame) = self.decoder.frame().map_err(io::Error::other)? else { break };
-            self.visitor.handle(frame);
+            self.visitor.handle(frame, self.decoder.version().expect("a frame has come"));
             if count % REQUESTS_IN_A_ROUND == 0 {
                 tokio::task::yield_now().await;
             }

@@ -20,11 +20,13 @@ pub use self::visitor::Visitor;
 use crate::budget::Budgets;
 use crate::flight::Flights;
 use crate::groups::{Group, Groups};
+use crate::keys::Upgrade;
 use crate::members::{HEARTBEAT, Members, QUICK_BEAT};
 use crate::names::Recent;
 use crate::overload::{Backlog, Share};
 use crate::owner::Owner;
 use crate::ownership::Strain;
+use crate::upgrade::Upgrader;
 
 const BEATS_BETWEEN_GROUP_LISTS: u32 = 20;
 
@@ -34,6 +36,8 @@ pub struct Node {
     /// The address of the supervisor that started this server, if one did.
     pub supervisor: Option<String>,
     pub groups: Arc<Groups>,
+    /// Says whether this release's new records and features may be used.
+    pub upgrade: Upgrade,
     pub archive: Arc<Archive>,
     /// Its time of day is only ever shown, or used as advice.
     pub clock: Arc<dyn Clock>,
@@ -103,6 +107,7 @@ impl Node {
         Arc::new(Self {
             address,
             supervisor,
+            upgrade: groups.upgrade(),
             groups,
             clock: options.clock.clone(),
             members: Members::new(home, options.clock.clone()),
@@ -185,10 +190,24 @@ impl Node {
         Ok(format!("databases: {databases}, requests a second: {}", self.load.load(Relaxed)))
     }
 
-    /// Tells the cluster of this server, and learns of other groups.
+    /// Tells the cluster of this server, and learns of other groups. The last server to be upgraded says so.
     pub async fn announce(&self) -> Result<(), Refusal> {
+        self.groups.first().records.learn_stage().await?;
         self.groups.refresh().await?;
-        self.report().await
+        self.report().await?;
+        if let Err(refusal) = self.upgrader().try_to_complete().await {
+            tracing::debug!(%refusal, "left the upgrade for later");
+        }
+        Ok(())
+    }
+
+    pub fn upgrader(&self) -> Upgrader<'_> {
+        Upgrader {
+            upgrade: &self.upgrade,
+            groups: &self.groups,
+            members: &self.members,
+            address: &self.address,
+        }
     }
 
     async fn report(&self) -> Result<(), Refusal> {
@@ -200,7 +219,9 @@ impl Node {
 
     /// Does the chores until it is cancelled.
     pub async fn keep_house(self: Arc<Self>) {
+        let upgrader = self.upgrader();
         tokio::join!(
+            upgrader.keep_trying(),
             self.keep_ticking(),
             self.keep_reporting(),
             self.keep_count(),

@@ -8,7 +8,7 @@ use pagefold_access::Access;
 use pagefold_format::DatabaseId;
 use pagefold_protocol::frame::Frame;
 use pagefold_protocol::transaction::{self, Commit, Footprint, Lookup};
-use pagefold_protocol::{Answer, At, Refusal, Request};
+use pagefold_protocol::{Answer, At, ProtocolVersion, Refusal, Request};
 
 use super::{Node, Seat};
 use crate::overload::{Arrival, Door};
@@ -38,9 +38,13 @@ impl Visitor {
         Self { id, pass, node, peer, door, seats: BTreeMap::new() }
     }
 
-    /// Carries out a request, or starts to. It does not wait.
-    pub fn handle(&mut self, Frame { id, length, message: request }: Frame<Request>) {
-        let (mut reply, peer) = (Reply::new(self.peer.clone(), id), self.id);
+    /// Carries out a request, or starts to. It does not wait. `version` is what the client understands.
+    pub fn handle(
+        &mut self,
+        Frame { id, length, message: request }: Frame<Request>,
+        version: ProtocolVersion,
+    ) {
+        let (mut reply, peer) = (Reply::new(self.peer.clone(), id, version), self.id);
         let seat = match self.admit(&request, length, &mut reply) {
             Ok(seat) => seat,
             Err(refusal) => return reply.refuse(refusal),

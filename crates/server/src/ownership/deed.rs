@@ -51,7 +51,7 @@ pub enum Title {
 
 impl Deed {
     pub fn key(group: &Group, database: DatabaseId) -> Key<'_, Self> {
-        Key::new(&*group.store, format!("deed/{database}"))
+        Key::new(&group.records, format!("deed/{database}"))
     }
 
     pub fn with(&self, title: Title) -> Self {

@@ -12,14 +12,13 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use pagefold_protocol::Refusal;
-use pagefold_store::CommitStore;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::flight::Flights;
-use crate::keys::Key;
+use crate::keys::{Key, Records};
 
 /// Longer than the commit store takes to replace its leader, and most of what a failover takes.
 const TERM: Duration = Duration::from_millis(2000);
@@ -42,8 +41,8 @@ const NEVER: u64 = u64::MAX;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LeaseId(u64);
 
-fn key(store: &dyn CommitStore, id: LeaseId) -> Key<'_, u64> {
-    Key::new(store, format!("lease/{:016x}", id.0))
+fn key(records: &Records, id: LeaseId) -> Key<'_, u64> {
+    Key::new(records, format!("lease/{:016x}", id.0))
 }
 
 /// A lease, as its holder sees it. Times are microseconds of uptime.
@@ -95,8 +94,8 @@ impl Lease {
     }
 
     /// Tries once to raise the counter from `count`, and says whether it did.
-    async fn renew(&self, store: &dyn CommitStore, count: &mut u64, was_used: bool) -> Result<bool, Refusal> {
-        let (key, started) = (key(store, self.id), self.now());
+    async fn renew(&self, records: &Records, count: &mut u64, was_used: bool) -> Result<bool, Refusal> {
+        let (key, started) = (key(records, self.id), self.now());
         self.trying_since.fetch_min(started, Relaxed);
         let next = (*count | 1) + 1 + u64::from(!was_used);
         if key.swap(Some(count), Some(&next)).await? {
@@ -122,7 +121,7 @@ impl Lease {
     }
 }
 
-async fn keep_renewed(lease: Weak<Lease>, store: Arc<dyn CommitStore>, wake: Arc<Notify>) {
+async fn keep_renewed(lease: Weak<Lease>, records: Records, wake: Arc<Notify>) {
     let (mut count, mut idle, mut pause) = (0, 0, RENEW_EVERY);
     loop {
         sleep(pause).await;
@@ -134,7 +133,7 @@ async fn keep_renewed(lease: Weak<Lease>, store: Arc<dyn CommitStore>, wake: Arc
         idle = if lease.used.swap(false, Relaxed) { 0 } else { idle.saturating_add(1) };
         pause = if idle >= IDLE_RENEWALS {
             Duration::ZERO
-        } else if lease.renew(&*store, &mut count, idle == 0).await == Ok(true) {
+        } else if lease.renew(&records, &mut count, idle == 0).await == Ok(true) {
             RENEW_EVERY
         } else {
             idle = 0;
@@ -145,7 +144,7 @@ async fn keep_renewed(lease: Weak<Lease>, store: Arc<dyn CommitStore>, wake: Arc
 
 /// This server's lease in one group, and its watch on others'.
 pub struct Leases {
-    store: Arc<dyn CommitStore>,
+    records: Records,
     uptime: fn() -> Duration,
     own: Mutex<Option<Arc<Lease>>>,
     taking: Flights<(), Result<Arc<Lease>, Refusal>>,
@@ -153,9 +152,9 @@ pub struct Leases {
 }
 
 impl Leases {
-    pub fn new(store: Arc<dyn CommitStore>, uptime: fn() -> Duration) -> Self {
+    pub fn new(records: Records, uptime: fn() -> Duration) -> Self {
         Self {
-            store,
+            records,
             uptime,
             own: Mutex::default(),
             taking: Flights::default(),
@@ -183,10 +182,10 @@ impl Leases {
                 used: AtomicBool::new(false),
                 wake: Arc::default(),
             });
-            if !key(&*self.store, lease.id).swap(None, Some(&0)).await? {
+            if !key(&self.records, lease.id).swap(None, Some(&0)).await? {
                 return Err(Refusal::Later("two leases drew the same id".into()));
             }
-            tokio::spawn(keep_renewed(Arc::downgrade(&lease), self.store.clone(), lease.wake.clone()));
+            tokio::spawn(keep_renewed(Arc::downgrade(&lease), self.records.clone(), lease.wake.clone()));
             Ok(self.own.lock().insert(lease).clone())
         };
         self.taking.share((), work).await
@@ -203,17 +202,17 @@ impl Leases {
     /// Gives up this server's lease, which frees all of its databases in one write.
     pub async fn surrender(&self) -> Result<(), Refusal> {
         let Some(id) = self.abandon() else { return Ok(()) };
-        key(&*self.store, id).set(None).await
+        key(&self.records, id).set(None).await
     }
 
     /// Whether a lease has been revoked or given up, which is for good.
     pub async fn is_over(&self, id: LeaseId) -> Result<bool, Refusal> {
-        Ok(key(&*self.store, id).get().await?.is_none())
+        Ok(key(&self.records, id).get().await?.is_none())
     }
 
     /// Watches a lease until it is renewed and in use, or else revokes it. Says whether it is over.
     pub async fn outlive(&self, id: LeaseId) -> Result<bool, Refusal> {
-        let key = key(&*self.store, id);
+        let key = key(&self.records, id);
         let work = async {
             let Some(mut count) = key.get().await? else { return Ok(true) };
             let (mut run_out, mut unused) = (Instant::now() + WAIT_OUT, 0);

@@ -7,8 +7,8 @@ use std::time::Duration;
 use pagefold_access::Scope;
 use pagefold_format::Timestamp;
 use pagefold_history::{Clock, Options};
-use pagefold_protocol::Request;
 use pagefold_protocol::frame::Frame;
+use pagefold_protocol::{ProtocolVersion, Request};
 use pagefold_store::CommitStore;
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, Runtime};
@@ -51,7 +51,7 @@ impl Wiring {
             let mut visitor = Visitor::new(node, peer, door.clone(), &Security::default());
             while let Some(message) = requests.recv().await {
                 door.start_round();
-                visitor.handle(Frame { id: 1, length: 0, message });
+                visitor.handle(Frame { id: 1, length: 0, message }, ProtocolVersion::CURRENT);
             }
         });
         Some(sender)
