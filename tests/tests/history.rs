@@ -270,3 +270,47 @@ fn a_damaged_pack_gives_an_error() {
     let verify = pagefold.client(binary()).args(["verify", "shop"]).output().unwrap();
     assert!(!verify.status.success() && String::from_utf8_lossy(&verify.stderr).contains("damaged"));
 }
+
+/// A connection with another page cache than `Pagefold::open` gives, so that its pages come from the server.
+fn open_uncached(pagefold: &Pagefold, name: &str, parameters: &str) -> Connection {
+    connect(&(pagefold.uri(name).replace("127.0.0.1", "localhost") + parameters)).unwrap()
+}
+
+#[test]
+fn a_snapshot_that_is_queried_all_the_time_outlives_the_window() {
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    db.run(FILL);
+    pagefold.command(&["gc", "shop"]);
+    let digest = db.text(DIGEST);
+    let snapshot = open_uncached(&pagefold, "shop", &format!("&version={}", db.version()));
+    db.run(FILL);
+    // Longer than the pin lasts that comes with opening it.
+    let until = Instant::now() + Duration::from_secs(35);
+    while Instant::now() < until {
+        assert_eq!(snapshot.number("SELECT min(id) FROM t"), 1);
+        thread::sleep(Duration::from_millis(50));
+    }
+    expire(&pagefold, "shop");
+    assert_eq!(snapshot.text(DIGEST), digest);
+}
+
+#[test]
+fn a_cursor_keeps_its_snapshot_when_a_write_beside_it_is_rolled_back() {
+    let pagefold = Pagefold::serve_with(&["--turn-lease", "0"]);
+    let db = pagefold.open("shop");
+    db.run(FILL);
+    pagefold.command(&["gc", "shop"]);
+    let (digest, reader) = (db.text(DIGEST), open_uncached(&pagefold, "shop", ""));
+    reader.run("BEGIN IMMEDIATE");
+    let mut query = reader.prepare("SELECT hex(substr(body, 1, 4)) FROM t").unwrap();
+    let mut rows = query.query_map([], |row| row.get::<_, String>(0)).unwrap();
+    let first = rows.next().unwrap();
+    db.run(FILL);
+    expire(&pagefold, "shop");
+
+    reader.run("ROLLBACK");
+    pagefold.command(&["gc", "shop"]);
+    let read: Vec<_> = [first].into_iter().chain(rows).map(Result::unwrap).collect();
+    assert_eq!(read.join(","), digest);
+}

@@ -2,6 +2,9 @@
 //!
 //! An owner lets go of a pin that is not renewed, and a new owner has none. An application may sit inside a
 //! transaction for hours without calling us, so this takes the client's only background threads.
+//!
+//! A pin has a handle of its own. Under the connection's handle it would end with each write, since the owner
+//! drops all that a handle holds on a rollback or a staged commit, though a cursor may go on reading.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -30,14 +33,22 @@ struct State {
     running: bool,
 }
 
-#[derive(Clone)]
 struct Hold {
     route: Arc<Route>,
     snapshot: Version,
-    /// Whether it has lasted through one round. Short transactions never cost a message.
+    /// Whether it has lasted through one round, on any snapshot. Short transactions never cost a message.
     old: bool,
-    /// Whether the owner has been asked for a pin, on this snapshot or on an earlier one.
-    asked: bool,
+    /// The handle under which the owner has been asked for a pin, on this snapshot or on an earlier one.
+    pin: Option<Handle>,
+}
+
+/// One request for a pin.
+#[derive(Clone)]
+struct Renewal {
+    connection: Handle,
+    pin: Handle,
+    route: Arc<Route>,
+    snapshot: Version,
 }
 
 impl Holds {
@@ -45,30 +56,40 @@ impl Holds {
         Self { network, state: Mutex::default() }
     }
 
-    /// Says whether that ends a hold for which the owner has a pin.
-    pub fn set(&self, handle: Handle, route: &Arc<Route>, snapshot: Option<Version>) -> bool {
+    /// Starts a connection's hold, or moves it to another snapshot.
+    ///
+    /// A hold keeps its age when it is set again, or a busy connection would never come due.
+    pub fn set(&self, connection: Handle, route: &Arc<Route>, snapshot: Version) {
         let mut state = lock(&self.state);
-        let Some(snapshot) = snapshot else {
-            return state.open.remove(&handle).is_some_and(|hold| hold.asked);
-        };
-        let asked = state.open.get(&handle).is_some_and(|hold| hold.asked);
-        state.open.insert(handle, Hold { route: route.clone(), snapshot, old: false, asked });
+        let (old, pin) = state.open.get(&connection).map_or((false, None), |hold| (hold.old, hold.pin));
+        state.open.insert(connection, Hold { route: route.clone(), snapshot, old, pin });
         if !state.running {
             let network = self.network.clone();
             state.running = thread::Builder::new().name("pagefold".into()).spawn(|| run(network)).is_ok();
         }
-        false
     }
 
-    /// The holds to renew, or `None` if there are none at all and the thread should end.
-    fn due(&self) -> Option<Vec<(Handle, Hold)>> {
+    /// Ends a connection's hold, and returns the handle of its pin if the owner has one.
+    pub fn end(&self, connection: Handle) -> Option<Handle> {
+        lock(&self.state).open.remove(&connection)?.pin
+    }
+
+    /// The pins to renew, or `None` if there are no holds at all and the thread should end.
+    fn due(&self, network: &Network) -> Option<Vec<Renewal>> {
         let mut state = lock(&self.state);
+        let mut due = Vec::new();
+        for (&connection, hold) in &mut state.open {
+            if std::mem::replace(&mut hold.old, true) {
+                let pin = *hold.pin.get_or_insert_with(|| network.handle());
+                due.push(Renewal { connection, pin, route: hold.route.clone(), snapshot: hold.snapshot });
+            }
+        }
         state.running = !state.open.is_empty();
-        let due =
-            state.open.iter().filter(|(_, hold)| hold.old).map(|(handle, hold)| (*handle, hold.clone()));
-        let due = due.collect();
-        state.open.values_mut().for_each(|hold| (hold.asked, hold.old) = (hold.asked || hold.old, true));
         state.running.then_some(due)
+    }
+
+    fn is_wanted(&self, renewal: &Renewal) -> bool {
+        lock(&self.state).open.get(&renewal.connection).is_some_and(|hold| hold.pin == Some(renewal.pin))
     }
 }
 
@@ -77,18 +98,18 @@ fn run(network: Weak<Network>) {
     loop {
         thread::sleep(RENEW_EVERY);
         let Some(network) = network.upgrade() else { return };
-        let Some(mut due) = network.holds.due() else { return };
+        let Some(mut due) = network.holds.due(&network) else { return };
         // An owner that is out of reach takes seconds to give up on, and must not hold up another's pins.
         renewing.retain(|_, thread| !thread.is_finished());
-        due.sort_unstable_by_key(|(_, hold)| hold.route.id);
-        for holds in due.chunk_by(|(_, a), (_, b)| a.route.id == b.route.id) {
-            if let Entry::Vacant(entry) = renewing.entry(holds[0].1.route.id) {
-                let (network, holds) = (network.clone(), holds.to_vec());
+        due.sort_unstable_by_key(|renewal| renewal.route.id);
+        for renewals in due.chunk_by(|a, b| a.route.id == b.route.id) {
+            if let Entry::Vacant(entry) = renewing.entry(renewals[0].route.id) {
+                let (network, renewals) = (network.clone(), renewals.to_vec());
                 let renew = move || {
-                    for (handle, hold) in holds {
+                    for renewal in renewals {
                         // A renewal that came after the end would keep the snapshot for nobody.
-                        if lock(&network.holds.state).open.contains_key(&handle) {
-                            Remote::renew(network.clone(), hold.route, handle, hold.snapshot);
+                        if network.holds.is_wanted(&renewal) {
+                            Remote::renew(network.clone(), renewal.route, renewal.pin, renewal.snapshot);
                         }
                     }
                 };

@@ -138,7 +138,11 @@ impl Remote {
 
     /// Sends a request that needs no answer. It is dropped if there is no link to an owner that understands it.
     pub fn tell(&mut self, request: &transaction::Request) {
-        let request = Request::Transaction(self.route.id, self.handle, request);
+        self.tell_as(self.handle, request);
+    }
+
+    fn tell_as(&mut self, handle: Handle, request: &transaction::Request) {
+        let request = Request::Transaction(self.route.id, handle, request);
         if let Some(link) = self.route.current()
             && request.since() <= link.version().unwrap_or(ProtocolVersion::V2)
         {
@@ -154,8 +158,10 @@ impl Remote {
 
     /// Keeps a snapshot pinned in the background, under any owner, until it is replaced or `None`.
     pub fn hold(&mut self, snapshot: Option<Version>) {
-        if self.network.holds.set(self.handle, &self.route, snapshot) {
-            self.tell(&transaction::Request::End { blamed: None });
+        if let Some(snapshot) = snapshot {
+            self.network.holds.set(self.handle, &self.route, snapshot);
+        } else if let Some(pin) = self.network.holds.end(self.handle) {
+            self.tell_as(pin, &transaction::Request::End { blamed: None });
         }
     }
 
