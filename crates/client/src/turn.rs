@@ -144,8 +144,9 @@ impl Connection {
     /// Asks that nobody else commit before this transaction.
     pub(crate) fn protect(&mut self) {
         if self.failure.is_none() && !std::mem::replace(&mut self.turn.is_protected, true) {
-            // If the owner can't be reached, the commit will say so.
-            let _ = self.claim(Want::Protection, &mut || Some(GRACE));
+            // No writer is waited for here. If the owner can't be reached, the commit will say so.
+            let mut patience = Some(self.process.network.timeout);
+            let _ = self.claim(Want::Protection, &mut || patience.take());
         }
     }
 
@@ -187,6 +188,9 @@ impl Connection {
     }
 
     /// Sends a request once. When patience runs out, it has the owner answer at once.
+    ///
+    /// Patience bounds the wait for other writers, and the deadline the wait for the cluster. Neither uses up
+    /// the other, or a long line would be reported as an outage.
     pub(crate) fn await_once(
         &mut self,
         request: &Request,
@@ -213,6 +217,9 @@ impl Connection {
                 self.stats.waits += u64::from(allowed != Some(GRACE));
                 self.turn.heard = self.turn.heard.map(|_| Instant::now());
                 return outcome;
+            }
+            if allowed.is_some() {
+                deadline.skip();
             }
             while let Some(so_far) = allowed.filter(|allowed| *allowed < sent.elapsed()) {
                 allowed = patience.more().map(|more| so_far + more.max(Duration::from_millis(1)));

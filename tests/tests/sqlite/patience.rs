@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicI32, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use pagefold_tests::{Pagefold, Sql, code};
+use pagefold_tests::{Pagefold, Sql, code, extension};
 use rusqlite::Connection;
 use rusqlite::ffi::SQLITE_BUSY;
 
@@ -47,4 +47,14 @@ fn a_turn_that_comes_during_the_wait_is_taken() {
     holder.run("COMMIT");
     waiting.join().unwrap();
     assert_eq!(holder.number("SELECT count(*) FROM t INDEXED BY i"), 1);
+}
+
+#[test]
+fn a_wait_that_outlasts_the_timeout_for_outages_is_still_busy() {
+    let (pagefold, _holder, _) = held_up();
+    let (load, open) = (format!(".load {}", extension().display()), format!(".open {}", pagefold.uri("db")));
+    let mut shell = pagefold.client("sqlite3");
+    shell.env("PAGEFOLD_TIMEOUT", "2s").args([":memory:", &load, &open, ".timeout 3000", "BEGIN IMMEDIATE"]);
+    let result = shell.output().unwrap();
+    assert_eq!(result.status.code(), Some(SQLITE_BUSY), "{}", String::from_utf8_lossy(&result.stderr));
 }

@@ -30,6 +30,11 @@ impl Deadline {
         self.left = self.left.min(most);
     }
 
+    /// Leaves out the time since the last check, which the caller chose to spend waiting for other writers.
+    pub fn skip(&mut self) {
+        self.checked = Instant::now();
+    }
+
     pub fn passed(&mut self) -> bool {
         let now = Instant::now();
         self.left = self.left.saturating_sub((now - self.checked).min(LONGEST_STEP));
