@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use pagefold_protocol::transaction::Standing;
 
-use super::writer::{Place, State};
+use super::writer::Place;
 use super::{Scheduler, WriterId};
 
 /// How long one who wants to be alone waits for those inside to finish.
@@ -17,7 +17,8 @@ impl Scheduler {
     /// A transaction that means to write is beginning.
     pub fn begin(&mut self, id: WriterId, standing: Standing, now: Instant) {
         self.end(id, now);
-        self.writer(id, standing.losses, now).state = State::Waiting { at: Place::Door, since: now };
+        self.writer(id, standing.losses, now);
+        self.wait(id, Place::Door, now);
         self.door.push_back((id, standing.alone && !self.lease.is_zero()));
         self.open_door(now);
     }
