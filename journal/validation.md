@@ -40,7 +40,7 @@ Nothing is reserved, so nothing leaks or runs out, and a new owner has nothing t
 - A root's number is a value in the schema, so it can't move. A schema change that begins its transaction runs alone, in
   an exact view. A later one leaves a gap, or conflicts once if the file has too many.
 - The owner can't mend staged pages, so other writers wait for a very large transaction, and its client moves its new
-  pages into the file's holes itself ([audit.md](audit.md)).
+  pages into the file's holes or to its true end itself ([holes.md](holes.md)).
 - It needs to know which pages are b-tree pages. The first four bytes tell, while the file has under 2^25 pages. Above
   that an ambiguous page is validated by its bytes, and its commit keeps its numbers or conflicts.
 

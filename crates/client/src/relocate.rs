@@ -1,4 +1,4 @@
-//! Moving a large commit's new pages into the file's holes.
+//! Moving a large commit's new pages into the file's holes, or to its true end.
 //!
 //! In a padded view SQLite numbers new pages past the end. The owner renumbers those of a small commit, but can't
 //! alter staged ones. Left where they are, each such commit would lengthen the file by its pages and its padding,
@@ -6,14 +6,16 @@
 
 use pagefold_format::btree::{Node, write_link};
 use pagefold_format::{Page, PageNo, PageSet, Shape};
-use pagefold_protocol::transaction::{Answer, Request};
+use pagefold_protocol::transaction::{Answer, Request, Snapshot};
 
 use crate::plan::Plan;
-use crate::{Connection, Error};
+use crate::{At, Connection, Error};
 
-/// A file may have this many more holes than pages before a commit is refused for adding to them. Migrations are
-/// seldom retried, so it is far more than deletions usually leave.
-const SPARE_HOLES: u32 = 1 << 18;
+/// A file may have this many more bytes of holes than of pages before a commit is refused for adding to them.
+/// Migrations are seldom retried, so it is far more than deletions usually leave.
+const SPARE_HOLE_BYTES: usize = 1 << 30;
+/// Other commits take the lowest vacant pages while a large one is staged, so up to this much is left to them.
+const RESERVE_BYTES: usize = 16 << 20;
 
 /// The nth page of `from`, as SQLite numbered it, is stored as the nth of `to`.
 pub struct Relocation {
@@ -43,34 +45,88 @@ fn translate(number: PageNo, from: &PageSet, to: &PageSet) -> PageNo {
 }
 
 impl Connection {
-    /// Moves as many of a plan's new pages as there are holes to spare. The snapshot must have stopped moving.
+    /// Moves a plan's new pages out from behind the padding. The snapshot must have stopped moving.
     pub(crate) fn relocate(&mut self, plan: &mut Plan) -> Result<(), Error> {
-        // Others' commits take the lowest holes, so as many are left to them as the padding would have left.
-        let padding = self.view.shape().page_count.saturating_sub(self.snapshot.shape.page_count);
-        if plan.footprint.exact || plan.footprint.opaque || self.snapshot.shape.free_count <= padding {
+        if plan.footprint.exact || plan.footprint.opaque {
             return Ok(());
         }
-        let Some(movable) = self.linked_new_pages(plan)? else { return Ok(()) };
-        let Answer::FreePages(mut to) = self.remote.ask(&Request::FreePages(self.snapshot.version))? else {
-            return Err(Error::unexpected_answer());
+        let Some(from) = self.linked_new_pages(plan)?.filter(|pages| !pages.is_empty()) else {
+            return Ok(());
         };
-        to -= &plan.written;
-        to.remove_smallest(u64::from(padding).max(to.len().saturating_sub(movable.len())));
-        let mut from = movable;
-        from.remove_smallest(from.len() - to.len());
+        let mut to = self.places_for(plan.footprint.allocated.len() as u32)? - (&plan.written - &from);
+        to.remove_biggest(to.len().saturating_sub(from.len()));
+        // Only a file that is as long as SQLite allows has too few.
+        if to == from || to.len() < from.len() {
+            return Ok(());
+        }
         for pages in [&mut plan.written, &mut plan.footprint.allocated] {
             *pages -= &from;
             *pages |= &to;
         }
-        plan.relocation = (!to.is_empty()).then_some(Relocation { from, to });
+        plan.footprint.page_count = plan.footprint.page_count.max(to.max().unwrap_or(0));
+        plan.relocation = Some(Relocation { from, to });
         Ok(())
+    }
+
+    /// At least `count` pages that are vacant in the snapshot, and likely to be vacant still at the commit.
+    fn places_for(&mut self, count: u32) -> Result<PageSet, Error> {
+        let Shape { page_size, page_count, .. } = self.snapshot.shape;
+        let padding = self.view.shape().page_count.saturating_sub(page_count);
+        let (newest, reserve) = match self.newest_snapshot() {
+            Ok(newest) => (newest, padding.min((RESERVE_BYTES / page_size.bytes()) as u32)),
+            // An overloaded owner turns new readers away. That must not cost a large transaction its commit.
+            Err(Error::Busy(_)) => (self.snapshot, padding),
+            Err(error) => return Err(error),
+        };
+        let end = u64::from(newest.shape.page_count.max(page_count)) + u64::from(reserve) + u64::from(count);
+        // One more, in case the lock page is among them.
+        let end = (end + 1).min(u64::from(u32::MAX - 1)) as u32;
+        let mut places = self.vacant_pages(newest, end)?;
+        places.remove_smallest(reserve.into());
+        if newest != self.snapshot {
+            places &= self.vacant_pages(self.snapshot, end)?;
+        }
+        Ok(places)
+    }
+
+    /// The newest version. The transaction's own snapshot stays where it is.
+    fn newest_snapshot(&mut self) -> Result<Snapshot, Error> {
+        let seen = self.process.cache.seen(self.remote.database());
+        match self.remote.ask(&Request::Begin {
+            at: At::Latest,
+            seen,
+            standing: None,
+            lookups: Vec::new(),
+        })? {
+            Answer::Begun { snapshot, .. } => Ok(snapshot),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+
+    /// The pages up to `end` that have no content in a version: its holes, and those past its last page.
+    fn vacant_pages(
+        &mut self,
+        Snapshot { version, shape, .. }: Snapshot,
+        end: u32,
+    ) -> Result<PageSet, Error> {
+        let mut pages = PageSet::new();
+        if shape.free_count > 0 {
+            let Answer::FreePages(holes) = self.remote.ask(&Request::FreePages(version))? else {
+                return Err(Error::unexpected_answer());
+            };
+            pages = holes;
+        }
+        pages.insert_range(shape.page_count.saturating_add(1)..=end);
+        pages.remove(shape.page_size.lock_page().0);
+        Ok(pages)
     }
 
     /// Fails if a small commit would put a root behind the padding of a file that is mostly holes already. Its
     /// retry then runs alone, in an exact view.
     pub(crate) fn check_roots(&mut self, plan: &Plan) -> Result<(), Error> {
-        let Shape { page_count, free_count, .. } = self.snapshot.shape;
-        let is_hollow = free_count > (page_count - free_count).saturating_add(SPARE_HOLES);
+        let Shape { page_size, page_count, free_count, .. } = self.snapshot.shape;
+        let spare_holes = (SPARE_HOLE_BYTES / page_size.bytes()) as u32;
+        let is_hollow = free_count > (page_count - free_count).saturating_add(spare_holes);
         if plan.footprint.exact
             || !is_hollow
             || self.linked_new_pages(plan)?.is_none_or(|linked| linked == plan.footprint.allocated)

@@ -246,7 +246,7 @@ impl<T, C> Sequencer<T, C> {
 
     /// Advice brings a padded view, and new pages that stayed behind the padding would lengthen the file for ever.
     fn advice(&self, id: WriterId, now: Instant) -> Option<Advice> {
-        self.scheduler.advice(id, now).filter(|_| !self.is_opaque)
+        self.scheduler.advice(id, self.ledger.shape().page_size, now).filter(|_| !self.is_opaque)
     }
 
     fn answer(&mut self, id: WriterId, request: Request<C>, past: &impl Past, now: Instant) -> Answer<C> {

@@ -65,6 +65,33 @@ fn the_file_does_not_grow_under_large_commits_that_have_company() {
 }
 
 #[test]
+fn large_commits_leave_few_holes_however_much_their_views_are_padded() {
+    for page_size in [4096, 65_536] {
+        let pagefold = Pagefold::serve_with(&["--turn-lease", "0"]);
+        let (db, other) = (pagefold.open("db"), pagefold.open("db"));
+        db.run(&format!(
+            "PRAGMA page_size = {page_size}; CREATE TABLE large(body); CREATE TABLE small(body)"
+        ));
+        // Zeros take no room in a message, so these commits are not staged, and they raise the padding.
+        let grow = || other.run("INSERT INTO small VALUES (zeroblob(1000000))");
+        (0..30).for_each(|_| grow());
+        for _ in 0..4 {
+            let body: Vec<u8> = std::iter::repeat_with(|| fastrand::u8(..)).take(1 << 20).collect();
+            overlap(&db, &other);
+            db.run("BEGIN IMMEDIATE");
+            db.execute("INSERT INTO large VALUES (?)", [&body]).unwrap();
+            // It takes some of the pages that were vacant in the first one's snapshot.
+            grow();
+            db.run("COMMIT");
+            assert!(other.value::<Vec<u8>>("SELECT body FROM large ORDER BY rowid DESC") == body);
+        }
+        other.check();
+        pagefold.command(&["verify", "db"]);
+        assert!(other.number("PRAGMA freelist_count") * page_size <= 16 << 20);
+    }
+}
+
+#[test]
 fn the_file_does_not_grow_while_tables_come_and_go_beside_other_writers() {
     let pagefold = bank("50ms");
     let (db, other) = (pagefold.open("db"), pagefold.open("db"));

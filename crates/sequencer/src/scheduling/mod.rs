@@ -22,7 +22,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use pagefold_format::{PageNo, Version};
+use pagefold_format::{PageNo, PageSize, Version};
 use pagefold_protocol::transaction::{Advice, TreeReport};
 
 use self::allowance::Allowance;
@@ -37,6 +37,8 @@ use self::writer::{Place, State, Writer};
 const CONTENTION_MEMORY: Duration = Duration::from_secs(2);
 /// The head start in a line for each loss, and for holding a page that others may be waiting for.
 const HEAD_START: Duration = Duration::from_millis(100);
+/// The most that a view is padded by. A new page that can't be moved leaves the padding behind it as holes.
+const MAX_HEADROOM_BYTES: usize = 256 << 20;
 
 /// One connection of one client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -101,11 +103,12 @@ impl Scheduler {
     }
 
     /// What a writer that has passed the door should do, if it has company.
-    pub fn advice(&self, id: WriterId, now: Instant) -> Option<Advice> {
+    pub fn advice(&self, id: WriterId, page_size: PageSize, now: Instant) -> Option<Advice> {
+        let max_headroom = (MAX_HEADROOM_BYTES / page_size.bytes()).min(1 << 16) as u32;
         let is_contended = self.last_overlap.is_some_and(|at| now < at + CONTENTION_MEMORY);
         (is_contended && !self.is_sole(id)).then(|| Advice {
             // Enough for what a few thousand commits allocate while this writer waits.
-            headroom: 256 + (4096.0 * self.growth).min(65_536.0) as u32,
+            headroom: 256 + max_headroom.min((4096.0 * self.growth) as u32),
             recent: self.marks[0],
             crowded: self
                 .windows
