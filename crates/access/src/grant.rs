@@ -67,6 +67,23 @@ pub struct Grant {
     /// When it ends, in seconds since 1970.
     #[serde(rename = "exp")]
     pub expires: u64,
+    /// How much may be stored.
+    #[serde(flatten)]
+    pub quota: Quota,
+}
+
+/// A token's own limits. For each that it lacks, the server's default holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quota {
+    /// The most bytes to which it may grow a database's file.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_database_size: Option<u64>,
+    /// The most bytes of packs that a database may have, if it is to commit there.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_history_size: Option<u64>,
+    /// The most databases that may be in its scope, if it is to add one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_databases: Option<u64>,
 }
 
 #[cfg(test)]

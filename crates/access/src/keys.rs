@@ -130,10 +130,10 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{Access, Scope};
+    use crate::{Access, Quota, Scope};
 
     fn grant(access: Access) -> Grant {
-        Grant { databases: Scope("shop".into()), access, expires: 2_000_000_000 }
+        Grant { databases: Scope("shop".into()), access, expires: 2_000_000_000, quota: Quota::default() }
     }
 
     fn trusted_key() -> (SigningKey, Keyring) {

@@ -7,5 +7,5 @@ mod grant;
 mod keys;
 pub mod tls;
 
-pub use grant::{Access, Grant, Scope};
+pub use grant::{Access, Grant, Quota, Scope};
 pub use keys::{BadKey, BadToken, Keyring, PublicKey, SigningKey};

@@ -6,8 +6,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use bytesize::ByteSize;
 use pagefold_access::tls::Identity;
-use pagefold_server::Security;
+use pagefold_server::{Limits, Security};
 use tokio::sync::watch;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -27,6 +28,15 @@ pub struct Options {
     /// Allow listening beyond this machine without both TLS and tokens
     #[arg(long, env = "PAGEFOLD_INSECURE", value_parser = clap::builder::FalseyValueParser::new())]
     pub insecure: bool,
+    /// The size to which a database may grow, unless a token says otherwise [default: 256GiB]
+    #[arg(long, env = "PAGEFOLD_MAX_DATABASE_SIZE", value_name = "SIZE")]
+    max_database_size: Option<ByteSize>,
+    /// The size of a database's history at which its commits are refused, likewise [default: 4TiB]
+    #[arg(long, env = "PAGEFOLD_MAX_HISTORY_SIZE", value_name = "SIZE")]
+    max_history_size: Option<ByteSize>,
+    /// How many databases may be in the scope of a token that is not for '*', likewise [default: 10000]
+    #[arg(long, env = "PAGEFOLD_MAX_DATABASES", value_name = "COUNT")]
+    max_databases: Option<u64>,
 }
 
 impl Options {
@@ -44,7 +54,14 @@ impl Options {
         ];
         let given =
             files.into_iter().filter_map(|(option, file)| Some([option.into(), file.clone()?.into()]));
-        given.flatten().chain(self.insecure.then(|| "--insecure".into())).collect()
+        let limits = [
+            ("--max-database-size", self.max_database_size.map(|size| size.0)),
+            ("--max-history-size", self.max_history_size.map(|size| size.0)),
+            ("--max-databases", self.max_databases),
+        ];
+        let limits =
+            limits.into_iter().filter_map(|(option, limit)| Some(format!("{option}={}", limit?).into()));
+        given.flatten().chain(limits).chain(self.insecure.then(|| "--insecure".into())).collect()
     }
 
     /// Reads the files, and keeps watching them.
@@ -61,7 +78,16 @@ impl Options {
         });
         let keyring =
             self.token_keys.clone().map(|file| follow([file], |[keys]| Ok(str::from_utf8(keys)?.parse()?)));
-        Ok(Security { identity: identity.transpose()?, keyring: keyring.transpose()? })
+        Ok(Security { identity: identity.transpose()?, keyring: keyring.transpose()?, limits: self.limits() })
+    }
+
+    fn limits(&self) -> Limits {
+        let default = Limits::default();
+        Limits {
+            database_size: self.max_database_size.map_or(default.database_size, |size| size.0),
+            history_size: self.max_history_size.map_or(default.history_size, |size| size.0),
+            databases: self.max_databases.or(default.databases),
+        }
     }
 }
 

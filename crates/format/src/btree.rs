@@ -102,11 +102,18 @@ impl<'a> Node<'a> {
         read_u32(self.bytes, self.start + LEAF_HEADER).filter(|_| self.is_interior()).map(PageNo)
     }
 
-    /// Each cell's body in key order: a row, an index entry or a divider. `None` if one is malformed.
+    /// Each cell's body in key order: a row, an index entry or a divider. `None` if one is malformed, or if
+    /// together they are longer than the page. So whatever is done to each byte of each cell is bounded.
     ///
     /// An index entry has the same body in a leaf as in an interior page.
     pub fn cells(&self) -> Option<Vec<&'a [u8]>> {
-        self.cell_offsets().map(|at| Some(&self.bytes[self.cell(at)?.body])).collect()
+        let mut room = self.bytes.len();
+        let body = |at| {
+            let body = &self.bytes[self.cell(at)?.body];
+            room = room.checked_sub(body.len())?;
+            Some(body)
+        };
+        self.cell_offsets().map(body).collect()
     }
 
     /// The rowid in the body of a table leaf's cell, as it would stand in a divider.

@@ -31,6 +31,9 @@ impl fmt::Display for PageNo {
 pub struct PageSize(u32);
 
 impl PageSize {
+    /// The largest that SQLite allows.
+    pub const LARGEST: Self = Self(65_536);
+
     /// The size, if SQLite allows it.
     pub fn new(bytes: usize) -> Option<Self> {
         (bytes.is_power_of_two() && (512..=65_536).contains(&bytes)).then_some(Self(bytes as u32))
@@ -87,4 +90,13 @@ impl Shape {
     pub fn file_size(&self) -> u64 {
         u64::from(self.page_count) * self.page_size.bytes() as u64
     }
+}
+
+/// The pages that a file of `to` pages has and one of `from` pages lacks.
+pub fn pages_above(from: u32, to: u32) -> PageSet {
+    let mut pages = PageSet::new();
+    if from < to {
+        pages.insert_range(from + 1..=to);
+    }
+    pages
 }

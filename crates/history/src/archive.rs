@@ -26,6 +26,11 @@ const LONGEST_DELAY: Duration = Duration::from_millis(200);
 const CONCURRENT_FOLDS: usize = 8;
 const CONCURRENT_REWRITES: usize = 2;
 
+/// A tail is short while it is below one part in this many of the log.
+const SHORT_TAILS: u64 = 256;
+/// One part in this many of the log is only for short tails, so that no number of long ones can shut them out.
+const KEPT_FOR_SHORT_TAILS: u64 = 16;
+
 /// Which commit store holds a database's keys.
 pub type Placement = Arc<dyn Fn(DatabaseId) -> Arc<dyn CommitStore> + Send + Sync>;
 
@@ -42,6 +47,8 @@ pub struct Options {
     pub fold_after: Duration,
     /// Commits slow down, those of long tails first, so that all tails together stay below this size.
     pub log_bytes: u64,
+    /// A database whose tail turns out to be larger than this is not opened.
+    pub replay_bytes: u64,
     /// Collection waits this long after a takeover, for readers to pin their versions again.
     pub pin_grace: Duration,
     /// Where the time comes from.
@@ -56,6 +63,7 @@ impl Default for Options {
             fold_bytes: 16 << 20,
             fold_after: Duration::from_secs(80),
             log_bytes: 384 << 20,
+            replay_bytes: 1 << 30,
             pin_grace: Duration::from_secs(15),
             clock: Arc::new(SystemClock),
         }
@@ -73,6 +81,18 @@ pub enum Pressure {
     Refuse,
 }
 
+/// Room in the log for one commit. Drop it once that has been appended or has failed.
+pub struct Reservation {
+    archive: Arc<Archive>,
+    bytes: u64,
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.archive.reserved.fetch_sub(self.bytes, Ordering::Relaxed);
+    }
+}
+
 /// The stores and the caches that all of a server's histories share.
 pub struct Archive {
     pub(crate) placement: Placement,
@@ -81,7 +101,9 @@ pub struct Archive {
     pub(crate) options: Options,
     witness: Witness,
     /// The weight of all that this server's databases have not folded yet.
-    pub(crate) unfolded: AtomicU64,
+    unfolded: AtomicU64,
+    /// The most that the commits on their way to the log can add to that.
+    reserved: AtomicU64,
     pub(crate) folds: Semaphore,
     pub(crate) rewrites: Semaphore,
 }
@@ -97,6 +119,7 @@ impl Archive {
             witness: Witness::new(options.clock.clone()),
             options,
             unfolded: AtomicU64::new(0),
+            reserved: AtomicU64::new(0),
             folds: Semaphore::new(CONCURRENT_FOLDS),
             rewrites: Semaphore::new(CONCURRENT_REWRITES),
         })
@@ -158,7 +181,7 @@ impl Archive {
         let mut state = State::new(Arc::new(manifest), free, self.pages.new_shelf());
         log::replay(self, &*store, &keys, &claims, &mut state).await?;
 
-        self.unfolded.fetch_add(state.unfolded, Ordering::Relaxed);
+        self.recount(0, state.unfolded);
         Ok(History {
             archive: self.clone(),
             store,
@@ -175,17 +198,41 @@ impl Archive {
         })
     }
 
+    /// Follows a change in the weight of one tail. One that came too long from another server counts for no more
+    /// than it could have grown to here, so that it stops nobody else.
+    pub(crate) fn recount(&self, before: u64, after: u64) {
+        let [before, after] = [before, after].map(|weight| weight.min(self.options.log_bytes / 3 * 2 + 1));
+        self.unfolded.fetch_add(after.wrapping_sub(before), Ordering::Relaxed);
+    }
+
+    /// What it weighs to start a segment. That costs a pack and a manifest, however little is in it.
+    pub(crate) fn segment_weight(&self) -> u64 {
+        (self.options.fold_bytes / 16).min(self.options.log_bytes / SHORT_TAILS)
+    }
+
+    /// For a database whose own tail has the weight `own`. Pressure alone would come too late: a short message can
+    /// stand for hundreds of megabytes of pages, and many can be under way.
+    pub(crate) fn reserve(self: &Arc<Self>, own: u64, bytes: u64) -> Option<Reservation> {
+        let log = self.options.log_bytes;
+        let taken = self.reserved.fetch_add(bytes, Ordering::Relaxed) + self.unfolded.load(Ordering::Relaxed);
+        let reservation = Reservation { archive: self.clone(), bytes };
+        let room = if own + bytes < log / SHORT_TAILS { log } else { log - log / KEPT_FOR_SHORT_TAILS };
+        // However large a commit is, a log that is nearly empty takes it.
+        (taken + bytes <= room || taken <= log / KEPT_FOR_SHORT_TAILS).then_some(reservation)
+    }
+
     /// The share of its allowance that the log has used.
     pub(crate) fn fullness(&self) -> f64 {
         self.unfolded.load(Ordering::Relaxed) as f64 / self.options.log_bytes as f64
     }
 
     /// For a database whose own tail has this weight. That counts for half as much again, so one database can
-    /// fill no more than two thirds of the log, and below that mark those with short tails feel nothing.
+    /// fill no more than two thirds of the log, and those with short tails feel nothing until it is full.
     pub(crate) fn pressure(&self, own: u64) -> Pressure {
         const SLOW_FROM: f64 = 2.0 / 3.0;
         match self.fullness() + own as f64 / 2.0 / self.options.log_bytes as f64 {
             ..SLOW_FROM => Pressure::None,
+            ..1.0 if own < self.options.log_bytes / SHORT_TAILS => Pressure::None,
             fullness @ ..1.0 => {
                 Pressure::Slow(LONGEST_DELAY.mul_f64(((fullness - SLOW_FROM) / (1.0 - SLOW_FROM)).powi(2)))
             }

@@ -3,7 +3,7 @@
 //! That rewrites the whole database, so it waits until a fixed share of what it would read is garbage or
 //! new. Its work then grows with the churn, whatever the size, and the space stays near the least possible.
 
-use pagefold_format::{PageNo, Version};
+use pagefold_format::{PageNo, Version, pages_above};
 
 use crate::layer::{Kind, Layer, LayerWriter, Scan};
 use crate::manifest::Manifest;
@@ -68,7 +68,7 @@ impl History {
         write_image(&mut writer, page, &mut revisions).await?;
 
         // With nothing before it, the floor has written every page.
-        let touched = Runs::from_sorted(1..=floor.shape.page_count);
+        let touched = Runs::of(&pages_above(0, floor.shape.page_count));
         let footprint = Footprint { commit: floor, touched, flipped: Runs::default() };
         writer.push_commits(&*self.free_pages(floor.version).await?, &[footprint]).await?;
         let (mut base, _) = writer.finish(Kind::Base).await?;

@@ -222,6 +222,8 @@ async fn visit_layer(
             .iter()
             .filter(|each| (from.next()..=to).contains(&each.commit.version))
             .for_each(&mut visit);
+        // Cached blocks never make this wait, and a window can hold billions of commits.
+        tokio::task::consume_budget().await;
     }
     Ok(())
 }

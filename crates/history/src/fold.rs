@@ -1,9 +1,10 @@
 //! Fold: rewriting the tail as layers, so that the log can be trimmed.
 
-use pagefold_format::Version;
+use pagefold_format::{PageNo, PageSet, Version};
 
 use crate::layer::{Kind, Layer, LayerWriter};
 use crate::offload::offload;
+use crate::revision::Revision;
 use crate::tail::Segment;
 use crate::{Error, History};
 
@@ -48,13 +49,36 @@ impl History {
         let mut pages: Vec<_> = segment.pages.iter().collect();
         pages.sort_unstable_by_key(|(page, _)| **page);
         let mut writer = LayerWriter::new(self);
+        let first = segment.commits[0].commit.version;
+        let mut hidden = self.stored_among(&segment.unwritten).await?.into_iter().map(PageNo).peekable();
         for (page, revisions) in pages {
+            while let Some(hidden) = hidden.next_if(|hidden| hidden <= page) {
+                writer.push((hidden, first), &Revision::Free).await?;
+            }
             for (version, revision) in revisions {
                 writer.push((*page, *version), revision).await?;
             }
         }
+        for hidden in hidden {
+            writer.push((hidden, first), &Revision::Free).await?;
+        }
         writer.push_commits(&segment.free, &segment.commits).await?;
         Ok(writer.finish(Kind::Changes).await?.0)
+    }
+
+    /// Those of `pages` that have a revision in some layer. The others read as free without one.
+    async fn stored_among(&self, pages: &PageSet) -> Result<PageSet, Error> {
+        if pages.is_empty() {
+            return Ok(PageSet::new());
+        }
+        self.reread(|| async {
+            let mut stored = PageSet::new();
+            for layer in &self.manifest().layers {
+                stored |= &self.archive.packs.root(layer).await?.pages & pages;
+            }
+            Ok(stored)
+        })
+        .await
     }
 
     /// Frees the memory of commits that are folded.

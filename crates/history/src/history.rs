@@ -1,10 +1,10 @@
 //! One database's versions, and what happens in memory when a commit becomes durable.
 
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use pagefold_format::{DatabaseId, Epoch, Page, PageNo, PageSet, Shape, Version};
+use pagefold_format::{DatabaseId, Epoch, Page, PageNo, PageSet, PageSize, Shape, Version, pages_above};
 use pagefold_store::CommitStore;
 use parking_lot::{Mutex, RwLock};
 
@@ -18,7 +18,7 @@ use crate::revision::{Built, Revision};
 use crate::tail::Tail;
 use crate::time::Timeline;
 use crate::upkeep::Upkeep;
-use crate::{Archive, Change, Commit, Error, Pin, Pressure, Record, Staged, Stored};
+use crate::{Archive, Change, Commit, Error, Pin, Pressure, Record, Reservation, Staged, Stored};
 
 /// The memory that a page's place in the tail's index takes.
 const INDEX_WEIGHT: usize = 256;
@@ -72,8 +72,8 @@ impl History {
             self.claims.settle_offers(record.commit.version);
         }
         let mut state = self.state.write();
-        let weight = state.append(record, images, &self.archive.pages);
-        self.archive.unfolded.fetch_add(weight, Ordering::Relaxed);
+        let weight = state.append(record, images, &self.archive);
+        self.archive.recount(state.unfolded - weight, state.unfolded);
         let limit = self.archive.options.fold_bytes;
         if state.unfolded == weight || (limit..limit + weight).contains(&state.unfolded) {
             self.upkeep.fold_soon();
@@ -88,6 +88,17 @@ impl History {
     /// How to treat the next commit.
     pub fn pressure(&self) -> Pressure {
         self.archive.pressure(self.state.read().unfolded)
+    }
+
+    /// Keeps room in the log for a commit of at most this many bytes of whole pages, if there is any.
+    pub fn reserve(&self, bytes: u64) -> Option<Reservation> {
+        self.archive.reserve(self.state.read().unfolded, bytes)
+    }
+
+    /// No page of this version is larger. It takes no I/O.
+    pub fn page_size_at_most(&self, version: Version) -> PageSize {
+        let state = self.state.read();
+        if version >= state.resized { state.head.shape.page_size } else { PageSize::LARGEST }
     }
 
     /// How long a version stays open to users after it has been superseded.
@@ -124,7 +135,7 @@ impl History {
 impl Drop for History {
     fn drop(&mut self) {
         self.close();
-        self.archive.unfolded.fetch_sub(self.state.read().unfolded, Ordering::Relaxed);
+        self.archive.recount(self.state.read().unfolded, 0);
     }
 }
 
@@ -138,6 +149,8 @@ pub(crate) struct State {
     pub shelf: Shelf,
     /// The last commit that replaced or dropped pages without a revision in the tail for each.
     pub reshaped: Version,
+    /// The page size has been the head's since this version at least.
+    resized: Version,
     /// The weight of the segments that are not folded yet.
     pub unfolded: u64,
 }
@@ -146,7 +159,8 @@ impl State {
     pub fn new(manifest: Arc<Manifest>, free: PageSet, shelf: Shelf) -> Self {
         let head = manifest.folded;
         let tail = Tail::after(head.version);
-        Self { head, free: free.into(), tail, manifest, shelf, reshaped: Version(0), unfolded: 0 }
+        let (reshaped, resized) = (Version(0), head.version);
+        Self { head, free: free.into(), tail, manifest, shelf, reshaped, resized, unfolded: 0 }
     }
 
     pub fn has(&self, version: Version) -> bool {
@@ -155,48 +169,58 @@ impl State {
 
     /// Returns the weight that the record adds. An image that is left out is not cached; it may be left
     /// out only for a delta.
-    pub fn append(&mut self, record: Record, mut images: Vec<(PageNo, Page)>, cache: &PageCache) -> u64 {
+    pub fn append(&mut self, record: Record, mut images: Vec<(PageNo, Page)>, archive: &Archive) -> u64 {
+        let (cache, segment_weight) = (&archive.pages, archive.segment_weight());
         let Record { commit, mut changes, mut staged } = record;
         assert_eq!(commit.version, self.head.version.next(), "records are appended in order");
         let (before, after) = (self.head.shape, commit.shape);
         let kept =
             if before.page_size == after.page_size { before.page_count.min(after.page_count) } else { 0 };
 
-        changes.extend(
-            unwritten(kept, after, &changes, staged.as_ref()).iter().map(|n| (PageNo(n), Change::Free)),
-        );
+        // A few bytes can add or drop a billion pages, so nothing here may take a step for each of those.
+        let mut unwritten = unwritten(kept, after, &changes, staged.as_ref());
+        if unwritten.len() * INDEX_WEIGHT as u64 <= segment_weight {
+            changes.extend(std::mem::take(&mut unwritten).iter().map(|page| (PageNo(page), Change::Free)));
+        }
         changes.sort_unstable_by_key(|(page, _)| *page);
         images.sort_unstable_by_key(|(page, _)| *page);
         if staged.is_some() || kept < before.page_count {
             self.forget_replaced(kept, staged.as_ref(), cache);
             self.reshaped = commit.version;
         }
-        if let Some(staged) = &mut staged {
-            staged.layer.date(&commit, &commit);
+        if before.page_size != after.page_size && commit.version > Version(1) {
+            self.resized = commit.version;
+        }
+        let starts_segment = staged.is_some() || !unwritten.is_empty();
+        if starts_segment {
+            staged.iter_mut().for_each(|staged| staged.layer.date(&commit, &commit));
             self.tail.seal();
-            self.tail.open.staged = Some(staged.clone());
+            (self.tail.open.staged, self.tail.open.unwritten) = (staged.clone(), unwritten.clone());
         }
         if self.tail.open.commits.is_empty() {
             self.tail.open.free = self.free.clone();
         }
 
         let inline = changes.iter().map(|(page, _)| page.0);
-        let touched = if self.reshaped == commit.version {
-            let mut pages = staged.as_ref().map(|staged| staged.pages().clone()).unwrap_or_default();
-            pages.insert_range(kept + 1..=before.page_count);
+        let (touched, flipped) = if starts_segment || kept < before.page_count {
+            let mut pages = pages_above(kept, before.page_count) | &unwritten;
+            staged.iter().for_each(|staged| pages |= staged.pages());
             pages.extend(inline);
-            Runs::from_sorted(pages)
+            (Runs::of(&pages), self.replace_free(kept, after, &unwritten, staged.as_ref()))
         } else {
-            Runs::from_sorted(inline)
+            (Runs::from_sorted(inline), PageSet::new())
         };
-        let flipped = self.update_free(kept, after, &changes, staged.as_ref());
+        let flipped = self.update_free(after, &changes, flipped);
         let mut weight = size_of::<Footprint>() + touched.weight() + flipped.weight();
+        weight += if starts_segment { segment_weight as usize } else { 0 };
         self.tail.open.commits.push(Footprint { commit, touched, flipped });
         for (page, change) in changes {
             let image = images.binary_search_by_key(&page, |(page, _)| *page).ok().map(|at| &images[at].1);
+            let logged = change.weight();
             let revision = self.revise(page, commit.version, change, image, cache);
-            // A commit can free millions of pages for a few bytes, so what indexes them has to count.
-            weight += if matches!(revision, Revision::Free) { INDEX_WEIGHT } else { revision.weight() };
+            // A commit can free thousands of pages for a few bytes, so what indexes them has to count.
+            let in_memory = if matches!(revision, Revision::Free) { INDEX_WEIGHT } else { revision.weight() };
+            weight += in_memory.max(logged);
             self.tail.open.pages.entry(page).or_default().push((commit.version, revision));
         }
         self.tail.open.weight += weight as u64;
@@ -252,8 +276,8 @@ impl State {
 
     fn forget_replaced(&mut self, kept: u32, staged: Option<&Staged>, cache: &PageCache) {
         let mut replaced = staged.map(|staged| staged.pages().clone()).unwrap_or_default();
-        replaced.insert_range(kept + 1..=self.head.shape.page_count);
-        replaced.remove_range(self.head.shape.page_count + 1..);
+        replaced |= pages_above(kept, self.head.shape.page_count);
+        replaced.remove_range((Excluded(self.head.shape.page_count), Unbounded));
         if replaced.len() > MOST_PAGES_TO_FORGET {
             self.shelf = cache.new_shelf();
         } else {
@@ -261,42 +285,50 @@ impl State {
         }
     }
 
-    fn update_free(
+    /// Applies to the free pages what a commit does in bulk, and returns those that joined or left them.
+    fn replace_free(
         &mut self,
         kept: u32,
         shape: Shape,
-        changes: &[(PageNo, Change)],
+        unwritten: &PageSet,
         staged: Option<&Staged>,
-    ) -> Runs {
-        let dropped: Vec<u32> = self.free.range(kept + 1..).collect();
-        let refilled = staged.map(|staged| staged.pages() & &*self.free).unwrap_or_default();
-        let taken = dropped.into_iter().chain(refilled).map(|page| (page, false));
-        let freed = staged.into_iter().flat_map(Staged::freed).map(|page| (page, true));
-        let inline = changes.iter().map(|(page, change)| (page.0, *change == Change::Free));
-        let mut flipped = PageSet::new();
-        for (page, free) in taken.chain(freed).chain(inline) {
-            let free = free && page <= shape.page_count && page != shape.page_size.lock_page().0;
-            if free != self.free.contains(page) {
-                flip(Arc::make_mut(&mut self.free), page);
-                flip(&mut flipped, page);
+    ) -> PageSet {
+        let mut free = PageSet::clone(&self.free);
+        free.remove_range((Excluded(kept), Unbounded));
+        free |= unwritten;
+        if let Some(staged) = staged {
+            free -= staged.pages();
+            free |= staged.freed();
+        }
+        free.remove_range((Excluded(shape.page_count), Unbounded));
+        free.remove(shape.page_size.lock_page().0);
+        let flipped = &free ^ &*self.free;
+        self.free = Arc::new(free);
+        flipped
+    }
+
+    /// Applies its other changes, and returns all that it has flipped.
+    fn update_free(&mut self, shape: Shape, changes: &[(PageNo, Change)], mut flipped: PageSet) -> Runs {
+        for (PageNo(page), change) in changes {
+            let is_in_file = *page <= shape.page_count && *page != shape.page_size.lock_page().0;
+            if (*change == Change::Free && is_in_file) != self.free.contains(*page) {
+                flip(Arc::make_mut(&mut self.free), *page);
+                flip(&mut flipped, *page);
             }
         }
-        Runs::from_sorted(flipped)
+        Runs::of(&flipped)
     }
 }
 
-/// The pages that enter the file unwritten. Each gets a revision, which hides whatever it held before
+/// The pages that enter the file unwritten. They are recorded as free, which hides whatever they held before
 /// the file last shrank. So a truncation needs no revisions at all.
 fn unwritten(kept: u32, shape: Shape, changes: &[(PageNo, Change)], staged: Option<&Staged>) -> PageSet {
-    let mut pages = PageSet::new();
-    if kept < shape.page_count {
-        pages.insert_range(kept + 1..=shape.page_count);
-        for (page, _) in changes {
-            pages.remove(page.0);
-        }
-        if let Some(staged) = staged {
-            pages -= staged.pages();
-        }
+    let mut pages = pages_above(kept, shape.page_count);
+    for (page, _) in changes {
+        pages.remove(page.0);
+    }
+    if let Some(staged) = staged {
+        pages -= staged.pages();
     }
     pages
 }

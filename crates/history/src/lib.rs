@@ -41,12 +41,13 @@ mod tail;
 mod time;
 mod upkeep;
 
-pub use archive::{Archive, Options, Placement, Pressure};
+pub use archive::{Archive, Options, Placement, Pressure, Reservation};
 pub use brief::Brief;
 pub use clock::{Clock, SystemClock, Witness};
 pub use disk::DiskCache;
 pub use error::Error;
 pub use history::{History, Usage};
+pub use offload::offload;
 pub use pins::Pin;
 pub use record::{Change, Commit, MAX_INLINE_BYTES, Record, Stored, Summary};
 pub use stage::{Staged, Staging};

@@ -1,6 +1,7 @@
 //! The log: records in the commit store, from the last fold to the head.
 
 use std::borrow::Cow;
+use std::ops::RangeInclusive;
 
 use pagefold_format::{Page, PageNo, Version};
 use pagefold_store::{CommitStore, Guard, Op, Write};
@@ -12,8 +13,9 @@ use crate::keys::{self, Head, Keys};
 use crate::layer::Layer;
 use crate::{Archive, Change, Commit, Error, History, Record, Staged};
 
-/// How many log writes are read back at a time.
-const REPLAY_BATCH: usize = 1024;
+/// How many log writes are read back at a time: few at first, and then as many as make about this many bytes.
+const REPLAY_BATCH: RangeInclusive<usize> = 32..=1024;
+const REPLAY_BATCH_BYTES: usize = 32 << 20;
 
 /// A record as it is stored.
 #[derive(Serialize, Deserialize)]
@@ -73,9 +75,11 @@ pub(crate) async fn replay(
     claims: &Claims,
     state: &mut State,
 ) -> Result<(), Error> {
+    let (mut batch, mut largest) = (*REPLAY_BATCH.start(), 1);
     loop {
-        let writes = store.scan(keys.log_from(state.head.version.next()), REPLAY_BATCH).await?;
+        let writes = store.scan(keys.log_from(state.head.version.next()), batch).await?;
         for (_, value) in &writes {
+            largest = value.len().max(largest);
             for Logged { commit, changes, staged } in keys::decode::<Vec<Logged>>(value)? {
                 let expected = state.head.version.next();
                 if commit.version < expected {
@@ -91,13 +95,20 @@ pub(crate) async fn replay(
                 };
                 let record = Record { commit, changes: changes.into_owned(), staged };
                 let images = expand_images(&record)?;
-                state.append(record, images, &archive.pages);
+                state.append(record, images, archive);
+                if state.unfolded > archive.options.replay_bytes {
+                    return Err(Error::Invalid(format!(
+                        "its log needs more than the {} MiB of memory that --replay-memory allows",
+                        archive.options.replay_bytes >> 20
+                    )));
+                }
+                tokio::task::consume_budget().await;
             }
-            tokio::task::consume_budget().await;
         }
-        if writes.len() < REPLAY_BATCH {
+        if writes.len() < batch {
             return Ok(());
         }
+        batch = (REPLAY_BATCH_BYTES / largest).clamp(*REPLAY_BATCH.start(), *REPLAY_BATCH.end());
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -110,7 +109,7 @@ impl History {
         let folded = weight_after(&state.manifest) - weight_after(&manifest);
         state.unfolded -= folded;
         state.manifest = manifest;
-        self.archive.unfolded.fetch_sub(folded, Ordering::Relaxed);
+        self.archive.recount(state.unfolded + folded, state.unfolded);
         self.upkeep.tidy_soon();
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Reading pages as of any version: from the cache, else from the tail and the layers.
 
-use pagefold_format::{Checksum, PageNo, Version};
+use pagefold_format::{Checksum, PageNo, PageSet, Version, pages_above};
 
 use crate::history::State;
 use crate::layer::Packs;
@@ -66,7 +66,7 @@ impl History {
         let commit = self.commit(version).await?;
         self.fold_through(version).await?;
         let packs = Packs::new(self.archive.packs.store.clone(), None, VERIFY_CACHE_BYTES);
-        let found = self.checksum(&packs, 1..=commit.shape.page_count, &commit).await?;
+        let found = self.checksum(&packs, self.used_above(0, &commit).await?.into_iter(), &commit).await?;
         if found != commit.checksum {
             let recorded = commit.checksum;
             return Err(Error::Damaged(format!(
@@ -74,6 +74,12 @@ impl History {
             )));
         }
         Ok(commit)
+    }
+
+    /// The pages of a commit, above a length, that are not free.
+    pub(crate) async fn used_above(&self, page_count: u32, commit: &Commit) -> Result<PageSet, Error> {
+        let pages = pages_above(page_count, commit.shape.page_count);
+        Ok(if pages.is_empty() { pages } else { pages - &*self.free_pages(commit.version).await? })
     }
 
     /// The checksum of some of a commit's pages, which are in rising order. It leaves the page cache alone.

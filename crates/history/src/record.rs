@@ -104,6 +104,13 @@ impl Runs {
         Self(runs)
     }
 
+    /// This takes time for each run, and not for each page.
+    pub fn of(pages: &PageSet) -> Self {
+        let mut pages = pages.iter();
+        let runs = std::iter::from_fn(|| pages.next_range());
+        Self(runs.map(|run| (*run.start(), run.end() - run.start() + 1)).collect())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -127,7 +134,14 @@ impl Runs {
     }
 
     pub fn flip_in(&self, set: &mut PageSet) {
-        self.ranges().flatten().for_each(|page| flip(set, page));
+        /// Flipping a whole set costs about as much as flipping this many pages one by one.
+        const FEW_PAGES: u32 = 64;
+        if self.page_count() <= FEW_PAGES {
+            return self.ranges().flatten().for_each(|page| flip(set, page));
+        }
+        let mut pages = PageSet::new();
+        self.add_to(&mut pages);
+        *set ^= pages;
     }
 
     fn ranges(&self) -> impl Iterator<Item = RangeInclusive<u32>> {

@@ -71,7 +71,10 @@ impl Staging {
         if self.last.0 > page_count {
             return Err(Error::Invalid(format!("staged page {} is past the database's end", self.last)));
         }
-        self.take_out((page_count..self.kept()).map(|page| page + 1)).await?;
+        if page_count < self.kept() {
+            let dropped = self.history.used_above(page_count, &self.base).await?;
+            self.take_out(dropped.into_iter()).await?;
+        }
         let (layer, root) = self.writer.finish(Kind::Staged).await?;
         Ok(Staged { layer, root: Arc::new(root), checksum_change: self.checksum_change })
     }

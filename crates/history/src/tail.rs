@@ -14,6 +14,9 @@ use crate::{Commit, Staged};
 pub(crate) struct Segment {
     /// The staged pages of the first commit. They lie under everything else here.
     pub staged: Option<Staged>,
+    /// The pages that the first commit added to the file without writing them, if they are many. They are free,
+    /// whatever older layers hold for them.
+    pub unwritten: PageSet,
     /// The free pages before the first commit.
     pub free: Arc<PageSet>,
     pub commits: Vec<Footprint>,
@@ -115,6 +118,10 @@ impl Tail {
         let mut chain = Chain::default();
         for segment in self.segments_after(folded).rev() {
             chain.extend(segment.split(page, version)[0].iter().rev().cloned());
+            let first = segment.commits[0].commit.version;
+            if first <= version && segment.unwritten.contains(page.0) {
+                chain.extend([(first, Revision::Free)]);
+            }
             let staged = segment.staged.as_ref().filter(|staged| staged.layer.first <= version);
             if chain.is_complete() || staged.is_some_and(|staged| staged.pages().contains(page.0)) {
                 break;

@@ -109,14 +109,21 @@ impl History {
 
     async fn fold_and_merge(&self) -> Result<(), Error> {
         self.fold().await?;
+        // A fold can add hundreds of layers. The next one waits, and so in the end do commits, until they are few.
+        while self.merge_small().await? {}
+        Ok(())
+    }
+
+    /// Says whether there was anything to merge.
+    async fn merge_small(&self) -> Result<bool, Error> {
         let reserved = self.upkeep.folding.lock().await;
         let manifest = self.settled().await.map(|_| self.manifest())?;
         let skip =
             manifest.layers.iter().position(|layer| Some(layer.id) == *reserved).map_or(0, |at| at + 1);
-        let Some(layers) = self.choose_merge(&manifest, skip, SMALL_MERGE) else { return Ok(()) };
+        let Some(layers) = self.choose_merge(&manifest, skip, SMALL_MERGE) else { return Ok(false) };
         drop(manifest);
         let _permit = self.archive.folds.acquire().await;
-        self.merge_unless_damaged(layers).await
+        self.merge_unless_damaged(layers).await.map(|()| true)
     }
 
     fn choose_merge(&self, manifest: &Manifest, skip: usize, most_bytes: u64) -> Option<Vec<Layer>> {

@@ -66,6 +66,8 @@ pub enum Answer<C = ()> {
     Lost(Loss),
     /// The commit makes no sense.
     Malformed(&'static str),
+    /// The commit would grow the file past this many bytes.
+    TooLarge(u64),
 }
 
 /// One database's ledger and scheduler, and the requests that wait on them. A `T` says whom to answer.
@@ -189,6 +191,11 @@ impl<T, C> Sequencer<T, C> {
         !self.waiting.is_empty()
     }
 
+    /// Whether the writer is known already, or there is room for one more.
+    pub fn has_room_for(&self, id: WriterId) -> bool {
+        self.scheduler.has_room_for(id)
+    }
+
     /// Whether nobody is writing.
     pub fn is_idle(&self) -> bool {
         self.scheduler.is_idle()
@@ -266,6 +273,10 @@ impl<T, C> Sequencer<T, C> {
             Rejection::Malformed(complaint) => {
                 self.scheduler.end(id, now);
                 Answer::Malformed(complaint)
+            }
+            Rejection::TooLarge(limit) => {
+                self.scheduler.end(id, now);
+                Answer::TooLarge(limit)
             }
         })
     }

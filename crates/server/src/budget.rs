@@ -47,6 +47,10 @@ pub struct Charge {
 }
 
 impl Charge {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// Follows a buffer's size, and says whether there was room. It costs nothing while that stays the same.
     #[must_use]
     pub fn set(&mut self, budget: &Arc<Budget>, bytes: usize) -> bool {

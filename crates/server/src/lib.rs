@@ -9,6 +9,7 @@ mod catalog;
 mod flight;
 mod groups;
 mod keys;
+mod limits;
 mod log;
 mod manage;
 mod members;
@@ -30,6 +31,7 @@ mod upgrade;
 mod witness;
 
 pub use groups::CommitStores;
+pub use limits::Limits;
 pub use pagefold_history::{DiskCache, Options};
 pub use pass::Security;
 pub use server::{Config, Server, StartError};

@@ -3,21 +3,24 @@
 use std::sync::Arc;
 
 use pagefold_access::tls::Identity;
-use pagefold_access::{Access, Grant, Keyring, Scope};
+use pagefold_access::{Access, Grant, Keyring, Quota, Scope};
 use pagefold_history::{Clock, SystemClock};
 use pagefold_protocol::admin::Manage;
 use pagefold_protocol::{Name, Refusal, Token, transaction};
 use tokio::sync::watch;
 
 use crate::budget::{Budget, Budgets};
+use crate::limits::Limits;
 
-/// How a server guards itself. Both parts can change while it runs. The default lets anyone do anything.
+/// How a server guards itself. The keys can change while it runs. The default lets anyone in.
 #[derive(Clone, Default)]
 pub struct Security {
     /// Clients must use TLS, and are shown this.
     pub identity: Option<watch::Receiver<Identity>>,
     /// Clients must show a token that one of these keys signed.
     pub keyring: Option<watch::Receiver<Keyring>>,
+    /// What a token may store, unless it says otherwise.
+    pub limits: Limits,
 }
 
 /// A connection's standing. A signature is checked once, and again whenever the keyring changes; the
@@ -27,16 +30,24 @@ pub struct Pass {
     token: Option<Token>,
     grant: Result<Arc<Grant>, Refusal>,
     pub budget: Arc<Budget>,
+    /// The server's, until it has shown a token.
+    pub limits: Limits,
 }
 
 impl Pass {
     pub fn new(security: &Security, budgets: &Budgets) -> Self {
-        let everything = || Grant { databases: Scope("*".into()), access: Access::Admin, expires: u64::MAX };
+        let everything = || Grant {
+            databases: Scope("*".into()),
+            access: Access::Admin,
+            expires: u64::MAX,
+            quota: Quota::default(),
+        };
         let (grant, budget) = match security.keyring {
             Some(_) => (Err(denied("this cluster needs a token; set PAGEFOLD_TOKEN")), &budgets.strangers),
             None => (Ok(Arc::new(everything())), &budgets.server),
         };
-        Self { keyring: security.keyring.clone(), token: None, grant, budget: budget.clone() }
+        let limits = grant.as_ref().map_or(security.limits, |grant| security.limits.for_grant(grant));
+        Self { keyring: security.keyring.clone(), token: None, grant, budget: budget.clone(), limits }
     }
 
     /// Takes a connection's token. Only the first counts.
@@ -44,8 +55,12 @@ impl Pass {
         if self.token.is_none() && self.keyring.is_some() {
             self.token = Some(token);
             self.verify();
-            if let Ok(budget) = self.grant().map(|grant| budgets.of(&grant.databases)) {
-                self.budget = budget;
+            match self.grant().cloned() {
+                Ok(grant) => {
+                    (self.budget, self.limits) = (budgets.of(&grant.databases), self.limits.for_grant(&grant))
+                }
+                // If its key were trusted later on, it would be let in without its tenant's budget and limits.
+                Err(_) => self.keyring = None,
             }
         }
     }

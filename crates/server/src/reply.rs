@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use pagefold_history::Reservation;
 use pagefold_protocol::{Answer, Handle, ProtocolVersion, Refusal, Response, frame};
 
 use crate::budget::Charge;
@@ -37,11 +38,13 @@ pub struct Reply {
     pub charge: Option<Charge>,
     /// And its part in the server's backlog.
     pub debt: Option<Debt>,
+    /// And, for a commit, its room in the log.
+    pub reservation: Option<Reservation>,
 }
 
 impl Reply {
     pub fn new(peer: Arc<dyn Peer>, id: u32, version: ProtocolVersion) -> Self {
-        Self { peer, id, version, charge: None, debt: None }
+        Self { peer, id, version, charge: None, debt: None, reservation: None }
     }
 
     pub fn answer(self, answer: impl Into<Answer>) {

@@ -40,6 +40,9 @@ pub struct Args {
     /// The room in DIR/cache for copies of the packs that are read [default: 10GB with S3, else 0]
     #[arg(long, value_name = "SIZE", env = "PAGEFOLD_DISK_CACHE")]
     disk_cache: Option<ByteSize>,
+    /// The memory that one database's log may take when it is opened; one that needs more is set aside
+    #[arg(long, value_name = "SIZE", env = "PAGEFOLD_REPLAY_MEMORY", default_value = "1GiB")]
+    replay_memory: ByteSize,
     /// Where the supervisor that started this server answers
     #[arg(long, hide = true)]
     supervisor: Option<String>,
@@ -96,8 +99,12 @@ impl Args {
     }
 
     fn config(self) -> anyhow::Result<Config> {
-        let options =
-            Options { cache_bytes: self.cache.as_u64(), disk: self.open_disk_cache(), ..Options::default() };
+        let options = Options {
+            cache_bytes: self.cache.as_u64(),
+            replay_bytes: self.replay_memory.as_u64(),
+            disk: self.open_disk_cache(),
+            ..Options::default()
+        };
         let security = self.security.load(self.listen)?;
         std::fs::create_dir_all(&self.data)
             .with_context(|| format!("cannot use {} for --data", self.data.display()))?;

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Context;
-use pagefold_access::{Access, Grant, Scope, SigningKey};
+use bytesize::ByteSize;
+use pagefold_access::{Access, Grant, Quota, Scope, SigningKey};
 use pagefold_client::Name;
 
 use crate::output::print;
@@ -34,6 +35,15 @@ pub struct Args {
     /// How long the token lasts
     #[arg(long, value_name = "TIME", default_value = "30d", value_parser = humantime::parse_duration)]
     expires: Duration,
+    /// The size to which it may grow a database [default: the server's]
+    #[arg(long, value_name = "SIZE")]
+    max_database_size: Option<ByteSize>,
+    /// The size of a database's history at which its commits are refused [default: the server's]
+    #[arg(long, value_name = "SIZE")]
+    max_history_size: Option<ByteSize>,
+    /// How many databases may be in its scope [default: the server's]
+    #[arg(long, value_name = "COUNT")]
+    max_databases: Option<u64>,
 }
 
 #[derive(clap::Subcommand)]
@@ -60,7 +70,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let read = || anyhow::Ok(std::fs::read_to_string(&args.key)?.parse::<SigningKey>()?);
     let key = read().with_context(|| format!("cannot use {} as the --key", args.key.display()))?;
     let expires = UNIX_EPOCH.elapsed()?.saturating_add(args.expires).as_secs();
-    print(key.sign(&Grant { databases, access: args.access, expires }))
+    let quota = Quota {
+        max_database_size: args.max_database_size.map(|size| size.0),
+        max_history_size: args.max_history_size.map(|size| size.0),
+        max_databases: args.max_databases,
+    };
+    print(key.sign(&Grant { databases, access: args.access, expires, quota }))
 }
 
 fn generate(path: &Path) -> anyhow::Result<()> {

@@ -1,7 +1,7 @@
 //! The log has one writer, no gaps and no forks.
 
 use pagefold_format::{PageNo, Version};
-use pagefold_history::Error;
+use pagefold_history::{Error, Pressure, Record};
 use pagefold_store::CommitStore;
 
 use crate::world::World;
@@ -75,5 +75,68 @@ async fn a_dropped_database_stays_dropped() {
     world.server().destroy(db.id).await.unwrap();
     assert!(matches!(db.history.logged().await, Err(Error::Dropped)));
     assert!(matches!(world.server().take_over(db.id).await, Err(Error::Dropped)));
+    assert_eq!(world.pack_bytes().await, 0);
+}
+
+#[tokio::test]
+async fn a_billion_unwritten_pages_cost_next_to_nothing_and_hide_what_was_there() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.load(100).await;
+    let mut commit = db.head();
+    let mut history = db.history;
+    for page_count in [10, 1 << 30, 5, 1 << 30] {
+        commit.version = commit.version.next();
+        (commit.time, commit.shape.page_count) = (history.stamp(commit.version), page_count);
+        let record = Record { commit, changes: Vec::new(), staged: None };
+        assert_eq!(
+            world.stores.write(vec![history.log_write(std::slice::from_ref(&record))]).await.unwrap(),
+            [true]
+        );
+        history.append(record, Vec::new());
+    }
+    // From the tail, from the log, and from the packs.
+    for round in 0..3 {
+        assert_eq!(history.pressure(), Pressure::None);
+        for (version, kept) in [(Version(3), 10), (Version(5), 5)] {
+            let pages = [kept, kept + 1, 100, 1 << 29].map(PageNo);
+            let found = history.read_many(&pages, version).await.unwrap();
+            assert_eq!(found.iter().map(Option::is_some).collect::<Vec<_>>(), [true, false, false, false]);
+            let free = history.free_pages(version).await.unwrap();
+            assert_eq!(free.len(), (1 << 30) - u64::from(kept) - 1, "all but the lock page");
+            assert!(free.serialized_size() < 1 << 20);
+        }
+        if round == 1 {
+            history.fold().await.unwrap();
+        }
+        history = world.server().take_over(db.id).await.unwrap();
+    }
+    assert!(world.pack_bytes().await < 1 << 20);
+}
+
+#[tokio::test]
+async fn commits_under_way_cannot_overfill_the_log_or_shut_out_a_short_tail() {
+    let world = World::new();
+    let server = world.server();
+    let (greedy, modest) = (world.create_on(server.clone(), 1).await, world.create_on(server, 2).await);
+    let sizes = [256 << 20, 16 << 20, 2 << 20];
+    let held =
+        sizes.map(|size| std::iter::from_fn(|| greedy.history.reserve(size)).take(1000).collect::<Vec<_>>());
+    let total: u64 = held.iter().zip(sizes).map(|(held, size)| held.len() as u64 * size).sum();
+    assert!(held[0].len() == 1 && total < world.options.log_bytes);
+    assert!(modest.history.reserve(64 << 10).is_some());
+    drop(held);
+    assert!(greedy.history.reserve(256 << 20).is_some());
+}
+
+#[tokio::test]
+async fn a_log_that_needs_too_much_memory_is_not_opened_and_can_be_dropped() {
+    let mut world = World::new();
+    let mut db = world.create(1).await;
+    db.load(10).await;
+    db.edit(1..10).await;
+    world.options.replay_bytes = 1000;
+    assert!(matches!(world.server().take_over(db.id).await, Err(Error::Invalid(_))));
+    world.server().destroy(db.id).await.unwrap();
     assert_eq!(world.pack_bytes().await, 0);
 }

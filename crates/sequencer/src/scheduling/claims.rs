@@ -25,7 +25,7 @@ impl Scheduler {
             self.seat(id, class);
         }
         if is_leaf {
-            self.writer(id, losses, now).leaves.push((page, tree));
+            self.writer(id, losses, now).note_leaf(page, tree);
             parent.inspect(|parent| self.gates.passed(*parent, is_last_child));
         }
         let is_worth_holding =
@@ -62,7 +62,7 @@ impl Scheduler {
         let is_free = leaves.iter().all(|(leaf, _)| self.intents.holder(*leaf).is_none());
         let Some(writer) = self.writers.get_mut(&id).filter(|_| is_free) else { return false };
         for &(leaf, tree) in leaves {
-            writer.leaves.push((leaf, tree));
+            writer.note_leaf(leaf, tree);
             if (writer.losses > 0 || self.trees.is_written(tree)) && !self.lease.is_zero() {
                 self.intents.take(leaf, id);
                 writer.intents.push(leaf);

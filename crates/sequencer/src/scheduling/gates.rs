@@ -18,6 +18,8 @@ use super::window::LossRate;
 
 /// A gate lifts once nobody has had to wait there for this long.
 const LIFETIME: Duration = Duration::from_secs(1);
+/// A client says which page is a leaf's parent, and every gate is named in every grant.
+const MOST_PARENTS: usize = 1024;
 const MEMORY: f32 = 16.0;
 const FIRST_SHARE: f32 = 0.5;
 const GATE_SHARE: f32 = 0.65;
@@ -68,7 +70,10 @@ impl Gates {
 
     /// Notes that a writer had to wait for the last child of `parent`, or for its gate.
     pub fn waited(&mut self, parent: PageNo, now: Instant) {
-        self.parents.entry(parent).or_insert(Parent { share: FIRST_SHARE, last_wait: now }).last_wait = now;
+        if self.parents.len() < MOST_PARENTS || self.parents.contains_key(&parent) {
+            self.parents.entry(parent).or_insert(Parent { share: FIRST_SHARE, last_wait: now }).last_wait =
+                now;
+        }
     }
 
     /// Notes how an attempt of a class ended, and whether that left its window shut.

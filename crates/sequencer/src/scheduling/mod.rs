@@ -40,6 +40,9 @@ const HEAD_START: Duration = Duration::from_millis(100);
 /// The most that a view is padded by. A new page that can't be moved leaves the padding behind it as holes.
 const MAX_HEADROOM_BYTES: usize = 256 << 20;
 
+/// A client chooses its handles, and some of the work for each writer grows with their number.
+const MOST_WRITERS: usize = 8192;
+
 /// One connection of one client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct WriterId {
@@ -96,6 +99,10 @@ impl Scheduler {
     /// Whether nobody is writing.
     pub fn is_idle(&self) -> bool {
         self.writers.is_empty()
+    }
+
+    pub fn has_room_for(&self, id: WriterId) -> bool {
+        self.writers.len() < MOST_WRITERS || self.writers.contains_key(&id)
     }
 
     pub fn is_sole(&self, id: WriterId) -> bool {

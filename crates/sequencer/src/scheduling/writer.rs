@@ -12,6 +12,9 @@ const SOLE_LEASE: Duration = Duration::from_millis(500);
 /// database's allowance instead.
 const MOST_LEASES: u32 = 100;
 
+/// The leaves that are remembered of one writer. They are only a sample, and it can ask for any number.
+const MOST_LEAVES: usize = 1024;
+
 /// A transaction that writes, or may.
 pub struct Writer {
     pub losses: u8,
@@ -46,6 +49,13 @@ pub enum Place {
 }
 
 impl Writer {
+    /// Remembers a leaf that it has asked for, and that leaf's tree.
+    pub fn note_leaf(&mut self, leaf: PageNo, tree: PageNo) {
+        if self.leaves.len() < MOST_LEAVES {
+            self.leaves.push((leaf, tree));
+        }
+    }
+
     pub fn has_lapsed(&self, lease: Duration, is_sole: bool, now: Instant) -> bool {
         let State::Running { heard } = self.state else { return false };
         let lease = lease * (1 << self.losses.min(MOST_DOUBLINGS));

@@ -29,6 +29,12 @@ impl Ledger {
         first_broken(rules)
     }
 
+    /// Whether the proposal may leave the file this long. One that is over the limit already can still be used.
+    pub(super) fn allows_length(&self, proposal: &Proposal, page_count: u32) -> bool {
+        let size = u64::from(page_count) * proposal.footprint.page_size.bytes() as u64;
+        page_count < u32::MAX && (size <= proposal.size_limit || size <= self.space.shape().file_size())
+    }
+
     /// Whether the proposal, its reads being current, agrees with the database.
     pub(super) fn check_space(&self, proposal: &Proposal, page_count: u32) -> Result<(), &'static str> {
         let Proposal { footprint, writes, staged, .. } = proposal;
@@ -46,10 +52,7 @@ impl Ledger {
             (written.max() <= Some(page_count), "it writes past the end"),
             (footprint.allocated.iter().all(|page| space.is_vacant(page)), "a new page is in use"),
             (replaced.all(|page| space.is_used(page)), "it changes a page that has no content"),
-            (
-                space.used_above(page_count).all(|page| footprint.freed.contains(page)),
-                "it cuts off pages in use",
-            ),
+            (space.used_above(page_count).is_subset(&footprint.freed), "it cuts off pages in use"),
         ];
         first_broken(rules)
     }

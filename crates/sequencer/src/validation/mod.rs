@@ -10,7 +10,7 @@
 //! 5. Each of its new pages is free, or can be renumbered.
 //! 6. If it shrank the file, changed the page size or is a restore, there is no later version.
 //!
-//! Whatever can't be parsed, or isn't at hand, is a conflict.
+//! Whatever can't be parsed, isn't at hand, or is too much to compare, is a conflict.
 
 mod divide;
 mod form;
@@ -33,6 +33,11 @@ use self::space::Space;
 
 /// A longer delta of an interior page isn't sent to clients unasked.
 const LONGEST_PATCH: usize = 1024;
+
+/// A transaction that read this many pages that have changed since loses, whatever they are.
+const MOST_STALE: usize = 4096;
+/// So does one for which more bytes of pages than this would have to be compared.
+const MOST_COMPARED_BYTES: usize = 8 << 20;
 
 /// The saved versions of a database, as far as they are in memory.
 pub trait Past {
@@ -96,19 +101,18 @@ impl Ledger {
         self.recent.changes(from, to)
     }
 
-    /// Those of `reads` that changed after `snapshot`.
+    /// Those of `reads` that changed after `snapshot`, up to a few thousand. A short message can claim to have read
+    /// millions of pages, so the time that this takes must not grow with their number.
     pub fn stale(&self, snapshot: Version, reads: &PageSet, past: &impl Past) -> Vec<PageNo> {
         if snapshot == self.head() {
             return Vec::new();
         }
         let horizon = self.recent.horizon();
-        let forgotten =
-            if snapshot < horizon { past.changed(snapshot, horizon) } else { Some(PageSet::new()) };
-        let is_stale = |page: &PageNo| {
-            self.recent.changed_after(*page, snapshot)
-                || forgotten.as_ref().is_none_or(|set| set.contains(page.0))
-        };
-        reads.iter().map(PageNo).filter(is_stale).collect()
+        let mut stale = self.recent.changed_among(reads, snapshot);
+        if snapshot < horizon {
+            stale |= past.changed(snapshot, horizon).map_or_else(|| reads.clone(), |changed| changed & reads);
+        }
+        stale.iter().take(MOST_STALE).map(PageNo).collect()
     }
 
     /// Lets a running transaction move its snapshot up to the saved version, or names a page that forbids it.
@@ -143,17 +147,25 @@ impl Ledger {
         if footprint.reshapes && !is_alone {
             return Err(Rejection::Stale(PageNo::FIRST));
         }
+        if stale.len() == MOST_STALE {
+            return Err(Rejection::Stale(stale[0]));
+        }
         let mut repairs = Repairs::default();
         let mut page_count = if is_alone && footprint.exact {
             footprint.page_count
         } else {
             self.place_new_pages(&mut proposal, &mut repairs).map_err(Rejection::Stale)?
         };
+        let mut allowance = MOST_COMPARED_BYTES;
         for page in stale {
-            self.reconcile(page, &mut proposal, &mut repairs, past).ok_or(Rejection::Stale(page))?;
+            self.reconcile(page, &mut proposal, &mut repairs, &mut allowance, past)
+                .ok_or(Rejection::Stale(page))?;
         }
         self.check_space(&proposal, page_count).map_err(Rejection::Malformed)?;
-        if let Some(cut) = cut {
+        if !self.allows_length(&proposal, page_count) {
+            return Err(Rejection::TooLarge(proposal.size_limit));
+        }
+        if let Some(cut) = cut.filter(|_| self.allows_length(&proposal, page_count.saturating_add(2))) {
             self.make_cut(cut, &mut proposal, &mut repairs, past);
             page_count = page_count.max(proposal.footprint.allocated.max().unwrap_or(0));
         }
@@ -161,11 +173,11 @@ impl Ledger {
     }
 
     fn apply(&mut self, proposal: Proposal, page_count: u32, repairs: Repairs) -> Effects {
-        let Proposal { footprint, writes, staged, checksum_change } = proposal;
+        let Proposal { footprint, writes, staged, checksum_change, .. } = proposal;
         let (version, highest) = (self.head().next(), self.highest(&footprint));
         let mut unseen = staged | &footprint.freed;
         if footprint.page_size != self.space.page_size() {
-            unseen.extend(self.space.used_above(0));
+            unseen |= self.space.used_above(0);
             self.space = Space::empty(footprint.page_size);
         }
         self.space.update(&footprint.allocated, &footprint.freed, page_count);

@@ -14,6 +14,8 @@ pub struct Proposal {
     pub staged: PageSet,
     /// What the freed, dropped and staged pages do to the database's checksum.
     pub checksum_change: Checksum,
+    /// The most bytes to which it may grow the file.
+    pub size_limit: u64,
 }
 
 /// One page's new content.
@@ -30,7 +32,8 @@ pub struct Rewrite {
 }
 
 impl Rewrite {
-    pub(super) fn new(number: PageNo, before: Option<Page>, after: Page) -> Self {
+    /// A write whose delta is worked out here.
+    pub fn new(number: PageNo, before: Option<Page>, after: Page) -> Self {
         let delta =
             before.as_ref().map_or_else(|| Delta::image(&after), |before| Delta::between(before, &after));
         Self { number, before, after, delta }
@@ -78,4 +81,6 @@ pub enum Rejection {
     Stale(PageNo),
     /// No correct client would have sent it.
     Malformed(&'static str),
+    /// It would grow the file past this many bytes.
+    TooLarge(u64),
 }

@@ -1,5 +1,6 @@
 //! Rules 1 to 4: whether a page that was read may have changed, and merging it if it was written too.
 
+use foldhash::HashSet;
 use pagefold_format::btree::{Interior, Node, Tree};
 use pagefold_format::{Page, PageNo};
 
@@ -7,12 +8,14 @@ use super::interior::Edit;
 use super::{Ledger, Past, Proposal, Repairs, Rewrite};
 
 impl Ledger {
-    /// Fits the proposal to one page that it read and that has changed since. `None` if it can't.
+    /// Fits the proposal to one page that it read and that has changed since. `None` if it can't, within
+    /// an allowance of bytes to compare.
     pub(super) fn reconcile(
         &self,
         page: PageNo,
         proposal: &mut Proposal,
         repairs: &mut Repairs,
+        allowance: &mut usize,
         past: &impl Past,
     ) -> Option<()> {
         let footprint = &proposal.footprint;
@@ -21,12 +24,13 @@ impl Ledger {
         }
         let highest = self.highest(footprint);
         let (then, now) = (past.page(page, footprint.snapshot)?, self.newest(page, past)?);
+        *allowance = allowance.checked_sub(now.len())?;
         let (base, current) = (interior(page, &then, highest)?, interior(page, &now, highest)?);
         let theirs = Edit::between(&base, &current)?;
         if theirs.moved_children().any(|child| footprint.reads.contains(child.0)) {
             return None;
         }
-        if base.tree == Tree::Index && !self.entries_survive(&theirs, highest, past)? {
+        if base.tree == Tree::Index && !self.entries_survive(&theirs, highest, allowance, past)? {
             return None;
         }
         repairs.passed += 1;
@@ -43,12 +47,19 @@ impl Ledger {
     }
 
     /// Rule 3. Balancing pushes entries down into the children that it rearranges.
-    fn entries_survive(&self, edit: &Edit<'_>, highest: PageNo, past: &impl Past) -> Option<bool> {
+    fn entries_survive(
+        &self,
+        edit: &Edit<'_>,
+        highest: PageNo,
+        allowance: &mut usize,
+        past: &impl Past,
+    ) -> Option<bool> {
         for (entries, children) in edit.lost_dividers() {
             let mut missing = entries.to_vec();
             for child in children {
                 let page = self.newest(*child, past)?;
-                let cells = Node::new(*child, &page, highest).cells()?;
+                *allowance = allowance.checked_sub(page.len())?;
+                let cells: HashSet<_> = Node::new(*child, &page, highest).cells()?.into_iter().collect();
                 missing.retain(|entry| !cells.contains(entry));
             }
             if !missing.is_empty() {

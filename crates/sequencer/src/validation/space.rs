@@ -1,6 +1,6 @@
 //! Which pages are in use.
 
-use pagefold_format::{PageNo, PageSet, PageSize, Shape};
+use pagefold_format::{PageNo, PageSet, PageSize, Shape, pages_above};
 
 /// The length of the file and the holes in it.
 #[derive(Clone, Debug, Default)]
@@ -52,8 +52,10 @@ impl Space {
     }
 
     /// The pages above `page_count` that have content.
-    pub fn used_above(&self, page_count: u32) -> impl Iterator<Item = u32> {
-        (page_count..self.page_count).map(|page| page + 1).filter(|page| self.is_used(*page))
+    pub fn used_above(&self, page_count: u32) -> PageSet {
+        let mut pages = pages_above(page_count, self.page_count) - &self.free;
+        pages.remove(self.page_size.lock_page().0);
+        pages
     }
 
     /// Takes and frees pages, and sets the file's length. Pages that it gains without content are free.

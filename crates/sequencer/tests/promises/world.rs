@@ -50,7 +50,13 @@ impl Versions {
             page_count: 1000,
             ..Footprint::default()
         };
-        Proposal { footprint, writes, staged: PageSet::new(), checksum_change: Checksum::default() }
+        Proposal {
+            footprint,
+            writes,
+            staged: PageSet::new(),
+            checksum_change: Checksum::default(),
+            size_limit: u64::MAX,
+        }
     }
 }
 

@@ -6,13 +6,14 @@ use std::sync::{Arc, Weak};
 
 use pagefold_access::Access;
 use pagefold_format::DatabaseId;
+use pagefold_protocol::admin::Cluster;
 use pagefold_protocol::frame::Frame;
-use pagefold_protocol::transaction::{self, Commit, Footprint, Lookup};
+use pagefold_protocol::transaction;
 use pagefold_protocol::{Answer, At, ProtocolVersion, Refusal, Request};
 
 use super::{Node, Seat};
 use crate::overload::{Arrival, Door};
-use crate::owner::{MOST_FOUND, Owner};
+use crate::owner::Owner;
 use crate::pass::{Pass, Security, allow, needed_to_manage, needed_to_transact};
 use crate::reply::{Caller, Peer, PeerId, Reply};
 
@@ -20,6 +21,9 @@ use crate::reply::{Caller, Peer, PeerId, Reply};
 const MAX_UNANSWERED: usize = 4096;
 /// A request that holds less than this is not charged for, which keeps shared counters off the usual path.
 const SMALL_BYTES: usize = 1024;
+/// A connection's own charge covers this many small requests. Each further one is charged for a task and a page.
+const FEW_UNANSWERED: usize = 16;
+const WAITING_BYTES: usize = 32 << 10;
 
 /// A connected client. Dropping it tells the owners that it has gone.
 pub struct Visitor {
@@ -56,7 +60,7 @@ impl Visitor {
                 seat.was_asked.store(true, Relaxed);
                 let (owner, share, caller) =
                     (seat.owner.clone(), seat.share.clone(), Caller { peer, handle });
-                self.pass_on(Arrival { owner, share, caller, request, reply });
+                self.pass_on(Arrival { owner, share, caller, limits: self.pass.limits, request, reply });
             }
             (Request::Hold(_, handle, snapshot), Some(seat)) => {
                 // An owner whose clients only read old snapshots must still find out if it is deposed.
@@ -115,16 +119,29 @@ impl Visitor {
             allow(grant, &seat.owner.deed().listing.name, needed)?;
         }
         // Every unanswered request holds a reference to the peer.
-        if Arc::strong_count(&self.peer) > MAX_UNANSWERED && !matches!(request, Request::Probe(_)) {
+        let unanswered = if is_immediate(request) { 0 } else { Arc::strong_count(&self.peer) };
+        if unanswered > MAX_UNANSWERED {
             return Err(Refusal::Later("this process has too many requests under way".into()));
         }
-        let bytes = length + seat.as_ref().map_or(0, |seat| expansion(&seat.owner, request));
+        let owner = seat.as_ref().map(|seat| &*seat.owner);
+        let waiting = if unanswered > FEW_UNANSWERED { WAITING_BYTES } else { 0 };
+        let bytes = length + waiting + cost(owner, request);
         if bytes > self.pass.budget.limit {
             return Err(Refusal::Invalid("the transaction touches too many pages at once; split it".into()));
         }
         if bytes >= SMALL_BYTES {
-            let full = || Refusal::Later("the server has no room for more of this tenant's requests".into());
-            reply.charge = Some(self.pass.budget.charge(bytes).ok_or_else(full)?);
+            reply.charge = self.pass.budget.charge(bytes);
+            if reply.charge.is_none() {
+                // Or uploads that are each half done could hold all of the room, and wait for each other.
+                if let (Request::Transaction(_, handle, transaction::Request::Stage(_)), Some(owner)) =
+                    (request, owner)
+                {
+                    owner.abandon_upload(Caller { peer: self.id, handle: *handle });
+                }
+                return Err(Refusal::Later(
+                    "the server has no room for more of this tenant's requests".into(),
+                ));
+            }
         }
         Ok(seat)
     }
@@ -138,37 +155,23 @@ impl Visitor {
     }
 }
 
-/// The memory that a request can take once it is unpacked. A few bytes can stand for a page, and a few
-/// kilobytes for a set of billions of them.
-fn expansion(owner: &Owner, request: &Request) -> usize {
-    const BYTES_TO_LIST_A_PAGE: usize = 16;
-    /// Until the next fold, the history has an entry for each page that enters the file unwritten.
-    const LISTINGS_IN_A_FREE_PAGE: u64 = 16;
-    /// A writer that has company sees a file that is padded by less than this, which never comes to exist.
-    const HEADROOM: u64 = 1 << 17;
-    let Request::Transaction(_, _, request) = request else { return 0 };
-    let found_by = |lookups: &[Lookup]| match lookups {
-        [] => 0,
-        _ => size_of_val(lookups) + MOST_FOUND * owner.history().head().shape.page_size.bytes(),
-    };
-    let (pages, page_size, listed) = match request {
-        transaction::Request::Prefetch { .. } => return transaction::PREFETCH_BYTES,
-        transaction::Request::Begin { lookups, .. } | transaction::Request::LookUp { lookups, .. } => {
-            return found_by(lookups);
-        }
-        transaction::Request::Claim(claim, lookups) => (1, found_by(lookups), claim.reads.len()),
-        transaction::Request::Stage(batch) => (batch.pages.len(), batch.page_size.bytes(), 0),
-        transaction::Request::Commit(Commit { footprint, writes, .. }) => {
-            let Footprint { reads, allocated, freed, page_size, page_count, .. } = footprint;
-            let shape = owner.history().head().shape;
-            let growth = allocated.max().unwrap_or(0).max(*page_count).saturating_sub(shape.page_count);
-            let unwritten = u64::from(growth).saturating_sub(allocated.len() + HEADROOM);
-            let listed = reads.len() + allocated.len() + freed.len() + unwritten * LISTINGS_IN_A_FREE_PAGE;
-            (writes.len(), page_size.bytes().max(shape.page_size.bytes()), listed)
-        }
-        _ => return 0,
-    };
-    pages * page_size + listed as usize * BYTES_TO_LIST_A_PAGE
+/// Whether a request is over as soon as it has been read, and so can't pile up.
+fn is_immediate(request: &Request) -> bool {
+    use transaction::Request::{End, GiveUp, Renew};
+    matches!(
+        request,
+        Request::Probe(_) | Request::Hold(..) | Request::Transaction(_, _, Renew | GiveUp | End { .. })
+    )
+}
+
+/// The memory that a request can take on top of its own bytes.
+fn cost(owner: Option<&Owner>, request: &Request) -> usize {
+    match (request, owner) {
+        (Request::Transaction(_, _, step), Some(owner)) => owner.cost_of_step(step),
+        (Request::Manage(_, chore), Some(owner)) => owner.cost_of_chore(chore),
+        (Request::Cluster(Cluster::Route { suspects, .. }), _) => size_of_val(&suspects[..]),
+        _ => 0,
+    }
 }
 
 impl Drop for Visitor {

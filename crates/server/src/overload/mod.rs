@@ -17,6 +17,7 @@ use pagefold_protocol::transaction::Request;
 
 pub use self::door::Door;
 pub use self::share::{Backlog, Debt, Share, Work};
+use crate::limits::Limits;
 use crate::monitor::REFUSED;
 use crate::owner::Owner;
 use crate::reply::{Caller, Reply};
@@ -31,6 +32,7 @@ pub struct Arrival {
     pub owner: Arc<Owner>,
     pub share: Arc<Share>,
     pub caller: Caller,
+    pub limits: Limits,
     pub request: Request,
     pub reply: Reply,
 }

@@ -128,7 +128,7 @@ impl Arrival {
             Some(debt) if debt.weight == LARGE && self.share.has_neighbours.load(Relaxed) => self.pace(debt),
             debt => {
                 self.reply.debt = debt;
-                self.owner.handle(self.caller, self.request, self.reply);
+                self.owner.handle(self.caller, self.limits, self.request, self.reply);
             }
         }
     }
@@ -173,7 +173,7 @@ impl Arrival {
         self.reply.debt = Some(debt);
         tokio::spawn(async move {
             let (_turn, began) = (self.share.large_turns.acquire().await, Instant::now());
-            self.owner.handle(self.caller, self.request, self.reply);
+            self.owner.handle(self.caller, self.limits, self.request, self.reply);
             let _ = timeout(LONGEST_TURN, answered).await;
             sleep(began.elapsed() * REST).await;
         });

@@ -3,15 +3,15 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use pagefold_format::{Page, PageNo, Version, schema};
+use pagefold_format::{PageNo, Version, schema};
 use pagefold_protocol::admin::Activity;
 
 use super::Owner;
 
 /// How many trees are reported one by one. The totals count all.
 const MOST_TREES: usize = 16;
-/// A schema's tree is read one level at a time.
-const MOST_LEVELS: usize = 4;
+/// After this many of a schema's pages, other requests get a turn.
+const PAGES_AT_ONCE: usize = 16;
 
 impl Owner {
     /// The counts alone, which takes no I/O.
@@ -37,32 +37,32 @@ impl Owner {
         let mut activity = self.totals();
         let mut trees = self.state.lock().sequencer.report();
         trees.sort_by_key(|tree| Reverse((tree.waited, tree.conflicts)));
-        let mut pages = BTreeMap::new();
-        for tree in trees.into_iter().take(MOST_TREES) {
-            let name = self.name_tree(tree.root, activity.version, &mut pages).await;
+        trees.truncate(MOST_TREES);
+        let mut names = self.name_trees(trees.iter().map(|tree| tree.root).collect(), activity.version).await;
+        for tree in trees {
+            let name = names.remove(&tree.root).or_else(|| schema::describe(tree.root, |_| None));
             activity.trees.push((name.unwrap_or_else(|| format!("the tree at page {}", tree.root.0)), tree));
         }
         activity
     }
 
-    async fn name_tree(
-        &self,
-        root: PageNo,
-        version: Version,
-        pages: &mut BTreeMap<PageNo, Option<Page>>,
-    ) -> Option<String> {
-        for _ in 0..=MOST_LEVELS {
-            let mut missing = Vec::new();
-            let read = |page| {
-                missing.extend((!pages.contains_key(&page)).then_some(page));
-                pages.get(&page)?.clone()
-            };
-            if let Some(name) = schema::describe(root, read) {
-                return Some(name);
+    /// Those of the trees that the schema has, in words. A client wrote the schema, and it may be any bytes.
+    async fn name_trees(&self, mut roots: Vec<PageNo>, version: Version) -> BTreeMap<PageNo, String> {
+        let (mut walk, mut names) = (schema::Walk::default(), BTreeMap::new());
+        while !roots.is_empty() {
+            let numbers: Vec<_> = std::iter::from_fn(|| walk.next_page()).take(PAGES_AT_ONCE).collect();
+            if numbers.is_empty() {
+                break;
             }
-            let read = self.history.read_many(&missing, version).await.ok()?;
-            pages.extend(missing.into_iter().zip(read.into_iter().map(|stored| Some(stored?.page))));
+            for (number, page) in self.read_some(numbers, version).await.into_iter().flatten() {
+                for entry in walk.visit(number, &page.content) {
+                    if let Some(at) = roots.iter().position(|root| *root == entry.root) {
+                        names.insert(roots.swap_remove(at), entry.to_string());
+                    }
+                }
+            }
+            tokio::task::yield_now().await;
         }
-        None
+        names
     }
 }

@@ -5,6 +5,7 @@
 
 mod activity;
 mod commit;
+mod cost;
 mod lookup;
 mod prefetch;
 mod prepare;
@@ -28,8 +29,8 @@ use tokio::sync::Notify;
 
 use self::commit::Unsaved;
 pub use self::commit::{Acknowledgement, Batch};
-pub use self::lookup::MOST_PAGES as MOST_FOUND;
 use self::turns::{Cargo, Waiter, now};
+use crate::limits::Limits;
 use crate::log::Log;
 use crate::ownership::{Deed, Lease};
 use crate::pins::Pins;
@@ -121,7 +122,7 @@ impl Owner {
     }
 
     /// Carries out a request, or starts to. It does not wait.
-    pub fn handle(self: &Arc<Self>, caller: Caller, request: Request, reply: Reply) {
+    pub fn handle(self: &Arc<Self>, caller: Caller, limits: Limits, request: Request, mut reply: Reply) {
         match request {
             Request::Begin { at, seen, standing, lookups } => {
                 self.begin(caller, at, seen, standing, lookups, reply)
@@ -135,8 +136,11 @@ impl Owner {
                 self.later(reply, async move |owner| owner.free_pages(snapshot).await)
             }
             Request::Claim(claim, lookups) => self.claim(caller, claim, lookups, reply),
-            Request::Stage(batch) => self.later(reply, async move |owner| owner.stage(caller, batch).await),
-            Request::Commit(commit) => self.commit(caller, commit, reply),
+            Request::Stage(batch) => {
+                let charge = reply.charge.take();
+                self.later(reply, async move |owner| owner.stage(caller, limits, batch, charge).await)
+            }
+            Request::Commit(commit) => self.commit(caller, limits, commit, reply),
             Request::Resolve { id, snapshot, epoch } => self.resolve(id, snapshot, epoch, reply),
             Request::Renew => self.state.lock().sequencer.renew(caller.into(), now()),
             Request::GiveUp => {

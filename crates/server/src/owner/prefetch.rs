@@ -11,7 +11,7 @@ use pagefold_protocol::transaction::{Answer, Fetched, PREFETCH_BYTES};
 use super::{Owner, behind};
 
 /// What a process is sent when it opens a database.
-const OPENING_BYTES: usize = 192 << 10;
+pub const OPENING_BYTES: usize = 192 << 10;
 
 impl Owner {
     /// Follows all the chains side by side, so that reads from the packs go out together.
@@ -64,7 +64,7 @@ impl Owner {
             for (number, page) in pages.into_iter().flatten() {
                 let node = Node::guess(number, &page.content);
                 level.extend(node.children());
-                roots.extend(schema::roots(&node));
+                roots.extend(schema::entries(&node).iter().map(|entry| entry.root));
                 found.push((number, page));
             }
         }

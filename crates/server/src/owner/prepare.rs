@@ -4,17 +4,22 @@
 use std::sync::Arc;
 
 use pagefold_format::{Checksum, PageNo, PageSet};
-use pagefold_history::{Pressure, Staged, Stored};
+use pagefold_history::{Pressure, Staged, Stored, offload};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::transaction::{Answer, BATCH_BYTES, BATCH_PAGES, Commit};
 use pagefold_sequencer::{Proposal, Request, Rewrite};
 
 use super::turns::{Cargo, InMemory, Waiter};
 use super::{Owner, behind};
+use crate::limits::Limits;
 use crate::reply::{Caller, Reply};
 
 /// A commit with more stale pages than this isn't worth the reading. It will lose.
 const MOST_TO_RECONCILE: usize = 64;
+/// A commit whose pages come to more than this is unpacked and judged on a thread of its own.
+const LARGE_BYTES: usize = 2 << 20;
+/// By how much a delta that simply spells its page out is longer than the page, and a little more.
+const LONGEST_OVERHEAD: usize = 16;
 
 /// What a commit refers to and doesn't carry.
 #[derive(Default)]
@@ -25,7 +30,7 @@ struct Context {
 }
 
 impl Owner {
-    pub(super) fn commit(self: &Arc<Self>, caller: Caller, commit: Commit, reply: Reply) {
+    pub(super) fn commit(self: &Arc<Self>, caller: Caller, limits: Limits, commit: Commit, mut reply: Reply) {
         let (epoch, snapshot) = (self.history.epoch(), commit.footprint.snapshot);
         if commit.epoch > epoch || snapshot > self.history.head().version {
             return reply.refuse(behind());
@@ -36,6 +41,9 @@ impl Owner {
         if let Err(complaint) = check_size(&commit) {
             return reply.refuse(Refusal::Invalid(complaint.into()));
         }
+        if let Err(refusal) = limits.check_history(self.history.usage().pack_bytes) {
+            return reply.refuse(refusal);
+        }
         let pause = match self.history.pressure() {
             Pressure::None => None,
             Pressure::Slow(pause) => Some(pause),
@@ -44,10 +52,17 @@ impl Owner {
                 return reply.refuse(Refusal::Unavailable(reason.into()));
             }
         };
-        if (commit.batches, pause) == (0, None)
+        let bytes = self.unpacked_size(&commit);
+        reply.reservation = self.history.reserve(bytes as u64);
+        if reply.reservation.is_none() {
+            return reply
+                .refuse(Refusal::Later("the log has no room until the pack store takes some of it".into()));
+        }
+        let is_large = bytes > LARGE_BYTES;
+        if (commit.batches, pause, is_large) == (0, None, false)
             && let Some(bases) = replaced(&commit).map(|page| self.history.cached(page, snapshot)).collect()
         {
-            return self.propose(caller, commit, Context { bases, ..Context::default() }, reply);
+            return self.propose(caller, limits, commit, Context { bases, ..Context::default() }, reply);
         }
         let owner = self.clone();
         tokio::spawn(async move {
@@ -55,7 +70,11 @@ impl Owner {
                 tokio::time::sleep(pause).await;
             }
             match owner.load(caller, &commit).await {
-                Ok(Some(context)) => owner.propose(caller, commit, context, reply),
+                // If it panics, dropping the reply tells the client.
+                Ok(Some(context)) if is_large => {
+                    _ = offload(move || owner.propose(caller, limits, commit, context, reply)).await;
+                }
+                Ok(Some(context)) => owner.propose(caller, limits, commit, context, reply),
                 Ok(None) => reply.answer(Answer::NotSaved(epoch)),
                 Err(refusal) => reply.refuse(refusal),
             }
@@ -84,10 +103,17 @@ impl Owner {
         Ok(Some(context))
     }
 
-    fn propose(self: &Arc<Self>, caller: Caller, commit: Commit, context: Context, reply: Reply) {
+    fn propose(
+        self: &Arc<Self>,
+        caller: Caller,
+        limits: Limits,
+        commit: Commit,
+        context: Context,
+        reply: Reply,
+    ) {
         let (id, seen) = (commit.id, commit.seen);
         let Context { bases, staged } = context;
-        match proposal(commit, bases, staged.as_ref()) {
+        match proposal(commit, bases, staged.as_ref(), limits.database_size) {
             Ok(proposal) => {
                 let waiter = Waiter { caller, reply, seen, lookups: Vec::new() };
                 self.submit(Request::Commit(proposal.into(), Cargo { id, staged }), waiter);
@@ -117,6 +143,7 @@ fn proposal(
     commit: Commit,
     bases: Vec<Option<Stored>>,
     staged: Option<&Staged>,
+    size_limit: u64,
 ) -> Result<Proposal, &'static str> {
     let Commit { footprint, writes: deltas, .. } = commit;
     let mut bases = bases.into_iter().map(|base| base.map(|stored| stored.page));
@@ -126,11 +153,13 @@ fn proposal(
         let before = (!footprint.allocated.contains(number.0)).then(&mut next_base).transpose()?;
         let after =
             before.as_ref().map_or_else(|| delta.expand(footprint.page_size), |before| delta.apply(before));
-        writes.push(Rewrite {
-            number,
-            before,
-            after: after.map_err(|_| "a delta doesn't fit its page")?,
-            delta,
+        let after = after.map_err(|_| "a delta doesn't fit its page")?;
+        // Empty steps can pad a delta to any length, and the log keeps it as it is.
+        let is_padded = delta.as_bytes().len() > after.len() + LONGEST_OVERHEAD;
+        writes.push(if is_padded {
+            Rewrite::new(number, before, after)
+        } else {
+            Rewrite { number, before, after, delta }
         });
     }
     let Some(staged) = staged else {
@@ -138,12 +167,12 @@ fn proposal(
         for page in &footprint.freed {
             checksum_change.toggle(PageNo(page), &next_base()?);
         }
-        return Ok(Proposal { footprint, writes, staged: PageSet::new(), checksum_change });
+        return Ok(Proposal { footprint, writes, staged: PageSet::new(), checksum_change, size_limit });
     };
     // Pages that are cut off the end are not staged as freed. The new length says so.
     if !staged.freed().iter().eq(footprint.freed.range(..=footprint.page_count)) {
         return Err("it frees other pages than it has staged");
     }
     let (checksum_change, staged) = (staged.checksum_change(), staged.pages() - staged.freed());
-    Ok(Proposal { footprint, writes, staged, checksum_change })
+    Ok(Proposal { footprint, writes, staged, checksum_change, size_limit })
 }

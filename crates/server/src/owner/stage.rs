@@ -7,15 +7,23 @@ use pagefold_protocol::transaction::{Answer, BATCH_BYTES, Batch, Commit};
 
 use super::turns::now;
 use super::{Owner, behind};
+use crate::budget::Charge;
+use crate::limits::{Limits, too_large};
 use crate::reply::Caller;
 
 /// How many large commits one database takes in at a time.
 const MAX_UPLOADS: usize = 8;
+/// About the most memory that one of them holds.
+const MOST_BUFFERED: usize = 32 << 20;
+/// A writer that has company sees a file that is padded by fewer pages than this, which never come to exist.
+const MOST_PADDING: u32 = 1 << 17;
 
 /// The batches that one caller has sent so far.
 pub struct Upload {
     staging: Staging,
     progress: Progress,
+    /// Those of its first batches, which stand for the pages that wait in memory to be packed.
+    charges: Vec<Charge>,
 }
 
 /// What the next batch, or the commit, must say to continue an upload.
@@ -29,13 +37,26 @@ struct Progress {
 }
 
 impl Owner {
-    pub(super) async fn stage(&self, caller: Caller, batch: Batch) -> Result<Answer, Refusal> {
+    pub(super) async fn stage(
+        &self,
+        caller: Caller,
+        limits: Limits,
+        batch: Batch,
+        charge: Option<Charge>,
+    ) -> Result<Answer, Refusal> {
         let Batch { attempt, number, snapshot, page_size, pages } = batch;
         if snapshot > self.history.head().version {
             return Err(behind());
         }
         if pages.len() * page_size.bytes() > BATCH_BYTES {
             return Err(Refusal::Invalid("a batch has too many pages".into()));
+        }
+        limits.check_history(self.history.usage().pack_bytes)?;
+        // The commit would be refused, but only after any amount had been sent to the pack store.
+        let length = pages.last().map_or(0, |(page, _)| u64::from(page.0.saturating_sub(MOST_PADDING)));
+        if length * page_size.bytes() as u64 > limits.database_size.max(self.history.head().shape.file_size())
+        {
+            return Err(too_large(limits.database_size));
         }
         self.serving()?.sequencer.renew(caller.into(), now());
         self.hold(caller, snapshot)?;
@@ -49,11 +70,14 @@ impl Owner {
             None => {
                 let staging =
                     self.history.stage(snapshot, page_size).await.map_err(|error| self.failed(error))?;
-                Upload { staging, progress }
+                Upload { staging, progress, charges: Vec::new() }
             }
         };
         upload.staging.push(pages).await.map_err(|error| self.failed(error))?;
         upload.progress.batches += 1;
+        if upload.charges.iter().map(Charge::bytes).sum::<usize>() < MOST_BUFFERED {
+            upload.charges.extend(charge);
+        }
         self.serving()?.uploads.insert(caller, upload);
         Ok(Answer::Staged)
     }
@@ -73,6 +97,11 @@ impl Owner {
         // The staging has a pin of its own, and a short transaction would never say that it has ended.
         self.state.lock().pins.release(&caller);
         upload.staging.finish(footprint.page_count).await.map(Some).map_err(|error| self.failed(error))
+    }
+
+    /// Lets go of a caller's batches, when it will have to start again anyway.
+    pub fn abandon_upload(&self, caller: Caller) {
+        self.state.lock().uploads.remove(&caller);
     }
 
     fn take_upload(&self, caller: Caller, progress: &Progress) -> Option<Upload> {

@@ -14,6 +14,7 @@ use pagefold_sequencer::{Answer as Decision, Past, Request, WriterId};
 use parking_lot::MutexGuard;
 
 use super::{Owner, Phase, State, behind, snapshot_of, start_here};
+use crate::limits::too_large;
 use crate::log::Urgency;
 use crate::reply::{Caller, Reply};
 
@@ -98,6 +99,9 @@ impl Owner {
         if matches!(&request, Request::Commit(_, cargo) if state.barred.contains(&cargo.id)) {
             return waiter.reply.answer(Answer::NotSaved(self.history.epoch()));
         }
+        if !state.sequencer.has_room_for(waiter.caller.into()) {
+            return waiter.reply.refuse(Refusal::Later("the database has too many writers at once".into()));
+        }
         self.follow_history(&mut state);
         state.note_seen(waiter.caller, waiter.seen);
         state.sequencer.submit(waiter.caller.into(), request, waiter, &InMemory(&self.history), now());
@@ -138,6 +142,7 @@ impl Owner {
                     Due::Grant(Grant { want, from, to, companions, gates: state.sequencer.gates() })
                 }
                 Decision::Lost(loss) => Due::Verdict(Ok(Answer::Lost(loss))),
+                Decision::TooLarge(limit) => Due::Verdict(Err(too_large(limit))),
                 Decision::Malformed(why) => {
                     Due::Verdict(Err(Refusal::Invalid(format!("the commit is malformed: {why}"))))
                 }

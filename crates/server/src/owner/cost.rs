@@ -1,0 +1,59 @@
+//! The memory that a request can take once it is unpacked and under way. A few bytes can stand for a page, and a
+//! few kilobytes for a set of billions of them.
+
+use pagefold_format::Version;
+use pagefold_protocol::At;
+use pagefold_protocol::admin::Manage;
+use pagefold_protocol::transaction::{BATCH_PAGES, Commit, Footprint, Lookup, PREFETCH_BYTES, Request};
+
+use super::Owner;
+use super::lookup::MOST_PAGES as MOST_FOUND;
+use super::prefetch::OPENING_BYTES;
+
+const BYTES_TO_LIST_A_PAGE: u64 = 16;
+/// `verify` has a cache of its own, and a batch of pages.
+const VERIFY_BYTES: usize = 96 << 20;
+/// For whatever reads a few blocks of the history, or a few pages of the schema.
+const BROWSING_BYTES: usize = 1 << 20;
+
+impl Owner {
+    /// What a step of a transaction holds, if it is enough to be worth counting every time.
+    pub fn cost_of_step(&self, request: &Request) -> usize {
+        let found_by = |lookups: &[Lookup], snapshot| match lookups {
+            [] => 0,
+            _ => size_of_val(lookups) + MOST_FOUND * self.page_bytes(snapshot),
+        };
+        let listing = |pages: u64| (pages * BYTES_TO_LIST_A_PAGE) as usize;
+        match request {
+            Request::Begin { at: At::Latest, seen, lookups, .. } => {
+                seen.map_or(OPENING_BYTES, |_| 0) + found_by(lookups, Version(u64::MAX))
+            }
+            Request::Begin { lookups, .. } => BROWSING_BYTES + found_by(lookups, Version(0)),
+            Request::LookUp { snapshot, lookups } => found_by(lookups, *snapshot),
+            Request::Prefetch { .. } => PREFETCH_BYTES,
+            Request::FreePages(_) | Request::Resolve { .. } => BROWSING_BYTES,
+            Request::Claim(claim, lookups) => found_by(lookups, claim.snapshot) + listing(claim.reads.len()),
+            Request::Stage(batch) => batch.pages.len().max(1) * batch.page_size.bytes(),
+            Request::Commit(commit) => {
+                let Footprint { reads, allocated, freed, .. } = &commit.footprint;
+                self.unpacked_size(commit) + listing(reads.len() + allocated.len() + freed.len())
+            }
+            Request::Fetch { .. } | Request::Renew | Request::GiveUp | Request::End { .. } => 0,
+        }
+    }
+
+    /// The same for a request that looks after the database.
+    pub fn cost_of_chore(&self, request: &Manage) -> usize {
+        if matches!(request, Manage::Verify(_)) { VERIFY_BYTES } else { BROWSING_BYTES }
+    }
+
+    /// The size of the pages that a commit writes and frees, apart from those that it has staged.
+    pub(super) fn unpacked_size(&self, Commit { footprint, writes, batches, .. }: &Commit) -> usize {
+        let freed = if *batches == 0 { footprint.freed.len().min(BATCH_PAGES) as usize } else { 0 };
+        (writes.len() + freed) * footprint.page_size.bytes().max(self.page_bytes(footprint.snapshot))
+    }
+
+    fn page_bytes(&self, snapshot: Version) -> usize {
+        self.history.page_size_at_most(snapshot).bytes()
+    }
+}
