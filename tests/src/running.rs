@@ -60,7 +60,7 @@ impl Pagefold {
         assert!(self.child.is_none(), "it is running");
         let log = File::options().create(true).append(true).open(self.path("log")).unwrap();
         let mut command = Command::new(binary());
-        command.args(&self.arguments).arg("--data").arg(self.data());
+        command.args(&self.arguments).arg("--data").arg(self.data()).current_dir(self.folder.path());
         let child = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log).spawn().unwrap();
         let lines = BufReader::new(self.child.insert(child).stdout.take().unwrap()).lines();
         let (ready, url) = mpsc::channel();

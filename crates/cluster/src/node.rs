@@ -42,9 +42,9 @@ pub trait Service: Send + Sync {
         Duration::MAX
     }
 
-    /// Whether it runs, but has dropped out of its group and shows no sign of coming back.
-    async fn has_dropped_out(&self, _node: &Node) -> Result<bool> {
-        Ok(false)
+    /// Why it needs a restart, if it runs but is of no use and shows no sign of mending.
+    async fn restart_reason(&self, _node: &Node) -> Result<Option<&'static str>> {
+        Ok(None)
     }
 
     /// For a voter, how far the log on its disk reaches, whether it is running or not, and its [`Standing::term`].
@@ -78,7 +78,7 @@ pub struct Node {
 impl Node {
     pub fn new(plan: Arc<Plan>, me: NodePlan, pagefold: PathBuf) -> Self {
         let service: Box<dyn Service> = match me.role {
-            Role::Server => Box::new(server::Server { pagefold }),
+            Role::Server => Box::new(server::Server::new(pagefold)),
             Role::Etcd { .. } => Box::new(etcd::Member),
             Role::Mon => Box::new(ceph::Monitor),
             Role::Mgr => Box::new(ceph::Manager),
@@ -122,7 +122,7 @@ impl Node {
         let waiting = state.waiting.unwrap_or_else(|| "it is about to be started".into());
         match (state.alive, state.settled) {
             (false, _) => Some(format!("is down: {waiting}")),
-            _ if state.pid.is_some_and(process::is_paused) => Some("is paused".into()),
+            _ if self.is_paused() => Some("is paused".into()),
             (true, false) => Some(format!("is catching up: {waiting}")),
             (true, true) => match timeout(CHECK_LIMIT, self.service.check(self)).await {
                 Ok(checked) => checked.err().map(|why| format!("is not well: {why:#}")),
@@ -201,7 +201,7 @@ impl Node {
                     Err(error) => (error.to_string(), true),
                 },
                 () = self.fails_to_settle() => ("it did not catch up in time".into(), true),
-                () = self.drops_out() => ("it dropped out and did not come back".into(), false),
+                reason = self.needs_restart() => (reason.into(), false),
             };
             process::stop(child, Duration::ZERO).await;
             failures = if gave_up && !self.state.borrow().settled { failures + 1 } else { 0 };
@@ -235,7 +235,7 @@ impl Node {
         process::trim_log(&self.log());
         let mut command = self.service.prepare(self, failures).await?;
         files::remove(&self.override_mark())?;
-        command.current_dir(&self.machine().data).stderr(process::log_to(&self.log()));
+        command.stderr(process::log_to(&self.log()));
         command.spawn().context("it cannot be started")
     }
 
@@ -255,19 +255,24 @@ impl Node {
         }
     }
 
-    /// Looks in on a running process, and ends only if it is found to have dropped out twice in a row.
-    async fn drops_out(&self) {
-        let mut strikes = 0;
-        while strikes < 2 {
+    /// Looks in on a running process, and ends only if it is found to need a restart twice in a row.
+    async fn needs_restart(&self) -> &'static str {
+        let mut was_suspect = false;
+        loop {
             sleep(UPKEEP_INTERVAL).await;
             process::trim_log(&self.log());
-            let paused = self.state.borrow().pid.is_some_and(process::is_paused);
-            strikes = if !paused && self.service.has_dropped_out(self).await.unwrap_or(false) {
-                strikes + 1
-            } else {
-                0
-            };
+            let reason =
+                if self.is_paused() { None } else { self.service.restart_reason(self).await.ok().flatten() };
+            // Whoever pauses a process means to resume it, and may have paused it while we looked.
+            match reason.filter(|_| !self.is_paused()) {
+                Some(reason) if was_suspect => return reason,
+                reason => was_suspect = reason.is_some(),
+            }
         }
+    }
+
+    fn is_paused(&self) -> bool {
+        self.state.borrow().pid.is_some_and(process::is_paused)
     }
 
     fn went_down(&self) {

@@ -2,19 +2,75 @@
 
 use std::fs::{self, File};
 use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
+use pagefold_protocol::frame::GREETING;
 use pagefold_store::{CommitStore, Etcd};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpStream, UnixStream};
 use tokio::process::Command;
+use tokio::time::timeout;
+use uuid::Uuid;
 
 use crate::node::{Node, Service};
 use crate::plan::{Plan, Role};
 use crate::process;
 
+/// A server that is silent for this long is reported by `pagefold status`.
+const REPORTED_SILENCE: Duration = Duration::from_secs(5);
+/// One that is silent for this long, twice in a row, is restarted.
+const FATAL_SILENCE: Duration = Duration::from_secs(10);
+/// The kernel accepts a connection however busy the server is.
+const CONNECT_LIMIT: Duration = Duration::from_secs(2);
+
 pub struct Server {
     /// The `pagefold` program.
-    pub pagefold: PathBuf,
+    pagefold: PathBuf,
+    /// The name of the abstract Unix socket at which it answers for all of its threads.
+    probe_socket: String,
+}
+
+/// What came of a probe.
+#[derive(PartialEq)]
+enum Probe {
+    Answered,
+    /// The probe did not get to the server, which says nothing about the process.
+    Unreachable,
+    Silent,
+}
+
+impl Server {
+    pub fn new(pagefold: PathBuf) -> Self {
+        Self { pagefold, probe_socket: format!("pagefold-{}", Uuid::new_v4()) }
+    }
+
+    /// Tries the path of a client's request as far as the stores, which have checks of their own.
+    async fn probe(&self, node: &Node, limit: Duration) -> Probe {
+        let answers = async { tokio::join!(greet(node), self.probe_threads()) };
+        match timeout(limit, answers).await {
+            Ok((Some(()), Some(()))) => Probe::Answered,
+            Ok(_) => Probe::Unreachable,
+            Err(_) => Probe::Silent,
+        }
+    }
+
+    async fn probe_threads(&self) -> Option<()> {
+        let mut socket = UnixStream::connect(format!("\0{}", self.probe_socket)).await.ok()?;
+        socket.read_u8().await.ok().map(drop)
+    }
+}
+
+/// Connects as a client does. We have no token and do not know the name in the server's certificate, so any
+/// response will do: its greeting, a demand for TLS, or a connection that it closes for want of room.
+async fn greet(node: &Node) -> Option<()> {
+    let connecting = TcpStream::connect(node.plan.address(&node.me));
+    let mut socket = timeout(CONNECT_LIMIT, connecting).await.ok()?.ok()?;
+    if socket.write_all(&GREETING).await.is_ok() {
+        let _ = socket.read_u8().await;
+    }
+    Some(())
 }
 
 /// Where the server's standard output goes, on which it says that it is ready.
@@ -55,6 +111,7 @@ impl Service for Server {
         command.args(["--home", &plan.home(&node.me).to_string()]);
         // The bucket's address has a key in it, and anyone can read a command line.
         command.env("PAGEFOLD_PACKS", plan.packs(&node.machine().name).context("it has no pack store")?);
+        command.env("PAGEFOLD_PROBE_SOCKET", &self.probe_socket);
         command.envs(credentials.into_env());
         command.args(["--supervisor", &node.machine().address()]);
         command.args(&plan.server_arguments);
@@ -64,6 +121,19 @@ impl Service for Server {
 
     async fn check(&self, node: &Node) -> Result<()> {
         ensure!(fs::read_to_string(output(node))?.contains("PAGEFOLD_URL="), "it is starting");
-        Ok(())
+        match self.probe(node, REPORTED_SILENCE).await {
+            Probe::Answered => Ok(()),
+            Probe::Unreachable => bail!("it cannot be reached from its own machine"),
+            Probe::Silent => bail!("it seems to have hung, and is restarted if it stays so"),
+        }
+    }
+
+    /// It gives up by itself on stores that do not answer, so only a hang takes this long.
+    fn patience(&self) -> Duration {
+        Duration::from_secs(300)
+    }
+
+    async fn restart_reason(&self, node: &Node) -> Result<Option<&'static str>> {
+        Ok((self.probe(node, FATAL_SILENCE).await == Probe::Silent).then_some("it has hung"))
     }
 }

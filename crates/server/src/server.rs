@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pagefold_history::Options;
 use pagefold_store::PackStore;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, UnixListener};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -55,6 +55,7 @@ pub enum StartError {
 /// A running page server. Dropping it stops it as a crash would.
 pub struct Server {
     node: Arc<Node>,
+    lanes: net::LaneThreads,
     tasks: JoinSet<()>,
 }
 
@@ -80,8 +81,10 @@ impl Server {
         }
         let mut tasks = JoinSet::new();
         tasks.spawn(node.clone().keep_house());
-        tasks.spawn(net::accept(listener, node.clone(), config.security));
-        Ok(Self { node, tasks })
+        let lanes = net::Lanes::default();
+        let threads = lanes.threads();
+        tasks.spawn(net::accept(listener, lanes, node.clone(), config.security));
+        Ok(Self { node, lanes: threads, tasks })
     }
 
     /// The address that clients are given, as `host:port`.
@@ -93,6 +96,13 @@ impl Server {
     pub fn monitor(&mut self, address: SocketAddr) -> Result<(), StartError> {
         let listener = net::listen(address).map_err(|error| StartError::Listen(address, error))?;
         self.tasks.spawn(monitor::serve(listener, self.node.clone()));
+        Ok(())
+    }
+
+    /// Also shows a supervisor, at an abstract Unix socket of this name, that it has not hung.
+    pub fn answer_probes(&mut self, socket: &str) -> io::Result<()> {
+        let listener = UnixListener::bind(format!("\0{socket}"))?;
+        self.tasks.spawn(net::answer_probes(listener, self.lanes.clone(), self.node.clone()));
         Ok(())
     }
 

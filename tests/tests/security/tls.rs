@@ -45,6 +45,18 @@ fn threads_that_share_a_connection_get_right_answers_over_tls() {
 }
 
 #[test]
+fn a_clusters_servers_find_files_that_are_named_relative_to_where_it_was_started() {
+    let keys = Keys::new();
+    certify(&keys, "server", "127.0.0.1");
+    // The cluster starts in a folder beside that of the keys.
+    let temporary = std::env::temp_dir().display().to_string();
+    let relative = guard(&keys).map(|option| option.replacen(&temporary, "../", 1));
+    let [certificate, key, trusted] = relative.each_ref().map(String::as_str);
+    let pagefold = Pagefold::cluster(&["--servers=1", "--packs=packs", certificate, key, trusted]);
+    output(&mut client(&pagefold, &keys, "server.pem", "status"));
+}
+
+#[test]
 fn a_server_is_believed_only_for_its_own_name_and_on_a_trusted_word() {
     let keys = Keys::new();
     let pagefold = serve(&keys, "elsewhere.example");

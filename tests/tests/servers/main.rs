@@ -11,6 +11,7 @@ mod names;
 mod overload;
 mod rack;
 mod snapshots;
+mod supervision;
 
 use std::thread;
 use std::time::{Duration, Instant};

@@ -46,6 +46,9 @@ pub struct Args {
     /// Where the supervisor that started this server answers
     #[arg(long, hide = true)]
     supervisor: Option<String>,
+    /// The abstract Unix socket at which that supervisor asks whether this server has hung
+    #[arg(long, env = "PAGEFOLD_PROBE_SOCKET", hide = true)]
+    probe_socket: Option<String>,
     /// How long a silent writer may keep others waiting; with 0, writers never wait for each other, and
     /// conflict instead
     #[arg(long, value_name = "TIME", default_value = "50ms", value_parser = turn_lease)]
@@ -72,8 +75,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let stop = daemon::stop_signal()?;
         let scheme = args.security.scheme();
         let metrics = args.metrics_address().context("cannot use --metrics")?;
+        let probe_socket = args.probe_socket.clone();
         let mut server = Server::start(args.config()?).await?;
         metrics.map(|address| server.monitor(address)).transpose()?;
+        if let Some(socket) = probe_socket {
+            server.answer_probes(&socket).context("cannot listen for the supervisor's probes")?;
+        }
         output::print(format!("PAGEFOLD_URL={scheme}{}", server.address()))?;
         stop.await;
         server.shutdown().await;

@@ -76,6 +76,8 @@ fn program(node: &Node, name: &str) -> Command {
 /// One of Ceph's daemons, kept in the foreground and to the node's own address and ports.
 fn daemon(node: &Node, name: &str) -> Command {
     let mut command = program(node, name);
+    // Some of its paths must be relative. A server's are relative to where its supervisor was started.
+    command.current_dir(&node.machine().data);
     command.arg("--foreground").stdout(process::log_to(&node.log()));
     if matches!(node.me.role, Role::Mgr | Role::Osd) {
         command.args(["--public-addr", &node.machine().host, "--cluster-addr", &node.machine().host]);

@@ -42,6 +42,27 @@ pub struct Osd {
     started_at: AtomicU64,
 }
 
+impl Osd {
+    /// Ceph's timers wait on the wall clock. After that is set back, an OSD can run on for as long
+    /// without rejoining when it is marked down, and without reporting.
+    async fn has_dropped_out(&self, node: &Node) -> Result<bool> {
+        let warnings: Vec<String> = Errand::Warnings.request(node).await?;
+        if !warnings.iter().any(|name| name == "OSD_DOWN" || name.starts_with("PG_")) {
+            return Ok(false);
+        }
+        let map = OsdMap::fetch(node).await?;
+        let me = identity(node, &map).context("it has no id")?;
+        if !me.is_up() {
+            return Ok(me.down_at > self.started_at.load(Ordering::Relaxed));
+        }
+        let before: BTreeMap<OsdId, u64> = Errand::ReportCounts.request(node).await?;
+        sleep(SEVERAL_REPORTS).await;
+        let after = Errand::ReportCounts.request(node).await?;
+        // If nobody's reports arrive, the manager is to blame.
+        Ok(before != after && before.get(&me.id) == after.get(&me.id))
+    }
+}
+
 #[async_trait]
 impl Service for Osd {
     async fn prepare(&self, node: &Node, failures: u32) -> Result<Command> {
@@ -74,23 +95,8 @@ impl Service for Osd {
         check_copies(node, &map, &placement)
     }
 
-    /// Ceph's timers wait on the wall clock. After that is set back, an OSD can run on for as long
-    /// without rejoining when it is marked down, and without reporting.
-    async fn has_dropped_out(&self, node: &Node) -> Result<bool> {
-        let warnings: Vec<String> = Errand::Warnings.request(node).await?;
-        if !warnings.iter().any(|name| name == "OSD_DOWN" || name.starts_with("PG_")) {
-            return Ok(false);
-        }
-        let map = OsdMap::fetch(node).await?;
-        let me = identity(node, &map).context("it has no id")?;
-        if !me.is_up() {
-            return Ok(me.down_at > self.started_at.load(Ordering::Relaxed));
-        }
-        let before: BTreeMap<OsdId, u64> = Errand::ReportCounts.request(node).await?;
-        sleep(SEVERAL_REPORTS).await;
-        let after = Errand::ReportCounts.request(node).await?;
-        // If nobody's reports arrive, the manager is to blame.
-        Ok(before != after && before.get(&me.id) == after.get(&me.id))
+    async fn restart_reason(&self, node: &Node) -> Result<Option<&'static str>> {
+        Ok(self.has_dropped_out(node).await?.then_some("it dropped out and did not come back"))
     }
 
     async fn settle(&self, node: &Node) -> Result<()> {

@@ -10,6 +10,8 @@ use std::num::NonZero;
 use std::pin::pin;
 use std::sync::Arc;
 
+use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
@@ -23,7 +25,14 @@ const MOST_LANES: usize = 16;
 
 /// Lanes, started as they are needed. Dropping them ends their threads, and so closes their connections.
 #[derive(Default)]
-pub struct Lanes(Vec<Lane>);
+pub struct Lanes {
+    lanes: Vec<Lane>,
+    threads: LaneThreads,
+}
+
+/// A way to reach the thread of every lane, those that start later too.
+#[derive(Clone, Default)]
+pub struct LaneThreads(Arc<Mutex<Vec<Handle>>>);
 
 struct Lane {
     runtime: Handle,
@@ -33,7 +42,19 @@ struct Lane {
     _stop: oneshot::Sender<()>,
 }
 
+impl LaneThreads {
+    /// Returns once each has run a task.
+    pub async fn visit_all(&self) {
+        let visits: Vec<_> = self.0.lock().iter().map(|runtime| runtime.spawn(async {})).collect();
+        join_all(visits).await;
+    }
+}
+
 impl Lanes {
+    pub fn threads(&self) -> LaneThreads {
+        self.threads.clone()
+    }
+
     /// Serves a connection on the least busy lane. `start` is called there, to register its socket.
     pub fn spawn<F>(&mut self, start: impl FnOnce(Arc<Door>) -> F + Send + 'static) -> io::Result<()>
     where
@@ -41,12 +62,15 @@ impl Lanes {
     {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let most = (cores / 4).clamp(cores.min(FEWEST_LANES), MOST_LANES);
-        if self.0.len() < most
-            && self.0.iter().all(|lane| Arc::strong_count(&lane.load) > CONNECTIONS_PER_LANE)
+        if self.lanes.len() < most
+            && self.lanes.iter().all(|lane| Arc::strong_count(&lane.load) > CONNECTIONS_PER_LANE)
         {
-            self.0.push(Lane::start()?);
+            let lane = Lane::start()?;
+            self.threads.0.lock().push(lane.runtime.clone());
+            self.lanes.push(lane);
         }
-        let lane = self.0.iter().min_by_key(|lane| Arc::strong_count(&lane.load)).expect("there is a lane");
+        let lane =
+            self.lanes.iter().min_by_key(|lane| Arc::strong_count(&lane.load)).expect("there is a lane");
         let (door, load) = (lane.door.clone(), lane.load.clone());
         lane.run(move || {
             let connection = start(door);

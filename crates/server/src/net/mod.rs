@@ -1,6 +1,7 @@
 //! Sockets. The task that reads a request also carries it out, unless that needs I/O.
 
 mod lanes;
+mod liveness;
 mod outbox;
 
 use std::io;
@@ -16,7 +17,8 @@ use tokio::net::tcp::OwnedReadHalf;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
 
-use self::lanes::Lanes;
+pub use self::lanes::{LaneThreads, Lanes};
+pub use self::liveness::answer_probes;
 use self::outbox::Outbox;
 use crate::budget::Charge;
 use crate::node::{Node, Visitor};
@@ -45,8 +47,7 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Serves clients until it is cancelled, which closes their connections.
-pub async fn accept(listener: TcpListener, node: Arc<Node>, security: Security) {
-    let mut lanes = Lanes::default();
+pub async fn accept(listener: TcpListener, mut lanes: Lanes, node: Arc<Node>, security: Security) {
     loop {
         let (node, security) = (node.clone(), security.clone());
         let accepted = listener.accept().await.and_then(|(socket, client)| {
