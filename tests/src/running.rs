@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
 use std::thread;
@@ -95,6 +95,22 @@ impl Pagefold {
         }
     }
 
+    /// Stops a single server, spoils the middle of its largest pack, and starts it again.
+    pub fn damage_a_pack(&mut self) {
+        self.stop();
+        let pack = self.packs().into_iter().max_by_key(|pack| pack.metadata().unwrap().len()).unwrap();
+        let mut bytes = fs::read(&pack).unwrap();
+        let middle = bytes.len() * 3 / 10..bytes.len() * 7 / 10;
+        bytes[middle].iter_mut().step_by(1000).for_each(|byte| *byte ^= 1);
+        fs::write(pack, bytes).unwrap();
+        self.start();
+    }
+
+    /// The files in a single server's pack store.
+    pub fn packs(&self) -> Vec<PathBuf> {
+        files_in(&self.data().join("packs"))
+    }
+
     /// Its process's id.
     pub fn pid(&self) -> u32 {
         self.child.as_ref().expect("it is not running").id()
@@ -172,6 +188,11 @@ impl Drop for Pagefold {
             eprintln!("the end of pagefold's log:\n{}", lines[lines.len().saturating_sub(40)..].join("\n"));
         }
     }
+}
+
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    entries.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
 }
 
 /// Runs a program, which must succeed, and returns its standard output.

@@ -1,7 +1,6 @@
 //! Time travel, forks and collection, as stock SQLite and the command see them.
 
 use std::io::{Read, Write};
-use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -24,13 +23,8 @@ fn time_of(db: &Connection) -> String {
     db.text("PRAGMA pagefold_time")
 }
 
-fn files_in(folder: &Path) -> Vec<PathBuf> {
-    let entries = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
-    entries.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
-}
-
 fn pack_bytes(pagefold: &Pagefold) -> u64 {
-    files_in(&pagefold.data().join("packs")).iter().flat_map(fs::metadata).map(|file| file.len()).sum()
+    pagefold.packs().iter().flat_map(fs::metadata).map(|file| file.len()).sum()
 }
 
 #[track_caller]
@@ -256,9 +250,7 @@ fn a_damaged_pack_gives_an_error() {
     pagefold.open("shop").run(FILL);
     pagefold.command(&["gc", "shop"]);
     pagefold.stop();
-    let pack = files_in(&pagefold.data().join("packs"))
-        .into_iter()
-        .max_by_key(|pack| pack.metadata().unwrap().len());
+    let pack = pagefold.packs().into_iter().max_by_key(|pack| pack.metadata().unwrap().len());
     let (pack, mut bytes) = pack.map(|pack| (pack.clone(), fs::read(pack).unwrap())).unwrap();
     bytes[1_000_000] ^= 1;
     fs::write(pack, bytes).unwrap();

@@ -23,6 +23,9 @@ pub enum Error {
     /// A commit may or may not have been saved: look before repeating it.
     #[error("the commit may or may not have been saved, so check before repeating it: {0}")]
     Unknown(String),
+    /// Stored data is damaged. Nothing was saved, and trying again will not help: tell the operator.
+    #[error("{0}")]
+    Damaged(String),
     /// There is no such database, or the version or time is expired or in the future.
     #[error("{0}")]
     NotFound(String),
@@ -72,6 +75,7 @@ impl From<Refusal> for Error {
             Refusal::NoDatabase | Refusal::OutOfRange(_) => Self::NotFound(reason),
             Refusal::Denied(_) => Self::Denied(reason),
             Refusal::Invalid(_) => Self::Invalid(reason),
+            Refusal::Damaged(_) => Self::Damaged(reason),
             Refusal::Overloaded => Self::Busy(reason),
             _ => Self::Unavailable(reason),
         }

@@ -106,6 +106,7 @@ pub struct Archive {
     reserved: AtomicU64,
     pub(crate) folds: Semaphore,
     pub(crate) rewrites: Semaphore,
+    damage_met: AtomicU64,
 }
 
 impl Archive {
@@ -122,12 +123,22 @@ impl Archive {
             reserved: AtomicU64::new(0),
             folds: Semaphore::new(CONCURRENT_FOLDS),
             rewrites: Semaphore::new(CONCURRENT_REWRITES),
+            damage_met: AtomicU64::new(0),
         })
     }
 
     /// What lets collection count the time for which a database had no owner, or was idle under another.
     pub fn witness(&self) -> &Witness {
         &self.witness
+    }
+
+    /// How many rounds of background work have failed on damaged data. No caller gets their errors.
+    pub fn damage_met(&self) -> u64 {
+        self.damage_met.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn note_damage(&self) {
+        self.damage_met.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Fences out every earlier owner, and opens the history under the next epoch. An id that was never

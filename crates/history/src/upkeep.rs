@@ -250,7 +250,11 @@ impl Pacer {
             Ok(pause) => Some(pause),
             Err(Error::Deposed | Error::Dropped) => None,
             Err(error) => {
-                let database = self.history.upgrade().map(|history| history.id.to_string());
+                let history = self.history.upgrade();
+                if let (Error::Damaged(_), Some(history)) = (&error, &history) {
+                    history.archive.note_damage();
+                }
+                let database = history.map(|history| history.id.to_string());
                 tracing::warn!(database, %error, "{work} failed and will be tried again");
                 Some(LONGEST_BACKOFF.min(TICK * self.failures))
             }

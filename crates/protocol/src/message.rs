@@ -109,4 +109,7 @@ pub enum Refusal {
     /// Give the user a busy error.
     #[error("the database's server is overloaded")]
     Overloaded,
+    /// Tell the user to call the operator: stored data is damaged, and asking again will not help.
+    #[error("{0}")]
+    Damaged(String),
 }

@@ -132,6 +132,23 @@ impl Refusal {
     /// This refusal, as a client of `version` can understand it. One that it does not know keeps its words, and
     /// still says that the request had no effect.
     pub fn for_version(self, version: ProtocolVersion) -> Self {
-        if self.since() <= version { self } else { Self::Unavailable(self.to_string()) }
+        match self {
+            known if known.since() <= version => known,
+            // A commit that is refused as unavailable gives a busy error, which applications retry for ever.
+            Self::Damaged(reason) => Self::Invalid(reason),
+            other => Self::Unavailable(other.to_string()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_old_client_hears_of_damage_as_something_that_it_does_not_retry() {
+        let damage = Refusal::Damaged("a pack fails its checksum".into());
+        assert_eq!(damage.clone().for_version(ProtocolVersion::V3), damage);
+        assert_eq!(damage.clone().for_version(ProtocolVersion::V2), Refusal::Invalid(damage.to_string()));
     }
 }

@@ -22,6 +22,7 @@ use tokio::net::TcpListener;
 
 use crate::node::Node;
 use crate::overload::Work;
+use crate::refusal;
 
 /// How long each write to the commit store took, in seconds.
 pub static LOG_WRITES: LazyLock<Histogram> =
@@ -117,6 +118,11 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
         HELD_AT_DOOR.clone(),
     );
     registry.register("overloaded", "Requests that were refused, the server being too busy", REFUSED.clone());
+    registry.register(
+        "damage",
+        "Requests and rounds of background work that failed because stored data is damaged",
+        ConstCounter::new(refusal::damage_met() + node.archive.damage_met()),
+    );
     registry.register("log_write_seconds", "Durable writes to the commit store", LOG_WRITES.clone());
     for (name, help, counter) in REPAIRS.iter() {
         registry.register(*name, *help, counter.clone());

@@ -37,6 +37,9 @@ impl Failure {
 
     pub fn of(error: &Error, during: During) -> Self {
         let code = match (during, error) {
+            (During::Open, Error::Damaged(_)) => ffi::CANTOPEN,
+            // Never busy, which applications retry. Nor SQLITE_CORRUPT, on which a statement is not undone.
+            (_, Error::Damaged(_)) => ffi::IOERR_DATA,
             // A stranded connection, which has no write to undo, or a copy of a padded file. After a plain
             // SQLITE_BUSY a backup would go on with the next page, and leave this one out.
             (During::Read, Error::Busy(_)) => ffi::BUSY_SNAPSHOT,

@@ -23,6 +23,7 @@ pub const IOERR_SHORT_READ: c_int = IOERR | 2 << 8;
 pub const IOERR_WRITE: c_int = IOERR | 3 << 8;
 pub const IOERR_FSYNC: c_int = IOERR | 4 << 8;
 pub const IOERR_LOCK: c_int = IOERR | 15 << 8;
+pub const IOERR_DATA: c_int = IOERR | 32 << 8;
 
 pub const OPEN_READONLY: c_int = 0x1;
 pub const OPEN_READWRITE: c_int = 0x2;

@@ -94,7 +94,7 @@ fn an_owner_stops_rather_than_go_back() {
     let newcomer = Client::new(Settings::new(rack.address(0))).unwrap();
     let target = Target { name: "shop".into(), at: At::Latest, create: false, read_only: true };
     let refused = Connection::open(newcomer, target).err();
-    assert!(matches!(&refused, Some(Error::Unavailable(why)) if why.contains("gone back")), "{refused:?}");
+    assert!(matches!(&refused, Some(Error::Damaged(why)) if why.contains("gone back")), "{refused:?}");
 }
 
 #[test]

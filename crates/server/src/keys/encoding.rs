@@ -5,6 +5,8 @@ use pagefold_protocol::Refusal;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::refusal;
+
 /// What precedes a format's number. Every record of format 1 starts with a LEB128 number, and this is too long
 /// for one. So no such record starts with it, and a server that knows only format 1 fails to read whatever does.
 const TAG: [u8; 10] = [0xff; 10];
@@ -48,5 +50,5 @@ pub fn decode<T: DeserializeOwned>(record: &[u8]) -> Result<T, Refusal> {
 }
 
 fn unreadable(why: impl std::fmt::Display) -> Refusal {
-    Refusal::Unavailable(format!("a record in the commit store is damaged, or from a later release: {why}"))
+    refusal::damaged(format!("a record in the commit store is damaged, or from a later release: {why}"))
 }

@@ -147,7 +147,7 @@ impl Node {
         );
         let confirm = async {
             if let Some(remembered) = remembered.filter(|remembered| head < *remembered) {
-                return Err(Refusal::Unavailable(format!(
+                return Err(refusal::damaged(format!(
                     "the commit store has gone back from version {remembered} of {} to {head}, so this server \
                      will not serve it; see docs/operations.md on recovering a lost majority",
                     deed.listing.name
