@@ -63,6 +63,30 @@ fn a_broken_invariant_or_an_unexplained_commit_fails_the_check() {
 }
 
 #[test]
+fn the_check_tells_a_corrupt_file_from_a_failed_read_and_keeps_the_text() {
+    let mut pagefold = Pagefold::serve();
+    let (name, on) = ("bench-quayline-random-1000kb-0", format!("--on={}", pagefold.url));
+    pagefold.command(&[&["bench", "hot", &on, "--save=run", "--seconds=1"], &BRIEFLY[..]].concat());
+    let complaints = |pagefold: &Pagefold| {
+        let result = pagefold.client(binary()).args(["bench", "merge", "run"]).output().unwrap();
+        assert!(!result.status.success());
+        String::from_utf8(result.stderr).unwrap()
+    };
+
+    // A table that no rule reads, and that holds the middle of the largest pack.
+    let db = pagefold.open(name);
+    db.run("CREATE TABLE ballast AS SELECT randomblob(5000000); CREATE TABLE orphan(a)");
+    db.run("PRAGMA writable_schema = ON; DELETE FROM sqlite_schema WHERE name = 'orphan'");
+    let said = complaints(&pagefold);
+    assert!(said.contains("found the file corrupt") && said.contains("never used"), "{said}");
+
+    pagefold.command(&["gc", name]);
+    pagefold.damage_a_pack();
+    let said = complaints(&pagefold);
+    assert!(said.contains("could not read every page, because stored data is damaged"), "{said}");
+}
+
+#[test]
 fn drivers_that_share_the_steps_are_merged_into_one_checked_run() {
     let pagefold = Pagefold::serve();
     let drive = |options: &str| {

@@ -80,6 +80,12 @@ impl Db {
         self.one(sql, []).map(|[number]| number)
     }
 
+    /// Why the extension last failed an operation of this connection, if it ever has.
+    pub fn last_failure(&self) -> Option<String> {
+        let reason = self.0.query_row("PRAGMA pagefold_error", [], |row| row.get::<_, String>(0));
+        reason.ok().filter(|reason| !reason.is_empty())
+    }
+
     /// What this connection has sent and received. A local file has no such pragma, and gives zeros.
     pub fn wire(&self) -> Wire {
         let json = self.0.query_row("PRAGMA pagefold_stats", [], |row| row.get::<_, String>(0));

@@ -101,21 +101,44 @@ fn survey(job: &Job, db: &Db) -> anyhow::Result<Survey> {
 }
 
 fn check(job: &Job, number: usize) -> anyhow::Result<(Survey, Vec<String>)> {
-    const INTEGRITY: (&str, &str) = (
-        "integrity_check failed",
-        "SELECT count(*) FROM pragma_integrity_check WHERE integrity_check != 'ok'",
-    );
     let db = job.open_patiently(number)?;
     db.script("PRAGMA cache_size = -262144; BEGIN")?;
-    let mut broken = Vec::new();
-    for (complaint, sql) in [INTEGRITY].iter().chain(job.scenario()?.data.rules) {
+    let mut broken = Vec::from_iter(check_integrity(&db));
+    for (complaint, sql) in job.scenario()?.data.rules {
         match db.number(sql) {
             Ok(0) => {}
             Ok(count) => broken.push(format!("{complaint} ({count})")),
             Err(error) => broken.push(format!("could not learn whether {complaint}: {error}")),
         }
     }
-    Ok((survey(job, &db)?, broken))
+    let survey = survey(job, &db).with_context(|| format!("cannot survey database {number} {broken:?}"))?;
+    Ok((survey, broken))
+}
+
+/// What `integrity_check` complains of, in its own words.
+///
+/// It reports a page that it could not read as a row, like any other finding, and may go on to call sound pages
+/// unused. Only the extension knows whether a read failed.
+fn check_integrity(db: &Db) -> Option<String> {
+    /// The first lines have the cause, and there can be a hundred.
+    const MOST_LINES: usize = 5;
+    let mut findings = String::new();
+    let checked = db.0.pragma_query(None, "integrity_check", |row| {
+        findings.extend([row.get_ref(0)?.as_str()?, "\n"]);
+        Ok(())
+    });
+    match checked {
+        Ok(()) if findings == "ok\n" => return None,
+        Ok(()) => {}
+        Err(error) => findings += &error.to_string(),
+    }
+    let text = findings.lines().take(MOST_LINES).collect::<Vec<_>>().join("; ");
+    Some(match db.last_failure() {
+        Some(reason) => {
+            format!("integrity_check could not read every page, because {reason}. It said: {text}")
+        }
+        None => format!("integrity_check found the file corrupt, and no read failed. It said: {text}"),
+    })
 }
 
 /// Processes, and machines, agree on a moment by the wall clock, and then measure on their own.
