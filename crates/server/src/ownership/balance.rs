@@ -54,7 +54,10 @@ impl Node {
             let (database, title) =
                 (&owner.deed().listing.name, Title::Vacant { heir: Some(heir.address.clone()) });
             match self.release(&owner, title).await {
-                Ok(_) => tracing::info!(%database, to = heir.address, "handed over"),
+                Ok(true) => tracing::info!(%database, to = heir.address, "handed over"),
+                Ok(false) => {
+                    tracing::info!(%database, "not handed over, since it was no longer this server's")
+                }
                 Err(refusal) => return tracing::warn!(%database, %refusal, "could not hand over"),
             }
         }
