@@ -60,7 +60,8 @@ I weighed three designs, and built only the last.
 | **whole packs, beside the code that checks blocks** | A pack never changes, and each block's hash is already known from the commit store. So there is no index, checksum or `fsync`: a bad copy is a miss, and is made again. |
 
 The price is that old versions in a pack take room too, and that a database much larger than the cache keeps
-four copies running. Packs that are written are not copied until they are read. A read from the disk that takes
+four copies running. A pack that has just been written is not copied if the disk is behind, but only once it is read.
+A read from the disk that takes
 over 250 ms goes to the pack store instead.
 
 A database of 106 MB, on Ceph with three copies, and again with 30 ms added to every request by

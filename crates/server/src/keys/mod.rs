@@ -10,7 +10,7 @@
 //! | `number` | every group | the group's own number |
 //! | `group/release` | every group | how far the upgrade to this release has come |
 //! | `deed/<database>` | the database's group | who owns it |
-//! | `lease/<id>` | every group | how often a lease was renewed |
+//! | `lease/<id>` | every group | a counter that each renewal raises; see `ownership::lease` |
 
 mod encoding;
 mod stage;
