@@ -40,6 +40,7 @@ pub use error::Error;
 pub use foresight::Statements;
 pub use habits::Purpose;
 pub use pagefold_protocol::admin::{Activity, Info, Listing, LogEntry, NodeStatus, Status};
+pub use pagefold_protocol::transaction::RENEW_AFTER;
 pub use pagefold_protocol::transaction::TreeReport;
 pub use pagefold_protocol::{At, Name};
 pub use settings::{SCHEME, Settings, TLS_SCHEME};

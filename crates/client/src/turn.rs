@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::btree::{Kind, Node};
 use pagefold_format::{Page, PageNo, schema};
-use pagefold_protocol::transaction::{Advice, Answer, Claim, Fetched, Loss, Request, Standing, Want};
+use pagefold_protocol::transaction::{
+    Advice, Answer, Claim, Fetched, Loss, RENEW_AFTER, Request, Standing, Want,
+};
 
 use crate::foresight::Occasion;
 use crate::net::{Deadline, Outcome};
@@ -19,8 +21,6 @@ use crate::{Connection, Error};
 const GRACE: Duration = Duration::from_millis(40);
 /// How long a writer with company polls for an answer before it sleeps, if answers can come that soon.
 const STAY_AWAKE: Duration = Duration::from_micros(200);
-/// Well within the owner's lease on a writer's turns.
-const RENEW_AFTER: Duration = Duration::from_millis(15);
 /// A writer that has read or written this many pages has too much to lose.
 const LARGE: usize = 1024;
 

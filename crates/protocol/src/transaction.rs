@@ -22,6 +22,9 @@ pub const PREFETCH_BYTES: usize = 2 << 20;
 /// The most [`Lookup`]s in one request. An owner ignores any more.
 pub const MOST_LOOKUPS: usize = 16;
 
+/// A writer that is at work sends [`Request::Renew`] once it has been silent for this long.
+pub const RENEW_AFTER: Duration = Duration::from_millis(15);
+
 /// What a client asks of an owner.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {

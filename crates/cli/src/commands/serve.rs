@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytesize::ByteSize;
+use pagefold_client::RENEW_AFTER;
 use pagefold_server::{CommitStores, Config, DiskCache, Options, Server};
 use pagefold_store::{Embedded, Objects};
 
@@ -61,8 +62,12 @@ pub struct Args {
 }
 
 fn turn_lease(text: &str) -> anyhow::Result<Duration> {
-    let lease = humantime::parse_duration(text).ok().filter(|lease| *lease <= Duration::from_secs(60));
-    lease.context("write a time of at most a minute, such as 200ms")
+    // With less, a writer that is hard at work could lose its turns between two renewals.
+    let shortest = 2 * RENEW_AFTER;
+    let is_usable =
+        |lease: &Duration| lease.is_zero() || (shortest..=Duration::from_secs(60)).contains(lease);
+    let lease = humantime::parse_duration(text).ok().filter(is_usable);
+    lease.with_context(|| format!("write 0, or a time from {shortest:?} to a minute, such as 200ms"))
 }
 
 pub fn resolve(address: &str) -> anyhow::Result<SocketAddr> {
@@ -135,5 +140,16 @@ impl Args {
             options,
             turn_lease: self.turn_lease,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_turn_lease_is_zero_or_long_enough_to_be_renewed() {
+        assert!(["0", "30ms", "50ms", "60s"].into_iter().all(|text| turn_lease(text).is_ok()));
+        assert!(["1ms", "15ms", "29ms", "61s", "soon"].into_iter().all(|text| turn_lease(text).is_err()));
     }
 }
