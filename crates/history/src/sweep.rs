@@ -64,8 +64,11 @@ impl Archive {
         // An emptied manifest stays until the end, to say who the lenders are.
         let mut emptied = Manifest::new(self.options.clock.wall());
         let fence = store.get(keys.fence.clone()).await?;
-        emptied.lenders =
-            keys::get::<Manifest>(&*store, &keys.manifest).await?.map_or(Vec::new(), |old| old.lenders);
+        emptied.lenders = match keys::get::<Manifest>(&*store, &keys.manifest).await {
+            // Its holds on other databases' packs are then left, which costs only space.
+            Err(Error::Damaged(_)) => Vec::new(),
+            old => old?.map_or(Vec::new(), |old| old.lenders),
+        };
         let ops = vec![
             Op::Put(keys.fence.clone(), keys::encode(&Fence::Dropped)),
             Op::Put(keys.manifest.clone(), keys::encode(&emptied)),

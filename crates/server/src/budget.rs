@@ -2,17 +2,8 @@
 //!
 //! Each tenant has a share, so that one can use up neither the server nor another's room.
 
-use std::collections::HashMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
-
-use pagefold_access::Scope;
-use parking_lot::Mutex;
-
-const SERVER_BYTES: usize = 2 << 30;
-const TENANT_BYTES: usize = SERVER_BYTES / 4;
-/// For all the connections that have yet to show a good token.
-const STRANGERS_BYTES: usize = SERVER_BYTES / 8;
 
 /// A limit on bytes, which may be part of a larger one.
 pub struct Budget {
@@ -22,17 +13,25 @@ pub struct Budget {
 }
 
 impl Budget {
-    fn new(limit: usize, parent: Option<Arc<Self>>) -> Arc<Self> {
+    pub fn new(limit: usize, parent: Option<Arc<Self>>) -> Arc<Self> {
         Arc::new(Self { limit, used: AtomicUsize::new(0), parent })
     }
 
     /// Takes bytes until the charge is dropped, if there is room.
+    ///
+    /// A part may hold no more than it leaves free in the whole. So however many parts are greedy, some is left.
     pub fn charge(self: &Arc<Self>, bytes: usize) -> Option<Charge> {
-        let mut fits = true;
+        let (mut fits, mut in_part) = (true, 0);
         for budget in self.and_parents() {
-            fits &= budget.used.fetch_add(bytes, Relaxed) + bytes <= budget.limit;
+            let used = budget.used.fetch_add(bytes, Relaxed) + bytes;
+            fits &= used + in_part <= budget.limit;
+            in_part = used;
         }
         Some(Charge { budget: self.clone(), bytes }).filter(|_| fits)
+    }
+
+    pub fn used(&self) -> usize {
+        self.used.load(Relaxed)
     }
 
     fn and_parents(&self) -> impl Iterator<Item = &Self> {
@@ -71,60 +70,5 @@ impl Charge {
 impl Drop for Charge {
     fn drop(&mut self) {
         self.release();
-    }
-}
-
-/// A server's budgets. A tenant is whoever holds tokens of one scope.
-pub struct Budgets {
-    pub server: Arc<Budget>,
-    pub strangers: Arc<Budget>,
-    tenants: Mutex<HashMap<Scope, Weak<Budget>>>,
-}
-
-impl Default for Budgets {
-    fn default() -> Self {
-        let server = Budget::new(SERVER_BYTES, None);
-        Self {
-            strangers: Budget::new(STRANGERS_BYTES, Some(server.clone())),
-            server,
-            tenants: Mutex::default(),
-        }
-    }
-}
-
-impl Budgets {
-    pub fn of(&self, scope: &Scope) -> Arc<Budget> {
-        if scope.is_everything() {
-            return self.server.clone();
-        }
-        let mut tenants = self.tenants.lock();
-        tenants.get(scope).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let budget = Budget::new(TENANT_BYTES, Some(self.server.clone()));
-            tenants.retain(|_, budget| budget.strong_count() > 0);
-            tenants.insert(scope.clone(), Arc::downgrade(&budget));
-            budget
-        })
-    }
-
-    pub fn used(&self) -> usize {
-        self.server.used.load(Relaxed)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_tenant_that_has_used_its_share_leaves_room_for_others() {
-        let budgets = Budgets::default();
-        let of = |name: &str| budgets.of(&Scope(name.into()));
-        let mut all = of("greedy").charge(TENANT_BYTES).unwrap();
-        assert!(of("greedy").charge(1).is_none());
-        assert!(of("modest").charge(TENANT_BYTES).is_some());
-        assert!(all.set(&of("greedy"), 7));
-        assert_eq!(budgets.used(), 7);
-        drop(all);
-        assert_eq!(budgets.used(), 0);
     }
 }

@@ -6,11 +6,28 @@ use pagefold_access::Scope;
 use pagefold_format::DatabaseId;
 use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
 use pagefold_protocol::{Name, Refusal};
+use serde::{Deserialize, Serialize};
 
 use crate::groups::Group;
 use crate::keys::Key;
+use crate::limits::too_many;
 use crate::node::Node;
 use crate::ownership::{Deed, Title};
+use crate::pass::Requester;
+
+/// A scope with fewer databases than this is counted afresh for each that is added.
+const QUICK_TO_COUNT: u64 = 256;
+/// How often to try again after losing a race for a scope's tally.
+const RACES: usize = 16;
+
+/// How many databases a scope has. It changes in one write with each name that the scope's tokens add, so no race
+/// between servers can pass the limit. Drops leave it too high, which a count mends before anyone is refused.
+#[derive(Serialize, Deserialize)]
+struct Tally {
+    databases: u64,
+    /// Rises with each change, so that none goes unnoticed.
+    serial: u64,
+}
 
 fn key<'a>(first: &'a Group, name: &str) -> Key<'a, Listing> {
     Key::new(&first.records, format!("name/{name}"))
@@ -45,17 +62,19 @@ impl Node {
     }
 
     /// Creates an empty database, unless another has just taken the name, and returns whichever has it.
-    pub async fn create(&self, name: &Name) -> Result<DatabaseId, Refusal> {
+    pub async fn create(&self, name: &Name, creator: &Requester) -> Result<DatabaseId, Refusal> {
         self.groups.refresh().await?;
         let mut group = self.group_for(name);
         if group.check_number().await.is_err() {
             group = self.groups.first();
         }
         let id = group.database_id(fastrand::u64(..));
-        if self.register(&self.reserve(name, &group, id).await?).await? {
+        let registered = self.register(&self.reserve(name, &group, id).await?, creator).await?;
+        if registered == Ok(true) {
             return Ok(id);
         }
         Deed::key(&group, id).set(None).await?;
+        registered?;
         self.look_up(name)
             .await?
             .ok_or_else(|| Refusal::Later("the name is being created and dropped".into()))
@@ -72,15 +91,73 @@ impl Node {
         Ok(deed.listing)
     }
 
-    /// Gives a reserved id its name, and says whether the name was free.
-    pub async fn register(&self, listing: &Listing) -> Result<bool, Refusal> {
+    /// Gives a reserved id its name, and says whether the name was free. After the inner error the id certainly
+    /// has no name, and after the outer one it may.
+    pub async fn register(
+        &self,
+        listing: &Listing,
+        creator: &Requester,
+    ) -> Result<Result<bool, Refusal>, Refusal> {
         let first = self.groups.first();
         let key = key(&first, listing.name.as_str());
-        let is_ours = key.swap(None, Some(listing)).await? || key.get().await?.as_ref() == Some(listing);
-        if is_ours {
+        let is_added = match creator.limits.databases {
+            Some(limit) => self.add_within(limit, listing, creator).await?,
+            None => Ok(key.swap(None, Some(listing)).await?),
+        };
+        let named = if is_added == Ok(true) { Some(listing.clone()) } else { key.get().await? };
+        let Some(named) = named else { return Ok(is_added) };
+        if named == *listing {
             self.post(&listing.name, Some(listing.id)).await;
         }
-        Ok(is_ours)
+        Ok(Ok(named == *listing))
+    }
+
+    /// Adds a name unless it is taken, or its creator's scope has `limit` of them. The errors are as above.
+    async fn add_within(
+        &self,
+        limit: u64,
+        listing: &Listing,
+        creator: &Requester,
+    ) -> Result<Result<bool, Refusal>, Refusal> {
+        let (first, scope) = (self.groups.first(), &creator.grant.databases);
+        let name_key = key(&first, listing.name.as_str());
+        let tally_key = Key::<Tally>::new(&first.records, format!("tally/{}", scope.0));
+        let _creating = creator.tenant.creating.lock().await;
+        for _ in 0..RACES {
+            let old = tally_key.get().await?;
+            let databases = match &old {
+                Some(old) if (QUICK_TO_COUNT..limit).contains(&old.databases) => old.databases,
+                _ => self.count(scope, limit).await?,
+            };
+            if databases >= limit {
+                return Ok(Err(too_many(scope, limit)));
+            }
+            // The previous release knows no tallies. One name needs none.
+            if !self.upgrade.is_complete() || scope.prefix() == scope.0 {
+                return name_key.swap(None, Some(listing)).await.map(Ok);
+            }
+            let new =
+                Tally { databases: databases + 1, serial: old.as_ref().map_or(0, |old| old.serial + 1) };
+            let is_added = name_key.create_and_swap(listing, &tally_key, old.as_ref(), &new).await?;
+            if is_added || name_key.get().await?.is_some() {
+                return Ok(Ok(is_added));
+            }
+        }
+        Ok(Err(Refusal::Later("many of the token's databases are being created at once".into())))
+    }
+
+    /// How many databases a scope has, if that is fewer than `enough`.
+    async fn count(&self, scope: &Scope, enough: u64) -> Result<u64, Refusal> {
+        let (mut count, mut last) = (0, None);
+        while count < enough {
+            let mut listings = self.list(scope, last.as_ref()).await?;
+            count += listings.len() as u64;
+            if listings.len() < MAX_ENTRIES - 1 {
+                break;
+            }
+            last = listings.pop().map(|listing| listing.name);
+        }
+        Ok(count)
     }
 
     /// Names are in order, so those in a scope are next to each other.
@@ -89,8 +166,13 @@ impl Node {
         let after = after.map(Name::as_str).filter(|after| *after >= scope.prefix());
         let from = key(&first, after.unwrap_or(scope.prefix()));
         let at_prefix = if after.is_none() { from.get().await? } else { None };
-        let listings = at_prefix.into_iter().chain(from.following(MAX_ENTRIES - 1).await?);
-        Ok(listings.filter(|listing| scope.covers(listing.name.as_str())).collect())
+        let is_one_name = scope.prefix() == scope.0;
+        let rest = if is_one_name {
+            Vec::new()
+        } else {
+            from.following_within(&key(&first, scope.prefix()), MAX_ENTRIES - 1).await?
+        };
+        Ok(at_prefix.into_iter().chain(rest).collect())
     }
 
     pub async fn name_of(&self, database: DatabaseId) -> Result<Name, Refusal> {

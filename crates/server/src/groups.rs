@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use pagefold_format::DatabaseId;
 use pagefold_protocol::Refusal;
 use pagefold_store::{CommitStore, Etcd, StoreError};
@@ -13,7 +14,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::keys::{Key, Records, Upgrade};
 use crate::log::Log;
-use crate::ownership::Leases;
+use crate::ownership::{Leases, on_lease_thread};
 
 /// A database's id starts with the number of its group, so that finding it needs no catalog.
 const GROUP_SHIFT: u32 = 48;
@@ -33,12 +34,15 @@ pub struct Host {
     pub uptime: fn() -> Duration,
     /// Starts a group's log writer.
     pub start_log: fn(Arc<dyn CommitStore>) -> Log,
+    /// Starts the task that renews a lease.
+    pub start_renewals: fn(BoxFuture<'static, ()>),
 }
 
 impl Host {
     pub const REAL: Self = Self {
         uptime: || clock_gettime(ClockId::Boottime).try_into().expect("uptime is not negative"),
         start_log: Log::on_own_thread,
+        start_renewals: on_lease_thread,
     };
 }
 
@@ -57,17 +61,19 @@ pub struct Group {
 impl Group {
     fn new(
         number: u16,
-        [store, log_store]: [Arc<dyn CommitStore>; 2],
+        [store, log_store, lease_store]: [Arc<dyn CommitStore>; 3],
         host: Host,
         upgrade: &Upgrade,
     ) -> Arc<Self> {
         let records = Records::new(store.clone(), upgrade.clone());
-        let leases = Leases::new(records.clone(), host.uptime);
+        let for_renewals = Records::new(lease_store, upgrade.clone());
+        let leases = Leases::new(records.clone(), for_renewals, host.uptime, host.start_renewals);
         Arc::new(Self { number, store, records, leases, log_store, log: OnceLock::new(), host })
     }
 
     fn etcd(number: u16, urls: &str, host: Host, upgrade: &Upgrade) -> Result<Arc<Self>, StoreError> {
-        Ok(Self::new(number, [Arc::new(Etcd::new(urls)?), Arc::new(Etcd::new(urls)?)], host, upgrade))
+        let connect = || Etcd::new(urls).map(|etcd| Arc::new(etcd) as Arc<dyn CommitStore>);
+        Ok(Self::new(number, [connect()?, connect()?, connect()?], host, upgrade))
     }
 
     /// The log writer, which is started by the first database that needs it.
@@ -114,7 +120,7 @@ impl Groups {
         let (groups, unpublished): (Vec<_>, _) = match stores {
             CommitStores::Given(stores) => {
                 let group = |(number, store): (u16, Arc<_>)| {
-                    Group::new(number, [Arc::clone(&store), store], host, &upgrade)
+                    Group::new(number, [Arc::clone(&store), Arc::clone(&store), store], host, &upgrade)
                 };
                 ((0..).zip(stores).map(group).collect(), Vec::new())
             }

@@ -27,6 +27,7 @@ mod reply;
 mod server;
 #[cfg(test)]
 mod simulation;
+mod tenant;
 mod upgrade;
 mod witness;
 

@@ -1,7 +1,7 @@
 //! How much a tenant may store. A server has defaults, and a token can carry limits of its own.
 
 use bytesize::ByteSize;
-use pagefold_access::{Grant, Quota};
+use pagefold_access::{Grant, Quota, Scope};
 use pagefold_protocol::Refusal;
 
 /// What the holder of a token may store.
@@ -51,5 +51,13 @@ pub fn too_large(limit: u64) -> Refusal {
         "the database would grow past its limit of {}, so nothing was saved; delete rows, or raise \
          --max-database-size",
         ByteSize(limit)
+    ))
+}
+
+/// The refusal for one more database than `limit`.
+pub fn too_many(scope: &Scope, limit: u64) -> Refusal {
+    Refusal::Denied(format!(
+        "{} has reached the token's limit of {limit} databases; drop one, or raise --max-databases",
+        scope.0
     ))
 }

@@ -5,6 +5,7 @@
 //! fails, and is made again in its turn.
 
 use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -168,12 +169,24 @@ fn gather(ready: &mut VecDeque<Arc<Owner>>) -> Vec<Batch> {
         && ops <= MAX_WRITE_OPS / 2
         && let Some(owner) = ready.pop_front()
     {
-        if let Some(batch) = owner.next_batch() {
+        if let Some(batch) = contain(owner, Owner::next_batch) {
             (bytes, ops) = (bytes + batch.write.bytes(), ops + batch.write.op_count());
             batches.push(batch);
         }
     }
     batches
+}
+
+fn settle(batch: Batch, fate: Fate) -> Vec<Acknowledgement> {
+    contain(batch.owner.clone(), |_| batch.settle(fate))
+}
+
+/// Does some of one owner's work. If that panics, it is the end of the owner, and not of everybody's log writer.
+fn contain<T: Default>(owner: Arc<Owner>, work: impl FnOnce(Arc<Owner>) -> T) -> T {
+    catch_unwind(AssertUnwindSafe(|| work(owner.clone()))).unwrap_or_else(|_| {
+        owner.stop();
+        T::default()
+    })
 }
 
 async fn send(store: &dyn CommitStore, batches: &[Batch]) -> Result<Vec<bool>, StoreError> {
@@ -192,14 +205,14 @@ async fn land(
     let (mut acknowledgements, mut unsettled) = (Vec::new(), Vec::new());
     for (index, batch) in batches.into_iter().enumerate() {
         match &outcome {
-            Ok(held) if held[index] => acknowledgements.extend(batch.settle(Fate::Durable)),
+            Ok(held) if held[index] => acknowledgements.extend(settle(batch, Fate::Durable)),
             _ => unsettled.push(batch),
         }
     }
     if !unsettled.is_empty() {
         let fates = insist(store, &unsettled, matches!(outcome, Err(StoreError::Unknown(_)))).await;
         acknowledgements
-            .extend(unsettled.into_iter().zip(fates).flat_map(|(batch, fate)| batch.settle(fate)));
+            .extend(unsettled.into_iter().zip(fates).flat_map(|(batch, fate)| settle(batch, fate)));
     }
     acknowledgements
 }

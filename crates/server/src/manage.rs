@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use pagefold_access::{Access, Grant};
+use futures::{StreamExt, stream};
+use pagefold_access::Access;
 use pagefold_format::Version;
 use pagefold_history::{Commit, History, Summary};
 use pagefold_protocol::admin::{self, Cluster, Destination, Directions, Info, LogEntry, MAX_ENTRIES, Manage};
@@ -14,12 +15,16 @@ use crate::groups::Group;
 use crate::node::Node;
 use crate::owner::Owner;
 use crate::ownership::Title;
-use crate::pass::{allow, denied};
+use crate::pass::{Requester, allow, denied};
 use crate::{members, refusal};
+
+/// Each may have to read a schema.
+const REPORTS_AT_ONCE: usize = 32;
 
 impl Node {
     /// Does what any server can.
-    pub async fn answer(&self, grant: &Grant, request: Cluster) -> Result<admin::Answer, Refusal> {
+    pub async fn answer(&self, requester: &Requester, request: Cluster) -> Result<admin::Answer, Refusal> {
+        let grant = &*requester.grant;
         Ok(match request {
             Cluster::Open { name, create, may_recall } => {
                 allow(grant, &name, Access::Read)?;
@@ -28,7 +33,7 @@ impl Node {
                 let is_recalled = recalled.is_some();
                 let (database, destination) = match recalled {
                     Some(recalled) => recalled,
-                    None => self.open(&name, create && writable).await?,
+                    None => self.open(&name, (create && writable).then_some(requester)).await?,
                 };
                 self.members.meet_for_client().await;
                 admin::Answer::Opened {
@@ -52,7 +57,8 @@ impl Node {
             }
             Cluster::Status => self.status().await,
             Cluster::Activity => {
-                admin::Answer::Activity(join_all(self.owners().iter().map(|owner| owner.activity())).await)
+                let reports = stream::iter(self.owners()).map(async |owner| owner.activity().await);
+                admin::Answer::Activity(reports.buffered(REPORTS_AT_ONCE).collect().await)
             }
             Cluster::Describe => admin::Answer::Described(self.describe()?),
         })
@@ -61,7 +67,7 @@ impl Node {
     /// Does what only a database's owner can.
     pub async fn manage(
         &self,
-        grant: &Grant,
+        requester: &Requester,
         owner: &Arc<Owner>,
         request: Manage,
     ) -> Result<Answer, Refusal> {
@@ -89,8 +95,8 @@ impl Node {
                 Answer::Done
             }
             Manage::Fork { name, at, nonce } => {
-                allow(grant, &name, Access::Admin)?;
-                self.fork(owner, &name, at, nonce).await?;
+                allow(&requester.grant, &name, Access::Admin)?;
+                self.fork(requester, owner, &name, at, nonce).await?;
                 Answer::Done
             }
             Manage::Differences { from, to } => {
@@ -117,7 +123,14 @@ impl Node {
     }
 
     /// The child is made whole before it gets its name, so nobody can open a part of it.
-    async fn fork(&self, parent: &Owner, name: &Name, at: At, nonce: u64) -> Result<(), Refusal> {
+    async fn fork(
+        &self,
+        requester: &Requester,
+        parent: &Owner,
+        name: &Name,
+        at: At,
+        nonce: u64,
+    ) -> Result<(), Refusal> {
         // Each attempt needs an unused id. All of one request's differ only in these bits.
         const ATTEMPT_BITS: u32 = 12;
         let group = self.groups.of(parent.deed().listing.id).await?;
@@ -133,9 +146,13 @@ impl Node {
         let version = locate(parent.history(), at).await?.version;
         let listing = self.reserve(name, &group, child).await?;
         let forked = parent.history().fork(version, child).await;
-        if forked.is_err() || !self.register(&listing).await? {
+        let registered = match forked {
+            Ok(_) => self.register(&listing, requester).await?,
+            Err(error) => Err(refusal::of(error)),
+        };
+        if registered != Ok(true) {
             self.finish_drop(&listing).await?;
-            forked.map_err(refusal::of)?;
+            registered?;
         }
         is_done().await?.then_some(()).ok_or(Refusal::Later("the name is being created and dropped".into()))
     }

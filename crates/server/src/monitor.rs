@@ -100,7 +100,8 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
         ("healthy", "Whether the server is fit to own databases", node.describe().is_ok().into()),
         ("databases", "Databases that it owns", databases.len()),
         ("requests_per_second", "Its load at its last report to the cluster", node.load() as usize),
-        ("client_bytes", "Memory held for connections and requests", node.budgets.used()),
+        ("client_bytes", "Memory held for connections and requests", node.tenants.everything.budget.used()),
+        ("set_aside", "Databases that it could not open, and has set aside", node.set_aside.count()),
     ];
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value as f64));

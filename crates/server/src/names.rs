@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::groups::Group;
 use crate::keys::Key;
 use crate::node::Node;
+use crate::pass::Requester;
 
 const REMEMBER_FOR: Duration = Duration::from_secs(10);
 const MOST_REMEMBERED: usize = 8192;
@@ -52,16 +53,24 @@ impl Node {
             .then_some((database, Destination::Owner(owner)))
     }
 
-    /// The database with this name, and where to go for it.
-    pub async fn open(&self, name: &Name, create: bool) -> Result<(DatabaseId, Destination), Refusal> {
-        let (database, destination) = self.find(name, create).await?;
+    /// The database with this name, and where to go for it. With a `creator`, one that is missing is created.
+    pub async fn open(
+        &self,
+        name: &Name,
+        creator: Option<&Requester>,
+    ) -> Result<(DatabaseId, Destination), Refusal> {
+        let (database, destination) = self.find(name, creator).await?;
         if let Destination::Owner(owner) = &destination {
             self.recent.0.insert(name.clone(), (database, owner.clone(), Instant::now()));
         }
         Ok((database, destination))
     }
 
-    async fn find(&self, name: &Name, create: bool) -> Result<(DatabaseId, Destination), Refusal> {
+    async fn find(
+        &self,
+        name: &Name,
+        creator: Option<&Requester>,
+    ) -> Result<(DatabaseId, Destination), Refusal> {
         if let Some(found) = self.follow(self.recent.0.get(name).map(|(database, ..)| database)).await? {
             return Ok(found);
         }
@@ -81,8 +90,8 @@ impl Node {
             }
             return Ok(found);
         }
-        let created = if create { Some(self.create(name).await?) } else { None };
-        self.follow(created).await?.ok_or(Refusal::NoDatabase)
+        let created = self.create(name, creator.ok_or(Refusal::NoDatabase)?).await?;
+        self.follow(Some(created)).await?.ok_or(Refusal::NoDatabase)
     }
 
     /// The way to a database, if it still exists.

@@ -9,8 +9,9 @@ use pagefold_protocol::admin::Manage;
 use pagefold_protocol::{Name, Refusal, Token, transaction};
 use tokio::sync::watch;
 
-use crate::budget::{Budget, Budgets};
+use crate::budget::Budget;
 use crate::limits::Limits;
+use crate::tenant::{Tenant, Tenants};
 
 /// How a server guards itself. The keys can change while it runs. The default lets anyone in.
 #[derive(Clone, Default)]
@@ -29,44 +30,60 @@ pub struct Pass {
     keyring: Option<watch::Receiver<Keyring>>,
     token: Option<Token>,
     grant: Result<Arc<Grant>, Refusal>,
+    /// Whether it has yet to show a good token. Until then the three below are a stranger's.
+    is_stranger: bool,
+    pub tenant: Arc<Tenant>,
     pub budget: Arc<Budget>,
-    /// The server's, until it has shown a token.
+    pub limits: Limits,
+}
+
+/// Who makes a request that runs as a task of its own.
+pub struct Requester {
+    pub grant: Arc<Grant>,
+    pub tenant: Arc<Tenant>,
     pub limits: Limits,
 }
 
 impl Pass {
-    pub fn new(security: &Security, budgets: &Budgets) -> Self {
+    pub fn new(security: &Security, tenants: &Tenants) -> Self {
         let everything = || Grant {
             databases: Scope("*".into()),
             access: Access::Admin,
             expires: u64::MAX,
             quota: Quota::default(),
         };
-        let (grant, budget) = match security.keyring {
-            Some(_) => (Err(denied("this cluster needs a token; set PAGEFOLD_TOKEN")), &budgets.strangers),
-            None => (Ok(Arc::new(everything())), &budgets.server),
+        let grant = match security.keyring {
+            Some(_) => Err(denied("this cluster needs a token; set PAGEFOLD_TOKEN")),
+            None => Ok(Arc::new(everything())),
         };
-        let limits = grant.as_ref().map_or(security.limits, |grant| security.limits.for_grant(grant));
-        Self { keyring: security.keyring.clone(), token: None, grant, budget: budget.clone(), limits }
+        let mut pass = Self {
+            keyring: security.keyring.clone(),
+            token: None,
+            grant,
+            is_stranger: true,
+            tenant: tenants.strangers.clone(),
+            budget: Tenants::stranger_budget(),
+            limits: security.limits,
+        };
+        _ = pass.grant(tenants);
+        pass
     }
 
     /// Takes a connection's token. Only the first counts.
-    pub fn show(&mut self, token: Token, budgets: &Budgets) {
+    pub fn show(&mut self, token: Token, tenants: &Tenants) {
         if self.token.is_none() && self.keyring.is_some() {
             self.token = Some(token);
             self.verify();
-            match self.grant().cloned() {
-                Ok(grant) => {
-                    (self.budget, self.limits) = (budgets.of(&grant.databases), self.limits.for_grant(&grant))
-                }
-                // If its key were trusted later on, it would be let in without its tenant's budget and limits.
-                Err(_) => self.keyring = None,
-            }
+            _ = self.grant(tenants);
         }
     }
 
-    /// What the connection may do at this moment.
-    pub fn grant(&mut self) -> Result<&Arc<Grant>, Refusal> {
+    pub fn is_stranger(&self) -> bool {
+        self.is_stranger
+    }
+
+    /// What the connection may do at this moment. The first time that is anything, it joins its tenant.
+    pub fn grant(&mut self, tenants: &Tenants) -> Result<&Arc<Grant>, Refusal> {
         if let Some(keyring) = &self.keyring {
             if keyring.has_changed().unwrap_or(false) {
                 self.verify();
@@ -75,7 +92,17 @@ impl Pass {
                 self.grant = Err(denied("the token has expired; ask for a new one"));
             }
         }
-        self.grant.as_ref().map_err(Refusal::clone)
+        let grant = self.grant.as_ref().map_err(Refusal::clone)?;
+        if std::mem::take(&mut self.is_stranger) {
+            self.tenant = tenants.of(&grant.databases);
+            (self.budget, self.limits) = (self.tenant.budget.clone(), self.limits.for_grant(grant));
+        }
+        Ok(grant)
+    }
+
+    /// As of the last call of [`Pass::grant`].
+    pub fn requester(&self) -> Result<Requester, Refusal> {
+        Ok(Requester { grant: self.grant.clone()?, tenant: self.tenant.clone(), limits: self.limits })
     }
 
     fn verify(&mut self) {

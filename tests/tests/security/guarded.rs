@@ -52,8 +52,14 @@ pub struct Guarded {
 impl Guarded {
     /// It has the databases `ours/shop` and `theirs/shop`, each with one row in a table `t`.
     pub fn start() -> Self {
+        Self::start_with(&[])
+    }
+
+    /// The same, with more arguments for the server.
+    pub fn start_with(more: &[&str]) -> Self {
         let keys = Keys::new();
-        let this = Self { pagefold: Pagefold::serve_with(&[&keys.option("--token-keys", "trusted")]), keys };
+        let option = keys.option("--token-keys", "trusted");
+        let this = Self { pagefold: Pagefold::serve_with(&[&[&*option], more].concat()), keys };
         let token = this.keys.token("*", "write");
         for name in ["ours/shop", "theirs/shop"] {
             this.open(name, &token).unwrap().run("CREATE TABLE t(a); INSERT INTO t VALUES (1)");
@@ -63,6 +69,12 @@ impl Guarded {
 
     pub fn open(&self, name: &str, token: &str) -> rusqlite::Result<Connection> {
         connect(&format!("{}&token={token}", self.pagefold.uri(name)))
+    }
+
+    /// Fails unless the other tenant can still connect and commit.
+    pub fn check_neighbour(&self) {
+        let theirs = self.open("theirs/shop", &self.keys.token("theirs/*", "write")).unwrap();
+        theirs.run("INSERT INTO t VALUES (2)");
     }
 
     pub fn command(&self, token: &str, arguments: &str) -> Result<String, String> {

@@ -3,6 +3,8 @@
 mod fuzz;
 mod guarded;
 mod hostile;
+mod limits;
 mod raw;
+mod tenants;
 mod tls;
 mod tokens;

@@ -17,7 +17,11 @@ pub struct Raw {
 
 impl Raw {
     pub fn connect(pagefold: &Pagefold, token: Option<&str>) -> Self {
-        let mut socket = TcpStream::connect(pagefold.url.rsplit('/').next().unwrap()).unwrap();
+        Self::connect_to(pagefold.url.rsplit('/').next().unwrap(), token)
+    }
+
+    pub fn connect_to(address: &str, token: Option<&str>) -> Self {
+        let mut socket = TcpStream::connect(address).unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
         socket.set_nodelay(true).unwrap();
         socket.write_all(&frame::GREETING).unwrap();

@@ -3,6 +3,7 @@
 //! | key | in | holds |
 //! | --- | --- | --- |
 //! | `name/<name>` | the first group | a database's listing |
+//! | `tally/<scope>` | the first group | how many databases a token's scope has |
 //! | `sign/<name>` | the group that the name picks | the database's id, again |
 //! | `member/<hash>` | the server's home group | a server's address and load |
 //! | `group/<number>` | the first group | where a group is |
@@ -140,7 +141,17 @@ impl<'a, T: Serialize + DeserializeOwned> Key<'a, T> {
     /// The values that follow this key, among those that share its prefix up to the first `/`.
     pub async fn following(&self, limit: usize) -> Result<Vec<T>, Refusal> {
         let prefix = self.key.split(|byte| *byte == b'/').next().unwrap_or_default();
-        let range = successor(&self.key)..[prefix, &[b'/' + 1]].concat().into();
+        self.scan_to([prefix, &[b'/' + 1]].concat().into(), limit).await
+    }
+
+    /// The values that follow this key, among those whose keys start with all of `prefix`.
+    pub async fn following_within(&self, prefix: &Self, limit: usize) -> Result<Vec<T>, Refusal> {
+        let end = Bytes::from([&prefix.key[..], &[0xff]].concat());
+        if self.key < end { self.scan_to(end, limit).await } else { Ok(Vec::new()) }
+    }
+
+    async fn scan_to(&self, end: Bytes, limit: usize) -> Result<Vec<T>, Refusal> {
+        let range = successor(&self.key)..end;
         let entries = bounded(self.records.store.scan(range, limit)).await?;
         entries.iter().filter(|(key, _)| key != MARKER).map(|(_, value)| decode(value)).collect()
     }
@@ -165,6 +176,22 @@ impl<'a, T: Serialize + DeserializeOwned> Key<'a, T> {
                 return Ok(false);
             }
         }
+    }
+
+    /// In one write, sets this key if it has no value, and `other` if it is still `old`. Says whether both held.
+    /// It is only for use once the upgrade is complete.
+    pub async fn create_and_swap<U: Serialize>(
+        &self,
+        value: &T,
+        other: &Key<'_, U>,
+        old: Option<&U>,
+        new: &U,
+    ) -> Result<bool, Refusal> {
+        let format = Format::Tagged;
+        let mut write = replace(other.key.clone(), old.map(|old| format.encode(old)), format.encode(new));
+        write.guards.push(Guard { key: self.key.clone(), value: None });
+        write.ops.push(Op::Put(self.key.clone(), format.encode(value)));
+        Ok(bounded(self.records.store.write(vec![write])).await? == [true])
     }
 
     async fn stored(&self) -> Result<Option<Bytes>, Refusal> {

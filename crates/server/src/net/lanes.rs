@@ -16,12 +16,12 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
 use crate::overload::Door;
+use crate::tenant::MOST_LANES;
 
 /// A server with few clients needs few threads.
 const CONNECTIONS_PER_LANE: usize = 4;
 /// Or one busy database would leave most of a small machine idle.
 const FEWEST_LANES: usize = 3;
-const MOST_LANES: usize = 16;
 
 /// Lanes, started as they are needed. Dropping them ends their threads, and so closes their connections.
 #[derive(Default)]
@@ -55,8 +55,8 @@ impl Lanes {
         self.threads.clone()
     }
 
-    /// Serves a connection on the least busy lane. `start` is called there, to register its socket.
-    pub fn spawn<F>(&mut self, start: impl FnOnce(Arc<Door>) -> F + Send + 'static) -> io::Result<()>
+    /// Serves a connection on the least busy lane. `start` is called there, with its number, to register the socket.
+    pub fn spawn<F>(&mut self, start: impl FnOnce(usize, Arc<Door>) -> F + Send + 'static) -> io::Result<()>
     where
         F: Future<Output = ()> + Send + 'static,
     {
@@ -69,11 +69,11 @@ impl Lanes {
             self.threads.0.lock().push(lane.runtime.clone());
             self.lanes.push(lane);
         }
-        let lane =
-            self.lanes.iter().min_by_key(|lane| Arc::strong_count(&lane.load)).expect("there is a lane");
+        let least_busy = self.lanes.iter().enumerate().min_by_key(|(_, lane)| Arc::strong_count(&lane.load));
+        let (number, lane) = least_busy.expect("there is a lane");
         let (door, load) = (lane.door.clone(), lane.load.clone());
         lane.run(move || {
-            let connection = start(door);
+            let connection = start(number, door);
             async move {
                 connection.await;
                 drop(load);

@@ -3,6 +3,7 @@
 mod lanes;
 mod liveness;
 mod outbox;
+mod strangers;
 
 use std::io;
 use std::net::SocketAddr;
@@ -20,11 +21,13 @@ use tokio::time::timeout;
 pub use self::lanes::{LaneThreads, Lanes};
 pub use self::liveness::answer_probes;
 use self::outbox::Outbox;
+use self::strangers::{Stranger, Strangers};
 use crate::budget::Charge;
 use crate::node::{Node, Visitor};
 use crate::overload::Door;
 use crate::pass::Security;
 use crate::reply::Peer;
+use crate::tenant::{Tenant, Tenants};
 
 /// Every client of a failed server arrives at once.
 const BACKLOG: u32 = 4096;
@@ -32,7 +35,7 @@ const BACKLOG: u32 = 4096;
 const KEEPALIVE: Duration = Duration::from_secs(60);
 /// How long a connection may go without a good token, where one is needed.
 const STRANGERS_STAY: Duration = Duration::from_secs(10);
-/// And how large a buffer it may fill.
+/// How much is read from a client that should have used TLS.
 const STRANGERS_BUFFER: usize = 64 << 10;
 /// What a connection is charged apart from its buffers, for its task, its TLS and its small requests.
 const CONNECTION_BYTES: usize = 48 << 10;
@@ -48,14 +51,19 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Serves clients until it is cancelled, which closes their connections.
 pub async fn accept(listener: TcpListener, mut lanes: Lanes, node: Arc<Node>, security: Security) {
+    let strangers = Strangers::new();
     loop {
         let (node, security) = (node.clone(), security.clone());
         let accepted = listener.accept().await.and_then(|(socket, client)| {
             let socket = socket.into_std()?;
-            lanes.spawn(move |door| {
+            let is_guarded = security.identity.is_some() || security.keyring.is_some();
+            let stranger = is_guarded.then(|| strangers.admit(client.ip()));
+            lanes.spawn(move |lane, door| {
                 let socket = TcpStream::from_std(socket);
                 async move {
-                    if let Err(error) = async { serve(socket?, node, door, security).await }.await {
+                    if let Err(error) =
+                        async { serve(socket?, stranger, node, (lane, door), security).await }.await
+                    {
                         tracing::debug!(%client, %error, "closed a connection");
                     }
                 }
@@ -70,35 +78,51 @@ pub async fn accept(listener: TcpListener, mut lanes: Lanes, node: Arc<Node>, se
 
 async fn serve(
     mut socket: TcpStream,
+    mut stranger: Option<Stranger>,
     node: Arc<Node>,
-    door: Arc<Door>,
+    (lane, door): (usize, Arc<Door>),
     security: Security,
 ) -> io::Result<()> {
-    let charge = node.budgets.strangers.charge(CONNECTION_BYTES).ok_or_else(no_room)?;
     socket.set_nodelay(true)?;
     sockopt::set_socket_keepalive(&socket, true)?;
     sockopt::set_tcp_keepidle(&socket, KEEPALIVE)?;
     let mut session = None;
     if let Some(identity) = &security.identity {
-        timeout(STRANGERS_STAY, insist_on_tls(&mut socket)).await??;
+        as_stranger(&mut stranger, insist_on_tls(&mut socket)).await?;
         session = Some(identity.borrow().accept()?);
     }
     // Or the greeting, which tells a client of another version what is wrong, could be lost with the connection.
     socket.writable().await?;
     let (socket, writer) = socket.into_split();
     let sealed = session.is_some().then(|| vec![0; 16 << 10]);
-    let outbox = Arc::new(Outbox::new(writer, session, node.budgets.strangers.clone()));
+    let outbox = Arc::new(Outbox::new(writer, session, Tenants::stranger_budget()));
     outbox.send(frame::GREETING.into());
     let visitor = Visitor::new(node, outbox.clone(), door, &security);
-    let inbox = Inbox { socket, sealed, decoder: Decoder::default(), charge, visitor, outbox: &outbox };
+    let charge = visitor.pass.budget.charge(CONNECTION_BYTES).ok_or_else(no_room)?;
+    let tenant = visitor.pass.tenant.clone();
+    let inbox =
+        Inbox { socket, sealed, decoder: Decoder::default(), charge, visitor, outbox: &outbox, lane, tenant };
     let result = tokio::select! {
         biased;
         // First, or a client that never stops sending would use up each of this task's turns.
         error = outbox.flush() => Err(error),
-        result = inbox.read() => result,
+        result = inbox.read(stranger) => result,
     };
     outbox.close();
     result
+}
+
+/// Does `work`, unless that takes longer than a stranger may stay, or its place is needed.
+async fn as_stranger(
+    stranger: &mut Option<Stranger>,
+    work: impl Future<Output = io::Result<()>>,
+) -> io::Result<()> {
+    let Some(stranger) = stranger else { return work.await };
+    tokio::select! {
+        biased;
+        result = timeout(STRANGERS_STAY, work) => result?,
+        () = stranger.evicted() => Err(io::Error::other("too many connections have yet to show a token")),
+    }
 }
 
 async fn insist_on_tls(socket: &mut TcpStream) -> io::Result<()> {
@@ -122,27 +146,40 @@ struct Inbox<'a> {
     charge: Charge,
     visitor: Visitor,
     outbox: &'a Outbox,
+    lane: usize,
+    /// Whose time it uses. It follows the visitor's pass.
+    tenant: Arc<Tenant>,
 }
 
 impl Inbox<'_> {
-    async fn read(mut self) -> io::Result<()> {
+    async fn read(mut self, mut stranger: Option<Stranger>) -> io::Result<()> {
         let introduction = async {
-            while self.visitor.pass.grant().is_err() {
-                if self.decoder.capacity() > STRANGERS_BUFFER {
-                    return Err(io::Error::other("a client without a token sent a long message"));
+            while self.visitor.pass.is_stranger() {
+                if !self.handle_one().await? {
+                    self.receive().await?;
                 }
-                self.read_once().await?;
             }
             Ok(())
         };
-        timeout(STRANGERS_STAY, introduction).await??;
+        as_stranger(&mut stranger, introduction).await?;
+        drop(stranger);
+        self.tenant = self.visitor.pass.tenant.clone();
         self.outbox.charge_to(self.visitor.pass.budget.clone());
         loop {
-            self.read_once().await?;
+            for count in 1.. {
+                if !self.handle_one().await? {
+                    break;
+                }
+                if count % REQUESTS_IN_A_ROUND == 0 {
+                    tokio::task::yield_now().await;
+                }
+            }
+            self.receive().await?;
         }
     }
 
-    async fn read_once(&mut self) -> io::Result<()> {
+    /// Waits for more bytes.
+    async fn receive(&mut self) -> io::Result<()> {
         // This is what grows or shrinks the buffer.
         self.decoder.space();
         if !self.charge.set(&self.visitor.pass.budget, CONNECTION_BYTES + self.decoder.capacity()) {
@@ -151,17 +188,25 @@ impl Inbox<'_> {
         let count = self.socket.read(self.sealed.as_deref_mut().unwrap_or(self.decoder.space())).await?;
         match &self.sealed {
             _ if count == 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-            Some(sealed) => self.outbox.open(&sealed[..count], &mut self.decoder)?,
+            Some(sealed) => {
+                let slice = self.tenant.slice(self.lane).await;
+                let opened = self.outbox.open(&sealed[..count], &mut self.decoder);
+                slice.end().await;
+                opened?;
+            }
             None => self.decoder.filled(count),
         }
-        for count in 1.. {
-            let Some(frame) = self.decoder.frame().map_err(io::Error::other)? else { break };
-            self.visitor.handle(frame, self.decoder.version().expect("a frame has come"));
-            if count % REQUESTS_IN_A_ROUND == 0 {
-                tokio::task::yield_now().await;
-            }
-        }
         Ok(())
+    }
+
+    /// Carries out the next request in its tenant's time, and says whether there was one.
+    async fn handle_one(&mut self) -> io::Result<bool> {
+        let slice = self.tenant.slice(self.lane).await;
+        let handled = self.decoder.frame().map(|frame| {
+            frame.map(|frame| self.visitor.handle(frame, self.decoder.version().expect("a frame has come")))
+        });
+        slice.end().await;
+        Ok(handled.map_err(io::Error::other)?.is_some())
     }
 }
 

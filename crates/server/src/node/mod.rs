@@ -17,7 +17,6 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 pub use self::visitor::Visitor;
-use crate::budget::Budgets;
 use crate::flight::Flights;
 use crate::groups::{Group, Groups};
 use crate::keys::Upgrade;
@@ -25,7 +24,8 @@ use crate::members::{HEARTBEAT, Members, QUICK_BEAT};
 use crate::names::Recent;
 use crate::overload::{Backlog, Share};
 use crate::owner::Owner;
-use crate::ownership::Strain;
+use crate::ownership::{SetAside, Strain};
+use crate::tenant::Tenants;
 use crate::upgrade::Upgrader;
 
 const BEATS_BETWEEN_GROUP_LISTS: u32 = 20;
@@ -44,7 +44,8 @@ pub struct Node {
     pub members: Members,
     pub recent: Recent,
     pub turn_lease: Duration,
-    pub budgets: Budgets,
+    pub tenants: Tenants,
+    pub set_aside: SetAside,
     pub backlog: Arc<Backlog>,
     pub claims: Flights<DatabaseId, Result<bool, Refusal>>,
     table: Mutex<Table>,
@@ -114,7 +115,8 @@ impl Node {
             recent: Recent::default(),
             archive: Archive::new(Arc::new(placement), packs, options),
             turn_lease,
-            budgets: Budgets::default(),
+            tenants: Tenants::default(),
+            set_aside: SetAside::default(),
             backlog: Arc::default(),
             claims: Flights::default(),
             table: Mutex::default(),

@@ -14,7 +14,7 @@ use pagefold_protocol::{Answer, At, ProtocolVersion, Refusal, Request};
 use super::{Node, Seat};
 use crate::overload::{Arrival, Door};
 use crate::owner::Owner;
-use crate::pass::{Pass, Security, allow, needed_to_manage, needed_to_transact};
+use crate::pass::{Pass, Requester, Security, allow, needed_to_manage, needed_to_transact};
 use crate::reply::{Caller, Peer, PeerId, Reply};
 
 /// The most requests that one process may have waiting.
@@ -38,7 +38,7 @@ pub struct Visitor {
 
 impl Visitor {
     pub fn new(node: Arc<Node>, peer: Arc<dyn Peer>, door: Arc<Door>, security: &Security) -> Self {
-        let (id, pass) = (PeerId(node.visitors.fetch_add(1, Relaxed)), Pass::new(security, &node.budgets));
+        let (id, pass) = (PeerId(node.visitors.fetch_add(1, Relaxed)), Pass::new(security, &node.tenants));
         Self { id, pass, node, peer, door, seats: BTreeMap::new() }
     }
 
@@ -54,7 +54,7 @@ impl Visitor {
             Err(refusal) => return reply.refuse(refusal),
         };
         match (request, seat) {
-            (Request::Authenticate(token), _) => self.pass.show(token, &self.node.budgets),
+            (Request::Authenticate(token), _) => self.pass.show(token, &self.node.tenants),
             (Request::Transaction(_, handle, request), Some(seat)) => {
                 seat.requests.fetch_add(1, Relaxed);
                 seat.was_asked.store(true, Relaxed);
@@ -72,21 +72,36 @@ impl Visitor {
                 reply.send(lease.map_or(Ok(()), |lease| lease.health()).map(|()| Answer::Done));
             }
             (Request::Manage(_, request), Some(seat)) => {
-                let (node, grant, owner) =
-                    (self.node.clone(), self.pass.grant().cloned(), seat.owner.clone());
-                tokio::spawn(async move {
-                    let result = async { node.manage(&*grant?, &owner, request).await }.await;
-                    reply.send(result.inspect_err(|refusal| owner.heed(refusal)));
+                let owner = seat.owner.clone();
+                self.start_chore(reply, async move |node, requester| {
+                    node.manage(&requester, &owner, request).await.inspect_err(|refusal| owner.heed(refusal))
                 });
             }
-            (Request::Cluster(request), _) => {
-                let (node, grant) = (self.node.clone(), self.pass.grant().cloned());
-                tokio::spawn(async move { reply.send(async { node.answer(&*grant?, request).await }.await) });
-            }
-            (Request::Transaction(..) | Request::Hold(..) | Request::Manage(..), None) => {
-                reply.refuse(Refusal::NotOwner);
+            (Request::Cluster(request), _) => self.start_chore(reply, async move |node, requester| {
+                node.answer(&requester, request).await.map(Answer::from)
+            }),
+            (Request::Manage(database, request), None) => self
+                .start_chore(reply, async move |node, requester| {
+                    node.manage_unopened(&requester.grant, database, &request).await
+                }),
+            (Request::Transaction(database, ..) | Request::Hold(database, ..), None) => {
+                let refusal = |requester: Requester| self.node.set_aside.refusal(&requester.grant, database);
+                reply.refuse(self.pass.requester().map_or_else(|denial| denial, refusal));
             }
         }
+    }
+
+    /// Answers from a task of its own, once few enough of the tenant's other such requests are under way.
+    fn start_chore<F>(&self, reply: Reply, work: impl FnOnce(Arc<Node>, Requester) -> F)
+    where
+        F: Future<Output = Result<Answer, Refusal>> + Send + 'static,
+    {
+        let (tenant, work) =
+            (self.pass.tenant.clone(), self.pass.requester().map(|it| work(self.node.clone(), it)));
+        tokio::spawn(async move {
+            let _permit = tenant.chores.acquire().await;
+            reply.send(async { work?.await }.await);
+        });
     }
 
     fn pass_on(&self, arrival: Arrival) {
@@ -114,7 +129,7 @@ impl Visitor {
             Request::Cluster(_) => (None, Access::Read),
         };
         let seat = database.and_then(|database| self.seat(database));
-        let grant = self.pass.grant()?;
+        let grant = self.pass.grant(&self.node.tenants)?;
         if let Some(seat) = &seat {
             allow(grant, &seat.owner.deed().listing.name, needed)?;
         }
@@ -169,7 +184,9 @@ fn cost(owner: Option<&Owner>, request: &Request) -> usize {
     match (request, owner) {
         (Request::Transaction(_, _, step), Some(owner)) => owner.cost_of_step(step),
         (Request::Manage(_, chore), Some(owner)) => owner.cost_of_chore(chore),
-        (Request::Cluster(Cluster::Route { suspects, .. }), _) => size_of_val(&suspects[..]),
+        (Request::Cluster(Cluster::Route { suspects, .. }), _) => WAITING_BYTES + size_of_val(&suspects[..]),
+        // These can wait for their turn long after their connection has closed.
+        (Request::Cluster(_) | Request::Manage(..), _) => WAITING_BYTES,
         _ => 0,
     }
 }

@@ -52,7 +52,8 @@ struct Receipt {
 pub struct Batch {
     /// What makes them durable.
     pub write: Write,
-    owner: Arc<Owner>,
+    /// Whose they are.
+    pub owner: Arc<Owner>,
     records: Vec<Record>,
     images: Vec<Vec<(PageNo, Page)>>,
 }

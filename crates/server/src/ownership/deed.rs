@@ -1,19 +1,25 @@
 //! Finding, claiming and giving up a database. Servers never call each other: a client carries the news
 //! that an owner is unwell, and the commit store settles who comes next.
 
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagefold_format::{DatabaseId, Timestamp};
-use pagefold_protocol::Refusal;
-use pagefold_protocol::admin::{Destination, Listing};
+use futures::FutureExt;
+use pagefold_access::Grant;
+use pagefold_format::{DatabaseId, PageSet, Timestamp};
+use pagefold_history::{Error, History};
+use pagefold_protocol::admin::{Destination, Listing, Manage};
+use pagefold_protocol::{Answer, Refusal};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::LeaseId;
 use crate::groups::Group;
 use crate::keys::Key;
 use crate::node::Node;
 use crate::owner::Owner;
+use crate::pass::{allow, needed_to_manage};
 use crate::refusal;
 
 /// How often to look at a deed again after losing a race for it.
@@ -70,7 +76,9 @@ impl Node {
         let group = self.groups.of(database).await?;
         for _ in 0..RACES {
             self.accepting()?;
-            if self.owner(database).is_some_and(|owner| owner.lease().check().is_ok()) {
+            if self.owner(database).is_some_and(|owner| owner.lease().check().is_ok())
+                || self.set_aside.get(database).is_some()
+            {
                 return Ok(Destination::Owner(self.address.clone()));
             }
             let deed = Deed::key(&group, database).get().await?.ok_or(Refusal::NoDatabase)?;
@@ -134,9 +142,16 @@ impl Node {
         }
         // Not before the swap: `old` may have been read just before another claim of ours succeeded.
         let remembered = self.evict(database);
-        let history = self.archive.take_over(database).await.map_err(refusal::of)?;
+        let began = Instant::now();
+        let (history, free) = match self.open_history(database).await? {
+            Ok(opened) => opened,
+            Err(refusal) => {
+                self.set_aside.add(deed, lease, refusal, began);
+                return Ok(true);
+            }
+        };
+        self.set_aside.remove(database);
         let (head, epoch) = (history.head().version, history.epoch());
-        let free = history.free_pages(head).await.inspect_err(|_| history.close()).map_err(refusal::of)?;
         let owner = Owner::new(
             deed.clone(),
             history,
@@ -163,6 +178,48 @@ impl Node {
             _ => owner.stop(),
         }
         result
+    }
+
+    /// A database's history and its free pages. The inner error is the database's own fault, and will last.
+    async fn open_history(
+        &self,
+        database: DatabaseId,
+    ) -> Result<Result<(Arc<History>, Arc<PageSet>), Refusal>, Refusal> {
+        let open = async {
+            let history = self.archive.take_over(database).await?;
+            let free = history.free_pages(history.head().version).await.inspect_err(|_| history.close())?;
+            Ok((history, free))
+        };
+        let set_aside = |why: &str| Refusal::Unavailable(format!("the database is set aside, since {why}"));
+        Ok(match AssertUnwindSafe(open).catch_unwind().await {
+            Ok(Ok(opened)) => Ok(opened),
+            Ok(Err(damage @ Error::Damaged(_))) => Err(refusal::of(damage)),
+            Ok(Err(Error::Invalid(why))) => Err(set_aside(&why)),
+            Ok(Err(error)) => return Err(refusal::of(error)),
+            Err(_) => Err(set_aside("opening it met a bug, which the server's log describes")),
+        })
+    }
+
+    /// Does the one thing that can be done for a database that is set aside, which is to drop it.
+    pub async fn manage_unopened(
+        &self,
+        grant: &Grant,
+        database: DatabaseId,
+        request: &Manage,
+    ) -> Result<Answer, Refusal> {
+        let (Some(unopened), Manage::Drop) = (self.set_aside.get(database), request) else {
+            return Err(self.set_aside.refusal(grant, database));
+        };
+        let (deed, group) = (&unopened.deed, self.groups.of(database).await?);
+        allow(grant, &deed.listing.name, needed_to_manage(request))?;
+        // A write that timed out may have marked the deed all the same.
+        let is_marked = Deed::key(&group, database).swap(Some(deed), Some(&deed.with(Title::Dropping))).await;
+        self.set_aside.remove(database);
+        if !is_marked.map_err(|_| Refusal::Abandoned)? {
+            return Err(Refusal::NotOwner);
+        }
+        self.finish_drop(&deed.listing).await.map_err(|_| Refusal::Abandoned)?;
+        Ok(Answer::Done)
     }
 
     /// Stops owning a database, and leaves `title` on its deed. Says whether the deed was still ours.

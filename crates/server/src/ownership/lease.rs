@@ -8,13 +8,16 @@
 //! renewal since which no request has come, and someone who sees that while a client waits asks it to resign.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use pagefold_protocol::Refusal;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Notify;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::flight::Flights;
@@ -27,6 +30,8 @@ const WAIT_OUT: Duration = Duration::from_millis(2200);
 const RENEW_EVERY: Duration = Duration::from_millis(400);
 /// A holder that has failed to renew for this long sends its clients to look for another server.
 const AILING_AFTER: Duration = Duration::from_millis(600);
+/// A holder whose requests have all stood still for this long stops renewing.
+const HUNG_AFTER: Duration = Duration::from_secs(5);
 const POLL_EVERY: Duration = Duration::from_millis(50);
 /// A lease that is not used for this many renewals is left to lapse, so that an idle server costs nothing.
 /// It is still the holder's, and can be renewed again, until somebody revokes it.
@@ -121,7 +126,36 @@ impl Lease {
     }
 }
 
-async fn keep_renewed(lease: Weak<Lease>, records: Records, wake: Arc<Notify>) {
+/// Runs a task on a thread that does nothing but renew leases, so that no request can delay it.
+pub fn on_lease_thread(task: BoxFuture<'static, ()>) {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+        let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("lease").enable_all().build();
+        runtime.expect("leases need a thread and a few file descriptors")
+    });
+    RUNTIME.spawn(task);
+}
+
+/// Tells whether the threads that carry out requests still get round to anything.
+struct Pulse {
+    workers: Handle,
+    /// A task that does nothing, and when they were given it.
+    probe: (JoinHandle<()>, Instant),
+}
+
+impl Pulse {
+    fn of(workers: Handle) -> Self {
+        Self { probe: (workers.spawn(async {}), Instant::now()), workers }
+    }
+
+    fn has_stopped(&mut self) -> bool {
+        if self.probe.0.is_finished() {
+            *self = Self::of(self.workers.clone());
+        }
+        self.probe.1.elapsed() > HUNG_AFTER
+    }
+}
+
+async fn keep_renewed(lease: Weak<Lease>, records: Records, wake: Arc<Notify>, mut pulse: Pulse) {
     let (mut count, mut idle, mut pause) = (0, 0, RENEW_EVERY);
     loop {
         sleep(pause).await;
@@ -133,6 +167,11 @@ async fn keep_renewed(lease: Weak<Lease>, records: Records, wake: Arc<Notify>) {
         idle = if lease.used.swap(false, Relaxed) { 0 } else { idle.saturating_add(1) };
         pause = if idle >= IDLE_RENEWALS {
             Duration::ZERO
+        } else if pulse.has_stopped() {
+            // Its clients are told that it is ailing, and another server can take its databases.
+            lease.trying_since.fetch_min(lease.now(), Relaxed);
+            idle = 0;
+            POLL_EVERY
         } else if lease.renew(&records, &mut count, idle == 0).await == Ok(true) {
             RENEW_EVERY
         } else {
@@ -145,17 +184,27 @@ async fn keep_renewed(lease: Weak<Lease>, records: Records, wake: Arc<Notify>) {
 /// This server's lease in one group, and its watch on others'.
 pub struct Leases {
     records: Records,
+    /// The same, over a connection that nothing else delays.
+    for_renewals: Records,
     uptime: fn() -> Duration,
+    start_renewals: fn(BoxFuture<'static, ()>),
     own: Mutex<Option<Arc<Lease>>>,
     taking: Flights<(), Result<Arc<Lease>, Refusal>>,
     watching: Flights<LeaseId, Result<bool, Refusal>>,
 }
 
 impl Leases {
-    pub fn new(records: Records, uptime: fn() -> Duration) -> Self {
+    pub fn new(
+        records: Records,
+        for_renewals: Records,
+        uptime: fn() -> Duration,
+        start_renewals: fn(BoxFuture<'static, ()>),
+    ) -> Self {
         Self {
             records,
+            for_renewals,
             uptime,
+            start_renewals,
             own: Mutex::default(),
             taking: Flights::default(),
             watching: Flights::default(),
@@ -185,7 +234,13 @@ impl Leases {
             if !key(&self.records, lease.id).swap(None, Some(&0)).await? {
                 return Err(Refusal::Later("two leases drew the same id".into()));
             }
-            tokio::spawn(keep_renewed(Arc::downgrade(&lease), self.records.clone(), lease.wake.clone()));
+            let (records, pulse) = (self.for_renewals.clone(), Pulse::of(Handle::current()));
+            (self.start_renewals)(Box::pin(keep_renewed(
+                Arc::downgrade(&lease),
+                records,
+                lease.wake.clone(),
+                pulse,
+            )));
             Ok(self.own.lock().insert(lease).clone())
         };
         self.taking.share((), work).await
@@ -237,5 +292,28 @@ impl Leases {
             Ok(key.swap(Some(&count), None).await? || self.is_over(id).await?)
         };
         self.watching.share(id, work).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagefold_store::Memory;
+
+    use super::*;
+    use crate::groups::Host;
+    use crate::keys::Upgrade;
+
+    #[test]
+    fn a_lease_is_renewed_while_every_worker_is_busy_but_not_for_ever() {
+        let records = Records::new(Arc::new(Memory::default()), Upgrade::default());
+        let leases = Leases::new(records.clone(), records, Host::REAL.uptime, on_lease_thread);
+        // Once this call has returned, nothing runs the workers' tasks.
+        let workers = Builder::new_current_thread().enable_all().build().unwrap();
+        let lease = workers.block_on(leases.take()).unwrap();
+        let first_term = lease.valid_until.load(Relaxed);
+        while !matches!(lease.check(), Err(Refusal::Ailing(_))) {
+            std::thread::sleep(POLL_EVERY);
+        }
+        assert!(lease.valid_until.load(Relaxed) > first_term);
     }
 }

@@ -4,11 +4,13 @@
 //! *lease* keeps reads fresh: a database's deed names a lease, and passes to another server only when its
 //! holder gives it up or that lease has been waited out and revoked.
 
+mod aside;
 mod balance;
 mod deed;
 mod lease;
 mod patrol;
 
+pub use aside::SetAside;
 pub use balance::Strain;
 pub use deed::{Deed, Title};
-pub use lease::{Lease, LeaseId, Leases};
+pub use lease::{Lease, LeaseId, Leases, on_lease_thread};

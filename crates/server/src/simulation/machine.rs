@@ -132,8 +132,10 @@ impl Machine {
             tokio::spawn(writer);
             log
         };
-        let groups =
-            Groups::new(CommitStores::Given(stores.into()), Host { uptime: || NOW.get(), start_log });
+        let groups = Groups::new(
+            CommitStores::Given(stores.into()),
+            Host { uptime: || NOW.get(), start_log, start_renewals: |task| drop(tokio::spawn(task)) },
+        );
         let options = Options {
             cache_bytes: 1 << 16,
             fold_after: Duration::from_secs(1),

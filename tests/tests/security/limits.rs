@@ -1,0 +1,90 @@
+//! Limits on what a token may store. The server enforces them, so they hold for any client.
+
+use std::thread;
+
+use pagefold_protocol::admin::Cluster;
+use pagefold_protocol::{Refusal, Request};
+use pagefold_tests::*;
+use rusqlite::Connection;
+
+use crate::guarded::{Guarded, Keys};
+use crate::raw::Raw;
+
+fn token_with(keys: &Keys, limit: &str) -> String {
+    keys.sign("first", &["--database", "ours/*", "--access", "admin", limit])
+}
+
+/// Why a statement, which must fail, did.
+#[track_caller]
+fn complaint(db: &Connection, sql: &str) -> String {
+    db.execute_batch(sql).unwrap_err();
+    db.query_row("PRAGMA pagefold_error", [], |row| row.get(0)).unwrap()
+}
+
+#[test]
+fn a_database_stops_growing_at_its_limit_and_stays_usable() {
+    let server = Guarded::start_with(&["--max-database-size=1MiB"]);
+    let db = server.open("ours/shop", &server.keys.token("ours/*", "write")).unwrap();
+    db.run("INSERT INTO t VALUES (randomblob(800000))");
+    // One that is sent whole, and one that is staged.
+    for size in [300_000, 3_000_000] {
+        assert!(
+            complaint(&db, &format!("INSERT INTO t VALUES (randomblob({size}))"))
+                .contains("limit of 1.0 MiB")
+        );
+    }
+    let larger = server.open("ours/shop", &token_with(&server.keys, "--max-database-size=5MiB")).unwrap();
+    larger.run("INSERT INTO t VALUES (randomblob(3000000))");
+    db.run("DELETE FROM t WHERE rowid > 1; INSERT INTO t VALUES (randomblob(2000000))");
+    assert_eq!(db.query_row("SELECT count(*) FROM t", [], |row| row.get(0)), Ok(2));
+}
+
+#[test]
+fn a_history_that_is_over_its_limit_takes_no_more_commits() {
+    let server = Guarded::start();
+    let token = token_with(&server.keys, "--max-history-size=1MB");
+    let db = server.open("ours/shop", &token).unwrap();
+    db.run(&"UPDATE t SET a = randomblob(400000);".repeat(4));
+    server.command(&token, "gc ours/shop").unwrap();
+    assert!(complaint(&db, "UPDATE t SET a = 1").contains("history is over its limit"));
+    server.check_neighbour();
+}
+
+#[test]
+fn a_token_adds_databases_only_up_to_its_limit() {
+    let server = Guarded::start_with(&["--max-databases=2"]);
+    let token = server.keys.token("ours/*", "admin");
+    server.open("ours/second", &token).unwrap();
+    assert!(server.open("ours/third", &token).is_err());
+    assert!(
+        server.command(&token, "fork ours/shop ours/third").unwrap_err().contains("limit of 2 databases")
+    );
+    server.open("ours/second", &token).unwrap();
+
+    server.command(&token, "drop ours/second").unwrap();
+    server.command(&token, "fork ours/shop ours/third").unwrap();
+    server.open("ours/fourth", &token_with(&server.keys, "--max-databases=3")).unwrap();
+    server.open("ours/fifth", &server.keys.token("*", "write")).unwrap();
+}
+
+#[test]
+fn racing_through_several_servers_does_not_pass_that_limit() {
+    const LIMIT: usize = 300;
+    let (keys, packs) = (Keys::new(), tempfile::tempdir().unwrap());
+    let packs = format!("--packs={}", packs.path().display());
+    let cluster = Pagefold::cluster(&[&packs, &keys.option("--token-keys", "trusted")]);
+    let token = token_with(&keys, &format!("--max-databases={LIMIT}"));
+    let race = |racer: u16| {
+        let mut client = Raw::connect_to(&format!("127.0.0.1:{}", cluster.port() + racer % 3), Some(&token));
+        for number in 0.. {
+            let name = format!("ours/{racer}-{number}").parse().unwrap();
+            let open = Request::Cluster(Cluster::Open { name, create: true, may_recall: false });
+            if let Err(Refusal::Denied(_)) = client.ask(&open) {
+                return;
+            }
+        }
+    };
+    thread::scope(|scope| (0..6).for_each(|racer| drop(scope.spawn(move || race(racer)))));
+    let listed = output(cluster.client(binary()).env("PAGEFOLD_TOKEN", &token).args(["list", "--json"]));
+    assert_eq!(listed.matches("ours/").count(), LIMIT);
+}
