@@ -12,11 +12,15 @@
 //! ```
 
 mod built;
+mod mixed_load;
 mod ports;
+mod release;
 mod running;
 mod sql;
 
 pub use built::{binary, extension, repository, rust_example};
+pub use mixed_load::MixedLoad;
 pub use ports::Ports;
+pub use release::Release;
 pub use running::{Pagefold, output};
 pub use sql::{Sql, code, connect, is_busy, retry};

@@ -13,7 +13,7 @@ use rusqlite::Connection;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tempfile::TempDir;
 
-use crate::{Ports, binary, connect};
+use crate::{Ports, Release, binary, connect};
 
 /// Generous, since a loaded machine must not fail a test.
 const TO_START: Duration = Duration::from_secs(180);
@@ -23,6 +23,7 @@ const TO_STOP: Duration = Duration::from_secs(60);
 pub struct Pagefold {
     /// What it printed as `PAGEFOLD_URL`.
     pub url: String,
+    program: PathBuf,
     arguments: Vec<String>,
     child: Option<Child>,
     folder: TempDir,
@@ -37,20 +38,41 @@ impl Pagefold {
 
     /// Starts one server with more arguments.
     pub fn serve_with(more: &[&str]) -> Self {
+        Self::serve_release(&Release::current(), more)
+    }
+
+    /// The same, of any release.
+    pub fn serve_release(release: &Release, more: &[&str]) -> Self {
         let ports = Ports::claim();
-        Self::launch(&[&["serve", "--listen", &format!("127.0.0.1:{}", ports.first)], more].concat(), ports)
+        Self::launch(
+            release,
+            &[&["serve", "--listen", &format!("127.0.0.1:{}", ports.first)], more].concat(),
+            ports,
+        )
     }
 
     /// Starts a replicated cluster, with more arguments such as `--servers 1`.
     pub fn cluster(more: &[&str]) -> Self {
-        let ports = Ports::claim();
-        Self::launch(&[&["cluster", "up", "--port", &ports.first.to_string()], more].concat(), ports)
+        Self::cluster_release(&Release::current(), more)
     }
 
-    fn launch(arguments: &[&str], ports: Ports) -> Self {
+    /// The same, of any release.
+    pub fn cluster_release(release: &Release, more: &[&str]) -> Self {
+        let ports = Ports::claim();
+        Self::launch(release, &[&["cluster", "up", "--port", &ports.first.to_string()], more].concat(), ports)
+    }
+
+    fn launch(release: &Release, arguments: &[&str], ports: Ports) -> Self {
         let folder = tempfile::Builder::new().prefix("pagefold-test-").tempdir().unwrap();
         let arguments = arguments.iter().map(ToString::to_string).collect();
-        let mut this = Self { url: String::new(), arguments, child: None, folder, ports };
+        let mut this = Self {
+            url: String::new(),
+            program: release.binary.clone(),
+            arguments,
+            child: None,
+            folder,
+            ports,
+        };
         this.start();
         this
     }
@@ -59,7 +81,7 @@ impl Pagefold {
     pub fn start(&mut self) {
         assert!(self.child.is_none(), "it is running");
         let log = File::options().create(true).append(true).open(self.path("log")).unwrap();
-        let mut command = Command::new(binary());
+        let mut command = Command::new(&self.program);
         command.args(&self.arguments).arg("--data").arg(self.data()).current_dir(self.folder.path());
         let child = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log).spawn().unwrap();
         let lines = BufReader::new(self.child.insert(child).stdout.take().unwrap()).lines();
@@ -70,6 +92,12 @@ impl Pagefold {
             }
         });
         self.url = url.recv_timeout(TO_START).expect("it did not become ready");
+    }
+
+    /// The same, but it runs `release` from now on.
+    pub fn start_release(&mut self, release: &Release) {
+        self.program = release.binary.clone();
+        self.start();
     }
 
     /// Asks it to stop, and waits until it has.

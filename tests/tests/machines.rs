@@ -4,10 +4,11 @@ use std::fs::{self, File};
 use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output};
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use pagefold_tests::{Sql, binary, connect, repository};
+use pagefold_tests::{MixedLoad, Release, Sql, binary, connect, repository};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -26,7 +27,9 @@ struct Machines {
 impl Machines {
     /// Sets up the example that the documents give, with each machine on an address of its own.
     fn new() -> Self {
+        static MADE: AtomicU8 = AtomicU8::new(0);
         let [low, high, ..] = std::process::id().to_le_bytes();
+        let high = high.wrapping_add(2 * MADE.fetch_add(1, Relaxed));
         let machines = Self {
             network: format!("127.{}.{low}", high | 1),
             running: [None, None, None],
@@ -52,11 +55,22 @@ impl Machines {
     }
 
     fn start(&mut self, machine: usize) {
+        self.start_release(machine, &Release::current());
+    }
+
+    fn start_release(&mut self, machine: usize, release: &Release) {
         let mut node = Command::new("setpriv");
-        node.args(["--pdeathsig", "KILL"]).arg(binary());
+        node.args(["--pdeathsig", "KILL"]).arg(&release.binary);
         node.args(["node", "--name", NAMES[machine], "--config"]).arg(self.path("cluster.toml"));
         let log = File::options().create(true).append(true).open(self.path("log")).unwrap();
         self.running[machine] = Some(node.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap());
+    }
+
+    /// As `systemctl stop` does.
+    fn stop(&mut self, machine: usize) {
+        let mut node = self.running[machine].take().unwrap();
+        kill_process(Pid::from_child(&node), Signal::TERM).unwrap();
+        node.wait().unwrap();
     }
 
     /// Its nodes die with it.
@@ -141,6 +155,27 @@ fn a_machine_is_replaced_and_all_lose_power_without_an_operator_or_a_lost_row() 
     machines.until_it_succeeds(&["verify", "shop"]);
     assert_eq!(connect(&machines.uri()).unwrap().number("SELECT sum(id) FROM t"), 3);
     assert!(!fs::read_to_string(machines.path("log")).unwrap().contains("long enough"));
+}
+
+#[test]
+fn machines_are_upgraded_one_at_a_time_under_old_and_new_clients() {
+    let Some(previous) = Release::previous() else { return };
+    let mut machines = Machines::new();
+    (0..3).for_each(|machine| machines.start_release(machine, &previous));
+    machines.until_it_succeeds(&["status"]);
+    let mut load = MixedLoad::start(&previous, &machines.url(), &["shop", "mail", "wiki"]);
+    for machine in 0..3 {
+        machines.until_it_succeeds(&["gc", "shop"]);
+        machines.stop(machine);
+        machines.start(machine);
+        machines.until_it_succeeds(&["status"]);
+        load.progress();
+    }
+    until(|| {
+        String::from_utf8(machines.command(&["status"]).stdout).ok().filter(|rows| rows.contains("upgrade"))
+    });
+    load.check();
+    machines.until_it_succeeds(&["verify", "shop"]);
 }
 
 fn strangers_are_kept_out(machines: &Machines) {

@@ -98,3 +98,24 @@ pub(crate) async fn get<T: DeserializeOwned>(
 pub(crate) async fn write(store: &dyn CommitStore, write: pagefold_store::Write) -> Result<bool, Error> {
     Ok(store.write(vec![write]).await? == [true])
 }
+
+/// Holds a kind of value to its samples.
+#[cfg(test)]
+pub(crate) fn check_samples<T: Serialize + DeserializeOwned>(version: u8, kind: &str) {
+    pagefold_samples::check(version, kind, |value: &T| encode(value), decode);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layer::LayerId;
+    use crate::manifest::Manifest;
+
+    #[test]
+    fn values_keep_their_bytes() {
+        check_samples::<Fence>(2, "fence");
+        check_samples::<Head>(2, "head");
+        check_samples::<Manifest>(2, "manifest");
+        check_samples::<Vec<LayerId>>(2, "hold");
+    }
+}

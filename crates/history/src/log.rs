@@ -121,3 +121,13 @@ fn expand_images(record: &Record) -> Result<Vec<(PageNo, Page)>, Error> {
     }
     Ok(images)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn records_keep_their_bytes() {
+        keys::check_samples::<Vec<Logged>>(2, "log");
+    }
+}

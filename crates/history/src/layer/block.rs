@@ -132,3 +132,23 @@ fn revision_of(kind: u32, content: Bytes) -> Revision {
         _ => Revision::Free,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use serde::de::DeserializeOwned;
+
+    use super::*;
+
+    fn check<B: Block + Serialize + DeserializeOwned>(version: u8, kind: &str) {
+        let decode = |bytes: &[u8]| B::decode(Bytes::copy_from_slice(bytes)).ok_or("it is not a block");
+        pagefold_samples::check(version, kind, |block| encode(block), decode);
+    }
+
+    /// A page block is laid out by hand, and the test of an old data folder reads some.
+    #[test]
+    fn blocks_keep_their_bytes() {
+        check::<Root>(2, "root");
+        check::<Directory>(2, "directory");
+        check::<CommitBlock>(2, "commit-block");
+    }
+}

@@ -15,6 +15,8 @@
 
 mod encoding;
 mod stage;
+#[cfg(test)]
+mod tests;
 
 use std::marker::PhantomData;
 use std::ops::Range;

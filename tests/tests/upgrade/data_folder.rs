@@ -1,0 +1,100 @@
+//! Data that an earlier release wrote. `make_data_folder.py` says what the checked-in folder holds.
+
+use std::fs;
+use std::process::Command;
+
+use pagefold_tests::{MixedLoad, Pagefold, Release, Sql, connect, output, repository};
+use serde_json::Value;
+
+use crate::{assert_cannot_start, is_upgraded};
+
+/// Serves the folder that version 2 left, and returns what should be in it.
+fn serve_old_folder() -> (Pagefold, Value) {
+    let mut pagefold = Pagefold::serve();
+    pagefold.stop();
+    fs::remove_dir_all(pagefold.data()).unwrap();
+    output(pagefold.client("tar").arg("-xzf").arg(repository().join("tests/tests/upgrade/version-2.tar.gz")));
+    pagefold.start();
+    let expected = serde_json::from_slice(&fs::read(pagefold.path("expected.json")).unwrap()).unwrap();
+    (pagefold, expected)
+}
+
+fn json(pagefold: &Pagefold, arguments: &[&str]) -> Vec<Value> {
+    serde_json::from_str(&pagefold.command(&[arguments, &["--json"]].concat())).unwrap()
+}
+
+/// Holds every version that the old release logged to what it said of it, and to what its writer saw.
+fn check_history(pagefold: &Pagefold, expected: &Value) {
+    let query = expected["query"].as_str().unwrap();
+    for (name, database) in expected["databases"].as_object().unwrap() {
+        let log = json(pagefold, &["log", name]);
+        for commit in database["log"].as_array().unwrap() {
+            let (version, time) = (commit["version"].to_string(), commit["time"].as_str().unwrap());
+            let logged = log.iter().find(|logged| logged["version"] == commit["version"]).unwrap();
+            for (field, value) in commit.as_object().unwrap() {
+                assert_eq!(&logged[field], value, "the {field} of version {version} of {name}");
+            }
+            pagefold.command(&["verify", name, "--version", &version]);
+            // A fork's early versions are its parent's.
+            let rows =
+                database["rows"].get(&version).unwrap_or(&expected["databases"]["shop"]["rows"][&version]);
+            for when in [format!("version={version}"), format!("at={time}")] {
+                let past = connect(&format!("{}&{when}", pagefold.uri(name))).unwrap();
+                assert_eq!(past.text(query), *rows, "{name} at {when}");
+                past.check();
+            }
+        }
+        if let Some(expired) = database["oldest"].as_u64().unwrap().checked_sub(1) {
+            assert!(connect(&format!("{}&version={expired}", pagefold.uri(name))).is_err());
+        }
+    }
+}
+
+#[test]
+fn an_old_folder_opens_with_all_its_history() {
+    let (pagefold, expected) = serve_old_folder();
+    let names = json(&pagefold, &["list"]).into_iter().map(|row| row["name"].clone());
+    assert_eq!(Vec::from_iter(names), ["collected", "fork", "resized", "shop"]);
+    check_history(&pagefold, &expected);
+    assert!(is_upgraded(&pagefold), "the killed server of the old release is still waited for");
+}
+
+#[test]
+fn an_old_folder_keeps_its_history_through_writes_folds_and_a_restart() {
+    let (mut pagefold, expected) = serve_old_folder();
+    for name in expected["databases"].as_object().unwrap().keys() {
+        pagefold.open(name).run("UPDATE notes SET body = 'new' WHERE id % 3 = 0");
+        pagefold.command(&["gc", name]);
+    }
+    pagefold.kill();
+    pagefold.start();
+    check_history(&pagefold, &expected);
+    assert_ne!(pagefold.open("fork").number("SELECT count(*) FROM notes WHERE body = 'new'"), 0);
+}
+
+#[test]
+fn a_lone_server_is_upgraded_under_load_and_the_old_one_cannot_have_its_folder_back() {
+    let Some(previous) = Release::previous() else { return };
+    let mut pagefold = Pagefold::serve_release(&previous, &[]);
+    let load = MixedLoad::start(&previous, &pagefold.url, &["shop"]);
+    pagefold.stop();
+    pagefold.start_release(&Release::current());
+    load.check();
+
+    pagefold.stop();
+    assert_cannot_start(Command::new(&previous.binary).args(["serve", "--data"]).arg(pagefold.data()));
+    pagefold.start();
+    pagefold.open("shop").check();
+}
+
+#[test]
+fn a_local_cluster_of_the_previous_release_starts_again_under_this_one() {
+    let Some(previous) = Release::previous() else { return };
+    let packs = tempfile::tempdir().unwrap();
+    let mut cluster = Pagefold::cluster_release(&previous, &["--packs", packs.path().to_str().unwrap()]);
+    cluster.open("shop").run("CREATE TABLE t(x); INSERT INTO t VALUES (7)");
+    cluster.stop();
+    cluster.start_release(&Release::current());
+    assert_eq!(cluster.open("shop").number("SELECT x FROM t"), 7);
+    assert!(is_upgraded(&cluster));
+}

@@ -1,0 +1,208 @@
+//! Servers of two releases on one commit store.
+
+use std::fs;
+use std::process::{Child, Command, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use pagefold_client::{Admin, At, Client, Connection, Settings, Target};
+use pagefold_protocol::ProtocolVersion;
+use pagefold_store::{CommitStore, Etcd, Op, Write};
+use pagefold_tests::{MixedLoad, Pagefold, Ports, Release, Sql, binary, connect, output};
+use rustix::process::Signal;
+use tempfile::TempDir;
+
+use crate::{assert_cannot_start, is_upgraded};
+
+const DATABASES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
+
+/// Two etcd groups of one member each, and a folder of packs.
+struct Stores {
+    groups: [(Child, String); 2],
+    folder: TempDir,
+    _ports: Ports,
+}
+
+impl Stores {
+    fn start() -> Self {
+        let (ports, folder) = (Ports::claim(), TempDir::new().unwrap());
+        let groups = [0, 1].map(|group| {
+            let [url, peers] =
+                [0, 1].map(|use_| format!("http://127.0.0.1:{}", ports.first + 2 * group + use_));
+            let mut etcd = Command::new("etcd");
+            etcd.arg("--data-dir").arg(folder.path().join(format!("etcd{group}")));
+            etcd.args([
+                "--listen-client-urls",
+                &url,
+                "--advertise-client-urls",
+                &url,
+                "--listen-peer-urls",
+                &peers,
+            ]);
+            etcd.arg(format!("--max-txn-ops={}", pagefold_store::MAX_WRITE_OPS));
+            (etcd.stderr(Stdio::null()).spawn().unwrap(), url)
+        });
+        Self { groups, folder, _ports: ports }
+    }
+
+    fn arguments(&self, home: usize) -> Vec<String> {
+        let groups = self.groups.iter().map(|(_, url)| format!("--etcd={url}"));
+        let packs = self.folder.path().join("packs");
+        groups.chain([format!("--home={home}"), format!("--packs={}", packs.display())]).collect()
+    }
+
+    fn serve(&self, release: &Release, home: usize) -> Pagefold {
+        Pagefold::serve_release(release, &Vec::from_iter(self.arguments(home).iter().map(String::as_str)))
+    }
+
+    /// Does to a group's members what an hour of silence would.
+    #[tokio::main(flavor = "current_thread")]
+    async fn forget_members(&self, group: usize) {
+        let ops = vec![Op::Delete(Bytes::from("member/")..Bytes::from("member0"))];
+        Etcd::new(&self.groups[group].1)
+            .unwrap()
+            .write(vec![Write { guards: Vec::new(), ops }])
+            .await
+            .unwrap();
+    }
+}
+
+impl Drop for Stores {
+    fn drop(&mut self) {
+        for (etcd, _) in &mut self.groups {
+            let _ = etcd.kill();
+            let _ = etcd.wait();
+        }
+    }
+}
+
+fn url_of(servers: &[&Pagefold]) -> String {
+    let addresses = servers.iter().map(|server| format!("127.0.0.1:{}", server.port()));
+    format!("pagefold://{}", Vec::from_iter(addresses).join(","))
+}
+
+fn wait_until_upgraded(server: &Pagefold) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !is_upgraded(server) {
+        assert!(Instant::now() < deadline, "the upgrade was never completed");
+        sleep(Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn servers_are_upgraded_one_at_a_time_under_old_and_new_clients() {
+    let Some(previous) = Release::previous() else { return };
+    let (stores, current) = (Stores::start(), Release::current());
+    let [mut first, mut second, mut last] = [0, 1, 0].map(|home| stores.serve(&previous, home));
+    let mut load = MixedLoad::start(&previous, &url_of(&[&first, &second, &last]), &DATABASES);
+
+    // Until the last is upgraded, a server can go back, and must then read all that the new release has stored.
+    for release in [&current, &previous, &current] {
+        for server in [&mut first, &mut second] {
+            server.stop();
+            load.progress();
+            server.start_release(release);
+            load.progress();
+        }
+        // One that has crashed may be about to come back as it was.
+        last.kill();
+        load.progress();
+        for name in DATABASES {
+            output(first.client(&previous.binary).args(["gc", name]));
+        }
+        assert!(release.binary == previous.binary || !is_upgraded(&first));
+        last.start();
+        load.progress();
+    }
+
+    last.kill();
+    last.start_release(&current);
+    [&first, &second, &last].into_iter().for_each(wait_until_upgraded);
+    load.progress();
+    // Leases and deeds that were rewritten under their holders still change hands.
+    first.kill();
+    load.progress();
+    first.start();
+    second.stop();
+    load.check();
+
+    for name in DATABASES {
+        output(first.client(&previous.binary).args(["verify", name]));
+    }
+    let mut old_server = Command::new(&previous.binary);
+    assert_cannot_start(old_server.args(["serve", "--data"]).arg(second.data()).args(stores.arguments(1)));
+}
+
+#[test]
+fn an_old_server_that_was_given_up_for_dead_can_own_nothing_when_it_wakes() {
+    let Some(previous) = Release::previous() else { return };
+    let stores = Stores::start();
+    let sleeper = stores.serve(&previous, 1);
+    for name in ["moved", "left"] {
+        sleeper.open(name).run("CREATE TABLE t(x); INSERT INTO t VALUES (1)");
+    }
+    let new = stores.serve(&Release::current(), 0);
+    sleeper.signal(Signal::STOP);
+    new.open("moved").run("UPDATE t SET x = 2");
+    assert!(!is_upgraded(&new));
+
+    stores.forget_members(1);
+    wait_until_upgraded(&new);
+    // Its lease on the database that it was left with has run out, and it must not get another.
+    sleep(Duration::from_millis(2500));
+    new.signal(Signal::STOP);
+    sleeper.signal(Signal::CONT);
+    for name in ["moved", "left", "created"] {
+        assert!(
+            connect(&sleeper.uri(name)).and_then(|db| db.execute_batch("CREATE TABLE u(x)")).is_err(),
+            "it served {name}"
+        );
+    }
+
+    new.signal(Signal::CONT);
+    drop(sleeper);
+    for (name, value) in [("moved", 2), ("left", 1)] {
+        assert_eq!(new.open(name).number("SELECT x FROM t"), value);
+        assert_eq!(new.open(name).number("SELECT count(*) FROM sqlite_schema"), 1);
+    }
+}
+
+#[test]
+fn a_client_knows_what_its_server_understands() {
+    let Some(previous) = Release::previous() else { return };
+    for (release, version) in
+        [(previous, ProtocolVersion::V2), (Release::current(), ProtocolVersion::CURRENT)]
+    {
+        let server = Pagefold::serve_release(&release, &[]);
+        let client = Client::new(Settings::new(&server.url)).unwrap();
+        let target = Target { name: "shop".into(), at: At::Latest, create: true, read_only: false };
+        assert_eq!(Connection::open(client.clone(), target).unwrap().server_version(), version);
+        assert_eq!(Admin::new(client).list().unwrap().len(), 1);
+    }
+}
+
+#[test]
+fn tokens_and_tls_work_between_the_releases() {
+    let Some(previous) = Release::previous() else { return };
+    let folder = TempDir::new().unwrap();
+    let path = |name: &str| folder.path().join(name).display().to_string();
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    fs::write(path("certificate"), identity.cert.pem()).unwrap();
+    fs::write(path("private"), identity.signing_key.serialize_pem()).unwrap();
+    let token = |arguments: &[&str]| output(Command::new(&previous.binary).arg("token").args(arguments));
+    fs::write(path("trusted"), token(&["keygen", &path("signing")])).unwrap();
+    let token = token(&["--key", &path("signing"), "--database", "*", "--access", "admin"]);
+
+    let keys = ["--token-keys", &path("trusted")];
+    let tls = ["--tls-cert", &path("certificate"), "--tls-key", &path("private")];
+    for (server, client) in [(&previous, &binary()), (&Release::current(), &previous.binary)] {
+        for arguments in [keys.to_vec(), [&keys[..], &tls].concat()] {
+            let server = Pagefold::serve_release(server, &arguments);
+            let mut list = server.client(client);
+            list.arg("list").env("PAGEFOLD_CA", path("certificate"));
+            assert!(String::from_utf8(list.output().unwrap().stderr).unwrap().contains("needs a token"));
+            output(list.env("PAGEFOLD_TOKEN", token.trim()));
+        }
+    }
+}
