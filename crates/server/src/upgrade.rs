@@ -31,20 +31,24 @@ pub struct Upgrader<'a> {
 }
 
 impl Upgrader<'_> {
-    /// Goes on until the upgrade is complete. The last server to be upgraded usually completes it as it starts;
-    /// this is for when the last old server was removed instead, or a store was down.
+    /// Goes on until this server's home says that the upgrade is complete, since that is where its crew looks.
+    ///
+    /// The last server to be upgraded usually completes it as it starts. This is for when the last old server was
+    /// removed instead, or a store was down.
     pub async fn keep_trying(&self) {
-        while !self.upgrade.is_complete() {
-            tokio::time::sleep(POLL_EVERY).await;
-            if let Err(refusal) = self.poll().await {
-                tracing::debug!(%refusal, "could not complete the upgrade");
+        loop {
+            match self.poll().await {
+                Ok(Stage::Complete) => return,
+                Ok(Stage::Mixed | Stage::Fencing) => {}
+                Err(refusal) => tracing::debug!(%refusal, "could not complete the upgrade"),
             }
+            tokio::time::sleep(POLL_EVERY).await;
         }
     }
 
-    async fn poll(&self) -> Result<(), Refusal> {
-        self.members.home.records.learn_stage().await?;
-        if !self.upgrade.is_complete() && fastrand::u32(..POLLS_BETWEEN_TRIES) == 0 {
+    async fn poll(&self) -> Result<Stage, Refusal> {
+        let stage = self.members.home.records.learn_stage().await?;
+        if stage < Stage::Complete && fastrand::u32(..POLLS_BETWEEN_TRIES) == 0 {
             // A try lists every server, so it is left to a few, who see no old one nearby.
             let crew = self.members.crew(&self.members.home).await;
             let is_first = crew.iter().all(|member| *member.address >= *self.address);
@@ -52,7 +56,7 @@ impl Upgrader<'_> {
                 self.try_to_complete().await?;
             }
         }
-        Ok(())
+        Ok(stage)
     }
 
     /// Fails, and says what it waits for, until the upgrade is complete.
@@ -66,9 +70,6 @@ impl Upgrader<'_> {
 
     /// Completes the upgrade, unless a server still runs the previous release.
     pub async fn try_to_complete(&self) -> Result<(), Refusal> {
-        if self.upgrade.is_complete() {
-            return Ok(());
-        }
         self.groups.refresh().await?;
         let groups = self.groups.all();
         if self.upgrade.stage() == Stage::Mixed && !self.old_servers().await?.is_empty() {

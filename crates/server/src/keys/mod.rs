@@ -35,7 +35,7 @@ pub use self::stage::{Stage, Upgrade};
 /// A server that is cut off from a store should soon say so, since another may not be.
 const PATIENCE: Duration = Duration::from_millis(1500);
 /// It follows the list of groups, because a server of the previous release reads on from there as it starts.
-const MARKER: &str = "group/release";
+pub const MARKER: &str = "group/release";
 /// The keys that the previous release wrote start with these.
 const OLD_PREFIXES: [&str; 8] = ["lease/", "deed/", "number", "group/", "name/", "sign/", "member/", "clock"];
 const REWRITES_IN_A_BATCH: usize = 256;
@@ -59,17 +59,17 @@ impl Records {
         Self { store, upgrade }
     }
 
-    /// Learns how far the upgrade has come. Fails if the cluster has left this release behind.
-    pub async fn learn_stage(&self) -> Result<(), Refusal> {
+    /// Learns how far this group says that the upgrade has come. Fails if the cluster has left this release behind.
+    pub async fn learn_stage(&self) -> Result<Stage, Refusal> {
         match Key::<Marker>::new(self, MARKER.into()).get().await? {
             Some(Marker { version, .. }) if version > ProtocolVersion::CURRENT => Err(Refusal::Unavailable(
                 format!("the cluster has been upgraded to protocol version {version}; upgrade this server"),
             )),
             Some(Marker { stage, .. }) => {
                 self.upgrade.reach(stage.max(Stage::Fencing));
-                Ok(())
+                Ok(stage)
             }
-            None => Ok(()),
+            None => Ok(Stage::Mixed),
         }
     }
 

@@ -197,7 +197,9 @@ impl Node {
         self.groups.first().records.learn_stage().await?;
         self.groups.refresh().await?;
         self.report().await?;
-        if let Err(refusal) = self.upgrader().try_to_complete().await {
+        if !self.upgrade.is_complete()
+            && let Err(refusal) = self.upgrader().try_to_complete().await
+        {
             tracing::debug!(%refusal, "left the upgrade for later");
         }
         Ok(())

@@ -119,6 +119,10 @@ impl Machine {
         }
     }
 
+    pub fn is_upgraded(&self) -> bool {
+        self.wiring().process.lock().as_ref().is_some_and(|(node, _)| node.upgrade.is_complete())
+    }
+
     fn wiring(&self) -> Arc<Wiring> {
         self.world.wiring[self.number].clone()
     }

@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
-use pagefold_store::{Memory, Objects};
+use pagefold_store::{CommitStore, Memory, Objects};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -47,6 +47,8 @@ struct World {
     wiring: [Arc<Wiring>; SERVERS],
     /// Whether faults are still being made.
     stormy: AtomicBool,
+    /// Until then the servers keep to the previous release's records, as if one of its servers were among them.
+    upgrade_from: Duration,
     record: Mutex<Record>,
 }
 
@@ -54,6 +56,15 @@ impl World {
     /// Whether a fault that comes once in so many times comes now.
     fn strikes(&self, one_in: u32) -> bool {
         self.stormy.load(Relaxed) && fastrand::u32(..one_in) == 0
+    }
+
+    async fn check_old_servers_are_shut_out(&self) {
+        for group in &self.groups {
+            let entries = group.scan("a".into().."z".into(), usize::MAX).await.unwrap();
+            for (key, value) in entries.iter().filter(|(key, _)| !key.starts_with(b"db/")) {
+                assert!(postcard::from_bytes::<u64>(value).is_err(), "{key:?} is still in the old format");
+            }
+        }
     }
 
     /// How long a message takes: mostly a moment, and now and then longer than a lease.
@@ -75,6 +86,10 @@ fn step(runtime: &Runtime) {
 }
 
 fn simulate(seed: u64) -> Record {
+    simulate_upgrade(seed, Duration::ZERO)
+}
+
+fn simulate_upgrade(seed: u64, upgrade_from: Duration) -> Record {
     fastrand::seed(seed);
     NOW.set(Duration::ZERO);
     let runtime = paused_runtime();
@@ -84,11 +99,12 @@ fn simulate(seed: u64) -> Record {
         packs: Arc::new(Objects::memory()),
         wiring: Default::default(),
         stormy: AtomicBool::new(false),
+        upgrade_from,
         record: Mutex::default(),
     });
     let mut machines: Vec<_> = (0..SERVERS).map(|number| Machine::new(number, world.clone())).collect();
     let clients = runtime.spawn(client::run_all(world.clone()));
-    while !clients.is_finished() {
+    while !clients.is_finished() || !machines.iter().all(Machine::is_upgraded) {
         assert!(NOW.get() < FAULTS_FOR + RECOVERY, "the cluster did not recover");
         if world.strikes(300) {
             world.record.lock().faults += 1;
@@ -99,6 +115,7 @@ fn simulate(seed: u64) -> Record {
         machines.iter_mut().for_each(Machine::step);
     }
     runtime.block_on(clients).unwrap();
+    runtime.block_on(world.check_old_servers_are_shut_out());
     let record = std::mem::take(&mut *world.record.lock());
     record.check();
     record
@@ -112,6 +129,15 @@ fn seeds() -> Range<u64> {
 
 #[test]
 fn the_promises_hold_for_every_seed() {
+    check_every_seed(simulate);
+}
+
+#[test]
+fn the_promises_hold_for_every_seed_while_an_upgrade_is_completed() {
+    check_every_seed(|seed| simulate_upgrade(seed, Duration::from_secs(3 + seed % 20)));
+}
+
+fn check_every_seed(simulate: fn(u64) -> Record) {
     let (seeds, failed, totals) = (seeds(), Mutex::new(Vec::new()), Mutex::new(record::Totals::default()));
     let next = AtomicU64::new(seeds.start);
     let work = || {

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use pagefold_store::{CommitStore, Memory, Objects, PackEntry, PackError, PackStore, StoreError, Write};
+use pagefold_store::{CommitStore, Memory, Objects, Op, PackEntry, PackError, PackStore, StoreError, Write};
 use tokio::time::{sleep, timeout};
 
 use super::machine::Wiring;
 use super::{NOW, World};
+use crate::keys::MARKER;
 
 const CALL_LIMIT: Duration = Duration::from_secs(2);
 
@@ -59,6 +60,10 @@ impl CommitStore for Cable<Memory> {
     async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
         if self.world.strikes(200) {
             return Err(StoreError::Refused("no leader".into()));
+        }
+        let is_marker = |op: &Op| matches!(op, Op::Put(key, _) if key == MARKER);
+        if NOW.get() < self.world.upgrade_from && writes.iter().flat_map(|write| &write.ops).any(is_marker) {
+            return Err(StoreError::Refused("it is too soon".into()));
         }
         self.carry(async |store| store.write(writes).await).await.unwrap_or_else(unknown)
     }
