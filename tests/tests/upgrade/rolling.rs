@@ -206,3 +206,24 @@ fn tokens_and_tls_work_between_the_releases() {
         }
     }
 }
+
+#[test]
+fn an_old_extension_is_held_to_the_limit_on_size() {
+    let Some(previous) = Release::previous() else { return };
+    let server = Pagefold::serve_with(&["--max-database-size", "1MB"]);
+    let run = |sql: &str| {
+        let load = format!(".load {}", previous.extension.display());
+        server
+            .client("sqlite3")
+            .args([":memory:", &load, ".open file:shop?vfs=pagefold", sql])
+            .output()
+            .unwrap()
+    };
+    assert!(run("CREATE TABLE t(x); INSERT INTO t VALUES (zeroblob(700000))").status.success());
+    // The larger is sent ahead of its commit, in batches.
+    for bytes in [700_000, 3_000_000] {
+        let refused = run(&format!("INSERT INTO t VALUES (zeroblob({bytes}))"));
+        assert!(!refused.status.success(), "{refused:?}");
+    }
+    assert_eq!(server.open("shop").number("SELECT count(*) FROM t"), 1);
+}
