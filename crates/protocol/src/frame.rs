@@ -1,6 +1,7 @@
 //! How messages are laid on a byte stream.
 //!
-//! Each side first sends [`GREETING`], without waiting for the other's. Frames follow: the body's length
+//! A client first sends [`GREETING`], without waiting for the server's. A server sends [`MAGIC`] at once, and the rest
+//! of the greeting only to a client that has named a later version than 2. Frames follow: the body's length
 //! and a request id, each four bytes in little-endian order, and then the body in postcard's encoding.
 //!
 //! Neither side sends a message that is newer than the other's version. A peer of version 2 does not say which it
@@ -12,7 +13,7 @@ use serde::de::DeserializeOwned;
 use crate::ProtocolVersion;
 
 /// How a stream starts. The number is that of the framing, which peers must agree on.
-const MAGIC: [u8; 9] = *b"pagefold\x02";
+pub const MAGIC: [u8; 9] = *b"pagefold\x02";
 
 /// A frame that wants no response, up to its last byte, which is the sender's [`ProtocolVersion`]. To a server
 /// of version 2 it is a hold on no database, and to such a client a refusal of no request. Both ignore it.

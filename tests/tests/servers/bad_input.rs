@@ -38,7 +38,10 @@ fn a_bad_message_closes_its_connection_and_nothing_else() {
         socket.write_all(&bad).unwrap();
         let mut answer = Vec::new();
         socket.read_to_end(&mut answer).unwrap();
-        assert_eq!(answer, frame::GREETING);
+        assert_eq!(
+            answer,
+            if bad.starts_with(&frame::GREETING) { &frame::GREETING[..] } else { &frame::MAGIC }
+        );
     }
     db.run("COMMIT");
 }

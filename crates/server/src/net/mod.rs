@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagefold_access::tls;
+use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::frame::{self, Decoder};
 use rustix::net::sockopt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -96,7 +97,7 @@ async fn serve(
     let (socket, writer) = socket.into_split();
     let sealed = session.is_some().then(|| vec![0; 16 << 10]);
     let outbox = Arc::new(Outbox::new(writer, session, Tenants::stranger_budget()));
-    outbox.send(frame::GREETING.into());
+    outbox.send(frame::MAGIC.into());
     let visitor = Visitor::new(node, outbox.clone(), door, &security);
     let charge = visitor.pass.budget.charge(CONNECTION_BYTES).ok_or_else(no_room)?;
     let tenant = visitor.pass.tenant.clone();
@@ -202,9 +203,14 @@ impl Inbox<'_> {
     /// Carries out the next request in its tenant's time, and says whether there was one.
     async fn handle_one(&mut self) -> io::Result<bool> {
         let slice = self.tenant.slice(self.lane).await;
-        let handled = self.decoder.frame().map(|frame| {
-            frame.map(|frame| self.visitor.handle(frame, self.decoder.version().expect("a frame has come")))
-        });
+        let (known, frame) = (self.decoder.version(), self.decoder.frame());
+        let version = self.decoder.version();
+        // A client of version 2 is sent no frame that it has not asked for.
+        if known.is_none() && version > Some(ProtocolVersion::V2) {
+            self.outbox.send(frame::GREETING[frame::MAGIC.len()..].into());
+        }
+        let handled = frame
+            .map(|frame| frame.map(|frame| self.visitor.handle(frame, version.expect("a frame has come"))));
         slice.end().await;
         Ok(handled.map_err(io::Error::other)?.is_some())
     }
