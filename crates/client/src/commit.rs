@@ -212,7 +212,7 @@ impl Connection {
     /// Leaves things right for a cursor that stays open, and so keeps SQLite's cache. Returns the writes.
     fn carry_on(&mut self, plan: Plan) -> Buffer {
         self.study();
-        self.turn.finish();
+        self.finish_turn();
         self.streak.end();
         self.view.keep(&plan.header, plan.first_page, plan.free_list);
         self.trail.keep(plan.footprint.reads | plan.written);

@@ -28,6 +28,8 @@ pub enum Purpose {
     Write,
     /// It writes much of the database.
     Bulk,
+    /// It writes, and could not tell the application of a conflict. Other writers wait while its process lives.
+    Exclusive,
     /// It began with a read, and may go on to write.
     Unsure {
         /// A hash of its first statement.
@@ -82,10 +84,11 @@ impl Streak {
         let write_share = match purpose {
             Purpose::Read => 0.0,
             Purpose::Unsure { statement } if !is_retry => habits.write_share(statement),
-            Purpose::Unsure { .. } | Purpose::Write | Purpose::Bulk => 1.0,
+            Purpose::Unsure { .. } | Purpose::Write | Purpose::Bulk | Purpose::Exclusive => 1.0,
         };
         let tentative = write_share < ALWAYS;
-        let alone = !tentative && (purpose == Purpose::Bulk || self.needs_protection());
+        let alone =
+            !tentative && (matches!(purpose, Purpose::Bulk | Purpose::Exclusive) || self.needs_protection());
         (write_share > SOMETIMES).then_some(Standing { losses: self.losses, alone, tentative })
     }
 

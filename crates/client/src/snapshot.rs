@@ -88,6 +88,16 @@ impl Connection {
         ))
     }
 
+    /// Has the next transaction see the file's true length and free list.
+    pub fn want_exact_view(&mut self) {
+        self.wants_exact_view = true;
+    }
+
+    /// Whether the open transaction sees a file that would fail SQLite's integrity check.
+    pub fn is_padded(&self) -> bool {
+        self.purpose.is_some() && !self.view.is_exact()
+    }
+
     /// Whether no snapshot has been taken yet.
     pub fn is_unread(&self) -> bool {
         self.epoch == Epoch::default()
@@ -192,6 +202,9 @@ impl Connection {
             (self.trail, self.predictor) = Default::default();
         }
         self.turn = Turn::new(standing, advice);
+        if purpose == Purpose::Exclusive && standing.is_some() {
+            self.keep_exclusive();
+        }
         self.buffer = Buffer::over(self.view.shape());
         self.purpose = Some(purpose);
         self.adopt(snapshot);

@@ -15,7 +15,7 @@ use pagefold_protocol::transaction::{
 
 use crate::foresight::Occasion;
 use crate::net::{Deadline, Outcome};
-use crate::{Connection, Error};
+use crate::{At, Connection, Error};
 
 /// An answer that comes this soon doesn't trouble the application's busy handler.
 const GRACE: Duration = Duration::from_millis(40);
@@ -50,6 +50,8 @@ pub struct Turn {
     /// How many pages it has read or written.
     touched: usize,
     is_protected: bool,
+    /// Whether the process's heartbeat keeps other writers out.
+    is_exclusive: bool,
     /// Whether it claims nothing until it writes.
     is_tentative: bool,
     /// The tree in which it lost.
@@ -86,8 +88,7 @@ impl Turn {
         self.advice = None;
     }
 
-    /// The owner has let go of all that the transaction held.
-    pub fn finish(&mut self) {
+    fn finish(&mut self) {
         *self = Self { is_writing: self.is_writing, has_lost: self.has_lost, ..Self::default() };
     }
 }
@@ -150,12 +151,52 @@ impl Connection {
         }
     }
 
+    /// Keeps other writers out until this transaction ends. It fails if one has committed since the snapshot.
+    pub fn make_exclusive(&mut self, patience: &mut dyn Patience) -> Result<(), Error> {
+        if self.turn.is_exclusive || self.read_only || self.stranded.is_some() {
+            return Ok(());
+        }
+        self.follow_fork()?;
+        let standing = Some(Standing { alone: true, ..Standing::default() });
+        let seen = self.process.cache.seen(self.remote.database());
+        self.turn.heard = Some(Instant::now());
+        let answer = self
+            .await_turn(&Request::Begin { at: At::Latest, seen, standing, lookups: Vec::new() }, patience);
+        let result = match answer {
+            Ok(Answer::Begun { snapshot, .. }) if snapshot.version == self.snapshot.version => Ok(()),
+            Ok(Answer::Begun { .. }) => {
+                Err(Error::Busy("another writer has committed since this one began".into()))
+            }
+            Ok(Answer::Lost(_)) => Err(Error::no_turn()),
+            Ok(_) => Err(Error::unexpected_answer()),
+            Err(error) => Err(error),
+        };
+        match result {
+            Ok(()) => self.keep_exclusive(),
+            Err(_) => self.release_turn(),
+        }
+        result
+    }
+
+    pub(crate) fn keep_exclusive(&mut self) {
+        (self.turn.is_exclusive, self.turn.is_protected) = (true, true);
+        self.remote.keep_alive(true);
+    }
+
+    /// The owner has let go of all that the transaction held.
+    pub(crate) fn finish_turn(&mut self) {
+        if self.turn.is_exclusive && self.process.is_current() {
+            self.remote.keep_alive(false);
+        }
+        self.turn.finish();
+    }
+
     /// Tells the owner that the transaction has stopped writing without a commit.
     pub(crate) fn release_turn(&mut self) {
         if self.turn.heard.is_some() && self.process.is_current() {
             self.remote.tell(&Request::End { blamed: self.turn.blamed });
         }
-        self.turn.finish();
+        self.finish_turn();
     }
 
     /// Notes that the transaction can't commit, and says why in the user's terms.

@@ -3,10 +3,10 @@
 //! One process can hold several copies of SQLite, such as Python's own and apsw's, so each VFS and each
 //! file carries the table of its own copy, and nothing here is global.
 
-use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::ffi::{CStr, CString, c_char, c_int, c_uint, c_void};
 use std::ptr::NonNull;
 
-use crate::ffi::{Db, Stmt, Vfs};
+use crate::ffi::{Db, EntryPoint, Stmt, TraceCallback, Vfs};
 
 /// SQLite's `sqlite3_api_routines`: an array of functions that only ever grows at its end.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,13 +25,19 @@ macro_rules! routines {
 }
 
 routines! {
+    16 fn close(db: *mut Db) -> c_int;
     22 fn column_count(statement: *mut Stmt) -> c_int;
     36 fn column_text(statement: *mut Stmt, column: c_int) -> *const c_char;
+    48 fn data_count(statement: *mut Stmt) -> c_int;
+    49 fn db_handle(statement: *mut Stmt) -> *mut Db;
+    55 fn exec(db: *mut Db, sql: *const c_char, callback: *mut c_void, argument: *mut c_void, error: *mut c_void) -> c_int;
     57 fn finalize(statement: *mut Stmt) -> c_int;
     58 fn free(memory: *mut c_void) -> ();
     60 fn get_autocommit(db: *mut Db) -> c_int;
+    64 fn interruptx(db: *mut Db) -> ();
     65 fn last_insert_rowid(db: *mut Db) -> i64;
     67 fn libversion_number() -> c_int;
+    70 fn open(name: *const c_char, db: *mut *mut Db) -> c_int;
     94 fn step(statement: *mut Stmt) -> c_int;
     116 fn prepare_v2(db: *mut Db, sql: *const c_char, length: c_int, out: *mut *mut Stmt, tail: *mut *const c_char) -> c_int;
     127 fn file_control(db: *mut Db, schema: *const c_char, operation: c_int, argument: *mut c_void) -> c_int;
@@ -44,9 +50,14 @@ routines! {
     185 fn stmt_readonly(statement: *mut Stmt) -> c_int;
     187 fn uri_boolean(file: *const c_char, key: *const c_char, default: c_int) -> c_int;
     189 fn uri_parameter(file: *const c_char, key: *const c_char) -> *const c_char;
+    192 fn auto_extension(entry: EntryPoint) -> c_int;
+    198 fn msize(memory: *mut c_void) -> u64;
+    214 fn trace_v2(db: *mut Db, events: c_uint, callback: TraceCallback, context: *mut c_void) -> c_int;
     215 fn expanded_sql(statement: *mut Stmt) -> *mut c_char;
     216 fn set_last_insert_rowid(db: *mut Db, rowid: i64) -> ();
     252 fn txn_state(db: *mut Db, schema: *const c_char) -> c_int;
+    253 fn changes64(db: *mut Db) -> i64;
+    254 fn total_changes64(db: *mut Db) -> i64;
     264 fn db_name(db: *mut Db, index: c_int) -> *const c_char;
 }
 
@@ -56,6 +67,11 @@ impl Api {
     /// Nothing beyond slot 69 may be called until the version is known to be at least 3.40.
     pub unsafe fn new(routines: *const c_void) -> Option<Self> {
         NonNull::new(routines.cast_mut().cast()).map(Self)
+    }
+
+    /// The table, for [`Api::new`].
+    pub fn as_ptr(self) -> *const c_void {
+        self.0.as_ptr().cast()
     }
 
     unsafe fn routine<F: Copy>(self, slot: usize) -> F {

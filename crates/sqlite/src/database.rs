@@ -13,16 +13,20 @@
 
 use std::ffi::c_int;
 use std::process;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pagefold_client::{Connection, Error, Purpose};
 use pagefold_format::header::{self, Header};
 
+use crate::abort::{ABANDONED, Abort, CHECK_EVERY_READ, Recovery};
+use crate::attached::Mailbox;
+use crate::cookie::CookieSkew;
 use crate::failure::{During, Failure};
 use crate::file::Contents;
-use crate::host::Host;
+use crate::host::{Host, Statement};
 use crate::patience::Waiter;
 use crate::rerun::Rerun;
+use crate::trace::Event;
 use crate::{exclusive, ffi, purpose};
 
 pub const NO_AUTO_VACUUM: &str = "Pagefold does not support auto_vacuum, which makes all writers \
@@ -33,6 +37,9 @@ pub const FORKED: &str = "this transaction began before a fork, and only the par
 const NOT_SAVED: &str = "SQLite ended a commit that Pagefold did not recognize; nothing was saved";
 const ALREADY_SAVED: &str = "the last commit is saved, but SQLite has not ended its transaction: \
     either an attached file failed to commit with it, or locking_mode is EXCLUSIVE";
+
+/// `sqlite3_serialize` puts zeros for a page that it could not read, so it waits out an outage of this length.
+const SERIALIZE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// The header's bytes from the change counter on. SQLite reads them as each transaction begins, and
 /// keeps its cache if they are as it left them.
@@ -51,11 +58,18 @@ pub struct Database {
     pub waiter: Waiter,
     pub last_error: String,
     /// Whether it is attached where nothing can refuse `locking_mode=EXCLUSIVE`.
-    pub is_unguarded: bool,
+    is_unguarded: bool,
+    /// Whether SQLite has yet to be told to call for each page, as it must then.
+    needs_every_read: bool,
+    mailbox: Mailbox,
     lock: c_int,
     write: Write,
-    /// Why a write could not be buffered. SQLite hears of it from the commit, where a busy error is safe.
-    lost: Option<Error>,
+    abort: Abort,
+    cookie: CookieSkew,
+    /// The statement that was heard to start last, until it is heard to end.
+    stepping: Option<usize>,
+    /// Whether a write has just failed to get the database to itself, so that its next try should begin that way.
+    wants_exclusive: bool,
     /// The process that began writing. After a `fork` two have the writes, and only one may commit them.
     writer: u32,
     /// The change counter that a rollback would restore.
@@ -87,9 +101,14 @@ impl Database {
             waiter: Waiter::default(),
             last_error: String::new(),
             is_unguarded: false,
+            needs_every_read: false,
+            mailbox: Mailbox::default(),
             lock: ffi::LOCK_NONE,
             write: Write::Nothing,
-            lost: None,
+            abort: Abort::default(),
+            cookie: CookieSkew::default(),
+            stepping: None,
+            wants_exclusive: false,
             writer: 0,
             counter: 0,
             cache_is_suspect: false,
@@ -100,15 +119,29 @@ impl Database {
         }
     }
 
+    /// Takes the news of a statement. What is returned comes back to the file, and so is for the caller to do.
+    pub fn hear(&mut self, event: Event, statement: Statement<'_>) -> Option<(Host, Recovery)> {
+        if event == Event::End {
+            self.stepping.take_if(|id| *id == statement.id());
+            return None;
+        }
+        self.stepping = Some(statement.id());
+        // With `:memory:` for a main database there is no file to hear of it from.
+        self.may_lack_journal |= self.is_unguarded && statement.is_pragma("journal_mode");
+        let host = self.host?;
+        let recovery = self.abort.recover(&host, statement)?;
+        self.last_error = ABANDONED.into();
+        Some((host, recovery))
+    }
+
     pub fn lock(&mut self, level: c_int) -> Result<(), Failure> {
+        self.report_late(ffi::IOERR_LOCK)?;
         if self.lock == ffi::LOCK_NONE {
             self.begin()?;
             self.lock = ffi::LOCK_SHARED;
         }
         if level >= ffi::LOCK_RESERVED && self.lock < ffi::LOCK_RESERVED {
-            self.connection.begin_write().map_err(|error| Failure::of(&error, During::Lock))?;
-            self.writer = process::id();
-            self.look_for_bulk();
+            self.begin_write().map_err(|error| self.lock_failed(&error))?;
         }
         self.lock = self.lock.max(level);
         Ok(())
@@ -116,14 +149,17 @@ impl Database {
 
     fn begin(&mut self) -> Result<(), Failure> {
         let mut purpose = Purpose::Read;
-        if let Some(host) = &self.host {
+        if let Some(host) = self.host {
             if host.locks_exclusively() {
                 return Err(Failure::new(ffi::IOERR_LOCK, exclusive::REFUSED));
             }
-            self.is_unguarded = !host.forbid_exclusive_mode();
+            self.listen_for_pragmas(&host);
             if !self.connection.is_read_only() {
-                purpose = purpose::guess(host);
+                let is_retry = std::mem::take(&mut self.wants_exclusive) && purpose::needs_exclusive(&host);
+                purpose = if is_retry { Purpose::Exclusive } else { purpose::guess(&host) };
             }
+            let asks_for_cookie = || host.only_running().is_some_and(|it| it.is_pragma("schema_version"));
+            self.cache_is_suspect |= self.cookie.begin(asks_for_cookie);
         }
         self.reads = (purpose != Purpose::Bulk).then_some(0);
         self.counter = 0;
@@ -134,13 +170,87 @@ impl Database {
             // SQLite tries again while its busy handler says so, and that counts only the time it has slept.
             self.waiter.allows(asked.elapsed());
         }
-        begun.map_err(|error| Failure::of(&error, During::Lock))?;
+        begun.map_err(|error| self.lock_failed(&error))?;
+        self.mailbox.set_padded(self.connection.is_padded());
         self.rerun.begin(self.host.as_ref().filter(|_| purpose != Purpose::Read), asked);
         Ok(())
     }
 
+    /// Sees to it that an attached database hears of the pragmas that SQLite shows only to the main one.
+    fn listen_for_pragmas(&mut self, host: &Host) {
+        let Some(main_file) = host.other_main_file() else { return };
+        self.is_unguarded = !host.forbid_exclusive_mode();
+        self.needs_every_read = self.is_unguarded;
+        self.mailbox.follow(main_file);
+        // One that can't hear of an integrity check must always be ready for it.
+        if self.mailbox.take_check() || self.is_unguarded {
+            self.connection.want_exact_view();
+        }
+    }
+
+    fn begin_write(&mut self) -> Result<(), Error> {
+        self.abort.reason().cloned().map_or(Ok(()), Err)?;
+        if self.host.as_ref().is_some_and(purpose::needs_exclusive) {
+            self.connection.make_exclusive(&mut self.waiter).inspect_err(|_| self.wants_exclusive = true)?;
+        }
+        self.connection.begin_write()?;
+        self.writer = process::id();
+        self.look_for_bulk();
+        Ok(())
+    }
+
+    fn lock_failed(&mut self, error: &Error) -> Failure {
+        let failure = Failure::of(error, During::Lock);
+        if failure.code == ffi::IOERR_LOCK && self.host.is_some_and(|host| host.may_hide_errors()) {
+            self.cookie.force_reload();
+            return Failure::of(error, During::Nested);
+        }
+        failure
+    }
+
+    /// Tells SQLite of a failed read, in a way that leaves nothing resting on it.
+    fn read_failed(&mut self, error: &Error) -> Failure {
+        let Some(host) = self.host else { return Failure::of(error, During::Open) };
+        if is_serializing(&host) {
+            self.abort.report_later(format!("sqlite3_serialize left out a page: {error}"));
+        }
+        if host.may_hide_errors() {
+            self.cookie.force_reload();
+            // A busy error comes again for as long as it applies, and other pages can still be read.
+            if !matches!(error, Error::Busy(_)) {
+                self.abort.seal(error.clone(), self.lock >= ffi::LOCK_RESERVED);
+                return Failure::of(error, During::Nested);
+            }
+        }
+        Failure::of(error, if host.is_writing_elsewhere() { During::Copy } else { During::Read })
+    }
+
+    /// Fails with what the application has yet to hear of, until that is sure to reach it.
+    fn report_late(&mut self, code: c_int) -> Result<(), Failure> {
+        let Some(message) = self.abort.unreported().map(String::from) else { return Ok(()) };
+        let is_hidden = |host: Host| host.running().nth(1).is_some() || is_serializing(&host);
+        if self.host.is_some_and(is_hidden) {
+            self.cookie.force_reload();
+            return Err(Failure::new(ffi::BUSY_SNAPSHOT, message));
+        }
+        self.abort.mark_reported();
+        Err(Failure::new(code, message))
+    }
+
+    /// Fails if SQLite must not use a page, be it one from its own cache.
+    pub fn check_read(&mut self) -> Result<(), Failure> {
+        self.report_late(ffi::IOERR_READ)?;
+        if let Some(reason) = self.abort.reason().cloned() {
+            // The transaction stays as it is. It is for the application to roll back, or else `hear` does.
+            self.abort.seal(reason.clone(), self.lock >= ffi::LOCK_RESERVED);
+            self.cookie.force_reload();
+            return Err(Failure::of(&reason, During::Nested));
+        }
+        self.refuse_exclusive_mode(ffi::IOERR_READ)
+    }
+
     /// Fails from when `locking_mode` is found EXCLUSIVE until SQLite lets go of the snapshot.
-    pub fn refuse_exclusive_mode(&mut self, code: c_int) -> Result<(), Failure> {
+    fn refuse_exclusive_mode(&mut self, code: c_int) -> Result<(), Failure> {
         if self.held_exclusively
             || self.is_unguarded && self.host.is_some_and(|host| host.locks_exclusively())
         {
@@ -169,7 +279,8 @@ impl Database {
         self.write = Write::Nothing;
         self.held_exclusively &= level != ffi::LOCK_NONE;
         self.lock = level;
-        self.lost = None;
+        self.abort.clear();
+        self.mailbox.set_padded(level != ffi::LOCK_NONE && self.connection.is_padded());
         self.waiter.renew();
     }
 
@@ -188,8 +299,8 @@ impl Database {
         if self.writer != process::id() {
             return Err(Failure::new(ffi::ERROR, FORKED));
         }
-        if let Some(error) = &self.lost {
-            return Err(Failure::of(error, During::Commit));
+        if let Some(reason) = self.abort.reason().cloned() {
+            return Err(self.commit_failed(reason));
         }
         if header.auto_vacuum {
             return Err(Failure::new(ffi::ERROR, NO_AUTO_VACUUM));
@@ -208,10 +319,31 @@ impl Database {
         {
             return Err(Failure::quiet(ffi::SCHEMA));
         }
-        result.map_err(|error| Failure::of(&error, During::Commit))?;
+        result.map_err(|error| self.commit_failed(error))?;
         self.counter = header.change_counter;
         self.write = Write::Saved;
         Ok(())
+    }
+
+    /// Tells SQLite of a failed commit, in a way that reaches the application.
+    fn commit_failed(&mut self, error: Error) -> Failure {
+        let failure = Failure::of(&error, During::Commit);
+        let Some(host) = self.host else { return failure };
+        if host.running().next().is_none() && failure.code == ffi::BUSY {
+            // A backup takes any other busy error to mean that it should repeat this very commit.
+            return Failure { code: ffi::BUSY_SNAPSHOT, ..failure };
+        }
+        let is_being_reset = |it: &Statement<'_>| it.may_be_at_a_row() && self.stepping != Some(it.id());
+        if host.running().filter(is_being_reset).any(Statement::answers_before_it_ends) {
+            self.abort.report_later(format!(
+                "a statement that had seemed to succeed failed as it was reset: {error}"
+            ));
+        }
+        // After a busy error from `COMMIT` or `RELEASE`, SQLite keeps the transaction open.
+        if failure.code == ffi::BUSY && !host.running().any(Statement::writes) {
+            self.abort.seal(error, true);
+        }
+        failure
     }
 
     /// Whether the transaction has changed another Pagefold database too.
@@ -221,13 +353,18 @@ impl Database {
     fn another_is_written(&self) -> bool {
         let Some(host) = &self.host else { return false };
         host.others().filter(|other| other.is_writing()).any(|other| {
-            other.ask(|other| other.may_lack_journal).is_some_and(|may_lack_journal| {
+            other.ask(Self::may_lack_journal).is_some_and(|may_lack_journal| {
                 other.has_journal()
                     || may_lack_journal
-                    || self.may_lack_journal
+                    || self.may_lack_journal()
                     || host.schemas().any(|schema| schema.is_this_file() && !schema.has_journal())
             })
         })
+    }
+
+    fn may_lack_journal(&self) -> bool {
+        let is_deaf = self.is_unguarded && self.stepping.is_none();
+        self.may_lack_journal || self.mailbox.may_lack_journal() || is_deaf
     }
 
     pub fn note_journal_mode(&mut self, mode: &str) {
@@ -241,6 +378,10 @@ impl Database {
     /// No known path gets here with writes, but a faked commit is the worst thing that a VFS can do.
     pub fn confirm(&self) -> Result<(), Failure> {
         match self.write {
+            // A statement that failed unseen may be why there is nothing to save.
+            Write::Nothing if let Some(reason) = self.abort.reason() => {
+                Err(Failure::of(reason, During::Write))
+            }
             Write::Nothing | Write::Saved => Ok(()),
             Write::Buffered(_) => Err(Failure::new(ffi::IOERR_WRITE, NOT_SAVED)),
         }
@@ -260,14 +401,14 @@ impl Database {
         self.write = Write::Buffered(header.unwrap_or(before));
         if self.writer != process::id() {
             // Even a rollback would write to the temporary file that holds the parent's pages.
-            self.lost = Some(Error::Invalid(FORKED.into()));
+            self.abort.defer(Error::Invalid(FORKED.into()));
         }
-        if self.lost.is_some() {
+        if self.abort.reason().is_some() {
             return Ok(());
         }
         match change(&mut self.connection) {
             Err(error @ (Error::Conflict { .. } | Error::Busy(_) | Error::Unavailable(_))) => {
-                self.lost = Some(error);
+                self.abort.defer(error);
                 Ok(())
             }
             result => result.map_err(|error| Failure::of(&error, During::Write)),
@@ -277,11 +418,8 @@ impl Database {
 
 impl Contents for Database {
     fn read(&mut self, buffer: &mut [u8], offset: u64) -> Result<usize, Failure> {
-        if let Some(error) = &self.lost {
-            return Err(Failure::of(error, During::Read));
-        }
         if self.lock != ffi::LOCK_NONE {
-            self.refuse_exclusive_mode(ffi::IOERR_READ)?;
+            self.check_read()?;
         }
         if let Some(reads) = &mut self.reads {
             *reads = reads.wrapping_add(1);
@@ -289,14 +427,27 @@ impl Contents for Database {
                 self.look_for_bulk();
             }
         }
-        let found = self.connection.read(buffer, offset, &mut self.waiter).map_err(|error| {
-            let during = match &self.host {
-                None => During::Open,
-                Some(host) if host.is_writing_elsewhere() => During::Copy,
-                Some(_) => During::Read,
-            };
-            Failure::of(&error, during)
-        })?;
+        let began = Instant::now();
+        let found = loop {
+            match self.connection.read(buffer, offset, &mut self.waiter) {
+                Ok(found) => break found,
+                Err(Error::Unavailable(_))
+                    if self.host.as_ref().is_some_and(is_serializing)
+                        && began.elapsed() < SERIALIZE_TIMEOUT =>
+                {
+                    std::thread::sleep(Duration::from_millis(100));
+                }
+                Err(error) => return Err(self.read_failed(&error)),
+            }
+        };
+        self.cookie.apply(&mut buffer[..found], offset);
+        if offset >= buffer.len() as u64
+            && buffer.len() > header::LENGTH
+            && self.cookie.is_unseen()
+            && self.host.is_some_and(|host| host.running().any(|statement| statement.sql().is_some()))
+        {
+            self.cookie.seen();
+        }
 
         if let Write::Nothing = self.write
             && let Some(at) = (CACHE_CHECK.start as u64).checked_sub(offset)
@@ -312,6 +463,8 @@ impl Contents for Database {
     }
 
     fn write(&mut self, bytes: &[u8], offset: u64) -> Result<(), Failure> {
+        let true_bytes = self.cookie.undo(bytes, offset);
+        let bytes = true_bytes.as_deref().unwrap_or(bytes);
         let header = (offset < header::LENGTH as u64).then(|| Header::parse(bytes));
         if header.flatten().is_some_and(|header| header.wal) {
             // A backup from a file in WAL mode copies its header, and nobody could open the copy.
@@ -337,4 +490,17 @@ impl Contents for Database {
     fn failed(&mut self, failure: Failure) {
         self.last_error = failure.message;
     }
+
+    fn take_pragmas(&mut self) -> Option<(Host, Vec<&'static str>)> {
+        let mut pragmas = self.abort.take_pragmas();
+        if std::mem::take(&mut self.needs_every_read) || self.is_unguarded && !pragmas.is_empty() {
+            pragmas.push(CHECK_EVERY_READ);
+        }
+        self.host.filter(|_| !pragmas.is_empty()).map(|host| (host, pragmas))
+    }
+}
+
+/// Whether pages are being read for `sqlite3_serialize`, which keeps this pragma open meanwhile.
+fn is_serializing(host: &Host) -> bool {
+    host.running().any(|statement| statement.is_pragma("page_count") && statement.may_be_at_a_row())
 }

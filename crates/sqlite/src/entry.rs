@@ -5,7 +5,7 @@ use std::ffi::{c_char, c_int, c_void};
 
 use crate::api::Api;
 use crate::file::guard;
-use crate::{ffi, vfs};
+use crate::{ffi, trace, vfs};
 
 const OLDEST_SQLITE: c_int = 3_040_000;
 
@@ -16,12 +16,12 @@ const OLDEST_SQLITE: c_int = 3_040_000;
 /// Only SQLite may call this.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn sqlite3_pagefold_init(
-    db: *mut c_void,
+    _db: *mut c_void,
     error: *mut *mut c_char,
     routines: *const c_void,
 ) -> c_int {
     // SAFETY: the same contract.
-    match unsafe { sqlite3_pagefold_auto_init(db, error, routines) } {
+    match unsafe { enter(error, routines, trace::listen_to_new_connections) } {
         ffi::OK => ffi::OK_LOAD_PERMANENTLY,
         code => code,
     }
@@ -34,21 +34,28 @@ pub unsafe extern "C" fn sqlite3_pagefold_init(
 /// Only SQLite may call this.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn sqlite3_pagefold_auto_init(
-    _db: *mut c_void,
+    db: *mut c_void,
     error: *mut *mut c_char,
     routines: *const c_void,
 ) -> c_int {
+    // SAFETY: the same contract, and SQLite calls this as it opens the connection.
+    unsafe { enter(error, routines, |api| trace::listen(api, db)) }
+}
+
+unsafe fn enter(error: *mut *mut c_char, routines: *const c_void, listen: impl FnOnce(Api)) -> c_int {
     // SAFETY: SQLite passes its table and a place for a message.
     guard(ffi::ERROR, || unsafe {
         let Some(api) = Api::new(routines) else { return ffi::ERROR };
-        register(api).unwrap_or_else(|message| {
+        if let Err(message) = register(api) {
             *error = api.string(&message);
-            ffi::ERROR
-        })
+            return ffi::ERROR;
+        }
+        listen(api);
+        ffi::OK
     })
 }
 
-fn register(api: Api) -> Result<c_int, String> {
+fn register(api: Api) -> Result<(), String> {
     // SAFETY: every version has this function.
     if unsafe { api.libversion_number() } < OLDEST_SQLITE {
         return Err("Pagefold needs SQLite 3.40 or newer".into());
@@ -59,5 +66,5 @@ fn register(api: Api) -> Result<c_int, String> {
     if files.is_some() {
         vfs::register(api, files)?;
     }
-    Ok(ffi::OK)
+    Ok(())
 }

@@ -12,8 +12,10 @@ use std::mem::{MaybeUninit, offset_of};
 use std::ptr::{self, null_mut};
 use std::sync::{Mutex, PoisonError};
 
-use crate::api::{Api, optional};
-use crate::ffi;
+use crate::api::Api;
+use crate::failure::Failure;
+use crate::file::{self, guard};
+use crate::{attached, ffi};
 
 pub const REFUSED: &str = "locking_mode=EXCLUSIVE would hide transactions from Pagefold and never see \
     other writers' commits; leave it NORMAL, or set it for a local database by name before attaching";
@@ -76,12 +78,18 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
         let listener = &*(*file).methods.cast::<Listener>();
         if operation == ffi::FCNTL_PRAGMA {
             let [answer, name, value] = &mut *argument.cast::<[*mut c_char; 3]>();
-            let is = |text, word: &[u8]| {
-                optional(text).is_some_and(|text| text.to_bytes().eq_ignore_ascii_case(word))
-            };
-            if is(*name, b"locking_mode") && is(*value, b"exclusive") {
-                *answer = listener.api.string(REFUSED);
-                return ffi::ERROR;
+            let code = guard(ffi::ERROR, || {
+                let (name, value) = (file::lower_case(*name).unwrap_or_default(), file::lower_case(*value));
+                let verdict = match (&*name, value.as_deref()) {
+                    ("locking_mode", Some("exclusive")) => Err(Failure::new(ffi::ERROR, REFUSED)),
+                    (name, value) => attached::forward(file.addr(), name, value),
+                };
+                let Err(failure) = verdict else { return ffi::OK };
+                *answer = listener.api.string(&failure.message);
+                failure.code
+            });
+            if code != ffi::OK {
+                return code;
             }
         }
         if operation == IS_LISTENING {

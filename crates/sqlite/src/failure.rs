@@ -21,6 +21,8 @@ pub enum During {
     Read,
     /// Reading for a statement that writes to another file, inside a transaction.
     Copy,
+    /// Locking or reading for a statement whose errors SQLite may hide from the application.
+    Nested,
     Write,
     Commit,
 }
@@ -38,11 +40,18 @@ impl Failure {
     pub fn of(error: &Error, during: During) -> Self {
         let code = match (during, error) {
             (During::Open, Error::Damaged(_)) => ffi::CANTOPEN,
+            (During::Nested, Error::Damaged(_)) => ffi::CORRUPT,
             // Never busy, which applications retry. Nor SQLITE_CORRUPT, on which a statement is not undone.
             (_, Error::Damaged(_)) => ffi::IOERR_DATA,
             // A stranded connection, which has no write to undo, or a copy of a padded file. After a plain
             // SQLITE_BUSY a backup would go on with the next page, and leave this one out.
             (During::Read, Error::Busy(_)) => ffi::BUSY_SNAPSHOT,
+            // None of these rolls the transaction back, which would go unseen. It is sealed instead.
+            (During::Nested, Error::Denied(_)) => ffi::AUTH,
+            (During::Nested, Error::NotFound(_)) => ffi::CANTOPEN,
+            (During::Nested, Error::ReadOnly) => ffi::READONLY,
+            (During::Nested, Error::Invalid(_)) => ffi::ERROR,
+            (During::Nested, _) => ffi::BUSY_SNAPSHOT,
             // Only an I/O error makes SQLite undo a statement that it is in the middle of. After any
             // other code the application could go on and commit half of it.
             (During::Read | During::Copy, _) => ffi::IOERR_READ,

@@ -3,13 +3,14 @@
 //! `libsqlite3-sys` has them too, but its extension mode is a Cargo feature, which would also apply
 //! to every program in the same build that links SQLite the ordinary way.
 
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{c_char, c_int, c_uint, c_void};
 
 pub const OK: c_int = 0;
 pub const ERROR: c_int = 1;
 pub const BUSY: c_int = 5;
 pub const READONLY: c_int = 8;
 pub const IOERR: c_int = 10;
+pub const CORRUPT: c_int = 11;
 pub const NOTFOUND: c_int = 12;
 pub const FULL: c_int = 13;
 pub const CANTOPEN: c_int = 14;
@@ -47,11 +48,18 @@ pub const FCNTL_PDB: c_int = 30;
 pub const IOCAP_POWERSAFE_OVERWRITE: c_int = 0x1000;
 pub const STMTSTATUS_MEMUSED: c_int = 99;
 pub const TXN_WRITE: c_int = 2;
+pub const TRACE_STMT: c_uint = 1;
+pub const TRACE_PROFILE: c_uint = 2;
 
 /// `sqlite3`, a connection.
 pub type Db = c_void;
 /// `sqlite3_stmt`.
 pub type Stmt = c_void;
+
+/// An extension's entry point.
+pub type EntryPoint = unsafe extern "C" fn(*mut Db, *mut *mut c_char, *const c_void) -> c_int;
+/// What `sqlite3_trace_v2` takes.
+pub type TraceCallback = unsafe extern "C" fn(c_uint, *mut c_void, *mut c_void, *mut c_void) -> c_int;
 
 /// `sqlite3_file`.
 #[repr(C)]

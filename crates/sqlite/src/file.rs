@@ -5,12 +5,14 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::slice;
 use std::sync::Mutex;
 
+use crate::abort::Recovery;
 use crate::api::{Api, optional};
 use crate::database::Database;
 use crate::failure::Failure;
-use crate::host::Host;
+use crate::host::{Host, Statement};
 use crate::journal::Journal;
-use crate::{ffi, pragma};
+use crate::trace::Event;
+use crate::{attached, ffi, pragma};
 
 /// What a database and a journal have in common.
 pub trait Contents {
@@ -21,6 +23,10 @@ pub trait Contents {
     fn size(&mut self) -> Result<u64, Failure>;
     /// Told of each failure that is passed on to SQLite.
     fn failed(&mut self, _: Failure) {}
+    /// Pragmas to apply once the call is over, since they come back to the file.
+    fn take_pragmas(&mut self) -> Option<(Host, Vec<&'static str>)> {
+        None
+    }
 }
 
 /// Our subclass of `sqlite3_file`.
@@ -82,14 +88,38 @@ unsafe fn enter<T: Contents>(
     guard(on_panic, || {
         // It is taken only if a busy handler or a log callback uses the connection that called it.
         let Ok(mut contents) = open.contents.try_lock() else { return ffi::IOERR };
-        let Err(failure) = call(&mut contents) else { return ffi::OK };
-        let code = failure.code;
-        if !failure.message.is_empty() {
-            open.api.log(code, &failure.message);
-            contents.failed(failure);
+        let mut code = ffi::OK;
+        if let Err(failure) = call(&mut contents) {
+            code = failure.code;
+            if !failure.message.is_empty() {
+                open.api.log(code, &failure.message);
+                contents.failed(failure);
+            }
+        }
+        if let Some((host, pragmas)) = contents.take_pragmas() {
+            drop(contents);
+            pragmas.into_iter().for_each(|pragma| host.set_pragma(pragma));
         }
         code
     })
+}
+
+/// Tells the database in `file`, if that is one of ours, of a statement of its connection.
+pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>) {
+    // SAFETY: the caller passes an open file.
+    let Some(Ok(mut database)) = (unsafe { as_database(file) }).map(Mutex::try_lock) else { return };
+    let Some((host, recovery)) = database.hear(event, statement) else { return };
+    drop(database);
+    host.roll_back();
+    if recovery == Recovery::RollBackAndInterrupt {
+        host.interrupt();
+    }
+}
+
+/// A pragma's name or value. `text` must be a C string, or null.
+pub unsafe fn lower_case(text: *const c_char) -> Option<String> {
+    // SAFETY: the caller's promise.
+    unsafe { optional(text) }.map(|text| text.to_string_lossy().to_ascii_lowercase())
 }
 
 const fn methods<T: Contents>() -> ffi::IoMethods {
@@ -163,18 +193,8 @@ unsafe extern "C" fn file_size<T: Contents>(file: *mut ffi::File, size: *mut i64
 }
 
 unsafe extern "C" fn lock(file: *mut ffi::File, level: c_int) -> c_int {
-    let mut unguarded = None;
     // SAFETY: SQLite passes its open file.
-    let code = unsafe {
-        enter::<Database>(file, ffi::IOERR_LOCK, |database| {
-            database.lock(level)?;
-            unguarded = database.host.filter(|_| database.is_unguarded && level == ffi::LOCK_SHARED);
-            Ok(())
-        })
-    };
-    // From now on SQLite calls `fetch`.
-    unguarded.inspect(|host| host.run_pragma("mmap_size = 1"));
-    code
+    unsafe { enter::<Database>(file, ffi::IOERR_LOCK, |database| database.lock(level)) }
 }
 
 /// Maps nothing, but is the one call that SQLite makes for a page that it has cached.
@@ -182,7 +202,7 @@ unsafe extern "C" fn fetch(file: *mut ffi::File, _: i64, _: c_int, page: *mut *m
     // SAFETY: SQLite passes its open file and a place for the answer.
     unsafe {
         page.write(std::ptr::null_mut());
-        enter::<Database>(file, ffi::IOERR_READ, |database| database.refuse_exclusive_mode(ffi::IOERR_READ))
+        enter::<Database>(file, ffi::IOERR_READ, Database::check_read)
     }
 }
 
@@ -234,10 +254,10 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
                 ffi::FCNTL_VFSNAME => *argument.cast() = api.string("pagefold"),
                 ffi::FCNTL_PRAGMA => {
                     let [answer, name, value] = &mut *argument.cast::<[*mut c_char; 3]>();
-                    let lower = |text| optional(text).map(|text| text.to_string_lossy().to_ascii_lowercase());
-                    let text =
-                        pragma::run(database, &lower(*name).unwrap_or_default(), lower(*value).as_deref())
-                            .inspect_err(|failure| *answer = api.string(&failure.message))?;
+                    let (name, value) = (lower_case(*name).unwrap_or_default(), lower_case(*value));
+                    let text = attached::forward(file.addr(), &name, value.as_deref())
+                        .and_then(|()| pragma::run(database, &name, value.as_deref()))
+                        .inspect_err(|failure| *answer = api.string(&failure.message))?;
                     *answer = api.string(&text.ok_or(Failure::quiet(ffi::NOTFOUND))?);
                 }
                 _ => return Err(Failure::quiet(ffi::NOTFOUND)),

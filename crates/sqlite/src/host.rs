@@ -2,12 +2,14 @@
 
 use std::ffi::{CStr, c_int};
 use std::iter;
+use std::marker::PhantomData;
 use std::ptr::{self, null_mut};
 
 use pagefold_client::Statements;
 use pagefold_format::Key;
 
 use crate::api::{Api, optional};
+use crate::counters::Counters;
 use crate::database::Database;
 use crate::{exclusive, ffi, file, sql, values};
 
@@ -31,7 +33,7 @@ pub struct Host {
 pub struct Statement<'a> {
     api: Api,
     raw: *mut ffi::Stmt,
-    _host: &'a Host,
+    _lifetime: PhantomData<&'a Host>,
 }
 
 /// One of a connection's databases: main, temp, or an attached one.
@@ -57,14 +59,30 @@ impl Host {
         unsafe { self.api.get_autocommit(self.db()) != 0 }
     }
 
-    pub fn last_insert_rowid(&self) -> i64 {
+    pub fn counters(&self) -> Counters {
         // SAFETY: the connection is open.
-        unsafe { self.api.last_insert_rowid(self.db()) }
+        unsafe { Counters::of(self.api, self.db()) }
     }
 
-    pub fn set_last_insert_rowid(&self, rowid: i64) {
+    pub fn can_restore_counters(&self) -> bool {
+        Counters::are_restorable(self.api)
+    }
+
+    pub fn restore_counters(&self, counters: Counters) {
+        // SAFETY: SQLite holds the connection's mutex.
+        unsafe { counters.restore(self.api, self.db()) }
+    }
+
+    /// Only for the trace callback, which may run statements.
+    pub fn roll_back(&self) {
         // SAFETY: the connection is open.
-        unsafe { self.api.set_last_insert_rowid(self.db(), rowid) }
+        unsafe { self.api.exec(self.db(), c"ROLLBACK".as_ptr(), null_mut(), null_mut(), null_mut()) };
+    }
+
+    /// Makes every statement fail, until none is running.
+    pub fn interrupt(&self) {
+        // SAFETY: the connection is open.
+        unsafe { self.api.interruptx(self.db()) }
     }
 
     pub fn running(&self) -> impl Iterator<Item = Statement<'_>> {
@@ -74,7 +92,7 @@ impl Host {
         iter::successors(after(null_mut()), move |&raw| after(raw))
             // SAFETY: as above.
             .filter(|&raw| unsafe { self.api.stmt_busy(raw) != 0 })
-            .map(|raw| Statement { api: self.api, raw, _host: self })
+            .map(|raw| Statement { api: self.api, raw, _lifetime: PhantomData })
     }
 
     /// The running statement, if there is exactly one.
@@ -85,11 +103,20 @@ impl Host {
 
     /// The connection's open databases, main first.
     pub fn schemas(&self) -> impl Iterator<Item = Schema<'_>> {
-        // SAFETY: the connection is open, and a name lasts until its database is detached.
-        let names = (0..).map_while(|index| unsafe { optional(self.api.db_name(self.db(), index)) });
-        names.filter_map(|name| {
-            Some(Schema { host: self, name, file: self.pointer(name, ffi::FCNTL_FILE_POINTER)? })
-        })
+        // SAFETY: the connection is open.
+        unsafe { databases(self.api, self.db()) }.map(|(name, file)| Schema { host: self, name, file })
+    }
+
+    /// The address of the main database's file, unless that is this one.
+    pub fn other_main_file(&self) -> Option<usize> {
+        self.schemas().next().filter(|main| !main.is_this_file()).map(|main| main.file.addr())
+    }
+
+    /// Whether an error from the file might not reach the application, because it would go to a statement that
+    /// one of SQLite's modules runs inside another, or to one that loads the schema. Those have no text.
+    pub fn may_hide_errors(&self) -> bool {
+        let mut running = self.running();
+        running.next().is_some_and(|first| first.sql().is_none() || running.next().is_some())
     }
 
     /// The connection's open databases other than this file.
@@ -104,24 +131,34 @@ impl Host {
             && self.others().any(|other| other.is_writing())
     }
 
-    fn pointer(&self, schema: &CStr, operation: c_int) -> Option<*mut ffi::File> {
-        let mut file: *mut ffi::File = null_mut();
-        // SAFETY: both operations store one pointer, and neither calls the file.
-        unsafe { self.api.file_control(self.db(), schema.as_ptr(), operation, (&raw mut file).cast()) };
-        (!file.is_null()).then_some(file)
+    /// Applies a pragma to this file's database, of the kind that acts as it is prepared. The file must not be
+    /// in use, since this comes back to it.
+    pub fn set_pragma(&self, pragma: &str) {
+        // SAFETY: the statement is ours alone, and SQLite takes a null one.
+        unsafe { self.api.finalize(self.prepare_pragma(pragma)) };
     }
 
-    /// Runs a pragma on this file's database. The file must not be in use, since this comes back to it.
+    /// Runs a pragma in the same way. An error shows again in the connection's next read.
     pub fn run_pragma(&self, pragma: &str) {
-        let Some(schema) = self.schemas().find(Schema::is_this_file) else { return };
-        let sql = format!("PRAGMA \"{}\".{pragma}", schema.name.to_string_lossy().replace('"', "\"\""));
-        let (api, mut statement) = (self.api, null_mut());
-        // SAFETY: the statement is ours alone, and SQLite takes a null one. An error shows again in its next read.
+        let statement = self.prepare_pragma(pragma);
+        // SAFETY: the statement is ours alone, and SQLite takes a null one.
         unsafe {
-            api.prepare_v2(self.db(), sql.as_ptr().cast(), sql.len() as c_int, &mut statement, null_mut());
-            api.step(statement);
-            api.finalize(statement);
+            self.api.step(statement);
+            self.api.finalize(statement);
         }
+    }
+
+    fn prepare_pragma(&self, pragma: &str) -> *mut ffi::Stmt {
+        let mut statement = null_mut();
+        if let Some(schema) = self.schemas().find(Schema::is_this_file) {
+            let sql = format!("PRAGMA \"{}\".{pragma}", schema.name.to_string_lossy().replace('"', "\"\""));
+            let length = sql.len() as c_int;
+            // SAFETY: the connection is open.
+            unsafe {
+                self.api.prepare_v2(self.db(), sql.as_ptr().cast(), length, &mut statement, null_mut())
+            };
+        }
+        statement
     }
 
     /// Sees to it that `PRAGMA locking_mode=EXCLUSIVE` is refused from now on. False if that can't be done.
@@ -147,6 +184,27 @@ impl Host {
             exclusive
         }
     }
+}
+
+/// The files of a connection's open databases. It must stay open, with its mutex held, while they are used.
+pub unsafe fn files(api: Api, db: *mut ffi::Db) -> impl Iterator<Item = *mut ffi::File> {
+    // SAFETY: the same contract.
+    unsafe { databases(api, db) }.map(|(_, file)| file)
+}
+
+unsafe fn databases<'a>(api: Api, db: *mut ffi::Db) -> impl Iterator<Item = (&'a CStr, *mut ffi::File)> {
+    // SAFETY: the connection is open, and a name lasts until its database is detached.
+    unsafe {
+        let names = (0..).map_while(move |index| optional(api.db_name(db, index)));
+        names.filter_map(move |name| Some((name, pointer(api, db, name, ffi::FCNTL_FILE_POINTER)?)))
+    }
+}
+
+unsafe fn pointer(api: Api, db: *mut ffi::Db, schema: &CStr, operation: c_int) -> Option<*mut ffi::File> {
+    let mut file: *mut ffi::File = null_mut();
+    // SAFETY: both operations store one pointer, and neither calls the file.
+    unsafe { api.file_control(db, schema.as_ptr(), operation, (&raw mut file).cast()) };
+    (!file.is_null()).then_some(file)
 }
 
 // SAFETY: it is used only from inside its file's methods, on whichever thread SQLite is calling them.
@@ -176,6 +234,11 @@ impl Statements for Host {
 }
 
 impl<'a> Statement<'a> {
+    /// The statement must outlive the result.
+    pub unsafe fn new(api: Api, raw: *mut ffi::Stmt) -> Self {
+        Self { api, raw, _lifetime: PhantomData }
+    }
+
     /// Tells it from any other statement that exists now, and survives its being prepared again.
     pub fn id(self) -> usize {
         self.raw.addr()
@@ -185,6 +248,31 @@ impl<'a> Statement<'a> {
     pub fn sql(self) -> Option<&'a [u8]> {
         // SAFETY: the text lasts as long as the statement.
         unsafe { optional(self.api.sql(self.raw)).map(CStr::to_bytes) }
+    }
+
+    /// Its first word.
+    pub fn verb(self) -> Option<&'a [u8]> {
+        sql::tokens(self.sql()?).next()
+    }
+
+    /// Whether it is the pragma of this name.
+    pub fn is_pragma(self, name: &str) -> bool {
+        let mut tokens = sql::tokens(self.sql().unwrap_or_default());
+        tokens.next().is_some_and(|verb| sql::is_any(verb, &["pragma"]))
+            && tokens.take(3).any(|token| sql::is_any(sql::unquoted(token), &[name]))
+    }
+
+    /// Whether it writes, and gives the application a result before it ends: rows, or an open blob. Outside a
+    /// transaction it may then commit as it is reset or closed, from where few drivers pass on an error.
+    pub fn answers_before_it_ends(self) -> bool {
+        let is_pragma = || self.verb().is_some_and(|verb| sql::is_any(verb, &["pragma"]));
+        self.writes() && (self.sql().is_none() || self.returns_rows() && !is_pragma())
+    }
+
+    /// False if it is sure to be inside `sqlite3_step`.
+    pub fn may_be_at_a_row(self) -> bool {
+        // SAFETY: the statement exists.
+        self.sql().is_none() || unsafe { self.api.data_count(self.raw) > 0 }
     }
 
     /// Whether it may write. `BEGIN IMMEDIATE` may; `COMMIT` and `RELEASE` do not.
@@ -224,8 +312,10 @@ impl Schema<'_> {
 
     /// Whether its rollback journal is open. SQLite opens it on the first change.
     pub fn has_journal(&self) -> bool {
-        let journal = self.host.pointer(self.name, ffi::FCNTL_JOURNAL_POINTER);
         // SAFETY: a journal's `sqlite3_file` lasts as long as its database's, open or not.
-        journal.is_some_and(|journal| unsafe { !(*journal).methods.is_null() })
+        unsafe {
+            let journal = pointer(self.host.api, self.host.db(), self.name, ffi::FCNTL_JOURNAL_POINTER);
+            journal.is_some_and(|journal| !(*journal).methods.is_null())
+        }
     }
 }

@@ -6,8 +6,13 @@
 
 #![warn(clippy::undocumented_unsafe_blocks)]
 
+mod abort;
 #[allow(unsafe_code)]
 mod api;
+mod attached;
+mod cookie;
+#[allow(unsafe_code)]
+mod counters;
 mod database;
 #[allow(unsafe_code)]
 mod entry;
@@ -30,6 +35,8 @@ mod purpose;
 mod register;
 mod rerun;
 mod sql;
+#[allow(unsafe_code)]
+mod trace;
 mod values;
 #[allow(unsafe_code)]
 mod vfs;

@@ -5,7 +5,7 @@
 
 use pagefold_client::Purpose;
 
-use crate::host::Host;
+use crate::host::{Host, Statement};
 use crate::sql;
 
 /// What the transaction that is now taking its snapshot is likely to do to this file.
@@ -27,8 +27,18 @@ pub fn guess(host: &Host) -> Purpose {
         Some(purpose) => purpose,
         // Nothing public says which of a connection's databases a statement writes.
         None if host.others().next().is_some() => unsure(),
+        None if needs_exclusive(host) => Purpose::Exclusive,
         None => Purpose::Write,
     }
+}
+
+/// Whether a transaction that is about to write could not tell the application of a conflict.
+///
+/// That is so if it commits as a statement is reset or a blob is closed. And a backup, which alone writes with no
+/// statement at all, answers a busy error by repeating its commit for ever.
+pub fn needs_exclusive(host: &Host) -> bool {
+    host.autocommit()
+        && (host.running().next().is_none() || host.running().any(Statement::answers_before_it_ends))
 }
 
 /// Whether a transaction that is writing this file is now doing so in bulk.

@@ -7,9 +7,9 @@
 
 use std::time::{Duration, Instant};
 
+use crate::counters::Counters;
 use crate::host::Host;
 use crate::patience::Waiter;
-use crate::sql;
 
 /// SQLite gives up after 50 runs, and Debian's build after 25. Real schema changes count toward that.
 const MOST_RERUNS: u32 = 16;
@@ -27,7 +27,8 @@ pub struct Rerun {
 
 struct Run {
     statement: usize,
-    last_insert_rowid: i64,
+    /// As they were before the first run.
+    counters: Counters,
     reruns: u32,
     since: Instant,
 }
@@ -37,11 +38,13 @@ impl Rerun {
     pub fn begin(&mut self, host: Option<&Host>, time: Instant) {
         self.began = host.filter(|host| host.autocommit()).and_then(|host| {
             let statement = host.only_running()?.id();
-            let (reruns, since) = match self.next.take() {
-                Some(last) if last.statement == statement => (last.reruns + 1, last.since),
-                _ => (0, time),
-            };
-            Some(Run { statement, last_insert_rowid: host.last_insert_rowid(), reruns, since })
+            Some(match self.next.take() {
+                Some(last) if last.statement == statement => {
+                    host.restore_counters(last.counters);
+                    Run { reruns: last.reruns + 1, ..last }
+                }
+                _ => Run { statement, counters: host.counters(), reruns: 0, since: time },
+            })
         });
     }
 
@@ -51,12 +54,11 @@ impl Rerun {
         if statement.id() != run.statement || !statement.writes() || !host.autocommit() {
             return false;
         }
-        // The statement may use this as a value, whoever runs it again.
-        host.set_last_insert_rowid(run.last_insert_rowid);
+        // The statement may use these as values, whoever runs it again.
+        host.restore_counters(run.counters);
         let repeatable = !statement.returns_rows()
-            && statement.sql().is_some_and(|text| {
-                !sql::tokens(text).any(|token| sql::is_any(token, &["changes", "total_changes"]))
-            })
+            && statement.sql().is_some()
+            && host.can_restore_counters()
             && !host.others().any(|other| other.is_writing());
         let again = repeatable
             && run.reruns < MOST_RERUNS

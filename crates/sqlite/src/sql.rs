@@ -43,6 +43,11 @@ fn in_word(byte: u8) -> bool {
     byte.is_ascii_alphanumeric() || byte == b'_' || !byte.is_ascii()
 }
 
+/// A name without the double quotes that it may have.
+pub fn unquoted(token: &[u8]) -> &[u8] {
+    token.strip_prefix(b"\"").and_then(|name| name.strip_suffix(b"\"")).unwrap_or(token)
+}
+
 /// Whether `token` is one of `words`, in any case.
 pub fn is_any(token: &[u8], words: &[&str]) -> bool {
     words.iter().any(|word| token.eq_ignore_ascii_case(word.as_bytes()))

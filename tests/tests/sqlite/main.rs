@@ -9,6 +9,7 @@ mod patience;
 mod processes;
 mod rerun;
 mod settings;
+mod silent_loss;
 mod snapshots;
 mod transactions;
 mod vacuum;

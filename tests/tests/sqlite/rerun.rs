@@ -91,6 +91,20 @@ fn it_sees_the_same_last_insert_rowid_each_time() {
 }
 
 #[test]
+fn it_counts_its_changes_once_and_sees_the_same_count_each_time() {
+    let (_pagefold, db, _) = spoiled(2);
+    db.run(
+        "CREATE TABLE log(direct, by_trigger);
+         CREATE TRIGGER note AFTER INSERT ON log BEGIN UPDATE log SET by_trigger = changes(); END;
+         CREATE TABLE three(n); INSERT INTO three VALUES (1), (2), (3)",
+    );
+    let before = db.total_changes();
+    db.run("INSERT INTO log(direct) SELECT changes() + 0 * spoil(n) FROM counter");
+    assert_eq!((db.changes(), db.total_changes() - before), (1, 2));
+    assert_eq!(db.text("SELECT direct || ':' || by_trigger FROM log"), "3:3");
+}
+
+#[test]
 fn what_cannot_be_repeated_is_busy_at_once() {
     let (pagefold, db, calls) = spoiled(u32::MAX);
     db.run(&format!(
@@ -100,11 +114,8 @@ fn what_cannot_be_repeated_is_busy_at_once() {
          BEGIN INSERT INTO log VALUES (new.n); UPDATE counter SET n = n + 1; END",
         pagefold.path("local.db").display()
     ));
-    let statements = [
-        "UPDATE counter SET n = spoil(n) + 1 RETURNING n",
-        "UPDATE counter SET n = spoil(n) + changes() + 1",
-        "INSERT INTO both SELECT spoil(n) FROM counter",
-    ];
+    let statements =
+        ["UPDATE counter SET n = spoil(n) + 1 RETURNING n", "INSERT INTO both SELECT spoil(n) FROM counter"];
     for (sql, runs) in statements.into_iter().zip(1..) {
         let rows = db.prepare(sql).unwrap().query_map([], |_| Ok(())).unwrap().collect::<Result<Vec<_>, _>>();
         assert_eq!(code(rows), SQLITE_BUSY, "{sql}");

@@ -4,7 +4,9 @@
 //! to a `Link`, the process's one socket to that server.
 
 mod call;
+mod contact;
 mod deadline;
+mod heartbeat;
 mod holds;
 mod link;
 mod network;

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::hash::BuildHasher;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -11,6 +11,8 @@ use pagefold_protocol::admin::{self, Cluster};
 use pagefold_protocol::{Answer, Handle, Name, ProtocolVersion, Refusal, Request, Response};
 
 use super::call::{Call, Progress};
+use super::contact::Contact;
+use super::heartbeat::Heartbeat;
 use super::holds::Holds;
 use super::link::Link;
 use super::route::Route;
@@ -30,12 +32,13 @@ const FIRST_CONTACT: Duration = Duration::from_secs(2);
 pub struct Network {
     pub timeout: Duration,
     pub(super) holds: Holds,
+    pub(super) heartbeat: Heartbeat,
     credentials: Credentials,
     links: Mutex<HashMap<String, Arc<Link>>>,
     servers: Mutex<Servers>,
     routes: Mutex<HashMap<Name, Arc<Route>>>,
     handles: AtomicU32,
-    reached: AtomicBool,
+    contact: Contact,
 }
 
 struct Servers {
@@ -47,18 +50,20 @@ struct Servers {
 
 impl Network {
     pub fn new(seeds: Vec<String>, credentials: Credentials, timeout: Duration) -> Arc<Self> {
+        let contact = Contact::with(&seeds);
         let mut queue = VecDeque::from(seeds.clone());
         // Processes with one URL should not all start with one server.
         queue.rotate_left(std::process::id() as usize % seeds.len());
         Arc::new_cyclic(|network| Self {
             timeout,
             holds: Holds::new(network.clone()),
+            heartbeat: Heartbeat::default(),
             credentials,
             links: Mutex::default(),
             servers: Mutex::new(Servers { seeds, queue, suspects: HashMap::new() }),
             routes: Mutex::default(),
             handles: AtomicU32::new(0),
-            reached: AtomicBool::new(false),
+            contact,
         })
     }
 
@@ -105,7 +110,7 @@ impl Network {
         let reason = loop {
             match call.wait(self.timeout) {
                 Progress::Responded(frame) => {
-                    self.reached.store(true, Ordering::Relaxed);
+                    self.contact.made();
                     match frame.message {
                         Err(Refusal::Later(reason) | Refusal::Ailing(reason)) => break reason,
                         // A server that loses the race to take a database over says that it is not the owner.
@@ -218,7 +223,7 @@ impl Network {
     }
 
     fn hurry_if_unreached(&self, deadline: &mut Deadline) {
-        if !self.reached.load(Ordering::Relaxed) {
+        if !self.contact.was_made() {
             deadline.shorten(FIRST_CONTACT);
         }
     }

@@ -165,6 +165,14 @@ impl Remote {
         }
     }
 
+    /// Keeps the connection's turn in the background, or stops doing so.
+    pub fn keep_alive(&self, is_wanted: bool) {
+        match is_wanted {
+            true => self.network.heartbeat.start(self.handle, &self.route),
+            false => self.network.heartbeat.stop(self.handle),
+        }
+    }
+
     /// Pins a snapshot at the owner once more, for a [`Remote::hold`].
     pub(super) fn renew(network: Arc<Network>, route: Arc<Route>, handle: Handle, snapshot: Version) {
         // The database's other holds wait behind this one, and the next round will try again.

@@ -7,6 +7,8 @@
 
 use std::time::{Duration, Instant};
 
+/// A turn that is shorter than this costs nothing. Writers pass the door in order, so each gets its own soon.
+const FREE: Duration = Duration::from_millis(100);
 const LEAST: Duration = Duration::from_secs(5 * 60);
 /// About three times what `VACUUM` has taken on a busy cluster.
 const FOR_EACH_GIB: Duration = Duration::from_secs(2 * 60);
@@ -17,11 +19,27 @@ pub struct Allowance {
     spent: Duration,
     /// When `spent` was brought up to date.
     settled: Option<Instant>,
+    /// When the present turn began, and what had been spent by then.
+    turn: Option<(Instant, Duration)>,
     is_being_spent: bool,
     is_suspended: bool,
 }
 
 impl Allowance {
+    /// A writer begins to be alone.
+    pub fn begin_turn(&mut self, now: Instant) {
+        self.settle(now);
+        self.turn = Some((now, self.spent));
+    }
+
+    /// That writer has finished.
+    pub fn end_turn(&mut self, now: Instant) {
+        self.settle(now);
+        if let Some((_, before)) = self.turn.take().filter(|(began, _)| now < *began + FREE) {
+            self.spent = self.spent.min(before);
+        }
+    }
+
     /// Somebody has to wait for one who is alone. That counts even after it has given up, as it will be back.
     pub fn start_spending(&mut self, now: Instant) {
         self.settle(now);

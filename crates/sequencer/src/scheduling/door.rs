@@ -51,6 +51,7 @@ impl Scheduler {
                     break;
                 }
                 self.sole = Some(id);
+                self.allowance.begin_turn(now);
             }
             self.door.pop_front();
             self.wake(id, now);

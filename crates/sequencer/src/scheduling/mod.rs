@@ -172,6 +172,7 @@ impl Scheduler {
             self.pass_on(page, now);
         }
         if self.sole.take_if(|sole| *sole == id).is_some() {
+            self.allowance.end_turn(now);
             for id in self.find(|_, writer| matches!(writer.state, State::Waiting { at: Place::Exit, .. })) {
                 self.wake(id, now);
             }

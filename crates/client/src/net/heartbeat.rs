@@ -1,0 +1,61 @@
+//! Telling owners that this process is alive, for as long as it has a database to itself.
+//!
+//! The application may think for a long time between two calls, so this takes a thread, while there is need.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Duration;
+
+use pagefold_protocol::{Handle, Request, frame, transaction};
+
+use super::route::Route;
+use crate::lock;
+
+/// A fifth of the time for which an owner lets one who is alone be silent.
+const PERIOD: Duration = Duration::from_millis(100);
+
+/// The connections that keep their turn while the process lives.
+#[derive(Clone, Default)]
+pub struct Heartbeat(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    routes: HashMap<Handle, Arc<Route>>,
+    is_running: bool,
+}
+
+impl Heartbeat {
+    pub fn start(&self, handle: Handle, route: &Arc<Route>) {
+        let mut state = lock(&self.0);
+        state.routes.insert(handle, route.clone());
+        if !state.is_running {
+            let this = self.clone();
+            state.is_running = thread::Builder::new().name("pagefold".into()).spawn(|| this.run()).is_ok();
+        }
+    }
+
+    pub fn stop(&self, handle: Handle) {
+        lock(&self.0).routes.remove(&handle);
+    }
+
+    fn run(self) {
+        loop {
+            thread::sleep(PERIOD);
+            let mut state = lock(&self.0);
+            if state.routes.is_empty() {
+                state.is_running = false;
+                return;
+            }
+            let routes = state.routes.clone();
+            drop(state);
+            for (handle, route) in routes {
+                if let Some(link) = route.current() {
+                    let renewal = Request::Transaction(route.id, handle, &transaction::Request::Renew);
+                    // A link that has broken has lost the turn already.
+                    let _ = link.send(frame::ONE_WAY, &renewal);
+                }
+            }
+        }
+    }
+}

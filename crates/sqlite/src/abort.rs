@@ -1,0 +1,119 @@
+//! A transaction that can no longer commit, though SQLite still has it open.
+//!
+//! That happens when a commit is refused, and when a read fails where SQLite might hide the error from the
+//! application. Such a transaction has to stay open: if SQLite rolled it back unseen, the application's next
+//! statements would each commit by themselves, and its last `commit()` would find nothing to complain of. But
+//! nothing more may succeed in it. SQLite answers from its cache without calling the file, so it is *sealed*
+//! with two of SQLite's own settings. journal/failed-operations.md has the reasons.
+
+use pagefold_client::Error;
+
+use crate::host::{Host, Statement};
+use crate::sql;
+
+/// Makes SQLite call `xFetch`, which can fail, for each page that a query reads from its cache.
+pub const CHECK_EVERY_READ: &str = "mmap_size = 1";
+
+pub const ABANDONED: &str = "a transaction that could not commit was left open, and has now been rolled \
+    back; nothing of it was saved, and this statement has not run";
+
+/// How to end a sealed transaction that the application has left open. Either way the statement that is starting
+/// fails with one of the codes after which SQLite may have rolled back. A busy error would invite a retry of
+/// that statement alone, and so save the second half of a transaction.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Recovery {
+    /// The statement then gets an I/O error from the file.
+    RollBack,
+    /// For a conflict, which is never an I/O error, and for a statement that may not come to the file.
+    RollBackAndInterrupt,
+}
+
+/// Why the open transaction can't commit, and what has been done to SQLite about that.
+#[derive(Default)]
+pub struct Abort {
+    reason: Option<Error>,
+    /// A failure that the application may not have heard of. It outlasts the transaction.
+    unreported: Option<String>,
+    wanted: Seal,
+    applied: Seal,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Seal {
+    reads: bool,
+    writes: bool,
+}
+
+impl Abort {
+    pub fn reason(&self) -> Option<&Error> {
+        self.reason.as_ref()
+    }
+
+    /// Notes a failure that the transaction will hear of at its next read, or at its commit.
+    pub fn defer(&mut self, reason: Error) {
+        self.reason.get_or_insert(reason);
+    }
+
+    /// Notes a failure after which the application may carry on. One that has not written needs no seal on
+    /// its writes, since the first would ask for a lock.
+    pub fn seal(&mut self, reason: Error, has_written: bool) {
+        self.defer(reason);
+        self.wanted = Seal { reads: true, writes: self.wanted.writes || has_written };
+    }
+
+    /// The transaction has been rolled back.
+    pub fn clear(&mut self) {
+        self.reason = None;
+        self.wanted = Seal::default();
+    }
+
+    /// Has the application's next use of the database fail with these words.
+    pub fn report_later(&mut self, message: String) {
+        self.unreported = Some(message);
+    }
+
+    pub fn unreported(&self) -> Option<&str> {
+        self.unreported.as_deref()
+    }
+
+    pub fn mark_reported(&mut self) {
+        self.unreported = None;
+    }
+
+    /// The pragmas that bring SQLite into line. They come back to the file, so it is for the caller to run
+    /// them, once it has let go of that.
+    pub fn take_pragmas(&mut self) -> Vec<&'static str> {
+        let now = Seal { reads: self.wanted.reads || self.unreported.is_some(), ..self.wanted };
+        let was = std::mem::replace(&mut self.applied, now);
+        let mut pragmas = Vec::new();
+        if was.reads != now.reads {
+            pragmas.push(if now.reads { CHECK_EVERY_READ } else { "mmap_size = 0" });
+        }
+        if was.writes != now.writes {
+            pragmas.push(if now.writes { "query_only = 1" } else { "query_only = 0" });
+        }
+        pragmas
+    }
+
+    /// What to do about a statement that is starting, if it shows that the application is not going to roll back.
+    ///
+    /// Beside an open cursor nothing is done, since an interruption would last until that is reset.
+    pub fn recover(&mut self, host: &Host, starting: Statement<'_>) -> Option<Recovery> {
+        let reason = self.reason.as_ref().filter(|_| self.wanted.reads)?;
+        let is = |verbs| starting.verb().is_some_and(|verb| sql::is_any(verb, verbs));
+        if host.autocommit()
+            || host.only_running().is_none()
+            || is(&["commit", "end", "release", "rollback"])
+            || is(&["pragma"]) && !starting.writes()
+        {
+            return None;
+        }
+        let is_conflict = matches!(reason, Error::Conflict { .. } | Error::Busy(_));
+        let may_miss_this_file = is(&["begin", "savepoint"]) || host.others().next().is_some();
+        if is_conflict || may_miss_this_file {
+            return Some(Recovery::RollBackAndInterrupt);
+        }
+        self.report_later(format!("{ABANDONED}: {reason}"));
+        Some(Recovery::RollBack)
+    }
+}

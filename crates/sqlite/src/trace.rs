@@ -1,0 +1,62 @@
+//! Hearing when a statement starts and ends.
+//!
+//! A VFS hears of neither, so each connection that is opened after the extension was loaded gets a trace
+//! callback. A connection has only one, and the application may replace it with its own at any time. So not
+//! hearing must always be safe.
+
+use std::ffi::{c_char, c_int, c_uint, c_void};
+use std::ptr;
+
+use crate::api::Api;
+use crate::file::guard;
+use crate::host::{self, Statement};
+use crate::{ffi, file};
+
+/// What a statement has just done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// The application has started it.
+    Start,
+    /// It has run to its end, has failed, or is about to be reset.
+    End,
+}
+
+/// Has SQLite call [`listen`] on every connection that it opens from now on.
+pub fn listen_to_new_connections(api: Api) {
+    // SAFETY: the function has the signature of an entry point, and our library is never unloaded.
+    unsafe { api.auto_extension(on_open) };
+}
+
+unsafe extern "C" fn on_open(db: *mut ffi::Db, _: *mut *mut c_char, routines: *const c_void) -> c_int {
+    // SAFETY: SQLite passes a new connection and its table.
+    unsafe { Api::new(routines).inspect(|api| listen(*api, db)) };
+    ffi::OK
+}
+
+/// Sets the callback. The connection must be so new that the application can't have set its own.
+pub unsafe fn listen(api: Api, db: *mut ffi::Db) {
+    // SAFETY: the table lives as long as its SQLite does.
+    unsafe { api.trace_v2(db, ffi::TRACE_STMT | ffi::TRACE_PROFILE, on_trace, api.as_ptr().cast_mut()) };
+}
+
+unsafe extern "C" fn on_trace(
+    kind: c_uint,
+    api: *mut c_void,
+    raw: *mut c_void,
+    detail: *mut c_void,
+) -> c_int {
+    // SAFETY: SQLite passes the table that `listen` gave it and a statement, and holds the connection's mutex.
+    guard(ffi::OK, || unsafe {
+        let Some(api) = Api::new(api) else { return ffi::OK };
+        let event = match kind {
+            // For a trigger, or a statement that runs inside another, the detail is a comment instead.
+            ffi::TRACE_STMT if ptr::eq(detail.cast(), api.sql(raw)) => Event::Start,
+            ffi::TRACE_PROFILE => Event::End,
+            _ => return ffi::OK,
+        };
+        for file in host::files(api, api.db_handle(raw)) {
+            file::hear(file, event, Statement::new(api, raw));
+        }
+        ffi::OK
+    })
+}

@@ -1,0 +1,82 @@
+# Errors that SQLite or a driver does not pass on
+
+## The problem
+
+The first version took it that an error which the VFS returns reaches the application. An outside check showed three
+ways in which it doesn't, and each lost data:
+
+- **SQLite's modules swallow errors.** R-tree, FTS5 and the loader of statistics run statements of their own inside
+  the application's. An I/O error in one makes SQLite roll the whole transaction back, and the module then carries on.
+  The application's remaining statements each committed by themselves. FTS5 also kept the zeros that it had failed to
+  replace, and saved them in a later transaction.
+- **Drivers don't roll back.** After a `COMMIT` that lost, Knex returns the connection to its pool. Every later insert
+  went into the open transaction, succeeded, and was never saved.
+- **Drivers ignore what `reset` returns.** That is where `INSERT … RETURNING` commits if only its first row is fetched.
+  The same goes for closing a blob.
+
+On a local file the first needs a failing disk, and the other two a lock that is held at the wrong moment. Here an
+outage or an everyday conflict is enough. Promise 8 came of this.
+
+## A read that fails inside another statement
+
+| option | why not |
+| --- | --- |
+| Keep the I/O error, and refuse everything on that connection for ever. | An outage would leave every pool full of dead connections. |
+| Keep the I/O error, and fail the next statement too. | Nothing public says whether the application heard the first. One that did, and retries, would fail again after the outage. |
+| Keep the I/O error, and call `sqlite3_interrupt`. | An `INSERT` into a virtual table goes from the module straight to its end, and never looks at the flag. |
+| `SQLITE_IOERR_NOMEM`, which no module can swallow. | The application is told that memory has run out. |
+| **A code that rolls nothing back, and a transaction that stays open and can't commit.** | Chosen. If the module swallows it, the application hears at its next statement or its commit. |
+
+The file can tell when an error may be hidden: more than one statement is running, or the one has no text, as those
+that load the schema don't. A lone statement of the application's still gets the I/O error, which undoes it.
+
+**Modules' memory** goes only with the schema. `PRAGMA writable_schema=RESET` would drop that, but frees tables that a
+running statement points to. So the connection is shown another schema cookie until it has checked it, and SQLite
+reloads in its own time (`cookie.rs`).
+
+`sqlite3_serialize` has no way to fail once it has begun, and puts zeros for what it could not read. It now waits out
+an outage of up to ten minutes. After that, or on damage, the connection's next use fails and says why.
+
+## A transaction that can't commit
+
+The obvious cure is to have SQLite roll back at the lost `COMMIT`, which any extended busy code does. But then Python's
+second `commit()` finds no transaction and reports success, a second `RELEASE` does too, and every careful program's
+`ROLLBACK` is an error. So it stays open, and is **sealed** (`abort.rs`). SQLite needs no call to the file for a page
+that it has cached and journaled, so two of its own settings do the sealing: `query_only` stops writes, and `mmap_size`
+makes it call `xFetch` for every page that a query reads. Both are undone at the rollback.
+
+If the application starts another statement instead of rolling back, the trace callback rolls back for it and fails that
+one statement. The code matters. A program may answer a busy `COMMIT` by inserting more and committing later, as it
+can on a local file. If that insert were merely busy, it would retry it, and the second half of its transaction would be
+saved. So the code is one after which SQLite is documented to roll back: an I/O error after an outage, and
+`SQLITE_INTERRUPT` after a conflict. An application that has its own trace callback stays sealed until it rolls back.
+
+## A commit that nobody listens to
+
+`RETURNING` has given its first row before the file hears anything of a commit, and nothing can veto a row. So a conflict
+has to be impossible by then. Such a statement, a blob opened for writing outside a transaction, and a backup therefore
+have the database to themselves, as they would have a local file. A thread keeps that turn while the process lives.
+Turns of under 100 ms no longer count against the allowance for being alone, or a steady stream of them would have
+used it up in five minutes. If the owner fails meanwhile and the commit loses all the same, the next use fails.
+
+## Counting a statement once
+
+A statement that is run again after a conflict had already added its triggers' rows to `total_changes`, and its failure
+had zeroed `changes()`. SQLite has no setter for either.
+
+| option | why not |
+| --- | --- |
+| Don't run it again if the text mentions them. | That was the rule, and a trigger, a view, a default or the C function got round it. |
+| Don't run it again if the total has moved. | Every statement with a trigger or a full-text index would get busy errors, and `changes()` is still zero. |
+| Replace the two SQL functions. | The C functions, which drivers use, can't be replaced. |
+| **Write the two fields.** | Chosen, with misgivings: it is the one place where we touch SQLite's own memory. |
+
+`counters.rs` assumes no layout. It finds the pair in a scratch connection, and proves the place by writing there and
+reading back through the public functions. If that fails in some future SQLite, statements are not run again.
+
+## Pragmas that the file never sees
+
+SQLite shows `PRAGMA integrity_check` and `PRAGMA journal_mode` only to the main database's file, though they act on all.
+An attached database was called corrupt for its padding, and one of two was saved when journals had been turned off. Whoever
+hears such a pragma now passes it on (`attached.rs`). `:memory:` has no file to listen at, so what is attached to it is
+never padded. That costs it more conflicts beside other writers.
