@@ -272,3 +272,48 @@ impl Outcome<Answer> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::TcpListener;
+
+    use pagefold_protocol::Response;
+    use pagefold_protocol::admin::Destination;
+
+    use super::*;
+    use crate::Settings;
+    use crate::net::Credentials;
+
+    /// A line to an owner that sends `greeting`, and answers `Done` to everything.
+    fn line_to(greeting: &'static [u8]) -> Remote {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        std::thread::spawn(move || {
+            let ((mut socket, _), mut decoder) = (listener.accept().unwrap(), frame::Decoder::default());
+            socket.write_all(greeting).unwrap();
+            while let Ok(count @ 1..) = socket.read(decoder.space()) {
+                decoder.filled(count);
+                while let Some(request) = decoder.frame::<Request>().unwrap() {
+                    let _ =
+                        socket.write_all(&frame::encode(request.id, &Response::Ok(Answer::Done)).unwrap());
+                }
+            }
+        });
+        let credentials = Credentials::new(&Settings::new(&address)).unwrap();
+        let network = Network::new(vec![address.clone()], credentials, Duration::from_secs(120));
+        let route = Route::new("shop".parse().unwrap(), DatabaseId(1), true, Destination::Owner(address));
+        Remote { traffic: Traffic::default(), handle: network.handle(), network, route: Arc::new(route) }
+    }
+
+    #[test]
+    fn a_new_request_gets_a_link_only_to_an_owner_that_understands_it() {
+        let link =
+            |remote: &Remote, version| remote.link_for(version, &mut remote.network.deadline()).map(drop);
+        let (old, new) = (line_to(b"pagefold\x02"), line_to(&frame::GREETING));
+        assert!(link(&old, ProtocolVersion::V3).unwrap_err().to_string().contains("older release"));
+        assert_eq!(link(&old, ProtocolVersion::V2), Ok(()));
+        assert_eq!(link(&new, ProtocolVersion::V3), Ok(()));
+        assert_eq!([old.version(), new.version()], [ProtocolVersion::V2, ProtocolVersion::V3]);
+    }
+}
