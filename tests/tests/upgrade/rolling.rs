@@ -149,9 +149,10 @@ fn an_old_server_that_was_given_up_for_dead_can_own_nothing_when_it_wakes() {
 
     stores.forget_members(1);
     wait_until_upgraded(&new);
-    // Its lease on the database that it was left with has run out, and it must not get another.
-    sleep(Duration::from_millis(2500));
+    // Or its patrol would soon take the database that was left, and so hide whether the sleeper could have.
     new.signal(Signal::STOP);
+    // The sleeper's lease runs out meanwhile.
+    sleep(Duration::from_millis(2500));
     sleeper.signal(Signal::CONT);
     for name in ["moved", "left", "created"] {
         assert!(
