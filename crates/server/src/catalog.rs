@@ -23,7 +23,7 @@ const RACES: usize = 16;
 /// How many databases a scope has. It changes in one write with each name that the scope's tokens add, so no race
 /// between servers can pass the limit. Drops leave it too high, which a count mends before anyone is refused.
 #[derive(Serialize, Deserialize)]
-struct Tally {
+pub struct Tally {
     databases: u64,
     /// Rises with each change, so that none goes unnoticed.
     serial: u64,

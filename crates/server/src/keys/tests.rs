@@ -4,6 +4,7 @@ use pagefold_protocol::admin::Listing;
 use pagefold_store::Memory;
 
 use super::*;
+use crate::catalog::Tally;
 use crate::members::Member;
 use crate::ownership::Deed;
 
@@ -32,6 +33,7 @@ fn records_keep_their_bytes() {
     check_old::<u64>("lease");
     check_new::<Member>("member");
     check_new::<Marker>("release");
+    check_new::<Tally>("tally");
 }
 
 /// Two servers' views of one group.
