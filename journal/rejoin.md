@@ -100,6 +100,7 @@ involved, and nobody waits for a dead supervisor: the monitors drop a silent ses
 - With one machine gone and another restarted, the group waits for the first, for its empty replacement, or for
   an operator's override. While `min_size` is 3, a placement group with any OSD down waits too.
 - At most one disk of three is bad at a time, counting one whose replacement has not finished.
+  [damaged-disks.md](damaged-disks.md) extends both rules to a disk that cannot run at all.
 - Replicas are started only by their supervisor. A virtual machine restored *with its memory* is not noticed.
 - If a monitor was down when one outage ended, the next outage of several OSDs waits for it too.
 

@@ -1,11 +1,13 @@
 //! A question to a supervisor and its answer: one line of JSON each way, over TCP.
 //!
-//! Nothing in them is secret, but a forged answer could admit a replica that should wait. So
-//! between supervisors both carry a seal, and an answer's covers the question too.
+//! A forged answer could admit a replica that should wait. So between supervisors both carry a seal, and an
+//! answer's covers the question too. Only what is [`Encrypted`] is secret.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use aws_lc_rs::aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -24,6 +26,13 @@ pub type Key = [u8; 32];
 struct Line {
     body: String,
     seal: Option<[u8; 32]>,
+}
+
+/// Users' data in an answer.
+#[derive(Serialize, Deserialize)]
+pub struct Encrypted {
+    nonce: [u8; NONCE_LEN],
+    base64: String,
 }
 
 /// A question that has been received.
@@ -74,6 +83,20 @@ impl Call {
         let body = serde_json::to_string(&answer.map_err(|why| format!("{why:#}")))?;
         let seal = self.is_sealed().then(|| seal(&self.key, &self.question.body, &body).into());
         Line { body, seal }.send(&mut self.socket).await
+    }
+}
+
+impl Encrypted {
+    pub fn new(key: &Key, mut data: Vec<u8>) -> Result<Self> {
+        let nonce =
+            RandomizedNonceKey::new(&AES_256_GCM, key)?.seal_in_place_append_tag(Aad::empty(), &mut data)?;
+        Ok(Self { nonce: *nonce.as_ref(), base64: BASE64_STANDARD.encode(data) })
+    }
+
+    pub fn decrypt(self, key: &Key) -> Result<Vec<u8>> {
+        let mut data = BASE64_STANDARD.decode(self.base64)?;
+        let key = RandomizedNonceKey::new(&AES_256_GCM, key)?;
+        Ok(key.open_in_place(Nonce::from(&self.nonce), Aad::empty(), &mut data)?.to_vec())
     }
 }
 

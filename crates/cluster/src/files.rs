@@ -6,6 +6,21 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use rustix::io::Errno;
+
+/// Whether an error in reading says that the data is gone, and not that we are short of something for now.
+pub fn is_damage(error: &io::Error) -> bool {
+    let signs = [Errno::NOENT, Errno::NOTDIR, Errno::ISDIR, Errno::IO, Errno::BADMSG, Errno::UCLEAN];
+    Errno::from_io_error(error).is_some_and(|number| signs.contains(&number))
+}
+
+/// What was read, or nothing if it is damaged.
+pub fn unless_damaged<T: Default>(read: io::Result<T>) -> io::Result<T> {
+    match read {
+        Err(error) if is_damage(&error) => Ok(T::default()),
+        read => read,
+    }
+}
 
 pub fn create_folder(folder: &Path) -> Result<()> {
     fs::create_dir_all(folder)

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use async_trait::async_trait;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::process::{Child, Command};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::plan::{Machine, NodePlan, Plan, Role};
-use crate::rejoin::{self, Admission, Position, Standing};
+use crate::rejoin::{self, Admission, Disk, Position, Standing};
 use crate::{ceph, etcd, files, process, report, server};
 
 const PROOF_LIMIT: Duration = Duration::from_secs(3);
@@ -21,6 +21,9 @@ const CHECK_LIMIT: Duration = Duration::from_secs(8);
 const RESTART_DELAY: Duration = Duration::from_millis(500);
 const LONGEST_DELAY: Duration = Duration::from_secs(4);
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(10);
+const DAMAGED_PEER_INTERVAL: Duration = Duration::from_secs(3);
+/// A process that crashes sooner than this has failed to start, even if it had caught up. Some damage is met late.
+const PROBATION: Duration = Duration::from_secs(60);
 
 /// What differs from role to role.
 #[async_trait]
@@ -47,9 +50,19 @@ pub trait Service: Send + Sync {
         Ok(None)
     }
 
-    /// For a voter, how far the log on its disk reaches, whether it is running or not, and its [`Standing::term`].
-    async fn position(&self, node: &Node) -> Result<(Position, u64)> {
+    /// Watches a running node for damage that it does not notice itself. Ends only on finding some.
+    async fn find_damage(&self, _node: &Node) -> &'static str {
+        std::future::pending().await
+    }
+
+    /// For a voter, what its disk says, whether it is running or not.
+    async fn disk(&self, node: &Node) -> Result<Disk> {
         bail!("{} does not vote", node.me.name)
+    }
+
+    /// For a stopped voter, extends its log with as much of a damaged peer's as fits on to it.
+    async fn salvage(&self, _node: &Node, _source: &NodePlan) -> Result<()> {
+        Ok(())
     }
 }
 
@@ -64,6 +77,10 @@ pub struct State {
     pub admitted: bool,
     /// Whether it has caught up since it started.
     pub settled: bool,
+    /// Whether its last start failed, and no later one has caught up.
+    pub failing: bool,
+    /// See [`Standing::salvaged`].
+    pub salvaged: Position,
     /// What it is waiting for.
     pub waiting: Option<String>,
 }
@@ -132,15 +149,10 @@ impl Node {
     }
 
     pub async fn standing(&self) -> Result<Standing> {
-        let (position, term) = self.service.position(self).await?;
-        let running = self.state.borrow().admitted;
-        Ok(Standing {
-            name: self.me.name.clone(),
-            position,
-            term,
-            running,
-            founded: self.founded_mark().exists(),
-        })
+        let disk = self.service.disk(self).await?;
+        let State { admitted: running, failing, salvaged, .. } = *self.state.borrow();
+        let founded = self.founded_mark().exists();
+        Ok(Standing { name: self.me.name.clone(), disk, running, founded, failing, salvaged })
     }
 
     /// Applies the rule of [`rejoin`] to a voter. `covered` proves that the group works without it.
@@ -152,7 +164,7 @@ impl Node {
         // The others' decisions depend on who is running. By saying so first and deciding again,
         // we cannot start on grounds that have gone stale without their knowing.
         self.state.send_modify(|state| state.admitted = true);
-        self.decide(&covered).await
+        self.decide(&covered).await.inspect_err(|_| self.went_down())
     }
 
     /// Records, away from the node's own disk, that its group has worked.
@@ -176,35 +188,55 @@ impl Node {
 
     async fn decide<F: Future<Output = Result<()>>>(&self, covered: impl Fn() -> F) -> Result<Admission> {
         if self.is_overridden() {
+            // Or it would be stopped again for the sake of a damaged peer.
+            self.state.send_modify(|state| state.salvaged = Position::At(u64::MAX, u64::MAX));
             return Ok(Admission::Needed { term: 0 });
         }
-        let peers = || self.plan.peers(&self.me);
-        let settled = join_all(peers().map(|peer| report::is_settled(&self.plan, peer))).await;
+        let settled =
+            join_all(self.plan.peers(&self.me).map(|peer| report::is_settled(&self.plan, peer))).await;
         // After a restart of everything, nobody can give the proof, and asking would only cost time.
         let worth_asking = settled.into_iter().any(|settled| settled.unwrap_or(true));
         if worth_asking && let Ok(Ok(())) = timeout(PROOF_LIMIT, covered()).await {
             return Ok(Admission::Covered);
         }
-        let others = join_all(peers().map(|peer| report::standing(&self.plan, peer))).await;
-        let others: Vec<Standing> = (others.into_iter().collect::<Result<_>>())
+        let others = (self.standings_of_peers().await)
             .context("its disk may be old and its group has no majority, so all three must be present")?;
-        rejoin::admit(&self.standing().await?, [&others[0], &others[1]])
+        let mut me = self.standing().await?;
+        if let Some(source) = rejoin::salvage_source(&me, others.each_ref()) {
+            if let Some(peer) = self.plan.peers(&self.me).find(|peer| peer.name == source.name) {
+                let salvaged = self.service.salvage(self, peer).await;
+                salvaged.with_context(|| format!("it must copy the end of {}'s damaged log", peer.name))?;
+            }
+            self.state.send_modify(|state| state.salvaged = source.disk.reach());
+            me = self.standing().await?;
+        }
+        rejoin::admit(&me, others.each_ref())
+    }
+
+    async fn standings_of_peers(&self) -> Result<[Standing; 2]> {
+        let asked = self.plan.peers(&self.me).map(|peer| report::standing(&self.plan, peer));
+        Ok(try_join_all(asked).await?.try_into().expect("a plan's groups have three voters"))
     }
 
     async fn keep_running(&self, slot: &mut Option<Child>) {
         let mut failures = 0;
         loop {
             let child = slot.insert(self.start(failures).await);
-            let (ending, gave_up) = tokio::select! {
+            let began = Instant::now();
+            let is_on_probation = || !self.state.borrow().settled || began.elapsed() < PROBATION;
+            let (ending, has_failed) = tokio::select! {
                 status = child.wait() => match status {
-                    Ok(status) => (status.to_string(), process::gave_up(status)),
-                    Err(error) => (error.to_string(), true),
+                    Ok(status) => (status.to_string(), process::gave_up(status) && is_on_probation()),
+                    Err(error) => (error.to_string(), is_on_probation()),
                 },
                 () = self.fails_to_settle() => ("it did not catch up in time".into(), true),
+                damage = self.service.find_damage(self) => (damage.into(), true),
                 reason = self.needs_restart() => (reason.into(), false),
+                () = self.needs_salvage() => ("it must copy the end of a damaged log".into(), false),
             };
             process::stop(child, Duration::ZERO).await;
-            failures = if gave_up && !self.state.borrow().settled { failures + 1 } else { 0 };
+            failures = if has_failed { failures + 1 } else { 0 };
+            self.state.send_modify(|state| state.failing = has_failed);
             self.went_down();
             tracing::warn!("{} stopped ({ending}); its log is {}", self.me.name, self.log().display());
             self.wait_for(format!("it stopped ({ending}); see {}", self.log().display()));
@@ -218,10 +250,14 @@ impl Node {
             match self.try_start(failures).await {
                 Ok(child) => {
                     let pid = child.id();
-                    self.state.send_replace(State { pid, alive: true, admitted: true, ..State::default() });
+                    self.state.send_modify(|state| {
+                        (state.pid, state.alive, state.admitted, state.waiting) = (pid, true, true, None);
+                    });
                     return child;
                 }
                 Err(why) => {
+                    // One that had leave to start may have a disk that cannot be written.
+                    self.state.send_modify(|state| state.failing |= state.admitted);
                     self.went_down();
                     self.wait_for(format!("{why:#}"));
                     sleep(self.backoff(began)).await;
@@ -249,7 +285,8 @@ impl Node {
             }
         };
         if timeout(self.service.patience(), settle).await.is_ok() {
-            self.state.send_modify(|state| (state.settled, state.waiting) = (true, None));
+            self.state
+                .send_modify(|state| (state.settled, state.failing, state.waiting) = (true, false, None));
             tracing::info!("{} is up", self.me.name);
             std::future::pending().await
         }
@@ -271,12 +308,42 @@ impl Node {
         }
     }
 
+    /// Ends if this voter must stop, to copy from a peer that has turned out to be damaged.
+    async fn needs_salvage(&self) {
+        loop {
+            sleep(DAMAGED_PEER_INTERVAL).await;
+            if self.me.role.votes()
+                && !self.is_paused()
+                && self.lacks_what_a_damaged_peer_has().await.unwrap_or(false)
+            {
+                return;
+            }
+        }
+    }
+
+    /// The cheapest questions come first.
+    async fn lacks_what_a_damaged_peer_has(&self) -> Result<bool> {
+        for peer in self.plan.peers(&self.me) {
+            if !report::is_settled(&self.plan, peer).await?
+                && report::standing(&self.plan, peer).await?.is_damaged()
+            {
+                let others = self.standings_of_peers().await?;
+                let me = self.standing().await?;
+                return Ok(rejoin::salvage_source(&me, others.each_ref()).is_some());
+            }
+        }
+        Ok(false)
+    }
+
     fn is_paused(&self) -> bool {
         self.state.borrow().pid.is_some_and(process::is_paused)
     }
 
     fn went_down(&self) {
-        self.state.send_modify(|state| (state.alive, state.admitted, state.settled) = (false, false, false));
+        self.state.send_modify(|state| {
+            (state.alive, state.admitted, state.settled) = (false, false, false);
+            state.salvaged = Position::Empty;
+        });
     }
 
     fn wait_for(&self, why: String) {

@@ -83,6 +83,11 @@ impl Role {
         }
     }
 
+    /// Whether it is one of [`VOTERS`].
+    pub fn votes(self) -> bool {
+        matches!(self, Self::Etcd { .. } | Self::Mon)
+    }
+
     /// How many ports in a row it needs.
     pub fn ports(self) -> u16 {
         match self {

@@ -4,7 +4,7 @@ use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
-use std::process::{ExitStatus, Stdio};
+use std::process::{ExitStatus, Output, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -57,12 +57,24 @@ pub fn command(program: impl AsRef<OsStr>) -> Command {
     command
 }
 
+/// The last words of a tool that ran, and by itself gave up.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct ToolFailure(String);
+
+/// Runs a tool until it ends by itself, well or not.
+pub async fn run(command: &mut Command, limit: Duration) -> Result<Output> {
+    let output = timeout(limit, command.output()).await.ok().context("no answer in time")??;
+    ensure!(gave_up(output.status), "it was killed");
+    Ok(output)
+}
+
 /// Runs a tool to its end and returns what it printed. If it fails, the error is its last words.
 pub async fn output(command: &mut Command, limit: Duration) -> Result<Vec<u8>> {
-    let output = timeout(limit, command.output()).await.ok().context("no answer in time")??;
+    let output = run(command, limit).await?;
     if !output.status.success() {
         let words = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
-        bail!("{}", words.trim().lines().last().unwrap_or("it gave no reason"));
+        bail!(ToolFailure(words.trim().lines().last().unwrap_or("it gave no reason").into()));
     }
     Ok(output.stdout)
 }

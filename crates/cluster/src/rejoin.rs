@@ -8,15 +8,19 @@
 //! - the other two have just agreed on something without it, so each holds every committed write; or
 //! - all three disks can be compared, and any two that would then run include the most advanced one.
 //!
+//! A damaged disk cannot run, however advanced it is. So another voter first copies what it can from there, and
+//! takes its place as the most advanced, unless the damaged disk proves a commit that the other still lacks.
+//!
 //! journal/rejoin.md has the argument and what it assumes.
 
 use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 /// How far a log reaches. The greatest in a group holds all that was ever committed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Position {
     /// There is no log, or only part of a copy.
+    #[default]
     Empty,
     /// The log has only the entries that every founding member writes for itself.
     Founding,
@@ -24,17 +28,85 @@ pub enum Position {
     At(u64, u64),
 }
 
-/// What a supervisor knows of one of its voters, without that voter's help.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Standing {
-    pub name: String,
+/// What a voter's disk says.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Disk {
+    /// How far the log reaches for the voter itself.
     pub position: Position,
     /// The latest election that it knows of.
     pub term: u64,
+    #[serde(default)]
+    pub remains: Remains,
+}
+
+/// What can be learned from a disk even if it is damaged.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Remains {
+    /// The furthest that any readable part of its log reaches.
+    pub reach: Position,
+    /// Any log that has all that this disk knew to be committed is [`Position::At`] numbers that are each this high.
+    pub committed: Option<(u64, u64)>,
+}
+
+/// What a supervisor knows of one of its voters, without that voter's help.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Standing {
+    pub name: String,
+    #[serde(flatten)]
+    pub disk: Disk,
     /// Whether it runs, or is about to.
     pub running: bool,
     /// Whether its machine has ever seen the group work.
     pub founded: bool,
+    /// Whether its last start failed, so that nobody should count on the next.
+    #[serde(default)]
+    pub failing: bool,
+    /// For this start, it has copied what it could from a damaged disk that reaches this far.
+    #[serde(default)]
+    pub salvaged: Position,
+}
+
+impl Disk {
+    /// How far the log reaches, counting what lies beyond damage.
+    pub fn reach(&self) -> Position {
+        self.position.max(self.remains.reach)
+    }
+
+    /// Whether the voter would miss some of what is on it.
+    pub fn has_gap(&self) -> bool {
+        self.reach() > self.position
+    }
+
+    fn has_commits_of(&self, other: &Self) -> bool {
+        match (other.remains.committed, self.position) {
+            (None, _) => true,
+            (Some(committed), Position::At(first, second)) => first >= committed.0 && second >= committed.1,
+            (Some(_), _) => false,
+        }
+    }
+}
+
+impl Standing {
+    /// Whether it may have entries that it will never offer to its group.
+    pub fn is_damaged(&self) -> bool {
+        self.failing || self.disk.has_gap()
+    }
+
+    /// Whether it has every commit that any of these could have.
+    fn is_complete(&self, group: [&Self; 3]) -> bool {
+        let matches = |other: &Self| {
+            let has_rest = self.disk.position.max(self.salvaged) >= other.disk.reach();
+            let has_usable = other.failing || self.disk.position >= other.disk.position;
+            has_usable && has_rest && self.disk.has_commits_of(&other.disk)
+        };
+        self.disk.position != Position::Empty && group.into_iter().all(matches)
+    }
+
+    /// Of two voters that could each be the second to start, whether this one is the better choice.
+    fn goes_before(&self, other: &Self) -> bool {
+        let is_ahead = (self.disk.position, &self.name) > (other.disk.position, &other.name);
+        !self.is_damaged() && (other.is_damaged() || is_ahead)
+    }
 }
 
 /// The grounds on which a voter may start.
@@ -51,34 +123,59 @@ pub enum Admission {
     Founding,
 }
 
+/// The damaged voter, perhaps this one itself, whose log this one must salvage before it starts.
+pub fn salvage_source<'a>(me: &'a Standing, others: [&'a Standing; 2]) -> Option<&'a Standing> {
+    let group = [others[0], others[1], me];
+    let source = group.into_iter().max_by_key(|voter| voter.disk.reach())?;
+    let reach = source.disk.reach();
+    let is_safe_elsewhere = others.iter().any(|voter| !voter.failing && voter.disk.position == reach);
+    let is_lacking = me.disk.position != Position::Empty && me.disk.position.max(me.salvaged) < reach;
+    (is_lacking && !is_safe_elsewhere).then_some(source)
+}
+
 /// Decides for a voter whose group does not work without it. An error says what it waits for.
 pub fn admit(me: &Standing, others: [&Standing; 2]) -> Result<Admission> {
-    let mut ranked = [me, others[0], others[1]];
-    ranked.sort_by_key(|voter| (voter.position, &voter.name));
-    let [last, _, first] = ranked;
-    if me.position == Position::Empty {
-        ensure!(first.position <= Position::Founding, "its disk is empty, so it needs the other two to work");
+    let group = [me, others[0], others[1]];
+    if me.disk.position == Position::Empty {
+        let is_blank = |disk: Disk| disk.reach() <= Position::Founding && disk.remains.committed.is_none();
         ensure!(
-            ranked.iter().all(|voter| !voter.founded),
+            group.iter().all(|voter| is_blank(voter.disk)),
+            "its disk is empty or unreadable, so it needs the other two to work"
+        );
+        ensure!(
+            group.iter().all(|voter| !voter.founded),
             "all three disks of its group are empty; see \"A lost majority\" in docs/operations.md"
         );
         return Ok(Admission::Founding);
     }
     // A candidate records the term before it asks for a vote.
-    let needed = Admission::Needed { term: ranked.iter().map(|voter| voter.term).fold(0, u64::max) };
-    if me.position == first.position {
+    let needed = Admission::Needed { term: group.iter().map(|voter| voter.disk.term).fold(0, u64::max) };
+    if me.is_complete(group) {
         return Ok(needed);
     }
-    if last.name == me.name {
-        bail!("the other two have later data, and must form a majority first");
-    }
+    let (first, third) = match others.map(|voter| voter.is_complete(group)) {
+        [true, true] if others.iter().any(|voter| voter.failing) => return Ok(needed),
+        [true, _] => (others[0], others[1]),
+        [_, true] => (others[1], others[0]),
+        _ => bail!(why_none_is_complete(group)),
+    };
     // A member that is still being filled has no vote.
-    ensure!(
-        !last.running || last.position == Position::Empty,
-        "{} has later data, and must lead first",
-        first.name
-    );
+    if third.disk.position != Position::Empty {
+        ensure!(!third.goes_before(me), "the other two have later data, and must form a majority first");
+        ensure!(!third.running, "{} has later data, and must lead first", first.name);
+    }
     Ok(needed)
+}
+
+fn why_none_is_complete(group: [&Standing; 3]) -> String {
+    let has_more = |voter: &&Standing| !group.iter().any(|other| other.disk.has_commits_of(&voter.disk));
+    match group.into_iter().find(has_more) {
+        Some(Standing { name, .. }) => format!(
+            "the damaged disk of {name} shows commits that the other two lack, so one of those is old as well; \
+             see \"A lost majority\" in docs/operations.md"
+        ),
+        None => "the most advanced of its group must first copy the end of a damaged log".into(),
+    }
 }
 
 #[cfg(test)]
@@ -88,35 +185,41 @@ mod tests {
     const POSITIONS: [Position; 4] =
         [Position::Empty, Position::At(2, 9), Position::At(3, 5), Position::At(3, 7)];
 
+    fn voter(name: &str, position: Position) -> Standing {
+        let disk = Disk { position, term: 3, remains: Remains::default() };
+        Standing { name: name.into(), disk, founded: true, ..Standing::default() }
+    }
+
     /// Every group of three in which some voter has data, with each choice of who is running.
     fn groups() -> impl Iterator<Item = [Standing; 3]> {
         let all = (0..512_usize).map(|bits| {
             [0, 1, 2].map(|n| Standing {
-                name: n.to_string(),
-                position: POSITIONS[(bits >> (3 * n)) & 3],
-                term: 3,
                 running: (bits >> (3 * n)) & 4 != 0,
-                founded: true,
+                ..voter(&n.to_string(), POSITIONS[(bits >> (3 * n)) & 3])
             })
         });
-        all.filter(|group| group.iter().any(|voter| voter.position != Position::Empty))
+        all.filter(|group| group.iter().any(|voter| voter.disk.position != Position::Empty))
+    }
+
+    fn others(group: &[Standing; 3], n: usize) -> [&Standing; 2] {
+        [&group[(n + 1) % 3], &group[(n + 2) % 3]]
     }
 
     fn admitted(group: &[Standing; 3], n: usize) -> bool {
-        !group[n].running && admit(&group[n], [&group[(n + 1) % 3], &group[(n + 2) % 3]]).is_ok()
+        !group[n].running && admit(&group[n], others(group, n)).is_ok()
     }
 
     fn votes(group: &[Standing; 3], n: usize) -> bool {
-        admitted(group, n) || group[n].running && group[n].position != Position::Empty
+        admitted(group, n) || group[n].running && group[n].disk.position != Position::Empty
     }
 
     #[test]
     fn no_admission_makes_a_majority_that_lacks_the_latest_log() {
         for group in groups() {
-            let latest = group.iter().map(|voter| voter.position).max();
+            let latest = group.iter().map(|voter| voter.disk.position).max();
             for (a, b) in [(0, 1), (1, 2), (0, 2)] {
                 if votes(&group, a) && votes(&group, b) && (admitted(&group, a) || admitted(&group, b)) {
-                    assert_eq!(Some(group[a].position.max(group[b].position)), latest, "{group:?}");
+                    assert_eq!(Some(group[a].disk.position.max(group[b].disk.position)), latest, "{group:?}");
                 }
             }
         }
@@ -125,37 +228,95 @@ mod tests {
     #[test]
     fn a_majority_forms_whenever_two_disks_have_data() {
         for group in groups() {
-            if group.iter().filter(|voter| voter.position != Position::Empty).count() >= 2 {
+            if group.iter().filter(|voter| voter.disk.position != Position::Empty).count() >= 2 {
                 assert!((0..3).filter(|n| votes(&group, *n)).count() >= 2, "{group:?}");
+            }
+        }
+    }
+
+    /// Every stopped group whose first voter is damaged. Its log reached index 5, and it knew 3 to be committed.
+    fn damaged_groups() -> impl Iterator<Item = [Standing; 3]> {
+        let at = |index| if index == 0 { Position::Empty } else { Position::At(3, index) };
+        (0..6 * 7 * 7).map(move |n| {
+            let mut damaged = Standing { failing: n % 6 == 5, ..voter("damaged", at(n % 6)) };
+            damaged.disk.remains = Remains { reach: at(5), committed: Some((3, 3)) };
+            [damaged, voter("a", at(1 + n / 6 % 7)), voter("b", at(1 + n / 42))]
+        })
+    }
+
+    /// Lets the sound voters try to start, in some order. Returns the furthest log if both do.
+    fn start_sound(mut group: [Standing; 3], order: [usize; 2], can_copy: bool) -> Option<Position> {
+        for n in order.repeat(2) {
+            if let Some(reach) =
+                salvage_source(&group[n], others(&group, n)).map(|source| source.disk.reach())
+            {
+                group[n].salvaged = reach;
+                if can_copy {
+                    group[n].disk.position = reach;
+                }
+            }
+            group[n].running |= admitted(&group, n);
+        }
+        (group[1].running && group[2].running).then(|| group[1].disk.position.max(group[2].disk.position))
+    }
+
+    #[test]
+    fn two_sound_disks_start_with_all_that_can_be_copied_from_a_damaged_one() {
+        for group in damaged_groups() {
+            let furthest = group.iter().map(|voter| voter.disk.reach()).max();
+            for order in [[1, 2], [2, 1]] {
+                assert_eq!(start_sound(group.clone(), order, true), furthest, "{group:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn if_nothing_can_be_copied_they_start_exactly_when_they_have_what_it_proves_committed() {
+        for group in damaged_groups() {
+            let best = group[1].disk.position.max(group[2].disk.position);
+            let expected = Some(best).filter(|best| *best >= Position::At(3, 3));
+            let damaged_is_best = !group[0].failing && group[0].disk.position > best;
+            for order in [[1, 2], [2, 1]].into_iter().filter(|_| !damaged_is_best) {
+                assert_eq!(start_sound(group.clone(), order, false), expected, "{group:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn voters_that_have_all_failed_to_start_try_again() {
+        for mut group in groups().filter(|group| group.iter().all(|voter| !voter.running)) {
+            group.iter_mut().for_each(|voter| voter.failing = true);
+            if group.iter().filter(|voter| voter.disk.position != Position::Empty).count() >= 2 {
+                assert!((0..3).filter(|n| admitted(&group, *n)).count() >= 2, "{group:?}");
             }
         }
     }
 
     #[test]
     fn a_voter_learns_of_an_election_that_its_disk_has_forgotten() {
-        let voter = |name: &str, term| Standing {
-            name: name.into(),
-            position: Position::At(3, 7),
-            term,
-            running: false,
-            founded: true,
-        };
-        let admission = admit(&voter("old", 3), [&voter("candidate", 4), &voter("absent", 3)]);
-        assert_eq!(admission.unwrap(), Admission::Needed { term: 4 });
+        let [old, mut candidate, absent] =
+            ["old", "candidate", "absent"].map(|name| voter(name, POSITIONS[3]));
+        candidate.disk.term = 4;
+        assert_eq!(admit(&old, [&candidate, &absent]).unwrap(), Admission::Needed { term: 4 });
     }
 
     #[test]
     fn a_group_is_founded_only_once() {
-        let voter = |name: &str, position, founded| Standing {
-            name: name.into(),
-            position,
-            term: 0,
-            running: false,
-            founded,
-        };
-        let (a, b) = (voter("a", Position::Empty, false), voter("b", Position::Empty, false));
-        assert_eq!(admit(&a, [&b, &voter("c", Position::Founding, false)]).unwrap(), Admission::Founding);
-        assert!(admit(&a, [&b, &voter("c", Position::At(2, 4), false)]).is_err());
-        assert!(admit(&a, [&b, &voter("c", Position::Empty, true)]).is_err());
+        let new = |name: &str, position| Standing { founded: false, ..voter(name, position) };
+        let (a, b) = (new("a", Position::Empty), new("b", Position::Empty));
+        assert_eq!(admit(&a, [&b, &new("c", Position::Founding)]).unwrap(), Admission::Founding);
+        assert!(admit(&a, [&b, &new("c", Position::At(2, 4))]).is_err());
+        assert!(admit(&a, [&b, &voter("c", Position::Empty)]).is_err());
+    }
+
+    #[test]
+    fn the_previous_release_and_this_one_understand_each_others_standings() {
+        let old = serde_json::json!(
+            {"name": "a", "position": {"At": [3, 7]}, "term": 3, "running": true, "founded": true}
+        );
+        let standing: Standing = serde_json::from_value(old.clone()).unwrap();
+        assert!(!standing.is_damaged());
+        let new = serde_json::to_value(standing).unwrap();
+        assert!(old.as_object().unwrap().iter().all(|(field, value)| new[field] == *value));
     }
 }

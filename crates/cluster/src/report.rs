@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use futures::future::join_all;
+use prost::Message;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -16,12 +17,14 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::ceph::{Errand, Errands};
-use crate::exchange::{self, Call};
+use crate::etcd::{self, Excerpt};
+use crate::exchange::{self, Call, Encrypted};
 use crate::node::Node;
 use crate::plan::{NodePlan, Plan, Role};
 use crate::rejoin::Standing;
 
 const KEY: &str = "supervisors";
+const EXCERPT_KEY: &str = "excerpts";
 const MAX_CALLERS: usize = 512;
 /// Anyone may ask for a survey, and each makes work for every machine.
 const MAX_SURVEYS: usize = 2;
@@ -37,6 +40,8 @@ enum Question {
     Settled(String),
     /// A voter's [`Standing`].
     Standing(String),
+    /// An etcd member's log from an index on, encrypted.
+    Excerpt(String, u64),
     /// The outcome of an errand, from a monitor's supervisor.
     Errand(Errand),
     /// The [`Health`] of the supervisor's own nodes.
@@ -78,6 +83,13 @@ pub async fn standing(plan: &Plan, voter: &NodePlan) -> Result<Standing> {
 /// Asks a node's supervisor whether it has caught up since it started.
 pub async fn is_settled(plan: &Plan, node: &NodePlan) -> Result<bool> {
     ask(plan, node.machine, Question::Settled(node.name.clone()), SETTLED_LIMIT).await
+}
+
+/// Asks an etcd member's supervisor for its log from an index on.
+pub async fn excerpt(plan: &Plan, member: &NodePlan, index: u64) -> Result<Excerpt> {
+    let question = Question::Excerpt(member.name.clone(), index);
+    let answer: Encrypted = ask(plan, member.machine, question, ERRAND_LIMIT).await?;
+    Ok(Excerpt::decode(&*answer.decrypt(&plan.key(EXCERPT_KEY))?)?)
 }
 
 /// Asks a monitor's supervisor to run an errand.
@@ -133,6 +145,7 @@ impl Reporter {
                 call.answer(self.node(&name).map(|it| it.state.borrow().settled)).await
             }
             Question::Standing(name) => call.answer(async { self.node(&name)?.standing().await }.await).await,
+            Question::Excerpt(name, index) => call.answer(self.excerpt(&name, index).await).await,
             Question::Errand(errand) => call.answer(self.errand(errand).await).await,
             Question::Machine => {
                 let checks =
@@ -144,6 +157,12 @@ impl Reporter {
 
     fn node(&self, name: &str) -> Result<&Node> {
         self.nodes.iter().find(|node| node.me.name == name).context("its configuration has no such node")
+    }
+
+    async fn excerpt(&self, member: &str, index: u64) -> Result<Encrypted> {
+        let folder = self.node(member)?.folder();
+        let excerpt = tokio::task::spawn_blocking(move || etcd::excerpt(&folder, index)).await??;
+        Encrypted::new(&self.plan.key(EXCERPT_KEY), excerpt.encode_to_vec())
     }
 
     async fn errand(&self, errand: Errand) -> Result<Value> {

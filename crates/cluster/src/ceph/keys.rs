@@ -1,5 +1,8 @@
 //! Ceph's keyrings. Two keys come from the cluster's secret, and the monitors give out the rest.
 
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -19,14 +22,26 @@ pub fn founding_keyring(machine: &Machine) -> PathBuf {
 }
 
 pub fn write_founding_keyring(plan: &Plan, machine: &Machine) -> Result<()> {
-    let section = |entity: &str, services: &[&str]| {
-        let key = BASE64_STANDARD.encode([&KEY_HEADER[..], &plan.key(entity)[..16]].concat());
-        let rights: Vec<_> =
-            services.iter().map(|service| format!("caps {service} = \"allow *\"\n")).collect();
-        format!("[{entity}]\nkey = {key}\n{}", rights.concat())
-    };
-    let keyring = section("mon.", &["mon"]) + &section("client.admin", &["mon", "mgr", "osd"]);
+    let keyring = monitors_section(plan) + &section(plan, "client.admin", &["mon", "mgr", "osd"]);
     files::replace(&founding_keyring(machine), keyring.as_bytes())
+}
+
+/// With a damaged key a monitor would run, and be turned away by the others.
+pub fn restore_monitor_keyring(node: &Node) -> Result<()> {
+    let mut options = File::options();
+    options.create(true).write(true).truncate(true).mode(0o600);
+    let mut keyring = options.open(node.folder().join("keyring"))?;
+    Ok(keyring.write_all(monitors_section(&node.plan).as_bytes())?)
+}
+
+fn monitors_section(plan: &Plan) -> String {
+    section(plan, "mon.", &["mon"])
+}
+
+fn section(plan: &Plan, entity: &str, services: &[&str]) -> String {
+    let key = BASE64_STANDARD.encode([&KEY_HEADER[..], &plan.key(entity)[..16]].concat());
+    let rights: Vec<_> = services.iter().map(|service| format!("caps {service} = \"allow *\"\n")).collect();
+    format!("[{entity}]\nkey = {key}\n{}", rights.concat())
 }
 
 /// Gets the key of a daemon, such as `osd` `2`, and returns the file that it is in.

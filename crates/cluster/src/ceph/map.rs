@@ -32,6 +32,9 @@ pub struct OsdEntry {
     holds_data: u8,
     /// The epoch at which it last came up, or 0.
     pub up_from: u64,
+    /// An epoch that it had stored when it last led a placement group.
+    #[serde(default)]
+    pub up_thru: u64,
     pub down_at: u64,
 }
 
@@ -156,6 +159,11 @@ impl Group {
         self.is("active") && !self.is("stale")
     }
 
+    /// Its OSDs have heard from one that took part in each of its writes, though they may be too few to answer.
+    pub fn has_history(&self) -> bool {
+        (self.is("active") || self.is("peered")) && !self.is("stale")
+    }
+
     /// It has all three copies.
     pub fn is_clean(&self) -> bool {
         self.is_active() && self.is("clean")
@@ -163,8 +171,9 @@ impl Group {
 
     /// It may lack a copy, but the copies that it has lack nothing.
     pub fn is_whole(&self) -> bool {
-        let harmless = ["active", "clean", "undersized", "degraded", "remapped", "scrubbing", "deep"];
-        self.is_active() && self.state.split('+').all(|word| harmless.contains(&word))
+        let harmless =
+            ["active", "peered", "clean", "undersized", "degraded", "remapped", "scrubbing", "deep"];
+        self.has_history() && self.state.split('+').all(|word| harmless.contains(&word))
     }
 
     fn is(&self, word: &str) -> bool {

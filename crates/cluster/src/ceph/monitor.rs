@@ -14,10 +14,12 @@ use serde_json::{Value, json};
 use tokio::process::Command;
 use uuid::Uuid;
 
+use super::keys::restore_monitor_keyring;
 use super::{ASK_LIMIT, SETUP_LIMIT, ask, daemon, program, tell};
 use crate::node::{Node, Service};
 use crate::plan::Role;
-use crate::rejoin::{Admission, Position};
+use crate::process::ToolFailure;
+use crate::rejoin::{Admission, Disk, Position, Remains};
 use crate::{files, process};
 
 pub struct Monitor;
@@ -31,9 +33,10 @@ impl Service for Monitor {
         if is_empty(node) && admission == Admission::Covered {
             announce_address(node).await?;
         }
-        if is_empty(node) || (failures > 0 && admission == Admission::Covered) {
+        if is_empty(node) || (failures > 0 && !matches!(admission, Admission::Needed { .. })) {
             format_store(node).await?;
         }
+        restore_monitor_keyring(node)?;
         let mut command = daemon(node, "ceph-mon");
         command.args(["--id", &node.me.name, "--mon-data"]).arg(node.folder());
         // Without one it ignores `ceph tell`. The path is relative, since a socket's must be short.
@@ -59,20 +62,46 @@ impl Service for Monitor {
     }
 
     /// A forgotten election does no harm here: a leader commits nothing without all of its quorum.
-    async fn position(&self, node: &Node) -> Result<(Position, u64)> {
-        if is_empty(node) {
-            return Ok((Position::Empty, 0));
-        }
+    async fn disk(&self, node: &Node) -> Result<Disk> {
         let store = node.folder().join("store.db");
         let copy = tokio::task::spawn_blocking(move || copy_store(&store)).await??;
-        // The last change that it knows to be committed, and the last that it has accepted.
-        let position = match counter(node, copy.path(), "last_committed").await? {
-            0 => Position::Founding,
-            committed => {
-                Position::At(committed, committed.max(counter(node, copy.path(), "pending_v").await?))
+        let state = node.state.borrow().clone();
+        match read_counters(node, copy.path()).await {
+            Ok(disk) if is_empty(node) => Ok(Disk { position: Position::Empty, ..disk }),
+            // A monitor that works has a sound store, whatever became of our copy.
+            Err(why) if why.is::<ToolFailure>() && (state.failing || !state.alive) => {
+                Ok(Disk { remains: read_remains(node, copy.path()).await?, ..Disk::default() })
             }
-        };
-        Ok((position, 0))
+            read => read,
+        }
+    }
+}
+
+/// The last change that a store knows to be committed, and the last that it has accepted.
+async fn read_counters(node: &Node, store: &Path) -> Result<Disk> {
+    if fs::read_dir(store)?.next().is_none() {
+        return Ok(Disk::default());
+    }
+    let committed = counter(node, store, "last_committed").await?;
+    if committed == 0 {
+        return Ok(Disk { position: Position::Founding, ..Disk::default() });
+    }
+    let position = Position::At(committed, committed.max(counter(node, store, "pending_v").await?));
+    // A monitor that has only accepted the last committed change will still propose it again.
+    Ok(Disk { position, term: 0, remains: Remains { reach: position, committed: Some((0, committed)) } })
+}
+
+/// Repairs the copy of a damaged store. That may drop anything, so it is good for its counters alone.
+async fn read_remains(node: &Node, copy: &Path) -> Result<Remains> {
+    let mut repair = program(node, "ceph-kvstore-tool");
+    repair.arg("rocksdb").arg(copy).arg("destructive-repair");
+    let repaired = async {
+        process::output(&mut repair, ASK_LIMIT).await?;
+        read_counters(node, copy).await
+    };
+    match repaired.await {
+        Err(why) if why.is::<ToolFailure>() => Ok(Remains::default()),
+        repaired => Ok(repaired?.remains),
     }
 }
 
@@ -110,11 +139,14 @@ async fn format_store(node: &Node) -> Result<()> {
 /// Ceph's tool locks and rewrites the store that it reads, so it gets a copy. RocksDB only appends
 /// to its files, so the copy is sound if none came or went meanwhile.
 fn copy_store(store: &Path) -> Result<tempfile::TempDir> {
-    let list = || fs::read_dir(store)?.map(|entry| Ok(entry?.path())).collect::<Result<BTreeSet<PathBuf>>>();
+    let list = || {
+        let paths = fs::read_dir(store).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+        files::unless_damaged::<BTreeSet<PathBuf>>(paths)
+    };
     let copy = tempfile::tempdir()?;
     let files = list()?;
     for file in &files {
-        fs::copy(file, copy.path().join(file.strip_prefix(store)?))?;
+        files::unless_damaged(fs::copy(file, copy.path().join(file.strip_prefix(store)?)))?;
     }
     ensure!(files == list()?, "its store changed while it was being read");
     Ok(copy)

@@ -6,7 +6,8 @@
 //! - An empty disk gets a new id. Ceph then waits for someone who has the data, and the old id is
 //!   forgotten only when all copies have been made again.
 //! - A disk with data starts freely only once every placement group answers without it.
-//! - Otherwise the [`guard`] goes up first.
+//! - Otherwise the [`guard`] goes up first, and a disk that is known to be old waits for the others.
+//! - A disk that cannot start is given up once two others have agreed on every placement group that it had.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -73,12 +74,19 @@ impl Service for Osd {
             tell(node, &format!("osd down {id}")).await?;
             map = OsdMap::fetch(node).await?;
         }
+        if failures > 0 || identity(node, &map).is_none() {
+            restore_small_files(node).await;
+        }
         let id = match identity(node, &map) {
             Some(me) if failures < TRIES || !is_spare(node, me).await => {
                 admit(node, &map, me).await?;
                 me.id
             }
-            _ => format_disk(node, &map).await?,
+            Some(_) => format_disk(node, &map).await?,
+            None => {
+                check_nameless_disk_is_spare(node, &map).await?;
+                format_disk(node, &map).await?
+            }
         };
         for osd in identities(node, &map).filter(|osd| osd.is_in() != (osd.id == id)) {
             tell(node, &format!("osd {} {}", if osd.id == id { "in" } else { "out" }, osd.id)).await?;
@@ -168,12 +176,67 @@ async fn admit(node: &Node, map: &OsdMap, me: &OsdEntry) -> Result<()> {
             && !placement.all_since(0, has_two);
         ensure!(is_needed, "its disk may be old, so the other OSDs must first take over its share");
     }
-    Errand::RaiseGuard.request(node).await
+    Errand::RaiseGuard.request::<()>(node).await?;
+    // The guard trusts that the third OSD will come, but that one's disk may be damaged.
+    let is_known_elsewhere = all_groups_without(node, me, Group::has_history).await;
+    ensure!(
+        is_known_elsewhere || !is_known_to_be_old(node, me).await?,
+        "its disk is old, so all copies must be compared without it first"
+    );
+    Ok(())
+}
+
+/// Whether the disk lacks a map that the OSD has told the monitors it had. Not every old disk does.
+async fn is_known_to_be_old(node: &Node, me: &OsdEntry) -> Result<bool> {
+    #[derive(Deserialize)]
+    struct Superblock {
+        current_epoch: u64,
+    }
+    let mut read = program(node, "ceph-objectstore-tool");
+    read.args(["--no-mon-config", "--op", "dump-super", "--data-path"]).arg(node.folder());
+    // Its exit status is not 0 even if it succeeds. A disk that it cannot read will not start either.
+    let superblock =
+        serde_json::from_slice::<Superblock>(&process::run(&mut read, SETUP_LIMIT).await?.stdout);
+    Ok(superblock.is_ok_and(|superblock| superblock.current_epoch < me.up_thru))
+}
+
+/// The files beside an OSD's data only repeat the label at its start, so losing them loses nothing.
+async fn restore_small_files(node: &Node) {
+    let block = node.folder().join("block");
+    if block.exists() {
+        let mut restore = program(node, "ceph-bluestore-tool");
+        restore
+            .args(["prime-osd-dir", "--no-mon-config", "--dev"])
+            .arg(block)
+            .arg("--path")
+            .arg(node.folder());
+        // If the label is damaged too, the disk is replaced in due course.
+        let _ = process::output(&mut restore, SETUP_LIMIT).await;
+    }
 }
 
 /// Whether two whole copies of everything exist elsewhere.
 async fn is_spare(node: &Node, me: &OsdEntry) -> bool {
-    let elsewhere = |group: &Group| group.is_whole() && !group.acting.contains(&me.id);
+    all_groups_without(node, me, |group| group.is_whole() && group.acting.len() >= USUAL_COPIES.into()).await
+}
+
+/// A disk with data but no identity is too damaged to say who it is, unless we had begun to format it.
+async fn check_nameless_disk_is_spare(node: &Node, map: &OsdMap) -> Result<()> {
+    if node.folder().join("block").exists()
+        && identities(node, map).all(|osd| osd.up_from > 0)
+        && let Some(last) = identities(node, map).max_by_key(|osd| osd.up_from)
+    {
+        ensure!(
+            is_spare(node, last).await,
+            "its disk is damaged, and is kept until two others have all that it had"
+        );
+    }
+    Ok(())
+}
+
+/// Whether every placement group has passed a test on other OSDs, since this one went down.
+async fn all_groups_without(node: &Node, me: &OsdEntry, test: impl Fn(&Group) -> bool) -> bool {
+    let elsewhere = |group: &Group| test(group) && !group.acting.contains(&me.id);
     Placement::fetch(node).await.is_ok_and(|placement| placement.all_since(me.down_at, elsewhere))
 }
 
@@ -189,6 +252,9 @@ async fn format_disk(node: &Node, map: &OsdMap) -> Result<OsdId> {
         "its disk is empty, so another OSD must start first"
     );
 
+    if !founding {
+        tracing::warn!("{} has an empty or unusable disk, and is refilled under a new id", node.me.name);
+    }
     let size = share_of_disk(node)?;
     files::clear_folder(&node.folder())?;
     let uuid = Uuid::from_u64_pair(family(node), fastrand::u64(..));

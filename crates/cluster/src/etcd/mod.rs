@@ -3,6 +3,9 @@
 //! One with an empty or unusable disk never comes back as itself. It leaves the group, joins again
 //! as a learner under a new identity, and gets its vote when it has caught up.
 
+mod frames;
+mod salvage;
+mod store;
 mod wal;
 
 use std::path::PathBuf;
@@ -13,11 +16,15 @@ use async_trait::async_trait;
 use pagefold_store::etcd::MemberClient;
 use pagefold_store::{CommitStore, Etcd, MAX_WRITE_BYTES, MAX_WRITE_OPS, Write};
 use tokio::process::Command;
+use tokio::task::spawn_blocking;
 
+use self::salvage::Receiver;
+pub use self::salvage::{Excerpt, excerpt};
+use self::wal::Tail;
 use crate::node::{Node, Service};
-use crate::plan::NodePlan;
-use crate::rejoin::{Admission, Position};
-use crate::{files, process};
+use crate::plan::{NodePlan, VOTERS};
+use crate::rejoin::{Admission, Disk, Position};
+use crate::{files, process, report};
 
 /// journal/engines.md has the measurements behind these.
 const SETTINGS: &[&str] = &[
@@ -57,13 +64,15 @@ impl Service for Member {
         let mut command = command(node);
         let mut group: Vec<&NodePlan> = node.plan.with_role(node.me.role).collect();
         match admission {
-            Admission::Covered if failures > 0 || is_empty(node)? => group = replace_identity(node).await?,
+            Admission::Covered if failures > 0 || is_unusable(node).await? => {
+                group = replace_identity(node).await?
+            }
             Admission::Founding => files::clear_folder(&node.folder())?,
             Admission::Needed { .. } if is_sole_survivor(node) => {
-                wal::commit_all(&node.folder())?;
+                read_tail(node).await?.commit_all()?;
                 command.arg("--force-new-cluster");
             }
-            Admission::Needed { term } => wal::forgo_vote(&node.folder(), term)?,
+            Admission::Needed { term } => read_tail(node).await?.forgo_vote(term)?,
             Admission::Covered => {}
         }
         // etcd reads these only when its folder is empty.
@@ -104,9 +113,18 @@ impl Service for Member {
         Duration::from_secs(120)
     }
 
-    async fn position(&self, node: &Node) -> Result<(Position, u64)> {
-        if is_empty(node)? {
-            return Ok((Position::Empty, 0));
+    async fn find_damage(&self, node: &Node) -> &'static str {
+        let members = [&node.me].into_iter().chain(node.plan.peers(&node.me));
+        let clients: Result<Vec<_>> = members.map(|member| client(node, member)).collect();
+        // If they cannot be made, the member's check says why.
+        let Ok([member, first, second]) = clients.as_deref() else { return std::future::pending().await };
+        store::until_it_differs(member, [first, second]).await;
+        "its keys or values differ from those of the other two"
+    }
+
+    async fn disk(&self, node: &Node) -> Result<Disk> {
+        if joining_mark(node).exists() {
+            return Ok(Disk::default());
         }
         // A leader sends an entry before it stores it, so its disk may lack one that it will yet commit.
         // One that has never had a majority does not answer at all.
@@ -115,7 +133,24 @@ impl Service for Member {
             ensure!(!client(node, &node.me)?.leads().await?, "it still takes itself for the leader");
         }
         let folder = node.folder();
-        Ok(tokio::task::spawn_blocking(move || wal::position(&folder)).await??)
+        let applied = spawn_blocking(move || store::applied_index(&folder)).await?;
+        let mut disk = read_tail(node).await?.disk();
+        // The store outlives a log that was cut short. Founders apply one entry for each other by themselves.
+        if let Some(applied) = applied.filter(|applied| *applied > VOTERS as u64) {
+            let (term, index) = disk.remains.committed.unwrap_or_default();
+            disk.remains.committed = Some((term, index.max(applied)));
+        }
+        Ok(disk)
+    }
+
+    async fn salvage(&self, node: &Node, source: &NodePlan) -> Result<()> {
+        let folder = node.folder();
+        let mut receiver = spawn_blocking(move || Receiver::open(&folder)).await??;
+        while receiver.receive(report::excerpt(&node.plan, source, receiver.next_index()).await?)? {
+            let (name, index) = (&node.me.name, receiver.next_index());
+            tracing::warn!("{name} has copied the damaged log of {} up to entry {index}", source.name);
+        }
+        Ok(())
     }
 }
 
@@ -124,8 +159,15 @@ fn joining_mark(node: &Node) -> PathBuf {
     node.folder().join("joining")
 }
 
-fn is_empty(node: &Node) -> Result<bool> {
-    Ok(joining_mark(node).exists() || wal::segments(&node.folder())?.is_empty())
+async fn read_tail(node: &Node) -> Result<Tail> {
+    let folder = node.folder();
+    Ok(spawn_blocking(move || Tail::read(&folder)).await??)
+}
+
+/// Whether there is no use in trying to start with this disk.
+async fn is_unusable(node: &Node) -> Result<bool> {
+    let disk = Member.disk(node).await?;
+    Ok(disk.position == Position::Empty || disk.has_gap())
 }
 
 /// Whether an operator has said that the other two are lost for good.

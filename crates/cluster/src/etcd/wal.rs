@@ -1,167 +1,181 @@
-//! Reading how far an etcd member's log reaches, from its files.
+//! A stopped etcd member's write-ahead log: how far it reaches, and the few changes that we make to it.
 //!
-//! etcd tells this only once it runs, and by then it votes. The format has been the same since
-//! version 3.0: frames of a length and a record, with a checksum that runs through all of them.
+//! etcd tells its position only once it runs, and by then it votes.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use prost::Message;
+use prost::bytes::Bytes;
 
-use crate::rejoin::Position;
+use super::frames::{
+    CHECKSUM, ENTRY, EntryId, HARD_STATE, HardState, NOBODY, Record, SNAPSHOT, Segment, Snapshot,
+};
+use crate::files;
+use crate::rejoin::{Disk, Position, Remains};
 
-const ENTRY: i64 = 2;
-const HARD_STATE: i64 = 3;
-const CHECKSUM: i64 = 4;
-const SNAPSHOT: i64 = 5;
-/// A vote that is spent, though on no member.
-const NOBODY: u64 = u64::MAX;
-
-#[derive(Message)]
-struct Record {
-    #[prost(int64, tag = 1)]
-    kind: i64,
-    #[prost(uint32, tag = 2)]
-    checksum: u32,
-    #[prost(bytes, tag = 3)]
-    data: Vec<u8>,
-}
-
-#[derive(Message)]
-struct Entry {
-    #[prost(uint64, tag = 2)]
-    term: u64,
-    #[prost(uint64, tag = 3)]
-    index: u64,
-}
-
-#[derive(Message)]
-struct HardState {
-    #[prost(uint64, tag = 1)]
-    term: u64,
-    #[prost(uint64, tag = 2)]
-    vote: u64,
-    #[prost(uint64, tag = 3)]
-    commit: u64,
-}
-
-#[derive(Message)]
-struct Snapshot {
-    #[prost(uint64, tag = 1)]
-    index: u64,
-    #[prost(uint64, tag = 2)]
-    term: u64,
-}
+/// The newest file has no entries just after it is begun.
+const FILES_WITH_THE_END: usize = 2;
 
 /// The log's files in a member's folder, oldest first.
-pub fn segments(folder: &Path) -> io::Result<Vec<PathBuf>> {
-    let mut paths = match fs::read_dir(folder.join("member/wal")) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-        entries => entries?.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?,
-    };
+fn segments(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let listed = fs::read_dir(folder.join("member/wal"))
+        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>());
+    let mut paths = files::unless_damaged(listed)?;
     paths.retain(|path| path.extension().is_some_and(|extension| extension == "wal"));
     paths.sort();
     Ok(paths)
 }
 
-/// The end of a log, as the member would find it if it started now.
+/// A file is named by its number and by the index that the log had reached when it was begun.
+fn first_index(segment: &Path) -> Option<u64> {
+    let (_, index) = segment.file_stem()?.to_str()?.split_once('-')?;
+    u64::from_str_radix(index, 16).ok()
+}
+
+/// What a sequence of records leaves behind.
 #[derive(Default)]
-struct Tail {
+struct Progress {
     /// The last entry's term and index.
     last: (u64, u64),
     state: HardState,
+    snapshot: Snapshot,
+}
+
+impl Progress {
+    fn replay(&mut self, record: &Record) {
+        let data = &*record.data;
+        match record.kind {
+            ENTRY => self.last = EntryId::decode(data).map_or(self.last, |entry| (entry.term, entry.index)),
+            SNAPSHOT => self.snapshot = Snapshot::decode(data).unwrap_or(self.snapshot),
+            HARD_STATE => self.state = HardState::decode(data).unwrap_or(self.state),
+            _ => {}
+        }
+        // A leader's snapshot replaces the log, but counts only once it is marked as committed.
+        if self.state.commit >= self.snapshot.index {
+            self.last = self.last.max((self.snapshot.term, self.snapshot.index));
+        }
+    }
+
+    fn position(&self) -> Position {
+        match self.last {
+            // Founders begin in term 1, and the first election is in term 2.
+            (0 | 1, _) => Position::Founding,
+            (term, index) => Position::At(term, index),
+        }
+    }
+}
+
+/// The end of a log.
+#[derive(Default)]
+pub struct Tail {
+    /// As the member would find it if it started now.
+    sound: Progress,
+    /// With all that lies beyond damage.
+    salvaged: Progress,
     /// The newest file, and how far it is sound.
     segment: PathBuf,
     length: u64,
     checksum: u32,
 }
 
-/// How far the log reaches, and the member's term.
-pub fn position(folder: &Path) -> io::Result<(Position, u64)> {
-    let Some(tail) = read_tail(folder)? else { return Ok((Position::Empty, 0)) };
-    let position = match tail.last {
-        // Founders begin in term 1, and the first election is in term 2.
-        (0 | 1, _) => Position::Founding,
-        (term, index) => Position::At(term, index),
-    };
-    Ok((position, tail.state.term))
-}
-
-/// Keeps a stopped member from voting in any term up to this one, where it may have voted and forgotten.
-pub fn forgo_vote(folder: &Path, term: u64) -> io::Result<()> {
-    match read_tail(folder)? {
-        Some(tail) if (tail.state.term, tail.state.vote) <= (term, 0) => {
-            append(&tail, HardState { term, vote: NOBODY, ..tail.state })
+impl Tail {
+    pub fn read(folder: &Path) -> io::Result<Self> {
+        let segments = segments(folder)?;
+        let mut tail = Self::default();
+        for path in &segments[segments.len().saturating_sub(FILES_WITH_THE_END)..] {
+            let Segment { head, rest } = Segment::read(path)?;
+            head.records.iter().for_each(|record| tail.sound.replay(record));
+            let runs = [&head].into_iter().chain(&rest);
+            runs.flat_map(|run| &run.records).for_each(|record| tail.salvaged.replay(record));
+            tail.segment = path.clone();
+            (tail.length, tail.checksum) =
+                head.records.last().map_or((0, 0), |last| (head.end as u64, last.checksum));
         }
-        _ => Ok(()),
+        Ok(tail)
+    }
+
+    /// What the log says of its member's disk.
+    pub fn disk(&self) -> Disk {
+        let position = if self.length == 0 { Position::Empty } else { self.sound.position() };
+        let reach = Some(self.salvaged.position()).filter(|reach| *reach > Position::Founding);
+        let Progress { last: (term, index), state, .. } = self.salvaged;
+        // Of an earlier entry we know only the index.
+        let committed = (if state.commit >= index { term } else { 0 }, state.commit);
+        let remains = Remains { reach: reach.unwrap_or_default(), committed: reach.map(|_| committed) };
+        Disk { position, term: self.sound.state.term, remains }
+    }
+
+    /// The index up to which the member knows its log to be committed.
+    pub fn commit(&self) -> u64 {
+        self.sound.state.commit
+    }
+
+    /// Keeps the member from voting in any term up to this one, where it may have voted and forgotten.
+    pub fn forgo_vote(&mut self, term: u64) -> io::Result<()> {
+        let state = self.sound.state;
+        if self.length == 0 || (state.term, state.vote) > (term, 0) {
+            return Ok(());
+        }
+        self.append(HARD_STATE, [HardState { term, vote: NOBODY, ..state }.encode_to_vec().into()])
+    }
+
+    /// Marks every entry as committed.
+    ///
+    /// A member hears of a commit only after the client has, and `--force-new-cluster` drops whatever
+    /// it has not heard of. Keeping too much is harmless: those writes' outcomes were never reported.
+    pub fn commit_all(&mut self) -> io::Result<()> {
+        let state = HardState { commit: self.sound.last.1, ..self.sound.state };
+        self.append(HARD_STATE, [state.encode_to_vec().into()])
+    }
+
+    /// Adds records of one kind. An entry replaces any at its index, and all that followed that.
+    pub fn append(&mut self, kind: i64, data: impl IntoIterator<Item = Bytes>) -> io::Result<()> {
+        if self.length == 0 {
+            return Err(io::Error::new(ErrorKind::NotFound, "it has no log"));
+        }
+        let mut file = File::options().append(true).open(&self.segment)?;
+        file.set_len(self.length)?;
+        for data in data {
+            let record = Record::after(self.checksum, kind, data);
+            let frame = record.to_frame();
+            file.write_all(&frame)?;
+            self.sound.replay(&record);
+            (self.length, self.checksum) = (self.length + frame.len() as u64, record.checksum);
+        }
+        file.sync_all()
     }
 }
 
-/// Marks every entry of a stopped member as committed.
-///
-/// A member hears of a commit only after the client has, and `--force-new-cluster` drops whatever
-/// it has not heard of. Keeping too much is harmless: those writes' outcomes were never reported.
-pub fn commit_all(folder: &Path) -> io::Result<()> {
-    let tail = read_tail(folder)?.ok_or(ErrorKind::NotFound)?;
-    append(&tail, HardState { commit: tail.last.1, ..tail.state })
-}
-
-fn append(tail: &Tail, state: HardState) -> io::Result<()> {
-    let data = state.encode_to_vec();
-    let checksum = crc32c::crc32c_append(tail.checksum, &data);
-    let mut body = Record { kind: HARD_STATE, checksum, data }.encode_to_vec();
-    let mut header = (body.len() as u64).to_le_bytes();
-    let padding = body.len().next_multiple_of(8) - body.len();
-    if padding > 0 {
-        header[7] = 0x80 | padding as u8;
-        body.resize(body.len() + padding, 0);
-    }
-    let mut file = File::options().append(true).open(&tail.segment)?;
-    file.set_len(tail.length)?;
-    file.write_all(&[&header[..], &body].concat())?;
-    file.sync_all()
-}
-
-fn read_tail(folder: &Path) -> io::Result<Option<Tail>> {
+/// The last stretch of a log's entries that no damage interrupts, each as `keep` gives it.
+/// It may leave out those before an index.
+pub fn last_entries<T>(
+    folder: &Path,
+    from: u64,
+    mut keep: impl FnMut(&Bytes) -> T,
+) -> io::Result<Vec<(EntryId, T)>> {
+    let mut entries: Vec<(EntryId, T)> = Vec::new();
+    let (mut checksum, mut is_interrupted) = (0, false);
     let segments = segments(folder)?;
-    let mut tail = Tail::default();
-    let mut snapshot = Snapshot::default();
-    // The newest segment has no entries just after it is begun.
-    for segment in &segments[segments.len().saturating_sub(2)..] {
-        let mut file = BufReader::new(File::open(segment)?);
-        (tail.segment, tail.length) = (segment.clone(), 0);
-        while let Some((record, length)) = next_record(&mut file, tail.checksum)? {
-            (tail.checksum, tail.length) = (record.checksum, tail.length + length);
-            match record.kind {
-                ENTRY => tail.last = Entry::decode(&*record.data).map(|entry| (entry.term, entry.index))?,
-                SNAPSHOT => snapshot = Snapshot::decode(&*record.data)?,
-                HARD_STATE => tail.state = HardState::decode(&*record.data)?,
-                _ => {}
-            }
-            // A leader's snapshot replaces the log, but counts only once it is marked as committed.
-            if tail.state.commit >= snapshot.index {
-                tail.last = tail.last.max((snapshot.term, snapshot.index));
+    let first = segments.iter().rposition(|path| first_index(path).is_some_and(|index| index <= from));
+    for path in &segments[first.unwrap_or(0)..] {
+        let Segment { head, rest } = Segment::read(path)?;
+        for run in [head].into_iter().chain(rest) {
+            let continues = |first: &Record| first.kind == CHECKSUM && first.checksum == checksum;
+            is_interrupted |= !run.records.first().is_some_and(continues);
+            for record in run.records {
+                checksum = record.checksum;
+                let (ENTRY, Ok(id)) = (record.kind, EntryId::decode(&*record.data)) else { continue };
+                entries.truncate(entries.partition_point(|(earlier, _)| earlier.index < id.index));
+                // Damage may hide entries that replaced the earlier ones. A leader's snapshot leaves a gap.
+                let follows = entries.last().is_some_and(|(last, _)| last.index + 1 == id.index);
+                if std::mem::take(&mut is_interrupted) || !follows {
+                    entries.clear();
+                }
+                entries.push((id, keep(&record.data)));
             }
         }
     }
-    Ok((!segments.is_empty()).then_some(tail))
-}
-
-/// A record, and the length of its frame.
-/// `None` at the end: that of the file, the zeros that pad it, or a write that a crash tore.
-fn next_record(file: &mut impl Read, checksum: u32) -> io::Result<Option<(Record, u64)>> {
-    let mut header = [0; 8];
-    match file.read_exact(&mut header) {
-        Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(None),
-        read => read?,
-    }
-    let length = u64::from_le_bytes(header) & (u64::MAX >> 8);
-    let padding = u64::from(header[7] & 7);
-    let mut frame = Vec::new();
-    file.take(length + padding).read_to_end(&mut frame)?;
-    let body = frame.get(..length as usize).filter(|body| !body.is_empty());
-    let Some(record) = body.and_then(|body| Record::decode(body).ok()) else { return Ok(None) };
-    let sound = record.kind == CHECKSUM || record.checksum == crc32c::crc32c_append(checksum, &record.data);
-    Ok(sound.then_some((record, 8 + length + padding)))
+    Ok(entries)
 }

@@ -1,3 +1,4 @@
+use std::os::unix::fs::FileExt;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use rustix::process::Signal;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::time::timeout;
 
+use crate::damage::Damage::{FlipEvery, Remove, Truncate, Zero};
 use crate::rig::{Rig, until};
 
 const PACKS: usize = 40;
@@ -167,4 +169,93 @@ async fn single_daemons_return_old_or_empty_while_the_rest_work() {
     rig.signal("osd2", Signal::STOP);
     rig.signal("mon2", Signal::STOP);
     assert_eq!(count(&rig, "old").await + count(&rig, "empty").await, 2 * PACKS);
+}
+
+#[tokio::test]
+async fn after_a_power_loss_a_damaged_osd_and_a_damaged_monitor_heal_though_others_lag() {
+    let mut rig = Rig::start(false).await;
+    let rounds =
+        [("zeroed", Zero(0, 16384), ".sst", Truncate(10)), ("cut", Truncate(8192), "CURRENT", Zero(0, 8))];
+    for (batch, to_osd, ending, to_monitor) in rounds {
+        rig.signal("osd2", Signal::STOP);
+        rig.signal("mon2", Signal::STOP);
+        until(async || ceph(&rig, &format!("config-key set {batch} kept")).await).await;
+        save(&rig, batch).await;
+        rig.power_off().await;
+        to_osd.apply(&rig.path("osd1"), "block");
+        to_monitor.apply(&rig.path("mon0/store.db"), ending);
+        // The two that remain need no other copy to put this right.
+        Zero(30, 8).apply(&rig.path("mon1"), "keyring");
+        rig.power_on().await;
+        rig.until_well().await;
+        assert_eq!(until(async || ceph(&rig, &format!("config-key get {batch}")).await).await.trim(), "kept");
+    }
+    rig.signal("osd0", Signal::STOP);
+    assert_eq!(count(&rig, "zeroed").await + count(&rig, "cut").await, 2 * PACKS);
+}
+
+#[tokio::test]
+async fn a_damaged_osd_and_a_damaged_monitor_heal_while_the_rest_work() {
+    let rig = Rig::start(false).await;
+    for (batch, to_osd, to_monitor) in
+        [("flipped", FlipEvery(3000), FlipEvery(3000)), ("gone", Remove, Remove)]
+    {
+        save(&rig, batch).await;
+        rig.signal("osd1", Signal::STOP);
+        rig.signal("mon1", Signal::STOP);
+        to_osd.apply(&rig.path("osd1"), "block");
+        to_monitor.apply(&rig.path("mon1/store.db"), "");
+        rig.crash(&["osd1", "mon1"]).await;
+        rig.until_well().await;
+    }
+    rig.signal("osd0", Signal::STOP);
+    rig.signal("mon0", Signal::STOP);
+    assert_eq!(count(&rig, "flipped").await + count(&rig, "gone").await, 2 * PACKS);
+}
+
+/// The old disk and the one that lags would agree on a history without the late packs.
+#[tokio::test]
+async fn a_damaged_osd_is_kept_while_it_has_the_only_copy_of_packs() {
+    let mut rig = Rig::start(false).await;
+    hard_case(&rig, "late", true).await;
+    rig.power_off().await;
+    let block = std::fs::File::options().read(true).write(true).open(rig.path("osd0/block")).unwrap();
+    let mut label = [0; 4096];
+    block.read_exact_at(&mut label, 0).unwrap();
+    Zero(0, label.len()).apply(&rig.path("osd0"), "block");
+    rig.power_on().await;
+    rig.until_told("osd1", "its disk is old").await;
+    // Far more starts than a disk that can be spared is given.
+    until(async || {
+        let log = std::fs::read_to_string(rig.path("logs/osd0.log")).unwrap();
+        if log.matches("unable to mount object store").count() > 5 { Ok(()) } else { Err(log) }
+    })
+    .await;
+
+    rig.power_off().await;
+    block.write_all_at(&label, 0).unwrap();
+    // These only repeat the label.
+    ["fsid", "ready", "type"]
+        .into_iter()
+        .for_each(|file| std::fs::remove_file(rig.path("osd0").join(file)).unwrap());
+    rig.power_on().await;
+    rig.until_well().await;
+    assert_eq!(count(&rig, "late").await, PACKS);
+}
+
+#[tokio::test]
+async fn monitors_wait_if_a_damaged_store_proves_changes_that_the_others_lack() {
+    let mut rig = Rig::start(false).await;
+    rig.back_up("mon0");
+    rig.signal("mon2", Signal::STOP);
+    for key in 0..5 {
+        until(async || ceph(&rig, &format!("config-key set {key} kept")).await).await;
+    }
+    rig.power_off().await;
+    rig.swap_disk("mon0");
+    Zero(0, 8).apply(&rig.path("mon1/store.db"), "CURRENT");
+    rig.power_on().await;
+    for monitor in ["mon0", "mon2"] {
+        rig.until_told(monitor, "mon1 shows commits that the other two lack").await;
+    }
 }

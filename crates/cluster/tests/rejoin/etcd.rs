@@ -1,11 +1,15 @@
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use pagefold_store::{CommitStore, Etcd, Op, Write};
 use rustix::process::Signal;
+use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
+use crate::damage::Damage::{self, FlipEvery, FlipIn, Remove, Truncate, Zero};
 use crate::rig::{Rig, until};
 
 const MEMBERS: [&str; 3] = ["etcd0", "etcd1", "etcd2"];
@@ -155,4 +159,186 @@ async fn a_group_that_lost_every_disk_does_not_pretend_to_be_new() {
     for member in MEMBERS {
         rig.until_told(member, "all three disks").await;
     }
+}
+
+/// A folder within a member's, and how the names of some of its files end.
+type Files = (&'static str, &'static str);
+
+const LOG: Files = ("member/wal", ".wal");
+const STORE: Files = ("member/snap", "db");
+const DAMAGES: [&[(Files, Damage)]; 10] = [
+    &[(STORE, Zero(0, 16384))],
+    &[(STORE, Truncate(10_000))],
+    &[(STORE, Remove)],
+    &[(STORE, FlipEvery(500))],
+    &[(LOG, Zero(0, 4096))],
+    &[(LOG, Zero(1024, 512))],
+    &[(LOG, Truncate(1500))],
+    &[(LOG, Remove)],
+    &[(LOG, FlipEvery(1000))],
+    &[(LOG, FlipEvery(300)), (STORE, Zero(0, 16384))],
+];
+
+fn damage(rig: &Rig, member: &str, damages: &[(Files, Damage)]) {
+    println!("{member}: {damages:?}");
+    for ((folder, ending), damage) in damages {
+        damage.apply(&rig.path(member).join(folder), ending);
+    }
+}
+
+/// Writes one key after another, through any outage.
+struct Load {
+    acknowledged: Arc<AtomicUsize>,
+    task: JoinHandle<()>,
+}
+
+impl Load {
+    fn start(rig: &Rig) -> Self {
+        let (store, acknowledged) = (store(rig), Arc::<AtomicUsize>::default());
+        let count = acknowledged.clone();
+        let task = tokio::spawn(async move {
+            loop {
+                let ops = vec![Op::Put(format!("load/{:09}", count.load(Relaxed)).into(), Bytes::new())];
+                if store.write(vec![Write { guards: Vec::new(), ops }]).await.is_ok() {
+                    count.fetch_add(1, Relaxed);
+                }
+                sleep(Duration::from_millis(2)).await;
+            }
+        });
+        Self { acknowledged, task }
+    }
+
+    async fn until_it_has_written_more(&self) {
+        let goal = self.acknowledged.load(Relaxed) + KEYS;
+        until(async || if self.acknowledged.load(Relaxed) < goal { Err("it is stuck") } else { Ok(()) })
+            .await;
+    }
+
+    /// Checks that every acknowledged key is there, whichever member is away.
+    async fn check(self, rig: &Rig) {
+        self.task.abort();
+        let acknowledged = self.acknowledged.load(Relaxed);
+        let range = Bytes::from("load/")..Bytes::from(format!("load/{acknowledged:09}"));
+        for member in MEMBERS {
+            rig.signal(member, Signal::STOP);
+            assert_eq!(
+                until(async || store(rig).scan(range.clone(), usize::MAX).await).await.len(),
+                acknowledged
+            );
+            rig.signal(member, Signal::CONT);
+        }
+    }
+}
+
+#[tokio::test]
+async fn after_a_power_loss_any_damage_to_one_disk_heals_though_another_lags() {
+    let mut rig = Rig::start(true).await;
+    let load = Load::start(&rig);
+    for (round, damages) in DAMAGES.into_iter().enumerate() {
+        // Each in turn is damaged, with the one before or the one after it lagging.
+        let (damaged, lagging) = (MEMBERS[round % 3], MEMBERS[(round + 1 + round / 3 % 2) % 3]);
+        load.until_it_has_written_more().await;
+        rig.signal(lagging, Signal::STOP);
+        load.until_it_has_written_more().await;
+        rig.power_off().await;
+        damage(&rig, damaged, damages);
+        rig.power_on().await;
+        rig.until_well().await;
+    }
+    load.check(&rig).await;
+}
+
+#[tokio::test]
+async fn any_damage_to_one_disk_heals_whether_or_not_another_member_restarts_with_it() {
+    let rig = Rig::start(true).await;
+    let load = Load::start(&rig);
+    for (round, damages) in DAMAGES.into_iter().enumerate() {
+        let restarted = [MEMBERS[round % 3], MEMBERS[(round + 1) % 3]];
+        load.until_it_has_written_more().await;
+        rig.signal(restarted[0], Signal::STOP);
+        damage(&rig, restarted[0], damages);
+        rig.crash(&restarted[..1 + round % 2]).await;
+        rig.until_well().await;
+    }
+    load.check(&rig).await;
+}
+
+/// After a power loss B's disk is damaged, A's is old and X lags: only B has the late writes.
+async fn only_the_damaged_disk_knows(damages: &[(Files, Damage)]) -> Rig {
+    let [a, b, x] = MEMBERS;
+    let mut rig = Rig::start(true).await;
+    save(&rig, "early").await;
+    rig.back_up(a);
+    rig.signal(x, Signal::STOP);
+    save(&rig, "late").await;
+    // A store is written some time after the log, and only its last version but one counts as proof.
+    for batch in ["later", "latest"] {
+        save(&rig, batch).await;
+        rig.until_a_file_has(&format!("{b}/member/snap/db"), &format!("{batch}/{}", KEYS - 1)).await;
+    }
+    save(&rig, "last").await;
+    rig.power_off().await;
+    rig.swap_disk(a);
+    damage(&rig, b, damages);
+    rig.power_on().await;
+    rig
+}
+
+#[tokio::test]
+async fn writes_that_only_a_damaged_disk_has_are_copied_from_its_log() {
+    for damages in [&[(STORE, Zero(0, 16384))][..], &[(LOG, Zero(0, 1024))], &[(LOG, FlipIn("early/3"))]] {
+        let rig = only_the_damaged_disk_knows(damages).await;
+        assert_eq!((count(&rig, "late").await, count(&rig, "last").await), (KEYS, KEYS));
+        rig.until_well().await;
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_log_is_copied_across_several_of_its_files() {
+    let [a, b, x] = MEMBERS;
+    let mut rig = Rig::start(true).await;
+    save(&rig, "early").await;
+    rig.back_up(a);
+    rig.signal(x, Signal::STOP);
+    // More than the 64 MB that one file holds.
+    let ops = vec![Op::Put("large".into(), vec![7; 4 << 20].into())];
+    for _ in 0..20 {
+        until(async || store(&rig).write(vec![Write { guards: Vec::new(), ops: ops.clone() }]).await).await;
+    }
+    save(&rig, "late").await;
+    rig.power_off().await;
+    rig.swap_disk(a);
+    damage(&rig, b, &[(STORE, Zero(0, 16384))]);
+    rig.power_on().await;
+    assert_eq!(count(&rig, "late").await, KEYS);
+    rig.until_well().await;
+}
+
+#[tokio::test]
+async fn a_group_waits_if_a_damaged_disk_proves_writes_that_cannot_be_copied() {
+    let proved_by_the_log = [(LOG, FlipIn("late/3")), (STORE, Remove)];
+    for damages in [&proved_by_the_log[..], &[(LOG, Remove)], &[(LOG, Truncate(1000))]] {
+        let rig = only_the_damaged_disk_knows(damages).await;
+        for member in ["etcd0", "etcd2"] {
+            rig.until_told(member, "etcd1 shows commits that the other two lack").await;
+        }
+        assert!(store(&rig).get("late/0".into()).await.is_err());
+        // An operator may accept the loss.
+        rig.lift_rule("etcd0");
+        rig.lift_rule("etcd2");
+        assert_eq!(count(&rig, "early").await, KEYS);
+    }
+}
+
+#[tokio::test]
+async fn a_member_with_a_flipped_bit_that_etcd_does_not_notice_is_replaced() {
+    let mut rig = Rig::start(true).await;
+    save(&rig, "early").await;
+    rig.until_a_file_has("etcd1/member/snap/db", &format!("early/{}", KEYS - 1)).await;
+    rig.power_off().await;
+    damage(&rig, "etcd1", &[(STORE, FlipIn("early/7"))]);
+    rig.power_on().await;
+    rig.until_a_file_has("etcd1/member/snap/db", "early/7").await;
+    rig.until_well().await;
+    assert_eq!(count(&rig, "early").await, KEYS);
 }

@@ -94,6 +94,11 @@ impl Rig {
         .await;
     }
 
+    pub async fn until_a_file_has(&self, name: &str, text: &str) {
+        let has_text = |file: Vec<u8>| file.windows(text.len()).any(|window| window == text.as_bytes());
+        until(async || fs::read(self.path(name)).is_ok_and(has_text).then_some(()).ok_or(text)).await;
+    }
+
     pub async fn until_well(&self) {
         until(async || {
             let troubled: Vec<_> =

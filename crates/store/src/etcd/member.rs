@@ -7,12 +7,14 @@ use bytes::Bytes;
 use super::channel::Channel;
 use super::tls::Credentials;
 use super::wire::{
-    Member, MemberAddRequest, MemberListRequest, MemberPromoteRequest, MemberRemoveRequest, RangeRequest,
-    Request, StatusRequest,
+    HashRequest, Member, MemberAddRequest, MemberListRequest, MemberPromoteRequest, MemberRemoveRequest,
+    RangeRequest, Request, StatusRequest, StoreHash,
 };
 use crate::StoreError;
 
 const CALL_LIMIT: Duration = Duration::from_secs(2);
+/// Long enough to read the largest store that we allow.
+const HASH_LIMIT: Duration = Duration::from_secs(120);
 
 /// A connection to one member.
 pub struct MemberClient {
@@ -38,7 +40,21 @@ impl MemberClient {
 
     /// Succeeds only if a majority answers and this member has applied all that they had committed.
     pub async fn confirm_current(&self) -> Result<(), StoreError> {
-        self.call(RangeRequest { key: Bytes::from_static(&[0]), ..Default::default() }).await.map(drop)
+        self.current_revision().await.map(drop)
+    }
+
+    /// Like [`MemberClient::confirm_current`], and gives the revision that this member's store has reached.
+    pub async fn current_revision(&self) -> Result<i64, StoreError> {
+        let found = self.call(RangeRequest { key: Bytes::from_static(&[0]), ..Default::default() }).await?;
+        found
+            .header
+            .map(|header| header.revision)
+            .ok_or_else(|| StoreError::Unknown("etcd named no revision".into()))
+    }
+
+    /// Has the member read its whole store, as of a revision.
+    pub async fn hash(&self, revision: i64) -> Result<StoreHash, StoreError> {
+        Ok(self.channel.call_within(HASH_LIMIT, &HashRequest { revision }).await?)
     }
 
     /// Lists the group's members as of some moment during the call.

@@ -19,10 +19,10 @@ use self::leader::Leader;
 pub use self::member::MemberClient;
 use self::queue::ReadQueue;
 pub use self::tls::Credentials;
-pub use self::wire::Member;
 use self::wire::{
     Compare, DeleteRangeRequest, KeyValue, PutRequest, RangeRequest, RequestOp, ResponseHeader, TxnRequest,
 };
+pub use self::wire::{Member, StoreHash};
 use crate::commit::{CommitStore, Guard, Op, StoreError, Write, check_writes};
 
 /// The etcd engine.

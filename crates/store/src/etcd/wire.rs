@@ -25,6 +25,7 @@ methods! {
     "KV/Range": RangeRequest => RangeResponse,
     "KV/Txn": TxnRequest => TxnResponse,
     "Maintenance/Status": StatusRequest => StatusResponse,
+    "Maintenance/HashKV": HashRequest => StoreHash,
     "Cluster/MemberList": MemberListRequest => MemberListResponse,
     "Cluster/MemberAdd": MemberAddRequest => MemberAddResponse,
     "Cluster/MemberRemove": MemberRemoveRequest => (),
@@ -150,6 +151,23 @@ pub struct StatusResponse {
     pub errors: Vec<String>,
     #[prost(bool, tag = 10)]
     pub is_learner: bool,
+}
+
+#[derive(Message)]
+pub struct HashRequest {
+    #[prost(int64, tag = 1)]
+    pub revision: i64,
+}
+
+/// A checksum of a member's keys and values, up to some revision.
+#[derive(Clone, Copy, PartialEq, Eq, Message)]
+pub struct StoreHash {
+    /// The checksum.
+    #[prost(uint32, tag = 2)]
+    pub hash: u32,
+    /// The revision of the member's last compaction. Checksums compare only if these are equal.
+    #[prost(int64, tag = 3)]
+    pub compacted: i64,
 }
 
 /// One entry of a group's list of members.

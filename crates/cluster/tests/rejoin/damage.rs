@@ -1,0 +1,51 @@
+//! Ways in which a node's files can be damaged.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+/// Damage lands within this much of a file's start, where its data is.
+const FRONT_BYTES: u64 = 8 << 20;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Damage {
+    Remove,
+    /// To this length.
+    Truncate(u64),
+    /// So many bytes, from an offset.
+    Zero(u64, usize),
+    /// One bit in every so many bytes.
+    FlipEvery(usize),
+    /// One bit in each place that has this text.
+    FlipIn(&'static str),
+}
+
+impl Damage {
+    /// Damages every file in a folder whose name ends so. There must be one.
+    pub fn apply(self, folder: &Path, ending: &str) {
+        let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+        let paths: Vec<PathBuf> =
+            paths.filter(|it| it.is_file() && it.to_str().unwrap().ends_with(ending)).collect();
+        assert!(!paths.is_empty(), "nothing in {folder:?} ends in {ending}");
+        paths.iter().for_each(|path| self.apply_to(path));
+    }
+
+    fn apply_to(self, path: &Path) {
+        let file = File::options().read(true).write(true).open(path).unwrap();
+        let mut front = vec![0; file.metadata().unwrap().len().min(FRONT_BYTES) as usize];
+        file.read_exact_at(&mut front, 0).unwrap();
+        let flip = |at: usize| file.write_all_at(&[front[at] ^ 1], at as u64).unwrap();
+        match self {
+            Self::Remove => fs::remove_file(path).unwrap(),
+            Self::Truncate(length) => file.set_len(length).unwrap(),
+            Self::Zero(at, length) => file.write_all_at(&vec![0; length], at).unwrap(),
+            Self::FlipEvery(step) => (step / 2..front.len()).step_by(step).for_each(flip),
+            Self::FlipIn(text) => {
+                let places: Vec<_> =
+                    (0..front.len()).filter(|at| front[*at..].starts_with(text.as_bytes())).collect();
+                assert!(!places.is_empty(), "{path:?} does not have {text:?}");
+                places.into_iter().for_each(flip);
+            }
+        }
+    }
+}
