@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use pagefold_format::{Timestamp, Version};
 use pagefold_protocol::admin::{self, Cluster, MAX_ENTRIES, Manage};
-use pagefold_protocol::{Answer, Request};
+use pagefold_protocol::{Answer, DatabaseSettings, Request, Setting};
 
 use crate::net::{Deadline, Network, Outcome, Remote};
 use crate::{Activity, At, Client, Error, Info, Listing, LogEntry, NodeStatus, Status};
@@ -89,6 +89,24 @@ impl Admin {
     /// Sets how long history is kept.
     pub fn set_retention(&self, name: &str, window: Duration) -> Result<(), Error> {
         self.manage(name, Manage::Retain(window)).map(drop)
+    }
+
+    /// A database's settings.
+    pub fn settings(&self, name: &str) -> Result<DatabaseSettings, Error> {
+        let network = &self.client.process()?.network;
+        let has_old_owner = || Remote::open(network, &name.parse()?, false, |remote, _| Ok(remote.is_old()));
+        match self.manage(name, Manage::Settings) {
+            Ok(Answer::Admin(admin::Answer::Settings(settings))) => Ok(settings),
+            Ok(_) => Err(Error::unexpected_answer()),
+            // Nothing can be set while any server has the previous release.
+            Err(_) if has_old_owner()? => Ok(DatabaseSettings::default()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Changes one of a database's settings. Its owner obeys the new value by the time this returns.
+    pub fn set(&self, name: &str, setting: Setting) -> Result<(), Error> {
+        self.manage(name, Manage::Set(setting)).map(drop)
     }
 
     /// Folds and collects now, and waits for that.

@@ -42,7 +42,7 @@ pub use habits::Purpose;
 pub use pagefold_protocol::admin::{Activity, Info, Listing, LogEntry, NodeStatus, Status};
 pub use pagefold_protocol::transaction::RENEW_AFTER;
 pub use pagefold_protocol::transaction::TreeReport;
-pub use pagefold_protocol::{At, Name};
+pub use pagefold_protocol::{At, DatabaseSettings, Ids, Name, Setting, Validation};
 pub use settings::{SCHEME, Settings, TLS_SCHEME};
 pub use stats::Stats;
 pub use turn::Patience;

@@ -169,7 +169,7 @@ impl Archive {
             Op::Put(keys.head.clone(), keys::encode(&Head { epoch, last: None })),
         ];
         if fence.is_none() {
-            ops.push(Op::Put(keys.manifest.clone(), keys::encode(&Manifest::new(self.options.clock.wall()))));
+            ops.push(Op::Put(keys.manifest.clone(), Manifest::new(self.options.clock.wall()).encode()));
         }
         let guards = vec![Guard { key: keys.fence.clone(), value: fence }];
         keys::write(store, Write { guards, ops }).await?.then_some(epoch).ok_or(Error::Deposed)
@@ -184,7 +184,7 @@ impl Archive {
         let (keys, claims) = (Keys::of(id), Claims::default());
         let stored = store.get(keys.manifest.clone()).await?;
         let stored = stored.ok_or_else(|| Error::Damaged("the database has no manifest".into()))?;
-        let mut manifest: Manifest = keys::decode(&stored)?;
+        let mut manifest = Manifest::decode(&stored)?;
         for layer in &mut manifest.layers {
             layer.claim = claims.claim(layer);
         }

@@ -35,10 +35,8 @@ impl History {
         // because a successor could have retired those layers already.
         let Keys { fence, manifest: key, .. } = Keys::of(child);
         let guards = vec![Guard { key: fence.clone(), value: None }, self.keys.owned_in(self.epoch)];
-        let mut ops = vec![
-            Op::Put(fence, keys::encode(&Fence::Owned(Epoch(0)))),
-            Op::Put(key, keys::encode(&manifest)),
-        ];
+        let mut ops =
+            vec![Op::Put(fence, keys::encode(&Fence::Owned(Epoch(0)))), Op::Put(key, manifest.encode())];
         ops.extend(
             holds.iter().map(|(home, layers)| Op::Put(Keys::of(*home).hold(child), keys::encode(layers))),
         );

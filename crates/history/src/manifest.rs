@@ -6,15 +6,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pagefold_format::{DatabaseId, Timestamp};
-use pagefold_store::{Guard, Op, Write};
+use pagefold_store::{CommitStore, Guard, Op, Write};
 use serde::{Deserialize, Serialize};
 
-use crate::keys::{self, Fence};
+use crate::extras::Extras;
+use crate::keys::{self, Fence, Keys};
 use crate::layer::Layer;
 use crate::time::Believed;
 use crate::{Commit, Error, History};
 
 const DEFAULT_RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
+
+/// The first byte of a manifest that has extras. A server that would ignore them refuses it instead.
+const WITH_EXTRAS: u8 = 2;
 
 /// All that is durable about a database, apart from its log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,6 +37,8 @@ pub(crate) struct Manifest {
     pub layers: Vec<Layer>,
     /// The databases whose layers this one was given when it was forked.
     pub lenders: Vec<DatabaseId>,
+    #[serde(skip)]
+    pub extras: Extras,
 }
 
 impl Manifest {
@@ -47,7 +53,28 @@ impl Manifest {
             folded: creation,
             layers: Vec::new(),
             lenders: Vec::new(),
+            extras: Extras::default(),
         }
+    }
+
+    pub fn encode(&self) -> Bytes {
+        if self.extras == Extras::default() {
+            return keys::encode(self);
+        }
+        let extras = serde_json::to_string(&self.extras).expect("our own types can be encoded");
+        let parts = (keys::encode(self), extras);
+        postcard::to_extend(&parts, vec![WITH_EXTRAS]).expect("our own types can be encoded").into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
+        let Some(parts) = bytes.strip_prefix(&[WITH_EXTRAS]) else { return keys::decode(bytes) };
+        let damaged = || Error::Damaged("a manifest is unreadable".into());
+        let (rest, extras): (&[u8], &str) = postcard::from_bytes(parts).map_err(|_| damaged())?;
+        Ok(Self { extras: serde_json::from_str(extras).map_err(|_| damaged())?, ..keys::decode(rest)? })
+    }
+
+    pub async fn get(store: &dyn CommitStore, keys: &Keys) -> Result<Option<Self>, Error> {
+        store.get(keys.manifest.clone()).await?.map(|bytes| Self::decode(&bytes)).transpose()
     }
 
     /// Where these layers are. Whoever rewrites layers has reserved them, so they have not been replaced.
@@ -87,7 +114,7 @@ impl History {
 
     async fn settle(&self, publisher: &mut Publisher) -> Result<(), Error> {
         let Some(manifest) = publisher.unsettled.clone() else { return Ok(()) };
-        let (key, value) = (&self.keys.manifest, keys::encode(&*manifest));
+        let (key, value) = (&self.keys.manifest, manifest.encode());
         let unchanged = Guard { key: key.clone(), value: Some(publisher.stored.clone()) };
         let trim = Op::Delete(self.keys.log_through(manifest.folded.version));
         let write = Write {

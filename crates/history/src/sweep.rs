@@ -64,7 +64,7 @@ impl Archive {
         // An emptied manifest stays until the end, to say who the lenders are.
         let mut emptied = Manifest::new(self.options.clock.wall());
         let fence = store.get(keys.fence.clone()).await?;
-        emptied.lenders = match keys::get::<Manifest>(&*store, &keys.manifest).await {
+        emptied.lenders = match Manifest::get(&*store, &keys).await {
             // Its holds on other databases' packs are then left, which costs only space.
             Err(Error::Damaged(_)) => Vec::new(),
             old => old?.map_or(Vec::new(), |old| old.lenders),
@@ -127,9 +127,7 @@ impl Archive {
         let (store, keys) = ((self.placement)(home), Keys::of(home));
         let mut unused = layers.clone();
         // In this order: a new hold is only ever on a layer that the manifest or another hold lists.
-        for layer in
-            keys::get::<Manifest>(&*store, &keys.manifest).await?.iter().flat_map(|manifest| &manifest.layers)
-        {
+        for layer in Manifest::get(&*store, &keys).await?.iter().flat_map(|manifest| &manifest.layers) {
             unused.remove(&layer.id);
         }
         let holds = store.scan(keys.holds(), MOST_HOLDS).await?;

@@ -6,7 +6,7 @@ use pagefold_format::{Checksum, DatabaseId, Epoch, PageSet, Shape, Timestamp, Ve
 use serde::{Deserialize, Serialize};
 
 use crate::transaction::TreeReport;
-use crate::{At, Name};
+use crate::{At, DatabaseSettings, Name, Setting};
 
 /// The most entries in one answer to [`Cluster::List`] or [`Manage::Log`].
 pub const MAX_ENTRIES: usize = 1000;
@@ -84,6 +84,10 @@ pub enum Manage {
     Collect(Timestamp),
     /// Reports on its writers.
     Activity,
+    /// Shows its settings.
+    Settings,
+    /// Changes one of them.
+    Set(Setting),
 }
 
 /// What those requests return.
@@ -118,6 +122,8 @@ pub enum Answer {
     Pages(PageSet),
     /// For `Activity`.
     Activity(Vec<Activity>),
+    /// For `Settings`.
+    Settings(DatabaseSettings),
 }
 
 /// Where a client should go.

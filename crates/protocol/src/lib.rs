@@ -8,9 +8,11 @@ mod bounded;
 pub mod frame;
 mod message;
 mod name;
+mod settings;
 pub mod transaction;
 mod version;
 
 pub use message::{Answer, At, Handle, Refusal, Request, Response, Token};
 pub use name::{BadName, Name};
+pub use settings::{BadSetting, DatabaseSettings, Ids, Setting, Validation};
 pub use version::ProtocolVersion;

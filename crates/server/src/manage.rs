@@ -113,6 +113,11 @@ impl Node {
             Manage::Retain(window) => {
                 history.set_retention(window).await.map(|()| Answer::Done).map_err(refusal::of)?
             }
+            Manage::Settings => admin::Answer::Settings(owner.settings()).into(),
+            Manage::Set(setting) => {
+                self.upgrade.require("set")?;
+                owner.set(setting).await.map(|()| Answer::Done)?
+            }
             Manage::Collect(time) => {
                 history.vouch_for(time);
                 // A very short window ends before the pins that every snapshot is given unasked.

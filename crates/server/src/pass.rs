@@ -152,5 +152,7 @@ pub fn needed_to_manage(request: &Manage) -> Access {
     match request {
         Info | Log { .. } | Verify(_) | Activity => Access::Read,
         Drop | Fork { .. } | Differences { .. } | Retain(_) | Collect(_) => Access::Admin,
+        Settings => Access::Read,
+        Set(_) => Access::Admin,
     }
 }

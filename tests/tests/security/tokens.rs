@@ -47,7 +47,13 @@ fn only_an_admin_destroys_or_copies_history_and_only_in_scope() {
     let [writer, admin] = ["write", "admin"].map(|access| server.keys.token("ours/*", access));
     assert!(server.command(&admin, "fork ours/shop theirs/copy").unwrap_err().contains("only for ours/*"));
     assert!(server.command(&admin, "fork theirs/shop ours/copy").unwrap_err().contains("only for ours/*"));
-    for command in ["fork ours/shop ours/copy", "retention ours/shop 1d", "gc ours/shop", "drop ours/shop"] {
+    for command in [
+        "fork ours/shop ours/copy",
+        "retention ours/shop 1d",
+        "set ours/shop ids loose",
+        "gc ours/shop",
+        "drop ours/shop",
+    ] {
         assert!(server.command(&writer, command).unwrap_err().contains("admin access"));
         server.command(&admin, command).unwrap();
     }

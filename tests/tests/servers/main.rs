@@ -10,6 +10,7 @@ mod lost_answers;
 mod names;
 mod overload;
 mod rack;
+mod settings;
 mod snapshots;
 mod supervision;
 

@@ -112,6 +112,9 @@ fn servers_are_upgraded_one_at_a_time_under_old_and_new_clients() {
             output(first.client(&previous.binary).args(["gc", name]));
         }
         assert!(release.binary == previous.binary || !is_upgraded(&first));
+        let mut set = first.client(&current.binary);
+        assert!(!set.args(["set", DATABASES[0], "ids", "loose"]).output().unwrap().status.success());
+        assert!(first.command(&["info", DATABASES[0]]).contains("exact"));
         last.start();
         load.progress();
     }

@@ -14,8 +14,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let admin = admin()?;
     let Info { listing, owner, epoch, head, oldest, retention, stored_bytes, .. } =
-        admin()?.info(args.name.as_str())?;
+        admin.info(args.name.as_str())?;
+    let [validation, ids] = admin.settings(args.name.as_str())?.each().map(|setting| setting.words().1);
     args.format.record(json!({
         "name": listing.name,
         "id": listing.id.to_string(),
@@ -28,6 +30,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "checksum": head.checksum.to_string(),
         "oldest_version": oldest,
         "retention": output::duration(retention),
+        "validation": validation,
+        "ids": ids,
         "stored": stored_bytes,
         "owner": owner,
         "epoch": epoch,

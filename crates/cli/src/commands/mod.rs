@@ -17,6 +17,7 @@ mod node;
 mod restore;
 mod retention;
 mod serve;
+mod set;
 mod status;
 mod token;
 mod top;
@@ -38,6 +39,7 @@ pub enum Command {
     Fork(fork::Args),
     Restore(restore::Args),
     Retention(retention::Args),
+    Set(set::Args),
     Gc(gc::Args),
     Drop(drop::Args),
     Hot(hot::Args),
@@ -64,6 +66,7 @@ impl Command {
             Self::Fork(args) => fork::run(args),
             Self::Restore(args) => restore::run(args),
             Self::Retention(args) => retention::run(args),
+            Self::Set(args) => set::run(args),
             Self::Gc(args) => gc::run(args),
             Self::Drop(args) => drop::run(args),
             Self::Hot(args) => hot::run(args),

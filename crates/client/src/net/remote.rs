@@ -95,6 +95,11 @@ impl Remote {
         self.route.current().and_then(|link| link.version()).unwrap_or(ProtocolVersion::V2)
     }
 
+    /// Whether the owner is known to run the previous release.
+    pub fn is_old(&self) -> bool {
+        self.route.current().and_then(|link| link.version()) == Some(ProtocolVersion::V2)
+    }
+
     /// Sends a request that is safe to repeat until it is answered.
     pub fn ask(&mut self, request: &transaction::Request) -> Result<transaction::Answer, Error> {
         self.ask_until(request, &mut self.network.deadline())

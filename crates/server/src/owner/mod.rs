@@ -10,6 +10,7 @@ mod lookup;
 mod prefetch;
 mod prepare;
 mod read;
+mod settings;
 mod stage;
 mod turns;
 
@@ -21,14 +22,15 @@ use std::time::Duration;
 use futures::FutureExt;
 use pagefold_format::{CommitId, PageSet, Version};
 use pagefold_history::{Brief, Commit, History};
-use pagefold_protocol::Refusal;
 use pagefold_protocol::transaction::{Request, Snapshot};
+use pagefold_protocol::{DatabaseSettings, Refusal, Setting};
 use pagefold_sequencer::{Ledger, Sequencer};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use self::commit::Unsaved;
 pub use self::commit::{Acknowledgement, Batch};
+use self::settings::SettingsCache;
 use self::turns::{Cargo, Waiter, now};
 use crate::limits::Limits;
 use crate::log::Log;
@@ -46,6 +48,7 @@ pub struct Owner {
     history: Arc<History>,
     lease: Arc<Lease>,
     log: Log,
+    settings: SettingsCache,
     state: Brief<Mutex<State>>,
     settled: Notify,
     /// Whether the phase is `Serving`. Every request asks, so this takes no lock.
@@ -106,7 +109,17 @@ impl Owner {
             pins: Pins::default(),
             uploads: HashMap::new(),
         }));
-        Arc::new(Self { deed, history, lease, log, state, settled: Notify::new(), is_serving: true.into() })
+        let settings = SettingsCache::of(&history);
+        Arc::new(Self {
+            deed,
+            history,
+            lease,
+            log,
+            settings,
+            state,
+            settled: Notify::new(),
+            is_serving: true.into(),
+        })
     }
 
     pub fn deed(&self) -> &Deed {
@@ -119,6 +132,19 @@ impl Owner {
 
     pub fn lease(&self) -> &Lease {
         &self.lease
+    }
+
+    /// What `pagefold set` has chosen. It takes no lock.
+    pub fn settings(&self) -> DatabaseSettings {
+        self.settings.get()
+    }
+
+    /// Changes a setting durably, and obeys it from then on.
+    pub async fn set(&self, setting: Setting) -> Result<(), Refusal> {
+        let (name, value) = setting.words();
+        let stored = self.history.set_setting(name, value).await;
+        self.settings.refresh(&self.history);
+        stored.map_err(|error| self.failed(error))
     }
 
     /// Carries out a request, or starts to. It does not wait.
@@ -180,6 +206,8 @@ impl Owner {
 
     /// Lets go of what silent clients have left behind. It is called every second.
     pub fn tick(&self) {
+        // A change whose write had no known outcome may have been made since.
+        self.settings.refresh(&self.history);
         let State { pins, uploads, sequencer, .. } = &mut *self.state.lock();
         pins.tick();
         // With nobody waiting, a writer's lease can run out late, and calls for no answers.

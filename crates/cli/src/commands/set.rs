@@ -1,0 +1,29 @@
+use pagefold_client::{Name, Setting};
+
+use crate::options::admin;
+use crate::output;
+
+/// Change one of a database's settings while it runs
+///
+/// `validation rows`, the default, lets transactions that change different rows of one page commit side by side.
+/// `validation pages` turns that off.
+///
+/// With `ids exact`, the default, the ids that SQLite assigns rise in commit order and have no gaps. `ids loose`
+/// lets those of AUTOINCREMENT tables have gaps and commit out of order, so that no writer waits for another's id.
+///
+/// `pagefold info` shows the settings, and a fork starts with those of its parent.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The database
+    name: Name,
+    /// `validation` or `ids`
+    setting: String,
+    /// `rows` or `pages` for validation, `exact` or `loose` for ids
+    value: String,
+}
+
+pub fn run(Args { name, setting, value }: Args) -> anyhow::Result<()> {
+    let setting = Setting::parse(&setting, &value)?;
+    admin()?.set(name.as_str(), setting)?;
+    output::print(format!("{name} has {setting}."))
+}

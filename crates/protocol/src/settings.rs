@@ -1,0 +1,95 @@
+//! What `pagefold set` changes for one database, and the words for it.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// All of one database's settings.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseSettings {
+    /// What two transactions must share to conflict.
+    pub validation: Validation,
+    /// What is promised of the ids that SQLite assigns.
+    pub ids: Ids,
+}
+
+/// The unit in which transactions are checked for conflicts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Validation {
+    /// Rows, wherever a transaction's statements are understood, and pages elsewhere.
+    #[default]
+    Rows,
+    /// Pages, always.
+    Pages,
+}
+
+/// What is promised of the ids that SQLite assigns.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ids {
+    /// They are what one SQLite would have made: rising in commit order, without gaps.
+    #[default]
+    Exact,
+    /// In an AUTOINCREMENT table they are unique, but may have gaps and commit out of order.
+    Loose,
+}
+
+/// One setting, with a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Setting {
+    /// A value for [`DatabaseSettings::validation`].
+    Validation(Validation),
+    /// A value for [`DatabaseSettings::ids`].
+    Ids(Ids),
+}
+
+/// Words that name no setting, or none of its values.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("`{0}` is not a setting; choose from {all}", all = Setting::ALL.map(|it| format!("`{it}`")).join(", "))]
+pub struct BadSetting(String);
+
+impl DatabaseSettings {
+    /// Each setting with its value.
+    pub fn each(self) -> [Setting; 2] {
+        [Setting::Validation(self.validation), Setting::Ids(self.ids)]
+    }
+
+    /// These settings, with one changed.
+    pub fn with(self, setting: Setting) -> Self {
+        match setting {
+            Setting::Validation(validation) => Self { validation, ..self },
+            Setting::Ids(ids) => Self { ids, ..self },
+        }
+    }
+}
+
+impl Setting {
+    const ALL: [Self; 4] = [
+        Self::Validation(Validation::Rows),
+        Self::Validation(Validation::Pages),
+        Self::Ids(Ids::Exact),
+        Self::Ids(Ids::Loose),
+    ];
+
+    /// The setting that has these [words](Self::words).
+    pub fn parse(name: &str, value: &str) -> Result<Self, BadSetting> {
+        let known = Self::ALL.into_iter().find(|setting| setting.words() == (name, value));
+        known.ok_or_else(|| BadSetting(format!("{name} {value}")))
+    }
+
+    /// Its name and value, as users write them. They are stored so too, and therefore never change.
+    pub fn words(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Validation(Validation::Rows) => ("validation", "rows"),
+            Self::Validation(Validation::Pages) => ("validation", "pages"),
+            Self::Ids(Ids::Exact) => ("ids", "exact"),
+            Self::Ids(Ids::Loose) => ("ids", "loose"),
+        }
+    }
+}
+
+impl fmt::Display for Setting {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let (name, value) = self.words();
+        write!(formatter, "{name} {value}")
+    }
+}
