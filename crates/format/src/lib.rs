@@ -17,4 +17,4 @@ pub use checksum::Checksum;
 pub use delta::{BadDelta, Delta};
 pub use ids::{CommitId, DatabaseId, Epoch, Timestamp, Version};
 pub use key::Key;
-pub use page::{Page, PageNo, PageSet, PageSize, Shape, pages_above};
+pub use page::{Page, PageNo, PageSet, PageSize, Shape, pages_above, truncate_set};

@@ -100,3 +100,10 @@ pub fn pages_above(from: u32, to: u32) -> PageSet {
     }
     pages
 }
+
+/// Takes the pages above `page_count` out of a set. `remove_range` takes time for the square of their number.
+pub fn truncate_set(pages: &mut PageSet, page_count: u32) {
+    if pages.max() > Some(page_count) {
+        *pages &= pages_above(0, page_count);
+    }
+}

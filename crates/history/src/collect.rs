@@ -3,7 +3,7 @@
 //! That rewrites the whole database, so it waits until a fixed share of what it would read is garbage or
 //! new. Its work then grows with the churn, whatever the size, and the space stays near the least possible.
 
-use pagefold_format::{PageNo, Version, pages_above};
+use pagefold_format::{PageNo, Version, pages_above, truncate_set};
 
 use crate::layer::{Kind, Layer, LayerWriter, Scan};
 use crate::manifest::Manifest;
@@ -36,7 +36,7 @@ impl History {
         let root = self.archive.packs.root(largest).await?;
         let mut needed = &root.pages - &root.freed;
         let stored = needed.len();
-        needed.remove_range(self.commit(last.last).await?.shape.page_count + 1..);
+        truncate_set(&mut needed, self.commit(last.last).await?.shape.page_count);
         for layer in &layers[at + 1..] {
             needed -= &self.archive.packs.root(layer).await?.replaced;
         }

@@ -1,10 +1,11 @@
 //! One database's versions, and what happens in memory when a commit becomes durable.
 
-use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagefold_format::{DatabaseId, Epoch, Page, PageNo, PageSet, PageSize, Shape, Version, pages_above};
+use pagefold_format::{
+    DatabaseId, Epoch, Page, PageNo, PageSet, PageSize, Shape, Version, pages_above, truncate_set,
+};
 use pagefold_store::CommitStore;
 use parking_lot::{Mutex, RwLock};
 
@@ -277,7 +278,7 @@ impl State {
     fn forget_replaced(&mut self, kept: u32, staged: Option<&Staged>, cache: &PageCache) {
         let mut replaced = staged.map(|staged| staged.pages().clone()).unwrap_or_default();
         replaced |= pages_above(kept, self.head.shape.page_count);
-        replaced.remove_range((Excluded(self.head.shape.page_count), Unbounded));
+        truncate_set(&mut replaced, self.head.shape.page_count);
         if replaced.len() > MOST_PAGES_TO_FORGET {
             self.shelf = cache.new_shelf();
         } else {
@@ -294,13 +295,13 @@ impl State {
         staged: Option<&Staged>,
     ) -> PageSet {
         let mut free = PageSet::clone(&self.free);
-        free.remove_range((Excluded(kept), Unbounded));
+        truncate_set(&mut free, kept);
         free |= unwritten;
         if let Some(staged) = staged {
             free -= staged.pages();
             free |= staged.freed();
         }
-        free.remove_range((Excluded(shape.page_count), Unbounded));
+        truncate_set(&mut free, shape.page_count);
         free.remove(shape.page_size.lock_page().0);
         let flipped = &free ^ &*self.free;
         self.free = Arc::new(free);

@@ -46,6 +46,10 @@ pub struct Charge {
 }
 
 impl Charge {
+    pub fn budget(&self) -> &Arc<Budget> {
+        &self.budget
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }

@@ -1,11 +1,13 @@
 //! The snapshots that clients have open on one database.
 
 use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use pagefold_history::Pin;
 use pagefold_protocol::Refusal;
 
+use crate::budget::{Budget, Charge};
 use crate::reply::Caller;
 
 /// How many seconds a caller's pin lasts without being renewed.
@@ -14,22 +16,26 @@ const LIFETIME: u8 = 30;
 const GRACE: u8 = 8;
 /// A client chooses its handles, so without a limit it could make a pin for each of billions.
 const MOST_HELD: usize = 100_000;
+/// What one is charged. That is several times its size, so that a tenant has too few to slow the tick.
+const HELD_BYTES: usize = 512;
 
 /// Pins, each with its age in ticks.
 #[derive(Default)]
 pub struct Pins {
-    held: HashMap<Caller, (Pin, u8)>,
+    held: HashMap<Caller, (Pin, u8, Charge)>,
     /// The first snapshot handed out in each tick. A pin keeps later versions too, so that covers the rest.
     recent: VecDeque<(Pin, u8)>,
 }
 
 impl Pins {
-    /// Replaces or renews a caller's pin.
-    pub fn hold(&mut self, caller: Caller, pin: Pin) -> Result<(), Refusal> {
-        if self.held.len() >= MOST_HELD && !self.holds(&caller) {
-            return Err(Refusal::Later("the database has too many snapshots open".into()));
-        }
-        self.held.insert(caller, (pin, 0));
+    /// Replaces or renews a caller's pin, which never fails, or else makes one at its tenant's expense.
+    pub fn hold(&mut self, caller: Caller, pin: Pin, budget: &Arc<Budget>) -> Result<(), Refusal> {
+        let charge = match self.held.remove(&caller) {
+            Some((.., charge)) => Some(charge),
+            None => budget.charge(HELD_BYTES).filter(|_| self.held.len() < MOST_HELD),
+        };
+        let charge = charge.ok_or_else(|| Refusal::Later("too many snapshots are open".into()))?;
+        self.held.insert(caller, (pin, 0, charge));
         Ok(())
     }
 
@@ -62,8 +68,10 @@ impl Pins {
 
     /// Call it every second. Counting ticks, not time, spares the pins when it is the server that stalls.
     pub fn tick(&mut self) {
-        self.held.values_mut().chain(&mut self.recent).for_each(|(_, age)| *age += 1);
-        self.held.retain(|_, (_, age)| *age <= LIFETIME);
+        self.held.values_mut().for_each(|(_, age, _)| *age += 1);
+        self.recent.iter_mut().for_each(|(_, age)| *age += 1);
+        self.held.retain(|_, (_, age, _)| *age <= LIFETIME);
+        self.held.shrink_to(2 * self.held.len());
         self.recent.retain(|(_, age)| *age <= GRACE);
     }
 }

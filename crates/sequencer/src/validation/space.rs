@@ -1,6 +1,6 @@
 //! Which pages are in use.
 
-use pagefold_format::{PageNo, PageSet, PageSize, Shape, pages_above};
+use pagefold_format::{PageNo, PageSet, PageSize, Shape, pages_above, truncate_set};
 
 /// The length of the file and the holes in it.
 #[derive(Clone, Debug, Default)]
@@ -67,7 +67,7 @@ impl Space {
         self.free |= freed;
         self.free -= allocated;
         if page_count < self.page_count {
-            self.free.remove_range(page_count + 1..);
+            truncate_set(&mut self.free, page_count);
         }
         self.page_count = page_count;
     }

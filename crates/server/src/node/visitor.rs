@@ -64,7 +64,7 @@ impl Visitor {
             }
             (Request::Hold(_, handle, snapshot), Some(seat)) => {
                 // An owner whose clients only read old snapshots must still find out if it is deposed.
-                let held = seat.owner.hold(Caller { peer, handle }, snapshot);
+                let held = seat.owner.hold(Caller { peer, handle }, snapshot, &self.pass.budget);
                 reply.send(held.and(seat.owner.lease().check()).map(|()| Answer::Done));
             }
             (Request::Probe(_), seat) => {
@@ -92,15 +92,19 @@ impl Visitor {
     }
 
     /// Answers from a task of its own, once few enough of the tenant's other such requests are under way.
-    fn start_chore<F>(&self, reply: Reply, work: impl FnOnce(Arc<Node>, Requester) -> F)
+    fn start_chore<F>(&self, reply: Reply, work: impl FnOnce(Arc<Node>, Requester) -> F + Send + 'static)
     where
         F: Future<Output = Result<Answer, Refusal>> + Send + 'static,
     {
-        let (tenant, work) =
-            (self.pass.tenant.clone(), self.pass.requester().map(|it| work(self.node.clone(), it)));
+        let (node, requester) = match self.pass.requester() {
+            Ok(requester) => (self.node.clone(), requester),
+            Err(denial) => return reply.refuse(denial),
+        };
         tokio::spawn(async move {
+            let tenant = requester.tenant.clone();
             let _permit = tenant.chores.acquire().await;
-            reply.send(async { work?.await }.await);
+            // Boxed, so that a task is small for as long as it waits.
+            reply.send(Box::pin(work(node, requester)).await);
         });
     }
 

@@ -11,8 +11,13 @@ use super::lookup::MOST_PAGES as MOST_FOUND;
 use super::prefetch::OPENING_BYTES;
 
 const BYTES_TO_LIST_A_PAGE: u64 = 16;
+/// Free pages, and those that a commit adds or drops unwritten, are kept as runs. They take next to no memory, but
+/// a billion take milliseconds of the log writer's time, so only a few such commits may be under way.
+const EMPTY_PAGES_IN_A_BYTE: usize = 16;
 /// `verify` has a cache of its own, and a batch of pages.
 const VERIFY_BYTES: usize = 96 << 20;
+/// What an upload holds apart from its pages.
+const STAGING_BYTES: usize = 64 << 10;
 /// For whatever reads a few blocks of the history, or a few pages of the schema.
 const BROWSING_BYTES: usize = 1 << 20;
 
@@ -33,10 +38,13 @@ impl Owner {
             Request::Prefetch { .. } => PREFETCH_BYTES,
             Request::FreePages(_) | Request::Resolve { .. } => BROWSING_BYTES,
             Request::Claim(claim, lookups) => found_by(lookups, claim.snapshot) + listing(claim.reads.len()),
-            Request::Stage(batch) => batch.pages.len().max(1) * batch.page_size.bytes(),
+            Request::Stage(batch) => STAGING_BYTES + batch.pages.len() * batch.page_size.bytes(),
             Request::Commit(commit) => {
-                let Footprint { reads, allocated, freed, .. } = &commit.footprint;
-                self.unpacked_size(commit) + listing(reads.len() + allocated.len() + freed.len())
+                let Footprint { reads, allocated, freed, page_count, .. } = &commit.footprint;
+                let (shape, end) = (self.history.head().shape, allocated.max().unwrap_or(0).max(*page_count));
+                let empty = shape.free_count as usize + end.abs_diff(shape.page_count) as usize;
+                let listed = listing(reads.len() + allocated.len() + freed.len());
+                self.unpacked_size(commit) + listed + empty / EMPTY_PAGES_IN_A_BYTE
             }
             Request::Fetch { .. } | Request::Renew | Request::GiveUp | Request::End { .. } => 0,
         }

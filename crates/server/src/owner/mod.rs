@@ -32,6 +32,7 @@ use self::commit::Unsaved;
 pub use self::commit::{Acknowledgement, Batch};
 use self::settings::SettingsCache;
 use self::turns::{Cargo, Waiter, now};
+use crate::budget::Budget;
 use crate::limits::Limits;
 use crate::log::Log;
 use crate::ownership::{Deed, Lease};
@@ -163,7 +164,7 @@ impl Owner {
             }
             Request::Claim(claim, lookups) => self.claim(caller, claim, lookups, reply),
             Request::Stage(batch) => {
-                let charge = reply.charge.take();
+                let charge = reply.charge.take().expect("a batch is always charged");
                 self.later(reply, async move |owner| owner.stage(caller, limits, batch, charge).await)
             }
             Request::Commit(commit) => self.commit(caller, limits, commit, reply),
@@ -185,9 +186,9 @@ impl Owner {
     }
 
     /// Pins a caller's snapshot, or renews the pin.
-    pub fn hold(&self, caller: Caller, snapshot: Version) -> Result<(), Refusal> {
+    pub fn hold(&self, caller: Caller, snapshot: Version, budget: &Arc<Budget>) -> Result<(), Refusal> {
         let pin = self.history.pin(snapshot).map_err(refusal::of)?;
-        self.serving()?.pins.hold(caller, pin)
+        self.serving()?.pins.hold(caller, pin, budget)
     }
 
     /// How long until only the window, and clients that asked, keep what is old now from being collected.

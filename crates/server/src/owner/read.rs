@@ -33,13 +33,17 @@ impl Owner {
             (At::Latest, Some(standing)) => {
                 self.submit(Request::Begin(standing), Waiter { caller, reply, seen, lookups });
             }
-            _ => self.later(reply, async move |owner| {
-                // Only the owner may say that a version is in the future.
-                owner.lease.check()?;
-                let commit = locate(&owner.history, at).await?;
-                owner.hold(caller, commit.version)?;
-                owner.begun(&commit, seen, None, lookups).await
-            }),
+            _ => {
+                let budget =
+                    reply.charge.as_ref().expect("opening the past is always charged").budget().clone();
+                self.later(reply, async move |owner| {
+                    // Only the owner may say that a version is in the future.
+                    owner.lease.check()?;
+                    let commit = locate(&owner.history, at).await?;
+                    owner.hold(caller, commit.version, &budget)?;
+                    owner.begun(&commit, seen, None, lookups).await
+                })
+            }
         }
     }
 

@@ -42,7 +42,7 @@ impl Owner {
         caller: Caller,
         limits: Limits,
         batch: Batch,
-        charge: Option<Charge>,
+        charge: Charge,
     ) -> Result<Answer, Refusal> {
         let Batch { attempt, number, snapshot, page_size, pages } = batch;
         if snapshot > self.history.head().version {
@@ -59,7 +59,7 @@ impl Owner {
             return Err(too_large(limits.database_size));
         }
         self.serving()?.sequencer.renew(caller.into(), now());
-        self.hold(caller, snapshot)?;
+        self.hold(caller, snapshot, charge.budget())?;
         let progress = Progress { attempt, batches: number, snapshot, page_size };
         let mut upload = match self.take_upload(caller, &progress) {
             Some(upload) => upload,
@@ -76,7 +76,7 @@ impl Owner {
         upload.staging.push(pages).await.map_err(|error| self.failed(error))?;
         upload.progress.batches += 1;
         if upload.charges.iter().map(Charge::bytes).sum::<usize>() < MOST_BUFFERED {
-            upload.charges.extend(charge);
+            upload.charges.push(charge);
         }
         self.serving()?.uploads.insert(caller, upload);
         Ok(Answer::Staged)
