@@ -223,7 +223,7 @@ async fn visit_layer(
             .filter(|each| (from.next()..=to).contains(&each.commit.version))
             .for_each(&mut visit);
         // Cached blocks never make this wait, and a window can hold billions of commits.
-        tokio::task::consume_budget().await;
+        tokio::task::yield_now().await;
     }
     Ok(())
 }

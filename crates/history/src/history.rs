@@ -24,6 +24,9 @@ use crate::{Archive, Change, Commit, Error, Pin, Pressure, Record, Reservation, 
 /// The memory that a page's place in the tail's index takes.
 const INDEX_WEIGHT: usize = 256;
 
+/// Pages that enter the file unwritten take next to no memory, but each question about the tail spends time on them.
+const UNWRITTEN_PAGES_IN_A_BYTE: u64 = 16;
+
 /// Taking more pages than this out of the cache one by one would keep readers waiting.
 const MOST_PAGES_TO_FORGET: u64 = 32_768;
 
@@ -213,7 +216,9 @@ impl State {
         };
         let flipped = self.update_free(after, &changes, flipped);
         let mut weight = size_of::<Footprint>() + touched.weight() + flipped.weight();
-        weight += if starts_segment { segment_weight as usize } else { 0 };
+        if starts_segment {
+            weight += (segment_weight + unwritten.len() / UNWRITTEN_PAGES_IN_A_BYTE) as usize;
+        }
         self.tail.open.commits.push(Footprint { commit, touched, flipped });
         for (page, change) in changes {
             let image = images.binary_search_by_key(&page, |(page, _)| *page).ok().map(|at| &images[at].1);

@@ -32,6 +32,7 @@ impl Attacker {
         loop {
             match self.client.ask(request) {
                 Err(Refusal::Later(_)) => {}
+                Err(Refusal::Unavailable(why)) if why.contains("until the pack store takes the log") => {}
                 response => return response,
             }
         }
@@ -174,6 +175,57 @@ fn claiming_to_have_read_millions_of_pages_loses_without_listing_them() {
         assert!(matches!(reply, Ok(Reply::Lost(_))), "{reply:?}");
     }
     assert!(peak_megabytes(&server) < 120);
+}
+
+#[test]
+fn renumbering_cannot_swell_a_short_commit_past_what_the_log_takes() {
+    const SIZE: usize = 65_536;
+    const PAGES: u32 = 200;
+    let server = Guarded::start();
+    let mut attacker = Attacker::new(&server);
+    // Overflow pages full of noise, but for the places by which the server would find a block that has moved.
+    let mut noise = vec![0; SIZE];
+    fastrand::Rng::with_seed(1).fill(&mut noise);
+    noise.chunks_mut(32).for_each(|chunk| chunk[..8].fill(0));
+    for page in 1..=PAGES + 1 {
+        let mut commit = attacker.draft(SIZE, page);
+        (commit.footprint.allocated, commit.writes) =
+            ([page].into(), vec![(PageNo(page), Delta::image(&noise))]);
+        attacker.save(commit);
+    }
+    let mut commit = attacker.draft(SIZE, 2000);
+    for page in 2..=PAGES + 1 {
+        commit.writes.push((PageNo(page), sliding(1000 + page)));
+    }
+    commit.footprint.allocated = pages_above(1001, 1001 + PAGES);
+    commit
+        .writes
+        .extend(commit.footprint.allocated.iter().map(|page| (PageNo(page), Delta::image(&[0; SIZE]))));
+    commit.footprint =
+        Footprint { reads: pages_above(0, PAGES + 1), exact: false, reshapes: false, ..commit.footprint };
+    let reply = attacker.step(Step::Commit(commit));
+    assert!(matches!(reply, Ok(Reply::Lost(_))), "{reply:?}");
+    server.check_neighbour();
+}
+
+/// A delta of 25 bytes for a page of 64 KiB, which links to `next` and moves the rest down by 13 bytes.
+fn sliding(next: u32) -> Delta {
+    let copy_65_519_bytes_from_13_on = [0xef, 0xff, 3, 26];
+    let steps = [&[4][..], &next.to_be_bytes(), &copy_65_519_bytes_from_13_on, &[13], &[0; 15]];
+    Delta::from_bytes(steps.concat().into())
+}
+
+#[test]
+fn pins_count_against_their_tenant() {
+    let server = Guarded::start_with(&["--metrics=+1"]);
+    let mut attacker = Attacker::new(&server);
+    for handle in 0..50_000 {
+        attacker.client.send(0, &Request::Hold(attacker.database, Handle(handle), Version(0))).unwrap();
+    }
+    attacker.draft(512, 0);
+    let metrics = server.pagefold.monitor("/metrics");
+    let bytes = metrics.lines().find_map(|line| line.strip_prefix("pagefold_client_bytes ")).unwrap();
+    assert!(bytes.parse::<f64>().unwrap() > 5e6, "{bytes}");
 }
 
 #[test]

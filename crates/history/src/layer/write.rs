@@ -22,6 +22,8 @@ const BLOCK_BYTES: usize = 16 << 10;
 const BUSY_BLOCK_BYTES: usize = 64 << 10;
 const PACK_BYTES: usize = 8 << 20;
 const COMMITS_PER_BLOCK: usize = 2048;
+/// A reader goes through a block's commits without a pause, and each can touch a billion pages.
+const TOUCHED_PER_BLOCK: u64 = 1 << 28;
 /// How many packs are compressed and stored at once.
 const PARALLEL_PACKS: usize = 4;
 const ZSTD_LEVEL: i32 = 3;
@@ -41,6 +43,8 @@ pub(crate) struct LayerWriter {
     root: Root,
     pages: PageBlockBuilder,
     commits: CommitBlock,
+    /// How many pages those have touched.
+    commit_pages: u64,
     /// The free pages after the last commit, once there is one.
     free: Option<PageSet>,
     /// The next pack's blocks, and their size.
@@ -62,6 +66,7 @@ impl LayerWriter {
             root: Root::default(),
             pages: PageBlockBuilder::default(),
             commits: CommitBlock::default(),
+            commit_pages: 0,
             free: None,
             blocks: Vec::new(),
             block_bytes: 0,
@@ -101,7 +106,8 @@ impl LayerWriter {
             footprint.flipped.flip_in(free);
             footprint.touched.add_to(&mut self.root.touched);
             self.commits.commits.push(footprint.clone());
-            if self.commits.commits.len() == COMMITS_PER_BLOCK {
+            self.commit_pages += u64::from(footprint.touched.page_count());
+            if self.commits.commits.len() == COMMITS_PER_BLOCK || self.commit_pages > TOUCHED_PER_BLOCK {
                 self.end_commit_block();
                 self.store_if_full().await?;
             }
@@ -152,6 +158,7 @@ impl LayerWriter {
 
     fn end_commit_block(&mut self) {
         let block = std::mem::take(&mut self.commits);
+        self.commit_pages = 0;
         if let Some(Footprint { commit, .. }) = block.commits.first() {
             let raw = encode(&block);
             self.block_bytes += raw.len();

@@ -38,6 +38,9 @@ const LONGEST_PATCH: usize = 1024;
 const MOST_STALE: usize = 4096;
 /// So does one for which more bytes of pages than this would have to be compared.
 const MOST_COMPARED_BYTES: usize = 8 << 20;
+/// And one whose deltas come to more than this once it has been fitted in. A page that is altered gets a new delta,
+/// which can be thousands of times longer than the client's, and a write to the log is shared with other databases.
+const MOST_DELTA_BYTES: usize = 2 << 20;
 
 /// The saved versions of a database, as far as they are in memory.
 pub trait Past {
@@ -160,6 +163,10 @@ impl Ledger {
         for page in stale {
             self.reconcile(page, &mut proposal, &mut repairs, &mut allowance, past)
                 .ok_or(Rejection::Stale(page))?;
+        }
+        if proposal.writes.iter().map(|write| write.delta.as_bytes().len()).sum::<usize>() > MOST_DELTA_BYTES
+        {
+            return Err(Rejection::Stale(PageNo::FIRST));
         }
         self.check_space(&proposal, page_count).map_err(Rejection::Malformed)?;
         if !self.allows_length(&proposal, page_count) {

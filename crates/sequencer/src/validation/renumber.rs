@@ -8,7 +8,10 @@ use foldhash::{HashMap, HashMapExt};
 use pagefold_format::btree::{Node, write_link};
 use pagefold_format::{PageNo, PageSet};
 
-use super::{Ledger, Proposal, Repairs, Rewrite};
+use super::{Ledger, MOST_DELTA_BYTES, Proposal, Repairs, Rewrite};
+
+/// A commit whose pages have more cells than this takes too long to search for links. It must be made alone.
+const MOST_CELLS: usize = 4 << 20;
 
 impl Ledger {
     /// Rule 5. Returns the file's new length, or a page that is taken and can't move.
@@ -19,6 +22,9 @@ impl Ledger {
     ) -> Result<u32, PageNo> {
         let Proposal { footprint, writes, staged, .. } = proposal;
         let may_move = !footprint.allocated.is_empty() && !footprint.opaque && staged.is_empty();
+        if may_move && cell_count(writes) > MOST_CELLS {
+            return Err(PageNo::FIRST);
+        }
         let links =
             may_move.then(|| Links::find(writes, &footprint.allocated, self.highest(footprint))).flatten();
         let movable = links.as_ref().map(Links::movable).unwrap_or_default();
@@ -35,12 +41,16 @@ impl Ledger {
         if let Some(links) = links {
             let moves = movable.iter().map(PageNo).zip(places.iter().map(PageNo));
             let moves = moves.filter(|(from, to)| from != to).collect();
-            links.renumber(writes, &moves, &mut repairs.altered);
+            links.renumber(writes, &moves, &mut repairs.altered).ok_or(PageNo::FIRST)?;
             repairs.renumbered = moves.len() as u64;
         }
         footprint.allocated = fixed | places;
         Ok(self.space.page_count().max(footprint.allocated.max().unwrap_or(0)))
     }
+}
+
+fn cell_count(writes: &[Rewrite]) -> usize {
+    writes.iter().map(|write| Node::guess(write.number, &write.after).cell_count()).sum()
 }
 
 /// The links in a commit's pages that lead to its new pages.
@@ -70,16 +80,24 @@ impl Links {
         self.to.keys().map(|page| page.0).collect()
     }
 
-    /// Moves pages and mends the links to them. Notes the former number of each write that this changes.
-    fn renumber(&self, writes: &mut [Rewrite], moves: &HashMap<PageNo, PageNo>, altered: &mut PageSet) {
+    /// Moves pages and mends the links to them. Notes the former number of each write that this changes. It gives
+    /// up once the new deltas are too long for the log.
+    fn renumber(
+        &self,
+        writes: &mut [Rewrite],
+        moves: &HashMap<PageNo, PageNo>,
+        altered: &mut PageSet,
+    ) -> Option<()> {
         let mut mended: HashMap<usize, Vec<u8>> = HashMap::new();
         for (from, to) in moves {
             let (index, link) = self.to[from];
             write_link(mended.entry(index).or_insert_with(|| writes[index].after.to_vec()), link, *to);
         }
+        let mut room = MOST_DELTA_BYTES;
         for (index, page) in mended {
             let write = &mut writes[index];
             *write = Rewrite::new(write.number, write.before.take(), page.into());
+            room = room.checked_sub(write.delta.as_bytes().len())?;
             altered.insert(write.number.0);
         }
         for write in writes {
@@ -88,5 +106,6 @@ impl Links {
                 write.number = *to;
             }
         }
+        Some(())
     }
 }
