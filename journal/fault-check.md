@@ -1,7 +1,7 @@
 # The fault check: what it is built on, and what it found
 
 [docs/fault-check.md](../docs/fault-check.md) says how to run it and what each checker answers for.
-All figures are from 2027-01-04, on 8 cores of a 32-core machine whose load average was 35 to 80.
+The [last part](#the-wider-check) says what the check first missed, and how it was widened. All figures are from 2027-01-04, on 8 cores of a 32-core machine whose load average was 35 to 80.
 
 ## The problem
 
@@ -22,7 +22,7 @@ clock without the C library, so etcd's clock is never wrong.
 
 ## Results
 
-The figure to quote is the last check's: no violation in **663 faults and 9,997,742 transactions** on fa97f71.
+With lists alone, the last check found no violation in **663 faults and 9,997,742 transactions** on fa97f71.
 [audit.md](audit.md#the-last-check) has those rounds, and the ones that failed before them.
 
 The rounds on this page came earlier, from fe68225 on. The seven below saw no violation in 617 faults and 5,185,348
@@ -140,3 +140,74 @@ Tests that had been changed were compared with what they replaced:
 
 One more round followed the last changes to the scheduler: seed 3141, 300 s, with Ceph and the default settings. It kept every
 promise through 54 faults and 1,042,860 transactions, 311,525 of them acknowledged writes.
+
+## The wider check
+
+### The lesson
+
+This check passed ten million transactions on code that lost data in five ways. An outside check of 918622f found them
+with scripts of thirty lines. Validation and replication, where we had expected the danger, held. What failed were the
+edges, and the check had been built to stay away from them:
+
+| the check | so it could not see |
+| --- | --- |
+| kept lists in plain tables, because their reads can be judged without a model | that R-tree, FTS5 and the loader of statistics run statements of their own, and swallow their errors |
+| had one client, written by somebody who had read the documents | that drivers don't roll back, and ignore what `reset` returns |
+| had outages that were mostly shorter than the timeout | what happens after a read has failed |
+| emptied disks and made them old | a disk that has data and cannot run |
+
+A count of transactions says how long a check ran, and nothing of where it went. Each choice that makes a checker simple also
+takes something out of the workload, and whoever wrote the documents will write a client that obeys them. So **draw the clients
+from what users do, take the judge from outside, and count the rare events themselves.** The report now counts I/O errors inside
+transactions, repeated commits and ignored errors. A round in which those are zero has not tested them.
+
+### Decisions
+
+**Plain SQLite is the judge.** The options were weighed on paper, and only the last was built.
+
+| option | why not |
+| --- | --- |
+| invariants, such as balances that add up | They miss any wrong read that breaks none, and each new statement needs its own. |
+| a marker row in each transaction, to learn its place | A statement outside a transaction can't carry one, and the marker's table would make every writer conflict. |
+| replay up to the first difference | One known bug would hide all others. |
+| **replay by the version pragma, between copies of versions** | Chosen. The copies check the pragma, tell which unknown outcomes were saved, and let the replay resume after a difference. |
+
+The lists stay, since they believe nothing that Pagefold says and cover the past.
+
+**Calls are recorded, and transactions are worked out afterwards.** A client that never rolls back, or whose transaction
+SQLite ended unasked, does not know where its transactions begin. So the record has each call with the state that it left, and
+`sql/attempt.rs` groups them by what the application could know. The record also has the errors that the client dropped.
+
+**A module's own tables are not compared.** When a full-text index flushes depends on statements that failed, so its layout may
+rightly differ. Its rows, its ranks and its own integrity check must agree.
+
+**An attempt that does not commit is held to its snapshot exactly, ids included.** If such an attempt is ever given an id that
+counts on commits still to come, `replay.rs` must learn to allow that and nothing else.
+
+### It finds the known bugs
+
+All on 918622f, with packs in a folder.
+
+| bug | round | reported as |
+| --- | --- | --- |
+| writes succeed after a lost `COMMIT` | 15 s, no faults | no silent loss, 118 times |
+| `RETURNING` or a blob loses its write | the same | no silent loss, 14 times |
+| R-tree swallows an error, and half a transaction is saved | 100 s of short outages, SQLite 3.55 | serial replay, no silent loss, fresh snapshots; twice |
+| the loader of statistics does, and a write that was never committed is saved | the same | serial replay and no silent loss; once |
+| FTS5 saves totals that it failed to read | the same on SQLite 3.40 | sound files, serial replay, honest errors; once |
+| one damaged etcd disk keeps the cluster down | the first fault of seed 2 with `--only DamagedInCrash` on etcd | recovers |
+
+The three outage bugs need one certain read to fail. A round of 45 s with 12 SQL processes had 123 I/O errors inside transactions, and showed
+none of them. The rounds above had 24 processes and about 400. So the short round in the tests is not enough for these: the long run is, and
+so are the tests that fail each request in turn. The FTS5 bug showed only on 3.40, which is why `scripts/fault-check` uses both releases.
+The damaged OSD of the outside check was not tried on 918622f.
+
+### Where the wider check was wrong
+
+- It read the clock before it asked for the version. On a new connection that pragma fetches the newest version, so once a version
+  seemed to have been known before it existed.
+- It expected `PRAGMA integrity_check` to say "ok" of any sound file. SQLite 3.55 says "checksum mismatch" of an FTS5 table that another
+  connection has changed, on a local file too. That pragma now runs only where no client changes such a table; every copy still gets it.
+- It took `SQLITE_ERROR` from `sqlite3_blob_open` for an undocumented error. SQLite drops the code there when it cannot load the schema.
+- It let a transaction whose `COMMIT` had lost be rolled back silently, as long as later writes were saved. But Python's `commit()` then
+  finds no transaction and succeeds. A count of the ways in which transactions had ended showed this, and it is now a violation.

@@ -10,6 +10,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use rustix::time::{ClockId, clock_gettime};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// Names a list.
@@ -24,6 +25,8 @@ pub type Micros = i64;
 pub const CLIENTS_PER_PROCESS: u32 = 3;
 /// One second.
 pub const SECOND: Micros = 1_000_000;
+/// The default of `PAGEFOLD_TIMEOUT`.
+pub const DEFAULT_TIMEOUT: Micros = 20 * SECOND;
 
 /// The machine's monotonic clock, which all processes share and no fault changes.
 pub fn now() -> Micros {
@@ -207,10 +210,17 @@ pub struct Mark {
     pub recovered: Micros,
     /// Whether a majority of replicas, or every server, may have been out of reach.
     pub outage: bool,
-    /// Whether a node came back with an old or empty disk.
+    /// Whether a node came back with an old, empty or damaged disk.
     pub lost_disk: bool,
     /// Whether a server's clock was wrong.
     pub wrong_clock: bool,
+}
+
+impl Mark {
+    /// Whether these faults, or the recovery from them, were under way at some time between two moments.
+    pub fn overlaps(&self, start: Micros, end: Micros) -> bool {
+        self.start <= end && start <= self.recovered
+    }
 }
 
 /// One line of the record.
@@ -245,11 +255,24 @@ impl Recorder {
     }
 
     /// Hands the event to the kernel before returning.
-    pub fn write(&mut self, event: &Event) -> Result<()> {
+    pub fn write(&mut self, event: &impl Serialize) -> Result<()> {
         let mut line = serde_json::to_vec(event)?;
         line.push(b'\n');
         self.0.write_all(&line).context("cannot write the record")
     }
+}
+
+/// Reads a file that a [`Recorder`] wrote.
+pub fn read_events<E: DeserializeOwned>(path: &Path, mut take: impl FnMut(E) -> Result<()>) -> Result<()> {
+    let context = || format!("cannot read {}", path.display());
+    let mut file = BufReader::new(File::open(path).with_context(context)?);
+    let mut line = Vec::new();
+    // A line without its end was cut short by a kill, so the step that it announces was never taken.
+    while file.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
+        take(serde_json::from_slice(&line).with_context(context)?).with_context(context)?;
+        line.clear();
+    }
+    Ok(())
 }
 
 /// Everything recorded in one round.
@@ -276,31 +299,25 @@ impl Record {
         for entry in fs::read_dir(folder).with_context(|| format!("no record in {}", folder.display()))? {
             let path = entry?.path();
             if path.extension().is_some_and(|extension| extension == "jsonl") {
-                record.load_file(&path).with_context(|| format!("cannot read {}", path.display()))?;
+                read_events(&path, |event| record.add(event))?;
             }
         }
         record.transactions.sort_by_key(|transaction| transaction.request.start);
         Ok(record)
     }
 
-    fn load_file(&mut self, path: &Path) -> Result<()> {
-        let mut file = BufReader::new(File::open(path)?);
-        let mut line = Vec::new();
-        // A line without its end was cut short by a kill, so the step that it announces was never taken.
-        while file.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
-            match serde_json::from_slice(&line)? {
-                Event::Request(request) => {
-                    self.transactions.push(Transaction { request, answer: Answer::default() })
-                }
-                Event::Committing => self.last_answer()?.outcome = Outcome::Unknown,
-                Event::Answer(answer) => *self.last_answer()? = answer,
-                Event::Mark(mark) => self.marks.push(mark),
-                Event::Window(database, window) => _ = self.windows.insert(database, window),
-                Event::WallClock(offset) => self.wall_clock = offset,
-                Event::ClockError(error) => self.clock_error = error,
-                Event::Trouble(trouble) => self.troubles.push(trouble),
+    fn add(&mut self, event: Event) -> Result<()> {
+        match event {
+            Event::Request(request) => {
+                self.transactions.push(Transaction { request, answer: Answer::default() })
             }
-            line.clear();
+            Event::Committing => self.last_answer()?.outcome = Outcome::Unknown,
+            Event::Answer(answer) => *self.last_answer()? = answer,
+            Event::Mark(mark) => self.marks.push(mark),
+            Event::Window(database, window) => _ = self.windows.insert(database, window),
+            Event::WallClock(offset) => self.wall_clock = offset,
+            Event::ClockError(error) => self.clock_error = error,
+            Event::Trouble(trouble) => self.troubles.push(trouble),
         }
         Ok(())
     }

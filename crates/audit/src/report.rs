@@ -10,6 +10,7 @@ use anyhow::Result;
 use crate::check::check;
 use crate::client::DATABASES;
 use crate::record::{Mark, Micros, Mode, Op, Outcome, Record, SECOND, Transaction, Via};
+use crate::sql;
 
 /// How many violations of one promise are printed, and how much of each. `violations.txt` has them all.
 const SHOWN: (usize, usize) = (3, 700);
@@ -22,8 +23,14 @@ type Filter<'a> = &'a dyn Fn(&Transaction) -> bool;
 pub fn judge(folder: &Path) -> Result<bool> {
     let record = Record::load(&folder.join("record"))?;
     crate::chart::draw(&record, &folder.join("chart.svg"))?;
-    let (mut report, mut all) = (counts(&record)? + &stalls(&record)?, String::new());
-    for verdict in check(&record) {
+    let sql_records = sql::record::Record::load_all(&folder.join("record"))?;
+    let mut report = counts(&record)? + &sql::counts::describe(&sql_records) + &stalls(&record)?;
+    let mut verdicts = check(&record);
+    if !sql_records.is_empty() {
+        verdicts.extend(sql::check::check(&sql_records, &record.marks));
+    }
+    let mut all = String::new();
+    for verdict in verdicts {
         match verdict.violations.len() {
             0 => writeln!(report, "kept      {}", verdict.promise)?,
             count => writeln!(report, "VIOLATED  {}, {count} times", verdict.promise)?,

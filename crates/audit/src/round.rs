@@ -7,12 +7,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 
 use crate::client::pool::Pool;
-use crate::client::{DATABASES, Task};
+use crate::client::{DATABASES, Subject};
 use crate::cluster::{Cluster, PATIENCE, wait_until};
 use crate::fault::Injector;
 use crate::fault::isolation::Isolation;
 use crate::fault::schedule::{Action, Fault, Schedule};
 use crate::record::{Event, Mark, Micros, Recorder, SECOND, now};
+use crate::sql;
 
 /// The clients of a round, and where their record goes.
 #[derive(Clone, Debug, clap::Args)]
@@ -20,9 +21,12 @@ pub struct Setup {
     /// Decides each client's choices, and a round's own faults: their order and length
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// How many client processes run, each with three clients, spread over four databases
+    /// How many client processes run, each with three clients, spread over four databases of lists
     #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u16).range(8..))]
     pub clients: u16,
+    /// How many more run SQL with bad habits on rich schemas, in four more databases
+    #[arg(long, default_value_t = 12)]
+    pub sql_clients: u16,
     /// The folder with `pagefold` and `libpagefold.so`
     #[arg(long, default_value = "target/release")]
     pub build: PathBuf,
@@ -119,7 +123,7 @@ impl Round {
             eprintln!("{:4} s  {name}; healthy {recovery:.1} s later", start.elapsed().as_secs());
             self.recorder.write(&Event::Mark(mark))?;
             recovered.with_context(|| format!("after {name}"))?;
-            collect(&self.injector.cluster);
+            collect(&self.injector.cluster, &self.injector.clients);
         }
         std::thread::sleep(length.saturating_sub(start.elapsed()));
         Ok(())
@@ -153,7 +157,8 @@ pub(crate) fn prepare(
     recorder: &mut Recorder,
     setup: &Setup,
 ) -> Result<()> {
-    clients.run_on_each(Task::Create)?;
+    let lists = Vec::from_iter((0..DATABASES.len()).map(Subject::Lists));
+    clients.create(&lists)?;
     for database in &DATABASES {
         if let Some(window) = database.window {
             cluster.command(&[
@@ -164,7 +169,12 @@ pub(crate) fn prepare(
             recorder.write(&Event::Window(database.name.into(), window))?;
         }
     }
-    clients.start_workers(setup.clients.into())
+    clients.start_workers(&lists, setup.clients.into())?;
+
+    let sql_workers = usize::from(setup.sql_clients);
+    let sql = Vec::from_iter((0..sql::client::DATABASES.len().min(sql_workers)).map(Subject::Sql));
+    clients.create(&sql)?;
+    clients.start_workers(&sql, sql_workers)
 }
 
 /// Waits until every database has taken a write begun after `since`, and `status` is content.
@@ -188,17 +198,17 @@ pub(crate) fn recover(
 }
 
 /// Has every database folded and collected in the background, so that the next faults interrupt that.
-pub(crate) fn collect(cluster: &Cluster) {
-    for database in &DATABASES {
-        let mut command = cluster.subcommand(&["gc", &cluster.name(database.name)]);
+pub(crate) fn collect(cluster: &Cluster, clients: &Pool) {
+    for database in clients.databases() {
+        let mut command = cluster.subcommand(&["gc", &cluster.name(database)]);
         std::thread::spawn(move || command.output());
     }
 }
 
-/// Reads every list from new processes, and has every database verified.
+/// Reads everything from new processes, and has every database verified.
 pub(crate) fn survey(cluster: &Cluster, clients: &mut Pool) -> Result<()> {
-    clients.run_on_each(Task::Survey)?;
-    DATABASES.iter().try_for_each(|db| cluster.command(&["verify", &cluster.name(db.name)]).map(drop))
+    clients.survey()?;
+    clients.databases().try_for_each(|name| cluster.command(&["verify", &cluster.name(name)]).map(drop))
 }
 
 pub(crate) fn record_troubles(recorder: &mut Recorder, outcomes: [Result<()>; 4]) -> Result<()> {

@@ -18,7 +18,7 @@ const COLLECT_EVERY: Duration = Duration::from_secs(15);
 /// What to record, and what the faults will be like.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
-    /// Servers of the cluster, in which four new databases named `audit-…` are made
+    /// Servers of the cluster, in which new databases named `audit-…` are made
     #[arg(long, env = "PAGEFOLD_URL")]
     pub url: String,
     /// For how long faults may come
@@ -61,7 +61,7 @@ pub fn run(options: &Options) -> Result<()> {
     let end = Instant::now() + Duration::from_secs(options.seconds);
     while let Some(left) = end.checked_duration_since(Instant::now()) {
         thread::sleep(left.min(COLLECT_EVERY));
-        round::collect(&cluster);
+        round::collect(&cluster, &clients);
         let idle = clients.idle_since(now() - 3 * SECOND);
         eprintln!("{:.0}  stalled: {idle:?}", jiff::Timestamp::now());
     }

@@ -1,13 +1,12 @@
-//! A short round against a real cluster. `scripts/broken-builds` shows that it fails when it should.
+//! Short rounds against a real cluster. `scripts/broken-builds` shows that they fail when they should.
 
 use std::process::Command;
 
-#[test]
-fn every_promise_is_kept_while_servers_clients_and_etcd_members_are_killed_and_paused() {
+fn play(arguments: &[&str]) {
     let folder = tempfile::tempdir().unwrap();
-    let faults = "Server:Kill,Server:Pause,Clients:Kill,Clients:Pause,Leader:Kill,Leader:Pause,Follower:Kill";
     let round = Command::new(env!("CARGO_BIN_EXE_pagefold-audit"))
-        .args(["run", "--unprivileged", "--seed=1", "--seconds=45", "--clients=8", "--only", faults])
+        .args(["run", "--unprivileged", "--seed=1", "--clients=8"])
+        .args(arguments)
         .arg("--build")
         .arg(pagefold_tests::binary().parent().unwrap())
         .arg("--out")
@@ -18,4 +17,10 @@ fn every_promise_is_kept_while_servers_clients_and_etcd_members_are_killed_and_p
         .unwrap();
     let (faults, report) = (String::from_utf8_lossy(&round.stderr), String::from_utf8_lossy(&round.stdout));
     assert!(round.status.success(), "{faults}\n{report}\nThe record is in {}", folder.keep().display());
+}
+
+#[test]
+fn every_promise_is_kept_while_servers_clients_and_etcd_members_are_killed_and_paused() {
+    let faults = "Server:Kill,Server:Pause,Clients:Kill,Clients:Pause,Leader:Kill,Leader:Pause,Follower:Kill";
+    play(&["--seconds=45", "--sql-clients=0", "--only", faults]);
 }

@@ -5,12 +5,10 @@
 use rusqlite::ffi::{SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_IOERR, SQLITE_IOERR_FSYNC};
 
 use super::history::History;
-use crate::record::{Failure, Mark, Micros, Mode, Outcome, SECOND, Transaction};
+use crate::record::{DEFAULT_TIMEOUT, Failure, Mark, Micros, Mode, Outcome, SECOND, Transaction};
 
 /// What the refusal of a snapshot may say when all is well.
 const REASONS: [&str; 3] = ["expired", "in the future", "before the database was created"];
-/// The default of `PAGEFOLD_TIMEOUT`.
-const TIMEOUT: Micros = 20 * SECOND;
 /// A pin outlasts this much silence with time to spare, after a takeover too.
 const BRIEF: Micros = 10 * SECOND;
 
@@ -23,9 +21,8 @@ pub fn check(history: &History) -> Vec<String> {
             violations.push(format!("{transaction} was not told its version"));
         }
         let Some(failure) = &answer.failure else { continue };
-        let overlaps = |mark: &&Mark| {
-            mark.start <= answer.end.unwrap_or(i64::MAX) && transaction.request.start <= mark.recovered
-        };
+        let overlaps =
+            |mark: &&Mark| mark.overlaps(transaction.request.start, answer.end.unwrap_or(i64::MAX));
         // A server that is asked to stop hands its databases over, so that excuses nothing.
         let is_fault = |mark: &&Mark| mark.kinds != ["Server:Restart"];
         let marks: Vec<_> = history.record.marks.iter().filter(overlaps).filter(is_fault).collect();
@@ -42,13 +39,14 @@ fn objection(transaction: &Transaction, failure: &Failure, marks: &[&Mark]) -> O
     let Transaction { request, answer } = transaction;
     let gave_up =
         request.timeout.zip(answer.end).is_some_and(|(timeout, end)| end - request.start >= timeout);
-    let is_hasty = answer.end.is_some_and(|end| end - request.start < request.timeout.unwrap_or(TIMEOUT));
+    let is_hasty =
+        answer.end.is_some_and(|end| end - request.start < request.timeout.unwrap_or(DEFAULT_TIMEOUT));
     let may_lose_pin = |mark: &&Mark| {
         mark.recovered - mark.start > BRIEF || mark.kinds.iter().any(|kind| kind.starts_with("Clients"))
     };
     let says = |words: &str| failure.text.contains(words);
     match failure.code & 0xff {
-        _ if says("is damaged") => Some("word of damage, though no fault does any"),
+        _ if says("is damaged") => Some("word of damage, though good copies exist"),
         SQLITE_IOERR if says("has expired") && !marks.iter().any(may_lose_pin) => {
             Some("its open snapshot collected, though it was alive and in touch")
         }

@@ -17,6 +17,7 @@ use std::thread;
 
 use crate::record::Record;
 use history::History;
+pub(crate) use history::{newest_before, running_maximum};
 
 /// Describes each violation that it finds in one database's history.
 type Checker = fn(&History) -> Vec<String>;

@@ -14,7 +14,8 @@ use anyhow::{Context, Result, anyhow};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use crate::record::{CLIENTS_PER_PROCESS, Micros, Outcome, SECOND};
+use crate::record::{CLIENTS_PER_PROCESS, DEFAULT_TIMEOUT, Micros, Outcome, SECOND};
+use crate::sql::client::{self as sql, Site};
 use session::Session;
 pub(crate) use workload::DATABASES;
 use workload::{Database, Plan, Workload};
@@ -37,13 +38,32 @@ pub(crate) enum Task {
     Survey,
 }
 
+/// The database that a client process works on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Subject {
+    /// A position in [`DATABASES`].
+    Lists(usize),
+    /// A position in [`sql::DATABASES`].
+    Sql(usize),
+}
+
+impl Subject {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Lists(position) => DATABASES[position].name,
+            Self::Sql(position) => sql::DATABASES[position].name,
+        }
+    }
+}
+
 /// All that a client process is told.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Orders {
     task: Task,
     process: u32,
-    /// A position in [`DATABASES`].
-    database: usize,
+    database: Subject,
+    /// How many workers of that database come before it. A process that replaces another takes its rank.
+    rank: usize,
     /// What the cluster's name for it begins with.
     prefix: String,
     extension: PathBuf,
@@ -54,7 +74,7 @@ pub(crate) struct Orders {
 
 impl Orders {
     fn name(&self) -> String {
-        format!("{}{}", self.prefix, DATABASES[self.database].name)
+        format!("{}{}", self.prefix, self.database.name())
     }
 
     fn uri(&self) -> String {
@@ -66,35 +86,73 @@ impl Orders {
     }
 
     /// Some workers give up early, one on each database to begin with, so that an outage of seconds leaves
-    /// outcomes unknown.
+    /// outcomes unknown. Most SQL workers do, so that their reads fail in the middle of a statement.
     fn timeout(&self) -> Option<Micros> {
         let is_chosen = self.process.is_multiple_of(5) || self.process.is_multiple_of(12);
-        (self.task == Task::Work && is_chosen).then_some(2 * SECOND)
+        match self.database {
+            _ if self.task != Task::Work => None,
+            Subject::Lists(_) => is_chosen.then_some(2 * SECOND),
+            Subject::Sql(_) => [Some(SECOND), Some(SECOND), None, Some(2 * SECOND)][self.rank % 4],
+        }
+    }
+
+    /// Some processes get a cache too small for the database, so that they keep asking the servers.
+    fn cache(&self) -> &'static str {
+        match self.database {
+            Subject::Lists(_) if self.process.is_multiple_of(3) => "1MB",
+            Subject::Sql(_) if self.task == Task::Work && self.rank.is_multiple_of(3) => "16KB",
+            _ => "64MB",
+        }
     }
 }
 
 /// The body of a client process, given its orders in JSON.
 pub fn main(orders: &str) -> Result<()> {
     let orders: Orders = serde_json::from_str(orders)?;
-    let database = DATABASES.get(orders.database).context("no such database")?;
     pagefold_sqlite::load(&orders.extension).context("cannot load the extension")?;
-    let first = orders.process * THREADS;
+    match orders.database {
+        Subject::Lists(position) => {
+            serve_lists(&orders, DATABASES.get(position).context("no such database")?)
+        }
+        Subject::Sql(position) => {
+            serve_sql(&orders, sql::DATABASES.get(position).context("no such database")?)
+        }
+    }
+}
+
+fn serve_lists(orders: &Orders, database: &'static Database) -> Result<()> {
     match orders.task {
         Task::Create => create(&orders.uri(), database),
-        Task::Work => {
-            let dismissed = thread::spawn(|| io::copy(&mut io::stdin(), &mut io::sink()));
-            thread::scope(|scope| {
-                let (orders, dismissed) = (&orders, &dismissed);
-                let start = |client| scope.spawn(move || work(orders, client, || dismissed.is_finished()));
-                let threads: Vec<_> = (first..first + THREADS).map(start).collect();
-                threads.into_iter().try_for_each(|thread| thread.join().expect("a client panicked"))
-            })
-        }
+        Task::Work => run_clients(orders, |client, dismissed| work(orders, database, client, dismissed)),
         Task::Survey => {
-            let failure = Session::new(&orders, first)?.run(Plan::survey())?.answer.failure;
+            let failure = Session::new(orders, orders.process * THREADS)?.run(Plan::survey())?.answer.failure;
             failure.map_or(Ok(()), |failure| Err(anyhow!(failure.text)))
         }
     }
+}
+
+fn serve_sql(orders: &Orders, database: &'static sql::Database) -> Result<()> {
+    let site = Site { database, uri: orders.uri(), folder: orders.record.join(database.name) };
+    let timeout = orders.timeout().unwrap_or(DEFAULT_TIMEOUT);
+    match orders.task {
+        Task::Create => site.create(),
+        Task::Work => {
+            run_clients(orders, |client, dismissed| site.work(client, orders.seed, timeout, dismissed))
+        }
+        Task::Survey => site.survey(),
+    }
+}
+
+/// Runs each of a worker's clients in a thread, with its number and a way to ask whether it has been dismissed.
+fn run_clients(orders: &Orders, client: impl Fn(u32, &dyn Fn() -> bool) -> Result<()> + Sync) -> Result<()> {
+    let dismissed = thread::spawn(|| io::copy(&mut io::stdin(), &mut io::sink()));
+    let first = orders.process * THREADS;
+    thread::scope(|scope| {
+        let (client, dismissed) = (&client, &dismissed);
+        let start = |number| scope.spawn(move || client(number, &|| dismissed.is_finished()));
+        let threads: Vec<_> = (first..first + THREADS).map(start).collect();
+        threads.into_iter().try_for_each(|thread| thread.join().expect("a client panicked"))
+    })
 }
 
 fn create(uri: &str, database: &Database) -> Result<()> {
@@ -103,9 +161,14 @@ fn create(uri: &str, database: &Database) -> Result<()> {
     Ok(db.execute_batch(lists::SCHEMA)?)
 }
 
-fn work(orders: &Orders, client: u32, dismissed: impl Fn() -> bool) -> Result<()> {
+fn work(
+    orders: &Orders,
+    database: &'static Database,
+    client: u32,
+    dismissed: impl Fn() -> bool,
+) -> Result<()> {
     let mut session = Session::new(orders, client)?;
-    let mut workload = Workload::new(&DATABASES[orders.database], client, orders.seed, orders.round_start);
+    let mut workload = Workload::new(database, client, orders.seed, orders.round_start);
     let only_reads = client % THREADS == THREADS - 1;
     while !dismissed() {
         let plan = match client % THREADS {

@@ -1,5 +1,6 @@
 //! Starts client processes, replaces those that are killed, and notices those that crash or hang.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::os::unix::process::ExitStatusExt;
@@ -12,7 +13,7 @@ use std::{env, thread};
 use anyhow::{Result, bail};
 use rustix::process::Signal;
 
-use super::{DATABASES, Orders, Task};
+use super::{Orders, Subject, Task};
 use crate::cluster::{Cluster, Node, wait_until};
 use crate::record::{Micros, SECOND, now};
 
@@ -37,7 +38,7 @@ pub struct Pool {
     environment: Vec<(&'static str, String)>,
     workers: Vec<Client>,
     /// For each database, the start of the latest write that was acknowledged.
-    last_writes: Arc<[AtomicI64; DATABASES.len()]>,
+    last_writes: BTreeMap<Subject, Arc<AtomicI64>>,
 }
 
 impl Pool {
@@ -45,52 +46,68 @@ impl Pool {
         let orders = Orders {
             task: Task::Create,
             process: 0,
-            database: 0,
+            database: Subject::Lists(0),
+            rank: 0,
             prefix: cluster.name(""),
             extension: cluster.extension(),
             record: record.into(),
             seed,
             round_start: now(),
         };
-        Self { orders, environment: cluster.environment(), workers: Vec::new(), last_writes: Arc::default() }
+        Self { orders, environment: cluster.environment(), workers: Vec::new(), last_writes: BTreeMap::new() }
     }
 
-    fn spawn(&mut self, task: Task, database: usize) -> Result<Client> {
-        self.orders = Orders { task, database, process: self.orders.process + 1, ..self.orders.clone() };
+    fn spawn(&mut self, task: Task, database: Subject, rank: usize) -> Result<Client> {
+        self.orders =
+            Orders { task, database, rank, process: self.orders.process + 1, ..self.orders.clone() };
         let mut process = Command::new(env::current_exe()?)
             .args(["client", &serde_json::to_string(&self.orders)?])
             .envs(self.environment.clone())
-            // Some clients get a cache too small for the database, so that they keep asking the servers.
-            .env("PAGEFOLD_CACHE", if self.orders.process.is_multiple_of(3) { "1MB" } else { "64MB" })
+            .env("PAGEFOLD_CACHE", self.orders.cache())
             .envs(self.orders.timeout().map(|timeout| ("PAGEFOLD_TIMEOUT", format!("{}s", timeout / SECOND))))
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(File::create(self.orders.log())?)
             .spawn()?;
-        let (output, last_writes) = (process.stdout.take(), self.last_writes.clone());
+        let (output, last_write) =
+            (process.stdout.take(), self.last_writes.entry(database).or_default().clone());
         thread::spawn(move || {
             for line in
                 output.into_iter().flat_map(|output| BufReader::new(output).lines().map_while(Result::ok))
             {
-                last_writes[database].fetch_max(line.parse().unwrap_or_default(), Ordering::Relaxed);
+                last_write.fetch_max(line.parse().unwrap_or_default(), Ordering::Relaxed);
             }
         });
         Ok(Client { process, orders: self.orders.clone() })
     }
 
-    /// Runs a task on each database, to its end.
-    pub fn run_on_each(&mut self, task: Task) -> Result<()> {
-        let clients: Result<Vec<_>> =
-            (0..DATABASES.len()).map(|database| self.spawn(task, database)).collect();
-        finish_all(clients?)
+    /// Runs a task on each of these databases, to its end.
+    fn run_on_each(&mut self, task: Task, databases: &[Subject]) -> Result<()> {
+        finish_all(databases.iter().map(|&database| self.spawn(task, database, 0)).collect::<Result<_>>()?)
     }
 
-    pub fn start_workers(&mut self, count: usize) -> Result<()> {
-        for worker in 0..count {
-            let client = self.spawn(Task::Work, worker % DATABASES.len())?;
+    pub fn create(&mut self, databases: &[Subject]) -> Result<()> {
+        self.run_on_each(Task::Create, databases)
+    }
+
+    /// Spreads so many workers over these databases.
+    pub fn start_workers(&mut self, databases: &[Subject], workers: usize) -> Result<()> {
+        for worker in 0..workers {
+            let client =
+                self.spawn(Task::Work, databases[worker % databases.len()], worker / databases.len())?;
             self.workers.push(client);
         }
         Ok(())
+    }
+
+    /// Has every database read for the last time, by new processes.
+    pub fn survey(&mut self) -> Result<()> {
+        self.run_on_each(Task::Survey, &Vec::from_iter(self.last_writes.keys().copied()))
+    }
+
+    /// The names of the databases that have been created.
+    pub fn databases(&self) -> impl Iterator<Item = &'static str> {
+        self.last_writes.keys().map(|database| database.name())
     }
 
     /// Replaces the workers that have been killed. Any other end is an error.
@@ -99,7 +116,8 @@ impl Pool {
             match self.workers[worker].process.try_wait()? {
                 None => {}
                 Some(status) if status.signal() == Some(Signal::KILL.as_raw()) => {
-                    self.workers[worker] = self.spawn(Task::Work, worker % DATABASES.len())?;
+                    let Orders { database, rank, .. } = self.workers[worker].orders;
+                    self.workers[worker] = self.spawn(Task::Work, database, rank)?;
                 }
                 Some(_) => self.workers.remove(worker).finish()?,
             }
@@ -127,8 +145,8 @@ impl Pool {
 
     /// The databases that have acknowledged no write begun after `moment`.
     pub fn idle_since(&self, moment: Micros) -> Vec<&'static str> {
-        let databases = DATABASES.iter().zip(self.last_writes.iter());
-        databases.filter(|(_, last)| last.load(Ordering::Relaxed) < moment).map(|(db, _)| db.name).collect()
+        let idle = self.last_writes.iter().filter(|(_, last)| last.load(Ordering::Relaxed) < moment);
+        idle.map(|(database, _)| database.name()).collect()
     }
 }
 
@@ -140,7 +158,7 @@ fn finish_all(mut clients: Vec<Client>) -> Result<()> {
 
 impl Client {
     fn name(&self) -> String {
-        format!("{}-{}", DATABASES[self.orders.database].name, self.orders.process)
+        format!("{}-{}", self.orders.database.name(), self.orders.process)
     }
 
     fn finish(&mut self) -> Result<()> {

@@ -6,11 +6,12 @@ use std::{fs, io, thread};
 
 use anyhow::{Result, bail};
 use jiff::Timestamp;
-use rusqlite::{Connection, ErrorCode, OpenFlags, ffi, types::Value};
+use rusqlite::{Connection, ErrorCode, OpenFlags, ffi};
 
 use super::copy::Duplicate;
 use super::workload::{Ending, Plan};
-use super::{DATABASES, Orders, lists};
+use super::{Orders, lists};
+use crate::pragma::pragma;
 use crate::record::{
     Answer, Event, Failure, Mode, Op, Outcome, Recorder, Request, Stamp, Transaction, Via, now,
 };
@@ -43,7 +44,7 @@ impl Session {
         let Plan { mode, ops, ending } = plan;
         let request = Request {
             client: self.client,
-            database: DATABASES[self.orders.database].name.into(),
+            database: self.orders.database.name().into(),
             timeout: self.orders.timeout(),
             mode,
             ops,
@@ -188,14 +189,6 @@ fn fail(answer: &mut Answer, error: &rusqlite::Error, from_commit: bool, explana
     let unknown = from_commit && code == ffi::SQLITE_IOERR_FSYNC;
     answer.outcome = if unknown { Outcome::Unknown } else { Outcome::Failed };
     answer.failure = Some(Failure { code, from_commit, text: format!("{error}: {}", explanation.trim()) });
-}
-
-fn pragma(db: &Connection, name: &str) -> Option<String> {
-    match db.pragma_query_value(None, name, |row| row.get(0)).ok()? {
-        Value::Text(text) => Some(text),
-        Value::Integer(number) => Some(number.to_string()),
-        _ => None,
-    }
 }
 
 fn explanation(db: &Connection) -> String {

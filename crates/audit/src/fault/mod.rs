@@ -1,12 +1,13 @@
 //! The fault injector.
 
+mod damage;
 pub mod isolation;
 pub(crate) mod schedule;
 
 use std::collections::HashSet;
 use std::path::PathBuf;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
@@ -26,6 +27,12 @@ const SKEW: i32 = 600;
 /// Commit times never go back, so collection rests for as long as an owner's clock was ahead. The commonest
 /// of these faults is therefore a smaller one.
 const OWNER_SKEW: i32 = 120;
+/// A short outage comes again for this long.
+const OUTAGES_LAST: Duration = Duration::from_secs(5);
+/// Clients get back to work for this long between two outages.
+const BETWEEN_OUTAGES: Duration = Duration::from_millis(700);
+/// A node runs for this long on a damaged disk that it has not given up by itself.
+const DAMAGE_LASTS: Duration = Duration::from_secs(3);
 
 /// All that faults act on.
 pub(crate) struct Injector {
@@ -59,7 +66,8 @@ impl Injector {
             ..Mark::default()
         };
         for (fault, victims) in &plan {
-            self.inject(*fault, victims).with_context(|| format!("during {fault}"))?;
+            self.inject(*fault, victims, &mut episode.rng, mark)
+                .with_context(|| format!("during {fault}"))?;
         }
         thread::sleep(episode.length);
         for (fault, victims) in plan.iter().rev() {
@@ -103,9 +111,10 @@ impl Injector {
             nodes.retain(|node| databases.insert(node.name.split('-').next().map(str::to_owned)));
         }
         nodes.truncate(match target {
-            Target::AllServers | Target::AllEtcd | Target::AllOsds | Target::Everything => nodes.len(),
+            Target::AllServers | Target::AllEtcd | Target::AllOsds | Target::Everything | Target::Clients => {
+                nodes.len()
+            }
             Target::EtcdMajority | Target::MonMajority => nodes.len() - 1,
-            Target::Clients => DATABASES.len(),
             _ => 1,
         });
         Ok(nodes)
@@ -115,13 +124,35 @@ impl Injector {
         self.isolation.as_mut().context("this fault needs an isolated round")
     }
 
-    fn inject(&mut self, Fault(action, target): Fault, victims: &[Node]) -> Result<()> {
+    fn inject(
+        &mut self,
+        Fault(action, target): Fault,
+        victims: &[Node],
+        rng: &mut Rng,
+        mark: &mut Mark,
+    ) -> Result<()> {
         match action {
             Action::Kill if target == Target::Everything => self.cluster.kill(),
             Action::Restart if target == Target::Everything => self.cluster.stop()?,
             Action::Kill => signal(victims, Signal::KILL),
             Action::Restart => signal(victims, Signal::TERM),
             Action::Pause => signal(victims, Signal::STOP),
+            Action::Outage(milliseconds) => pause_repeatedly(victims, Duration::from_millis(milliseconds)),
+            Action::DamagedDisk => {
+                for node in victims {
+                    self.while_unsupervised(node, |node| {
+                        kill(node)?;
+                        damage::inflict(&node.data, rng).map(|what| mark.victims.push(what))
+                    })?;
+                }
+            }
+            Action::DamagedInCrash => {
+                self.cluster.kill();
+                for node in victims {
+                    mark.victims.push(damage::inflict(&node.data, rng)?);
+                }
+                self.cluster.start()?;
+            }
             Action::KeepDown => {
                 self.cluster.supervisor().signal(Signal::STOP);
                 signal(victims, Signal::KILL);
@@ -173,7 +204,22 @@ impl Injector {
     fn lift(&mut self, Fault(action, target): Fault, victims: &[Node]) -> Result<()> {
         match action {
             Action::Kill | Action::Restart if target == Target::Everything => self.cluster.start()?,
-            Action::Kill | Action::Restart | Action::EmptyDisk | Action::ResetConnections => {}
+            Action::Kill
+            | Action::Restart
+            | Action::EmptyDisk
+            | Action::ResetConnections
+            | Action::Outage(_) => {}
+            Action::DamagedDisk | Action::DamagedInCrash => {
+                let mut health = Ok(());
+                wait_until(PATIENCE, || {
+                    health = self.cluster.command(&["status"]).map(drop);
+                    health.is_ok()
+                });
+                health.context("the cluster does not heal")?;
+                // Damage may lie unnoticed, and nothing is promised if a later fault spoils a second disk.
+                thread::sleep(DAMAGE_LASTS);
+                victims.iter().try_for_each(|node| self.swap_disk(node))?;
+            }
             Action::Pause | Action::OldMajority | Action::EmptyMajority => signal(victims, Signal::CONT),
             Action::KeepDown => self.cluster.supervisor().signal(Signal::CONT),
             Action::OldDisk => victims.iter().try_for_each(|node| self.swap_disk(node))?,
@@ -210,8 +256,7 @@ impl Injector {
     /// Kills a node, and has it come back with the copy of its disk, or an empty one if no copy was made.
     fn swap_disk(&self, node: &Node) -> Result<()> {
         self.while_unsupervised(node, |node| {
-            node.signal(Signal::KILL);
-            ensure!(wait_until(PATIENCE, || !node.is_alive()), "{} survives SIGKILL", node.name);
+            kill(node)?;
             if node.data.exists() {
                 fs::remove_dir_all(&node.data)?;
             }
@@ -232,6 +277,22 @@ impl Injector {
 
 fn signal(victims: &[Node], signal: Signal) {
     victims.iter().for_each(|node| node.signal(signal));
+}
+
+fn kill(node: &Node) -> Result<()> {
+    node.signal(Signal::KILL);
+    ensure!(wait_until(PATIENCE, || !node.is_alive()), "{} survives SIGKILL", node.name);
+    Ok(())
+}
+
+fn pause_repeatedly(victims: &[Node], length: Duration) {
+    let start = Instant::now();
+    while start.elapsed() < OUTAGES_LAST {
+        signal(victims, Signal::STOP);
+        thread::sleep(length);
+        signal(victims, Signal::CONT);
+        thread::sleep(BETWEEN_OUTAGES);
+    }
 }
 
 /// With a limit of nothing every write to a file fails, which needs no file system of the node's own.

@@ -19,7 +19,14 @@ pub(crate) enum Action {
     /// SIGTERM.
     Restart,
     Pause,
+    /// A pause of exactly so many milliseconds, to end on one side or the other of a timeout. A short one comes
+    /// several times in a row, since each finds the clients at other places.
+    Outage(u64),
     EmptyDisk,
+    /// It comes back with damaged files.
+    DamagedDisk,
+    /// The whole cluster is killed, and this node's files are damaged before it is started again.
+    DamagedInCrash,
     /// It comes back with a copy of its disk from the start of the fault.
     OldDisk,
     /// Every write to a file fails.
@@ -72,6 +79,14 @@ pub(crate) struct Fault(pub Action, pub Target);
 const CUTS: [Action; 3] = [Cut(Direction::Both), Cut(Direction::Out), Cut(Direction::In)];
 const REPLICA: [Action; 7] = [Kill, KeepDown, Restart, Pause, EmptyDisk, OldDisk, FullDisk];
 
+const DAMAGE: [Action; 2] = [DamagedDisk, DamagedInCrash];
+/// A read gives up after `PAGEFOLD_TIMEOUT`, and a commit after three times that. These are for timeouts of 1 s and
+/// 2 s. An outage that ends just after one read has failed is the worst, as the next read succeeds.
+const SHORT_OUTAGES: [Action; 6] =
+    [Outage(700), Outage(1200), Outage(1500), Outage(2400), Outage(3500), Outage(7000)];
+/// The same for the default of 20 s. A reader's hold on its version lapses in between, after 30 s.
+const LONG_OUTAGES: [Action; 4] = [Outage(16_000), Outage(24_000), Outage(45_000), Outage(66_000)];
+
 /// Every kind of fault. etcd has no clock fault, because Go reads the clock without the C library.
 const CATALOGUE: &[(Target, &[Action])] = &[
     (Server, &REPLICA),
@@ -98,6 +113,14 @@ const CATALOGUE: &[(Target, &[Action])] = &[
     (Clients, &[Kill, Pause, ClockForward, ClockBack]),
     (Clients, &CUTS),
     (Everything, &[Kill, Restart, ResetConnections]),
+    (AllServers, &SHORT_OUTAGES),
+    (AllServers, &LONG_OUTAGES),
+    (AllEtcd, &SHORT_OUTAGES),
+    (Server, &DAMAGE),
+    (EtcdLeader, &DAMAGE),
+    (EtcdFollower, &DAMAGE),
+    (Osd, &DAMAGE),
+    (Mon, &DAMAGE),
 ];
 
 impl Target {
@@ -125,16 +148,18 @@ impl Fault {
     }
 
     pub fn loses_disk(self) -> bool {
-        matches!(self.0, EmptyDisk | OldDisk | OldMajority | EmptyMajority)
+        matches!(self.0, EmptyDisk | OldDisk | OldMajority | EmptyMajority) || DAMAGE.contains(&self.0)
     }
 
     /// Whether it lasts until it is lifted.
     fn lasts(self) -> bool {
-        !matches!(self.0, Kill | Restart | EmptyDisk)
+        !matches!(self.0, Kill | Restart | EmptyDisk | Outage(_) | DamagedDisk | DamagedInCrash)
     }
 
     fn is_scripted(self) -> bool {
-        self.1 == Everything || matches!(self.0, OldMajority | EmptyMajority)
+        self.1 == Everything
+            || matches!(self.0, OldMajority | EmptyMajority | Outage(_))
+            || DAMAGE.contains(&self.0)
     }
 
     /// Nothing is promised if two replicas lose their disks at once, and there is one partition at a time.
@@ -166,7 +191,7 @@ impl Episode {
         let total = |&Fault(action, target): &Fault| match target {
             EtcdMajority | AllEtcd => true,
             Everything => action != ResetConnections,
-            _ => false,
+            _ => matches!(action, DamagedInCrash | Outage(55_000..)),
         };
         count("etcd") > 1 || self.faults.iter().any(total)
     }

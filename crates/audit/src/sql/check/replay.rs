@@ -1,0 +1,186 @@
+//! Promises 1 to 3 and 5 to 7, for any SQL: plain SQLite, running one attempt at a time, gives what the clients got.
+//!
+//! A commit runs in the place of its version, and any other attempt at its snapshot. The tables must equal each
+//! copy that was made of a version. A version that nobody was told of making must be the whole work of one attempt
+//! whose outcome is unknown, or change no row. After a commit that differs, the replay resumes from the next copy.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use rusqlite::ffi::SQLITE_CONSTRAINT;
+
+use super::plain::{Contents, Plain};
+use crate::sql::attempt::{Attempt, Outcome};
+use crate::sql::call::Output;
+use crate::sql::record::Exchange;
+
+/// The attempts that have their place at one version.
+#[derive(Default)]
+struct Place<'a> {
+    makers: Vec<Attempt<'a>>,
+    readers: Vec<Attempt<'a>>,
+}
+
+pub fn check(attempts: &[Attempt], copies: &BTreeMap<u64, PathBuf>) -> Vec<String> {
+    let (Some(&first), Some(&last)) = (copies.keys().next(), copies.keys().next_back()) else {
+        return vec!["no version could be copied".into()];
+    };
+    let mut places = BTreeMap::<u64, Place>::new();
+    for &attempt in attempts {
+        match (attempt.outcome(), attempt.snapshot()) {
+            (Outcome::Made(version), _) => places.entry(version).or_default().makers.push(attempt),
+            (_, Some(version)) => places.entry(version).or_default().readers.push(attempt),
+            (_, None) => {}
+        }
+    }
+    let in_doubt = attempts.iter().copied().filter(|attempt| attempt.outcome() == Outcome::Unknown).collect();
+    let mut replay = Replay { plain: None, in_doubt, violations: Vec::new() };
+    for version in first..=last {
+        let place = places.remove(&version).unwrap_or_default();
+        replay.reach(version, &place.makers, copies.get(&version).map(PathBuf::as_path));
+        replay.read(version, &place.readers);
+    }
+    if let Some(version) = places.keys().next() {
+        let count = places.len();
+        replay
+            .violations
+            .push(format!("{count} versions from {version} on were seen, but {last} is the last"));
+    }
+    replay.violations
+}
+
+struct Replay<'a> {
+    /// The database at the version reached, unless the replay has lost its way.
+    plain: Option<Plain>,
+    /// The attempts of unknown outcome that no version has been put down to, in the order that they began.
+    in_doubt: Vec<Attempt<'a>>,
+    violations: Vec<String>,
+}
+
+impl Replay<'_> {
+    fn reach(&mut self, version: u64, makers: &[Attempt], copy: Option<&Path>) {
+        let reached = match (self.plain.take(), copy) {
+            (Some(plain), _) => self.advance(&plain, version, makers, copy).map(|()| plain),
+            (None, Some(copy)) => Plain::open(copy),
+            (None, None) => return,
+        };
+        self.plain = reached
+            .inspect_err(|difference| self.violations.push(format!("version {version}: {difference:#}")))
+            .ok()
+            .or_else(|| Plain::open(copy?).ok());
+    }
+
+    fn advance(
+        &mut self,
+        plain: &Plain,
+        version: u64,
+        makers: &[Attempt],
+        copy: Option<&Path>,
+    ) -> Result<()> {
+        let saved = copy.map(|copy| Plain::open(copy)?.contents()).transpose()?;
+        match (makers, &saved) {
+            ([one, other, ..], _) => bail!("{one} and {other} were both told that they made it"),
+            ([maker], _) => {
+                run(plain, maker)?;
+                plain.query("COMMIT")?;
+            }
+            ([], Some(saved)) => self.find_maker(plain, version, saved)?,
+            ([], None) => bail!("nobody was told of making it, and it could not be copied"),
+        }
+        let Some(saved) = saved else { return Ok(()) };
+        let expected = plain.contents()?;
+        ensure!(
+            saved == expected,
+            "no run of {} commits gives its tables: it has {}, and lacks {}",
+            if makers.is_empty() { "acknowledged or unknown" } else { "the acknowledged" },
+            saved.beyond(&expected),
+            expected.beyond(&saved),
+        );
+        Ok(())
+    }
+
+    /// Commits the attempt of unknown outcome that leads to these contents, if one is needed and one does.
+    fn find_maker(&mut self, plain: &Plain, version: u64, saved: &Contents) -> Result<()> {
+        if plain.contents()? == *saved {
+            return Ok(());
+        }
+        for (position, attempt) in self.in_doubt.iter().enumerate().rev() {
+            if attempt.snapshot().is_some_and(|snapshot| snapshot >= version) {
+                continue;
+            }
+            if run(plain, attempt).is_ok() && plain.contents()? == *saved {
+                self.in_doubt.remove(position);
+                return plain.query("COMMIT").map(drop);
+            }
+            plain.query("ROLLBACK")?;
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, version: u64, readers: &[Attempt]) {
+        let Some(plain) = &self.plain else { return };
+        for reader in readers {
+            if let Err(difference) = run_and_undo(plain, reader) {
+                self.violations.push(format!("at version {version}: {difference:#}"));
+            }
+        }
+    }
+}
+
+fn run_and_undo(plain: &Plain, attempt: &Attempt) -> Result<()> {
+    let must_change_nothing =
+        attempt.outcome() == Outcome::Unchanged && attempt.steps().any(Exchange::seemed_to_write);
+    let left = run(plain, attempt).and_then(|()| must_change_nothing.then(|| plain.contents()).transpose());
+    plain.query("ROLLBACK")?;
+    if let Some(left) = left? {
+        let before = plain.contents()?;
+        ensure!(
+            left == before,
+            "{attempt} was acknowledged, but no version has its {}",
+            left.beyond(&before)
+        );
+    }
+    Ok(())
+}
+
+/// Runs an attempt in a transaction, which it leaves open. Fails at the first call that gives something else.
+fn run(plain: &Plain, attempt: &Attempt) -> Result<()> {
+    plain.query("BEGIN")?;
+    for step in attempt.steps() {
+        run_step(plain, attempt, step).with_context(|| format!("{attempt} ran {}", step.call))?;
+    }
+    Ok(())
+}
+
+fn run_step(plain: &Plain, attempt: &Attempt, step: &Exchange) -> Result<()> {
+    let may_have_committed = !attempt.is_transaction() && attempt.outcome() == Outcome::Unknown;
+    let Some(got) = step.output() else {
+        if may_have_committed {
+            plain.run(&step.call);
+        }
+        return Ok(());
+    };
+    let code = |output: &Output| output.error.as_ref().map(|error| error.code);
+    // Only a broken constraint is an error that one SQLite would give too. Any other call that failed must have had
+    // no effect, and the rows that it gave until then must be the first of the right ones.
+    let was_refused = match &got.error {
+        Some(error) => !error.is(SQLITE_CONSTRAINT),
+        None => got.ignored.is_some() && !attempt.is_transaction(),
+    };
+    if !was_refused {
+        let expected = plain.run(&step.call);
+        let is_same = (&got.rows, got.changes, got.id, code(got))
+            == (&expected.rows, expected.changes, expected.id, code(&expected));
+        ensure!(is_same, "it got {got:?}, where one SQLite gives {expected:?}");
+    } else if may_have_committed || !got.rows.is_empty() {
+        plain.query("SAVEPOINT refused")?;
+        let expected = plain.run(&step.call);
+        if !may_have_committed {
+            plain.query("ROLLBACK TO refused")?;
+        }
+        plain.query("RELEASE refused")?;
+        ensure!(expected.rows.starts_with(&got.rows), "it got {got:?}, where one SQLite gives {expected:?}");
+    }
+    Ok(())
+}

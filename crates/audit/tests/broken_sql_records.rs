@@ -1,0 +1,334 @@
+//! Each checker of the SQL clients' record accepts a right record, and rejects one that breaks its promise.
+
+use pagefold_audit::record::{Mark, Micros, SECOND};
+use pagefold_audit::sql::call::{Call, Error, Kind, Output};
+use pagefold_audit::sql::check::check;
+use pagefold_audit::sql::record::{Exchange, Record, Reply, Session};
+use rusqlite::Connection;
+use rusqlite::ffi::{
+    SQLITE_BUSY, SQLITE_BUSY_SNAPSHOT, SQLITE_CONSTRAINT_CHECK, SQLITE_CORRUPT_VTAB, SQLITE_INTERRUPT,
+    SQLITE_IOERR_FSYNC, SQLITE_IOERR_READ,
+};
+use tempfile::TempDir;
+
+const SCHEMA: &str = "
+    CREATE TABLE t(id INTEGER PRIMARY KEY, n CHECK (n >= 0)); INSERT INTO t VALUES (1, 0), (2, 0);
+    CREATE VIRTUAL TABLE text4 USING fts4(body); INSERT INTO text4 VALUES ('one'), ('two');
+    CREATE VIRTUAL TABLE text5 USING fts5(body); INSERT INTO text5 VALUES ('one'), ('two');
+    CREATE VIRTUAL TABLE zones USING rtree(id, west, east); INSERT INTO zones VALUES (1, 0, 1);";
+const ONE: &str = "UPDATE t SET n = n + 1 WHERE id = 1";
+const TWO: &str = "UPDATE t SET n = n + 1 WHERE id = 2";
+const ADD: &str = "INSERT INTO t(n) VALUES (7) RETURNING id";
+const SUM: &str = "SELECT sum(n) FROM t";
+const REPLAY: &str = "serial replay";
+const SILENT_LOSS: &str = "no silent loss";
+const ERRORS: &str = "honest errors in SQL";
+
+/// Writes the record of a database that begins at version 1, one call at a time.
+struct Story {
+    record: Record,
+    marks: Vec<Mark>,
+    folder: TempDir,
+    clock: Micros,
+    in_transaction: bool,
+    version: u64,
+}
+
+impl Story {
+    fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let (record, marks) = (Record::default(), Vec::new());
+        let mut story = Self { record, marks, folder, clock: 0, in_transaction: false, version: 1 };
+        story.holds(1, &[]).connect();
+        story
+    }
+
+    fn connect(&mut self) -> &mut Self {
+        self.record.sessions.push(Session { timeout: SECOND, ..Session::default() });
+        self.in_transaction = false;
+        self
+    }
+
+    fn during_fault(&mut self) -> &mut Self {
+        self.marks.push(Mark { recovered: Micros::MAX, ..Mark::default() });
+        self
+    }
+
+    /// Adds a copy of a version, which is the first one after these statements.
+    fn holds(&mut self, version: u64, statements: &[&str]) -> &mut Self {
+        let path = Record::copy_path(self.folder.path(), version);
+        let script = format!("PRAGMA synchronous = OFF; {SCHEMA} {}", statements.join(";"));
+        Connection::open(&path).unwrap().execute_batch(&script).unwrap();
+        self.record.copies.insert(version, path);
+        self
+    }
+
+    fn call(&mut self, kind: Kind, sql: &str, output: Output) -> &mut Self {
+        self.clock += 10;
+        let (in_transaction, version) = (self.in_transaction, Some(self.version));
+        let reply = Some(Reply { output, in_transaction, version, end: self.clock + 1 });
+        let exchange = Exchange { start: self.clock, call: Call::new(kind, sql), reply };
+        self.record.sessions.last_mut().unwrap().exchanges.push(exchange);
+        self
+    }
+
+    fn begin(&mut self) -> &mut Self {
+        self.call(Kind::Begin, "BEGIN", Output::default()).leaves_open(true)
+    }
+
+    fn commit(&mut self) -> &mut Self {
+        self.call(Kind::Commit, "COMMIT", Output::default()).leaves_open(false)
+    }
+
+    fn lose_commit(&mut self) -> &mut Self {
+        self.commit().fails(SQLITE_BUSY).leaves_open(true)
+    }
+
+    fn roll_back(&mut self) -> &mut Self {
+        self.call(Kind::Rollback, "ROLLBACK", Output::default()).leaves_open(false)
+    }
+
+    fn write(&mut self, sql: &str) -> &mut Self {
+        self.call(Kind::Write, sql, Output { changes: 1, ..Output::default() })
+    }
+
+    fn add(&mut self, id: i64) -> &mut Self {
+        let output = Output { rows: vec![id.to_string()], changes: 1, id: Some(id), ..Output::default() };
+        self.call(Kind::Insert, ADD, output)
+    }
+
+    fn sum(&mut self, sum: u64) -> &mut Self {
+        self.call(Kind::Read, SUM, Output { rows: vec![sum.to_string()], ..Output::default() })
+    }
+
+    // The methods from here on amend the last call.
+
+    fn last(&mut self) -> &mut Option<Reply> {
+        &mut self.record.sessions.last_mut().unwrap().exchanges.last_mut().unwrap().reply
+    }
+
+    fn amend(&mut self, change: impl FnOnce(&mut Reply)) -> &mut Self {
+        change(self.last().as_mut().unwrap());
+        self
+    }
+
+    fn at(&mut self, version: u64) -> &mut Self {
+        self.version = version;
+        self.amend(|reply| reply.version = Some(version))
+    }
+
+    fn leaves_open(&mut self, open: bool) -> &mut Self {
+        self.in_transaction = open;
+        self.amend(|reply| reply.in_transaction = open)
+    }
+
+    fn fails(&mut self, code: i32) -> &mut Self {
+        self.amend(|reply| reply.output = Output { error: error(code), ..Output::default() })
+    }
+
+    fn fails_unheard(&mut self, code: i32) -> &mut Self {
+        self.amend(|reply| reply.output.ignored = error(code))
+    }
+
+    fn times_out(&mut self, code: i32) -> &mut Self {
+        self.clock += SECOND;
+        self.fails(code).leaves_open(false).amend(|reply| reply.end += SECOND)
+    }
+
+    fn is_killed(&mut self) -> &mut Self {
+        *self.last() = None;
+        self.connect()
+    }
+
+    #[track_caller]
+    fn breaks(&self, promises: &[&str]) {
+        let mut verdicts = check(std::slice::from_ref(&self.record), &self.marks);
+        verdicts.retain(|verdict| !verdict.violations.is_empty());
+        assert_eq!(Vec::from_iter(verdicts.iter().map(|verdict| verdict.promise)), promises, "{verdicts:#?}");
+    }
+}
+
+fn error(code: i32) -> Option<Error> {
+    Some(Error { code, text: String::new() })
+}
+
+#[test]
+fn a_right_record_is_accepted() {
+    let mut story = Story::new();
+    story.begin().write(ONE).sum(1).write(TWO).commit().at(2);
+    story.begin().write(ONE).sum(3).lose_commit().lose_commit().roll_back();
+    story.write("UPDATE t SET n = -1").fails(SQLITE_CONSTRAINT_CHECK).add(3).at(3).sum(9);
+    story.holds(3, &[ONE, TWO, ADD]).breaks(&[]);
+}
+
+#[test]
+fn a_record_without_copies_is_not_accepted() {
+    let mut story = Story::new();
+    story.record.copies.clear();
+    story.breaks(&[REPLAY]);
+}
+
+#[test]
+fn an_acknowledged_commit_that_is_lost_halved_or_repeated_is_caught() {
+    for saved in [&[][..], &[TWO], &[ONE, TWO, ONE, TWO]] {
+        Story::new().begin().write(ONE).write(TWO).commit().at(2).holds(2, saved).breaks(&[REPLAY]);
+    }
+    Story::new().write(ONE).at(2).breaks(&[REPLAY]);
+}
+
+#[test]
+fn a_commit_on_stale_reads_is_caught_though_its_writes_are_right() {
+    let mut story = Story::new();
+    story.begin().sum(0).write(TWO).commit().at(3).connect();
+    story.clock = 0;
+    story.write(ONE).at(2).holds(3, &[ONE, TWO]).breaks(&[REPLAY]);
+}
+
+#[test]
+fn a_wrong_answer_is_caught_in_an_attempt_that_fails() {
+    Story::new().begin().write(ONE).sum(0).lose_commit().roll_back().breaks(&[REPLAY]);
+    Story::new().begin().add(4).roll_back().breaks(&[REPLAY]);
+    Story::new().begin().write("DELETE FROM t").roll_back().breaks(&[REPLAY]);
+    Story::new().write(ONE).fails(SQLITE_CONSTRAINT_CHECK).breaks(&[REPLAY]);
+    Story::new().sum(5).amend(|reply| reply.output.error = error(SQLITE_BUSY)).breaks(&[REPLAY]);
+}
+
+#[test]
+fn a_write_that_was_refused_or_rolled_back_may_not_be_saved() {
+    Story::new().write(ONE).fails(SQLITE_BUSY).holds(2, &[ONE]).breaks(&[REPLAY]);
+    Story::new().begin().write(ONE).roll_back().holds(2, &[ONE]).breaks(&[REPLAY]);
+    Story::new().begin().write(ONE).is_killed().holds(2, &[ONE]).breaks(&[REPLAY]);
+    for (saved, broken) in [(&[TWO][..], &[][..]), (&[ONE, TWO], &[REPLAY])] {
+        let mut story = Story::new();
+        story.begin().write(ONE).fails(SQLITE_BUSY).write(TWO).commit().at(2).holds(2, saved).breaks(broken);
+    }
+}
+
+#[test]
+fn an_unknown_outcome_is_saved_whole_and_once_or_not_at_all() {
+    let in_doubt = |killed| {
+        let mut story = Story::new();
+        story.begin().write(ONE).write(TWO).commit();
+        _ = if killed { story.is_killed() } else { story.times_out(SQLITE_IOERR_FSYNC) };
+        story
+    };
+    for killed in [false, true] {
+        in_doubt(killed).breaks(&[]);
+        in_doubt(killed).holds(2, &[ONE, TWO]).breaks(&[]);
+        in_doubt(killed).holds(2, &[TWO]).breaks(&[REPLAY]);
+        in_doubt(killed).holds(2, &[ONE, TWO]).holds(3, &[ONE, TWO, ONE, TWO]).breaks(&[REPLAY]);
+    }
+    Story::new().write(ONE).is_killed().holds(2, &[ONE]).breaks(&[]);
+}
+
+#[test]
+fn two_makers_of_one_version_are_caught() {
+    let mut story = Story::new();
+    story.write(ONE).at(2).connect();
+    story.clock = 0;
+    story.write(ONE).holds(2, &[ONE]).breaks(&[REPLAY]);
+}
+
+#[test]
+fn the_replay_finds_its_way_again_after_a_difference() {
+    let mut story = Story::new();
+    story.write(ONE).at(2).holds(2, &[TWO]).write(ONE).at(3).holds(3, &[TWO, ONE]).sum(2).sum(9);
+    assert_eq!(check(&[story.record], &[])[0].violations.len(), 2);
+}
+
+#[test]
+fn damage_is_caught_that_only_a_modules_own_check_sees() {
+    let damages = [
+        "UPDATE text5_data SET block = x'0101' WHERE id = 1",
+        "DELETE FROM text4_segdir",
+        "INSERT INTO zones_rowid VALUES (9, 1)",
+    ];
+    for damage in damages {
+        Story::new().write(ONE).at(2).holds(2, &[ONE, damage]).breaks(&["sound files"]);
+    }
+}
+
+#[test]
+fn an_old_snapshot_is_caught() {
+    Story::new().write(ONE).at(2).connect().sum(0).at(1).holds(2, &[ONE]).breaks(&["fresh snapshots in SQL"]);
+}
+
+#[test]
+fn a_write_after_a_failed_commit_must_fail() {
+    let doomed = || {
+        let mut story = Story::new();
+        story.begin().write(ONE).lose_commit().write(TWO);
+        story
+    };
+    doomed().breaks(&[SILENT_LOSS]);
+    doomed().fails(SQLITE_BUSY).breaks(&[]);
+}
+
+#[test]
+fn a_transaction_that_has_written_ends_only_with_an_error_that_is_not_retried() {
+    let doomed = || {
+        let mut story = Story::new();
+        story.begin().write(ONE).lose_commit().write(TWO).leaves_open(false);
+        story
+    };
+    doomed().at(2).holds(2, &[TWO]).breaks(&[SILENT_LOSS]);
+    doomed().fails(SQLITE_BUSY).breaks(&[SILENT_LOSS]);
+    doomed().fails(SQLITE_INTERRUPT).write(TWO).at(2).holds(2, &[TWO]).breaks(&[]);
+    Story::new().begin().write(ONE).commit().fails(SQLITE_BUSY_SNAPSHOT).breaks(&[SILENT_LOSS]);
+}
+
+#[test]
+fn a_repeated_commit_may_succeed_only_by_saving() {
+    Story::new().begin().write(ONE).lose_commit().commit().breaks(&[REPLAY]);
+    Story::new().begin().write(ONE).lose_commit().commit().at(2).holds(2, &[ONE]).breaks(&[]);
+}
+
+#[test]
+fn a_rollback_that_nobody_hears_of_is_caught() {
+    let mut story = Story::new();
+    story
+        .begin()
+        .write(ONE)
+        .write(TWO)
+        .leaves_open(false)
+        .at(2)
+        .holds(2, &[TWO])
+        .breaks(&[REPLAY, SILENT_LOSS]);
+}
+
+#[test]
+fn a_client_that_carries_on_after_a_reported_rollback_is_outside_a_transaction() {
+    let mut story = Story::new();
+    story
+        .begin()
+        .write(ONE)
+        .sum(1)
+        .times_out(SQLITE_IOERR_READ)
+        .write(TWO)
+        .at(2)
+        .holds(2, &[TWO])
+        .breaks(&[]);
+}
+
+#[test]
+fn a_failure_that_only_finalize_reports_needs_a_fault_and_must_fail_the_next_use() {
+    let unheard = || {
+        let mut story = Story::new();
+        story.add(3).fails_unheard(SQLITE_BUSY).begin().sum(0);
+        story
+    };
+    unheard().during_fault().breaks(&[SILENT_LOSS]);
+    unheard().fails(SQLITE_BUSY).breaks(&[SILENT_LOSS]);
+    unheard().fails(SQLITE_BUSY).during_fault().breaks(&[]);
+}
+
+#[test]
+fn errors_that_are_not_the_documented_ones_are_caught() {
+    Story::new().sum(0).fails(SQLITE_CORRUPT_VTAB).during_fault().breaks(&[ERRORS]);
+    Story::new().write(ONE).fails(SQLITE_INTERRUPT).breaks(&[ERRORS]);
+    Story::new().sum(0).fails(SQLITE_IOERR_READ).breaks(&[ERRORS]);
+    Story::new().sum(0).fails(SQLITE_IOERR_READ).during_fault().breaks(&[]);
+    Story::new().sum(0).times_out(SQLITE_IOERR_FSYNC).breaks(&[ERRORS]);
+    Story::new().write(ONE).fails(SQLITE_IOERR_FSYNC).during_fault().breaks(&[ERRORS]);
+    Story::new().sum(0).amend(|reply| reply.version = None).breaks(&[ERRORS]);
+}
