@@ -136,7 +136,9 @@ impl Pagefold {
 
     /// The files in a single server's pack store.
     pub fn packs(&self) -> Vec<PathBuf> {
-        files_in(&self.data().join("packs"))
+        let mut files = files_in(&self.data().join("packs"));
+        files.retain(|file| !file.starts_with(self.data().join("packs/actions")));
+        files
     }
 
     /// Its process's id.

@@ -67,6 +67,9 @@ pub struct Grant {
     /// When it ends, in seconds since 1970.
     #[serde(rename = "exp")]
     pub expires: u64,
+    /// Whom it was issued to. Commits and the cluster's log keep this.
+    #[serde(rename = "sub", default, skip_serializing_if = "Option::is_none")]
+    pub subject: Option<String>,
     /// How much may be stored.
     #[serde(flatten)]
     pub quota: Quota,

@@ -133,7 +133,13 @@ mod tests {
     use crate::{Access, Quota, Scope};
 
     fn grant(access: Access) -> Grant {
-        Grant { databases: Scope("shop".into()), access, expires: 2_000_000_000, quota: Quota::default() }
+        Grant {
+            databases: Scope("shop".into()),
+            access,
+            expires: 2_000_000_000,
+            subject: Some("ada".into()),
+            quota: Quota::default(),
+        }
     }
 
     fn trusted_key() -> (SigningKey, Keyring) {

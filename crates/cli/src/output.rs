@@ -7,7 +7,7 @@ use std::time::Duration;
 use comfy_table::{Table, presets};
 use indicatif::{ProgressBar, ProgressStyle};
 use pagefold_client::LogEntry;
-use pagefold_format::Timestamp;
+pub use pagefold_format::words::{duration, time};
 use serde_json::{Value, json};
 
 /// Nobody reads standard output any more.
@@ -71,21 +71,6 @@ pub fn table(rows: impl IntoIterator<Item = Vec<String>>) -> String {
     table.load_style(presets::NOTHING).add_rows(rows);
     table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
     table.trim_fmt()
-}
-
-/// RFC 3339 in UTC with microseconds, which `--at` and `at=` take back.
-pub fn time(time: Timestamp) -> String {
-    let time = i64::try_from(time.0).ok().and_then(|micros| jiff::Timestamp::from_microsecond(micros).ok());
-    format!("{:.6}", time.unwrap_or(jiff::Timestamp::MAX))
-}
-
-/// In whole days where possible, as `retention` takes it, since months differ in length.
-pub fn duration(duration: Duration) -> String {
-    const DAY: u64 = 86_400;
-    match duration.as_secs() {
-        seconds if seconds > 0 && seconds % DAY == 0 => format!("{}d", seconds / DAY),
-        _ => humantime::format_duration(duration).to_string(),
-    }
 }
 
 pub fn size(bytes: u64) -> String {

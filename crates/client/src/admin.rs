@@ -1,5 +1,6 @@
 //! Managing databases and their history.
 
+use std::cmp::Reverse;
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -8,7 +9,7 @@ use pagefold_protocol::admin::{self, Cluster, MAX_ENTRIES, Manage};
 use pagefold_protocol::{Answer, DatabaseSettings, Request, Setting};
 
 use crate::net::{Deadline, Network, Outcome, Remote};
-use crate::{Activity, At, Client, Error, Info, Listing, LogEntry, NodeStatus, Status};
+use crate::{Action, Activity, At, Client, Error, Info, Inspector, Listing, LogEntry, NodeStatus, Status};
 
 /// Work on a whole database takes as long as it takes, while its owner stays well, up to this.
 const LONGEST_WORK: Duration = Duration::from_secs(6 * 3600);
@@ -113,6 +114,30 @@ impl Admin {
     pub fn collect(&self, name: &str) -> Result<(), Error> {
         let now = Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);
         self.manage(name, Manage::Collect(now)).map(drop)
+    }
+
+    /// What admins have done since a time to the databases in the token's scope, newest first.
+    pub fn actions(&self, since: Timestamp) -> Result<Vec<Action>, Error> {
+        let (mut all, mut after) = (Vec::new(), None);
+        loop {
+            let request = Cluster::Actions { since, after };
+            let admin::Answer::Actions(more, next) = self.client.process()?.network.ask_any(request)?? else {
+                return Err(Error::unexpected_answer());
+            };
+            all.extend(more);
+            after = next;
+            if after.is_none() {
+                // An entry may be there both without its outcome and with it.
+                all.sort_by_key(|it| (Reverse((it.time, it.nonce)), it.outcome == crate::Outcome::Requested));
+                all.dedup_by_key(|it| (it.time, it.nonce));
+                return Ok(all);
+            }
+        }
+    }
+
+    /// Opens a database's history.
+    pub fn inspect(&self, name: &str) -> Result<Inspector, Error> {
+        Inspector::open(&self.client.process()?.network, &name.parse()?)
     }
 
     /// The cluster's health. Each server is probed from here, as an application would reach it.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagefold_format::Epoch;
+use pagefold_format::{Epoch, Label};
 use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::transaction::{Request, Snapshot};
 
@@ -128,6 +128,16 @@ impl Connection {
     /// What the database's owner understands. It is exact from a transaction's first answer until a failover.
     pub fn server_version(&self) -> ProtocolVersion {
         self.remote.version()
+    }
+
+    /// What this connection's commits keep beside their token's subject.
+    pub fn note(&self) -> Option<&Label> {
+        self.remote.note.as_ref()
+    }
+
+    /// Sets that, for the open transaction too, until it is set again.
+    pub fn set_note(&mut self, note: Option<Label>) {
+        self.remote.note = note;
     }
 
     /// Whether writes are refused.

@@ -4,9 +4,9 @@
 use std::time::{Duration, Instant};
 
 use pagefold_format::row::Chain;
-use pagefold_format::{PageNo, PageSet, Version, free_list, header};
-use pagefold_protocol::Answer;
+use pagefold_format::{Label, PageNo, PageSet, Version, free_list, header};
 use pagefold_protocol::admin::{self, Manage};
+use pagefold_protocol::{Answer, ProtocolVersion};
 
 use crate::{Admin, At, Connection, Error, Patience, Purpose, Target};
 
@@ -29,11 +29,20 @@ impl Admin {
         }
         // Most of the search is done before others have to wait.
         let mut pages = self.differences(name, past.version(), live.version())?;
+        // A cluster that is not yet upgraded has neither notes nor a log of its own.
+        let mut inspector = self.inspect(name)?;
+        let is_upgraded = inspector.commit(live.version()).is_ok_and(|head| head.proof.is_some());
+        live.set_note(
+            is_upgraded.then(|| Label::truncated(&format!("restore to version {}", past.version()))),
+        );
         let (mut searched, deadline) = (live.version(), Instant::now() + LONGEST_WAIT);
         let mut patience = || deadline.checked_duration_since(Instant::now());
         loop {
             live.begin(Purpose::Bulk, &mut patience)?;
-            pages |= self.differences(name, searched, live.version())?;
+            pages |= match live.server_version() >= ProtocolVersion::V3 {
+                true => inspector.changed(searched, live.version())?,
+                false => self.differences(name, searched, live.version())?,
+            };
             searched = live.version();
             let outcome = live.overwrite(&mut past, pages.clone());
             match outcome.and_then(|()| live.save_directly_after(searched, &mut patience)) {
@@ -44,6 +53,7 @@ impl Admin {
         }
     }
 
+    /// This also enters the restore in the cluster's log.
     fn differences(&self, name: &str, from: Version, to: Version) -> Result<PageSet, Error> {
         match self.manage(name, Manage::Differences { from, to })? {
             Answer::Admin(admin::Answer::Pages(pages)) => Ok(pages),

@@ -2,6 +2,7 @@
 //!
 //! Nothing here does I/O, and nothing here trusts its input.
 
+mod author;
 pub mod btree;
 mod checksum;
 mod delta;
@@ -10,9 +11,13 @@ pub mod header;
 mod ids;
 mod key;
 mod page;
+pub mod proof;
 pub mod row;
 pub mod schema;
+pub mod search;
+pub mod words;
 
+pub use author::{Author, Label, LongLabel};
 pub use checksum::Checksum;
 pub use delta::{BadDelta, Delta};
 pub use ids::{CommitId, DatabaseId, Epoch, Timestamp, Version};

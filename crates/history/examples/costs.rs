@@ -60,7 +60,7 @@ async fn commit(history: &History, store: &dyn CommitStore, pages: impl Iterator
     }
     let (version, shape) = (head.next(), Shape { page_count: PAGES, ..Shape::default() });
     let commit = Commit { version, time: history.stamp(version), shape, ..Commit::default() };
-    let record = Record { commit, changes, staged: None };
+    let record = Record { commit, changes, staged: None, author: Default::default() };
 
     let start = Instant::now();
     let write = history.log_write(std::slice::from_ref(&record));

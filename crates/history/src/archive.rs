@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use pagefold_format::proof::ORIGIN;
 use pagefold_format::{DatabaseId, Epoch};
 use pagefold_store::{CommitStore, Guard, Op, PackStore, Write};
 use parking_lot::{Mutex, RwLock};
@@ -16,6 +17,7 @@ use crate::keys::{self, Fence, Head, Keys};
 use crate::layer::Packs;
 use crate::manifest::{Manifest, Publisher};
 use crate::pins::Pins;
+use crate::proof::{Anchor, Prover};
 use crate::time::Timeline;
 use crate::upkeep::Upkeep;
 use crate::{Clock, DiskCache, Error, History, SystemClock, Witness, commits, log};
@@ -25,6 +27,7 @@ const LONGEST_DELAY: Duration = Duration::from_millis(200);
 /// These bound the memory and the cores that background work takes, however many databases there are.
 const CONCURRENT_FOLDS: usize = 8;
 const CONCURRENT_REWRITES: usize = 2;
+const CONCURRENT_SCANS: usize = 1;
 
 /// A tail is short while it is below one part in this many of the log.
 const SHORT_TAILS: u64 = 256;
@@ -53,6 +56,8 @@ pub struct Options {
     pub pin_grace: Duration,
     /// Where the time comes from.
     pub clock: Arc<dyn Clock>,
+    /// Whether every server can read digests, so that a chain of them may be started.
+    pub may_prove: Arc<dyn Fn() -> bool + Send + Sync>,
 }
 
 impl Default for Options {
@@ -66,6 +71,7 @@ impl Default for Options {
             replay_bytes: 1 << 30,
             pin_grace: Duration::from_secs(15),
             clock: Arc::new(SystemClock),
+            may_prove: Arc::new(|| true),
         }
     }
 }
@@ -107,6 +113,8 @@ pub struct Archive {
     pub(crate) folds: Semaphore,
     pub(crate) rewrites: Semaphore,
     damage_met: AtomicU64,
+    /// For reading a whole database in order to start its chain of digests.
+    pub(crate) scans: Semaphore,
 }
 
 impl Archive {
@@ -124,6 +132,7 @@ impl Archive {
             folds: Semaphore::new(CONCURRENT_FOLDS),
             rewrites: Semaphore::new(CONCURRENT_REWRITES),
             damage_met: AtomicU64::new(0),
+            scans: Semaphore::new(CONCURRENT_SCANS),
         })
     }
 
@@ -169,7 +178,9 @@ impl Archive {
             Op::Put(keys.head.clone(), keys::encode(&Head { epoch, last: None })),
         ];
         if fence.is_none() {
-            ops.push(Op::Put(keys.manifest.clone(), Manifest::new(self.options.clock.wall()).encode()));
+            let anchor = (self.options.may_prove)().then(|| Anchor::due(ORIGIN));
+            let manifest = Manifest { anchor, ..Manifest::new(self.options.clock.wall()) };
+            ops.push(Op::Put(keys.manifest.clone(), manifest.encode()));
         }
         let guards = vec![Guard { key: keys.fence.clone(), value: fence }];
         keys::write(store, Write { guards, ops }).await?.then_some(epoch).ok_or(Error::Deposed)
@@ -202,6 +213,7 @@ impl Archive {
             inherited: state.head.version,
             timeline: Mutex::new(Timeline::new(&state.manifest, &state.head, self)),
             publisher: tokio::sync::Mutex::new(Publisher { stored, unsettled: None }),
+            prover: Prover::after(&state.manifest).into(),
             pins: Pins::above(state.manifest.floor.version),
             claims: claims.into(),
             upkeep: Upkeep::new(if epoch > Epoch(1) { self.options.pin_grace } else { Duration::ZERO }),

@@ -9,7 +9,7 @@ use crate::layer::{Kind, Layer, LayerWriter, Scan};
 use crate::manifest::Manifest;
 use crate::record::{Footprint, Runs};
 use crate::revision::{Chain, Revision};
-use crate::{Error, History};
+use crate::{Error, History, Summary};
 
 /// Expired layers are flattened once they take this many times the space that is known to be needed.
 const WASTE: f64 = 1.2;
@@ -69,7 +69,9 @@ impl History {
 
         // With nothing before it, the floor has written every page.
         let touched = Runs::of(&pages_above(0, floor.shape.page_count));
-        let footprint = Footprint { commit: floor, touched, flipped: Runs::default() };
+        let Summary { author, proof, .. } = self.summary(floor.version).await?;
+        let proof = proof.map(Into::into).unwrap_or_default();
+        let footprint = Footprint { commit: floor, touched, flipped: Runs::default(), author, proof };
         writer.push_commits(&*self.free_pages(floor.version).await?, &[footprint]).await?;
         let (mut base, _) = writer.finish(Kind::Base).await?;
         base.date(&floor, &floor);

@@ -16,19 +16,37 @@ const MOST_COMMITS_TO_LIST: u64 = 500_000;
 impl History {
     /// The commit that made a version.
     pub async fn commit(&self, version: Version) -> Result<Commit, Error> {
-        let commit = self.last_commit(|each, _| each <= version).await?;
+        let commit = self.commit_up_to(version).await?;
         commit.filter(|commit| commit.version == version).ok_or_else(|| self.no_such_version(version))
+    }
+
+    /// The last kept commit that is no later than a version.
+    pub async fn commit_up_to(&self, version: Version) -> Result<Option<Commit>, Error> {
+        self.last_commit(|each, _| each <= version).await
+    }
+
+    /// All that is kept of the commit that made a version, apart from its pages.
+    pub async fn summary(&self, version: Version) -> Result<Summary, Error> {
+        match self.commits(version..=version).await?.pop() {
+            Some(summary) => Ok(summary),
+            None => Ok(Summary { commit: self.commit(version).await?, ..Summary::default() }),
+        }
+    }
+
+    /// The last kept commit at or before a time, if there is one. Unlike [`version_at`](Self::version_at) this
+    /// writes nothing, and so its answer about the present may change.
+    pub async fn commit_before(&self, time: Timestamp) -> Result<Option<Commit>, Error> {
+        self.last_commit(|_, at| at <= time).await
     }
 
     /// Those of the commits that are still kept, oldest first.
     pub async fn commits(&self, versions: RangeInclusive<Version>) -> Result<Vec<Summary>, Error> {
-        let summary = |each: &Footprint| Summary { commit: each.commit, pages: each.touched.page_count() };
         let (from, to) = (Version(versions.start().0.saturating_sub(1)), *versions.end());
         self.reread(|| async {
             let (mut older, mut newer) = (Vec::new(), Vec::new());
-            let (manifest, to) = self.visit_tail(from, to, |each| newer.push(summary(each)));
+            let (manifest, to) = self.visit_tail(from, to, |each| newer.push(each.summary()));
             for layer in &manifest.layers {
-                visit_layer(&self.archive.packs, layer, from, to, |each| older.push(summary(each))).await?;
+                visit_layer(&self.archive.packs, layer, from, to, |each| older.push(each.summary())).await?;
             }
             older.append(&mut newer);
             Ok(older)

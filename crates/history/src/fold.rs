@@ -15,6 +15,7 @@ impl History {
     }
 
     pub(crate) async fn fold_through(&self, version: Version) -> Result<(), Error> {
+        self.start_chain_if_small().await?;
         let _folding = self.upkeep.folding.lock().await;
         loop {
             drop(self.settled().await?);
@@ -30,15 +31,16 @@ impl History {
                 }
                 state.tail.sealed_after(folded).expect("what is not folded is in the tail")
             };
-            let _permit = self.archive.folds.acquire().await;
-            let mut layer = self.write_segment(&segment).await?;
             let (first, last) =
                 (segment.commits[0].commit, segment.commits[segment.commits.len() - 1].commit);
+            let anchor = self.anchor_for_fold(last.version).await?;
+            let _permit = self.archive.folds.acquire().await;
+            let mut layer = self.write_segment(&segment).await?;
             layer.date(&first, &last);
             self.publish(|manifest| {
                 manifest.layers.extend(segment.staged.as_ref().map(|staged| staged.layer.clone()));
                 manifest.layers.push(layer);
-                manifest.folded = last;
+                (manifest.folded, manifest.anchor) = (last, anchor);
             })
             .await?;
             self.forget_tail_through(folded).await?;

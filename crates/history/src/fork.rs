@@ -18,11 +18,16 @@ impl History {
         let _pin = self.pin(version)?;
         let commit = self.commit(version).await?;
         self.fold_through(version).await?;
+        let anchor = self.anchor_for_fork(&commit).await?;
 
         // No layer can leave this manifest, and so none can be deleted, until the holds are in place.
         let _settled = self.settled().await?;
-        let mut manifest =
-            Manifest { folded: commit, believed: self.believed(), ..Manifest::clone(&self.manifest()) };
+        let mut manifest = Manifest {
+            folded: commit,
+            anchor,
+            believed: self.believed(),
+            ..Manifest::clone(&self.manifest())
+        };
         manifest.layers.retain(|layer| layer.first <= version);
         let mut holds = BTreeMap::<DatabaseId, Vec<LayerId>>::new();
         for layer in &mut manifest.layers {

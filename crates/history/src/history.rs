@@ -14,6 +14,7 @@ use crate::claims::Claims;
 use crate::keys::Keys;
 use crate::manifest::{Manifest, Publisher};
 use crate::pins::Pins;
+use crate::proof::Prover;
 use crate::record::{Footprint, Runs, flip};
 use crate::revision::{Built, Revision};
 use crate::tail::Tail;
@@ -43,6 +44,7 @@ pub struct History {
     pub(crate) state: crate::Brief<RwLock<State>>,
     pub(crate) timeline: Mutex<Timeline>,
     pub(crate) publisher: tokio::sync::Mutex<Publisher>,
+    pub(crate) prover: tokio::sync::Mutex<Option<Prover>>,
     pub(crate) pins: Arc<Pins>,
     pub(crate) claims: Arc<Claims>,
     pub(crate) upkeep: Upkeep,
@@ -82,6 +84,8 @@ impl History {
         if state.unfolded == weight || (limit..limit + weight).contains(&state.unfolded) {
             self.upkeep.fold_soon();
         }
+        drop(state);
+        self.upkeep.prove_soon();
     }
 
     /// Keeps a version from being collected, if it has not been yet.
@@ -175,7 +179,7 @@ impl State {
     /// out only for a delta.
     pub fn append(&mut self, record: Record, mut images: Vec<(PageNo, Page)>, archive: &Archive) -> u64 {
         let (cache, segment_weight) = (&archive.pages, archive.segment_weight());
-        let Record { commit, mut changes, mut staged } = record;
+        let Record { commit, mut changes, mut staged, author } = record;
         assert_eq!(commit.version, self.head.version.next(), "records are appended in order");
         let (before, after) = (self.head.shape, commit.shape);
         let kept =
@@ -215,11 +219,12 @@ impl State {
             (Runs::from_sorted(inline), PageSet::new())
         };
         let flipped = self.update_free(after, &changes, flipped);
-        let mut weight = size_of::<Footprint>() + touched.weight() + flipped.weight();
+        let footprint = Footprint { commit, touched, flipped, author, proof: Default::default() };
+        let mut weight = footprint.weight();
         if starts_segment {
             weight += (segment_weight + unwritten.len() / UNWRITTEN_PAGES_IN_A_BYTE) as usize;
         }
-        self.tail.open.commits.push(Footprint { commit, touched, flipped });
+        self.tail.open.commits.push(footprint);
         for (page, change) in changes {
             let image = images.binary_search_by_key(&page, |(page, _)| *page).ok().map(|at| &images[at].1);
             let logged = change.weight();

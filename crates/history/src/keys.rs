@@ -12,6 +12,8 @@ use crate::Error;
 
 /// The first byte of every value. It changes whenever the layout of a value or of a pack does.
 const FORMAT: u8 = 1;
+/// The first byte of a value that has authors or digests after all that it has in format 1.
+pub(crate) const EXTENDED_FORMAT: u8 = 3;
 
 /// Who may change a database's manifest and delete its packs. It changes only at a takeover, so unlike
 /// the head it can be compared and swapped however busy the old owner is.
@@ -76,15 +78,32 @@ pub(crate) fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_extend(value, vec![FORMAT]).expect("our own types can be encoded").into()
 }
 
+/// Without an extension this is [`encode`], which the previous release can read.
+pub(crate) fn encode_extended(value: &impl Serialize, extension: Option<&impl Serialize>) -> Bytes {
+    let Some(extension) = extension else { return encode(value) };
+    postcard::to_extend(&(value, extension), vec![EXTENDED_FORMAT])
+        .expect("our own types can be encoded")
+        .into()
+}
+
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
-    match bytes.split_first() {
-        Some((&FORMAT, rest)) => postcard::from_bytes(rest)
-            .map_err(|error| Error::Damaged(format!("a value in the commit store: {error}"))),
-        other => Err(Error::Invalid(format!(
-            "the database is stored in format {}, and this server reads format {FORMAT}: upgrade it",
-            other.map_or(0, |(format, _)| *format)
-        ))),
-    }
+    decode_extended::<T, ()>(bytes).map(|(value, _)| value)
+}
+
+pub(crate) fn decode_extended<T: DeserializeOwned, E: DeserializeOwned>(
+    bytes: &[u8],
+) -> Result<(T, Option<E>), Error> {
+    let decoded = match bytes.split_first() {
+        Some((&FORMAT, rest)) => postcard::from_bytes(rest).map(|value| (value, None)),
+        Some((&EXTENDED_FORMAT, rest)) => postcard::from_bytes(rest).map(|(value, more)| (value, Some(more))),
+        other => {
+            return Err(Error::Invalid(format!(
+                "the database is stored in format {}, and this server reads up to format {EXTENDED_FORMAT}: upgrade it",
+                other.map_or(0, |(format, _)| *format)
+            )));
+        }
+    };
+    decoded.map_err(|error| Error::Damaged(format!("a value in the commit store: {error}")))
 }
 
 pub(crate) async fn get<T: DeserializeOwned>(

@@ -32,6 +32,7 @@ mod manifest;
 mod merge;
 mod offload;
 mod pins;
+mod proof;
 mod read;
 mod record;
 mod reread;

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::ops::RangeInclusive;
 
-use pagefold_format::{Page, PageNo, Version};
+use pagefold_format::{Author, Page, PageNo, Version};
 use pagefold_store::{CommitStore, Guard, Op, Write};
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +37,7 @@ impl History {
             keys::encode(&Head { epoch: self.epoch, last: Some(last).filter(|v| *v > self.inherited) })
         };
         let mut logged = Vec::with_capacity(records.len());
-        for Record { commit, changes, staged } in records {
+        for Record { commit, changes, staged, .. } in records {
             let staged = staged.as_ref().map(|staged| &staged.layer);
             if let Some(layer) = staged {
                 self.claims.offer(commit.version, layer.claim.clone());
@@ -48,11 +48,13 @@ impl History {
                 staged: staged.map(Cow::Borrowed),
             });
         }
+        let is_signed = records.iter().any(|record| !record.author.is_anonymous());
+        let authors = is_signed.then(|| records.iter().map(|record| &record.author).collect::<Vec<_>>());
         Write {
             guards: vec![Guard { key: self.keys.head.clone(), value: Some(head(previous)) }],
             ops: vec![
                 Op::Put(self.keys.head.clone(), head(last)),
-                Op::Put(self.keys.log(last), keys::encode(&logged)),
+                Op::Put(self.keys.log(last), keys::encode_extended(&logged, authors.as_ref())),
             ],
         }
     }
@@ -80,7 +82,10 @@ pub(crate) async fn replay(
         let writes = store.scan(keys.log_from(state.head.version.next()), batch).await?;
         for (_, value) in &writes {
             largest = value.len().max(largest);
-            for Logged { commit, changes, staged } in keys::decode::<Vec<Logged>>(value)? {
+            let (records, authors) = keys::decode_extended::<Vec<Logged>, Vec<Author>>(value)?;
+            let mut authors = authors.into_iter().flatten();
+            for Logged { commit, changes, staged } in records {
+                let author = authors.next().unwrap_or_default();
                 let expected = state.head.version.next();
                 if commit.version < expected {
                     continue;
@@ -93,7 +98,7 @@ pub(crate) async fn replay(
                     }
                     None => None,
                 };
-                let record = Record { commit, changes: changes.into_owned(), staged };
+                let record = Record { commit, changes: changes.into_owned(), staged, author };
                 let images = expand_images(&record)?;
                 state.append(record, images, archive);
                 if state.unfolded > archive.options.replay_bytes {

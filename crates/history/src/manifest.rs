@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::extras::Extras;
 use crate::keys::{self, Fence, Keys};
 use crate::layer::Layer;
+use crate::proof::Anchor;
 use crate::time::Believed;
 use crate::{Commit, Error, History};
 
@@ -39,6 +40,9 @@ pub(crate) struct Manifest {
     pub lenders: Vec<DatabaseId>,
     #[serde(skip)]
     pub extras: Extras,
+    /// Where the chain of digests stands at `folded`, once it has been started.
+    #[serde(skip)]
+    pub anchor: Option<Anchor>,
 }
 
 impl Manifest {
@@ -54,23 +58,26 @@ impl Manifest {
             layers: Vec::new(),
             lenders: Vec::new(),
             extras: Extras::default(),
+            anchor: None,
         }
     }
 
     pub fn encode(&self) -> Bytes {
+        let fields = keys::encode_extended(self, self.anchor.as_ref());
         if self.extras == Extras::default() {
-            return keys::encode(self);
+            return fields;
         }
         let extras = serde_json::to_string(&self.extras).expect("our own types can be encoded");
-        let parts = (keys::encode(self), extras);
+        let parts = (fields, extras);
         postcard::to_extend(&parts, vec![WITH_EXTRAS]).expect("our own types can be encoded").into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
-        let Some(parts) = bytes.strip_prefix(&[WITH_EXTRAS]) else { return keys::decode(bytes) };
+        let fields = |bytes| keys::decode_extended(bytes).map(|(fields, anchor)| Self { anchor, ..fields });
+        let Some(parts) = bytes.strip_prefix(&[WITH_EXTRAS]) else { return fields(bytes) };
         let damaged = || Error::Damaged("a manifest is unreadable".into());
         let (rest, extras): (&[u8], &str) = postcard::from_bytes(parts).map_err(|_| damaged())?;
-        Ok(Self { extras: serde_json::from_str(extras).map_err(|_| damaged())?, ..keys::decode(rest)? })
+        Ok(Self { extras: serde_json::from_str(extras).map_err(|_| damaged())?, ..fields(rest)? })
     }
 
     pub async fn get(store: &dyn CommitStore, keys: &Keys) -> Result<Option<Self>, Error> {

@@ -1,11 +1,15 @@
 //! Reading pages as of any version: from the cache, else from the tail and the layers.
 
+use std::collections::VecDeque;
+
+use pagefold_format::proof::ContentHash;
 use pagefold_format::{Checksum, PageNo, PageSet, Version, pages_above};
 
 use crate::history::State;
 use crate::layer::Packs;
-use crate::revision::Built;
-use crate::{Commit, Error, History, Stored};
+use crate::offload::offload;
+use crate::revision::{Built, Chain};
+use crate::{Commit, Error, History, Stored, Summary};
 
 /// How much a pass over many pages reads at a time.
 const BATCH_BYTES: usize = 8 << 20;
@@ -60,18 +64,22 @@ impl History {
         Ok(pages.iter().zip(cached).map(|(page, hit)| hit.unwrap_or_else(|| find(page))).collect())
     }
 
-    /// Reads a whole version back from the pack store, and compares it with the checksum of its commit.
+    /// Reads a whole version back from the pack store, and compares it with the checksum and the digest of its commit.
     pub async fn verify(&self, version: Version) -> Result<Commit, Error> {
         let _pin = self.pin(version)?;
-        let commit = self.commit(version).await?;
         self.fold_through(version).await?;
+        let Summary { commit, proof, .. } = self.summary(version).await?;
         let packs = Packs::new(self.archive.packs.store.clone(), None, VERIFY_CACHE_BYTES);
-        let found = self.checksum(&packs, self.used_above(0, &commit).await?.into_iter(), &commit).await?;
+        let (found, content) =
+            self.hash(&packs, self.used_above(0, &commit).await?.into_iter(), &commit).await?;
         if found != commit.checksum {
             let recorded = commit.checksum;
             return Err(Error::Damaged(format!(
                 "version {version} has the checksum {found}, not {recorded}"
             )));
+        }
+        if proof.is_some_and(|proof| proof.content != content.digest(&commit.shape)) {
+            return Err(Error::Damaged(format!("the pages of version {version} do not match its digest")));
         }
         Ok(commit)
     }
@@ -82,22 +90,23 @@ impl History {
         Ok(if pages.is_empty() { pages } else { pages - &*self.free_pages(commit.version).await? })
     }
 
-    /// The checksum of some of a commit's pages, which are in rising order. It leaves the page cache alone.
-    pub(crate) async fn checksum(
+    /// Both hashes of some of a commit's pages, which are in rising order. It leaves the page cache alone.
+    pub(crate) async fn hash(
         &self,
         packs: &Packs,
         pages: impl Iterator<Item = u32>,
         commit: &Commit,
-    ) -> Result<Checksum, Error> {
-        let mut checksum = Checksum::default();
+    ) -> Result<(Checksum, ContentHash), Error> {
+        let (mut checksum, mut content) = (Checksum::default(), ContentHash::default());
         let (mut pages, size) = (pages.map(PageNo).peekable(), BATCH_BYTES / commit.shape.page_size.bytes());
         while pages.peek().is_some() {
             let batch: Vec<_> = pages.by_ref().take(size).collect();
-            for (page, built) in self.build(packs, &batch, commit.version).await? {
-                checksum.toggle(page, &built.stored.page);
-            }
+            let built = self.build(packs, &batch, commit.version).await?;
+            built.iter().for_each(|(page, built)| checksum.toggle(*page, &built.stored.page));
+            let built = built.into_iter().map(|(page, built)| (page, built.stored.page));
+            content.add(&offload(|| built.collect()).await?);
         }
-        Ok(checksum)
+        Ok((checksum, content))
     }
 
     /// Those that have content, of distinct pages in rising order.
@@ -108,32 +117,59 @@ impl History {
         version: Version,
     ) -> Result<Vec<(PageNo, Built)>, Error> {
         let shape = self.commit(version).await?.shape;
-        let chains = self
-            .reread(|| async {
-                let (layers, mut chains) = {
-                    let state = self.state.read();
-                    if !state.has(version) {
-                        drop(state);
-                        return Err(self.no_such_version(version));
-                    }
-                    let folded = state.manifest.folded.version;
-                    let staged =
-                        state.tail.segments_after(folded).filter_map(|segment| segment.staged.as_ref());
-                    let layers = state.manifest.layers.iter().chain(staged.map(|staged| &staged.layer));
-                    let in_file = pages.iter().filter(|page| (1..=shape.page_count).contains(&page.0));
-                    let chains = in_file.map(|page| (*page, state.tail.chain(*page, version, folded)));
-                    (layers.cloned().collect::<Vec<_>>(), chains.collect::<Vec<_>>())
-                };
-                packs.complete(&layers, version, &mut chains).await?;
-                Ok(chains)
-            })
-            .await?;
+        let chains = self.chains(packs, pages, version, shape.page_count).await?;
         let mut pages = Vec::with_capacity(chains.len());
         for (page, chain) in chains {
             pages.extend(chain.build()?.map(|built| (page, built)));
             tokio::task::consume_budget().await;
         }
         Ok(pages)
+    }
+
+    /// The last few contents that a page had up to a version, oldest first and with none left out between them.
+    /// They take about as long to read as the last alone. The page must be in use at that version.
+    pub async fn page_history(
+        &self,
+        page: PageNo,
+        version: Version,
+        most_bytes: usize,
+    ) -> Result<Vec<Stored>, Error> {
+        let chain = self.chains(&self.archive.packs, &[page], version, u32::MAX).await?.pop();
+        let mut contents = VecDeque::new();
+        chain.unwrap_or((page, Chain::default())).1.replay(|stored| {
+            if !contents.is_empty() && contents.len() * stored.page.len() >= most_bytes {
+                contents.pop_front();
+            }
+            contents.push_back(stored.clone());
+        })?;
+        Ok(contents.into())
+    }
+
+    async fn chains(
+        &self,
+        packs: &Packs,
+        pages: &[PageNo],
+        version: Version,
+        page_count: u32,
+    ) -> Result<Vec<(PageNo, Chain)>, Error> {
+        self.reread(|| async {
+            let (layers, mut chains) = {
+                let state = self.state.read();
+                if !state.has(version) {
+                    drop(state);
+                    return Err(self.no_such_version(version));
+                }
+                let folded = state.manifest.folded.version;
+                let staged = state.tail.segments_after(folded).filter_map(|segment| segment.staged.as_ref());
+                let layers = state.manifest.layers.iter().chain(staged.map(|staged| &staged.layer));
+                let in_file = pages.iter().filter(|page| (1..=page_count).contains(&page.0));
+                let chains = in_file.map(|page| (*page, state.tail.chain(*page, version, folded)));
+                (layers.cloned().collect::<Vec<_>>(), chains.collect::<Vec<_>>())
+            };
+            packs.complete(&layers, version, &mut chains).await?;
+            Ok(chains)
+        })
+        .await
     }
 }
 

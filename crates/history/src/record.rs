@@ -1,8 +1,10 @@
 //! A commit, as the owner hands it over and as it is remembered.
 
 use std::ops::RangeInclusive;
+use std::sync::OnceLock;
 
-use pagefold_format::{Checksum, CommitId, Delta, Page, PageNo, PageSet, Shape, Timestamp, Version};
+use pagefold_format::proof::{Digest, Proof};
+use pagefold_format::{Author, Checksum, CommitId, Delta, Page, PageNo, PageSet, Shape, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::Staged;
@@ -58,6 +60,8 @@ pub struct Record {
     pub changes: Vec<(PageNo, Change)>,
     /// The pages that are too many for the log.
     pub staged: Option<Staged>,
+    /// Who made it. It must be anonymous until every server can read an author.
+    pub author: Author,
 }
 
 /// A page's content, and the version that wrote it.
@@ -70,22 +74,57 @@ pub struct Stored {
 }
 
 /// One line of a database's log, as users see it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Summary {
     /// The commit.
     pub commit: Commit,
     /// How many pages it wrote, freed or dropped.
     pub pages: u32,
+    /// Who made it.
+    pub author: Author,
+    /// Its digests, if they have been computed. See [`crate::History::prove`].
+    pub proof: Option<Proof>,
+}
+
+impl Summary {
+    /// The digest of the history up to this commit.
+    pub fn digest(&self) -> Option<Digest> {
+        Some(self.proof?.digest(self.commit.version, self.commit.time, &self.author))
+    }
 }
 
 /// All that is kept of a commit apart from its pages' contents, which are filed by page.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Footprint {
     pub commit: Commit,
     /// The pages that it wrote, freed or dropped.
     pub touched: Runs,
     /// The pages that joined or left the set of free pages.
     pub flipped: Runs,
+    /// This and the proof are stored at the end of the commit block.
+    #[serde(skip)]
+    pub author: Author,
+    /// Set some time after the commit, and before it is folded.
+    #[serde(skip)]
+    pub proof: OnceLock<Proof>,
+}
+
+impl Footprint {
+    pub fn summary(&self) -> Summary {
+        Summary {
+            commit: self.commit,
+            pages: self.touched.page_count(),
+            author: self.author.clone(),
+            proof: self.proof.get().copied(),
+        }
+    }
+
+    /// Roughly the memory that it takes.
+    pub fn weight(&self) -> usize {
+        let labels = [&self.author.subject, &self.author.note].into_iter().flatten();
+        let text: usize = labels.map(|label| label.as_str().len()).sum();
+        size_of::<Self>() + self.touched.weight() + self.flipped.weight() + text
+    }
 }
 
 /// A set of pages as runs of first page and length. Unlike a bitmap, it is small when the set is.
@@ -137,11 +176,15 @@ impl Runs {
         /// Flipping a whole set costs about as much as flipping this many pages one by one.
         const FEW_PAGES: u32 = 64;
         if self.page_count() <= FEW_PAGES {
-            return self.ranges().flatten().for_each(|page| flip(set, page));
+            return self.pages().for_each(|page| flip(set, page));
         }
         let mut pages = PageSet::new();
         self.add_to(&mut pages);
         *set ^= pages;
+    }
+
+    pub fn pages(&self) -> impl Iterator<Item = u32> {
+        self.ranges().flatten()
     }
 
     fn ranges(&self) -> impl Iterator<Item = RangeInclusive<u32>> {

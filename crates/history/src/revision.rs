@@ -77,19 +77,26 @@ impl Chain {
     }
 
     /// The page, or `None` if it is free.
-    pub fn build(mut self) -> Result<Option<Built>, Error> {
-        let (mut written, mut page) = match self.0.pop() {
-            Some((version, Revision::Image(page))) => (version, page),
+    pub fn build(self) -> Result<Option<Built>, Error> {
+        self.replay(|_| {})
+    }
+
+    /// The same, and it shows `visit` each content on the way.
+    pub fn replay(mut self, mut visit: impl FnMut(&Stored)) -> Result<Option<Built>, Error> {
+        let mut stored = match self.0.pop() {
+            Some((written, Revision::Image(page))) => Stored { written, page },
             Some((_, Revision::Free)) | None if self.0.is_empty() => return Ok(None),
             _ => return Err(Error::Damaged("a page's deltas have no image under them".into())),
         };
+        visit(&stored);
         let mut chain = 0;
         for (version, revision) in self.0.iter().rev() {
             if let Revision::Delta(delta) = revision {
-                (written, page) = (*version, delta.apply(&page)?);
+                stored = Stored { written: *version, page: delta.apply(&stored.page)? };
+                visit(&stored);
                 chain += revision.weight();
             }
         }
-        Ok(Some(Built { stored: Stored { written, page }, chain }))
+        Ok(Some(Built { stored, chain }))
     }
 }

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use pagefold_format::proof::ContentHash;
 use pagefold_format::{Checksum, Page, PageNo, PageSet, PageSize, Version};
 
 use crate::layer::{Kind, Layer, LayerWriter, Root};
-
+use crate::offload::offload;
 use crate::revision::Revision;
 use crate::{Archive, Commit, Error, History, Pin};
 
@@ -18,6 +19,7 @@ pub struct Staging {
     writer: LayerWriter,
     last: PageNo,
     checksum_change: Checksum,
+    content_change: ContentHash,
 }
 
 /// Pages that are durable in the pack store, and invisible until a record names them.
@@ -26,6 +28,8 @@ pub struct Staged {
     pub(crate) layer: Layer,
     root: Arc<Root>,
     checksum_change: Checksum,
+    /// These pages, less those that they replace. It spares reading them back, and is not logged.
+    pub(crate) content_change: Option<ContentHash>,
 }
 
 impl History {
@@ -37,7 +41,16 @@ impl History {
         let checksum_change =
             if page_size == base.shape.page_size { Checksum::default() } else { base.checksum };
         let writer = LayerWriter::new(self);
-        Ok(Staging { history: self.clone(), base, _pin, page_size, writer, last: PageNo(0), checksum_change })
+        Ok(Staging {
+            history: self.clone(),
+            base,
+            _pin,
+            page_size,
+            writer,
+            last: PageNo(0),
+            checksum_change,
+            content_change: ContentHash::default(),
+        })
     }
 }
 
@@ -56,7 +69,11 @@ impl Staging {
         }
         let replaced: Vec<u32> =
             pages.iter().map(|(page, _)| page.0).filter(|page| *page <= self.kept()).collect();
-        self.take_out(replaced.into_iter()).await?;
+        let replaced = self.take_out(replaced.into_iter()).await?;
+        let written: Vec<_> =
+            pages.iter().filter_map(|(page, content)| Some((*page, content.clone()?))).collect();
+        self.content_change.remove(&replaced);
+        self.content_change.add(&offload(|| written.into_iter().collect()).await?);
         for (page, content) in pages {
             if let Some(content) = &content {
                 self.checksum_change.toggle(page, content);
@@ -76,7 +93,12 @@ impl Staging {
             self.take_out(dropped.into_iter()).await?;
         }
         let (layer, root) = self.writer.finish(Kind::Staged).await?;
-        Ok(Staged { layer, root: Arc::new(root), checksum_change: self.checksum_change })
+        Ok(Staged {
+            layer,
+            root: Arc::new(root),
+            checksum_change: self.checksum_change,
+            content_change: Some(self.content_change),
+        })
     }
 
     /// How many of the base's pages stay unless they are replaced or dropped.
@@ -84,17 +106,22 @@ impl Staging {
         if self.page_size == self.base.shape.page_size { self.base.shape.page_count } else { 0 }
     }
 
-    async fn take_out(&mut self, pages: impl Iterator<Item = u32>) -> Result<(), Error> {
-        self.checksum_change.0 ^=
-            self.history.checksum(&self.history.archive.packs, pages, &self.base).await?.0;
-        Ok(())
+    async fn take_out(&mut self, pages: impl Iterator<Item = u32>) -> Result<ContentHash, Error> {
+        let (checksum, content) = self.history.hash(&self.history.archive.packs, pages, &self.base).await?;
+        self.checksum_change.0 ^= checksum.0;
+        Ok(content)
     }
 }
 
 impl Staged {
     /// The staged pages of a record that was found in the log.
     pub(crate) async fn recover(layer: Layer, archive: &Archive) -> Result<Self, Error> {
-        Ok(Self { root: archive.packs.root(&layer).await?, layer, checksum_change: Checksum::default() })
+        Ok(Self {
+            root: archive.packs.root(&layer).await?,
+            layer,
+            checksum_change: Checksum::default(),
+            content_change: None,
+        })
     }
 
     /// The pages written or freed.

@@ -35,6 +35,11 @@ impl Segment {
         self.last().is_some_and(|last| last.version > version)
     }
 
+    /// What a commit did to a page, unless it staged or dropped it.
+    pub fn revision(&self, page: PageNo, version: Version) -> Option<&Revision> {
+        self.split(page, version)[0].last().filter(|(written, _)| *written == version).map(|(_, it)| it)
+    }
+
     /// A page's revisions up to a version, and those after it.
     fn split(&self, page: PageNo, version: Version) -> [&[(Version, Revision)]; 2] {
         let revisions = self.pages.get(&page).map_or(&[][..], Vec::as_slice);

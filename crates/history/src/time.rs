@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagefold_format::{Timestamp, Version};
+use pagefold_format::{Timestamp, Version, words};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::micros;
@@ -99,14 +99,14 @@ impl History {
                 }
                 false => "has expired",
             };
-            let [time, start, end] = [time, start, end].map(display);
+            let [time, start, end] = [time, start, end].map(words::time);
             return Err(Error::OutOfRange(format!(
                 "{time} {why}; times from {start} to {end} can be opened"
             )));
         }
         self.seal(time).await?;
         let commit = self.last_commit(|_, at| at <= time).await?;
-        commit.ok_or_else(|| Error::OutOfRange(format!("{} has just expired", display(time))))
+        commit.ok_or_else(|| Error::OutOfRange(format!("{} has just expired", words::time(time))))
     }
 
     /// The oldest commit that the window lets a user open.
@@ -178,9 +178,4 @@ impl History {
         }
         Ok(())
     }
-}
-
-fn display(time: Timestamp) -> String {
-    let time = i64::try_from(time.0).ok().and_then(|micros| jiff::Timestamp::from_microsecond(micros).ok());
-    format!("{:.6}", time.unwrap_or(jiff::Timestamp::MAX))
 }

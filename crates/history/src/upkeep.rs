@@ -2,7 +2,7 @@
 //!
 //! Each history has two loops, so that the log keeps being trimmed while a large rewrite goes on. One folds
 //! and merges small layers; the other merges large ones and collects. Both look only at memory until there
-//! is work, so an idle database costs no requests.
+//! is work, so an idle database costs no requests. A third loop computes the digests of new commits.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -35,6 +35,11 @@ const WORTH_FOLDING: u64 = 16 << 10;
 /// How often a busy database's packs are listed, for what a deposed owner may have written late.
 const ORPHAN_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 
+/// Digests wait this long for more commits to share their work. The pages that they need are cached for longer.
+const PROOF_DELAY: Duration = Duration::from_millis(20);
+/// How long after meeting damage a database is read again, to start its chain of digests anew.
+const RESTART_INTERVAL: Duration = Duration::from_secs(3600);
+
 /// What keeps one history's background jobs out of each other's way.
 pub(crate) struct Upkeep {
     /// Held to fold or to merge small layers. It guards the newest layer that the other loop is rewriting.
@@ -48,6 +53,7 @@ pub(crate) struct Upkeep {
     grace_ends: Instant,
     fold_now: Arc<Notify>,
     tidy_now: Arc<Notify>,
+    prove_now: Arc<Notify>,
     loops: Mutex<JoinSet<()>>,
 }
 
@@ -61,6 +67,7 @@ impl Upkeep {
             grace_ends: Instant::now() + grace,
             fold_now: Default::default(),
             tidy_now: Default::default(),
+            prove_now: Default::default(),
             loops: Default::default(),
         }
     }
@@ -71,6 +78,10 @@ impl Upkeep {
 
     pub fn tidy_soon(&self) {
         self.tidy_now.notify_one();
+    }
+
+    pub fn prove_soon(&self) {
+        self.prove_now.notify_one();
     }
 
     pub fn stop(&self) {
@@ -105,6 +116,7 @@ impl History {
         let mut loops = self.upkeep.loops.lock();
         loops.spawn(fold_loop(Pacer::new(self, &self.upkeep.fold_now)));
         loops.spawn(tidy_loop(Pacer::new(self, &self.upkeep.tidy_now)));
+        loops.spawn(prove_loop(Pacer::new(self, &self.upkeep.prove_now)));
     }
 
     async fn fold_and_merge(&self) -> Result<(), Error> {
@@ -221,6 +233,28 @@ async fn tidy_loop(mut pacer: Pacer) {
         };
         let outcome = Box::pin(round).await;
         pacer.note("collection", outcome);
+    }
+}
+
+async fn prove_loop(mut pacer: Pacer) {
+    let mut next_start = Instant::now();
+    while let Some(history) = pacer.next().await {
+        let round = async {
+            history.prove(history.head().version).await?;
+            if history.needs_chain() && Instant::now() >= next_start {
+                let started = Box::pin(history.start_chain()).await;
+                if let Err(Error::Damaged(_)) = started {
+                    next_start = Instant::now() + RESTART_INTERVAL;
+                }
+                started?;
+            }
+            Ok(IDLE_TICK)
+        };
+        let outcome = round.await;
+        let pause = if outcome.is_ok() { PROOF_DELAY } else { TICK };
+        drop(history);
+        pacer.note("hashing", outcome);
+        tokio::time::sleep(pause).await;
     }
 }
 

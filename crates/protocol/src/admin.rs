@@ -5,6 +5,7 @@ use std::time::Duration;
 use pagefold_format::{Checksum, DatabaseId, Epoch, PageSet, Shape, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::audit::{Action, Bookmark, Finding, Inquiry};
 use crate::transaction::TreeReport;
 use crate::{At, DatabaseSettings, Name, Setting};
 
@@ -44,6 +45,13 @@ pub enum Cluster {
     Describe,
     /// Reports on the databases that this one server owns.
     Activity,
+    /// Lists some of what admins have done to the databases in the token's scope, in no order.
+    Actions {
+        /// The earliest that is wanted.
+        since: Timestamp,
+        /// Where the previous answer ended.
+        after: Option<Bookmark>,
+    },
 }
 
 /// What only a database's owner can do. Each is safe to repeat.
@@ -69,7 +77,7 @@ pub enum Manage {
         /// A random number, by which a repeat knows its own work.
         nonce: u64,
     },
-    /// Lists at least the pages in which two versions differ, for a restore.
+    /// Begins a restore, and lists at least the pages in which two versions differ.
     Differences {
         /// The older.
         from: Version,
@@ -88,6 +96,8 @@ pub enum Manage {
     Settings,
     /// Changes one of them.
     Set(Setting),
+    /// Answers an auditor's question.
+    Inquire(Inquiry),
 }
 
 /// What those requests return.
@@ -124,6 +134,10 @@ pub enum Answer {
     Activity(Vec<Activity>),
     /// For `Settings`.
     Settings(DatabaseSettings),
+    /// For `Actions`, with where to go on unless these are the last.
+    Actions(Vec<Action>, Option<Bookmark>),
+    /// For `Inquire`.
+    Finding(Finding),
 }
 
 /// Where a client should go.

@@ -4,6 +4,7 @@
 //! order.
 
 pub mod admin;
+pub mod audit;
 mod bounded;
 pub mod frame;
 mod message;

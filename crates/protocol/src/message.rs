@@ -1,6 +1,6 @@
 //! The outermost layer of every request and response.
 
-use pagefold_format::{DatabaseId, Timestamp, Version};
+use pagefold_format::{DatabaseId, Label, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{admin, transaction};
@@ -36,6 +36,8 @@ pub enum Request<T = transaction::Request> {
     Probe(Option<DatabaseId>),
     /// Sent once, first, by a client that has a token. It needs no answer: each request gets the verdict.
     Authenticate(Token),
+    /// As `Transaction`, from a connection that has a note. Whatever commit the step makes keeps it.
+    Noted(DatabaseId, Handle, Label, T),
 }
 
 /// A client's proof of what it may do.

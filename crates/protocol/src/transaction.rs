@@ -93,6 +93,24 @@ pub enum Request {
     },
 }
 
+impl Request {
+    /// False only for the steps that are known to make no commit, so a new form of commit needs no mention here.
+    pub fn may_commit(&self) -> bool {
+        use Request::*;
+        !matches!(
+            self,
+            Begin { .. }
+                | Fetch { .. }
+                | Prefetch { .. }
+                | LookUp { .. }
+                | FreePages(_)
+                | Claim(..)
+                | Stage(_)
+                | Resolve { .. }
+        )
+    }
+}
+
 /// A search of a tree, which the client has taken as far as its cache reaches.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lookup {

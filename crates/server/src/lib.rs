@@ -4,10 +4,12 @@
 //! database's `owner`, all in one call unless `overload` has it wait. A commit goes on to its group's `log` writer. `ownership` decides
 //! which server owns what; it, the `catalog`, `names` and `members` are off a transaction's path.
 
+mod actions;
 mod budget;
 mod catalog;
 mod flight;
 mod groups;
+mod inquiry;
 mod keys;
 mod limits;
 mod log;

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use pagefold_access::Access;
-use pagefold_format::Version;
-use pagefold_history::{Commit, History, Summary};
+use pagefold_format::{Version, words};
+use pagefold_history::{Commit, History};
 use pagefold_protocol::admin::{self, Cluster, Destination, Directions, Info, LogEntry, MAX_ENTRIES, Manage};
 use pagefold_protocol::admin::{NodeStatus, Status};
 use pagefold_protocol::{Answer, At, Name, Refusal};
 
 use crate::groups::Group;
+use crate::inquiry::{self, entry};
 use crate::node::Node;
 use crate::owner::Owner;
 use crate::ownership::Title;
@@ -60,6 +61,10 @@ impl Node {
                 let reports = stream::iter(self.owners()).map(async |owner| owner.activity().await);
                 admin::Answer::Activity(reports.buffered(REPORTS_AT_ONCE).collect().await)
             }
+            Cluster::Actions { since, after } => {
+                let (actions, next) = self.actions.read(&grant.databases, since, after).await?;
+                admin::Answer::Actions(actions, next)
+            }
             Cluster::Describe => admin::Answer::Described(self.describe()?),
         })
     }
@@ -72,6 +77,20 @@ impl Node {
         request: Manage,
     ) -> Result<Answer, Refusal> {
         owner.lease().check()?;
+        let (name, action) = (&owner.deed().listing.name, action_of(&request, owner.history()));
+        let work = Box::pin(self.carry_out(requester, owner, request));
+        match action {
+            Some((verb, detail)) => self.actions.record(&requester.grant, name, verb, detail, work).await,
+            None => work.await,
+        }
+    }
+
+    async fn carry_out(
+        &self,
+        requester: &Requester,
+        owner: &Arc<Owner>,
+        request: Manage,
+    ) -> Result<Answer, Refusal> {
         let (history, listing) = (owner.history(), &owner.deed().listing);
         Ok(match request {
             Manage::Info => admin::Answer::Info(Info {
@@ -100,11 +119,13 @@ impl Node {
                 Answer::Done
             }
             Manage::Differences { from, to } => {
-                let pages = history.changed(from, to).await.map_err(refusal::of)?;
-                admin::Answer::Pages(
-                    pages.ok_or_else(|| Refusal::OutOfRange(format!("version {from} has expired")))?,
-                )
-                .into()
+                // The client makes the commit itself, so the outcome is in the database's own log.
+                let detail = format!("to version {from}, from version {to}");
+                self.actions.announce(&requester.grant, &listing.name, "restore", detail).await?;
+                admin::Answer::Pages(inquiry::changed(history, from, to).await?).into()
+            }
+            Manage::Inquire(inquiry) => {
+                admin::Answer::Finding(inquiry::answer(history, inquiry).await?).into()
             }
             Manage::Verify(at) => {
                 let commit = history.verify(locate(history, at).await?.version).await.map_err(refusal::of)?;
@@ -187,6 +208,35 @@ impl Node {
     }
 }
 
+/// What the cluster's log says of a request, if it is one that is logged: a verb, and its arguments.
+fn action_of(request: &Manage, history: &History) -> Option<(&'static str, String)> {
+    let head = history.head().version;
+    Some(match request {
+        Manage::Drop => ("drop", format!("at version {head}")),
+        Manage::Fork { name, at: At::Latest, .. } => ("fork", format!("to {name}, at version {head}")),
+        Manage::Fork { name, at: At::Version(at), .. } => ("fork", format!("to {name}, at version {at}")),
+        Manage::Fork { name, at: At::Time(at), .. } => {
+            ("fork", format!("to {name}, at {}", words::time(*at)))
+        }
+        Manage::Retain(window) => {
+            let [old, new] = [history.retention(), *window].map(words::duration);
+            ("retention", format!("from {old} to {new}"))
+        }
+        Manage::Set(setting) => ("set", setting.to_string()),
+        Manage::Collect(_) => ("gc", format!("at version {head}")),
+        // A restore is logged where it begins. There is no catch-all, so that each new request gets a decision.
+        Manage::Differences { .. } => return None,
+        Manage::Info
+        | Manage::Log { .. }
+        | Manage::Verify(_)
+        | Manage::Activity
+        | Manage::Settings
+        | Manage::Inquire(_) => {
+            return None;
+        }
+    })
+}
+
 /// The commit that a user means by `at`.
 pub async fn locate(history: &History, at: At) -> Result<Commit, Refusal> {
     let head = history.head();
@@ -212,17 +262,11 @@ async fn log(history: &History, from: At, limit: usize) -> Result<Vec<LogEntry>,
     if first > last {
         return Ok(Vec::new());
     }
-    Ok(history.commits(first..=last).await.map_err(refusal::of)?.into_iter().rev().map(entry).collect())
+    Ok(history.commits(first..=last).await.map_err(refusal::of)?.iter().rev().map(entry).collect())
 }
 
 async fn describe(history: &History, commit: Commit) -> Result<LogEntry, Refusal> {
-    let listed = history.commits(commit.version..=commit.version).await.map_err(refusal::of)?.pop();
-    Ok(entry(listed.unwrap_or(Summary { commit, pages: 0 })))
-}
-
-fn entry(Summary { commit, pages }: Summary) -> LogEntry {
-    let Commit { version, time, shape, checksum, .. } = commit;
-    LogEntry { version, time, shape, checksum, pages: pages.into() }
+    Ok(entry(&history.summary(commit.version).await.map_err(refusal::of)?))
 }
 
 async fn health(group: &Group) -> Vec<NodeStatus> {

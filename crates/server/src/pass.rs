@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use pagefold_access::tls::Identity;
 use pagefold_access::{Access, Grant, Keyring, Quota, Scope};
+use pagefold_format::Label;
 use pagefold_history::{Clock, SystemClock};
 use pagefold_protocol::admin::Manage;
 use pagefold_protocol::{Name, Refusal, Token, transaction};
@@ -35,6 +36,8 @@ pub struct Pass {
     pub tenant: Arc<Tenant>,
     pub budget: Arc<Budget>,
     pub limits: Limits,
+    /// Whom its token was issued to.
+    pub subject: Option<Label>,
 }
 
 /// Who makes a request that runs as a task of its own.
@@ -50,6 +53,7 @@ impl Pass {
             databases: Scope("*".into()),
             access: Access::Admin,
             expires: u64::MAX,
+            subject: None,
             quota: Quota::default(),
         };
         let grant = match security.keyring {
@@ -64,6 +68,7 @@ impl Pass {
             tenant: tenants.strangers.clone(),
             budget: Tenants::stranger_budget(),
             limits: security.limits,
+            subject: None,
         };
         _ = pass.grant(tenants);
         pass
@@ -94,7 +99,7 @@ impl Pass {
         }
         let grant = self.grant.as_ref().map_err(Refusal::clone)?;
         if std::mem::take(&mut self.is_stranger) {
-            self.tenant = tenants.of(&grant.databases);
+            (self.tenant, self.subject) = (tenants.of(&grant.databases), subject_of(grant));
             (self.budget, self.limits) = (self.tenant.budget.clone(), self.limits.for_grant(grant));
         }
         Ok(grant)
@@ -127,6 +132,10 @@ pub fn allow(grant: &Grant, name: &Name, needed: Access) -> Result<(), Refusal> 
     Ok(())
 }
 
+pub fn subject_of(grant: &Grant) -> Option<Label> {
+    grant.subject.as_deref().map(Label::truncated)
+}
+
 pub fn denied(reason: impl ToString) -> Refusal {
     Refusal::Denied(reason.to_string())
 }
@@ -150,7 +159,7 @@ pub fn needed_to_transact(request: &transaction::Request) -> Access {
 pub fn needed_to_manage(request: &Manage) -> Access {
     use Manage::*;
     match request {
-        Info | Log { .. } | Verify(_) | Activity => Access::Read,
+        Info | Log { .. } | Verify(_) | Activity | Inquire(_) => Access::Read,
         Drop | Fork { .. } | Differences { .. } | Retain(_) | Collect(_) => Access::Admin,
         Settings => Access::Read,
         Set(_) => Access::Admin,

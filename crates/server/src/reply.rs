@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use pagefold_format::Author;
 use pagefold_history::Reservation;
 use pagefold_protocol::{Answer, Handle, ProtocolVersion, Refusal, Response, frame};
 
@@ -38,13 +39,15 @@ pub struct Reply {
     pub charge: Option<Charge>,
     /// And its part in the server's backlog.
     pub debt: Option<Debt>,
+    /// Who is asking, for the commit that the request may make.
+    pub author: Author,
     /// And, for a commit, its room in the log.
     pub reservation: Option<Reservation>,
 }
 
 impl Reply {
     pub fn new(peer: Arc<dyn Peer>, id: u32, version: ProtocolVersion) -> Self {
-        Self { peer, id, version, charge: None, debt: None, reservation: None }
+        Self { peer, id, version, charge: None, debt: None, reservation: None, author: Author::default() }
     }
 
     pub fn answer(self, answer: impl Into<Answer>) {

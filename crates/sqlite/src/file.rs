@@ -254,9 +254,10 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
                 ffi::FCNTL_VFSNAME => *argument.cast() = api.string("pagefold"),
                 ffi::FCNTL_PRAGMA => {
                     let [answer, name, value] = &mut *argument.cast::<[*mut c_char; 3]>();
+                    let exact = optional(*value).map(|value| value.to_string_lossy());
                     let (name, value) = (lower_case(*name).unwrap_or_default(), lower_case(*value));
                     let text = attached::forward(file.addr(), &name, value.as_deref())
-                        .and_then(|()| pragma::run(database, &name, value.as_deref()))
+                        .and_then(|()| pragma::run(database, &name, exact.as_deref()))
                         .inspect_err(|failure| *answer = api.string(&failure.message))?;
                     *answer = api.string(&text.ok_or(Failure::quiet(ffi::NOTFOUND))?);
                 }

@@ -1,19 +1,28 @@
 //! Our own pragmas, and those of SQLite's that we must know about or refuse.
 
 use jiff::Timestamp;
+use pagefold_format::Label;
 
 use crate::database::{Database, NO_AUTO_VACUUM};
 use crate::failure::{During, Failure};
 use crate::{exclusive, ffi};
 
-/// Sees a pragma being prepared, in lower case. Returns its answer, or `None` to leave it to SQLite.
+/// Sees a pragma being prepared, with its name in lower case. Returns its answer, or `None` to leave it to SQLite.
 pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<Option<String>, Failure> {
     let refuse = |message: &str| Err(Failure::new(ffi::ERROR, message));
     let connection = &mut database.connection;
     if matches!(name, "pagefold_version" | "pagefold_time") {
         connection.look().map_err(|error| Failure::of(&error, During::Lock))?;
     }
-    match (name, value) {
+    match (name, value.map(str::to_ascii_lowercase).as_deref()) {
+        ("pagefold_note", None) => Ok(Some(connection.note().map(Label::to_string).unwrap_or_default())),
+        ("pagefold_note", Some(_)) => {
+            let note = value.filter(|text| !text.is_empty()).map(|text| Label::try_from(text.to_owned()));
+            let too_long = |why| Failure::new(ffi::ERROR, format!("the note is too long: {why}"));
+            connection.set_note(note.transpose().map_err(too_long)?);
+            // SQLite ignores a pragma that it does not know, so the statement gives no row.
+            Ok(None)
+        }
         ("pagefold_version", None) => Ok(Some(connection.version().to_string())),
         ("pagefold_time", None) => {
             let time = Timestamp::from_microsecond(connection.time().0 as i64).unwrap_or(Timestamp::MAX);
@@ -22,8 +31,8 @@ pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<O
         ("pagefold_error", None) => Ok(Some(database.last_error.clone())),
         ("pagefold_stats", None) => Ok(serde_json::to_string(&connection.stats()).ok()),
         _ if name.starts_with("pagefold_") => refuse(
-            "Pagefold's pragmas take no value, and are pagefold_version, pagefold_time, pagefold_error \
-             and pagefold_stats",
+            "Pagefold's pragmas are pagefold_note and, with no value, pagefold_version, pagefold_time, \
+             pagefold_error and pagefold_stats",
         ),
         ("locking_mode", Some("exclusive")) => refuse(exclusive::REFUSED),
         ("auto_vacuum", Some("1" | "2" | "full" | "incremental")) => refuse(NO_AUTO_VACUUM),

@@ -8,6 +8,7 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use pagefold_access::{Access, Grant, Quota, Scope, SigningKey};
 use pagefold_client::Name;
+use pagefold_format::Label;
 
 use crate::output::print;
 
@@ -35,6 +36,9 @@ pub struct Args {
     /// How long the token lasts
     #[arg(long, value_name = "TIME", default_value = "30d", value_parser = humantime::parse_duration)]
     expires: Duration,
+    /// Whom it is for. Every commit and admin action made with it is recorded under this name
+    #[arg(long, value_name = "WHO", value_parser = |text: &str| Label::try_from(text.to_owned()))]
+    subject: Option<Label>,
     /// The size to which it may grow a database [default: the server's]
     #[arg(long, value_name = "SIZE")]
     max_database_size: Option<ByteSize>,
@@ -75,7 +79,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         max_history_size: args.max_history_size.map(|size| size.0),
         max_databases: args.max_databases,
     };
-    print(key.sign(&Grant { databases, access: args.access, expires, quota }))
+    let subject = args.subject.map(|subject| subject.to_string());
+    print(key.sign(&Grant { databases, access: args.access, expires, subject, quota }))
 }
 
 fn generate(path: &Path) -> anyhow::Result<()> {

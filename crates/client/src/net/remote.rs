@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagefold_format::{DatabaseId, Version};
+use pagefold_format::{DatabaseId, Label, Version};
 use pagefold_protocol::admin::Manage;
 use pagefold_protocol::{Answer, Handle, Name, ProtocolVersion, Refusal, Request, frame, transaction};
 
@@ -35,6 +35,8 @@ pub enum Outcome<A = transaction::Answer> {
 /// Sends requests to whoever owns one database.
 pub struct Remote {
     pub traffic: Traffic,
+    /// What its commits are to keep.
+    pub note: Option<Label>,
     network: Arc<Network>,
     route: Arc<Route>,
     handle: Handle,
@@ -53,6 +55,7 @@ impl Remote {
     ) -> Result<T, Error> {
         let line = |route, round_trips| Self {
             traffic: Traffic { round_trips, ..Traffic::default() },
+            note: None,
             network: network.clone(),
             route,
             handle: network.handle(),
@@ -79,7 +82,13 @@ impl Remote {
     /// A line to the same database for a forked child.
     pub fn reopen(&self, network: &Arc<Network>) -> Self {
         let route = Arc::new(self.route.afresh());
-        Self { traffic: self.traffic, network: network.clone(), route, handle: network.handle() }
+        Self {
+            traffic: self.traffic,
+            note: self.note.clone(),
+            network: network.clone(),
+            route,
+            handle: network.handle(),
+        }
     }
 
     pub fn is_writable(&self) -> bool {
@@ -128,7 +137,11 @@ impl Remote {
 
     /// Finds the owner and sends it a request. After an error nothing was sent.
     pub fn send(&mut self, request: &transaction::Request, deadline: &mut Deadline) -> Result<Call, Error> {
-        self.send_any(&Request::Transaction(self.route.id, self.handle, request), deadline)
+        let request = match self.note.as_ref().filter(|_| request.may_commit()) {
+            Some(note) => Request::Noted(self.route.id, self.handle, note.clone(), request),
+            None => Request::Transaction(self.route.id, self.handle, request),
+        };
+        self.send_any(&request, deadline)
     }
 
     /// Waits for a request that was sent, until the deadline.
@@ -183,7 +196,7 @@ impl Remote {
         // The database's other holds wait behind this one, and the next round will try again.
         let (request, mut deadline) =
             (Request::Hold(route.id, handle, snapshot), Deadline::after(Duration::from_secs(1)));
-        let mut remote = Self { traffic: Traffic::default(), network, route, handle };
+        let mut remote = Self { traffic: Traffic::default(), note: None, network, route, handle };
         while let call = remote.send_any(&request, &mut deadline)
             && let Outcome::Again(reason) | Outcome::Lost(reason) = remote.finish(call, &mut deadline)
             && deadline.retry(&reason).is_ok()
@@ -308,7 +321,13 @@ mod tests {
         let credentials = Credentials::new(&Settings::new(&address)).unwrap();
         let network = Network::new(vec![address.clone()], credentials, Duration::from_secs(120));
         let route = Route::new("shop".parse().unwrap(), DatabaseId(1), true, Destination::Owner(address));
-        Remote { traffic: Traffic::default(), handle: network.handle(), network, route: Arc::new(route) }
+        Remote {
+            traffic: Traffic::default(),
+            note: None,
+            handle: network.handle(),
+            network,
+            route: Arc::new(route),
+        }
     }
 
     #[test]

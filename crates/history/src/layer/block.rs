@@ -1,10 +1,13 @@
 //! What a block holds, before it is compressed.
 
 use bytes::Bytes;
-use pagefold_format::{Delta, PageNo, Version};
+use pagefold_format::proof::Proof;
+use pagefold_format::{Author, Delta, PageNo, Version};
 use serde::Serialize;
 
 use super::{CommitBlock, Directory, Key, Root};
+use crate::keys::EXTENDED_FORMAT;
+use crate::record::Footprint;
 use crate::revision::{Chain, Revision};
 
 /// One revision of one page.
@@ -29,7 +32,40 @@ macro_rules! plain_block {
     )*};
 }
 
-plain_block!(Root, Directory, CommitBlock);
+plain_block!(Root, Directory);
+
+/// What follows a block's commits if any has an author or a proof. Like is kept with like, for the compressor.
+type Attestations = (Vec<Author>, Vec<Option<Proof>>);
+
+impl CommitBlock {
+    pub(super) fn encode(&self) -> Vec<u8> {
+        if self.commits.iter().all(|each| each.author.is_anonymous() && each.proof.get().is_none()) {
+            return encode(self);
+        }
+        let attestations: Attestations =
+            self.commits.iter().map(|each| (each.author.clone(), each.proof.get().copied())).unzip();
+        encode(&(self, EXTENDED_FORMAT, attestations))
+    }
+}
+
+impl Block for CommitBlock {
+    fn decode(raw: Bytes) -> Option<Self> {
+        let (mut block, rest): (Self, _) = postcard::take_from_bytes(&raw).ok()?;
+        let (authors, proofs): Attestations = match rest {
+            [] => return Some(block),
+            [EXTENDED_FORMAT, rest @ ..] => postcard::from_bytes(rest).ok()?,
+            _ => return None,
+        };
+        for ((each, author), proof) in block.commits.iter_mut().zip(authors).zip(proofs) {
+            (each.author, each.proof) = (author, proof.map(Into::into).unwrap_or_default());
+        }
+        Some(block)
+    }
+
+    fn weight(&self, raw_length: usize) -> usize {
+        raw_length + self.commits.iter().map(Footprint::weight).sum::<usize>()
+    }
+}
 
 pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("our own types can be encoded")

@@ -68,6 +68,7 @@ fn a_damaged_table_of_contents_is_parsed_or_refused() {
     fuzz(&encode(&Directory(children)), drop::<Directory>);
 
     let runs = Runs::from_sorted([1, 2, 3, 90]);
-    let footprint = Footprint { commit: Default::default(), touched: runs.clone(), flipped: runs };
-    fuzz(&encode(&CommitBlock { free: pages(), commits: vec![footprint; 2] }), drop::<CommitBlock>);
+    let mut footprint = Footprint { touched: runs.clone(), flipped: runs, ..Footprint::default() };
+    footprint.author.note = Some(pagefold_format::Label::truncated("a note"));
+    fuzz(&CommitBlock { free: pages(), commits: vec![footprint; 2] }.encode(), drop::<CommitBlock>);
 }

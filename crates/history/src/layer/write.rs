@@ -160,7 +160,7 @@ impl LayerWriter {
         let block = std::mem::take(&mut self.commits);
         self.commit_pages = 0;
         if let Some(Footprint { commit, .. }) = block.commits.first() {
-            let raw = encode(&block);
+            let raw = block.encode();
             self.block_bytes += raw.len();
             self.blocks.push((Label::Commits(commit.version, commit.time), raw));
         }

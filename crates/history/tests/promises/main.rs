@@ -4,5 +4,6 @@ mod collection;
 mod faults;
 mod log;
 mod model;
+mod proof;
 mod time;
 mod world;

@@ -10,6 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use fastrand::Rng;
 use futures::future::OptionFuture;
+use pagefold_format::proof::{ContentHash, ORIGIN};
 use pagefold_format::*;
 use pagefold_history::*;
 use pagefold_store::*;
@@ -358,7 +359,11 @@ impl Database {
             images.extend(new.clone().map(|new| (PageNo(*page), new)));
         }
         let commit = self.next_commit(Shape { page_size, page_count, ..Shape::default() }, checksum(&after));
-        Prepared { record: Record { commit, changes, staged: staging }, images, after }
+        Prepared {
+            record: Record { commit, changes, staged: staging, author: author_of(commit.version) },
+            images,
+            after,
+        }
     }
 
     fn next_commit(&mut self, shape: Shape, checksum: Checksum) -> Commit {
@@ -397,6 +402,25 @@ impl Database {
         }
         let free: PageSet = (1..=commit.shape.page_count).filter(|page| !pages.contains_key(page)).collect();
         assert_eq!(*self.history.free_pages(version).await.unwrap(), free, "free pages at {version}");
+        self.check_proof(version).await;
+    }
+
+    /// Compares a version's author and digests with those that its whole content and its predecessor give.
+    pub async fn check_proof(&self, version: Version) {
+        let Some(previous) = version.0.checked_sub(1) else { return };
+        let (commit, pages) = &self.versions[version.0 as usize];
+        self.history.prove(version).await.unwrap();
+        let Summary { author, proof, .. } = self.history.summary(version).await.unwrap();
+        let proof = proof.unwrap_or_else(|| panic!("version {version} has no proof"));
+        let content: ContentHash = pages.iter().map(|(number, page)| (PageNo(*number), page)).collect();
+        assert_eq!(
+            (&author, proof.content),
+            (&author_of(version), content.digest(&commit.shape)),
+            "at {version}"
+        );
+        if let Ok(previous) = self.history.summary(Version(previous)).await {
+            assert_eq!(proof.previous, previous.digest().unwrap_or(ORIGIN), "at {version}");
+        }
     }
 
     pub async fn check_window(&self) {
@@ -404,6 +428,12 @@ impl Database {
             self.check(Version(version)).await;
         }
     }
+}
+
+/// Some commits have a subject, some a note, some both and some neither.
+fn author_of(version: Version) -> Author {
+    let label = |period| version.0.is_multiple_of(period).then(|| Label::truncated(&version.to_string()));
+    Author { subject: label(3), note: label(5) }
 }
 
 fn set(pages: &mut Pages, page: u32, new: &Option<Page>) -> Option<Page> {

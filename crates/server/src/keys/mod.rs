@@ -8,6 +8,7 @@
 //! | `member/<hash>` | the server's home group | a server's address and load |
 //! | `group/<number>` | the first group | where a group is |
 //! | `clock` | the first group | a time that has certainly come |
+//! | `action/<time>-<nonce>` | the first group | an entry of the log of admins' actions, until it is archived |
 //! | `number` | every group | the group's own number |
 //! | `group/release` | every group | how far the upgrade to this release has come |
 //! | `deed/<database>` | the database's group | who owns it |

@@ -17,6 +17,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 pub use self::visitor::Visitor;
+use crate::actions::Actions;
 use crate::flight::Flights;
 use crate::groups::{Group, Groups};
 use crate::keys::Upgrade;
@@ -39,6 +40,7 @@ pub struct Node {
     /// Says whether this release's new records and features may be used.
     pub upgrade: Upgrade,
     pub archive: Arc<Archive>,
+    pub actions: Actions,
     /// Its time of day is only ever shown, or used as advice.
     pub clock: Arc<dyn Clock>,
     pub members: Members,
@@ -105,7 +107,10 @@ impl Node {
         let placed = groups.clone();
         let placement =
             move |id| placed.known(id).expect("a database is opened through its group").store.clone();
+        let upgrade = groups.upgrade();
+        let options = Options { may_prove: Arc::new(move || upgrade.is_complete()), ..options };
         Arc::new(Self {
+            actions: Actions::new(groups.clone(), packs.clone(), options.clock.clone()),
             address,
             supervisor,
             upgrade: groups.upgrade(),
@@ -226,6 +231,7 @@ impl Node {
         let upgrader = self.upgrader();
         tokio::join!(
             upgrader.keep_trying(),
+            self.actions.keep_archiving(),
             self.keep_ticking(),
             self.keep_reporting(),
             self.keep_count(),

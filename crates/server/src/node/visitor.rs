@@ -12,6 +12,7 @@ use pagefold_protocol::transaction;
 use pagefold_protocol::{Answer, At, ProtocolVersion, Refusal, Request};
 
 use super::{Node, Seat};
+use crate::actions;
 use crate::overload::{Arrival, Door};
 use crate::owner::Owner;
 use crate::pass::{Pass, Requester, Security, allow, needed_to_manage, needed_to_transact};
@@ -49,6 +50,10 @@ impl Visitor {
         version: ProtocolVersion,
     ) {
         let (mut reply, peer) = (Reply::new(self.peer.clone(), id, version), self.id);
+        let request = match self.take_note(request, &mut reply) {
+            Ok(request) => request,
+            Err(refusal) => return reply.refuse(refusal),
+        };
         let seat = match self.admit(&request, length, &mut reply) {
             Ok(seat) => seat,
             Err(refusal) => return reply.refuse(refusal),
@@ -58,6 +63,9 @@ impl Visitor {
             (Request::Transaction(_, handle, request), Some(seat)) => {
                 seat.requests.fetch_add(1, Relaxed);
                 seat.was_asked.store(true, Relaxed);
+                if request.may_commit() && self.node.upgrade.is_complete() {
+                    reply.author.subject = self.pass.subject.clone();
+                }
                 let (owner, share, caller) =
                     (seat.owner.clone(), seat.share.clone(), Caller { peer, handle });
                 self.pass_on(Arrival { owner, share, caller, limits: self.pass.limits, request, reply });
@@ -88,7 +96,16 @@ impl Visitor {
                 let refusal = |requester: Requester| self.node.set_aside.refusal(&requester.grant, database);
                 reply.refuse(self.pass.requester().map_or_else(|denial| denial, refusal));
             }
+            (Request::Noted(..), _) => unreachable!("the note has been taken off"),
         }
+    }
+
+    /// Takes the note off a request and puts it on the reply, where the commit will find it.
+    fn take_note(&self, request: Request, reply: &mut Reply) -> Result<Request, Refusal> {
+        let Request::Noted(database, handle, note, step) = request else { return Ok(request) };
+        self.node.upgrade.require("a commit with a note")?;
+        reply.author.note = Some(note);
+        Ok(Request::Transaction(database, handle, step))
     }
 
     /// Answers from a task of its own, once few enough of the tenant's other such requests are under way.
@@ -126,7 +143,9 @@ impl Visitor {
     ) -> Result<Option<Arc<Seat>>, Refusal> {
         let (database, needed) = match request {
             Request::Authenticate(_) => return Ok(None),
-            Request::Transaction(database, _, request) => (Some(*database), needed_to_transact(request)),
+            Request::Transaction(database, _, request) | Request::Noted(database, _, _, request) => {
+                (Some(*database), needed_to_transact(request))
+            }
             Request::Hold(database, ..) => (Some(*database), Access::Read),
             Request::Manage(database, request) => (Some(*database), needed_to_manage(request)),
             Request::Probe(database) => (*database, Access::Read),
@@ -189,6 +208,7 @@ fn cost(owner: Option<&Owner>, request: &Request) -> usize {
         (Request::Transaction(_, _, step), Some(owner)) => owner.cost_of_step(step),
         (Request::Manage(_, chore), Some(owner)) => owner.cost_of_chore(chore),
         (Request::Cluster(Cluster::Route { suspects, .. }), _) => WAITING_BYTES + size_of_val(&suspects[..]),
+        (Request::Cluster(Cluster::Actions { .. }), _) => actions::READING_BYTES,
         // These can wait for their turn long after their connection has closed.
         (Request::Cluster(_) | Request::Manage(..), _) => WAITING_BYTES,
         _ => 0,

@@ -110,6 +110,7 @@ impl Owner {
             changes.extend(freed.range(..=shape.page_count).map(|page| (PageNo(page), Change::Free)));
         }
         let commit = Commit { version, time: self.history.stamp(version), id, shape, checksum };
+        let author = waiter.reply.author.clone();
         let receipt = Receipt {
             id,
             snapshot: snapshot_of(&commit),
@@ -117,7 +118,7 @@ impl Owner {
             altered: repairs.altered,
             askers: vec![(waiter.reply, waiter.seen)],
         };
-        state.unsaved.records.push_back((Record { commit, changes, staged }, images));
+        state.unsaved.records.push_back((Record { commit, changes, staged, author }, images));
         state.unsaved.receipts.push_back(receipt);
     }
 

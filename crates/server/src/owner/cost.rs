@@ -9,6 +9,7 @@ use pagefold_protocol::transaction::{BATCH_PAGES, Commit, Footprint, Lookup, PRE
 use super::Owner;
 use super::lookup::MOST_PAGES as MOST_FOUND;
 use super::prefetch::OPENING_BYTES;
+use crate::inquiry;
 
 const BYTES_TO_LIST_A_PAGE: u64 = 16;
 /// Free pages, and those that a commit adds or drops unwritten, are kept as runs. They take next to no memory, but
@@ -52,7 +53,11 @@ impl Owner {
 
     /// The same for a request that looks after the database.
     pub fn cost_of_chore(&self, request: &Manage) -> usize {
-        if matches!(request, Manage::Verify(_)) { VERIFY_BYTES } else { BROWSING_BYTES }
+        match request {
+            Manage::Verify(_) => VERIFY_BYTES,
+            Manage::Inquire(_) => inquiry::BYTES,
+            _ => BROWSING_BYTES,
+        }
     }
 
     /// The size of the pages that a commit writes and frees, apart from those that it has staged.

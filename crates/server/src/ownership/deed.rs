@@ -212,14 +212,18 @@ impl Node {
         };
         let (deed, group) = (&unopened.deed, self.groups.of(database).await?);
         allow(grant, &deed.listing.name, needed_to_manage(request))?;
-        // A write that timed out may have marked the deed all the same.
-        let is_marked = Deed::key(&group, database).swap(Some(deed), Some(&deed.with(Title::Dropping))).await;
-        self.set_aside.remove(database);
-        if !is_marked.map_err(|_| Refusal::Abandoned)? {
-            return Err(Refusal::NotOwner);
-        }
-        self.finish_drop(&deed.listing).await.map_err(|_| Refusal::Abandoned)?;
-        Ok(Answer::Done)
+        let drop = async {
+            // A write that timed out may have marked the deed all the same.
+            let is_marked =
+                Deed::key(&group, database).swap(Some(deed), Some(&deed.with(Title::Dropping))).await;
+            self.set_aside.remove(database);
+            if !is_marked.map_err(|_| Refusal::Abandoned)? {
+                return Err(Refusal::NotOwner);
+            }
+            self.finish_drop(&deed.listing).await.map_err(|_| Refusal::Abandoned)?;
+            Ok(Answer::Done)
+        };
+        self.actions.record(grant, &deed.listing.name, "drop", "which could not be opened".into(), drop).await
     }
 
     /// Stops owning a database, and leaves `title` on its deed. Says whether the deed was still ours.

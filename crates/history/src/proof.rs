@@ -1,0 +1,354 @@
+//! The chain of digests.
+//!
+//! A version's digests are a function of what has been logged, so any owner arrives at the same ones, and no
+//! commit waits for them. The *prover* follows the tail a moment behind the head. Fold waits for it, stores the
+//! digests beside the commits, and puts the *anchor* in the manifest, from which the next owner goes on.
+
+use std::collections::{HashMap, VecDeque};
+
+use pagefold_format::proof::{ContentHash, Digest, ORIGIN, Proof};
+use pagefold_format::{Author, Page, PageNo, PageSet, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::history::State;
+use crate::manifest::Manifest;
+use crate::offload::offload;
+use crate::revision::Revision;
+use crate::{Commit, Error, History, Staged};
+
+/// A fold or a fork may wait for this much to be read and hashed.
+const SMALL_BYTES: u64 = 64 << 20;
+/// The pages of one round. They are gathered under the history's lock, and held in memory twice.
+const ROUND_PAGES: u32 = 512;
+/// Hashing fewer bytes than this takes less time than waking another thread to do it.
+const INLINE_BYTES: usize = 128 << 10;
+
+/// All that is needed to extend the chain from some version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Anchor {
+    /// The last link so far.
+    digest: Digest,
+    content: Content,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Content {
+    Known(ContentHash),
+    /// The whole version has to be read before the next commit gets its digests.
+    Due,
+    /// A pack was damaged. Commits get no digests until a whole version can be read again.
+    Lost,
+}
+
+impl Anchor {
+    pub fn due(digest: Digest) -> Self {
+        Self { digest, content: Content::Due }
+    }
+}
+
+/// How far the chain has been computed.
+pub(crate) struct Prover {
+    version: Version,
+    anchor: Anchor,
+    /// The anchors at the ends of the segments that it has left behind, until they are folded.
+    passed: VecDeque<(Version, Anchor)>,
+}
+
+impl Prover {
+    /// `None` if the chain has not been started.
+    pub fn after(manifest: &Manifest) -> Option<Self> {
+        Some(Self {
+            version: manifest.folded.version,
+            anchor: manifest.anchor.clone()?,
+            passed: VecDeque::new(),
+        })
+    }
+}
+
+/// Consecutive commits of one segment, copied out of the tail.
+struct Round {
+    starts_segment: bool,
+    commits: Vec<(Commit, Author)>,
+    changes: Changes,
+}
+
+enum Changes {
+    /// For each commit, all that it did.
+    Small(Vec<Vec<(PageNo, Revision)>>),
+    /// Where one large commit differs from the version before.
+    Large { touched: PageSet, staged: Option<Box<Staged>> },
+}
+
+impl State {
+    /// The next commits after `from`, of which there must be one.
+    fn round(&self, from: Version) -> Round {
+        let segment = self.tail.segments_after(from).next().expect("what is not proved is in the tail");
+        let start = segment.commits.partition_point(|each| each.commit.version <= from);
+        let staged = segment.staged.as_ref().filter(|_| start == 0);
+        let (mut commits, mut changes, mut room) = (Vec::new(), Vec::new(), ROUND_PAGES);
+        for each in segment.commits[start..].iter().take_while(|_| staged.is_none()) {
+            let Some(left) = room.checked_sub(each.touched.page_count().max(1)) else { break };
+            let revise = |page| Some((page, segment.revision(page, each.commit.version)?.clone()));
+            // A page that was dropped has no revision.
+            let Some(revisions) = each.touched.pages().map(PageNo).map(revise).collect() else { break };
+            commits.push((each.commit, each.author.clone()));
+            changes.push(revisions);
+            room = left;
+        }
+        if !commits.is_empty() {
+            return Round { starts_segment: start == 0, commits, changes: Changes::Small(changes) };
+        }
+        let (large, mut touched) = (&segment.commits[start], PageSet::new());
+        large.touched.add_to(&mut touched);
+        let is_overridden = |staged: &Staged| {
+            let mut inline = segment.pages.keys().filter(|page| staged.pages().contains(page.0));
+            inline.any(|page| segment.revision(*page, large.commit.version).is_some())
+        };
+        let staged = staged.filter(|staged| !is_overridden(staged)).cloned().map(Box::new);
+        let commits = vec![(large.commit, large.author.clone())];
+        Round { starts_segment: start == 0, commits, changes: Changes::Large { touched, staged } }
+    }
+}
+
+impl History {
+    /// Gives the commits up to `version` their digests, if the chain has been started.
+    pub async fn prove(&self, version: Version) -> Result<(), Error> {
+        self.start_chain_if_small().await?;
+        match &mut *self.prover.lock().await {
+            Some(prover) => self.advance(prover, version.min(self.head().version)).await,
+            None => Ok(()),
+        }
+    }
+
+    /// The anchor at the end of the oldest segment that is not folded.
+    pub(crate) async fn anchor_for_fold(&self, last: Version) -> Result<Option<Anchor>, Error> {
+        let mut prover = self.prover.lock().await;
+        // The write that started the chain may have been settled by someone other than its maker.
+        *prover = prover.take().or_else(|| Prover::after(&self.manifest()));
+        let Some(prover) = &mut *prover else { return Ok(None) };
+        self.advance(prover, last).await?;
+        prover.passed.retain(|(version, _)| *version >= last);
+        let passed = prover.passed.front().filter(|(version, _)| *version == last);
+        Ok(Some(passed.map_or(&prover.anchor, |(_, anchor)| anchor).clone()))
+    }
+
+    /// The anchor at a pinned version that has been folded. Little is read, whatever the database's size.
+    pub(crate) async fn anchor_for_fork(&self, commit: &Commit) -> Result<Option<Anchor>, Error> {
+        let Some(digest) = self.summary(commit.version).await?.digest() else { return Ok(None) };
+        let Manifest { anchor, folded, .. } = Manifest::clone(&self.manifest());
+        if let Some(Anchor { content: Content::Known(mut content), .. }) = anchor
+            && let Some(changed) = self.changed(commit.version, folded.version).await?
+            && changed.len() * commit.shape.page_size.bytes() as u64 <= SMALL_BYTES
+            && self.rehash(&mut content, &changed, &folded, commit).await.is_ok()
+        {
+            return Ok(Some(Anchor { digest, content: Content::Known(content) }));
+        }
+        Ok(Some(Anchor::due(digest)))
+    }
+
+    /// Whether [`start_chain`](Self::start_chain) has work to do.
+    pub(crate) fn needs_chain(&self) -> bool {
+        match &self.manifest().anchor {
+            Some(anchor) => matches!(anchor.content, Content::Lost),
+            None => (self.archive.options.may_prove)(),
+        }
+    }
+
+    /// Starts the chain of a small database from an earlier release, so that its next commit has digests.
+    pub(crate) async fn start_chain_if_small(&self) -> Result<(), Error> {
+        let is_due = || {
+            let manifest = self.manifest();
+            manifest.anchor.is_none() && manifest.folded.shape.file_size() <= SMALL_BYTES
+        };
+        if is_due() && self.needs_chain() {
+            let _folding = self.upkeep.folding.lock().await;
+            drop(self.settled().await?);
+            if is_due() {
+                Box::pin(self.set_anchor(Content::Due)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the whole database, and starts the chain or takes it up again. Folds go on meanwhile, and wait only
+    /// while the pages of the last few are read.
+    pub(crate) async fn start_chain(&self) -> Result<(), Error> {
+        let _permit = self.archive.scans.acquire().await;
+        let mut at = self.manifest().folded;
+        let _pin = self.pin(at.version)?;
+        let mut content = self.hash_whole(&at).await?;
+        self.catch_up(&mut content, &mut at).await?;
+        let _folding = self.upkeep.folding.lock().await;
+        drop(self.settled().await?);
+        self.catch_up(&mut content, &mut at).await?;
+        if self.needs_chain() { self.set_anchor(Content::Known(content)).await } else { Ok(()) }
+    }
+
+    async fn catch_up(&self, content: &mut ContentHash, at: &mut Commit) -> Result<(), Error> {
+        let folded = self.manifest().folded;
+        let changed = self.changed(at.version, folded.version).await?;
+        let changed = changed.ok_or_else(|| self.no_such_version(at.version))?;
+        self.rehash(content, &changed, &std::mem::replace(at, folded), &folded).await
+    }
+
+    /// The caller keeps fold from running. No digest is shown before its anchor is durable, or the next owner
+    /// might start the chain elsewhere.
+    async fn set_anchor(&self, content: Content) -> Result<(), Error> {
+        let mut prover = self.prover.lock().await;
+        let digest = self.manifest().anchor.as_ref().map_or(ORIGIN, |anchor| anchor.digest);
+        *prover = None;
+        self.publish(|manifest| manifest.anchor = Some(Anchor { digest, content })).await?;
+        *prover = Prover::after(&self.manifest());
+        Ok(())
+    }
+
+    /// It may be cancelled, or fail, at any point: the prover changes only at the end of a round.
+    async fn advance(&self, prover: &mut Prover, to: Version) -> Result<(), Error> {
+        while prover.version < to {
+            let Round { starts_segment, commits, changes } = self.state.read().round(prover.version);
+            let mut anchor = prover.anchor.clone();
+            match self.hash_round(prover, &commits, changes).await {
+                Ok(None) => {}
+                Ok(Some((content, digests))) => {
+                    anchor = Anchor {
+                        digest: self.link(anchor.digest, &commits, digests),
+                        content: Content::Known(content),
+                    };
+                }
+                // Fold must go on, or the damage would stop every commit.
+                Err(error @ Error::Damaged(_)) => {
+                    tracing::error!(database = %self.id, %error, "commits get no digests until the damage is gone");
+                    anchor.content = Content::Lost;
+                }
+                Err(error) => return Err(error),
+            }
+            let before = std::mem::replace(&mut prover.anchor, anchor);
+            if starts_segment {
+                prover.passed.push_back((prover.version, before));
+            }
+            prover.version = commits[commits.len() - 1].0.version;
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// Gives commits their proofs, and returns the last digest.
+    fn link(&self, mut digest: Digest, commits: &[(Commit, Author)], contents: Vec<Digest>) -> Digest {
+        let link = |((commit, author), content): (&(Commit, Author), Digest)| {
+            let proof = Proof { previous: digest, content };
+            digest = proof.digest(commit.version, commit.time, author);
+            proof
+        };
+        let proofs: Vec<_> = commits.iter().zip(contents).map(link).collect();
+        let (first, last) = (commits[0].0.version, commits[commits.len() - 1].0.version);
+        for (footprint, proof) in self.state.read().tail.commits(Version(first.0 - 1), last).zip(proofs) {
+            assert_eq!(*footprint.proof.get_or_init(|| proof), proof, "a digest never changes");
+        }
+        digest
+    }
+
+    /// The content hash after a round, and each of its commits' content digest. `None` if the hash is lost.
+    async fn hash_round(
+        &self,
+        prover: &Prover,
+        commits: &[(Commit, Author)],
+        changes: Changes,
+    ) -> Result<Option<(ContentHash, Vec<Digest>)>, Error> {
+        let before = self.commit(prover.version).await?;
+        let mut content = match &prover.anchor.content {
+            Content::Known(content) => content.clone(),
+            Content::Due => Box::pin(self.hash_whole(&before)).await?,
+            Content::Lost => return Ok(None),
+        };
+        let commits: Vec<_> = commits.iter().map(|(commit, _)| *commit).collect();
+        match changes {
+            Changes::Small(changes) => {
+                let pages = self.replaced(&before, &changes).await?;
+                let bytes = changes.iter().map(Vec::len).sum::<usize>() * before.shape.page_size.bytes();
+                let work = move || hash_revisions(content, pages, commits.into_iter().zip(changes));
+                if bytes <= INLINE_BYTES { work() } else { offload(work).await? }.map(Some)
+            }
+            Changes::Large { mut touched, staged } => {
+                // Pages of another size were not taken out as they were staged.
+                let is_complete =
+                    before.shape.page_count == 0 || before.shape.page_size == commits[0].shape.page_size;
+                if let Some(staged) = staged.filter(|_| is_complete)
+                    && let Some(change) = &staged.content_change
+                {
+                    content.add(change);
+                    touched -= staged.pages();
+                }
+                Box::pin(self.rehash(&mut content, &touched, &before, &commits[0])).await?;
+                let digest = content.digest(&commits[0].shape);
+                Ok(Some((content, vec![digest])))
+            }
+        }
+    }
+
+    /// What the pages that a round changes held before it. They have just been superseded, and so are cached.
+    async fn replaced(
+        &self,
+        before: &Commit,
+        changes: &[Vec<(PageNo, Revision)>],
+    ) -> Result<Vec<(PageNo, Page)>, Error> {
+        let free = self.free_pages(before.version).await?;
+        let mut pages: Vec<_> = changes.iter().flatten().map(|(page, _)| *page).collect();
+        pages.retain(|page| page.0 <= before.shape.page_count && !free.contains(page.0));
+        // While this is held, a commit that takes or frees a page has to copy the set.
+        drop(free);
+        pages.sort_unstable();
+        pages.dedup();
+        let stored = self.read_many(&pages, before.version).await?;
+        Ok(pages.into_iter().zip(stored).filter_map(|(page, stored)| Some((page, stored?.page))).collect())
+    }
+
+    async fn hash_whole(&self, commit: &Commit) -> Result<ContentHash, Error> {
+        Ok(self.hash(&self.archive.packs, self.used_above(0, commit).await?.into_iter(), commit).await?.1)
+    }
+
+    /// Turns the hash of one version into that of another, which differs from it only in `pages`.
+    async fn rehash(
+        &self,
+        content: &mut ContentHash,
+        pages: &PageSet,
+        from: &Commit,
+        to: &Commit,
+    ) -> Result<(), Error> {
+        let hash = async |commit: &Commit| {
+            let pages = self.used_above(0, commit).await? & pages;
+            Ok::<_, Error>(self.hash(&self.archive.packs, pages.into_iter(), commit).await?.1)
+        };
+        content.remove(&hash(from).await?);
+        content.add(&hash(to).await?);
+        Ok(())
+    }
+}
+
+/// Applies commits to `pages`, and follows them with the content hash. Each page version is hashed once.
+fn hash_revisions(
+    mut content: ContentHash,
+    pages: Vec<(PageNo, Page)>,
+    commits: impl Iterator<Item = (Commit, Vec<(PageNo, Revision)>)>,
+) -> Result<(ContentHash, Vec<Digest>), Error> {
+    let hashed = |number, page: Page| (ContentHash::of_page(number, &page), page);
+    let mut pages: HashMap<_, _> =
+        pages.into_iter().map(|(number, page)| (number, hashed(number, page))).collect();
+    let mut digests = Vec::new();
+    for (commit, revisions) in commits {
+        for (number, revision) in revisions {
+            let old = pages.remove(&number).inspect(|(hash, _)| content.remove(hash));
+            let new = match (revision, old) {
+                (Revision::Free, _) => continue,
+                (Revision::Image(page), _) => hashed(number, page),
+                (Revision::Delta(delta), Some((_, old))) => hashed(number, delta.apply(&old)?),
+                (Revision::Delta(_), None) => {
+                    return Err(Error::Damaged(format!("page {number} has a delta of nothing")));
+                }
+            };
+            content.add(&new.0);
+            pages.insert(number, new);
+        }
+        digests.push(content.digest(&commit.shape));
+    }
+    Ok((content, digests))
+}

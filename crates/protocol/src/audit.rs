@@ -1,0 +1,128 @@
+//! An auditor's questions: what changed, when, and by whom. Each takes bounded work, and is safe to repeat.
+
+use pagefold_format::proof::{Digest, Proof};
+use pagefold_format::search::{Cell, Datum, Encoding, Sort};
+use pagefold_format::{Author, Label, PageNo, PageSet, Timestamp, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::Name;
+use crate::admin::LogEntry;
+
+/// What an owner can say of its database's history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Inquiry {
+    /// Lists up to [`MAX_ENTRIES`](crate::admin::MAX_ENTRIES) commits, newest first.
+    Log {
+        /// The first to list, or a later version.
+        newest: Version,
+        /// The last to list, or an earlier version.
+        oldest: Version,
+    },
+    /// Describes the commits that made these versions, of which there may be as many.
+    Commits(#[serde(deserialize_with = "crate::bounded::list")] Vec<Version>),
+    /// Finds the last version at or before each of as many times, or else the oldest that can be opened.
+    Timeline(#[serde(deserialize_with = "crate::bounded::list")] Vec<Timestamp>),
+    /// Lists at least the pages that were written, freed or dropped after one version, up to another.
+    Changed {
+        /// The older.
+        from: Version,
+        /// The newer.
+        to: Version,
+    },
+    /// Lists the versions that wrote a page, as far back as one read goes, oldest first.
+    Writers(PageNo, Version),
+    /// Follows one row back in time.
+    Trace(Trace),
+}
+
+/// A row, and versions that all have the same schema.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Trace {
+    /// The tree that is ordered by the row's key.
+    pub root: PageNo,
+    /// That key.
+    #[serde(deserialize_with = "crate::bounded::list")]
+    pub key: Vec<(Datum, Sort)>,
+    /// If that tree is only an index, the root of its table.
+    pub table: Option<PageNo>,
+    /// How text is stored.
+    pub encoding: Encoding,
+    /// How many bytes at the end of each page are not SQLite's.
+    pub reserved_bytes: u8,
+    /// Where to start.
+    pub newest: Version,
+    /// Where to end.
+    pub oldest: Version,
+}
+
+/// The answer to an [`Inquiry`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Finding {
+    /// For `Log` and `Commits`.
+    Commits(Vec<Attested>),
+    /// For `Timeline` and `Writers`.
+    Versions(Vec<Version>),
+    /// For `Changed`.
+    Pages(PageSet),
+    /// For `Trace`: the row's cell, if any, and since when it was so, newest first. If the last of these is
+    /// later than the oldest version asked for, the owner has done its share of work: ask for the rest.
+    Trace(Vec<(Version, Option<Cell>)>),
+}
+
+/// A commit, with who made it and its digests.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attested {
+    /// The commit.
+    pub entry: LogEntry,
+    /// Who made it.
+    pub author: Author,
+    /// Absent before the chain was started, and while the pages that it needs cannot be read.
+    pub proof: Option<Proof>,
+}
+
+impl Attested {
+    /// The digest of the history up to this commit.
+    pub fn digest(&self) -> Option<Digest> {
+        Some(self.proof?.digest(self.entry.version, self.entry.time, &self.author))
+    }
+}
+
+/// One entry of the cluster's log of what admins have done.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Action {
+    /// When it was asked for, by its server's clock.
+    pub time: Timestamp,
+    /// Tells it from others at that time.
+    pub nonce: u64,
+    /// The database's name at that time.
+    pub database: Name,
+    /// Whom the token was issued to.
+    pub subject: Option<Label>,
+    /// What was asked for, such as `drop`.
+    pub verb: String,
+    /// Its arguments, in words.
+    pub detail: String,
+    /// What came of it.
+    pub outcome: Outcome,
+}
+
+/// What came of an [`Action`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// It may have been carried out.
+    Requested,
+    /// It was.
+    Done,
+    /// It was not, for this reason.
+    Refused(String),
+}
+
+/// Where a reader of the cluster's log has got to. Entries move from the commit store to the pack store, so one
+/// who reads them in this order misses none, but may see some twice.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Bookmark {
+    /// In the commit store, after the entry with this time and nonce.
+    Recent(Timestamp, u64),
+    /// In the pack store, after the object with this name.
+    Archived(String),
+}

@@ -1,0 +1,93 @@
+//! An auditor's questions about one database's history.
+
+mod trace;
+
+use std::time::Duration;
+
+use pagefold_format::{PageSet, Timestamp, Version};
+use pagefold_history::{Commit, Error, History, Summary};
+use pagefold_protocol::Refusal;
+use pagefold_protocol::admin::{LogEntry, MAX_ENTRIES};
+use pagefold_protocol::audit::{Attested, Finding, Inquiry};
+
+use crate::refusal;
+
+/// The most memory that one inquiry takes, its answer included.
+pub const BYTES: usize = 16 << 20;
+
+/// Commits are listed without their digests if those take longer than this, as after a large fork.
+const PROOF_PATIENCE: Duration = Duration::from_secs(5);
+/// Enough for the versions of a small page that one read finds.
+const WRITERS_BYTES: usize = 4 << 20;
+
+pub async fn answer(history: &History, inquiry: Inquiry) -> Result<Finding, Refusal> {
+    match inquiry {
+        Inquiry::Log { newest, oldest } => log(history, newest, oldest).await,
+        Inquiry::Commits(versions) if versions.len() <= MAX_ENTRIES => commits(history, versions).await,
+        Inquiry::Timeline(times) if times.len() <= MAX_ENTRIES => timeline(history, times).await,
+        Inquiry::Commits(_) | Inquiry::Timeline(_) => {
+            return Err(Refusal::Invalid(format!("ask about {MAX_ENTRIES} commits at most")));
+        }
+        Inquiry::Changed { from, to } => return changed(history, from, to).await.map(Finding::Pages),
+        Inquiry::Writers(page, version) => {
+            let contents = history.page_history(page, version, WRITERS_BYTES).await;
+            contents.map(|contents| Finding::Versions(contents.iter().map(|it| it.written).collect()))
+        }
+        Inquiry::Trace(request) => return trace::follow(history, request).await.map(Finding::Trace),
+    }
+    .map_err(refusal::of)
+}
+
+/// At least the pages in which two versions differ.
+pub async fn changed(history: &History, from: Version, to: Version) -> Result<PageSet, Refusal> {
+    let pages = history.changed(from, to).await.map_err(refusal::of)?;
+    let mut pages = pages.ok_or_else(|| Refusal::OutOfRange(format!("version {from} has expired")))?;
+    pages.optimize();
+    Ok(pages)
+}
+
+/// A commit as the log shows it.
+pub fn entry(Summary { commit, pages, .. }: &Summary) -> LogEntry {
+    let Commit { version, time, shape, checksum, .. } = *commit;
+    LogEntry { version, time, shape, checksum, pages: (*pages).into() }
+}
+
+async fn log(history: &History, newest: Version, oldest: Version) -> Result<Finding, Error> {
+    let newest = history.commit_up_to(newest).await?.map_or(Version(0), |commit| commit.version);
+    let in_reach = Version(newest.next().0.saturating_sub(MAX_ENTRIES as u64));
+    let oldest = oldest.max(in_reach).max(history.oldest().await?.version).max(Version(1));
+    if oldest > newest {
+        return Ok(Finding::Commits(Vec::new()));
+    }
+    prove(history, newest).await;
+    Ok(Finding::Commits(history.commits(oldest..=newest).await?.into_iter().rev().map(attested).collect()))
+}
+
+async fn commits(history: &History, versions: Vec<Version>) -> Result<Finding, Error> {
+    prove(history, versions.iter().copied().max().unwrap_or_default()).await;
+    let mut commits = Vec::with_capacity(versions.len());
+    for version in versions {
+        commits.push(attested(history.summary(version.min(Version(u64::MAX - 1))).await?));
+        tokio::task::consume_budget().await;
+    }
+    Ok(Finding::Commits(commits))
+}
+
+async fn timeline(history: &History, times: Vec<Timestamp>) -> Result<Finding, Error> {
+    let (oldest, mut versions) = (history.oldest().await?.version, Vec::with_capacity(times.len()));
+    for time in times {
+        versions.push(history.commit_before(time).await?.map_or(oldest, |commit| commit.version.max(oldest)));
+        tokio::task::consume_budget().await;
+    }
+    Ok(Finding::Versions(versions))
+}
+
+async fn prove(history: &History, version: Version) {
+    if let Ok(Err(error)) = tokio::time::timeout(PROOF_PATIENCE, history.prove(version)).await {
+        tracing::debug!(%error, "listed commits without their digests");
+    }
+}
+
+fn attested(summary: Summary) -> Attested {
+    Attested { entry: entry(&summary), author: summary.author, proof: summary.proof }
+}
