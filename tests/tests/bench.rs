@@ -28,6 +28,40 @@ fn the_general_mixes_keep_their_invariants() {
 }
 
 #[test]
+fn the_mixes_of_shared_leaves_keep_their_invariants_under_schema_changes() {
+    for place in ["--on=server", "--on=server --validation=pages --begin=deferred", "--on=file"] {
+        let mixes = "summaries settings counter returning --schema-changes=100ms --seconds=1";
+        assert_eq!(bench(&format!("{mixes} {place}")), 4);
+    }
+}
+
+#[test]
+fn ids_are_as_promised_when_the_time_before_a_commit_varies() {
+    for ids in ["exact", "loose"] {
+        let mixes = "hot orm log returning --keys=autoincrement --app-ms=3 --app-spread=1";
+        assert_eq!(bench(&format!("{mixes} --ids={ids} --on=server --seconds=1")), 4);
+    }
+}
+
+#[test]
+fn a_run_sets_its_databases_settings_and_notices_a_skipped_id() {
+    let pagefold = Pagefold::serve();
+    let (name, on) = ("bench-returning-1000kb-0", format!("--on={}", pagefold.url));
+    let run = |more: &[&str]| {
+        pagefold.command(&[&["bench", "returning", &on, "--seconds=1"], more, &BRIEFLY].concat())
+    };
+    run(&["--ids=loose"]);
+    assert!(pagefold.command(&["info", name]).contains("loose"));
+
+    run(&["--save=before"]);
+    assert!(pagefold.command(&["info", name]).contains("exact"));
+    pagefold.open(name).run("UPDATE sqlite_sequence SET seq = seq + 3");
+    run(&["--steps=run", "--save=after"]);
+    let result = pagefold.client(binary()).args(["bench", "merge", "before", "after"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&result.stderr).contains("events: 3 ids were skipped"), "{result:?}");
+}
+
+#[test]
 fn invariants_hold_beside_a_migration_an_auditor_and_a_writer_that_stalls_or_dies() {
     assert_eq!(bench("migration bank stall crash --on=server --seconds=4.5"), 4);
 }

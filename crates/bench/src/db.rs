@@ -76,6 +76,18 @@ impl Db {
         if rows.count > 0 { Ok(rows.first) } else { Err(Stop::NothingToDo) }
     }
 
+    /// The number that a statement gives first. It is then reset, and what the reset says is ignored.
+    pub fn first_row(&self, sql: &str, params: impl Params) -> Step<i64> {
+        let mut statement = self.0.prepare_cached(sql)?;
+        let mut rows = statement.query(params)?;
+        Ok(rows.next()?.ok_or(Stop::Wrong("a statement gave no row"))?.get(0)?)
+    }
+
+    /// The id of the row that was last inserted.
+    pub fn last_id(&self) -> i64 {
+        self.0.last_insert_rowid()
+    }
+
     pub fn number(&self, sql: &str) -> Step<i64> {
         self.one(sql, []).map(|[number]| number)
     }

@@ -3,6 +3,8 @@
 use std::fmt::Write;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use crate::ids::{NewId, Source};
+
 /// The numbers that a database's arguments depend on, such as its count of customers.
 pub(crate) type Sizes = [i64; 3];
 
@@ -38,11 +40,28 @@ const WORDS: [&str; 24] = [
 pub(crate) struct Draw {
     rng: fastrand::Rng,
     pub sizes: Sizes,
+    pub writer: Writer,
+    /// What SQLite has assigned in this attempt.
+    pub new_ids: Vec<NewId>,
+}
+
+/// The thread that runs a transaction.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Writer {
+    /// Its place among one driver's threads.
+    pub number: i64,
+    /// The last id that SQLite assigned in one of its commits to this database.
+    pub last_id: Option<i64>,
 }
 
 impl Draw {
-    pub fn new(seed: u64, sizes: Sizes) -> Self {
-        Self { rng: fastrand::Rng::with_seed(seed), sizes }
+    pub fn new(seed: u64, sizes: Sizes, writer: Writer) -> Self {
+        Self { rng: fastrand::Rng::with_seed(seed), sizes, writer, new_ids: Vec::new() }
+    }
+
+    /// Notes an id that SQLite assigned, which is checked if the attempt commits.
+    pub fn was_given(&mut self, table: &'static str, source: Source, id: i64) {
+        self.new_ids.push(NewId { table, source, id });
     }
 
     pub fn below(&mut self, bound: i64) -> i64 {
@@ -97,6 +116,13 @@ pub(crate) fn zipf_rank(uniform: f64, count: i64) -> i64 {
     (place.round() as i64 - 1).clamp(0, count - 1)
 }
 
+/// A log-normal number whose mean is 1, and whose logarithm has this standard deviation.
+pub(crate) fn log_normal(rng: &mut fastrand::Rng, sigma: f64) -> f64 {
+    // The transform of Box and Muller.
+    let normal = (-2.0 * (1.0 - rng.f64()).ln()).sqrt() * (std::f64::consts::TAU * rng.f64()).cos();
+    (sigma * normal - sigma * sigma / 2.0).exp()
+}
+
 /// Microseconds since 1970.
 pub(crate) fn micros_now() -> i64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as i64)
@@ -105,6 +131,16 @@ pub(crate) fn micros_now() -> i64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_varying_time_keeps_its_mean() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let mut factors: Vec<_> = (0..100_000).map(|_| log_normal(&mut rng, 1.0)).collect();
+        factors.sort_by(f64::total_cmp);
+        assert!((0.98..1.02).contains(&(factors.iter().sum::<f64>() / 1e5)));
+        assert!((5.9..6.5).contains(&factors[99_000]));
+        assert_eq!(log_normal(&mut rng, 0.0), 1.0);
+    }
 
     #[test]
     fn ranks_follow_zipf() {

@@ -15,6 +15,7 @@ use crate::cost::{self, Process};
 use crate::draw::Sizes;
 use crate::record::Run;
 use crate::tally::Tally;
+use crate::traffic::Role;
 use crate::worker::{DIED_ON_PURPOSE, Request, Worker, instant_of};
 use crate::{Job, Record};
 
@@ -37,7 +38,8 @@ impl Part {
     /// Every database.
     pub const ALL: Self = Self { place: 1, of: 1 };
 
-    fn numbers(self, job: &Job) -> impl Iterator<Item = usize> + use<> {
+    /// The numbers of the job's databases that are in this share.
+    pub fn numbers(self, job: &Job) -> impl Iterator<Item = usize> + use<> {
         (self.place - 1..job.databases).step_by(self.of)
     }
 }
@@ -68,7 +70,7 @@ impl Driver<'_> {
         let used = Part::ALL.numbers(job).filter(|_| job.processes > 0);
         let sizes: Vec<Sizes> = self.ask_about(job, used, "opening", Request::Sizes)?.into_values().collect();
 
-        let spawn = |_| self.spawn_traffic(job, &sizes, false);
+        let spawn = |place| self.spawn_traffic(job, &sizes, Role::Application(place));
         let mut workers = (0..job.processes).map(spawn).collect::<anyhow::Result<Vec<_>>>()?;
         workers.iter_mut().try_for_each(Worker::answer::<()>)?;
         if let Some(at) = at {
@@ -81,15 +83,24 @@ impl Driver<'_> {
         let _progress = progress("running", 0);
         let client = |worker: &Worker| Process { role: cost::CLIENT.into(), pid: Some(worker.child.id()) };
         let processes: Vec<_> = workers.iter().map(client).chain(self.servers.iter().cloned()).collect();
-        let (companion, cpu_seconds) = thread::scope(|scope| {
+        let (companions, sizes) = (job.companions()?.len(), &sizes);
+        let (accompanied, cpu_seconds) = thread::scope(|scope| {
             let from = instant_of(start);
             let cpu = scope.spawn(move || cost::cpu_during(&processes, from, from + job.duration));
-            (self.accompany(job, &sizes, start), cpu.join().expect("reading CPU times does not panic"))
+            let spawn = |place| scope.spawn(move || self.accompany(job, sizes, place, start));
+            let threads: Vec<_> = (0..companions).map(spawn).collect();
+            let tallies: Vec<_> =
+                threads.into_iter().map(|it| it.join().expect("waiting does not panic")).collect();
+            (tallies, cpu.join().expect("reading CPU times does not panic"))
         });
-        let mut tally = companion?;
+        let mut tally = Tally::default();
+        for companion in accompanied {
+            tally.add(companion?);
+        }
         for worker in &mut workers {
             tally.add(worker.answer()?);
         }
+        tally.ids.check_order(job.ids).into_iter().for_each(|complaint| tally.violation(complaint));
         record.runs.push(Run { job: job.clone(), start, tally, cpu_seconds });
         Ok(())
     }
@@ -102,16 +113,22 @@ impl Driver<'_> {
         Ok(())
     }
 
-    fn spawn_traffic(&self, job: &Job, sizes: &[Sizes], as_companion: bool) -> anyhow::Result<Worker> {
+    fn spawn_traffic(&self, job: &Job, sizes: &[Sizes], role: Role) -> anyhow::Result<Worker> {
         let mut worker = Worker::spawn((self.worker)()?, job)?;
-        worker.tell(&Request::Run { sizes: sizes.to_vec(), as_companion })?;
+        worker.tell(&Request::Run { sizes: sizes.to_vec(), role })?;
         Ok(worker)
     }
 
-    /// Runs the scenario's companion, if it has one, and replaces it whenever it dies on purpose.
-    fn accompany(&self, job: &Job, sizes: &[Sizes], start: SystemTime) -> anyhow::Result<Tally> {
-        while job.scenario()?.companion.is_some() && Instant::now() < instant_of(start) + job.duration {
-            let mut worker = self.spawn_traffic(job, sizes, true)?;
+    /// Runs one of the job's companions, and replaces it whenever it dies on purpose.
+    fn accompany(
+        &self,
+        job: &Job,
+        sizes: &[Sizes],
+        place: usize,
+        start: SystemTime,
+    ) -> anyhow::Result<Tally> {
+        while Instant::now() < instant_of(start) + job.duration {
+            let mut worker = self.spawn_traffic(job, sizes, Role::Companion(place))?;
             worker.answer::<()>()?;
             worker.tell(&start)?;
             let answer = worker.answer();

@@ -7,7 +7,8 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::db::Db;
-use crate::scenario::{Begin, Kind};
+use crate::scenario::{Begin, Companion, Kind};
+use crate::scenarios::schema_changes;
 use crate::{SCENARIOS, Scenario};
 
 /// Who chooses the ids of new rows.
@@ -33,6 +34,16 @@ impl Keys {
     }
 }
 
+/// What the databases promise of the ids that SQLite assigns, and so what those are checked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Ids {
+    /// They rise in commit order, without gaps.
+    Exact,
+    /// Those of AUTOINCREMENT tables are only unique.
+    Loose,
+}
+
 /// One scenario, with every choice made.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Job {
@@ -42,6 +53,8 @@ pub struct Job {
     pub folder: Option<PathBuf>,
     /// Who chooses ids, where the scenario leaves that open.
     pub keys: Keys,
+    /// What is promised of the ids that SQLite chooses.
+    pub ids: Ids,
     /// The nominal size of the largest database.
     pub mb: f64,
     /// How many databases. Their sizes fall to 1/400 of the largest, which is the busiest.
@@ -64,6 +77,10 @@ pub struct Job {
     pub deferred: bool,
     /// The application's own time in each write, just before `COMMIT`.
     pub app_time: Duration,
+    /// That time is log-normal, and this is the standard deviation of its logarithm. With 0 it never varies.
+    pub app_spread: f64,
+    /// The pause between small changes of the schema, if one more process is to make them.
+    pub schema_changes: Option<Duration>,
     /// What the rate is multiplied by in the middle third of the run.
     pub surge: f64,
     /// A request that is this late is dropped, where it would otherwise be tried.
@@ -83,6 +100,7 @@ impl Job {
             scenario: scenario.name.into(),
             folder: None,
             keys: Keys::Random,
+            ids: Ids::Exact,
             mb: scenario.mb,
             databases: scenario.databases,
             from: None,
@@ -94,6 +112,8 @@ impl Job {
             only: None,
             deferred: false,
             app_time: scenario.app_time,
+            app_spread: 0.0,
+            schema_changes: None,
             surge: 1.0,
             deadline: None,
             busy_timeout: Duration::from_secs(5),
@@ -121,6 +141,11 @@ impl Job {
         let names: Vec<_> = all.iter().map(|kind| kind.name).collect();
         ensure!(!kinds.is_empty(), "the transactions of {} are: {}", self.scenario, names.join(", "));
         Ok(kinds)
+    }
+
+    pub(crate) fn companions(&self) -> anyhow::Result<Vec<Companion>> {
+        let alterer = self.schema_changes.map(|pause| Companion { kind: schema_changes::KIND, pause });
+        Ok(self.scenario()?.companion.into_iter().chain(alterer).collect())
     }
 
     pub(crate) fn mb_of(&self, number: usize) -> f64 {

@@ -9,6 +9,7 @@ mod cost;
 mod db;
 mod draw;
 mod driver;
+mod ids;
 mod job;
 mod pool;
 mod record;
@@ -23,7 +24,7 @@ pub mod worker;
 
 pub use cost::Process;
 pub use driver::{Driver, Part};
-pub use job::{Job, Keys};
+pub use job::{Ids, Job, Keys};
 pub use record::Record;
 pub use relay::Relay;
 pub use report::Report;

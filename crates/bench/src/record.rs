@@ -6,9 +6,10 @@ use std::time::SystemTime;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::ids::IdLog;
 use crate::tally::{Ledger, Tally};
 use crate::worker::Survey;
-use crate::{Job, Report};
+use crate::{Ids, Job, Report};
 
 /// Some or all of: the databases before any traffic, the runs on them, and their checks afterwards.
 #[derive(Serialize, Deserialize)]
@@ -57,7 +58,10 @@ impl Record {
     /// One report for each run. The checks cover all the runs together, so each reports what they found.
     pub fn reports(self) -> anyhow::Result<Vec<Report>> {
         let checked = self.after.len() == self.job.databases;
-        let complaints = self.complaints()?;
+        let mut complaints = self.complaints()?;
+        if checked {
+            complaints.extend(self.complaints_of_ids());
+        }
         let before: Vec<_> = self.before.into_values().collect();
         let after: Vec<_> = self.after.into_values().map(|(survey, _)| survey).collect();
         let report = |mut run: Run| {
@@ -65,6 +69,14 @@ impl Record {
             Report::new(run, &before, &after, checked)
         };
         self.runs.into_iter().map(report).collect()
+    }
+
+    fn complaints_of_ids(&self) -> Vec<String> {
+        let mut log = IdLog::default();
+        self.runs.iter().for_each(|run| log.add(run.tally.ids.clone()));
+        let were_loose = self.runs.iter().any(|run| run.job.ids == Ids::Loose);
+        let unknown = self.runs.iter().map(|run| run.tally.unknown).sum();
+        log.check_coverage(if were_loose { Ids::Loose } else { Ids::Exact }, unknown)
     }
 
     fn complaints(&self) -> anyhow::Result<Vec<String>> {

@@ -9,7 +9,7 @@ use crate::record::Run;
 use crate::tally::Counts;
 use crate::timeline::{self, SecondReport};
 use crate::worker::Survey;
-use crate::{Keys, cost};
+use crate::{Ids, Keys, cost};
 
 /// The figures of one run.
 #[derive(Serialize)]
@@ -17,6 +17,7 @@ use crate::{Keys, cost};
 pub struct Report {
     pub scenario: String,
     pub keys: Option<Keys>,
+    pub ids: Ids,
     pub mb: f64,
     pub databases: usize,
     pub processes: usize,
@@ -105,6 +106,7 @@ impl Report {
         Ok(Self {
             keys: job.scenario()?.takes_keys().then_some(job.keys),
             scenario: job.scenario,
+            ids: job.ids,
             mb: job.mb,
             databases: job.databases,
             processes: job.processes,

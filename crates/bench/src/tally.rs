@@ -6,6 +6,7 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
+use crate::ids::IdLog;
 use crate::timeline::Timeline;
 
 /// The first few complaints say what is wrong; the rest are only counted.
@@ -15,6 +16,7 @@ const COMPLAINTS_KEPT: usize = 20;
 pub(crate) struct Tally {
     pub kinds: BTreeMap<String, Counts>,
     pub ledgers: BTreeMap<usize, Ledger>,
+    pub ids: IdLog,
     /// How many transactions each ordinary thread committed.
     pub commits_by_thread: Vec<u64>,
     /// One for most databases, and one for those of [`crate::Job::apart`].
@@ -49,6 +51,7 @@ impl Tally {
         for (number, ledger) in other.ledgers {
             self.ledgers.entry(number).or_default().add(ledger);
         }
+        self.ids.add(other.ids);
         self.commits_by_thread.extend(other.commits_by_thread);
         self.timelines.iter_mut().zip(other.timelines).for_each(|(ours, theirs)| ours.add(theirs));
         self.wire.add(other.wire, 1);

@@ -1,16 +1,20 @@
 //! One application process: its threads draw requests, retry them as an application would, and count.
 
+use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
+use std::ops::Range;
 use std::sync::Mutex;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use rusqlite::ErrorCode;
+use serde::{Deserialize, Serialize};
 
 use crate::Job;
 use crate::db::Db;
-use crate::draw::{Draw, Sizes, zipf_rank};
+use crate::draw::{Draw, Sizes, Writer, log_normal, zipf_rank};
+use crate::ids::Moment;
 use crate::pool::Pool;
 use crate::scenario::{Begin, Companion, Kind, Step, Stop};
 use crate::tally::Tally;
@@ -19,12 +23,22 @@ use crate::timeline::Timeline;
 const FIRST_BACKOFF: Duration = Duration::from_millis(1);
 const LAST_BACKOFF: Duration = Duration::from_millis(64);
 
+/// What a process does in a run.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Role {
+    /// The scenario's transactions, as the process with this place among the driver's.
+    Application(usize),
+    /// This one of [`Job::companions`].
+    Companion(usize),
+}
+
 pub(crate) struct Traffic<'a> {
     job: &'a Job,
     sizes: &'a [Sizes],
     kinds: Vec<Kind>,
     companion: Option<Companion>,
-    threads: usize,
+    /// The numbers of its threads.
+    writers: Range<usize>,
     pool: Pool,
     /// When the last request that a thread took was due.
     last_due: Mutex<Option<Instant>>,
@@ -33,7 +47,8 @@ pub(crate) struct Traffic<'a> {
 
 /// How one attempt ended.
 enum Ending {
-    Committed,
+    /// With the moment at which the commit was asked for.
+    Committed(Moment),
     NothingToDo,
     Busy,
     /// An I/O error before the commit.
@@ -43,20 +58,25 @@ enum Ending {
 }
 
 impl<'a> Traffic<'a> {
-    pub fn connect(job: &'a Job, sizes: &'a [Sizes], as_companion: bool) -> anyhow::Result<Self> {
-        let companion = job.scenario()?.companion.filter(|_| as_companion);
+    pub fn connect(job: &'a Job, sizes: &'a [Sizes], role: Role) -> anyhow::Result<Self> {
+        let (companion, writers) = match role {
+            Role::Application(place) => (None, place * job.threads..(place + 1) * job.threads),
+            Role::Companion(place) => (Some(job.companions()?[place]), 0..1),
+        };
         let kinds = companion.map_or_else(|| job.kinds(), |companion| Ok(vec![companion.kind]))?;
-        let (threads, pool) = (if as_companion { 1 } else { job.threads }, Pool::new(job.connections));
+        let pool = Pool::new(job.connections);
         pool.give_back(pool.take(job, 0, false)?, &mut Default::default());
         let (last_due, timelines) = Default::default();
-        Ok(Self { job, sizes, kinds, companion, threads, pool, last_due, timelines })
+        Ok(Self { job, sizes, kinds, companion, writers, pool, last_due, timelines })
     }
 
     /// Runs from now until the job's duration after `start`, and counts what happens after `start`.
     pub fn run(self, start: Instant) -> anyhow::Result<Tally> {
         let mut total = Tally::default();
         thread::scope(|scope| {
-            let running: Vec<_> = (0..self.threads).map(|_| scope.spawn(|| self.work(start))).collect();
+            let this = &self;
+            let spawn = |writer| scope.spawn(move || this.work(writer, start));
+            let running: Vec<_> = self.writers.clone().map(spawn).collect();
             for thread in running {
                 total.add(thread.join().map_err(|_| anyhow!("a thread panicked"))??);
             }
@@ -69,10 +89,11 @@ impl<'a> Traffic<'a> {
         Ok(total)
     }
 
-    fn work(&self, start: Instant) -> anyhow::Result<Tally> {
+    fn work(&self, writer: usize, start: Instant) -> anyhow::Result<Tally> {
         // The default seed is the time and the thread's number, which two workers that start together can share.
         fastrand::seed(RandomState::new().hash_one(()));
         let mut tally = Tally::default();
+        let mut by_database = HashMap::new();
         loop {
             let due = self.next_due(start);
             if due.max(Instant::now()) >= start + self.job.duration {
@@ -85,7 +106,8 @@ impl<'a> Traffic<'a> {
             }
             let number = zipf_rank(fastrand::f64(), self.sizes.len() as i64) as usize;
             let connection = self.pool.take(self.job, number, Instant::now() >= start)?;
-            self.serve(&connection.db, number, due, start, &mut tally);
+            let writer = by_database.entry(number).or_insert(Writer { number: writer as i64, last_id: None });
+            self.serve(&connection.db, number, writer, due, start, &mut tally);
             self.pool.give_back(connection, &mut tally.wire);
         }
         if self.companion.is_none() {
@@ -129,16 +151,26 @@ impl<'a> Traffic<'a> {
     }
 
     /// Tries one request until it ends or the run does.
-    fn serve(&self, db: &Db, number: usize, due: Instant, start: Instant, tally: &mut Tally) {
+    fn serve(
+        &self,
+        db: &Db,
+        number: usize,
+        writer: &mut Writer,
+        due: Instant,
+        start: Instant,
+        tally: &mut Tally,
+    ) {
         let end = start + self.job.duration;
         let kind = self.draw_kind();
-        let arguments = Draw::new(fastrand::u64(..), self.sizes[number]);
+        let arguments = Draw::new(fastrand::u64(..), self.sizes[number], *writer);
+        let app_time = self.job.app_time.mul_f64(log_normal(&mut fastrand::Rng::new(), self.job.app_spread));
         let counts = tally.kinds.entry(kind.name.into()).or_default();
         let ledger = tally.ledgers.entry(number).or_default();
         let mut backoff = FIRST_BACKOFF;
         loop {
             let began = Instant::now();
-            let ending = attempt(db, &kind, arguments.clone(), self.job.app_time);
+            let mut draw = arguments.clone();
+            let ending = attempt(db, &kind, &mut draw, app_time);
             let measured = u64::from((start..end).contains(&Instant::now()));
             if !matches!(ending, Ending::NothingToDo) {
                 counts.attempts += measured;
@@ -148,7 +180,11 @@ impl<'a> Traffic<'a> {
                 Ending::Violation(what) => {
                     return tally.violation(format!("database {number}, {}: {what}", kind.name));
                 }
-                Ending::Committed => {
+                Ending::Committed(asked) => {
+                    for new in draw.new_ids {
+                        tally.ids.record(number, new, asked);
+                        writer.last_id = Some(new.id);
+                    }
                     ledger.acknowledged += kind.change;
                     counts.commits += measured;
                     break;
@@ -191,22 +227,23 @@ impl<'a> Traffic<'a> {
     }
 }
 
-fn attempt(db: &Db, kind: &Kind, mut arguments: Draw, app_time: Duration) -> Ending {
-    let mut may_have_saved = false;
+fn attempt(db: &Db, kind: &Kind, arguments: &mut Draw, app_time: Duration) -> Ending {
+    let (mut may_have_saved, mut asked) = (false, Moment::now());
     let mut transact = || -> Step {
         match kind.begin {
             Begin::Read | Begin::Deferred => db.change("BEGIN", [])?,
             Begin::Immediate => db.change("BEGIN IMMEDIATE", [])?,
             Begin::Autocommit => {
                 may_have_saved = true;
-                return (kind.body)(db, &mut arguments);
+                return (kind.body)(db, arguments);
             }
         };
-        let outcome = (kind.body)(db, &mut arguments);
+        let outcome = (kind.body)(db, arguments);
         match outcome {
             Ok(()) if kind.writes() => {
                 may_have_saved = true;
                 sleep(app_time);
+                asked = Moment::now();
             }
             Ok(()) | Err(Stop::NothingToDo) => {}
             Err(_) => return outcome,
@@ -221,7 +258,7 @@ fn attempt(db: &Db, kind: &Kind, mut arguments: Draw, app_time: Duration) -> End
         return Ending::Violation(format!("ROLLBACK failed: {error}"));
     }
     match outcome {
-        Ok(()) => Ending::Committed,
+        Ok(()) => Ending::Committed(asked),
         Err(Stop::NothingToDo) => Ending::NothingToDo,
         Err(wrong @ Stop::Wrong(_)) => Ending::Violation(wrong.to_string()),
         Err(Stop::Sqlite(error)) => match error.sqlite_error_code() {

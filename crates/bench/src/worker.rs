@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Job;
 use crate::db::Db;
-use crate::draw::{Draw, Sizes};
-use crate::traffic::Traffic;
+use crate::draw::{Draw, Sizes, Writer};
+use crate::traffic::{Role, Traffic};
 
 /// The exit status of a worker whose scenario made it die inside a transaction.
 pub(crate) const DIED_ON_PURPOSE: i32 = 86;
@@ -27,7 +27,7 @@ pub(crate) enum Request {
     /// Answer with a database's [`Survey`] and the invariants that it breaks.
     Check(usize),
     /// Connect and say so; be told when counting starts; run; answer with a [`crate::tally::Tally`].
-    Run { sizes: Vec<Sizes>, as_companion: bool },
+    Run { sizes: Vec<Sizes>, role: Role },
 }
 
 /// A database at rest.
@@ -47,8 +47,8 @@ pub fn serve() -> anyhow::Result<()> {
             Request::Prepare(number) => send(&mut output, &prepare(&job, number)?)?,
             Request::Sizes(number) => send(&mut output, &sizes(&job, number)?)?,
             Request::Check(number) => send(&mut output, &check(&job, number)?)?,
-            Request::Run { sizes, as_companion } => {
-                let traffic = Traffic::connect(&job, &sizes, as_companion)?;
+            Request::Run { sizes, role } => {
+                let traffic = Traffic::connect(&job, &sizes, role)?;
                 send(&mut output, &())?;
                 let start = receive(&mut input)?.context("the driver has gone")?;
                 send(&mut output, &traffic.run(instant_of(start))?)?;
@@ -76,7 +76,7 @@ fn prepare(job: &Job, number: usize) -> anyhow::Result<Survey> {
 fn generate(job: &Job, number: usize) -> anyhow::Result<Connection> {
     let db = Db(Connection::open("")?);
     db.script("PRAGMA page_size = 4096; PRAGMA cache_size = -262144; PRAGMA journal_mode = OFF; BEGIN")?;
-    let mut draw = Draw::new(number as u64, Sizes::default());
+    let mut draw = Draw::new(number as u64, Sizes::default(), Writer::default());
     (job.scenario()?.data.load)(&db, &mut draw, job.mb_of(number), job.keys)?;
     db.script("COMMIT")?;
     Ok(db.0)

@@ -27,9 +27,14 @@ pub struct Rig {
 }
 
 impl Rig {
-    pub fn start(layout: Layout, data: &Path, round_trip: Option<Duration>) -> anyhow::Result<Self> {
+    /// `command` is a `pagefold` without arguments.
+    pub fn start(
+        mut command: Command,
+        layout: Layout,
+        data: &Path,
+        round_trip: Option<Duration>,
+    ) -> anyhow::Result<Self> {
         let relay = round_trip.map(Relay::new).transpose()?;
-        let mut command = this_program()?;
         let mut offset = 0;
         match (layout, &relay) {
             (Layout::Server, None) => _ = command.args(["serve", "--listen=127.0.0.1:0"]),

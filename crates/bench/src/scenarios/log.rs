@@ -21,7 +21,9 @@ const DATA: Data = Data {
 };
 
 fn append(db: &Db, draw: &mut Draw) -> Step {
-    db.change_one("INSERT INTO entries VALUES (NULL, ?, ?)", params![micros_now(), draw.text(1024)])
+    db.change_one("INSERT INTO entries VALUES (NULL, ?, ?)", params![micros_now(), draw.text(1024)])?;
+    draw.was_given("entries", Source::Append, db.last_id());
+    Ok(())
 }
 
 fn load(db: &Db, draw: &mut Draw, mb: f64, _: Keys) -> Step {

@@ -3,12 +3,16 @@
 mod autocommit;
 mod bank;
 mod blobs;
+mod counter;
 mod full_text;
 mod log;
 mod migration;
 mod orm;
+mod own_rows;
 mod quayline;
 mod queue;
+mod returning;
+pub(crate) mod schema_changes;
 mod text_keys;
 mod triggers;
 
@@ -27,6 +31,10 @@ pub const SCENARIOS: &[crate::Scenario] = &[
     orm::SCENARIO,
     autocommit::SCENARIO,
     log::SCENARIO,
+    returning::SCENARIO,
+    own_rows::SUMMARIES,
+    own_rows::SETTINGS,
+    counter::SCENARIO,
     bank::TRANSFERS,
     bank::STALL,
     bank::CRASH,
@@ -39,6 +47,7 @@ mod prelude {
     pub(super) use crate::Keys;
     pub(super) use crate::db::Db;
     pub(super) use crate::draw::Draw;
+    pub(super) use crate::ids::Source;
     pub(super) use crate::scenario::{Data, Kind, Scenario, Step, expect};
 
     /// How many rows of about this size fill that many megabytes.

@@ -56,10 +56,11 @@ fn save(db: &Db, draw: &mut Draw) -> Step {
 fn comment(db: &Db, draw: &mut Draw) -> Step {
     let mut post = Post::get(db, draw)?;
     db.change("SAVEPOINT s1", [])?;
-    db.one::<1>(
+    let [id] = db.one(
         "INSERT INTO comments(post_id, body) VALUES (?, ?) RETURNING id",
         params![post.id, draw.note()],
     )?;
+    draw.was_given("comments", Source::Sequence, id);
     db.change("RELEASE s1", [])?;
     post.comments_count += 1;
     post.save(db, draw)

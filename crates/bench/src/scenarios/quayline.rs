@@ -47,7 +47,7 @@ pub const DATA: Data = Data {
     takes_keys: true,
     load,
     sizes: "SELECT (SELECT max(id) FROM resources), (SELECT max(id) FROM customers),
-                   (SELECT count(*) FROM sqlite_schema WHERE name = 'bookings_by_time')",
+                   (SELECT count(*) FROM sqlite_schema WHERE name IN ('bookings_by_time', 'sqlite_sequence'))",
     balance: "SELECT count(*) FROM bookings",
     rules: &[
         (
@@ -119,7 +119,9 @@ impl Stay {
                 at,
                 draw.note()
             ],
-        )
+        )?;
+        note_id(db, draw, "bookings");
+        Ok(())
     }
 }
 
@@ -128,13 +130,29 @@ fn customer(draw: &mut Draw) -> i64 {
     draw.any_of(customers)
 }
 
+/// How SQLite assigns ids, unless the application does.
+fn source_of_ids(draw: &Draw) -> Option<Source> {
+    match draw.sizes {
+        [.., 0] => None,
+        [.., 1] => Some(Source::Recycled),
+        _ => Some(Source::Sequence),
+    }
+}
+
 fn new_id(draw: &mut Draw) -> Option<i64> {
-    let [.., serial] = draw.sizes;
-    (serial == 0).then(|| draw.id())
+    source_of_ids(draw).is_none().then(|| draw.id())
+}
+
+fn note_id(db: &Db, draw: &mut Draw, table: &'static str) {
+    if let Some(source) = source_of_ids(draw) {
+        draw.was_given(table, source, db.last_id());
+    }
 }
 
 fn insert_payment(db: &Db, draw: &mut Draw, booking: i64, cents: i64, at: i64) -> Step {
-    db.change_one("INSERT INTO payments VALUES (?, ?, ?, ?)", params![new_id(draw), booking, cents, at])
+    db.change_one("INSERT INTO payments VALUES (?, ?, ?, ?)", params![new_id(draw), booking, cents, at])?;
+    note_id(db, draw, "payments");
+    Ok(())
 }
 
 fn search(db: &Db, draw: &mut Draw) -> Step {
@@ -229,7 +247,7 @@ fn load(db: &Db, draw: &mut Draw, mb: f64, keys: Keys) -> Step {
         let paid = total * (seconds_ago % 2);
         stay.insert(db, draw, total, paid, at)?;
         if paid > 0 {
-            insert_payment(db, draw, db.0.last_insert_rowid(), paid, at)?;
+            insert_payment(db, draw, db.last_id(), paid, at)?;
         }
     }
     Ok(())

@@ -16,7 +16,7 @@ pub struct Args {}
 
 pub fn run(_: Args) -> anyhow::Result<()> {
     let folder = tempfile::tempdir()?;
-    let rig = Rig::start(Layout::Server, folder.path(), None)?;
+    let rig = Rig::start(crate::rig::this_program()?, Layout::Server, folder.path(), None)?;
     print(format!("1. A server is running at {}, with its data in a temporary folder.\n", rig.url))?;
 
     let job = Job {

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::builder::{PossibleValue, PossibleValuesParser};
-use pagefold_bench::{Job, Keys, SCENARIOS, Scenario};
+use pagefold_bench::{Ids, Job, Keys, SCENARIOS, Scenario};
+use pagefold_client::{DatabaseSettings, Validation};
 
 // An option that is left out keeps the scenario's own value.
 #[derive(clap::Args)]
@@ -18,6 +19,12 @@ pub struct Args {
     /// Who chooses the ids of new bookings; several may be given, with commas
     #[arg(long, value_delimiter = ',', default_value = "random")]
     keys: Vec<Keys>,
+    /// Set the databases' `ids` to this, and check ids against it
+    #[arg(long, default_value = "exact")]
+    ids: Ids,
+    /// Set the databases' `validation` to this
+    #[arg(long, default_value = "rows", value_parser = ["rows", "pages"])]
+    validation: String,
     /// How many application processes; several counts may be given, with commas
     #[arg(long, value_delimiter = ',')]
     processes: Vec<usize>,
@@ -51,6 +58,12 @@ pub struct Args {
     /// The application's own time inside each write, just before COMMIT
     #[arg(long, value_name = "MS", value_parser = seconds)]
     app_ms: Option<Duration>,
+    /// Make that time log-normal, with the same mean and this standard deviation of its logarithm, such as 1
+    #[arg(long, value_name = "SIGMA", value_parser = spread)]
+    app_spread: Option<f64>,
+    /// Have one more process make a small change of the schema after each pause of this length, such as 1s
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    schema_changes: Option<Duration>,
     /// Multiply --rate by this in the middle third of the run
     #[arg(long, value_name = "FACTOR", default_value = "1", value_parser = positive)]
     surge: f64,
@@ -78,6 +91,10 @@ fn positive(text: &str) -> anyhow::Result<f64> {
     Ok(number)
 }
 
+fn spread(text: &str) -> anyhow::Result<f64> {
+    Some(text.parse()?).filter(|sigma| (0.0..=3.0).contains(sigma)).context("give a number between 0 and 3")
+}
+
 fn seconds(text: &str) -> anyhow::Result<Duration> {
     let time = Duration::try_from_secs_f64(text.parse()?).ok();
     time.filter(|time| time.as_secs() <= 86_400).context("give a number between 0 and 86400")
@@ -100,9 +117,21 @@ impl Args {
         jobs
     }
 
+    /// The settings that Pagefold's databases are to have.
+    pub fn settings(&self) -> DatabaseSettings {
+        DatabaseSettings {
+            validation: if self.validation == "pages" { Validation::Pages } else { Validation::Rows },
+            ids: match self.ids {
+                Ids::Exact => pagefold_client::Ids::Exact,
+                Ids::Loose => pagefold_client::Ids::Loose,
+            },
+        }
+    }
+
     fn job(&self, scenario: &Scenario) -> Job {
         let defined = Job::new(scenario);
         Job {
+            ids: self.ids,
             mb: self.mb.unwrap_or(defined.mb),
             databases: self.databases.map_or(defined.databases, NonZeroUsize::get),
             from: self.from.clone(),
@@ -113,6 +142,8 @@ impl Args {
             only: self.only.clone(),
             deferred: self.begin == "deferred",
             app_time: self.app_ms.map_or(defined.app_time, |as_seconds| as_seconds / 1000),
+            app_spread: self.app_spread.unwrap_or(defined.app_spread),
+            schema_changes: self.schema_changes,
             surge: self.surge,
             deadline: self.deadline,
             busy_timeout: Duration::from_millis(self.busy_timeout.into()),

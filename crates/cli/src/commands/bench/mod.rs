@@ -99,7 +99,7 @@ impl Share {
 pub fn run(args: Args) -> anyhow::Result<()> {
     crate::daemon::allow_many_files();
     match args.tool {
-        None => measure(args.jobs.expand(), &args.place, &args.share, &args.show),
+        None => measure(&args.jobs, &args.place, &args.share, &args.show),
         Some(Tool::Merge { files, unchecked, show }) => merge(&files, unchecked, &show),
         Some(Tool::Relay(args)) => relay::run(args),
         Some(Tool::Cold(args)) => cold::run(args),
@@ -112,12 +112,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
-fn measure(jobs: Vec<Job>, place: &Place, share: &Share, show: &show::Args) -> anyhow::Result<()> {
+fn measure(asked: &jobs::Args, place: &Place, share: &Share, show: &show::Args) -> anyhow::Result<()> {
+    let jobs = asked.expand();
     ensure!(share.save.is_none() || jobs.len() == 1, "--save takes one run at a time");
     let site = place.prepare()?;
     let mut shown = show::Reports::new(show);
     for job in jobs {
-        let mut record = Record::new(Job { folder: site.folder.clone(), ..job });
+        let mut record = Record::new(Job { folder: site.folder.clone(), ..job.clone() });
         let servers: Vec<Process> = match &share.nodes {
             Some(file) => read_json(file)?,
             None => site.rig.as_ref().map_or(Ok(Vec::new()), Rig::processes)?,
@@ -125,6 +126,7 @@ fn measure(jobs: Vec<Job>, place: &Place, share: &Share, show: &show::Args) -> a
         let driver = Driver { worker: &|| site.worker(), servers };
         if share.takes(Step::Load) {
             driver.load(&mut record, share.part)?;
+            site.configure(&job, share.part, asked.settings())?;
         }
         if share.takes(Step::Run) {
             driver.run(&mut record, share.start_at.map(Into::into))?;

@@ -5,6 +5,8 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::bail;
+use pagefold_bench::{Job, Part};
+use pagefold_client::{Admin, Client, DatabaseSettings, Settings};
 use tempfile::TempDir;
 
 use super::worker_command;
@@ -30,7 +32,10 @@ pub struct Place {
     /// Put this round trip, such as 1ms, between the clients and the new servers
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     round_trip: Option<Duration>,
-    /// The extension to load [default: libpagefold.so beside this program, else its built-in copy]
+    /// Start the servers with this `pagefold`, such as an earlier release's [default: this program]
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
+    /// The extension to load [default: libpagefold.so beside --program, else this program's built-in copy]
     #[arg(long, value_name = "FILE")]
     extension: Option<PathBuf>,
 }
@@ -49,7 +54,8 @@ impl Place {
     pub fn prepare(&self) -> anyhow::Result<Site> {
         let scratch = tempfile::tempdir()?;
         let data = self.data.as_deref().unwrap_or(scratch.path());
-        let start = |layout| Rig::start(layout, data, self.round_trip).map(Some);
+        let program = self.program.clone().map_or_else(std::env::current_exe, std::fs::canonicalize)?;
+        let start = |layout| Rig::start(Command::new(&program), layout, data, self.round_trip).map(Some);
         let rig = match self.on.as_str() {
             "cluster" => start(Layout::Cluster {
                 servers: self.servers,
@@ -66,14 +72,29 @@ impl Place {
         let folder = (self.on == "file").then(|| data.to_owned());
         folder.iter().try_for_each(std::fs::create_dir_all)?;
         let url = rig.as_ref().map_or(&self.on, |rig| &rig.url).clone();
-        let beside_us = std::env::current_exe()?.with_file_name("libpagefold.so");
-        let extension = self.extension.clone().or(beside_us.exists().then_some(beside_us));
+        let beside = program.with_file_name("libpagefold.so");
+        let extension = self.extension.clone().or(beside.exists().then_some(beside));
 
         Ok(Site { rig, folder, url, extension, _scratch: scratch })
     }
 }
 
 impl Site {
+    /// Gives databases their settings. Those that are right already need no admin token.
+    pub fn configure(&self, job: &Job, part: Part, wanted: DatabaseSettings) -> anyhow::Result<()> {
+        if self.folder.is_some() {
+            return Ok(());
+        }
+        let admin = Admin::new(Client::new(Settings { url: self.url.clone(), ..Settings::from_env()? })?);
+        for number in part.numbers(job) {
+            let name = job.database_name(number)?;
+            let present = admin.settings(&name)?.each();
+            let mut missing = wanted.each().into_iter().filter(|setting| !present.contains(setting));
+            missing.try_for_each(|setting| admin.set(&name, setting))?;
+        }
+        Ok(())
+    }
+
     pub fn worker(&self) -> anyhow::Result<Command> {
         worker_command(self.folder.is_none().then_some(&self.url), self.extension.as_deref())
     }
