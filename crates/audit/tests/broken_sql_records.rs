@@ -274,6 +274,13 @@ fn a_transaction_that_has_written_ends_only_with_an_error_that_is_not_retried() 
     doomed().at(2).holds(2, &[TWO]).breaks(&[SILENT_LOSS]);
     doomed().fails(SQLITE_BUSY).breaks(&[SILENT_LOSS]);
     doomed().fails(SQLITE_INTERRUPT).write(TWO).at(2).holds(2, &[TWO]).breaks(&[]);
+    Story::new()
+        .begin()
+        .add(3)
+        .fails_unheard(SQLITE_BUSY)
+        .leaves_open(false)
+        .during_fault()
+        .breaks(&[SILENT_LOSS]);
     Story::new().begin().write(ONE).commit().fails(SQLITE_BUSY_SNAPSHOT).breaks(&[SILENT_LOSS]);
 }
 

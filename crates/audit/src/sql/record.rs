@@ -68,9 +68,10 @@ impl Exchange {
         self.output().is_some_and(|output| output.error.is_none())
     }
 
-    /// Whether the application was told that it changed rows.
+    /// Whether the application was told that it changed rows, or was given one before an error that it ignored.
     pub fn seemed_to_write(&self) -> bool {
-        self.output().is_some_and(|output| output.changes > 0)
+        self.output()
+            .is_some_and(|output| output.changes > 0 || (self.call.writes() && output.ignored.is_some()))
     }
 
     /// Whether a transaction was open after it.

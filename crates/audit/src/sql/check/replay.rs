@@ -164,10 +164,7 @@ fn run_step(plain: &Plain, attempt: &Attempt, step: &Exchange) -> Result<()> {
     let code = |output: &Output| output.error.as_ref().map(|error| error.code);
     // Only a broken constraint is an error that one SQLite would give too. Any other call that failed must have had
     // no effect, and the rows that it gave until then must be the first of the right ones.
-    let was_refused = match &got.error {
-        Some(error) => !error.is(SQLITE_CONSTRAINT),
-        None => got.ignored.is_some() && !attempt.is_transaction(),
-    };
+    let was_refused = got.failure().is_some_and(|error| !error.is(SQLITE_CONSTRAINT));
     if !was_refused {
         let expected = plain.run(&step.call);
         let is_same = (&got.rows, got.changes, got.id, code(got))

@@ -45,19 +45,21 @@ fn write_after_silent_rollback(attempt: &Attempt) -> Option<String> {
 /// doesn't: it invites a retry of the one call. The statements after it would then each commit by themselves, and
 /// drivers such as Python's report success from a `commit()` that finds no transaction.
 fn unheard_rollbacks(session: &Session) -> Vec<String> {
-    let (mut violations, mut has_written) = (Vec::new(), false);
+    let (mut violations, mut was_open, mut has_written) = (Vec::new(), false, false);
     for exchange in &session.exchanges {
         let Some(output) = exchange.output() else { break };
         let is_heard = match &output.error {
             Some(error) => !error.is(SQLITE_BUSY) && !error.is(SQLITE_CONSTRAINT),
             None => matches!(exchange.call.kind, Kind::Commit | Kind::Rollback),
         };
+        has_written |= was_open && exchange.seemed_to_write();
         let began_anew = exchange.call.kind == Kind::Begin && output.error.is_none();
         if has_written && (began_anew || !exchange.left_open()) && !is_heard {
-            let (what, error) = (describe(session, exchange), &output.error);
+            let (what, error) = (describe(session, exchange), output.failure());
             violations.push(format!("{what} rolled back a transaction that had written, and gave {error:?}"));
         }
-        has_written = exchange.left_open() && !began_anew && (has_written || exchange.seemed_to_write());
+        was_open = exchange.left_open();
+        has_written &= was_open && !began_anew;
     }
     violations
 }
