@@ -89,7 +89,9 @@ impl Streak {
         let tentative = write_share < ALWAYS;
         let alone =
             !tentative && (matches!(purpose, Purpose::Bulk | Purpose::Exclusive) || self.needs_protection());
-        (write_share > SOMETIMES).then_some(Standing { losses: self.losses, alone, tentative })
+        // An owner that gives losers no priority must not take an exclusive writer for one.
+        let losses = if purpose == Purpose::Exclusive { 0 } else { self.losses };
+        (write_share > SOMETIMES).then_some(Standing { losses, alone, tentative })
     }
 
     /// Whether the next write should have the database to itself.

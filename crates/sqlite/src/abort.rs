@@ -8,23 +8,24 @@
 
 use pagefold_client::Error;
 
+use crate::failure::Failure;
 use crate::host::{Host, Statement};
-use crate::sql;
+use crate::{ffi, sql};
 
 /// Makes SQLite call `xFetch`, which can fail, for each page that a query reads from its cache.
 pub const CHECK_EVERY_READ: &str = "mmap_size = 1";
 
-pub const ABANDONED: &str = "a transaction that could not commit was left open, and has now been rolled \
-    back; nothing of it was saved, and this statement has not run";
+const ABANDONED: &str =
+    "a transaction that had failed was left open, and has now been rolled back; this statement has not run";
 
 /// How to end a sealed transaction that the application has left open. Either way the statement that is starting
 /// fails with one of the codes after which SQLite may have rolled back. A busy error would invite a retry of
 /// that statement alone, and so save the second half of a transaction.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Recovery {
-    /// The statement then gets an I/O error from the file.
+    /// The statement then gets its error from the file.
     RollBack,
-    /// For a conflict, which is never an I/O error, and for a statement that may not come to the file.
+    /// For a statement that may not come to the file.
     RollBackAndInterrupt,
 }
 
@@ -33,7 +34,9 @@ pub enum Recovery {
 pub struct Abort {
     reason: Option<Error>,
     /// A failure that the application may not have heard of. It outlasts the transaction.
-    unreported: Option<String>,
+    unreported: Option<Failure>,
+    /// Why `RELEASE` failed, for as long as the empty transaction that it left may be open.
+    failed_release: Option<Error>,
     wanted: Seal,
     applied: Seal,
 }
@@ -61,19 +64,25 @@ impl Abort {
         self.wanted = Seal { reads: true, writes: self.wanted.writes || has_written };
     }
 
+    /// After any error but a busy one from the outermost `RELEASE`, SQLite rolls back and yet stays out of
+    /// autocommit mode. What followed would succeed, and never be committed.
+    pub fn note_failed_release(&mut self, reason: Error) {
+        self.failed_release = Some(reason);
+    }
+
     /// The transaction has been rolled back.
     pub fn clear(&mut self) {
         self.reason = None;
         self.wanted = Seal::default();
     }
 
-    /// Has the application's next use of the database fail with these words.
-    pub fn report_later(&mut self, message: String) {
-        self.unreported = Some(message);
+    /// Has the application's next use of the database fail in this way.
+    pub fn report_later(&mut self, failure: Failure) {
+        self.unreported = Some(failure);
     }
 
-    pub fn unreported(&self) -> Option<&str> {
-        self.unreported.as_deref()
+    pub fn unreported(&self) -> Option<&Failure> {
+        self.unreported.as_ref()
     }
 
     pub fn mark_reported(&mut self) {
@@ -98,22 +107,28 @@ impl Abort {
     /// What to do about a statement that is starting, if it shows that the application is not going to roll back.
     ///
     /// Beside an open cursor nothing is done, since an interruption would last until that is reset.
-    pub fn recover(&mut self, host: &Host, starting: Statement<'_>) -> Option<Recovery> {
-        let reason = self.reason.as_ref().filter(|_| self.wanted.reads)?;
+    pub fn recover(&mut self, host: &Host, starting: Statement<'_>) -> Option<(Recovery, Failure)> {
+        self.failed_release.take_if(|_| host.autocommit());
+        let reason = self.reason.as_ref().filter(|_| self.wanted.reads).or(self.failed_release.as_ref())?;
         let is = |verbs| starting.verb().is_some_and(|verb| sql::is_any(verb, verbs));
         if host.autocommit()
             || host.only_running().is_none()
-            || is(&["commit", "end", "release", "rollback"])
+            || is(&["release", "rollback"])
+            || is(&["commit", "end"]) && self.failed_release.is_none()
             || is(&["pragma"]) && !starting.writes()
         {
             return None;
         }
+        // A conflict is never an I/O error.
         let is_conflict = matches!(reason, Error::Conflict { .. } | Error::Busy(_));
-        let may_miss_this_file = is(&["begin", "savepoint"]) || host.others().next().is_some();
-        if is_conflict || may_miss_this_file {
-            return Some(Recovery::RollBackAndInterrupt);
+        let code = if is_conflict { ffi::INTERRUPT } else { ffi::IOERR_LOCK };
+        let failure = Failure::new(code, format!("{ABANDONED}: {reason}"));
+        let misses_this_file = is(&["begin", "savepoint", "commit", "end"]);
+        if !misses_this_file {
+            // An interruption alone is forgotten if the statement is prepared again, as after a change of schema.
+            self.report_later(failure.clone());
         }
-        self.report_later(format!("{ABANDONED}: {reason}"));
-        Some(Recovery::RollBack)
+        let may_miss_this_file = misses_this_file || host.others().next().is_some();
+        Some((if may_miss_this_file { Recovery::RollBackAndInterrupt } else { Recovery::RollBack }, failure))
     }
 }

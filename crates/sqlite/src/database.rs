@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use pagefold_client::{Connection, Error, Purpose};
 use pagefold_format::header::{self, Header};
 
-use crate::abort::{ABANDONED, Abort, CHECK_EVERY_READ, Recovery};
+use crate::abort::{Abort, CHECK_EVERY_READ, Recovery};
 use crate::attached::Mailbox;
 use crate::cookie::CookieSkew;
 use crate::failure::{During, Failure};
@@ -27,13 +27,14 @@ use crate::host::{Host, Statement};
 use crate::patience::Waiter;
 use crate::rerun::Rerun;
 use crate::trace::Event;
-use crate::{exclusive, ffi, purpose};
+use crate::{exclusive, ffi, purpose, sql};
 
 pub const NO_AUTO_VACUUM: &str = "Pagefold does not support auto_vacuum, which makes all writers \
     conflict; free pages take no space here, and `pagefold import` converts a file that has it";
 const TWO_DATABASES: &str = "one transaction cannot write two Pagefold databases atomically; nothing \
     was saved, so write each in a transaction of its own";
 pub const FORKED: &str = "this transaction began before a fork, and only the parent can commit it";
+const NEW_PAGE_SIZE: &str = "sqlite3_serialize began before SQLite knew the page size; call it again";
 const NOT_SAVED: &str = "SQLite ended a commit that Pagefold did not recognize; nothing was saved";
 const ALREADY_SAVED: &str = "the last commit is saved, but SQLite has not ended its transaction: \
     either an attached file failed to commit with it, or locking_mode is EXCLUSIVE";
@@ -80,6 +81,8 @@ pub struct Database {
     may_lack_journal: bool,
     /// Whether `locking_mode` was found EXCLUSIVE, so that this snapshot may have outlived its transaction.
     held_exclusively: bool,
+    /// Whether SQLite has had to correct its page size since `PRAGMA page_count` was last prepared.
+    has_new_page_size: bool,
     /// Reads since the transaction began, until it is known to be bulk.
     reads: Option<u32>,
     rerun: Rerun,
@@ -114,6 +117,7 @@ impl Database {
             cache_is_suspect: false,
             may_lack_journal: false,
             held_exclusively: false,
+            has_new_page_size: false,
             reads: None,
             rerun: Rerun::default(),
         }
@@ -129,13 +133,13 @@ impl Database {
         // With `:memory:` for a main database there is no file to hear of it from.
         self.may_lack_journal |= self.is_unguarded && statement.is_pragma("journal_mode");
         let host = self.host?;
-        let recovery = self.abort.recover(&host, statement)?;
-        self.last_error = ABANDONED.into();
+        let (recovery, failure) = self.abort.recover(&host, statement)?;
+        self.failed(failure);
         Some((host, recovery))
     }
 
     pub fn lock(&mut self, level: c_int) -> Result<(), Failure> {
-        self.report_late(ffi::IOERR_LOCK)?;
+        self.report_late()?;
         if self.lock == ffi::LOCK_NONE {
             self.begin()?;
             self.lock = ffi::LOCK_SHARED;
@@ -166,7 +170,7 @@ impl Database {
         self.waiter.renew();
         let asked = Instant::now();
         let begun = self.connection.begin(purpose, &mut self.waiter);
-        if let Err(Error::Busy(_)) = begun {
+        if begun.is_err() {
             // SQLite tries again while its busy handler says so, and that counts only the time it has slept.
             self.waiter.allows(asked.elapsed());
         }
@@ -212,34 +216,56 @@ impl Database {
     fn read_failed(&mut self, error: &Error) -> Failure {
         let Some(host) = self.host else { return Failure::of(error, During::Open) };
         if is_serializing(&host) {
-            self.abort.report_later(format!("sqlite3_serialize left out a page: {error}"));
+            let message = format!("sqlite3_serialize left out a page: {error}");
+            self.abort.report_later(Failure::new(ffi::IOERR_READ, message));
         }
-        if host.may_hide_errors() {
+        let (is_hidden, has_written) = (host.may_hide_errors(), self.lock >= ffi::LOCK_RESERVED);
+        if is_hidden {
             self.cookie.force_reload();
-            // A busy error comes again for as long as it applies, and other pages can still be read.
-            if !matches!(error, Error::Busy(_)) {
-                self.abort.seal(error.clone(), self.lock >= ffi::LOCK_RESERVED);
-                return Failure::of(error, During::Nested);
-            }
+        }
+        // A reader that is told busy can still read other pages. A writer is left with half of a statement.
+        let must_seal = if matches!(error, Error::Busy(_)) { has_written } else { is_hidden };
+        if must_seal {
+            self.abort.seal(error.clone(), has_written);
+            return Failure::of(error, During::Nested);
         }
         Failure::of(error, if host.is_writing_elsewhere() { During::Copy } else { During::Read })
     }
 
     /// Fails with what the application has yet to hear of, until that is sure to reach it.
-    fn report_late(&mut self, code: c_int) -> Result<(), Failure> {
-        let Some(message) = self.abort.unreported().map(String::from) else { return Ok(()) };
+    fn report_late(&mut self) -> Result<(), Failure> {
+        let Some(failure) = self.abort.unreported().cloned() else { return Ok(()) };
+        // The application's statement takes the first lock itself, before any module's runs inside it.
         let is_hidden = |host: Host| host.running().nth(1).is_some() || is_serializing(&host);
-        if self.host.is_some_and(is_hidden) {
+        if self.lock != ffi::LOCK_NONE && self.host.is_some_and(is_hidden) {
             self.cookie.force_reload();
-            return Err(Failure::new(ffi::BUSY_SNAPSHOT, message));
+            return Err(Failure { code: ffi::BUSY_SNAPSHOT, ..failure });
         }
         self.abort.mark_reported();
-        Err(Failure::new(code, message))
+        Err(failure)
+    }
+
+    /// Stops a `sqlite3_serialize` that would copy pages by the wrong size, given bytes from the file's start.
+    ///
+    /// It takes the size before it reads anything, and until then SQLite may only have guessed.
+    fn watch_page_size(&mut self, bytes: &[u8]) -> Result<(), Failure> {
+        if self.has_new_page_size && self.host.is_some_and(|host| host.serializer().is_some()) {
+            return Err(Failure::new(ffi::ERROR, NEW_PAGE_SIZE));
+        }
+        let header = Header::parse(bytes).filter(|_| bytes.len() > header::LENGTH);
+        self.has_new_page_size |= header.is_some_and(|header| header.page_size.bytes() != bytes.len());
+        Ok(())
+    }
+
+    /// `PRAGMA page_count` is being prepared, perhaps by `sqlite3_serialize`, which can still be stopped.
+    pub fn before_page_count(&mut self) -> Result<(), Failure> {
+        self.has_new_page_size = false;
+        if self.lock == ffi::LOCK_NONE { Ok(()) } else { self.check_read() }
     }
 
     /// Fails if SQLite must not use a page, be it one from its own cache.
     pub fn check_read(&mut self) -> Result<(), Failure> {
-        self.report_late(ffi::IOERR_READ)?;
+        self.report_late()?;
         if let Some(reason) = self.abort.reason().cloned() {
             // The transaction stays as it is. It is for the application to roll back, or else `hear` does.
             self.abort.seal(reason.clone(), self.lock >= ffi::LOCK_RESERVED);
@@ -329,19 +355,20 @@ impl Database {
     fn commit_failed(&mut self, error: Error) -> Failure {
         let failure = Failure::of(&error, During::Commit);
         let Some(host) = self.host else { return failure };
-        if host.running().next().is_none() && failure.code == ffi::BUSY {
+        if host.is_between_statements() && failure.code == ffi::BUSY {
             // A backup takes any other busy error to mean that it should repeat this very commit.
             return Failure { code: ffi::BUSY_SNAPSHOT, ..failure };
         }
         let is_being_reset = |it: &Statement<'_>| it.may_be_at_a_row() && self.stepping != Some(it.id());
         if host.running().filter(is_being_reset).any(Statement::answers_before_it_ends) {
-            self.abort.report_later(format!(
-                "a statement that had seemed to succeed failed as it was reset: {error}"
-            ));
+            let message = format!("a statement that had seemed to succeed failed as it was reset: {error}");
+            self.abort.report_later(Failure::new(ffi::IOERR_LOCK, message));
         }
         // After a busy error from `COMMIT` or `RELEASE`, SQLite keeps the transaction open.
         if failure.code == ffi::BUSY && !host.running().any(Statement::writes) {
             self.abort.seal(error, true);
+        } else if host.running().filter_map(Statement::verb).any(|verb| sql::is_any(verb, &["release"])) {
+            self.abort.note_failed_release(error);
         }
         failure
     }
@@ -431,15 +458,24 @@ impl Contents for Database {
         let found = loop {
             match self.connection.read(buffer, offset, &mut self.waiter) {
                 Ok(found) => break found,
-                Err(Error::Unavailable(_))
+                Err(Error::Unavailable(_) | Error::Busy(_))
                     if self.host.as_ref().is_some_and(is_serializing)
                         && began.elapsed() < SERIALIZE_TIMEOUT =>
                 {
-                    std::thread::sleep(Duration::from_millis(100));
+                    std::thread::sleep(Duration::from_millis(20));
                 }
-                Err(error) => return Err(self.read_failed(&error)),
+                Err(error) => {
+                    // A busy handler may be what hears of this, and it counts only the time that it has slept.
+                    if offset < header::LENGTH as u64 {
+                        self.waiter.allows(began.elapsed());
+                    }
+                    return Err(self.read_failed(&error));
+                }
             }
         };
+        if offset < header::LENGTH as u64 {
+            self.watch_page_size(&buffer[..found])?;
+        }
         self.cookie.apply(&mut buffer[..found], offset);
         if offset >= buffer.len() as u64
             && buffer.len() > header::LENGTH
@@ -500,7 +536,7 @@ impl Contents for Database {
     }
 }
 
-/// Whether pages are being read for `sqlite3_serialize`, which keeps this pragma open meanwhile.
+/// Whether pages are being read for `sqlite3_serialize`.
 fn is_serializing(host: &Host) -> bool {
-    host.running().any(|statement| statement.is_pragma("page_count") && statement.may_be_at_a_row())
+    host.serializer().is_some_and(Statement::may_be_at_a_row)
 }

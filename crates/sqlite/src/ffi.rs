@@ -9,6 +9,7 @@ pub const OK: c_int = 0;
 pub const ERROR: c_int = 1;
 pub const BUSY: c_int = 5;
 pub const READONLY: c_int = 8;
+pub const INTERRUPT: c_int = 9;
 pub const IOERR: c_int = 10;
 pub const CORRUPT: c_int = 11;
 pub const NOTFOUND: c_int = 12;

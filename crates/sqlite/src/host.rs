@@ -114,9 +114,23 @@ impl Host {
 
     /// Whether an error from the file might not reach the application, because it would go to a statement that
     /// one of SQLite's modules runs inside another, or to one that loads the schema. Those have no text.
+    /// R-tree ignores an error from the statistics too, which it reads alone, as a statement is being prepared.
     pub fn may_hide_errors(&self) -> bool {
         let mut running = self.running();
-        running.next().is_some_and(|first| first.sql().is_none() || running.next().is_some())
+        running.next().is_some_and(|first| {
+            first.sql().is_none() || first.reads_statistics() || running.next().is_some()
+        })
+    }
+
+    /// Whether a write can only be a backup's, since any statement that is running is a query that waits at a row.
+    pub fn is_between_statements(&self) -> bool {
+        self.running().all(|it| it.sql().is_some() && !it.writes() && it.may_be_at_a_row())
+    }
+
+    /// The statement that `sqlite3_serialize` keeps open while it reads the pages.
+    pub fn serializer(&self) -> Option<Statement<'_>> {
+        let is_its_text = |text: &[u8]| text.starts_with(b"PRAGMA \"") && text.ends_with(b"\".page_count");
+        self.running().find(|statement| statement.sql().is_some_and(is_its_text))
     }
 
     /// The connection's open databases other than this file.
@@ -253,6 +267,11 @@ impl<'a> Statement<'a> {
     /// Its first word.
     pub fn verb(self) -> Option<&'a [u8]> {
         sql::tokens(self.sql()?).next()
+    }
+
+    pub fn reads_statistics(self) -> bool {
+        let mut tokens = sql::tokens(self.sql().unwrap_or_default());
+        !self.writes() && tokens.any(|token| sql::is_any(token, &["sqlite_stat1"]))
     }
 
     /// Whether it is the pragma of this name.

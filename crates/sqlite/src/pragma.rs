@@ -10,6 +10,9 @@ use crate::{exclusive, ffi};
 /// Sees a pragma being prepared, with its name in lower case. Returns its answer, or `None` to leave it to SQLite.
 pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<Option<String>, Failure> {
     let refuse = |message: &str| Err(Failure::new(ffi::ERROR, message));
+    if name == "page_count" {
+        database.before_page_count()?;
+    }
     let connection = &mut database.connection;
     if matches!(name, "pagefold_version" | "pagefold_time") {
         connection.look().map_err(|error| Failure::of(&error, During::Lock))?;

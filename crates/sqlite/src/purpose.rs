@@ -38,7 +38,7 @@ pub fn guess(host: &Host) -> Purpose {
 /// statement at all, answers a busy error by repeating its commit for ever.
 pub fn needs_exclusive(host: &Host) -> bool {
     host.autocommit()
-        && (host.running().next().is_none() || host.running().any(Statement::answers_before_it_ends))
+        && (host.is_between_statements() || host.running().any(Statement::answers_before_it_ends))
 }
 
 /// Whether a transaction that is writing this file is now doing so in bulk.

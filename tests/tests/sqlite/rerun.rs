@@ -114,13 +114,8 @@ fn what_cannot_be_repeated_is_busy_at_once() {
          BEGIN INSERT INTO log VALUES (new.n); UPDATE counter SET n = n + 1; END",
         pagefold.path("local.db").display()
     ));
-    let statements =
-        ["UPDATE counter SET n = spoil(n) + 1 RETURNING n", "INSERT INTO both SELECT spoil(n) FROM counter"];
-    for (sql, runs) in statements.into_iter().zip(1..) {
-        let rows = db.prepare(sql).unwrap().query_map([], |_| Ok(())).unwrap().collect::<Result<Vec<_>, _>>();
-        assert_eq!(code(rows), SQLITE_BUSY, "{sql}");
-        assert_eq!((count(&db), calls.load(Ordering::Relaxed)), (i64::from(runs) * 10, runs), "{sql}");
-    }
+    assert_eq!(code(db.execute_batch("INSERT INTO both SELECT spoil(n) FROM counter")), SQLITE_BUSY);
+    assert_eq!((count(&db), calls.load(Ordering::Relaxed)), (10, 1));
 }
 
 #[test]

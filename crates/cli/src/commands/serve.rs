@@ -50,8 +50,8 @@ pub struct Args {
     /// The abstract Unix socket at which that supervisor asks whether this server has hung
     #[arg(long, env = "PAGEFOLD_PROBE_SOCKET", hide = true)]
     probe_socket: Option<String>,
-    /// How long a silent writer may keep others waiting; with 0, writers never wait for each other, and
-    /// conflict instead
+    /// How long a silent writer may keep others waiting; with 0, writers conflict instead, and wait only
+    /// for one that needs the database to itself
     #[arg(long, value_name = "TIME", default_value = "50ms", value_parser = turn_lease)]
     turn_lease: Duration,
     /// Serve /metrics, /healthz and /readyz over HTTP here; +N means --listen's port plus N

@@ -19,7 +19,8 @@ impl Scheduler {
         self.end(id, now);
         self.writer(id, standing.losses, now);
         self.wait(id, Place::Door, now);
-        self.door.push_back((id, standing.alone && !self.lease.is_zero()));
+        // With no leases, losing earns nothing. But a commit that could not report a conflict must not meet one.
+        self.door.push_back((id, standing.alone && (standing.losses == 0 || !self.lease.is_zero())));
         self.open_door(now);
     }
 
