@@ -80,3 +80,34 @@ SQLite shows `PRAGMA integrity_check` and `PRAGMA journal_mode` only to the main
 An attached database was called corrupt for its padding, and one of two was saved when journals had been turned off. Whoever
 hears such a pragma now passes it on (`attached.rs`). `:memory:` has no file to listen at, so what is attached to it is
 never padded. That costs it more conflicts beside other writers.
+
+## Failing every request
+
+The tests in `tests/tests/failed_requests` were written apart from the cure, to break it. A proxy fails the k-th request
+of twelve scenarios, for every k, in four ways, or else a rival commits before the k-th step. The application then shows one
+of six habits, on one of five kinds of connection. Each step that succeeds is repeated on a local database and must give the
+same answer, then and in later transactions, and a new process must find the same data at the end.
+
+Three things make that quick enough for every run. The proxy refuses at once, with the answer that a client treats exactly
+as a timeout. It answers each prefetch with no pages, as a server may, so that every page takes a request of its own. And pages
+are of 512 bytes. One Python program runs on both SQLites, since the newest is built from rusqlite's source and put in the
+system library's place. A trial takes about 20 ms of CPU. Before the cure, 1,485 of 16,675 trials broke a promise.
+
+The first cure passed its own tests and the reproductions, and these still found:
+
+| what happened | why | now |
+| --- | --- | --- |
+| An R-tree with an auxiliary column lost writes for the rest of the connection's life. | It reads `sqlite_stat1` while the application's statement is being prepared, so its statement runs alone and has a text. It then overwrites the error, and keeps null statements. | A query of `sqlite_stat1` counts as one whose errors may be hidden. |
+| After a lost `COMMIT` that had changed the schema, the next statement was rolled back for, and succeeded. | SQLite forgets an interruption when it prepares a statement again. | The file fails the statement too. |
+| Half of an FTS statement could be read after an overloaded server refused a page. | A busy error undoes nothing. | A writer is sealed after any busy read. |
+| Writes succeeded and were never saved after a `RELEASE` whose outcome was unknown. | SQLite rolls back, and then turns autocommit off again. | That empty transaction is ended like a sealed one, if we have the trace callback. |
+| `sqlite3_serialize` returned garbage, from beyond the end of SQLite's own pages. | It takes the page size before it reads anything, and a database is opened without reading its header. No fault is needed, but Python calls it twice, which hid this until the first call failed. | That call fails, and the next one works. It also fails in a sealed transaction, and waits out an overload. |
+| Beside an unfinished query, a backup repeated its commit for ever, and a late report was never taken as heard. | Both went by the number of running statements. | A query that waits at a row doesn't count, and a first lock is always the application's own. |
+| Under `--turn-lease 0`, Drizzle, PDO and Python still lost rows through `RETURNING` and blobs. | Nobody could have the database to itself. | Whoever needs it, and has not merely lost, can. |
+
+A busy error from a nested lock also goes to the busy handler, which counts only its own sleep and so would have sat through
+dozens of timeouts. It is now charged for the time. That came from reading the code, since the proxy never makes anyone wait.
+
+The test was wrong once too. It first demanded that the application hear of every refused request. But SQLite may start
+over by itself, through the busy handler or by loading the schema again, and then nothing has failed. That now passes if the
+transaction had no snapshot yet, and the answers are compared as ever.

@@ -1,4 +1,6 @@
-//! Each example, run as a new user would run it.
+//! Each example, and other people's drivers, run as a new user would run them.
+
+mod drivers;
 
 use std::fs::File;
 use std::path::PathBuf;

@@ -1,0 +1,72 @@
+//! A failed request never causes a wrong answer or a silent loss, wherever in a transaction it comes.
+//!
+//! `trial.py` says how that is checked. It is Python, so that the same trials run on the oldest SQLite that
+//! Pagefold supports, which is Debian 12's, and on the newest, which is built here from rusqlite's copy.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::LazyLock;
+
+use pagefold_tests::{Pagefold, Ports, extension, output, repository};
+
+/// A folder with the newest SQLite in it, under the name by which Python asks for the system's.
+static NEWEST_SQLITE: LazyLock<PathBuf> = LazyLock::new(|| {
+    let source = bundled_sqlite();
+    let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join(source.file_name().unwrap());
+    let (library, unfinished) = (folder.join("libsqlite3.so.0"), folder.join(std::process::id().to_string()));
+    if !library.exists() {
+        fs::create_dir_all(&folder).unwrap();
+        let mut compiler = Command::new("cc");
+        compiler.args(["FTS4", "FTS5", "RTREE"].map(|module| format!("-DSQLITE_ENABLE_{module}")));
+        compiler.args(["-shared", "-fPIC"]).arg(source.join("sqlite3/sqlite3.c"));
+        output(compiler.arg("-lm").arg("-o").arg(&unfinished));
+        fs::rename(unfinished, library).unwrap();
+    }
+    folder
+});
+
+/// The folder of the crate that has SQLite's source.
+fn bundled_sqlite() -> PathBuf {
+    let mut cargo = Command::new(env!("CARGO"));
+    cargo.args(["metadata", "--format-version=1", "--filter-platform=host-tuple"]).current_dir(repository());
+    let metadata: serde_json::Value = output(&mut cargo).parse().unwrap();
+    let mut packages = metadata["packages"].as_array().unwrap().iter();
+    let package = packages.find(|package| package["name"] == "libsqlite3-sys").unwrap();
+    Path::new(package["manifest_path"].as_str().unwrap()).parent().unwrap().into()
+}
+
+fn fail_every_request_of(scenario: &str) {
+    for library in [None, Some(&*NEWEST_SQLITE)] {
+        let proxy = Ports::claim();
+        let pagefold = Pagefold::serve_with(&["--advertise", &format!("127.0.0.1:{}", proxy.first)]);
+        let mut python = pagefold.client("/usr/bin/python3");
+        python.arg("-B").arg(repository().join("tests/tests/failed_requests/trial.py")).arg(extension());
+        python.args([proxy.first, pagefold.port()].map(|port| port.to_string())).arg(scenario);
+        print!("{}", output(python.envs(library.map(|folder| ("LD_LIBRARY_PATH", folder)))));
+    }
+}
+
+macro_rules! scenarios {
+    ($($test:ident: $scenario:literal,)*) => {$(
+        #[test]
+        fn $test() {
+            fail_every_request_of($scenario);
+        }
+    )*};
+}
+
+scenarios! {
+    fts3_stays_right: "fts3",
+    fts4_stays_right: "fts4",
+    fts5_stays_right: "fts5",
+    an_rtree_stays_right: "rtree",
+    loading_the_schema_never_ends_a_transaction_unnoticed: "first_load",
+    analyze_is_all_or_nothing: "analyze",
+    modules_inside_triggers_stay_right: "triggers",
+    a_blob_is_saved_or_the_application_hears: "blobs",
+    a_returned_row_is_saved_or_the_application_hears: "returning",
+    a_backup_is_whole_or_fails: "backup_from",
+    a_restore_is_all_or_nothing_and_ends: "backup_into",
+    a_serialized_image_is_whole_or_refused: "serialize",
+}

@@ -1,0 +1,135 @@
+"""Stands between the clients and a server, and fails the k-th request of the client under test."""
+
+import enum
+import socket
+import struct
+import threading
+
+#: The client under test has this in its token, which is the first thing that it sends.
+VICTIM = "victim"
+
+# The little of the protocol that is needed here. postcard numbers the variants in crates/protocol in order.
+GREETING_BYTES = 9
+HEADER = struct.Struct("<II")
+ONE_WAY = 0
+TRANSACTION = 0
+BEGIN, PREFETCH, LOOK_UP, CLAIM, COMMIT = 0, 2, 3, 5, 7
+NO_PAGES = bytes([0, 1, 2, 0])
+STALE = bytes([0, 1, 7, 0, 2])
+ABANDONED = bytes([1, 3])
+UNAVAILABLE = bytes([1, 4, 6]) + b"outage"
+OVERLOADED = bytes([1, 9])
+
+#: An outage ends after this many refusals, even if the application has not yet been told of any.
+LONGEST_OUTAGE = 5
+
+
+class Fault(enum.Enum):
+    """A client takes `UNAVAILABLE` exactly as it takes a timeout, so nobody has to wait for one."""
+
+    REFUSAL = "one request is refused"
+    OUTAGE = "a request is carried out, its answer is lost, and the next ones are refused"
+    OVERLOAD = "one request finds the server overloaded"
+    CONFLICT = "one claim or commit is told that it has lost"
+
+
+class Proxy:
+    def __init__(self, port, server_port):
+        self.server = ("127.0.0.1", server_port)
+        self.arm(None, 0)
+        start(self.accept, socket.create_server(("127.0.0.1", port)))
+
+    def arm(self, fault, k):
+        """Fails the victim's request number `k`, counting from 0."""
+        self.fault, self.countdown = fault, k
+        self.has_struck, self.refusals_left = False, 0
+        #: Whether the victim has asked for a new snapshot since the fault.
+        self.has_begun_again = False
+
+    def end_outage(self):
+        self.refusals_left = 0
+
+    def accept(self, listener):
+        while True:
+            client, _ = listener.accept()
+            Link(self, client, socket.create_connection(self.server))
+
+    def decide(self, kind):
+        """Returns whether the server should get a request, and the answer to give in place of its own, if any."""
+        self.has_begun_again |= self.has_struck and kind == BEGIN
+        if self.refusals_left:
+            self.refusals_left -= 1
+            return False, UNAVAILABLE
+        if self.fault is None or self.has_struck or self.fault is Fault.CONFLICT and kind not in (CLAIM, COMMIT):
+            return True, None
+        self.countdown -= 1
+        if self.countdown >= 0:
+            # A server may leave out any page that is asked for ahead of time. Then each takes its own request.
+            return (False, NO_PAGES) if kind in (PREFETCH, LOOK_UP) else (True, None)
+        self.has_struck = True
+        if self.fault is Fault.OUTAGE:
+            self.refusals_left = LONGEST_OUTAGE
+            return True, ABANDONED
+        return False, {Fault.REFUSAL: UNAVAILABLE, Fault.OVERLOAD: OVERLOADED, Fault.CONFLICT: STALE}[self.fault]
+
+
+class Link:
+    """One client's socket, and the one that stands for it at the server."""
+
+    def __init__(self, proxy, client, server):
+        self.proxy, self.client, self.server = proxy, client, server
+        self.replacements, self.answering = {}, threading.Lock()
+        for end in (client, server):
+            end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        start(self.pass_requests)
+        start(self.pass_answers)
+
+    def pass_requests(self):
+        is_victim = False
+        for number, (request, body) in enumerate(frames(self.client, self.server)):
+            is_victim |= number < 2 and VICTIM.encode() in body
+            is_step = is_victim and request != ONE_WAY and body[0] == TRANSACTION
+            is_passed, answer = self.proxy.decide(kind_of(body)) if is_step else (True, None)
+            if is_passed:
+                self.replacements[request] = answer
+                send(self.server, request, body)
+            else:
+                self.answer(request, answer)
+
+    def pass_answers(self):
+        for request, body in frames(self.server, self.client):
+            self.answer(request, self.replacements.pop(request, None) or body)
+
+    def answer(self, request, body):
+        with self.answering:
+            send(self.client, request, body)
+
+
+def kind_of(body):
+    """The variant of a transaction's request, which follows three numbers: its own, a database and a handle."""
+    ends = [at for at, byte in enumerate(body[:32]) if byte < 0x80]
+    return body[ends[3]]
+
+
+def frames(source, destination):
+    """Passes the greeting on, and yields each request id and body. When one socket ends, so does the other."""
+    with source, source.makefile("rb") as stream:
+        try:
+            destination.sendall(stream.read(GREETING_BYTES))
+            while header := stream.read(HEADER.size):
+                length, request = HEADER.unpack(header)
+                yield request, stream.read(length)
+            destination.shutdown(socket.SHUT_RDWR)
+        except OSError:
+            pass
+
+
+def send(destination, request, body):
+    try:
+        destination.sendall(HEADER.pack(len(body), request) + body)
+    except OSError:
+        pass  # Its reader finds that the socket has closed.
+
+
+def start(function, *arguments):
+    threading.Thread(target=function, args=arguments, daemon=True).start()
