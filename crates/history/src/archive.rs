@@ -91,11 +91,14 @@ pub enum Pressure {
 pub struct Reservation {
     archive: Arc<Archive>,
     bytes: u64,
+    /// The same if it is for a short tail, and otherwise 0.
+    short: u64,
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.archive.reserved.fetch_sub(self.bytes, Ordering::Relaxed);
+        self.archive.short.fetch_sub(self.short, Ordering::Relaxed);
     }
 }
 
@@ -110,6 +113,8 @@ pub struct Archive {
     unfolded: AtomicU64,
     /// The most that the commits on their way to the log can add to that.
     reserved: AtomicU64,
+    /// The part of both that belongs to short tails.
+    short: AtomicU64,
     pub(crate) folds: Semaphore,
     pub(crate) rewrites: Semaphore,
     damage_met: AtomicU64,
@@ -129,6 +134,7 @@ impl Archive {
             options,
             unfolded: AtomicU64::new(0),
             reserved: AtomicU64::new(0),
+            short: AtomicU64::new(0),
             folds: Semaphore::new(CONCURRENT_FOLDS),
             rewrites: Semaphore::new(CONCURRENT_REWRITES),
             damage_met: AtomicU64::new(0),
@@ -224,8 +230,21 @@ impl Archive {
     /// Follows a change in the weight of one tail. One that came too long from another server counts for no more
     /// than it could have grown to here, so that it stops nobody else.
     pub(crate) fn recount(&self, before: u64, after: u64) {
+        let [was_short, is_short] =
+            [before, after].map(|weight| if self.is_short(weight) { weight } else { 0 });
+        self.short.fetch_add(is_short.wrapping_sub(was_short), Ordering::Relaxed);
         let [before, after] = [before, after].map(|weight| weight.min(self.options.log_bytes / 3 * 2 + 1));
         self.unfolded.fetch_add(after.wrapping_sub(before), Ordering::Relaxed);
+    }
+
+    fn is_short(&self, weight: u64) -> bool {
+        weight < self.options.log_bytes / SHORT_TAILS
+    }
+
+    /// Whether a tail of this weight may grow whatever the long ones hold.
+    fn is_spared(&self, weight: u64) -> bool {
+        self.is_short(weight)
+            && self.short.load(Ordering::Relaxed) < self.options.log_bytes / KEPT_FOR_SHORT_TAILS
     }
 
     /// What it weighs to start a segment. That costs a pack and a manifest, however little is in it.
@@ -238,10 +257,13 @@ impl Archive {
     pub(crate) fn reserve(self: &Arc<Self>, own: u64, bytes: u64) -> Option<Reservation> {
         let log = self.options.log_bytes;
         let taken = self.reserved.fetch_add(bytes, Ordering::Relaxed) + self.unfolded.load(Ordering::Relaxed);
-        let reservation = Reservation { archive: self.clone(), bytes };
-        let room = if own + bytes < log / SHORT_TAILS { log } else { log - log / KEPT_FOR_SHORT_TAILS };
+        let (is_spared, is_short) = (self.is_spared(own + bytes), self.is_short(own + bytes));
+        let reservation =
+            Reservation { archive: self.clone(), bytes, short: if is_short { bytes } else { 0 } };
+        self.short.fetch_add(reservation.short, Ordering::Relaxed);
+        let room = if is_short { log } else { log - log / KEPT_FOR_SHORT_TAILS };
         // However large a commit is, a log that is nearly empty takes it.
-        (taken + bytes <= room || taken <= log / KEPT_FOR_SHORT_TAILS).then_some(reservation)
+        (is_spared || taken + bytes <= room || taken <= log / KEPT_FOR_SHORT_TAILS).then_some(reservation)
     }
 
     /// The share of its allowance that the log has used.
@@ -250,12 +272,13 @@ impl Archive {
     }
 
     /// For a database whose own tail has this weight. That counts for half as much again, so one database can
-    /// fill no more than two thirds of the log, and those with short tails feel nothing until it is full.
+    /// fill no more than two thirds of the log, and those with short tails feel nothing until their own part is full too.
     pub(crate) fn pressure(&self, own: u64) -> Pressure {
         const SLOW_FROM: f64 = 2.0 / 3.0;
         match self.fullness() + own as f64 / 2.0 / self.options.log_bytes as f64 {
             ..SLOW_FROM => Pressure::None,
-            ..1.0 if own < self.options.log_bytes / SHORT_TAILS => Pressure::None,
+            ..1.0 if self.is_short(own) => Pressure::None,
+            _ if self.is_spared(own) => Pressure::None,
             fullness @ ..1.0 => {
                 Pressure::Slow(LONGEST_DELAY.mul_f64(((fullness - SLOW_FROM) / (1.0 - SLOW_FROM)).powi(2)))
             }

@@ -28,6 +28,9 @@ const INDEX_WEIGHT: usize = 256;
 /// Pages that enter the file unwritten take next to no memory, but each question about the tail spends time on them.
 const UNWRITTEN_PAGES_IN_A_BYTE: u64 = 16;
 
+/// More of them than this in one commit start a segment, which keeps them as a set.
+const MOST_UNWRITTEN_TO_INDEX: u64 = 256;
+
 /// Taking more pages than this out of the cache one by one would keep readers waiting.
 const MOST_PAGES_TO_FORGET: u64 = 32_768;
 
@@ -98,9 +101,12 @@ impl History {
         self.archive.pressure(self.state.read().unfolded)
     }
 
-    /// Keeps room in the log for a commit of at most this many bytes of whole pages, if there is any.
-    pub fn reserve(&self, bytes: u64) -> Option<Reservation> {
-        self.archive.reserve(self.state.read().unfolded, bytes)
+    /// Keeps room in the log for a commit, if there is any. It has at most this many bytes of whole pages apart
+    /// from any that are staged, and adds at most this many pages to the file.
+    pub fn reserve(&self, bytes: u64, new_pages: u32, is_staged: bool) -> Option<Reservation> {
+        let segment = if is_staged { self.archive.segment_weight() } else { 0 };
+        let weight = bytes + segment + u64::from(new_pages) / UNWRITTEN_PAGES_IN_A_BYTE;
+        self.archive.reserve(self.state.read().unfolded, weight)
     }
 
     /// No page of this version is larger. It takes no I/O.
@@ -187,7 +193,7 @@ impl State {
 
         // A few bytes can add or drop a billion pages, so nothing here may take a step for each of those.
         let mut unwritten = unwritten(kept, after, &changes, staged.as_ref());
-        if unwritten.len() * INDEX_WEIGHT as u64 <= segment_weight {
+        if unwritten.len() <= MOST_UNWRITTEN_TO_INDEX.min(segment_weight / INDEX_WEIGHT as u64) {
             changes.extend(std::mem::take(&mut unwritten).iter().map(|page| (PageNo(page), Change::Free)));
         }
         changes.sort_unstable_by_key(|(page, _)| *page);

@@ -120,13 +120,14 @@ async fn commits_under_way_cannot_overfill_the_log_or_shut_out_a_short_tail() {
     let server = world.server();
     let (greedy, modest) = (world.create_on(server.clone(), 1).await, world.create_on(server, 2).await);
     let sizes = [256 << 20, 16 << 20, 2 << 20];
-    let held =
-        sizes.map(|size| std::iter::from_fn(|| greedy.history.reserve(size)).take(1000).collect::<Vec<_>>());
+    let held = sizes.map(|size| {
+        std::iter::from_fn(|| greedy.history.reserve(size, 0, false)).take(1000).collect::<Vec<_>>()
+    });
     let total: u64 = held.iter().zip(sizes).map(|(held, size)| held.len() as u64 * size).sum();
     assert!(held[0].len() == 1 && total < world.options.log_bytes);
-    assert!(modest.history.reserve(64 << 10).is_some());
+    assert!(modest.history.reserve(64 << 10, 0, false).is_some());
     drop(held);
-    assert!(greedy.history.reserve(256 << 20).is_some());
+    assert!(greedy.history.reserve(256 << 20, 0, false).is_some());
 }
 
 #[tokio::test]
@@ -139,4 +140,25 @@ async fn a_log_that_needs_too_much_memory_is_not_opened_and_can_be_dropped() {
     assert!(matches!(world.server().take_over(db.id).await, Err(Error::Invalid(_))));
     world.server().destroy(db.id).await.unwrap();
     assert_eq!(world.pack_bytes().await, 0);
+}
+
+#[tokio::test]
+async fn long_tails_that_have_overfilled_the_log_stop_no_short_one() {
+    let mut world = World::new();
+    world.options.log_bytes = 1_000_000;
+    let server = world.server();
+    let modest = world.create_on(server.clone(), 0).await;
+    let mut greedy = [world.create_on(server.clone(), 1).await, world.create_on(server, 2).await];
+    for db in &mut greedy {
+        db.load(100).await;
+    }
+    world.stores.packs_down.store(true, std::sync::atomic::Ordering::SeqCst);
+    for db in &mut greedy {
+        for _ in 0..100 {
+            db.edit(1..=100).await;
+        }
+    }
+    assert!(greedy.iter().all(|db| db.history.pressure() == Pressure::Refuse));
+    assert_eq!(modest.history.pressure(), Pressure::None);
+    assert!(modest.history.reserve(512, 0, false).is_some());
 }

@@ -54,6 +54,8 @@ pub trait Past {
 /// The newest version of a database, saved or not, and the judge of what may follow it.
 pub struct Ledger {
     saved: Version,
+    /// The last version that lengthened the file by pages which it did not write.
+    last_gap: Version,
     space: Space,
     checksum: Checksum,
     recent: Recent,
@@ -65,7 +67,7 @@ impl Ledger {
     /// Starts from a saved version.
     pub fn new(version: Version, shape: Shape, free: PageSet, checksum: Checksum) -> Self {
         let (space, recent) = (Space::new(shape, free), Recent::new(version));
-        Self { saved: version, space, checksum, recent, unsaved: HashMap::default() }
+        Self { saved: version, last_gap: version, space, checksum, recent, unsaved: HashMap::default() }
     }
 
     /// The last version given out.
@@ -171,6 +173,13 @@ impl Ledger {
         self.check_space(&proposal, page_count).map_err(Rejection::Malformed)?;
         if !self.allows_length(&proposal, page_count) {
             return Err(Rejection::TooLarge(proposal.size_limit));
+        }
+        // Each gap costs the history a pack, so they may not come faster than the log's back pressure can answer.
+        if self.space.would_gain_gap(&proposal.footprint.allocated, page_count) {
+            if self.last_gap > self.saved {
+                return Err(Rejection::Stale(PageNo::FIRST));
+            }
+            self.last_gap = self.head().next();
         }
         if let Some(cut) = cut.filter(|_| self.allows_length(&proposal, page_count.saturating_add(2))) {
             self.make_cut(cut, &mut proposal, &mut repairs, past);

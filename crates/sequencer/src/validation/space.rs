@@ -58,6 +58,11 @@ impl Space {
         pages
     }
 
+    /// Whether growing to this length would add pages other than those allocated and the lock page.
+    pub fn would_gain_gap(&self, allocated: &PageSet, page_count: u32) -> bool {
+        u64::from(page_count.saturating_sub(self.page_count)) > allocated.len() + 1
+    }
+
     /// Takes and frees pages, and sets the file's length. Pages that it gains without content are free.
     pub fn update(&mut self, allocated: &PageSet, freed: &PageSet, page_count: u32) {
         if page_count > self.page_count {

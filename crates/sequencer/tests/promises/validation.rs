@@ -236,3 +236,14 @@ fn a_snapshot_moves_only_past_no_changed_byte_and_within_its_ceiling() {
     assert_eq!(advance(&[1, ROOT], 8), Err(PageNo(ROOT)));
     assert_eq!(advance(&[1, ELSEWHERE], 7), Err(PageNo::FIRST));
 }
+
+#[test]
+fn only_one_commit_that_leaves_a_gap_is_on_its_way_to_the_log_at_a_time() {
+    let (mut versions, mut ledger) = Versions::new([], 1);
+    let root_at = |page, versions: &Versions| versions.propose(Version(0), &[], &[(page, leaf("a"))]);
+    let first = ledger.commit(root_at(500, &versions), None, &versions).unwrap();
+    assert!(matches!(ledger.commit(root_at(900, &versions), None, &versions), Err(Rejection::Stale(_))));
+    versions.append(&first);
+    ledger.mark_saved(first.version);
+    ledger.commit(root_at(900, &versions), None, &versions).unwrap();
+}

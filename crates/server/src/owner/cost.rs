@@ -12,7 +12,7 @@ use super::prefetch::OPENING_BYTES;
 use crate::inquiry;
 
 const BYTES_TO_LIST_A_PAGE: u64 = 16;
-/// Free pages, and those that a commit adds or drops unwritten, are kept as runs. They take next to no memory, but
+/// Free pages, and those that a commit adds unwritten, are kept as runs. They take next to no memory, but
 /// a billion take milliseconds of the log writer's time, so only a few such commits may be under way.
 const EMPTY_PAGES_IN_A_BYTE: usize = 16;
 /// `verify` has a cache of its own, and a batch of pages.
@@ -41,9 +41,9 @@ impl Owner {
             Request::Claim(claim, lookups) => found_by(lookups, claim.snapshot) + listing(claim.reads.len()),
             Request::Stage(batch) => STAGING_BYTES + batch.pages.len() * batch.page_size.bytes(),
             Request::Commit(commit) => {
-                let Footprint { reads, allocated, freed, page_count, .. } = &commit.footprint;
-                let (shape, end) = (self.history.head().shape, allocated.max().unwrap_or(0).max(*page_count));
-                let empty = shape.free_count as usize + end.abs_diff(shape.page_count) as usize;
+                let Footprint { reads, allocated, freed, .. } = &commit.footprint;
+                let empty =
+                    self.history.head().shape.free_count as usize + self.growth(&commit.footprint) as usize;
                 let listed = listing(reads.len() + allocated.len() + freed.len());
                 self.unpacked_size(commit) + listed + empty / EMPTY_PAGES_IN_A_BYTE
             }
@@ -64,6 +64,13 @@ impl Owner {
     pub(super) fn unpacked_size(&self, Commit { footprint, writes, batches, .. }: &Commit) -> usize {
         let freed = if *batches == 0 { footprint.freed.len().min(BATCH_PAGES) as usize } else { 0 };
         (writes.len() + freed) * footprint.page_size.bytes().max(self.page_bytes(footprint.snapshot))
+    }
+
+    /// The most pages that a commit adds to the file. A new page size replaces them all.
+    pub(super) fn growth(&self, Footprint { allocated, page_size, page_count, .. }: &Footprint) -> u32 {
+        let shape = self.history.head().shape;
+        let kept = if *page_size == shape.page_size { shape.page_count } else { 0 };
+        allocated.max().unwrap_or(0).max(*page_count).saturating_sub(kept)
     }
 
     fn page_bytes(&self, snapshot: Version) -> usize {

@@ -53,7 +53,8 @@ impl Owner {
             }
         };
         let bytes = self.unpacked_size(&commit);
-        reply.reservation = self.history.reserve(bytes as u64);
+        reply.reservation =
+            self.history.reserve(bytes as u64, self.growth(&commit.footprint), commit.batches > 0);
         if reply.reservation.is_none() {
             return reply
                 .refuse(Refusal::Later("the log has no room until the pack store takes some of it".into()));

@@ -1,0 +1,76 @@
+# Keeping one tenant from taking the others down
+
+## The problem
+
+An outside check of the first release found four attacks. Padded deltas put 5.5 GB into etcd. A commit of 79 bytes made
+every server that opened its database run out of memory. A few requests for `pagefold hot` hung every server. And 4,200
+idle connections with no token kept all clients out.
+
+The fuzzer had missed them because it changes valid requests a little and looks for panics. These requests are valid.
+What they share is that the server charged for one thing and spent another: it charged for a page and logged the delta,
+or charged for a message and did work for every page of the file. So we went through each request, asked what its time,
+memory and stored bytes grow with, and made each either bounded or charged to the tenant.
+
+## Decisions
+
+**Empty pages are runs.** The history had an index entry for each page that entered the file unwritten. A limit on size
+alone would not have helped, since a sensible limit still allows 500 million small pages. Refusing such commits would not
+have opened the databases that already have one in their log. Now more than 256 such pages start a segment of the tail,
+which keeps them as a set, and fold writes a "free" revision only where an older layer has the page. The stored format is
+the same. We had the first release run the attack until it was killed at 3 GB; this one opened that database in 2.3 s and
+19 MB, and collected and dropped it.
+
+**A padded delta is encoded again, and not refused.** An honest delta can be slightly longer than its page, so there is no
+sharp line at which to refuse. In 100 s the attack now leaves 3 MiB in etcd.
+
+**A commit reserves its room in the log.** Back pressure looked at the log as a commit arrived. But 4,096 empty pages of
+64 KB are a message of 50 KB and 256 MB in the tail, and two can be under way at once. A sixteenth of the log is also kept
+for databases with short tails, so that a wrong estimate costs only the tenant that caused it.
+
+**Time is shared by turns, not by a rate.** A limit on a tenant's processor time would slow an honest tenant on an idle
+server, and on a crowded machine would count time that the scheduler took. Instead a tenant's connections on one thread
+queue for one lock, and after 1 ms its holder yields. That costs nothing when nobody else is waiting. We did not build the
+rate limit.
+
+**Leases have their own thread and connection.** That alone would let a hung server keep its databases for ever, so the
+renewing stops when the shared threads have run nothing for 5 s.
+
+**Strangers share nothing.** Any pool that new connections draw on can be emptied, and every client starts as a stranger.
+So each has a small budget of its own, and the newest pushes out the oldest of the busiest address.
+
+**A database that can't be opened keeps its server.** We considered a mark in the commit store, which would also survive a
+crash during the opening. It would be a new record that the previous release can't read, and an operator would have to
+clear it. Instead the opening is bounded in memory and guarded against panics, and the verdict is kept in memory.
+
+**The count of a token's databases is a key that changes with the name, in one write.** Counting and then creating would
+let each server add one too many. Counting every time would read the whole scope for each creation.
+
+## Attacking the result
+
+Four processes with one tenant's token attacked a server with two worker threads for 10 s, while another tenant committed
+every 5 ms. The machine was crowded with other work, so the times are rough. Each figure is from one run of a release build.
+
+| attack | first release: neighbour's failed commits, server's peak memory | now |
+| --- | --- | --- |
+| commits of 4,096 empty pages of 64 KB | 505 of 1,441; 1,424 MB | none; 681 MB |
+| thousands of `verify` requests | killed at 4 GB | none; 724 MB |
+| creating and listing databases without pause | 2 of 33, each after 5 s; 1,366 MB | none; 68 MB |
+| uploads that are never finished | none; 2,640 MB | none; 345 MB |
+| pins under ever new handles | none; 490 MB | none; 104 MB |
+| growing to 500 million pages and back | not possible in one step | none; 168 MB |
+
+The neighbour's slowest commit in these runs took 50 to 238 ms. The first release's slowest took 5 s.
+
+Our first fixes left these holes, which this and a second reading found:
+
+- Cutting a set of pages took 25 ms of the log writer's time, and a neighbour's median commit 98 ms. The library's
+  `remove_range` removes containers one at a time. An intersection does the same in linear time.
+- We then made empty pages weigh more in the tail, and forgot to reserve that weight. The neighbour lost 727 of 1,543
+  commits. That is why short tails are now counted apart, and don't depend on the estimate.
+- Requests that waited for their turn at the catalog held 948 MB, being charged for less than their futures' size.
+- Renumbering gives a page a new delta. One of 25 bytes can become 64 KB, so a short commit could exceed what etcd takes in
+  one write, and fail the other databases' commits in it. Such a commit is now a conflict.
+
+What remains is that a database's lock is held while its commit is judged. With the largest and densest commit that is
+allowed, and other requests sent to block on that lock, a neighbour's slowest commit took 209 ms. Finding links and
+checksums before taking the lock would shorten that.
