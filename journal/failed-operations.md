@@ -100,13 +100,17 @@ The first cure passed its own tests and the reproductions, and these still found
 | An R-tree with an auxiliary column lost writes for the rest of the connection's life. | It reads `sqlite_stat1` while the application's statement is being prepared, so its statement runs alone and has a text. It then overwrites the error, and keeps null statements. | A query of `sqlite_stat1` counts as one whose errors may be hidden. |
 | After a lost `COMMIT` that had changed the schema, the next statement was rolled back for, and succeeded. | SQLite forgets an interruption when it prepares a statement again. | The file fails the statement too. |
 | Half of an FTS statement could be read after an overloaded server refused a page. | A busy error undoes nothing. | A writer is sealed after any busy read. |
-| Writes succeeded and were never saved after a `RELEASE` whose outcome was unknown. | SQLite rolls back, and then turns autocommit off again. | That empty transaction is ended like a sealed one, if we have the trace callback. |
+| Writes succeeded and were never saved after a `RELEASE` whose outcome was unknown. | SQLite rolls back, and then turns autocommit off again. | That empty transaction is ended like a sealed one. Without the trace callback, an I/O error at its first lock ends it. |
 | `sqlite3_serialize` returned garbage, from beyond the end of SQLite's own pages. | It takes the page size before it reads anything, and a database is opened without reading its header. No fault is needed, but Python calls it twice, which hid this until the first call failed. | That call fails, and the next one works. It also fails in a sealed transaction, and waits out an overload. |
 | Beside an unfinished query, a backup repeated its commit for ever, and a late report was never taken as heard. | Both went by the number of running statements. | A query that waits at a row doesn't count, and a first lock is always the application's own. |
 | Under `--turn-lease 0`, Drizzle, PDO and Python still lost rows through `RETURNING` and blobs. | Nobody could have the database to itself. | Whoever needs it, and has not merely lost, can. |
 
 A busy error from a nested lock also goes to the busy handler, which counts only its own sleep and so would have sat through
 dozens of timeouts. It is now charged for the time. That came from reading the code, since the proxy never makes anyone wait.
+
+One case is left, and the exhaustive run shows it. If an application has its own trace callback, is told by the outermost
+`RELEASE` that the outcome is unknown, and repeats that `RELEASE`, the second succeeds whatever was saved. It calls no file, and
+does the same after an I/O error on a local one.
 
 The test was wrong once too. It first demanded that the application hear of every refused request. But SQLite may start
 over by itself, through the busy handler or by loading the schema again, and then nothing has failed. That now passes if the

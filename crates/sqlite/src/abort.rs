@@ -65,9 +65,18 @@ impl Abort {
     }
 
     /// After any error but a busy one from the outermost `RELEASE`, SQLite rolls back and yet stays out of
-    /// autocommit mode. What followed would succeed, and never be committed.
+    /// autocommit mode. What followed would never be committed, and a second `RELEASE` would succeed.
     pub fn note_failed_release(&mut self, reason: Error) {
         self.failed_release = Some(reason);
+    }
+
+    /// Fails a statement that takes a snapshot in what may be that empty transaction, and so has SQLite end it.
+    /// With the trace callback it has been ended before.
+    pub fn end_failed_release(&mut self, host: &Host) -> Result<(), Failure> {
+        match self.failed_release.take().filter(|_| !host.autocommit()) {
+            Some(reason) => Err(Failure::new(ffi::IOERR_LOCK, format!("{ABANDONED}: {reason}"))),
+            None => Ok(()),
+        }
     }
 
     /// The transaction has been rolled back.
@@ -113,8 +122,8 @@ impl Abort {
         let is = |verbs| starting.verb().is_some_and(|verb| sql::is_any(verb, verbs));
         if host.autocommit()
             || host.only_running().is_none()
-            || is(&["release", "rollback"])
-            || is(&["commit", "end"]) && self.failed_release.is_none()
+            || is(&["rollback"])
+            || is(&["commit", "end", "release"]) && self.failed_release.is_none()
             || is(&["pragma"]) && !starting.writes()
         {
             return None;
@@ -123,7 +132,7 @@ impl Abort {
         let is_conflict = matches!(reason, Error::Conflict { .. } | Error::Busy(_));
         let code = if is_conflict { ffi::INTERRUPT } else { ffi::IOERR_LOCK };
         let failure = Failure::new(code, format!("{ABANDONED}: {reason}"));
-        let misses_this_file = is(&["begin", "savepoint", "commit", "end"]);
+        let misses_this_file = is(&["begin", "savepoint", "commit", "end", "release"]);
         if !misses_this_file {
             // An interruption alone is forgotten if the statement is prepared again, as after a change of schema.
             self.report_later(failure.clone());

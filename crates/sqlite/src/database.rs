@@ -157,6 +157,7 @@ impl Database {
             if host.locks_exclusively() {
                 return Err(Failure::new(ffi::IOERR_LOCK, exclusive::REFUSED));
             }
+            self.abort.end_failed_release(&host)?;
             self.listen_for_pragmas(&host);
             if !self.connection.is_read_only() {
                 let is_retry = std::mem::take(&mut self.wants_exclusive) && purpose::needs_exclusive(&host);

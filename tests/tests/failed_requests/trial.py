@@ -6,8 +6,9 @@ The server must advertise the proxy's port. Every step that succeeds is repeated
 and must give the same answer there. A step that fails is left out, and if the application can then see that its
 transaction has ended, the mirror rolls back. So the mirror has exactly what was acknowledged.
 
-To be quick, it tries every habit at every k only for a refusal, and otherwise lets the habits take turns. With
-PAGEFOLD_TEST_EXHAUSTIVE set it tries every fault with every habit on every kind of connection, and tells every story.
+To be quick, it tries every habit only on a plain connection, and for an outage or an overload only where that leaves
+a commit in doubt. Elsewhere the habits take turns. With PAGEFOLD_TEST_EXHAUSTIVE set it tries every fault with every
+habit on every kind of connection, and tells every story.
 """
 
 import enum
@@ -87,7 +88,7 @@ class Trial:
         self.db = self.unfinished = None
         self.story = []
         self.steps_before_rival = k if fault is RIVAL else -1
-        self.has_heard = False
+        self.has_heard = self.was_in_doubt = False
         #: Whether the open transaction has read anything.
         self.has_snapshot = False
         #: Whether the rival has changed what the open transaction read. The mirror gets that change afterwards.
@@ -196,6 +197,7 @@ class Trial:
         except sqlite3.Error as error:
             self.hear(step, error)
             is_in_doubt = hasattr(step, "commits_quietly") or code_of(error) == sqlite3.SQLITE_IOERR_FSYNC
+            self.was_in_doubt |= is_in_doubt
             if is_in_doubt and version is not None and self.latest_version() != version:
                 self.tell(step, "was saved all the same")
                 perform(self.mirror, step)
@@ -299,9 +301,10 @@ def describe(step):
 def try_every_k(scenario, proxy, fault, kind):
     """Yields the story of each trial that broke a promise, and `None` for each that kept them."""
     tries_all = IS_EXHAUSTIVE or kind is Kind.PLAIN and fault not in (Fault.OUTAGE, Fault.OVERLOAD)
-    turns = itertools.cycle(Habit)
+    habits = list(Habit)
     for k in itertools.count():
-        for habit in Habit if tries_all else [next(turns)]:
+        turn = k % len(habits)
+        for habit in habits[turn:] + habits[:turn]:
             with closing(Trial(scenario, proxy, fault, kind, k, habit)) as trial:
                 try:
                     if trial.run():
@@ -310,6 +313,8 @@ def try_every_k(scenario, proxy, fault, kind):
                     yield "\n    ".join([f"BROKEN: {fault}, {kind}, k = {k}, {habit}", *trial.story, f"=> {error}"])
                 if not trial.has_met_fault():
                     return
+                if not (tries_all or trial.was_in_doubt):
+                    break
 
 
 def main(extension, proxy_port, server_port, name):
