@@ -22,5 +22,5 @@ pub use built::{binary, extension, repository, rust_example};
 pub use mixed_load::MixedLoad;
 pub use ports::Ports;
 pub use release::Release;
-pub use running::{Pagefold, output};
+pub use running::{Pagefold, files_in, output};
 pub use sql::{Sql, code, connect, is_busy, retry};

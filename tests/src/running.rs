@@ -220,7 +220,8 @@ impl Drop for Pagefold {
     }
 }
 
-fn files_in(folder: &Path) -> Vec<PathBuf> {
+/// Every file under a folder, if that exists.
+pub fn files_in(folder: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
     entries.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
 }

@@ -35,6 +35,15 @@ impl When {
     }
 }
 
+/// A version's number, a time, or `now`.
+pub fn parse_moment(text: &str) -> anyhow::Result<At> {
+    match text.parse() {
+        Ok(version) => Ok(At::Version(Version(version))),
+        Err(_) if text == "now" => Ok(At::Latest),
+        Err(_) => parse_time(text).map(At::Time).context("that is neither a version nor a time"),
+    }
+}
+
 fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
     let time: jiff::Timestamp =
         text.parse().ok().context("write a time with its offset, such as 2027-01-04T09:00:00Z")?;

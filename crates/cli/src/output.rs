@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use comfy_table::{Table, presets};
 use indicatif::{ProgressBar, ProgressStyle};
-use pagefold_client::LogEntry;
+use pagefold_client::{Action, Attested, Outcome};
 pub use pagefold_format::words::{duration, time};
 use serde_json::{Value, json};
 
@@ -17,10 +17,24 @@ pub struct Closed;
 
 /// Prints a line. Unlike `println!`, it does not panic when the reader has gone.
 pub fn print(text: impl Display) -> anyhow::Result<()> {
-    writeln!(io::stdout(), "{text}").map_err(|error| match error.kind() {
+    writeln!(io::stdout(), "{text}").map_err(failed)
+}
+
+/// The error for a write to standard output.
+pub fn failed(error: io::Error) -> anyhow::Error {
+    match error.kind() {
         io::ErrorKind::BrokenPipe => Closed.into(),
         _ => error.into(),
-    })
+    }
+}
+
+/// Text from a database, with nothing left in it that a terminal would obey or that could pass for another line.
+pub fn harmless(text: &str) -> String {
+    let is_unsafe =
+        |c: char| c.is_control() || matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    let mut safe = String::with_capacity(text.len());
+    text.chars().for_each(|c| if is_unsafe(c) { safe.extend(c.escape_default()) } else { safe.push(c) });
+    safe
 }
 
 // A table for people, or JSON for programs. Both show the same fields under the same names.
@@ -68,6 +82,7 @@ fn cell(name: &str, value: &Value) -> String {
 /// Aligned columns with no lines between them.
 pub fn table(rows: impl IntoIterator<Item = Vec<String>>) -> String {
     let mut table = Table::new();
+    let rows = rows.into_iter().map(|row| row.iter().map(|cell| harmless(cell)).collect::<Vec<_>>());
     table.load_style(presets::NOTHING).add_rows(rows);
     table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
     table.trim_fmt()
@@ -77,13 +92,32 @@ pub fn size(bytes: u64) -> String {
     bytesize::ByteSize(bytes).display().si().to_string()
 }
 
-pub fn commit(entry: &LogEntry) -> Value {
+pub fn commit(commit: &Attested) -> Value {
+    let Attested { entry, author, .. } = commit;
     json!({
         "version": entry.version,
         "time": time(entry.time),
+        "subject": author.subject,
+        "note": author.note,
         "pages_changed": entry.pages,
         "size": entry.shape.file_size(),
         "checksum": entry.checksum.to_string(),
+        "digest": commit.digest().map(|digest| digest.to_string()),
+    })
+}
+
+pub fn action(action: &Action) -> Value {
+    json!({
+        "time": time(action.time),
+        "subject": action.subject,
+        "database": action.database,
+        "action": action.verb,
+        "detail": action.detail,
+        "outcome": match &action.outcome {
+            Outcome::Requested => "requested".into(),
+            Outcome::Done => "done".into(),
+            Outcome::Refused(why) => format!("refused: {why}"),
+        },
     })
 }
 

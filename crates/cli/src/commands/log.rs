@@ -1,16 +1,32 @@
-use pagefold_client::Name;
+use anyhow::bail;
+use pagefold_client::{Admin, At, Attested, Name};
+use pagefold_format::{Timestamp, Version};
 
-use crate::options::{When, admin};
+use crate::options::{When, admin, parse_moment};
 use crate::output::{self, Format};
 
-/// List a database's commits, newest first
+const DEFAULT_LIMIT: usize = 1000;
+
+/// List a database's commits and who made them, or what admins have done, newest first
+///
+/// A commit's digest covers the whole history up to it. Write one down, and `pagefold verify --digest` will show
+/// any later rewriting.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The database
-    name: Name,
-    /// How many commits at most
-    #[arg(long, short = 'n', default_value_t = 1000)]
-    limit: usize,
+    /// The database. Without one, this shows the cluster's log
+    name: Option<Name>,
+    /// Show the cluster's log of drops, restores, forks, holds and settings, which no token can erase
+    #[arg(long, conflicts_with_all = ["at", "version"])]
+    cluster: bool,
+    /// Only from this time or version on
+    #[arg(long, value_name = "WHEN", value_parser = parse_moment)]
+    since: Option<At>,
+    /// Only up to this time or version
+    #[arg(long, value_name = "WHEN", value_parser = parse_moment, conflicts_with_all = ["at", "version"])]
+    until: Option<At>,
+    /// How many at most [default: 1000, or all with --since]
+    #[arg(long, short = 'n')]
+    limit: Option<usize>,
     #[command(flatten)]
     from: When,
     #[command(flatten)]
@@ -18,6 +34,61 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let commits = admin()?.log(args.name.as_str(), args.from.at(), args.limit)?;
-    args.format.rows(commits.iter().map(output::commit).collect())
+    let limit = args.limit.unwrap_or(if args.since.is_some() { usize::MAX } else { DEFAULT_LIMIT });
+    let mut rows = match args.name.as_ref().filter(|_| !args.cluster) {
+        Some(name) => {
+            commits(&admin()?, name, &args, limit.saturating_add(1))?.iter().map(output::commit).collect()
+        }
+        None => actions(&admin()?, &args)?,
+    };
+    let is_cut_short = rows.len() > limit && args.limit.is_none();
+    rows.truncate(limit);
+    args.format.rows(rows)?;
+    if is_cut_short {
+        eprintln!("These are the newest {limit}; --limit or --since shows more.");
+    }
+    Ok(())
+}
+
+fn commits(admin: &Admin, name: &Name, args: &Args, limit: usize) -> anyhow::Result<Vec<Attested>> {
+    let mut inspector = admin.inspect(name.as_str())?;
+    let head = inspector.info().head.version;
+    let newest = match (args.until, args.from.at()) {
+        (Some(At::Time(time)), _) => inspector.timeline(vec![time])?.pop().unwrap_or(head),
+        (Some(At::Version(version)), _) => version,
+        (_, At::Latest) => head,
+        (_, at) => inspector.locate(at)?.version,
+    };
+    let (since, oldest) = match args.since {
+        Some(At::Time(time)) => (time, Version(0)),
+        Some(At::Version(version)) => (Timestamp(0), version),
+        Some(At::Latest) => (Timestamp(0), head),
+        None => Default::default(),
+    };
+    let is_too_late =
+        |commit: &Attested| matches!(args.until, Some(At::Time(until)) if commit.entry.time > until);
+    let commits = inspector.history(newest, oldest).filter(|commit| !commit.as_ref().is_ok_and(is_too_late));
+    let commits = commits.take_while(|commit| !commit.as_ref().is_ok_and(|commit| commit.entry.time < since));
+    let commits: Vec<_> = commits.take(limit).collect::<Result<_, _>>()?;
+    let kept = inspector.info().oldest;
+    let reaches_oldest = commits.last().is_none_or(|last| last.entry.version <= kept);
+    if (args.since.is_some() || args.until.is_some()) && kept > Version(1) && reaches_oldest && oldest < kept
+    {
+        eprintln!("The commits before version {kept} have expired.");
+    }
+    Ok(commits)
+}
+
+fn actions(admin: &Admin, args: &Args) -> anyhow::Result<Vec<serde_json::Value>> {
+    let time = |at: Option<At>, otherwise| match at {
+        Some(At::Time(time)) => Ok(time),
+        None | Some(At::Latest) => Ok(Timestamp(otherwise)),
+        Some(At::Version(_)) => bail!("the cluster's log has no versions; give a time"),
+    };
+    let until = time(args.until, u64::MAX)?;
+    let mut actions = admin.actions(time(args.since, 0)?)?;
+    actions.retain(|action| {
+        action.time <= until && args.name.as_ref().is_none_or(|name| *name == action.database)
+    });
+    Ok(actions.iter().map(output::action).collect())
 }

@@ -1,9 +1,11 @@
 //! The subcommands. Each module has an `Args`, whose doc comment is its help, and a `run`.
 
 mod bench;
+mod blame;
 mod cluster;
 mod completions;
 mod demo;
+mod diff;
 mod drop;
 mod export;
 mod fork;
@@ -35,6 +37,8 @@ pub enum Command {
     List(list::Args),
     Info(info::Args),
     Log(log::Args),
+    Diff(diff::Args),
+    Blame(blame::Args),
     Verify(verify::Args),
     Fork(fork::Args),
     Restore(restore::Args),
@@ -62,6 +66,8 @@ impl Command {
             Self::List(args) => list::run(args),
             Self::Info(args) => info::run(args),
             Self::Log(args) => log::run(args),
+            Self::Diff(args) => diff::run(args),
+            Self::Blame(args) => blame::run(args),
             Self::Verify(args) => verify::run(args),
             Self::Fork(args) => fork::run(args),
             Self::Restore(args) => restore::run(args),

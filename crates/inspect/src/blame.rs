@@ -1,0 +1,294 @@
+//! Every change to one row.
+//!
+//! The history is taken one schema at a time, newest first. Within each, the owner follows the row's cell
+//! through the versions of the pages that lead to it. Overflow pages are followed from here.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::thread;
+
+use pagefold_client::{At, Attested, Inspector, Trace};
+use pagefold_format::Version;
+use pagefold_format::search::{Cell, Datum, Encoding, Sort};
+
+use crate::reader::Reader;
+use crate::schema::Schema;
+use crate::table::{Affinity, Storage};
+use crate::{Error, Row, Table};
+
+/// A long search is shared out among this many requests at once. A row at the end of a table that is appended to
+/// needs one, because the leaf where it would have been changed with every commit before it was made.
+const PARALLEL_TRACES: u64 = 8;
+
+/// A row's changes, newest first.
+pub struct Blame {
+    /// They go back to the oldest version that can be opened, unless there are more than were asked for.
+    pub changes: Vec<Change>,
+    /// Whether there are.
+    pub has_more: bool,
+}
+
+/// One commit that changed a row.
+pub struct Change {
+    /// The commit.
+    pub commit: Attested,
+    /// The row after it and its table then, or `None` if it deleted the row.
+    pub row: Option<(Arc<Table>, Row)>,
+    /// Whether this is only how the row stood at the oldest version, with no telling who made it so.
+    pub is_oldest: bool,
+}
+
+impl Change {
+    /// A column's value after it.
+    pub fn value(&self, column: &str) -> Option<&Datum> {
+        let (table, row) = self.row.as_ref()?;
+        table.column_names().position(|name| name == column).map(|at| &row.values[at])
+    }
+}
+
+type State = Option<(Arc<Table>, Row)>;
+
+/// Finds up to `limit` changes to the row with this primary key, or this rowid if the table declares no key.
+///
+/// The key is given as typed: each part is a number, text or `x'blob'`, as suits its column.
+pub fn blame(
+    mut inspector: Inspector,
+    table: &str,
+    key: &[String],
+    until: At,
+    limit: usize,
+) -> Result<Blame, Error> {
+    let (newest, oldest) = (inspector.locate(until)?.version, inspector.info().oldest);
+    let oldest = oldest.min(newest);
+    inspector.hold(oldest);
+    let mut reader = Reader::open(inspector, newest)?;
+    let mut states = Vec::new();
+    // A column without a type can hold both 7 and '7'.
+    for is_text in [false, true] {
+        let mut walk = Walk {
+            reader: &mut reader,
+            name: table,
+            key,
+            is_text,
+            is_ambiguous: false,
+            limit,
+            states: Vec::new(),
+        };
+        walk.run(oldest..=newest)?;
+        states = walk.states;
+        states.pop_if(|(since, row)| row.is_none() && *since == oldest);
+        if !states.is_empty() || !walk.is_ambiguous {
+            break;
+        }
+    }
+    if states.is_empty() {
+        let (key, versions) = (key.join(", "), format!("any version from {oldest} to {newest}"));
+        return Err(Error::Unanswerable(format!("{table} has no row with the key {key} in {versions}")));
+    }
+    let has_more = states.len() > limit;
+    states.truncate(limit);
+    let commits = reader.inspector.commits(&states.iter().map(|(since, _)| *since).collect::<Vec<_>>())?;
+    let change = |((since, row), commit)| Change { commit, row, is_oldest: since == oldest };
+    Ok(Blame { changes: states.into_iter().zip(commits).map(change).collect(), has_more })
+}
+
+struct Walk<'a> {
+    reader: &'a mut Reader,
+    name: &'a str,
+    key: &'a [String],
+    /// Whether to take all of the key as text, and whether that would make a difference.
+    is_text: bool,
+    is_ambiguous: bool,
+    limit: usize,
+    /// What the row was, and since when. Neighbours differ, and the last may yet turn out to be older.
+    states: Vec<(Version, State)>,
+}
+
+impl Walk<'_> {
+    fn run(&mut self, versions: RangeInclusive<Version>) -> Result<(), Error> {
+        let (mut next, mut is_known, mut excuse) = (Some(*versions.end()), false, None);
+        // The state after the last that is wanted must be complete too, to tell a change from the row's absence.
+        while let Some(newest) = next.filter(|next| next >= versions.start() && !self.has_enough()) {
+            self.reader.reopen(newest)?;
+            let schema = Schema::read(self.reader)?;
+            let oldest = self.reader.unchanged_since().max(*versions.start());
+            match schema.table(self.name)? {
+                // Under an older key there is no telling which row is meant.
+                Some(table) if is_known && table.key_names().len() != self.key.len() => {
+                    self.note(oldest, None)
+                }
+                Some(table) => {
+                    is_known = true;
+                    self.follow(Arc::new(table), oldest..=newest)?;
+                }
+                None => {
+                    let unknown = || {
+                        format!(
+                            "there is no table named {}, now or in the kept history; {}",
+                            self.name,
+                            schema.suggestion()
+                        )
+                    };
+                    excuse = excuse.or_else(|| Some(schema.explain(self.name).unwrap_or_else(unknown)));
+                    self.note(oldest, None);
+                }
+            }
+            next = oldest.0.checked_sub(1).map(Version);
+        }
+        excuse.filter(|_| !is_known).map_or(Ok(()), |excuse| Err(Error::Unanswerable(excuse)))
+    }
+
+    fn has_enough(&self) -> bool {
+        self.states.len() > self.limit.saturating_add(1)
+    }
+
+    fn note(&mut self, since: Version, state: State) {
+        let is_same = |other: &State| match (&state, other) {
+            (Some((table, row)), Some((other_table, other_row))) => {
+                row.values == other_row.values && table.column_names().eq(other_table.column_names())
+            }
+            (state, other) => state.is_none() && other.is_none(),
+        };
+        match self.states.last_mut() {
+            Some((earliest, last)) if is_same(last) => *earliest = since,
+            _ => self.states.push((since, state)),
+        }
+    }
+
+    /// Follows the row through versions that have one schema.
+    fn follow(&mut self, table: Arc<Table>, versions: RangeInclusive<Version>) -> Result<(), Error> {
+        let mut trace = self.trace(&table, &versions)?;
+        let mut is_long = false;
+        while !self.has_enough() {
+            let cells = if is_long {
+                trace_in_parallel(&self.reader.inspector, &trace)?
+            } else {
+                self.reader.inspector.trace(trace.clone())?
+            };
+            // With a limit, a row that changes often will reach it after a few more steps.
+            is_long = self.limit == usize::MAX || cells.len() < self.limit / 8;
+            for (since, cell) in cells {
+                self.note_cell(&table, cell, since..=trace.newest)?;
+                if since <= trace.oldest || self.has_enough() {
+                    return Ok(());
+                }
+                trace.newest = Version(since.0 - 1);
+            }
+        }
+        Ok(())
+    }
+
+    /// A large value can be changed in place, with no change to its cell.
+    fn note_cell(
+        &mut self,
+        table: &Arc<Table>,
+        cell: Option<Cell>,
+        versions: RangeInclusive<Version>,
+    ) -> Result<(), Error> {
+        let (oldest, mut newest) = versions.into_inner();
+        let Some(cell) = cell else {
+            self.note(oldest, None);
+            return Ok(());
+        };
+        loop {
+            self.reader.move_to(newest);
+            let row = table.row(&cell, self.reader)?;
+            let since = self.reader.unchanged_since().max(oldest);
+            self.note(since, Some((table.clone(), row)));
+            if since == oldest || self.has_enough() {
+                return Ok(());
+            }
+            newest = Version(since.0 - 1);
+        }
+    }
+
+    fn trace(&mut self, table: &Table, versions: &RangeInclusive<Version>) -> Result<Trace, Error> {
+        let (name, names) = (&table.name, table.key_names());
+        let refuse = |why: String| Err(Error::Unanswerable(why));
+        if names.len() != self.key.len() {
+            return refuse(format!(
+                "the key of {name} is ({}); give one value for each of its columns",
+                names.join(", ")
+            ));
+        }
+        let (mut key, encoding) = (Vec::new(), self.reader.encoding());
+        for (index, text) in self.key.iter().enumerate() {
+            let column = table.key.get(index);
+            let Some(sort) = column.map_or(Some(Sort::default()), |column| column.sort) else {
+                return refuse(format!(
+                    "the key of {name} has a collation that only its application knows, so no row can be looked up"
+                ));
+            };
+            let affinity = column.map_or(Affinity::Numeric, |column| table.columns[column.column].affinity);
+            key.push((self.parse(text, affinity, encoding), sort));
+        }
+        let (root, rows) = match table.storage {
+            Storage::Rowid | Storage::WithoutRowid => (table.root, None),
+            Storage::Indexed(Some(index)) => (index, Some(table.root)),
+            Storage::Indexed(None) => return refuse(format!("the index of the key of {name} is missing")),
+        };
+        let reserved_bytes = self.reader.header().map_or(0, |header| header.reserved_bytes);
+        Ok(Trace {
+            root,
+            key,
+            table: rows,
+            encoding,
+            reserved_bytes,
+            newest: *versions.end(),
+            oldest: *versions.start(),
+        })
+    }
+
+    fn parse(&mut self, text: &str, affinity: Affinity, encoding: Encoding) -> Datum {
+        let digits =
+            text.strip_prefix(['x', 'X']).and_then(|rest| rest.strip_prefix('\'')?.strip_suffix('\''));
+        let blob = digits.and_then(|digits| hex::decode(digits).ok()).map(Datum::Blob);
+        let real = || text.parse().ok().filter(|real: &f64| real.is_finite()).map(Datum::Real);
+        let number = text.parse().ok().map(Datum::Integer).or_else(real);
+        let typed = match (affinity, number) {
+            (Affinity::Numeric | Affinity::Real, Some(number)) => return number,
+            (Affinity::None, number) => blob.or(number),
+            _ => blob,
+        };
+        self.is_ambiguous |= typed.is_some();
+        typed.filter(|_| !self.is_text).unwrap_or_else(|| Datum::Text(encoding.encode(text.as_bytes())))
+    }
+}
+
+/// The whole answer to a trace.
+fn trace_in_parallel(inspector: &Inspector, trace: &Trace) -> Result<Vec<(Version, Option<Cell>)>, Error> {
+    let whole = |mut inspector: Inspector, mut part: Trace| {
+        let mut cells = Vec::new();
+        loop {
+            cells.extend(inspector.trace(part.clone())?);
+            match cells.last() {
+                Some((since, _)) if *since > part.oldest => part.newest = Version(since.0 - 1),
+                _ => return Ok::<_, Error>(cells),
+            }
+        }
+    };
+    let length = (trace.newest.0 - trace.oldest.0 + 1).div_ceil(PARALLEL_TRACES);
+    let parts = thread::scope(|scope| {
+        let start = |first: u64| {
+            let part = Trace {
+                oldest: Version(first),
+                newest: trace.newest.min(Version(first + length - 1)),
+                ..trace.clone()
+            };
+            let inspector = inspector.duplicate();
+            scope.spawn(move || whole(inspector, part))
+        };
+        let threads: Vec<_> = (trace.oldest.0..=trace.newest.0).step_by(length as usize).map(start).collect();
+        threads
+            .into_iter()
+            .rev()
+            .map(|thread| thread.join().expect("tracing does not panic"))
+            .collect::<Result<Vec<_>, _>>()
+    })?;
+    let mut cells = parts.concat();
+    cells.dedup_by(|(older, same), (since, cell)| {
+        *since = if same == cell { *older } else { *since };
+        same == cell
+    });
+    Ok(cells)
+}

@@ -1,0 +1,293 @@
+//! From the pages that changed to the paths that lead to them.
+//!
+//! A page does not know its parent, and a row that is changed in place changes only its leaf. A b-tree page is
+//! found by searching each table for its first key. An overflow page has no key, so it is looked for among its
+//! neighbours in the file, then in the commits that wrote it, and at last in all of the file.
+
+use std::collections::HashMap;
+
+use pagefold_format::btree::{Kind, Node, Tree};
+use pagefold_format::search::{Cell, Datum, MAX_DEPTH, Pages, Search, Sort};
+use pagefold_format::{Page, PageNo, PageSet, Version, pages_above};
+
+use super::Side;
+use crate::reader::Reader;
+use crate::table::Storage;
+use crate::{Error, Table};
+
+/// Fewer changed pages than this are always traced, even if they are most of the file.
+const FEW_PAGES: u64 = 1024;
+/// How far on each side of an overflow page its neighbours go.
+const NEIGHBOURHOOD: u32 = 64;
+/// How many of the commits that wrote an overflow page are looked at, and how large they may be.
+const MOST_WRITERS: usize = 256;
+const LARGEST_WRITER: u64 = 4096;
+
+/// The pages under which something may differ.
+pub enum Dirty {
+    Pages(PageSet),
+    Everything,
+}
+
+impl Dirty {
+    pub fn contains(&self, page: PageNo) -> bool {
+        match self {
+            Self::Pages(pages) => pages.contains(page.0),
+            Self::Everything => true,
+        }
+    }
+
+    pub(super) fn find(sides: &mut [Side; 2]) -> Result<Self, Error> {
+        let [first, second] = sides.each_ref().map(|side| side.snapshot);
+        let (from, to) = (first.version.min(second.version), first.version.max(second.version));
+        let mut changed = sides[0].reader.inspector.changed(from, to)?;
+        let layouts =
+            sides.each_ref().map(|side| side.reader.header().map(|it| (it.page_size, it.reserved_bytes)));
+        let half = u64::from(first.shape.page_count.min(second.shape.page_count)) / 2;
+        if layouts[0] != layouts[1] || changed.len() > half.max(FEW_PAGES) {
+            return Ok(Self::Everything);
+        }
+        let [first, second] = sides;
+        let mut finders = [Finder::new(first)?, Finder::new(second)?];
+        let pages: Vec<_> = changed.iter().map(PageNo).collect();
+        for batch in pages.chunks(finders[0].reader.batch()) {
+            let [first, second] = finders.each_mut().map(|finder| finder.read(batch));
+            for ((page, before), after) in batch.iter().zip(first?).zip(second?) {
+                if before == after {
+                    changed.remove(page.0);
+                }
+            }
+        }
+        let mut dirty = changed.clone();
+        for mut finder in finders {
+            let mut marked = PageSet::new();
+            for page in &changed & &finder.used {
+                let mut next = Some(PageNo(page));
+                while let Some(page) = next.filter(|page| marked.insert(page.0)) {
+                    next = finder.parent(page)?;
+                }
+                if finder.is_uncertain {
+                    return Ok(Self::Everything);
+                }
+            }
+            dirty |= marked;
+        }
+        Ok(Self::Pages(dirty))
+    }
+}
+
+/// Finds the page that links to another, in one version. Free pages are not stored, so only one does.
+struct Finder<'a> {
+    reader: &'a mut Reader,
+    tables: &'a [Table],
+    indexes: Vec<PageNo>,
+    roots: PageSet,
+    used: PageSet,
+    highest: PageNo,
+    /// The pages whose links are in `parents`.
+    learned: PageSet,
+    parents: HashMap<PageNo, PageNo>,
+    /// Whether a page could be read in two ways, as in a file of over 33 million pages.
+    is_uncertain: bool,
+}
+
+impl<'a> Finder<'a> {
+    fn new(side: &'a mut Side) -> Result<Self, Error> {
+        let Side { snapshot, reader, schema, tables } = side;
+        let mut used =
+            pages_above(0, snapshot.shape.page_count) - reader.inspector.free_pages(snapshot.version)?;
+        used.remove(snapshot.shape.page_size.lock_page().0);
+        let roots = schema
+            .0
+            .iter()
+            .filter_map(|object| object.root)
+            .chain([PageNo::FIRST])
+            .map(|root| root.0)
+            .collect();
+        let (highest, (learned, parents, is_uncertain)) =
+            (PageNo(snapshot.shape.page_count), Default::default());
+        let indexes =
+            schema.0.iter().filter(|object| object.kind == "index").filter_map(|index| index.root).collect();
+        Ok(Self { reader, tables, indexes, roots, used, highest, learned, parents, is_uncertain })
+    }
+
+    /// Reads a batch of pages and learns their links. One that is not in use is `None`.
+    fn read(&mut self, batch: &[PageNo]) -> Result<Vec<Option<Page>>, Error> {
+        self.reader.load(batch.iter().copied().filter(|page| self.used.contains(page.0)))?;
+        batch.iter().map(|page| self.used.contains(page.0).then(|| self.page(*page)).transpose()).collect()
+    }
+
+    /// `None` for a root, and for a page of an index, whose entries follow from its table's rows.
+    fn parent(&mut self, number: PageNo) -> Result<Option<PageNo>, Error> {
+        if self.roots.contains(number.0) {
+            return Ok(None);
+        }
+        if !self.parents.contains_key(&number) {
+            let page = self.page(number)?;
+            let node = Node::new(number, &page, self.highest);
+            match (node.kind(), node.row(0)) {
+                (Kind::Overflow, _) => self.find_chain(number)?,
+                (Kind::Interior(tree) | Kind::Leaf(tree), Some(row)) => {
+                    let key = key_of(&Cell::new(&page, row), self.tables, self.reader)?;
+                    self.search_tables(tree, &key, number)?;
+                }
+                _ => self.is_uncertain = true,
+            }
+        }
+        Ok(self.parents.get(&number).copied())
+    }
+
+    /// Goes down each table of a kind, learning the pages on the way, until one links to `wanted`.
+    fn search_tables(&mut self, tree: Tree, key: &[Datum], wanted: PageNo) -> Result<(), Error> {
+        let (mut searches, mut unsearchable) = (Vec::new(), Vec::new());
+        for table in self.tables {
+            let order: Option<Vec<_>> = match (tree, table.storage) {
+                (Tree::Index, Storage::WithoutRowid) => table.key.iter().map(|column| column.sort).collect(),
+                (Tree::Table, Storage::Rowid | Storage::Indexed(_)) => Some(vec![Sort::default()]),
+                _ => continue,
+            };
+            match order {
+                Some(order) => searches.push((table.root, order)),
+                None => unsearchable.push(table.root),
+            }
+        }
+        if !unsearchable.is_empty() {
+            // The page is more likely an index's, and a guess at the order will often show that.
+            let guesses = self.indexes.iter().chain(&unsearchable);
+            searches.extend(guesses.map(|root| (*root, vec![Sort::default(); key.len()])));
+        }
+        for (root, order) in searches {
+            if !self.parents.contains_key(&wanted) {
+                let (key, encoding) = (key.iter().cloned().zip(order).collect(), self.reader.encoding());
+                Search { root, key, encoding }.run(self)?;
+            }
+        }
+        for root in unsearchable {
+            if !self.parents.contains_key(&wanted) {
+                self.learn_interior(root)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// For a tree that only the application can search. This reads all but its leaves.
+    fn learn_interior(&mut self, root: PageNo) -> Result<(), Error> {
+        let mut level = vec![root];
+        // The root is marked as done by being given a parent, which is never asked for.
+        if self.parents.insert(root, root).is_some() {
+            return Ok(());
+        }
+        for _ in 0..MAX_DEPTH {
+            let Some(first) = level.first().copied() else { break };
+            if !Node::guess(first, &self.page(first)?).is_interior() {
+                break;
+            }
+            let mut below = PageSet::new();
+            for batch in level.chunks(self.reader.batch()) {
+                for (number, page) in batch.iter().zip(self.read(batch)?) {
+                    below.extend(
+                        Node::guess(*number, &page.unwrap_or_default()).children().map(|child| child.0),
+                    );
+                }
+            }
+            level = (below & &self.used).iter().map(PageNo).collect();
+        }
+        Ok(())
+    }
+
+    fn find_chain(&mut self, wanted: PageNo) -> Result<(), Error> {
+        let around =
+            |distance: u32| pages_above(wanted.0.saturating_sub(distance), wanted.0.saturating_add(distance));
+        if self.learn_until_found(&around(NEIGHBOURHOOD), wanted)? || self.ask_writers(wanted)? {
+            return Ok(());
+        }
+        let mut distance = NEIGHBOURHOOD;
+        while distance < self.highest.0 {
+            distance = distance.saturating_mul(2);
+            if self.learn_until_found(&around(distance), wanted)? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn learn_until_found(&mut self, pages: &PageSet, wanted: PageNo) -> Result<bool, Error> {
+        let pages: Vec<_> = ((pages & &self.used) - &self.learned).iter().map(PageNo).collect();
+        for batch in pages.chunks(self.reader.batch()) {
+            if self.parents.contains_key(&wanted) {
+                break;
+            }
+            self.read(batch)?;
+        }
+        Ok(self.parents.contains_key(&wanted))
+    }
+
+    /// The commit that made an overflow page also wrote what linked to it then. Its row may have moved since.
+    fn ask_writers(&mut self, wanted: PageNo) -> Result<bool, Error> {
+        let (mut newest, oldest) = (self.reader.version(), self.reader.inspector.info().oldest);
+        let mut writers = Vec::new();
+        for _ in 0..MOST_WRITERS {
+            if writers.is_empty() {
+                writers = self.reader.inspector.writers(wanted, newest)?;
+            }
+            // The oldest of a run is the likeliest, since a new page is stored whole.
+            let Some(writer) = writers.first().copied().filter(|writer| *writer > oldest) else { break };
+            newest = newest.min(Version(writer.0 - 1));
+            writers.remove(0);
+            let written = self.reader.inspector.changed(Version(writer.0 - 1), writer)?;
+            if (2..=LARGEST_WRITER).contains(&written.len())
+                && (self.learn_until_found(&written, wanted)? || self.follow_row(&written, writer, wanted)?)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Looks in a commit's pages for the row whose chain began at `wanted`, and searches for that row's key.
+    fn follow_row(&mut self, written: &PageSet, writer: Version, wanted: PageNo) -> Result<bool, Error> {
+        let mut past = Reader::open(self.reader.inspector.duplicate(), writer)?;
+        let pages: Vec<_> = written.iter().map(PageNo).collect();
+        for batch in pages.chunks(past.batch()) {
+            past.load(batch.iter().copied())?;
+            for number in batch {
+                let page = if past.has(*number) { past.page(*number)? } else { continue };
+                let node = Node::new(*number, &page, self.highest);
+                let mut rows = (0..node.cell_count()).filter_map(|index| node.row(index));
+                if let Kind::Interior(tree) | Kind::Leaf(tree) = node.kind()
+                    && let Some(row) =
+                        rows.find(|row| row.overflow.is_some_and(|chain| chain.first == wanted))
+                {
+                    let key = key_of(&Cell::new(&page, row), self.tables, &mut past)?;
+                    self.search_tables(tree, &key, wanted)?;
+                }
+            }
+        }
+        Ok(self.parents.contains_key(&wanted))
+    }
+}
+
+/// Enough of a cell's first values to search any of these tables for it, and most indexes.
+fn key_of(cell: &Cell, tables: &[Table], reader: &mut Reader) -> Result<Vec<Datum>, Error> {
+    match (cell.rowid, cell.overflow) {
+        (Some(rowid), _) => Ok(vec![Datum::Integer(rowid)]),
+        (None, None) => reader.values(cell),
+        (None, Some(_)) => cell.values(reader, tables.iter().map(|table| table.key.len()).max().unwrap_or(0)),
+    }
+}
+
+impl Pages for Finder<'_> {
+    type Error = Error;
+
+    /// Also learns the page's links.
+    fn page(&mut self, number: PageNo) -> Result<Page, Error> {
+        let page = self.reader.page(number)?;
+        if self.learned.insert(number.0) {
+            let node = Node::new(number, &page, self.highest);
+            let links = node.links().map(|links| links.into_iter().map(|link| node.follow(link)));
+            self.is_uncertain |= links.is_none();
+            self.parents.extend(links.into_iter().flatten().map(|child| (child, number)));
+        }
+        Ok(page)
+    }
+}

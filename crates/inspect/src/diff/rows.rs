@@ -1,0 +1,236 @@
+//! Comparing the two versions of one table.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow;
+
+use pagefold_format::btree::Node;
+use pagefold_format::search::{Cell, Datum, Encoding, Pages};
+use pagefold_format::{PageNo, PageSet};
+
+use super::dirty::Dirty;
+use super::{RowChange, Side, TableDiff};
+use crate::reader::{Cursor, Reader};
+use crate::table::{Affinity, Storage};
+use crate::value::literal;
+use crate::{Error, Row, Table};
+
+/// What makes two rows the same row.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Matching {
+    /// Their primary key, as users think.
+    ByKey,
+    /// Their rowid if they have one, as a faithful copy needs.
+    ByRowid,
+}
+
+pub(super) fn compare(
+    sides: &mut [Side; 2],
+    dirty: &Dirty,
+    table: &TableDiff,
+    matching: Matching,
+    visit: impl FnMut(RowChange) -> Result<ControlFlow<()>, Error>,
+) -> Result<(), Error> {
+    let [first, second] = sides.each_mut().map(|side| &mut side.reader);
+    let tables = [table.before.as_ref(), table.after.as_ref()];
+    let is_alike = table.has_one_layout() && first.encoding() == second.encoding();
+    let shared = match (tables, dirty) {
+        ([Some(before), Some(after)], Dirty::Pages(_)) if is_alike => {
+            clean_subtrees(before.root, dirty, first)? & clean_subtrees(after.root, dirty, second)?
+        }
+        _ => PageSet::new(),
+    };
+    let cursors = tables.map(|table| Cursor::new(table.map(|table| table.root), shared.clone()));
+    let (readers, next, unmatched) = ([first, second], Default::default(), Default::default());
+    Comparison { table, dirty, matching, is_alike, readers, cursors, next, unmatched, seen: 0 }.run(visit)
+}
+
+/// The roots of a tree's largest subtrees in which nothing has changed.
+fn clean_subtrees(root: PageNo, dirty: &Dirty, reader: &mut Reader) -> Result<PageSet, Error> {
+    let (mut clean, mut seen, mut level) = (PageSet::new(), PageSet::new(), vec![root]);
+    loop {
+        clean.extend(level.iter().filter(|page| !dirty.contains(**page)).map(|page| page.0));
+        level.retain(|page| dirty.contains(*page) && seen.insert(page.0));
+        // All of a tree's leaves are on one level.
+        match level.first() {
+            Some(first) if Node::guess(*first, &reader.page(*first)?).is_interior() => {}
+            _ => return Ok(clean),
+        }
+        for batch in std::mem::take(&mut level).chunks(reader.batch()) {
+            reader.load(batch.iter().copied())?;
+            for page in batch {
+                level.extend(Node::guess(*page, &reader.page(*page)?).children());
+            }
+        }
+    }
+}
+
+struct Comparison<'a> {
+    table: &'a TableDiff,
+    dirty: &'a Dirty,
+    matching: Matching,
+    /// Whether equal bytes are equal rows.
+    is_alike: bool,
+    readers: [&'a mut Reader; 2],
+    cursors: [Cursor; 2],
+    next: [Option<Cell>; 2],
+    /// By their keys, the cells whose other version may be still to come, and the order in which they came.
+    /// Matching by key needs no collation, and rows that did not move find each other at once.
+    unmatched: [HashMap<Vec<u8>, (u64, Cell)>; 2],
+    seen: u64,
+}
+
+impl Comparison<'_> {
+    fn run(
+        mut self,
+        mut visit: impl FnMut(RowChange) -> Result<ControlFlow<()>, Error>,
+    ) -> Result<(), Error> {
+        for side in [0, 1] {
+            self.take(side)?;
+        }
+        while self.next.iter().any(Option::is_some) {
+            for cells in self.step()? {
+                if let Some(change) = self.change(cells)?
+                    && visit(change)?.is_break()
+                {
+                    return Ok(());
+                }
+            }
+        }
+        for side in [0, 1] {
+            let mut rest: Vec<_> = self.unmatched[side].drain().map(|(_, entry)| entry).collect();
+            rest.sort_unstable_by_key(|(order, _)| *order);
+            for (_, cell) in rest {
+                if let Some(change) = self.change(pair(side, cell, None))?
+                    && visit(change)?.is_break()
+                {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes a cell from one side or from both, and returns the pairs that this settles.
+    fn step(&mut self) -> Result<Vec<[Option<Cell>; 2]>, Error> {
+        let [first, second] = self.next.each_ref().map(|cell| cell.as_ref().map(|cell| cell.rowid));
+        let goes = match (first, second) {
+            (Some(Some(first)), Some(Some(second))) => [first <= second, second <= first],
+            _ => [first.is_some(), second.is_some()],
+        };
+        let [first, second] = [0, 1].map(|side| if goes[side] { self.take(side) } else { Ok(None) });
+        let cells = [first?, second?];
+        if self.are_identical(&cells) {
+            return Ok(Vec::new());
+        }
+        if self.is_matched_by_rowid() {
+            return Ok(vec![cells]);
+        }
+        let mut pairs = Vec::new();
+        let is_to_come = [1, 0].map(|other| self.next[other].is_some() || (other == 1 && cells[1].is_some()));
+        for (side, cell) in [0, 1].into_iter().zip(cells) {
+            let Some(cell) = cell else { continue };
+            let key = self.key(side, &cell)?;
+            match self.unmatched[1 - side].remove(&key) {
+                Some((_, other)) => pairs.push(pair(side, cell, Some(other))),
+                None if is_to_come[side] => {
+                    self.seen += 1;
+                    // Only a corrupt table has a key twice.
+                    let twin = self.unmatched[side].insert(key, (self.seen, cell));
+                    pairs.extend(twin.map(|(_, twin)| pair(side, twin, None)));
+                }
+                None => pairs.push(pair(side, cell, None)),
+            }
+        }
+        Ok(pairs)
+    }
+
+    fn take(&mut self, side: usize) -> Result<Option<Cell>, Error> {
+        let following = self.cursors[side].next(self.readers[side])?;
+        Ok(std::mem::replace(&mut self.next[side], following))
+    }
+
+    fn is_matched_by_rowid(&self) -> bool {
+        let is_by_rowid = |table: &Table| match table.storage {
+            Storage::Rowid => true,
+            Storage::Indexed(_) => self.matching == Matching::ByRowid,
+            Storage::WithoutRowid => false,
+        };
+        self.table.before.iter().chain(&self.table.after).all(is_by_rowid)
+    }
+
+    fn are_identical(&self, [first, second]: &[Option<Cell>; 2]) -> bool {
+        let is_clean = |cell: &Cell| cell.overflow.is_none_or(|chain| !self.dirty.contains(chain.first));
+        self.is_alike && first == second && first.as_ref().is_some_and(is_clean)
+    }
+
+    /// Bytes that are equal if the table's own order says that two keys are.
+    fn key(&mut self, side: usize, cell: &Cell) -> Result<Vec<u8>, Error> {
+        let (table, row) = self.row(side, cell)?;
+        let mut key = Vec::new();
+        for (index, value) in table.key_of(&row).into_iter().enumerate() {
+            let sort = table.key.get(index).and_then(|column| column.sort).unwrap_or_default();
+            let value = match value {
+                Datum::Text(text) => Datum::Text(sort.collation.fold(&text, Encoding::Utf8).into_owned()),
+                Datum::Real(real) if (real as i64) as f64 == real => Datum::Integer(real as i64),
+                // A table with rowids lets any number of rows have a null key.
+                Datum::Null => {
+                    key.extend(format!("row {:?}", row.rowid).bytes());
+                    Datum::Null
+                }
+                value => value,
+            };
+            key.extend(literal(&value, Encoding::Utf8).bytes().chain([b',']));
+        }
+        Ok(key)
+    }
+
+    fn row(&mut self, side: usize, cell: &Cell) -> Result<(&Table, Row), Error> {
+        let table =
+            [&self.table.before, &self.table.after][side].as_ref().expect("the cell is from its tree");
+        Ok((table, table.row(cell, self.readers[side])?))
+    }
+
+    /// `None` if the row is the same after all.
+    fn change(&mut self, cells: [Option<Cell>; 2]) -> Result<Option<RowChange>, Error> {
+        if self.are_identical(&cells) {
+            return Ok(None);
+        }
+        let [before, after] = [0, 1]
+            .map(|side| cells[side].as_ref().map(|cell| Ok::<_, Error>(self.row(side, cell)?.1)).transpose());
+        let change = RowChange { before: before?, after: after? };
+        Ok(Some(change).filter(|change| !self.table.is_no_change(change)))
+    }
+}
+
+fn pair(side: usize, cell: Cell, other: Option<Cell>) -> [Option<Cell>; 2] {
+    if side == 0 { [Some(cell), other] } else { [other, Some(cell)] }
+}
+
+impl TableDiff {
+    /// Whether a record that is in both versions is the same row in both. Adding a column leaves that so.
+    fn has_one_layout(&self) -> bool {
+        let (Some(before), Some(after)) = (&self.before, &self.after) else { return false };
+        let [old_width, new_width] = [before, after].map(|table| table.columns.len());
+        let is_unmoved = |places: &[Option<usize>; 2]| match [0, 1].map(|side| self.column(side, places)) {
+            [Some(old), Some(new)] => {
+                let [was_real, is_real] = [old, new].map(|column| column.affinity == Affinity::Real);
+                (old.place, was_real, &old.default) == (new.place, is_real, &new.default)
+            }
+            [None, _] => places[1] >= Some(old_width),
+            [_, None] => places[0] >= Some(new_width),
+        };
+        self.columns.iter().all(is_unmoved)
+    }
+
+    /// A column that only one version has counts as holding its default in the other.
+    fn is_no_change(&self, change: &RowChange) -> bool {
+        let is_same = |(places, values): (&[Option<usize>; 2], [Option<&Datum>; 2])| {
+            let [old, new] =
+                [0, 1].map(|side| values[side].or_else(|| Some(&self.column(1 - side, places)?.default)));
+            old == new
+        };
+        change.before.is_some()
+            && change.after.is_some()
+            && self.columns.iter().zip(self.cells(change)).all(is_same)
+    }
+}

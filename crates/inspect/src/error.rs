@@ -1,0 +1,23 @@
+//! Why a question has no answer.
+
+use pagefold_format::search::Malformed;
+
+/// An error of an inspection.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The cluster refused, or could not be reached.
+    #[error(transparent)]
+    Client(#[from] pagefold_client::Error),
+    /// The database is not a sound SQLite file.
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    /// A file could not be read, or the answer could not be written.
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    /// The question does not fit the database.
+    #[error("{0}")]
+    Unanswerable(String),
+    /// What was to be proved is false.
+    #[error("{0}")]
+    Disproved(String),
+}

@@ -1,0 +1,205 @@
+//! The pages of one version, and the cells of its trees.
+
+use std::collections::HashMap;
+
+use pagefold_client::Inspector;
+use pagefold_format::btree::{Kind, Node, Tree};
+use pagefold_format::header::Header;
+use pagefold_format::row::Chain;
+use pagefold_format::search::{Cell, Datum, Encoding, Malformed, Pages};
+use pagefold_format::{Page, PageNo, PageSet, Version};
+
+use crate::Error;
+
+/// The cache keeps between one and two times this much of what was last fetched.
+const GENERATION_BYTES: usize = 16 << 20;
+/// As much as fits in one answer.
+const BATCH_BYTES: usize = 2 << 20;
+
+/// Reads pages through a small cache. Unlike the process's own, that takes old versions, and never drops a page
+/// that was fetched a moment ago in order to be read.
+pub struct Reader {
+    pub inspector: Inspector,
+    version: Version,
+    /// `None` if the database is empty.
+    header: Option<Header>,
+    encoding: Encoding,
+    /// The newer first.
+    generations: [HashMap<PageNo, (Version, Page)>; 2],
+    /// How many pages of an overflow chain to fetch when one is missing.
+    read_ahead: u32,
+    /// The last version that wrote any page which has been read since the reader was moved.
+    unchanged_since: Version,
+}
+
+impl Reader {
+    pub fn open(inspector: Inspector, version: Version) -> Result<Self, Error> {
+        let (header, encoding, generations, unchanged_since) = Default::default();
+        let mut reader =
+            Self { inspector, version, header, encoding, generations, read_ahead: 1, unchanged_since };
+        reader.read_header()?;
+        Ok(reader)
+    }
+
+    /// Goes to another version, and reads its header.
+    pub fn reopen(&mut self, version: Version) -> Result<(), Error> {
+        self.move_to(version);
+        self.read_header()
+    }
+
+    /// Goes to a version that has the same header.
+    pub fn move_to(&mut self, version: Version) {
+        let from = std::mem::replace(&mut self.version, version);
+        for pages in &mut self.generations {
+            pages.retain(|_, (written, _)| (*written..=from).contains(&version));
+        }
+        self.unchanged_since = Version(0);
+    }
+
+    fn read_header(&mut self) -> Result<(), Error> {
+        let Some((written, page)) = self.inspector.page(PageNo::FIRST, self.version)? else {
+            (self.header, self.unchanged_since) = (None, self.version);
+            return Ok(());
+        };
+        let unreadable = || {
+            Error::Unanswerable(
+                "the database is encrypted, or is not SQLite's, so its rows cannot be read".into(),
+            )
+        };
+        self.header = Some(Header::parse(&page).ok_or_else(unreadable)?);
+        self.encoding = Encoding::of(&page);
+        self.generations[0].insert(PageNo::FIRST, (written, page));
+        Ok(())
+    }
+
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    pub fn header(&self) -> Option<Header> {
+        self.header
+    }
+
+    pub fn encoding(&self) -> Encoding {
+        self.encoding
+    }
+
+    pub fn unchanged_since(&self) -> Version {
+        self.unchanged_since
+    }
+
+    /// How many pages [`load`](Self::load) should be given.
+    pub fn batch(&self) -> usize {
+        BATCH_BYTES / self.header.map(|header| header.page_size).unwrap_or_default().bytes()
+    }
+
+    pub fn has(&self, page: PageNo) -> bool {
+        self.cached(page).is_some()
+    }
+
+    /// Fetches a batch of pages in one round trip.
+    pub fn load(&mut self, pages: impl IntoIterator<Item = PageNo>) -> Result<(), Error> {
+        let missing = pages.into_iter().filter(|page| !self.has(*page)).map(Chain::single).collect();
+        self.fetch(missing)
+    }
+
+    /// A page with its reserved bytes.
+    pub fn whole_page(&mut self, number: PageNo) -> Result<Page, Error> {
+        if !self.has(number) {
+            self.fetch(vec![Chain { first: number, length: self.read_ahead }])?;
+        }
+        let (written, page) = match self.cached(number) {
+            Some(cached) => cached.clone(),
+            // Only this request says why a page cannot be had.
+            None => self.inspector.page(number, self.version)?.ok_or(Malformed(number))?,
+        };
+        self.unchanged_since = self.unchanged_since.max(written);
+        Ok(page)
+    }
+
+    /// All of a cell's values, as they are stored.
+    pub fn values(&mut self, cell: &Cell) -> Result<Vec<Datum>, Error> {
+        self.read_ahead = cell.overflow.map_or(1, |chain| chain.length.max(1));
+        let values = cell.values(self, usize::MAX);
+        self.read_ahead = 1;
+        values
+    }
+
+    fn cached(&self, page: PageNo) -> Option<&(Version, Page)> {
+        self.generations.iter().find_map(|pages| pages.get(&page))
+    }
+
+    fn fetch(&mut self, chains: Vec<Chain>) -> Result<(), Error> {
+        if !chains.is_empty() {
+            if self.generations[0].len() > self.batch() * (GENERATION_BYTES / BATCH_BYTES) {
+                self.generations[1] = std::mem::take(&mut self.generations[0]);
+            }
+            self.generations[0].extend(self.inspector.prefetch(chains, self.version)?);
+        }
+        Ok(())
+    }
+}
+
+impl Pages for Reader {
+    type Error = Error;
+
+    fn page(&mut self, number: PageNo) -> Result<Page, Error> {
+        let page = self.whole_page(number)?;
+        let reserved = self.header.map_or(0, |header| header.reserved_bytes.into());
+        Ok(page.slice(..page.len().saturating_sub(reserved)))
+    }
+}
+
+/// A b-tree's cells in key order.
+pub struct Cursor {
+    /// What is still to come, the next last.
+    stack: Vec<Entry>,
+    /// The subtrees to leave out.
+    skipped: PageSet,
+    visited: PageSet,
+}
+
+enum Entry {
+    Subtree(PageNo),
+    Cell(Cell),
+}
+
+impl Cursor {
+    pub fn new(root: Option<PageNo>, skipped: PageSet) -> Self {
+        let stack = root.filter(|root| !skipped.contains(root.0)).map(Entry::Subtree).into_iter().collect();
+        Self { stack, skipped, visited: Default::default() }
+    }
+
+    pub fn next(&mut self, reader: &mut Reader) -> Result<Option<Cell>, Error> {
+        loop {
+            match self.stack.pop() {
+                Some(Entry::Subtree(page)) => self.expand(page, reader)?,
+                Some(Entry::Cell(cell)) => return Ok(Some(cell)),
+                None => return Ok(None),
+            }
+        }
+    }
+
+    fn expand(&mut self, number: PageNo, reader: &mut Reader) -> Result<(), Error> {
+        if !reader.has(number) {
+            let following = self.stack.iter().rev().filter_map(|entry| match entry {
+                Entry::Subtree(page) => Some(*page),
+                Entry::Cell(_) => None,
+            });
+            reader.load([number].into_iter().chain(following).take(reader.batch()))?;
+        }
+        let page = reader.page(number)?;
+        let node = Node::guess(number, &page);
+        if !self.visited.insert(number.0) || !matches!(node.kind(), Kind::Interior(_) | Kind::Leaf(_)) {
+            return Err(Malformed(number).into());
+        }
+        for index in (0..=node.cell_count()).rev() {
+            if index < node.cell_count() && node.kind() != Kind::Interior(Tree::Table) {
+                self.stack.push(Entry::Cell(Cell::new(&page, node.row(index).ok_or(Malformed(number))?)));
+            }
+            let child = node.child(index).filter(|child| !self.skipped.contains(child.0));
+            self.stack.extend(child.map(Entry::Subtree));
+        }
+        Ok(())
+    }
+}

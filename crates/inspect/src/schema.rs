@@ -1,0 +1,126 @@
+//! One version's `sqlite_schema`.
+
+use pagefold_format::search::{Datum, Malformed, Pages};
+use pagefold_format::{PageNo, PageSet};
+
+use crate::reader::{Cursor, Reader};
+use crate::{Error, Table};
+
+/// The fields of the header that an application sets, and where they are.
+const PRAGMAS: [(&str, usize); 2] = [("user_version", 60), ("application_id", 68)];
+
+/// One row of the schema, or a field of the header.
+#[derive(Clone, Debug)]
+pub struct Object {
+    /// `table`, `index`, `view`, `trigger` or `pragma`.
+    pub kind: String,
+    pub name: String,
+    /// The table or view that it belongs to, or its own name.
+    pub table: String,
+    /// `None` if it has no tree.
+    pub root: Option<PageNo>,
+    /// `None` for an index that a constraint implies.
+    pub sql: Option<String>,
+}
+
+impl Object {
+    pub fn is_virtual_table(&self) -> bool {
+        self.kind == "table" && self.root.is_none()
+    }
+
+    pub fn is_stored_table(&self) -> bool {
+        self.kind == "table" && self.root.is_some()
+    }
+
+    pub fn belongs_to(&self, table: &str) -> bool {
+        self.table.eq_ignore_ascii_case(table)
+    }
+}
+
+/// The objects, in the order in which they were made.
+#[derive(Default)]
+pub struct Schema(pub Vec<Object>);
+
+impl Schema {
+    pub fn read(reader: &mut Reader) -> Result<Self, Error> {
+        if reader.header().is_none() {
+            return Ok(Self::default());
+        }
+        let (mut cursor, mut objects) = (Cursor::new(Some(PageNo::FIRST), PageSet::new()), Vec::new());
+        while let Some(cell) = cursor.next(reader)? {
+            let values = reader.values(&cell)?;
+            let text = |index: usize| match values.get(index) {
+                Some(Datum::Text(text)) => {
+                    Some(String::from_utf8_lossy(&reader.encoding().decode(text)).into_owned())
+                }
+                _ => None,
+            };
+            let (Some(kind), Some(name), Some(table)) = (text(1), text(2), text(3)) else {
+                return Err(Malformed(PageNo::FIRST).into());
+            };
+            let root = match values.get(4) {
+                Some(Datum::Integer(root @ 1..)) => u32::try_from(*root).ok().map(PageNo),
+                _ => None,
+            };
+            objects.push(Object { kind, name, table, root, sql: text(5) });
+        }
+        let header = reader.page(PageNo::FIRST)?;
+        for (name, at) in PRAGMAS {
+            let value = header[at..].first_chunk().copied().map_or(0, i32::from_be_bytes);
+            let sql = Some(format!("PRAGMA {name} = {value}")).filter(|_| value != 0);
+            objects.push(Object {
+                kind: "pragma".into(),
+                name: name.into(),
+                table: String::new(),
+                root: None,
+                sql,
+            });
+        }
+        Ok(Self(objects))
+    }
+
+    pub fn find(&self, kind: &str, name: &str) -> Option<&Object> {
+        self.0.iter().find(|object| object.kind == kind && object.name.eq_ignore_ascii_case(name))
+    }
+
+    /// The table of this name, if there is one that has a tree.
+    pub fn table(&self, name: &str) -> Result<Option<Table>, Error> {
+        let object = self.find("table", name).filter(|object| object.is_stored_table());
+        object.map(|object| Table::define(object, |index| self.find("index", index)?.root)).transpose()
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = &Object> {
+        self.0.iter().filter(|object| object.is_stored_table())
+    }
+
+    /// Why a name that is not a stored table has no rows to show, if the schema knows it at all.
+    pub fn explain(&self, name: &str) -> Option<String> {
+        if self.find("table", name).is_some_and(Object::is_virtual_table) {
+            let prefix = format!("{}_", name.to_ascii_lowercase());
+            let shadows = self.tables().filter(|table| table.name.to_ascii_lowercase().starts_with(&prefix));
+            let place = match shadows.map(|table| table.name.as_str()).collect::<Vec<_>>()[..] {
+                [] => "keeps no rows in this database".into(),
+                ref shadows => format!("keeps its data in {}; look at those instead", shadows.join(", ")),
+            };
+            return Some(format!("{name} is a virtual table, whose module {place}"));
+        }
+        let view = self
+            .find("view", name)
+            .map(|_| format!("{name} is a view; name one of the tables that it reads"));
+        view.or_else(|| {
+            self.find("index", name)
+                .map(|index| format!("{name} is an index; name its table, {}", index.table))
+        })
+    }
+
+    /// The names of some tables, for one who has asked for another.
+    pub fn suggestion(&self) -> String {
+        const MOST: usize = 20;
+        let names: Vec<_> = self.tables().map(|table| table.name.as_str()).collect();
+        match names.len() {
+            0 => "there are no tables".into(),
+            1..=MOST => format!("the tables are {}", names.join(", ")),
+            all => format!("the tables are {} and {} more", names[..MOST].join(", "), all - MOST),
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Values as JSON, as SQL and as people type them. Text is UTF-8 here, unless SQLite was given invalid text.
+
+use pagefold_format::search::{Datum, Encoding};
+use rusqlite::types::ValueRef;
+use serde_json::{Value, json};
+
+/// A value that SQLite has returned.
+pub fn datum(value: ValueRef<'_>) -> Datum {
+    match value {
+        ValueRef::Null => Datum::Null,
+        ValueRef::Integer(number) => Datum::Integer(number),
+        ValueRef::Real(number) => Datum::Real(number),
+        ValueRef::Text(text) => Datum::Text(text.into()),
+        ValueRef::Blob(bytes) => Datum::Blob(bytes.into()),
+    }
+}
+
+/// What JSON has no form for is an object with one field: `blob` or `text` in hexadecimal, or `real`.
+pub fn json(value: &Datum) -> Value {
+    match value {
+        Datum::Null => Value::Null,
+        Datum::Integer(number) => json!(number),
+        Datum::Real(number) if number.is_finite() => json!(number),
+        Datum::Real(number) => json!({"real": number.to_string()}),
+        Datum::Text(text) => {
+            str::from_utf8(text).map_or_else(|_| json!({"text": hex::encode(text)}), Value::from)
+        }
+        Datum::Blob(bytes) => json!({"blob": hex::encode(bytes)}),
+    }
+}
+
+/// Named values as a JSON object.
+pub fn object<'a>(names: impl IntoIterator<Item = &'a str>, values: &[Datum]) -> Value {
+    names.into_iter().zip(values).map(|(name, value)| (name, json(value))).collect()
+}
+
+/// A value whole, as people read it and as [`blame`](crate::blame) takes it back.
+pub fn text(value: &Datum) -> String {
+    match value {
+        Datum::Null => "NULL".into(),
+        Datum::Integer(number) => number.to_string(),
+        Datum::Real(number) => format!("{number:?}"),
+        Datum::Text(text) => String::from_utf8_lossy(text).into(),
+        Datum::Blob(bytes) => format!("x'{}'", hex::encode(bytes)),
+    }
+}
+
+/// At most `length` characters of [`text`]. If it begins like `other`, they are from where the two part.
+pub fn excerpt(value: &Datum, other: Option<&Datum>, length: usize) -> String {
+    let whole = text(value);
+    if whole.chars().nth(length).is_none() {
+        return whole;
+    }
+    let other = other.map(text).filter(|other| *other != whole).unwrap_or_default();
+    let common = whole.chars().zip(other.chars()).take_while(|(a, b)| a == b).count();
+    let start = if common > length / 2 { common - length / 4 } else { 0 };
+    let mut rest = whole.chars().skip(start);
+    let part: String = rest.by_ref().take(length).collect();
+    format!("{}{part}{}", if start > 0 { "…" } else { "" }, if rest.next().is_some() { "…" } else { "" })
+}
+
+/// A name, quoted for SQL.
+pub fn identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+/// SQL for exactly this value, in a database of this encoding.
+pub(crate) fn literal(value: &Datum, encoding: Encoding) -> String {
+    match value {
+        Datum::Real(number) if number.is_infinite() => format!("{}e999", number.signum()),
+        Datum::Real(number) if !survives_parsing(*number) => format!("{number:.18e}"),
+        Datum::Text(bytes) => match str::from_utf8(bytes) {
+            // A shell would drop a carriage return, and a terminal would obey an escape.
+            Ok(text) if !text.contains(|c: char| c.is_control() && c != '\n' && c != '\t') => {
+                format!("'{}'", text.replace('\'', "''"))
+            }
+            _ => format!("CAST(x'{}' AS TEXT)", hex::encode(encoding.encode(bytes))),
+        },
+        _ => text(value),
+    }
+}
+
+/// Whether a number's shortest decimal is well clear of the midpoint to its neighbour. SQLite rounds twice as it
+/// parses, and may otherwise land on that neighbour.
+fn survives_parsing(number: f64) -> bool {
+    let shortest = format!("{:?}", number.abs());
+    let Some((whole, fraction)) = shortest.split_once('.').filter(|_| shortest.len() <= 16) else {
+        return false;
+    };
+    let Ok(digits) = format!("{whole}{fraction}").parse::<u64>() else { return false };
+    let scale = 10u64.pow(fraction.len() as u32) as f64;
+    let error = number.abs().mul_add(scale, -(digits as f64)).abs();
+    error == 0.0 || error < 0.49 * (number.abs() - number.abs().next_down()) * scale
+}
