@@ -39,6 +39,11 @@ impl Identity {
         Ok(Self(Arc::new(config)))
     }
 
+    /// For a server that speaks another protocol, such as HTTP.
+    pub fn config(&self) -> Arc<ServerConfig> {
+        self.0.clone()
+    }
+
     /// Starts a server's side. The handshake happens as bytes are opened and sealed.
     pub fn accept(&self) -> io::Result<Session> {
         Ok(Session::new(ServerConnection::new(self.0.clone()).map_err(io::Error::other)?.into()))

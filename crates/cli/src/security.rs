@@ -73,9 +73,7 @@ impl Options {
             "anyone who can reach {listen} could read or destroy every database; give --tls-cert, --tls-key \
              and --token-keys (see docs/security.md), or --insecure if you trust the whole network"
         );
-        let identity = self.tls_cert.clone().zip(self.tls_key.clone()).map(|(certificates, key)| {
-            follow([certificates, key], |[certificates, key]| Ok(Identity::new(certificates, key)?))
-        });
+        let identity = self.tls_cert.clone().zip(self.tls_key.clone()).map(follow_identity);
         let keyring =
             self.token_keys.clone().map(|file| follow([file], |[keys]| Ok(str::from_utf8(keys)?.parse()?)));
         Ok(Security { identity: identity.transpose()?, keyring: keyring.transpose()?, limits: self.limits() })
@@ -89,6 +87,11 @@ impl Options {
             databases: self.max_databases.or(default.databases),
         }
     }
+}
+
+/// A certificate and its key, now and after each change.
+pub fn follow_identity((certificates, key): (PathBuf, PathBuf)) -> anyhow::Result<watch::Receiver<Identity>> {
+    follow([certificates, key], |[certificates, key]| Ok(Identity::new(certificates, key)?))
 }
 
 /// What some files say, now and after each change. A change that makes no sense is logged and ignored.

@@ -1,13 +1,12 @@
 //! Subjects, notes, and the cluster's log of what admins do.
 
 use std::fs;
-use std::process::Command;
 use std::time::{Duration, Instant};
 
 use pagefold_tests::*;
 use serde_json::{Value, json};
 
-use crate::{complaint, each, json};
+use crate::{complaint, each, guarded, json};
 
 #[test]
 fn a_note_lasts_on_its_connection_until_it_is_changed() {
@@ -50,16 +49,8 @@ fn the_log_takes_a_range_of_times_or_versions() {
 
 #[test]
 fn an_admin_who_destroys_a_history_is_still_in_the_clusters_log() {
-    let keys = tempfile::tempdir().unwrap();
-    let tool = |arguments: &str| output(Command::new(binary()).args(arguments.split(' ')).current_dir(&keys));
-    fs::write(keys.path().join("trusted"), tool("token keygen signing.key")).unwrap();
-    let mut pagefold =
-        Pagefold::serve_with(&[&format!("--token-keys={}", keys.path().join("trusted").display())]);
-    let [ada, mallory, auditor, outsider] =
-        ["ada write ours/*", "mallory admin *", "audit read ours/*", "x admin theirs/*"].map(|claims| {
-            let [subject, access, scope] = claims.split(' ').collect::<Vec<_>>()[..] else { unreachable!() };
-            tool(&format!("token --subject {subject} --access {access} --database {scope}")).trim().to_owned()
-        });
+    let (mut pagefold, _keys, [ada, mallory, auditor, outsider]) =
+        guarded(["ada write ours/*", "mallory admin *", "audit read ours/*", "x admin theirs/*"]);
     let command = |pagefold: &Pagefold, token: &str, arguments: &str| {
         let mut command = pagefold.client(binary());
         command.env("PAGEFOLD_TOKEN", token).args(arguments.split(' '));

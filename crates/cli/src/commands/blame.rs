@@ -69,17 +69,16 @@ fn describe(change: &Change, previous: Option<&Change>) -> String {
     let Some((table, row)) = &change.row else { return "deleted".into() };
     let show = |value, other| value::excerpt(value, other, VALUE_WIDTH);
     let cells = table.column_names().zip(&row.values);
-    let Some((old_table, old_row)) = previous.and_then(|previous| previous.row.as_ref()) else {
+    let Some((old_table, _)) = previous.and_then(|previous| previous.row.as_ref()) else {
         let values: Vec<_> = cells.map(|(name, value)| format!("{name} = {}", show(value, None))).collect();
         let verb = if change.is_oldest { "as it stood when the kept history begins" } else { "inserted" };
         return format!("{verb}: {}", values.join(", "));
     };
-    let old = |name| old_table.column_names().position(|old| old == name).map(|at| &old_row.values[at]);
-    let changed = cells.filter_map(|(name, value)| match old(name) {
+    let changed = cells.filter_map(|(name, value)| match previous?.value(name) {
         Some(old) if old == value => None,
         Some(old) => Some(format!("{name}: {} → {}", show(old, Some(value)), show(value, Some(old)))),
         None => Some(format!("new column {name} = {}", show(value, None))),
     });
-    let dropped = old_table.column_names().filter(|old| table.column_names().all(|name| name != *old));
+    let dropped = old_table.column_names().filter(|old| change.value(old).is_none());
     changed.chain(dropped.map(|name| format!("column {name} dropped"))).collect::<Vec<_>>().join(", ")
 }

@@ -4,7 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use pagefold_client::{Client, Connection, Name, Purpose, Target};
+use pagefold_client::{At, Client, Connection, Name, Purpose, Target};
 
 use crate::options::{When, patience};
 use crate::output;
@@ -40,28 +40,39 @@ fn export(Args { name, file, when, force }: &Args) -> anyhow::Result<()> {
         ensure!(!has_content(&side_file), "SQLite would apply {} to it; move that away", side_file.display());
     }
 
-    let mut db = Connection::open(
-        Client::from_env()?,
-        Target { name: name.to_string(), at: when.at(), create: false, read_only: true },
-    )?;
-    db.begin(Purpose::Read, &mut patience())?;
+    let mut db = open(Client::from_env()?, name, when.at())?;
     let length = db.size();
 
     let folder = file.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let mut partial =
         tempfile::Builder::new().permissions(Permissions::from_mode(0o644)).tempfile_in(folder)?;
     let progress = output::progress("exporting", length);
-    let mut chunk = vec![0; CHUNK_BYTES];
-    for offset in (0..length).step_by(CHUNK_BYTES) {
-        let filled = db.read(&mut chunk, offset, &mut patience())?;
-        partial.write_all(&chunk[..filled])?;
-        progress.set_position(offset);
-    }
-    db.inspect()?;
+    copy(&mut db, |chunk| {
+        progress.inc(chunk.len() as u64);
+        Ok(partial.write_all(chunk)?)
+    })?;
     partial.as_file().sync_all()?;
     partial.persist(file)?;
     File::open(folder)?.sync_all()?;
     drop(progress);
     let (size, version, time) = (output::size(length), db.version(), output::time(db.time()));
     output::print(format!("Exported {size}: version {version}, committed at {time}."))
+}
+
+/// One version, as a file to be read.
+pub fn open(client: Client, name: &Name, at: At) -> anyhow::Result<Connection> {
+    let mut db =
+        Connection::open(client, Target { name: name.to_string(), at, create: false, read_only: true })?;
+    db.begin(Purpose::Read, &mut patience())?;
+    Ok(db)
+}
+
+/// Gives `write` the whole file in order.
+pub fn copy(db: &mut Connection, mut write: impl FnMut(&[u8]) -> anyhow::Result<()>) -> anyhow::Result<()> {
+    let mut chunk = vec![0; CHUNK_BYTES];
+    for offset in (0..db.size()).step_by(CHUNK_BYTES) {
+        let filled = db.read(&mut chunk, offset, &mut patience())?;
+        write(&chunk[..filled])?;
+    }
+    Ok(db.inspect()?)
 }

@@ -1,5 +1,5 @@
 use pagefold_client::{Name, TreeReport};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::options::admin;
 use crate::output::{Format, print};
@@ -27,13 +27,7 @@ pub fn run(Args { name, format }: Args) -> anyhow::Result<()> {
     for (tree, report) in &activity.trees {
         let share_of_waiting = report.waited.as_secs_f64() / activity.waited.as_secs_f64().max(1e-9);
         let share_of_conflicts = report.conflicts as f64 / activity.conflicts.max(1) as f64;
-        let mut row = json!({
-            "tree": tree,
-            "waits": report.waits,
-            "waits_to_append": report.waits_to_append,
-            "waited_ms": report.waited.as_millis() as u64,
-            "conflicts": report.conflicts,
-        });
+        let mut row = counts(tree, report);
         if format.json {
             row["advice"] = advise(tree, report).into();
         } else if share_of_waiting.max(share_of_conflicts) >= NOTABLE {
@@ -45,7 +39,17 @@ pub fn run(Args { name, format }: Args) -> anyhow::Result<()> {
     advice.into_iter().try_for_each(print)
 }
 
-fn advise(tree: &str, report: &TreeReport) -> &'static str {
+pub fn counts(tree: &str, report: &TreeReport) -> Value {
+    json!({
+        "tree": tree,
+        "waits": report.waits,
+        "waits_to_append": report.waits_to_append,
+        "waited_ms": report.waited.as_millis() as u64,
+        "conflicts": report.conflicts,
+    })
+}
+
+pub fn advise(tree: &str, report: &TreeReport) -> &'static str {
     let is_appended_to = 2 * report.waits_to_append > report.waits;
     let is_index = tree.starts_with("index ");
     match tree {

@@ -4,6 +4,7 @@ mod bench;
 mod blame;
 mod cluster;
 mod completions;
+mod console;
 mod demo;
 mod diff;
 mod drop;
@@ -48,6 +49,7 @@ pub enum Command {
     Drop(drop::Args),
     Hot(hot::Args),
     Top(top::Args),
+    Console(console::Args),
     Token(token::Args),
     Bench(Box<bench::Args>),
     Completions(completions::Args),
@@ -77,6 +79,7 @@ impl Command {
             Self::Drop(args) => drop::run(args),
             Self::Hot(args) => hot::run(args),
             Self::Top(args) => top::run(args),
+            Self::Console(args) => console::run(args),
             Self::Token(args) => token::run(args),
             Self::Bench(args) => bench::run(*args),
             Self::Completions(args) => completions::run(args),

@@ -1,7 +1,7 @@
 use anyhow::{Context, Result, ensure};
-use pagefold_client::NodeStatus;
+use pagefold_client::{Admin, NodeStatus};
 use pagefold_cluster::survey;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::options::admin;
 use crate::output::Format;
@@ -21,20 +21,22 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let nodes = match args.supervisor {
         Some(supervisor) => supervised(&supervisor)?,
-        None => seen_by_servers()?,
+        None => seen_by_servers(&admin()?)?,
     };
-    let row = |it: &NodeStatus| json!({"name": it.name, "role": it.role, "healthy": it.healthy, "detail": it.detail});
     args.format.rows(nodes.iter().map(row).collect())?;
     let troubles: Vec<_> = nodes.iter().filter(|it| !it.healthy).map(|it| it.name.as_str()).collect();
     ensure!(troubles.is_empty(), "not well: {}", troubles.join(", "));
     Ok(())
 }
 
+pub fn row(it: &NodeStatus) -> Value {
+    json!({"name": it.name, "role": it.role, "healthy": it.healthy, "detail": it.detail})
+}
+
 /// The servers know each other and whether the stores answer. Only a supervisor knows the replicas,
 /// and which servers are missing.
-fn seen_by_servers() -> Result<Vec<NodeStatus>> {
-    let status =
-        admin()?.status().context("no server answers; --supervisor asks a machine's supervisor why")?;
+pub fn seen_by_servers(admin: &Admin) -> Result<Vec<NodeStatus>> {
+    let status = admin.status().context("no server answers; --supervisor asks a machine's supervisor why")?;
     let mut nodes = status.nodes;
     match status.supervisor.as_deref().map(supervised) {
         None => {}

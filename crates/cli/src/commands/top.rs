@@ -2,7 +2,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use console::Term;
-use pagefold_client::Activity;
+use pagefold_client::{Activity, Admin, Name};
 use serde_json::{Value, json};
 
 use crate::options::admin;
@@ -23,24 +23,11 @@ pub struct Args {
 
 pub fn run(Args { every, count, format }: Args) -> anyhow::Result<()> {
     let (admin, terminal) = (admin()?, Term::stdout());
-    let look = || {
-        let by_name = |(server, activity): (String, Activity)| (activity.name.clone(), (server, activity));
-        anyhow::Ok((Instant::now(), admin.activities()?.into_iter().map(by_name).collect::<HashMap<_, _>>()))
-    };
-    let (mut then, mut before) = look()?;
+    let mut before = Sample::take(&admin)?;
     for _ in 0..count.unwrap_or(usize::MAX) {
         std::thread::sleep(every);
-        let (now, after) = look()?;
-        let seconds = (now - then).as_secs_f64();
-        let mut rows: Vec<_> = after
-            .values()
-            .map(|(server, after)| {
-                row(server, before.get(&after.name).map_or(after, |it| &it.1), after, seconds)
-            })
-            .collect();
-        rows.sort_by_cached_key(|row| {
-            (std::cmp::Reverse(row["commits_per_s"].as_u64()), row["database"].to_string())
-        });
+        let after = Sample::take(&admin)?;
+        let mut rows = after.rates_since(&before);
         if terminal.is_term() && !format.json {
             terminal.clear_screen()?;
             let commits: u64 = rows.iter().filter_map(|row| row["commits_per_s"].as_u64()).sum();
@@ -48,9 +35,35 @@ pub fn run(Args { every, count, format }: Args) -> anyhow::Result<()> {
             rows.truncate(usize::from(terminal.size().0).saturating_sub(4));
         }
         format.rows(rows)?;
-        (then, before) = (now, after);
+        before = after;
     }
     Ok(())
+}
+
+/// Every open database's counts at one moment, and its owner.
+pub struct Sample {
+    taken: Instant,
+    databases: HashMap<Name, (String, Activity)>,
+}
+
+impl Sample {
+    pub fn take(admin: &Admin) -> anyhow::Result<Self> {
+        let by_name = |(server, activity): (String, Activity)| (activity.name.clone(), (server, activity));
+        Ok(Self { taken: Instant::now(), databases: admin.activities()?.into_iter().map(by_name).collect() })
+    }
+
+    /// A row for each database, the busiest first.
+    pub fn rates_since(&self, before: &Self) -> Vec<Value> {
+        let seconds = (self.taken - before.taken).as_secs_f64();
+        let rates = |(server, after): &(String, Activity)| {
+            row(server, before.databases.get(&after.name).map_or(after, |it| &it.1), after, seconds)
+        };
+        let mut rows: Vec<_> = self.databases.values().map(rates).collect();
+        rows.sort_by_cached_key(|row| {
+            (std::cmp::Reverse(row["commits_per_s"].as_u64()), row["database"].to_string())
+        });
+        rows
+    }
 }
 
 /// Counts start again under a new owner, so a difference may come out as nothing for one view.

@@ -1,0 +1,210 @@
+// One database: its timeline, the chosen moment, and what can be asked there.
+
+import { actionsCard } from "./cluster.js";
+import {
+  ask, badge, button, card, changed, count, form, go, h, later, link, message, numeric, orDash, plural, quiet, row, run,
+  size, slim, spacer, table, td, time, title, token,
+} from "./parts.js";
+import { microseconds, timeline } from "./timeline.js";
+
+const ROWS_ON_A_PAGE = 100;
+const COMMITS_ON_A_PAGE = 50;
+const CHANGES = { insert: ["good", "inserted"], update: ["warn", "updated"], delete: ["bad", "deleted"], oldest: ["", "oldest kept"] };
+
+const tabs = new Map([
+  ["tables", ["Tables", tablesTab]],
+  ["sql", ["SQL", sqlTab]],
+  ["compare", ["Compare", compareTab]],
+  ["row", ["Follow a row", rowTab]],
+  ["commits", ["Commits", commitsTab]],
+  ["actions", ["Admin log", ({ database }) => later(ask("actions", { database }).then(actionsCard))]],
+]);
+
+// The fields of the address that belong to one tab, and are dropped on leaving it.
+const LOCAL = { table: null, key: null, offset: null, older: null, from: null };
+
+export async function databaseView(fields) {
+  const database = fields.get("db");
+  const number = (name) => (fields.has(name) ? Number(fields.get(name)) : null);
+  const view = tabs.has(fields.get("view")) ? fields.get("view") : "tables";
+  const [moment, bars, from] = await Promise.all([
+    ask("moment", { database, at: fields.get("at") ?? "now" }),
+    ask("timeline", { database, since: number("since"), until: number("until") }),
+    view === "compare" && fields.has("from") && ask("moment", { database, at: fields.get("from") }).catch(() => null),
+  ]);
+  const { version } = moment.commit;
+  // A link must show a colleague the same version, however much has been committed since.
+  history.replaceState(null, "", changed({ at: version }));
+
+  const marks = { at: microseconds(moment.commit.time), ...(from && { from: microseconds(from.commit.time) }) };
+  const tab = ([name, [text]]) => h("a", { href: changed({ ...LOCAL, view: name }), "aria-current": name === view && "page" }, text);
+  return [
+    title(database, quiet(`Versions ${count(moment.oldest)} to ${count(moment.head)} · kept for ${moment.retention} · ${size(moment.stored)} in packs`)),
+    card(timeline(bars, marks, fields.has("since")), momentBar(database, moment), facts(moment.commit)),
+    h("nav.tabs", null, [...tabs].map(tab)),
+    tabs.get(view)[1]({ database, version, moment, fields, number }),
+  ];
+}
+
+const momentInput = (name, value) => h("input", { name, value, size: 26, required: true, placeholder: "version, or 2027-01-04T09:00:00Z" });
+
+function momentBar(database, { commit: { version }, previous, head }) {
+  const at = (target) => ({ at: target, older: null });
+  const download = h("form", { method: "post", action: "export" },
+    Object.entries({ database, version, token: token.get() }).map(([name, value]) => h("input", { type: "hidden", name, value })),
+    h("button", null, "Download this version"));
+  return row(
+    form((fields) => go(at(fields.get("at").trim())), h("label", null, "Version or time", momentInput("at", version)), h("button", null, "Go")),
+    button(previous !== null && at(previous), "←", "Previous version"),
+    button(version < head && at(version + 1), "→", "Next version"),
+    button(at("now"), "Latest"),
+    version < head ? badge("warn", "in the past") : badge("good", "the latest"),
+    spacer(),
+    download);
+}
+
+function facts(commit) {
+  const fact = (name, content) => h("div", null, h("dt", null, name), h("dd", null, content));
+  return h("dl.facts", null,
+    fact("Committed", commit.time),
+    fact("By", orDash(commit.subject)),
+    fact("Note", orDash(commit.note)),
+    fact("Size", size(commit.size)),
+    fact("Digest", commit.digest ? h("code", null, commit.digest) : orDash(null)));
+}
+
+const quoted = (name) => `"${name.replaceAll('"', '""')}"`;
+const literal = (text) => `'${text.replaceAll("'", "''")}'`;
+const value = ([kind, text]) => h(`span.value.${kind}`, null, text);
+const cell = (content) => h(content[1].length > 50 ? "td.long" : "td", null, value(content));
+const columnHeadings = (names) => names.map((name) => h("th", null, name));
+const followLink = (table, key) => link({ ...LOCAL, view: "row", table, key }, "History");
+const changeBadge = (change) => badge(...CHANGES[change]);
+
+// A cell before and after, marked if an update changed it.
+function comparedCell({ differs, old: before, new: after }, change) {
+  if (change !== "update" || !differs) return (after ?? before) ? cell(after ?? before) : td();
+  return h("td.changed", null, before && h("del", null, value(before)), before && after && quiet(" → "), after && h("ins", null, value(after)));
+}
+
+function tablesTab({ database, version, fields, number }) {
+  const query = (sql) => run("query", { database, version, sql });
+  const listing = "SELECT name, type FROM sqlite_schema WHERE type IN ('table', 'view') ORDER BY name LIKE 'sqlite%', name";
+  return later(query(listing).then(({ rows, has_more }) => {
+    const names = rows.map(([[, name]]) => name);
+    if (!names.length) return card(message("There were no tables at this version."));
+    const chosen = fields.get("table") ?? names[0];
+    const entry = (name) => h("a", { href: changed({ table: name, offset: null }), "aria-current": name === chosen && "page", title: name }, name);
+    const sidebar = h("nav.sidebar", null, names.map(entry), has_more && quiet("SQL reaches the rest."));
+    return h("div.split", null, sidebar, later(rowsCard(query, chosen, Math.max(0, Math.floor(number("offset")) || 0))));
+  }));
+}
+
+async function rowsCard(query, name, offset) {
+  const layout = await query(
+    `SELECT list.type, info.name FROM pragma_table_list(${literal(name)}) list
+     LEFT JOIN pragma_table_info(list.name) info ON pk > 0 ORDER BY pk`);
+  const isStored = ["table", "shadow"].includes(layout.rows[0]?.[0][1]);
+  const key = isStored ? layout.rows.map(([, [kind, column]]) => (kind === "null" ? "_rowid_" : quoted(column))) : [];
+  const page = await query(`SELECT ${[...key, "*"].join(", ")} FROM ${quoted(name)} LIMIT ${ROWS_ON_A_PAGE + 1} OFFSET ${offset}`);
+  const shown = page.rows.slice(0, ROWS_ON_A_PAGE);
+  const rows = shown.map((cells) =>
+    h("tr", null, isStored && slim(followLink(name, cells.slice(0, key.length).map(([, text]) => text))), cells.slice(key.length).map(cell)));
+  const hasMore = page.has_more || page.rows.length > shown.length;
+  return card(
+    row(h("h2", null, name), rows.length > 0 && quiet(`rows ${count(offset + 1)} to ${count(offset + rows.length)}`), spacer(),
+      button(offset > 0 && { offset: Math.max(0, offset - ROWS_ON_A_PAGE) }, "Previous"),
+      button(hasMore && { offset: offset + rows.length }, "Next")),
+    rows.length ? table([isStored && "", columnHeadings(page.columns.slice(key.length))], rows) : message("There are no rows."));
+}
+
+function sqlTab({ database, version, fields }) {
+  const sql = fields.get("sql");
+  const onkeydown = (event) => event.key === "Enter" && (event.ctrlKey || event.metaKey) && event.target.form.requestSubmit();
+  const editor = h("textarea", { name: "sql", rows: 4, spellcheck: "false", required: true, "aria-label": "SQL", placeholder: "SELECT * FROM sqlite_schema", onkeydown }, sql);
+  const result = ({ columns, rows, has_more }) => card(
+    row(quiet(has_more ? `The first ${plural(rows.length, "row")}` : plural(rows.length, "row"))),
+    table(columnHeadings(columns), rows.map((cells) => h("tr", null, cells.map(cell)))));
+  return [
+    card(form((fields) => go({ sql: fields.get("sql") }), editor, h("button.primary", null, "Run"), quiet(`Read-only, at version ${count(version)}. Ctrl+Enter runs it too.`))),
+    sql && later(run("query", { database, version, sql }).then(result)),
+  ];
+}
+
+function compareTab({ database, version, moment, fields }) {
+  const from = fields.get("from") ?? String(moment.previous ?? version);
+  const only = fields.get("table");
+  const submit = (fields) => go({ from: fields.get("from").trim(), at: fields.get("to").trim(), table: fields.get("table") || null });
+  const result = (diff) => {
+    const parts = [diff.schema.length > 0 && schemaCard(diff.schema), ...diff.tables.map((it) => changesCard(it, only))].filter(Boolean);
+    const [first, second] = [diff.from, diff.to].map((side) => [`version ${count(side.version)} (`, time(side.time), ")"]);
+    return [h("p.quiet", null, "From ", first, " to ", second), parts.length ? parts : card(message("Nothing differs."))];
+  };
+  return [
+    card(form(submit,
+      h("label", null, "From", momentInput("from", from)),
+      h("label", null, "to", momentInput("to", version)),
+      h("label", null, "Table", h("input", { name: "table", value: only, placeholder: "all" })),
+      h("button.primary", null, "Compare"))),
+    later(run("diff", { database, from, to: version, table: only }).then(result)),
+  ];
+}
+
+function schemaCard(changes) {
+  const sql = (change, sign, text) => text !== null && h(`pre.${change}`, null, `${sign} ${text}`);
+  return card(row(h("h2", null, "Schema")), changes.map((it) => h("div", null, sql("delete", "−", it.before), sql("insert", "+", it.after))));
+}
+
+function changesCard({ name, remark, is_keyless, columns, rows, has_more }, only) {
+  const tally = ["insert", "update", "delete"].map((change) => {
+    const number = rows.filter((it) => it.change === change).length;
+    return number > 0 && badge(CHANGES[change][0], `${count(number)} ${CHANGES[change][1]}`);
+  });
+  const line = ({ change, key, cells }) =>
+    h(`tr.${change}`, null, slim(changeBadge(change)), is_keyless && cell(["number", key[0]]), cells.map((it) => comparedCell(it, change)), slim(followLink(name, key)));
+  const rest = only ? ["More rows differ. ", h("code", null, "pagefold diff"), " gives them all."] : ["More rows differ. ", link({ table: name }, "Show more of this table")];
+  return card(
+    row(h("h2", null, name), tally, has_more && quiet("and more"), remark && quiet(remark)),
+    table(["", is_keyless && "rowid", columnHeadings(columns), ""], rows.map(line)),
+    has_more && h("p.quiet", null, rest));
+}
+
+function rowTab({ database, fields, number }) {
+  const [name, key] = [fields.get("table"), fields.getAll("key")];
+  const submit = (fields) => go({ table: fields.get("table"), key: fields.getAll("key").filter((part, index) => part || !index), older: null });
+  const keyInput = (part) => h("input", { name: "key", value: part, size: 16, "aria-label": "Part of the key" });
+  const keyInputs = h("label", null, "Key", (key.length ? key : [""]).map(keyInput));
+  const line = (it) =>
+    h(`tr.${it.change}`, null, slim(changeBadge(it.change)), slim(commitLink(it.version)), slim(time(it.time)), td(orDash(it.subject)), td(orDash(it.note)),
+      it.cells.map((pair) => comparedCell(pair, it.change)));
+  const result = ({ columns, entries, next }) => card(
+    row(h("h2", null, `${name} ${key.join(", ")}`), quiet(`${plural(entries.length, "change")}, newest first`), spacer(),
+      fields.has("older") && button({ older: null }, "Newest"), next !== null && button({ older: next }, "Older")),
+    table(["", "Version", "Time (UTC)", "Who", "Note", columnHeadings(columns)], entries.map(line)));
+  return [
+    card(form(submit,
+      h("label", null, "Table", h("input", { name: "table", value: name, required: true })),
+      keyInputs,
+      h("button", { type: "button", title: "For a key of several columns", onclick: () => keyInputs.append(keyInput("")) }, "+"),
+      h("button.primary", null, "Follow"))),
+    name && key.length
+      ? later(run("blame", { database, table: name, key, until: number("older") }).then(result))
+      : card(message("Give a table and a primary key, or choose History beside any row.")),
+  ];
+}
+
+const commitLink = (version) => link({ ...LOCAL, view: "compare", at: version }, count(version));
+
+function commitsTab({ database, version, fields, number }) {
+  const line = (it) =>
+    h("tr", null, slim(commitLink(it.version)), slim(time(it.time)), td(orDash(it.subject)), td(orDash(it.note)), numeric(it.pages_changed),
+      slim(it.digest ? h("code", { title: it.digest }, `${it.digest.slice(0, 16)}…`) : orDash(null)));
+  const result = (commits) => card(
+    row(h("h2", null, "Commits"), quiet("Choose one to see what it changed."), spacer(),
+      fields.has("older") && button({ older: null }, "Newest"),
+      button(commits.length > COMMITS_ON_A_PAGE && { older: commits.at(-1).version }, "Older")),
+    commits.length
+      ? table(["Version", "Time (UTC)", "Who", "Note", "#Pages", "Digest"], commits.slice(0, COMMITS_ON_A_PAGE).map(line))
+      : message("Nothing has been committed yet."));
+  return later(ask("commits", { database, newest: number("older") ?? version }).then(result));
+}

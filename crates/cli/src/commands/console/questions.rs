@@ -1,0 +1,132 @@
+//! What the page asks that takes little work, whatever a database holds.
+
+use std::time::Duration;
+
+use pagefold_client::{Admin, Inspector, Name};
+use pagefold_format::{Timestamp, Version};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::commands::top::Sample;
+use crate::commands::{hot, status};
+use crate::options::parse_moment;
+use crate::output;
+
+/// The timeline costs one lookup for each bar, however many commits there are.
+const BARS: u64 = 120;
+const COMMITS_ON_A_PAGE: usize = 50;
+const MOST_ACTIONS: usize = 1000;
+const RATES_OVER: Duration = Duration::from_secs(1);
+
+#[derive(Deserialize)]
+#[serde(tag = "ask", rename_all = "snake_case")]
+pub enum Question {
+    Databases,
+    /// A database, and the commit that a version or a time means.
+    Moment {
+        database: Name,
+        at: String,
+    },
+    Timeline {
+        database: Name,
+        since: Option<Timestamp>,
+        until: Option<Timestamp>,
+    },
+    Commits {
+        database: Name,
+        newest: Version,
+    },
+    Actions {
+        database: Option<Name>,
+    },
+    Status,
+    Top,
+    Hot {
+        database: Name,
+    },
+}
+
+impl Question {
+    pub fn answer(self, admin: &Admin) -> anyhow::Result<Value> {
+        let inspect = |database: Name| admin.inspect(database.as_str());
+        Ok(match self {
+            Self::Databases => admin
+                .list()?
+                .into_iter()
+                .map(|it| json!({"name": it.name, "created": output::time(it.created)}))
+                .collect(),
+            Self::Moment { database, at } => moment(inspect(database)?, &at)?,
+            Self::Timeline { database, since, until } => timeline(inspect(database)?, since, until)?,
+            Self::Commits { database, newest } => {
+                let mut inspector = inspect(database)?;
+                let commits = inspector.history(newest, Version(0)).take(COMMITS_ON_A_PAGE + 1);
+                commits
+                    .map(|commit| commit.map(|commit| output::commit(&commit)))
+                    .collect::<Result<_, _>>()?
+            }
+            Self::Actions { database } => {
+                let actions = admin.actions(Timestamp(0))?;
+                let wanted =
+                    actions.iter().filter(|it| database.as_ref().is_none_or(|name| *name == it.database));
+                wanted.take(MOST_ACTIONS).map(output::action).collect()
+            }
+            Self::Status => status::seen_by_servers(admin)?.iter().map(status::row).collect(),
+            Self::Top => {
+                let before = Sample::take(admin)?;
+                std::thread::sleep(RATES_OVER);
+                Sample::take(admin)?.rates_since(&before).into()
+            }
+            Self::Hot { database } => {
+                let trees = admin.activity(database.as_str())?.trees.into_iter().map(|(tree, report)| {
+                    let mut row = hot::counts(&tree, &report);
+                    row["advice"] = hot::advise(&tree, &report).into();
+                    row
+                });
+                trees.collect()
+            }
+        })
+    }
+}
+
+fn moment(mut inspector: Inspector, at: &str) -> anyhow::Result<Value> {
+    let (version, info) = (inspector.locate(parse_moment(at)?)?.version, inspector.info().clone());
+    let previous = match version.0.checked_sub(1).map(Version).filter(|previous| *previous >= info.oldest) {
+        Some(previous) => {
+            let commit = inspector.history(previous, Version(0)).next().transpose()?;
+            Some(commit.map_or(info.oldest, |commit| commit.entry.version))
+        }
+        None => None,
+    };
+    Ok(json!({
+        "commit": output::commit(&inspector.commit(version)?),
+        "previous": previous,
+        "head": info.head.version.max(version),
+        "oldest": info.oldest,
+        "retention": output::duration(info.retention),
+        "stored": info.stored_bytes,
+    }))
+}
+
+fn timeline(
+    mut inspector: Inspector,
+    since: Option<Timestamp>,
+    until: Option<Timestamp>,
+) -> anyhow::Result<Value> {
+    let (oldest, head) = (inspector.info().oldest, inspector.info().head);
+    let last = until.map_or(head.time, |until| until.min(head.time)).0;
+    let first = inspector.commit(oldest)?.entry.time.max(since.unwrap_or_default()).0.min(last);
+    let width = (last - first).div_ceil(BARS).max(1);
+    let edges: Vec<_> = (0..=BARS).map(|bar| Timestamp(first + bar * width)).collect();
+    let versions = inspector.timeline(edges.clone())?;
+    let mut bars = Vec::new();
+    for (times, versions) in edges.windows(2).zip(versions.windows(2)) {
+        let mut commits = versions[1].0.saturating_sub(versions[0].0);
+        // Each commit takes a microsecond at least, so here the numbers have jumped, as they do in a recovery.
+        if commits > width {
+            commits =
+                inspector.history(versions[1], versions[0].next()).take(usize::from(u16::MAX)).count() as u64;
+        }
+        bars.push(json!({"start": times[0], "end": times[1], "commits": commits, "version": versions[1]}));
+    }
+    Ok(bars.into())
+}

@@ -1,0 +1,84 @@
+//! The console, in headless Chromium. `console.js` has the steps; `SCREENSHOTS=FOLDER` keeps what they show.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Command, Stdio};
+
+use pagefold_tests::*;
+
+use crate::{assert_refused, guarded};
+
+const MARKUP: &str = "<img src=x onerror=document.title=666>";
+
+/// It stops when this is dropped.
+struct Console(Child, String);
+
+impl Console {
+    fn start(command: &mut Command) -> Self {
+        let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+        let line = BufReader::new(child.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+        Self(child, line.strip_prefix("CONSOLE_URL=").unwrap().into())
+    }
+}
+
+impl Drop for Console {
+    fn drop(&mut self) {
+        _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+#[test]
+fn a_visitor_sees_the_past_that_their_token_allows_and_can_do_no_harm() {
+    let (pagefold, _keys, [ada, admin, auditor]) =
+        guarded(["ada write *", "mallory admin *", "audit read ours/*"]);
+    let open = |name, token| connect(&format!("{}&token={token}", pagefold.uri(name))).unwrap();
+    open("theirs/shop", &ada).run("CREATE TABLE secrets(a)");
+    let db = open("ours/shop", &ada);
+    db.run(&format!(
+        "BEGIN; CREATE TABLE bookings(id INTEGER PRIMARY KEY, guest TEXT, berth, price REAL, paid);
+         CREATE TABLE \"z{MARKUP}\"(\"{MARKUP}\"); INSERT INTO \"z{MARKUP}\" VALUES ('{MARKUP}');
+         CREATE VIRTUAL TABLE reviews USING fts5(words); INSERT INTO reviews VALUES ('a calm harbour');
+         CREATE VIRTUAL TABLE moorings USING rtree(id, west, east); INSERT INTO moorings VALUES (1, 2, 3); COMMIT"
+    ));
+    for id in 1..=150 {
+        db.run(&format!("PRAGMA pagefold_note = 'order {id}'; INSERT INTO bookings VALUES ({id}, 'Guest {id}', 'B' || ({id} % 9), 80 + {id} % 7 * 10, NULL)"));
+    }
+    open("ours/shop", &admin).run(&format!(
+        "PRAGMA pagefold_note = '{MARKUP}'; BEGIN; UPDATE bookings SET price = 1, paid = 9007199254740993 WHERE id = 123;
+         DELETE FROM bookings WHERE id = 124; INSERT INTO bookings VALUES (151, '{MARKUP}', x'00ff', 95.5, 0);
+         CREATE INDEX by_guest ON bookings(guest); COMMIT"
+    ));
+    let command = |arguments: &str| {
+        let mut command = pagefold.client(binary());
+        command.env("PAGEFOLD_TOKEN", &admin).args(arguments.split(' '));
+        command
+    };
+    output(&mut command("retention ours/shop 90d"));
+
+    // It has an admin's token in its environment, which must be of no use to a visitor.
+    let console = Console::start(&mut command("console --listen 127.0.0.1:0"));
+    let driver = output(&mut Command::new(repository().join("scripts/install-puppeteer")));
+    let mut node = pagefold.client("node");
+    node.arg(repository().join("tests/tests/auditors/console.js")).env("NODE_PATH", driver.trim());
+    output(node.args([&console.1, &auditor, &admin, MARKUP]));
+    output(&mut command("verify ours/shop --file ours-shop-151.sqlite --version 151"));
+}
+
+#[test]
+fn it_leaves_loopback_only_with_tls() {
+    let pagefold = Pagefold::serve();
+    assert_refused(&pagefold, "console --listen 0.0.0.0:0", "--tls-cert");
+    let identity = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    fs::write(pagefold.path("cert"), identity.cert.pem()).unwrap();
+    fs::write(pagefold.path("key"), identity.signing_key.serialize_pem()).unwrap();
+    let arguments = ["console", "--listen=0.0.0.0:0", "--tls-cert=cert", "--tls-key=key"];
+    let console = Console::start(pagefold.client(binary()).args(arguments));
+    let script = format!(
+        "fetch('{}').then((page) => page.text()).then(console.log)",
+        console.1.replace("0.0.0.0", "localhost")
+    );
+    assert!(
+        output(pagefold.client("node").env("NODE_EXTRA_CA_CERTS", "cert").args(["-e", &script]))
+            .contains("Pagefold")
+    );
+}
