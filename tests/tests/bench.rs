@@ -79,6 +79,25 @@ fn the_same_work_runs_on_a_local_file() {
 }
 
 #[test]
+fn the_same_work_runs_on_postgresql() {
+    assert_eq!(bench("hot peak --keys=random,serial --on=postgres --seconds=1"), 4);
+}
+
+#[test]
+fn far_delays_the_link_between_replicas_too() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can make a network");
+    }
+    let mut far = Command::new(repository().join("scripts/far"));
+    far.env("PAGEFOLD", binary()).env("ROUND_TRIP", "20ms").arg(binary());
+    let printed =
+        output(far.args(["bench", "hot", "--on=postgres", "--only=edit", "--seconds=2"]).args(BRIEFLY));
+    let report: Value = printed.parse().unwrap();
+    // BEGIN, UPDATE and COMMIT take a round trip each, and a standby's answer takes the fourth.
+    assert!(report["write_p50_ms"].as_f64().unwrap() > 3.2 * 20.0, "{report}");
+}
+
+#[test]
 fn a_broken_invariant_or_an_unexplained_commit_fails_the_check() {
     let pagefold = Pagefold::serve();
     pagefold.command(

@@ -4,9 +4,8 @@ use std::io;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use rusqlite::Connection;
-use rusqlite::backup::{Backup, StepResult};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -156,7 +155,7 @@ pub fn serve() -> anyhow::Result<()> {
         };
         let ms = start.elapsed().as_micros() as f64 / 1000.0;
         // A local file has no such pragma.
-        let stats = db.0.query_row("PRAGMA pagefold_stats", [], |row| row.get::<_, String>(0));
+        let stats = db.sqlite()?.query_row("PRAGMA pagefold_stats", [], |row| row.get::<_, String>(0));
         let after = stats.map_or(Ok(Value::Null), |json| json.parse())?;
         let count = |name: &str| after[name].as_u64().unwrap_or(0) - before[name].as_u64().unwrap_or(0);
         let cost = Cost {
@@ -178,7 +177,7 @@ fn load(db: &mut Db) -> anyhow::Result<()> {
     if db.number("SELECT count(*) FROM sqlite_schema")? == 0 {
         let source = Connection::open("")?;
         source.execute_batch(DATA)?;
-        ensure!(Backup::new(&source, &mut db.0)?.step(-1)? == StepResult::Done, "the database is busy");
+        db.copy_from(&source)?;
     }
     Ok(())
 }

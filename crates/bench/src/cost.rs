@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::thread::sleep;
 use std::time::Instant;
 
+use procfs::process::{Stat, all_processes};
 use serde::Deserialize;
 
 /// The role of the workers. Every other role is on the server side.
@@ -16,13 +17,16 @@ pub struct Process {
     pub role: String,
     /// Its id, while it runs.
     pub pid: Option<u32>,
+    /// Whether it has children to do its work.
+    #[serde(default)]
+    pub forks: bool,
 }
 
 /// Sleeps through the period, and returns the CPU seconds that each role used in it.
 pub(crate) fn cpu_during(processes: &[Process], start: Instant, end: Instant) -> BTreeMap<String, f64> {
     let ticks_at = |moment: Instant| -> Vec<Option<u64>> {
         sleep(moment.saturating_duration_since(Instant::now()));
-        processes.iter().map(|process| process.pid.and_then(ticks)).collect()
+        processes.iter().map(Process::ticks).collect()
     };
     let (before, after) = (ticks_at(start), ticks_at(end));
     let mut by_role = BTreeMap::new();
@@ -33,7 +37,23 @@ pub(crate) fn cpu_during(processes: &[Process], start: Instant, end: Instant) ->
     by_role
 }
 
-fn ticks(pid: u32) -> Option<u64> {
-    let stat = procfs::process::Process::new(pid.try_into().ok()?).ok()?.stat().ok()?;
-    Some(stat.utime + stat.stime)
+impl Process {
+    fn ticks(&self) -> Option<u64> {
+        let pid = self.pid?.try_into().ok()?;
+        let stat = || procfs::process::Process::new(pid).ok()?.stat().ok();
+        let own = |stat: &Stat| stat.utime + stat.stime;
+        let of_reaped = |stat: &Stat| (stat.cutime + stat.cstime) as u64;
+        if !self.forks {
+            return stat().as_ref().map(own);
+        }
+        // A child that is reaped during the walk would be counted twice, or not at all.
+        loop {
+            let before = stat()?;
+            let all = all_processes().ok()?.flatten().flat_map(|process| process.stat());
+            let of_living: u64 = all.filter(|stat| stat.ppid == pid).map(|stat| own(&stat)).sum();
+            if of_reaped(&stat()?) == of_reaped(&before) {
+                return Some(own(&before) + of_reaped(&before) + of_living);
+            }
+        }
+    }
 }

@@ -81,7 +81,11 @@ impl Driver<'_> {
         workers.iter_mut().try_for_each(|worker| worker.tell(&start))?;
 
         let _progress = progress("running", 0);
-        let client = |worker: &Worker| Process { role: cost::CLIENT.into(), pid: Some(worker.child.id()) };
+        let client = |worker: &Worker| Process {
+            role: cost::CLIENT.into(),
+            pid: Some(worker.child.id()),
+            forks: false,
+        };
         let processes: Vec<_> = workers.iter().map(client).chain(self.servers.iter().cloned()).collect();
         let (companions, sizes) = (job.companions()?.len(), &sizes);
         let (accompanied, cpu_seconds) = thread::scope(|scope| {

@@ -7,8 +7,9 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::db::Db;
+use crate::postgres::Session;
 use crate::scenario::{Begin, Companion, Kind};
-use crate::scenarios::schema_changes;
+use crate::scenarios::{quayline, schema_changes};
 use crate::{SCENARIOS, Scenario};
 
 /// Who chooses the ids of new rows.
@@ -44,13 +45,35 @@ pub enum Ids {
     Loose,
 }
 
+/// What stores the databases.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Engine {
+    /// The cluster that the workers' environment names.
+    Pagefold,
+    /// Local files in this folder.
+    Files(PathBuf),
+    /// The PostgreSQL at this URL, with a schema for each database.
+    Postgres(String),
+}
+
+impl Engine {
+    /// What reports call it.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Pagefold => "pagefold",
+            Self::Files(_) => "file",
+            Self::Postgres(_) => "postgres",
+        }
+    }
+}
+
 /// One scenario, with every choice made.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Job {
     /// The name of one of [`SCENARIOS`].
     pub scenario: String,
-    /// The databases are local files in this folder. Without it, they are Pagefold's.
-    pub folder: Option<PathBuf>,
+    /// What stores the databases.
+    pub engine: Engine,
     /// Who chooses ids, where the scenario leaves that open.
     pub keys: Keys,
     /// What is promised of the ids that SQLite chooses.
@@ -98,7 +121,7 @@ impl Job {
     pub fn new(scenario: &Scenario) -> Self {
         Self {
             scenario: scenario.name.into(),
-            folder: None,
+            engine: Engine::Pagefold,
             keys: Keys::Random,
             ids: Ids::Exact,
             mb: scenario.mb,
@@ -130,6 +153,11 @@ impl Job {
     /// The transactions that ordinary workers draw from.
     pub(crate) fn kinds(&self) -> anyhow::Result<Vec<Kind>> {
         let all = self.scenario()?.kinds;
+        let is_portable = self.scenario()?.data.name == quayline::DATA.name && self.schema_changes.is_none();
+        ensure!(
+            is_portable || !matches!(self.engine, Engine::Postgres(_)),
+            "PostgreSQL runs only hot, slow, peak and fleet, without changes of the schema"
+        );
         let kinds: Vec<Kind> = all
             .iter()
             .filter(|kind| self.only.as_ref().is_none_or(|only| only == kind.name))
@@ -168,9 +196,12 @@ impl Job {
     pub(crate) fn open(&self, number: usize) -> anyhow::Result<Db> {
         const EVERYWHERE: &str = "PRAGMA foreign_keys = ON;";
         let name = self.database_name(number)?;
-        match &self.folder {
-            None => Db::open(&format!("file:{name}?vfs=pagefold"), self.busy_timeout, EVERYWHERE),
-            Some(folder) => Db::open(
+        match &self.engine {
+            Engine::Postgres(url) => {
+                Ok(Db::Postgres(Box::new(Session::open(url, &name, self.busy_timeout)?.into())))
+            }
+            Engine::Pagefold => Db::open(&format!("file:{name}?vfs=pagefold"), self.busy_timeout, EVERYWHERE),
+            Engine::Files(folder) => Db::open(
                 &folder.join(name).to_string_lossy(),
                 self.busy_timeout,
                 &format!("{EVERYWHERE} PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"),

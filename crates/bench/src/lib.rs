@@ -4,6 +4,7 @@
 //! database itself: it hands a [`Job`] to worker processes, which load, run and check, and it adds
 //! up their counts into a [`Report`].
 
+mod arguments;
 pub mod cold;
 mod cost;
 mod db;
@@ -12,6 +13,7 @@ mod driver;
 mod ids;
 mod job;
 mod pool;
+mod postgres;
 mod record;
 mod relay;
 mod report;
@@ -24,7 +26,8 @@ pub mod worker;
 
 pub use cost::Process;
 pub use driver::{Driver, Part};
-pub use job::{Ids, Job, Keys};
+pub use job::{Engine, Ids, Job, Keys};
+pub use postgres::Replicas;
 pub use record::Record;
 pub use relay::Relay;
 pub use report::Report;

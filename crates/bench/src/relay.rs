@@ -1,8 +1,9 @@
 //! A TCP relay that gives loopback the round trip of a real network.
 //!
-//! The whole delay is put on the way back. Neither end can tell that from half in each direction,
-//! and it takes one timer for each exchange in place of two. The timers are the kernel's, because
-//! tokio's own tick only once a millisecond.
+//! Between clients and servers the whole delay is put on the way back, which takes one timer for each exchange in
+//! place of two. Replicas may answer on another connection than they were asked on, as etcd's do, so a relay for
+//! every link puts half in each direction. The timers are the kernel's, because tokio's own tick only once a
+//! millisecond.
 
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr};
@@ -10,12 +11,15 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::unix::pipe;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
 
 const THREADS: usize = 4;
+/// Where an intercepting relay's own connections come from, so that the firewall can leave them alone.
+const OWN_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 const CHUNK_BYTES: usize = 64 << 10;
 const CHUNKS_IN_FLIGHT: usize = 256;
 const BACKLOG: u32 = 4096;
@@ -24,21 +28,47 @@ const PROBES: usize = 101;
 /// Forwards connections until it is dropped.
 pub struct Relay {
     runtime: Runtime,
-    delay: Duration,
+    delay: Delay,
+}
+
+#[derive(Clone, Copy)]
+struct Delay {
+    total: Duration,
+    is_split: bool,
 }
 
 impl Relay {
-    /// A relay through which an exchange takes `round_trip`, the relay's own time included.
+    /// A relay through which a client's exchange with a server takes `round_trip`, the relay's own time included.
     pub fn new(round_trip: Duration) -> io::Result<Self> {
-        let runtime = Builder::new_multi_thread().worker_threads(THREADS).enable_io().build()?;
-        let mut relay = Self { runtime, delay: round_trip.min(Duration::from_millis(1)) };
-        let overhead = relay.probe()?.saturating_sub(relay.delay);
-        relay.delay = round_trip.saturating_sub(overhead);
+        Self::start(THREADS, Delay { total: round_trip, is_split: false })
+    }
+
+    /// The same for any exchange, with a thread for each core that this process may use.
+    pub fn for_every_link(round_trip: Duration) -> io::Result<Self> {
+        Self::start(std::thread::available_parallelism()?.get(), Delay { total: round_trip, is_split: true })
+    }
+
+    fn start(threads: usize, wanted: Delay) -> io::Result<Self> {
+        let runtime = Builder::new_multi_thread().worker_threads(threads).enable_io().build()?;
+        let mut relay =
+            Self { runtime, delay: Delay { total: wanted.total.min(Duration::from_millis(1)), ..wanted } };
+        let overhead = relay.probe()?.saturating_sub(relay.delay.total);
+        relay.delay.total = wanted.total.saturating_sub(overhead);
         Ok(relay)
     }
 
     /// Passes connections to `listen` on to `target`, and returns the address that it listens on.
     pub fn forward(&self, listen: SocketAddr, target: SocketAddr) -> io::Result<SocketAddr> {
+        self.listen(listen, Some(target))
+    }
+
+    /// Takes the connections that the firewall redirects to `listen`, and passes each on to where it was going, from
+    /// 127.0.0.2.
+    pub fn intercept(&self, listen: SocketAddr) -> io::Result<SocketAddr> {
+        self.listen(listen, None)
+    }
+
+    fn listen(&self, listen: SocketAddr, target: Option<SocketAddr>) -> io::Result<SocketAddr> {
         let _runtime = self.runtime.enter();
         let socket = if listen.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
         socket.set_reuseaddr(true)?;
@@ -68,7 +98,7 @@ impl Relay {
     }
 }
 
-async fn accept(listener: TcpListener, target: SocketAddr, delay: Duration) -> io::Result<()> {
+async fn accept(listener: TcpListener, target: Option<SocketAddr>, delay: Delay) -> io::Result<()> {
     loop {
         let (client, _) = listener.accept().await?;
         tokio::spawn(carry(client, target, delay));
@@ -76,36 +106,49 @@ async fn accept(listener: TcpListener, target: SocketAddr, delay: Duration) -> i
 }
 
 /// An error on either side ends both, as it would without a relay.
-async fn carry(mut client: TcpStream, target: SocketAddr, delay: Duration) -> io::Result<()> {
-    let mut server = TcpStream::connect(target).await?;
+async fn carry(mut client: TcpStream, target: Option<SocketAddr>, delay: Delay) -> io::Result<()> {
+    let mut server = match target {
+        Some(target) => TcpStream::connect(target).await?,
+        None => {
+            let socket = TcpSocket::new_v4()?;
+            socket.bind((OWN_ADDRESS, 0).into())?;
+            socket.connect(rustix::net::sockopt::ip_original_dst(&client)?.into()).await?
+        }
+    };
     client.set_nodelay(true)?;
     server.set_nodelay(true)?;
-    let (mut from_client, mut to_client) = client.split();
-    let (mut from_server, mut to_server) = server.split();
+    let (from_client, to_client) = client.split();
+    let (from_server, to_server) = server.split();
+    let out = if delay.is_split { delay.total / 2 } else { Duration::ZERO };
+    tokio::try_join!(pass(from_client, to_server, out), pass(from_server, to_client, delay.total - out))
+        .map(drop)
+}
+
+/// Carries one direction until it is closed.
+async fn pass(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, delay: Duration) -> io::Result<()> {
+    if delay.is_zero() {
+        tokio::io::copy(&mut from, &mut to).await?;
+        return to.shutdown().await;
+    }
     let (queue, mut in_flight) = mpsc::channel(CHUNKS_IN_FLIGHT);
     let mut timer = Timer::new()?;
-
-    let requests = async {
-        tokio::io::copy(&mut from_client, &mut to_server).await?;
-        to_server.shutdown().await
-    };
-    let hold_replies = async move {
+    let hold = async move {
         let mut buffer = vec![0; CHUNK_BYTES];
         loop {
-            let length = from_server.read(&mut buffer).await?;
+            let length = from.read(&mut buffer).await?;
             if length == 0 || queue.send((Instant::now() + delay, buffer[..length].to_vec())).await.is_err() {
                 return Ok(());
             }
         }
     };
-    let release_replies = async {
+    let release = async {
         while let Some((due, chunk)) = in_flight.recv().await {
             timer.wait_until(due).await?;
-            to_client.write_all(&chunk).await?;
+            to.write_all(&chunk).await?;
         }
-        to_client.shutdown().await
+        to.shutdown().await
     };
-    tokio::try_join!(requests, hold_replies, release_replies).map(drop)
+    tokio::try_join!(hold, release).map(drop)
 }
 
 /// A timerfd, which reads like a pipe that gets eight bytes when the time has come.

@@ -16,6 +16,7 @@ use crate::{Ids, Keys, cost};
 #[expect(missing_docs, reason = "the names are those of the JSON output, which docs/workload.md defines")]
 pub struct Report {
     pub scenario: String,
+    pub engine: &'static str,
     pub keys: Option<Keys>,
     pub ids: Ids,
     pub mb: f64,
@@ -106,6 +107,7 @@ impl Report {
         Ok(Self {
             keys: job.scenario()?.takes_keys().then_some(job.keys),
             scenario: job.scenario,
+            engine: job.engine.name(),
             ids: job.ids,
             mb: job.mb,
             databases: job.databases,

@@ -115,6 +115,12 @@ pub(crate) struct Companion {
     pub pause: Duration,
 }
 
+/// How many rows a query gave, and the leading columns of the first, which are integers. Missing ones are 0.
+pub(crate) struct Rows<const N: usize> {
+    pub count: i64,
+    pub first: [i64; N],
+}
+
 /// The result of a part of a transaction.
 pub(crate) type Step<T = ()> = Result<T, Stop>;
 
@@ -123,10 +129,17 @@ pub(crate) type Step<T = ()> = Result<T, Stop>;
 pub(crate) enum Stop {
     #[error(transparent)]
     Sqlite(#[from] rusqlite::Error),
+    #[error("{}", words_of(.0))]
+    Postgres(#[from] postgres::Error),
     #[error("found nothing to do")]
     NothingToDo,
     #[error("wrong answer: {0}")]
     Wrong(&'static str),
+}
+
+/// The error's own text is only "db error".
+fn words_of(error: &postgres::Error) -> String {
+    error.as_db_error().map_or_else(|| error.to_string(), ToString::to_string)
 }
 
 /// Checks an answer.

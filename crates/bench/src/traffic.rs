@@ -8,6 +8,7 @@ use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
+use postgres::error::SqlState;
 use rusqlite::ErrorCode;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,9 @@ use crate::timeline::Timeline;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(1);
 const LAST_BACKOFF: Duration = Duration::from_millis(64);
+/// The errors that mean to PostgreSQL's users what a busy error means to SQLite's.
+const POSTGRES_BUSY: [SqlState; 3] =
+    [SqlState::T_R_SERIALIZATION_FAILURE, SqlState::T_R_DEADLOCK_DETECTED, SqlState::LOCK_NOT_AVAILABLE];
 
 /// What a process does in a run.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -230,14 +234,11 @@ impl<'a> Traffic<'a> {
 fn attempt(db: &Db, kind: &Kind, arguments: &mut Draw, app_time: Duration) -> Ending {
     let (mut may_have_saved, mut asked) = (false, Moment::now());
     let mut transact = || -> Step {
-        match kind.begin {
-            Begin::Read | Begin::Deferred => db.change("BEGIN", [])?,
-            Begin::Immediate => db.change("BEGIN IMMEDIATE", [])?,
-            Begin::Autocommit => {
-                may_have_saved = true;
-                return (kind.body)(db, arguments);
-            }
-        };
+        if kind.begin == Begin::Autocommit {
+            may_have_saved = true;
+            return (kind.body)(db, arguments);
+        }
+        db.begin(kind.begin)?;
         let outcome = (kind.body)(db, arguments);
         match outcome {
             Ok(()) if kind.writes() => {
@@ -248,19 +249,20 @@ fn attempt(db: &Db, kind: &Kind, arguments: &mut Draw, app_time: Duration) -> En
             Ok(()) | Err(Stop::NothingToDo) => {}
             Err(_) => return outcome,
         }
-        db.change("COMMIT", [])?;
+        db.commit()?;
         outcome
     };
     let outcome = transact();
-    if !db.0.is_autocommit()
-        && let Err(error) = db.change("ROLLBACK", [])
-    {
+    if let Err(error) = db.roll_back() {
         return Ending::Violation(format!("ROLLBACK failed: {error}"));
     }
     match outcome {
         Ok(()) => Ending::Committed(asked),
         Err(Stop::NothingToDo) => Ending::NothingToDo,
-        Err(wrong @ Stop::Wrong(_)) => Ending::Violation(wrong.to_string()),
+        Err(Stop::Postgres(error)) if error.code().is_some_and(|code| POSTGRES_BUSY.contains(code)) => {
+            Ending::Busy
+        }
+        Err(wrong @ (Stop::Wrong(_) | Stop::Postgres(_))) => Ending::Violation(wrong.to_string()),
         Err(Stop::Sqlite(error)) => match error.sqlite_error_code() {
             Some(ErrorCode::DatabaseBusy) => Ending::Busy,
             Some(ErrorCode::SystemIoFailure) if may_have_saved => Ending::Unknown,

@@ -4,16 +4,15 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
 use std::time::{Instant, SystemTime};
 
-use anyhow::{Context, anyhow, ensure};
-use rusqlite::backup::{Backup, StepResult};
+use anyhow::{Context, anyhow};
 use rusqlite::{Connection, OpenFlags};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::Job;
 use crate::db::Db;
 use crate::draw::{Draw, Sizes, Writer};
 use crate::traffic::{Role, Traffic};
+use crate::{Job, postgres};
 
 /// The exit status of a worker whose scenario made it die inside a transaction.
 pub(crate) const DIED_ON_PURPOSE: i32 = 86;
@@ -60,50 +59,47 @@ pub fn serve() -> anyhow::Result<()> {
 
 fn prepare(job: &Job, number: usize) -> anyhow::Result<Survey> {
     let mut db = job.open_patiently(number)?;
-    if db.number("SELECT count(*) FROM sqlite_schema")? == 0 {
+    if db.is_empty()? {
         // Rows go into a private database first, whose pages are then copied as they are. That
         // leaves them as full as use would, and the history free of a million commits of loading.
         let source = match &job.from {
-            Some(file) => Connection::open_with_flags(file, OpenFlags::SQLITE_OPEN_READ_ONLY)?,
+            Some(file) => Db::Sqlite(Connection::open_with_flags(file, OpenFlags::SQLITE_OPEN_READ_ONLY)?),
             None => generate(job, number)?,
         };
-        let copied = Backup::new(&source, &mut db.0)?.step(-1)?;
-        ensure!(copied == StepResult::Done, "database {number} is busy: is another driver loading it?");
+        db.copy_from(source.sqlite()?).with_context(|| format!("cannot load database {number}"))?;
     }
     survey(job, &db)
 }
 
-fn generate(job: &Job, number: usize) -> anyhow::Result<Connection> {
-    let db = Db(Connection::open("")?);
+fn generate(job: &Job, number: usize) -> anyhow::Result<Db> {
+    let db = Db::Sqlite(Connection::open("")?);
     db.script("PRAGMA page_size = 4096; PRAGMA cache_size = -262144; PRAGMA journal_mode = OFF; BEGIN")?;
     let mut draw = Draw::new(number as u64, Sizes::default(), Writer::default());
     (job.scenario()?.data.load)(&db, &mut draw, job.mb_of(number), job.keys)?;
-    db.script("COMMIT")?;
-    Ok(db.0)
+    db.commit()?;
+    Ok(db)
 }
 
 fn sizes(job: &Job, number: usize) -> anyhow::Result<Sizes> {
-    let mut sizes = Sizes::default();
-    job.open_patiently(number)?.0.query_row(job.scenario()?.data.sizes, [], |row| {
-        let columns = 0..row.as_ref().column_count();
-        sizes.iter_mut().zip(columns).try_for_each(|(size, column)| row.get(column).map(|n| *size = n))
-    })?;
-    Ok(sizes)
+    let db = job.open_patiently(number)?;
+    let query = if let Db::Postgres(_) = db { postgres::SIZES } else { job.scenario()?.data.sizes };
+    Ok(db.one(query, [])?)
 }
 
 fn survey(job: &Job, db: &Db) -> anyhow::Result<Survey> {
-    let page_size = db.number("PRAGMA page_size")?;
-    Ok(Survey {
-        balance: db.number(job.scenario()?.data.balance)?,
-        file_bytes: page_size * db.number("PRAGMA page_count")?,
-        free_bytes: page_size * db.number("PRAGMA freelist_count")?,
-    })
+    let [file_bytes, free_bytes] = db.size()?;
+    Ok(Survey { balance: db.number(job.scenario()?.data.balance)?, file_bytes, free_bytes })
 }
 
 fn check(job: &Job, number: usize) -> anyhow::Result<(Survey, Vec<String>)> {
     let db = job.open_patiently(number)?;
-    db.script("PRAGMA cache_size = -262144; BEGIN")?;
-    let mut broken = Vec::from_iter(check_integrity(&db));
+    let mut broken = Vec::from_iter(match &db {
+        Db::Sqlite(connection) => {
+            db.script("PRAGMA cache_size = -262144; BEGIN")?;
+            check_integrity(&db, connection)
+        }
+        Db::Postgres(session) => postgres::check_integrity(&mut session.borrow_mut()),
+    });
     for (complaint, sql) in job.scenario()?.data.rules {
         match db.number(sql) {
             Ok(0) => {}
@@ -119,11 +115,11 @@ fn check(job: &Job, number: usize) -> anyhow::Result<(Survey, Vec<String>)> {
 ///
 /// It reports a page that it could not read as a row, like any other finding, and may go on to call sound pages
 /// unused. Only the extension knows whether a read failed.
-fn check_integrity(db: &Db) -> Option<String> {
+fn check_integrity(db: &Db, connection: &Connection) -> Option<String> {
     /// The first lines have the cause, and there can be a hundred.
     const MOST_LINES: usize = 5;
     let mut findings = String::new();
-    let checked = db.0.pragma_query(None, "integrity_check", |row| {
+    let checked = connection.pragma_query(None, "integrity_check", |row| {
         findings.extend([row.get_ref(0)?.as_str()?, "\n"]);
         Ok(())
     });

@@ -79,7 +79,7 @@ impl Rig {
     pub fn processes(&self) -> anyhow::Result<Vec<Process>> {
         match std::fs::read(self.data.join("nodes.json")) {
             Ok(nodes) => Ok(serde_json::from_slice(&nodes)?),
-            Err(_) => Ok(vec![Process { role: "server".into(), pid: Some(self.child.id()) }]),
+            Err(_) => Ok(vec![Process { role: "server".into(), pid: Some(self.child.id()), forks: false }]),
         }
     }
 }

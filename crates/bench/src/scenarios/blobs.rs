@@ -37,7 +37,7 @@ fn body(seed: i64) -> Vec<u8> {
 /// Reads and checks a random file, and returns its id and generation.
 fn pick(db: &Db, draw: &mut Draw) -> Step<(i64, i64)> {
     let mut query =
-        db.0.prepare_cached("SELECT id, generation, seed, body FROM files WHERE id >= ? LIMIT 1")?;
+        db.sqlite()?.prepare_cached("SELECT id, generation, seed, body FROM files WHERE id >= ? LIMIT 1")?;
     let found = query.query_row([draw.id()], |row| <(i64, i64, i64, Vec<u8>)>::try_from(row)).optional()?;
     let (id, generation, seed, stored) = found.ok_or(Stop::NothingToDo)?;
     expect(stored == body(seed), "a value is not what was stored")?;

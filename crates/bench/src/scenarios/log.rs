@@ -22,7 +22,7 @@ const DATA: Data = Data {
 
 fn append(db: &Db, draw: &mut Draw) -> Step {
     db.change_one("INSERT INTO entries VALUES (NULL, ?, ?)", params![micros_now(), draw.text(1024)])?;
-    draw.was_given("entries", Source::Append, db.last_id());
+    draw.was_given("entries", Source::Append, db.sqlite()?.last_insert_rowid());
     Ok(())
 }
 

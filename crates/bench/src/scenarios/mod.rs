@@ -9,7 +9,7 @@ mod log;
 mod migration;
 mod orm;
 mod own_rows;
-mod quayline;
+pub(crate) mod quayline;
 mod queue;
 mod returning;
 pub(crate) mod schema_changes;
@@ -42,9 +42,8 @@ pub const SCENARIOS: &[crate::Scenario] = &[
 
 /// What most scenario files need.
 mod prelude {
-    pub(super) use rusqlite::params;
-
     pub(super) use crate::Keys;
+    pub(super) use crate::arguments::params;
     pub(super) use crate::db::Db;
     pub(super) use crate::draw::Draw;
     pub(super) use crate::ids::Source;

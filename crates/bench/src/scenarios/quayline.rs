@@ -56,13 +56,13 @@ pub const DATA: Data = Data {
                   entries(resource, day, rooms) AS (
                       SELECT resource_id, day, booked FROM slots UNION ALL
                       SELECT resource_id, day + n, -1 FROM bookings CROSS JOIN nights WHERE n < bookings.nights)
-             SELECT count(*) FROM (SELECT sum(rooms) AS gap FROM entries GROUP BY resource, day) WHERE gap != 0",
+             SELECT count(*) FROM (SELECT sum(rooms) AS gap FROM entries GROUP BY resource, day) sums WHERE gap != 0",
         ),
         (
             "payments disagree with bookings",
             "WITH entries(booking, cents) AS (
                  SELECT booking_id, amount_cents FROM payments UNION ALL SELECT id, -paid_cents FROM bookings)
-             SELECT count(*) FROM (SELECT sum(cents) AS gap FROM entries GROUP BY booking) WHERE gap != 0",
+             SELECT count(*) FROM (SELECT sum(cents) AS gap FROM entries GROUP BY booking) sums WHERE gap != 0",
         ),
     ],
 };
@@ -144,8 +144,8 @@ fn new_id(draw: &mut Draw) -> Option<i64> {
 }
 
 fn note_id(db: &Db, draw: &mut Draw, table: &'static str) {
-    if let Some(source) = source_of_ids(draw) {
-        draw.was_given(table, source, db.last_id());
+    if let Some((source, id)) = source_of_ids(draw).zip(db.last_id()) {
+        draw.was_given(table, source, id);
     }
 }
 
@@ -247,7 +247,7 @@ fn load(db: &Db, draw: &mut Draw, mb: f64, keys: Keys) -> Step {
         let paid = total * (seconds_ago % 2);
         stay.insert(db, draw, total, paid, at)?;
         if paid > 0 {
-            insert_payment(db, draw, db.last_id(), paid, at)?;
+            insert_payment(db, draw, db.sqlite()?.last_insert_rowid(), paid, at)?;
         }
     }
     Ok(())

@@ -1,4 +1,5 @@
 use clap::builder::PossibleValuesParser;
+use pagefold_bench::Engine;
 use pagefold_bench::cold::{Bench, CASES};
 
 use super::Place;
@@ -20,10 +21,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let site = args.place.prepare()?;
-    let uri = match &site.folder {
-        Some(folder) => folder.join("cold.db").display().to_string(),
-        None => "file:cold?vfs=pagefold".into(),
+    let site = args.place.prepare(1)?;
+    let uri = match &site.engine {
+        Engine::Files(folder) => folder.join("cold.db").display().to_string(),
+        Engine::Pagefold => "file:cold?vfs=pagefold".into(),
+        Engine::Postgres(_) => anyhow::bail!("cold reads are measured only through SQLite"),
     };
     let worker = || {
         let mut command = site.worker()?;

@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use pagefold_bench::{Driver, Job, Part, Process, Record};
 
 use self::place::Place;
-use crate::rig::{Rig, this_program};
+use crate::rig::this_program;
 
 /// Measure workloads through stock SQLite, from many processes, and check the answers
 ///
@@ -115,13 +115,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn measure(asked: &jobs::Args, place: &Place, share: &Share, show: &show::Args) -> anyhow::Result<()> {
     let jobs = asked.expand();
     ensure!(share.save.is_none() || jobs.len() == 1, "--save takes one run at a time");
-    let site = place.prepare()?;
+    let clients =
+        |job: &Job| job.processes * (job.threads + job.connections).min(job.threads * job.databases);
+    let site = place.prepare(jobs.iter().map(clients).max().unwrap_or(0))?;
     let mut shown = show::Reports::new(show);
     for job in jobs {
-        let mut record = Record::new(Job { folder: site.folder.clone(), ..job.clone() });
+        let mut record = Record::new(Job { engine: site.engine.clone(), ..job.clone() });
         let servers: Vec<Process> = match &share.nodes {
             Some(file) => read_json(file)?,
-            None => site.rig.as_ref().map_or(Ok(Vec::new()), Rig::processes)?,
+            None => site.processes()?,
         };
         let driver = Driver { worker: &|| site.worker(), servers };
         if share.takes(Step::Load) {

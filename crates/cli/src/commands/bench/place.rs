@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::bail;
-use pagefold_bench::{Job, Part};
+use pagefold_bench::{Engine, Job, Part, Process, Replicas};
 use pagefold_client::{Admin, Client, DatabaseSettings, Settings};
 use tempfile::TempDir;
 
@@ -14,7 +14,8 @@ use crate::rig::{Layout, Rig};
 
 #[derive(clap::Args)]
 pub struct Place {
-    /// A new `cluster`, a new embedded `server`, a local SQLite `file`, or a running cluster's URL
+    /// A new `cluster`, a new embedded `server`, a local SQLite `file`, a new replicated `postgres`, or the URL of
+    /// a running cluster or PostgreSQL
     #[arg(long, default_value = "cluster", value_name = "WHAT")]
     on: String,
     /// Keep what is started in this folder, where later runs find it loaded [default: a temporary one]
@@ -42,16 +43,17 @@ pub struct Place {
 
 /// A place that is ready. What was started for it stops when this is dropped.
 pub struct Site {
-    pub rig: Option<Rig>,
-    /// Where the databases are, if they are local files.
-    pub folder: Option<PathBuf>,
+    pub engine: Engine,
+    rig: Option<Rig>,
+    replicas: Option<Replicas>,
     url: String,
     extension: Option<PathBuf>,
     _scratch: TempDir,
 }
 
 impl Place {
-    pub fn prepare(&self) -> anyhow::Result<Site> {
+    /// `clients` is the most connections that will be open at once.
+    pub fn prepare(&self, clients: usize) -> anyhow::Result<Site> {
         let scratch = tempfile::tempdir()?;
         let data = self.data.as_deref().unwrap_or(scratch.path());
         let program = self.program.clone().map_or_else(std::env::current_exe, std::fs::canonicalize)?;
@@ -64,25 +66,37 @@ impl Place {
             })?,
             "server" => start(Layout::Server)?,
             _ if self.round_trip.is_some() => {
-                bail!("--round-trip needs new servers; see `bench relay` for others")
+                bail!("--round-trip needs new page servers; see scripts/far and `bench relay` for others")
             }
-            on if on == "file" || on.starts_with("pagefold") => None,
-            on => bail!("--on takes cluster, server, file or a pagefold:// URL, not {on}"),
+            _ => None,
         };
-        let folder = (self.on == "file").then(|| data.to_owned());
-        folder.iter().try_for_each(std::fs::create_dir_all)?;
+        let mut replicas = None;
+        let engine = match self.on.as_str() {
+            on if rig.is_some() || on.starts_with("pagefold") => Engine::Pagefold,
+            "file" => {
+                std::fs::create_dir_all(data)?;
+                Engine::Files(data.into())
+            }
+            "postgres" => Engine::Postgres(
+                replicas.insert(Replicas::start(&data.join("postgres"), clients)?).url.clone(),
+            ),
+            on if on.starts_with("postgres") => Engine::Postgres(on.into()),
+            on => bail!(
+                "--on takes cluster, server, file, postgres, or a pagefold:// or postgresql:// URL, not {on}"
+            ),
+        };
         let url = rig.as_ref().map_or(&self.on, |rig| &rig.url).clone();
         let beside = program.with_file_name("libpagefold.so");
         let extension = self.extension.clone().or(beside.exists().then_some(beside));
 
-        Ok(Site { rig, folder, url, extension, _scratch: scratch })
+        Ok(Site { engine, rig, replicas, url, extension, _scratch: scratch })
     }
 }
 
 impl Site {
     /// Gives databases their settings. Those that are right already need no admin token.
     pub fn configure(&self, job: &Job, part: Part, wanted: DatabaseSettings) -> anyhow::Result<()> {
-        if self.folder.is_some() {
+        if self.engine != Engine::Pagefold {
             return Ok(());
         }
         let admin = Admin::new(Client::new(Settings { url: self.url.clone(), ..Settings::from_env()? })?);
@@ -95,7 +109,15 @@ impl Site {
         Ok(())
     }
 
+    /// The servers that were started for it, as they are now.
+    pub fn processes(&self) -> anyhow::Result<Vec<Process>> {
+        match &self.rig {
+            Some(rig) => rig.processes(),
+            None => Ok(self.replicas.iter().flat_map(Replicas::processes).collect()),
+        }
+    }
+
     pub fn worker(&self) -> anyhow::Result<Command> {
-        worker_command(self.folder.is_none().then_some(&self.url), self.extension.as_deref())
+        worker_command((self.engine == Engine::Pagefold).then_some(&self.url), self.extension.as_deref())
     }
 }

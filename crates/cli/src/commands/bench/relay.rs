@@ -16,8 +16,11 @@ pub struct Args {
     /// How long an exchange takes, such as 1ms
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     round_trip: Duration,
+    /// Take the connections that the firewall redirects to this address, whoever they are for, as scripts/far does
+    #[arg(long, value_name = "ADDRESS", conflicts_with = "routes")]
+    intercept: Option<SocketAddr>,
     /// Where to listen and where to pass connections on to, such as 127.0.0.1:8433=127.0.0.1:7433
-    #[arg(required = true, value_name = "LISTEN=SERVER", value_parser = route)]
+    #[arg(required_unless_present = "intercept", value_name = "LISTEN=SERVER", value_parser = route)]
     routes: Vec<(SocketAddr, SocketAddr)>,
 }
 
@@ -27,14 +30,25 @@ fn route(text: &str) -> anyhow::Result<(SocketAddr, SocketAddr)> {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let relay = Relay::new(args.round_trip)?;
-    let mut addresses = Vec::new();
-    for (listen, server) in args.routes {
-        let address = relay.forward(listen, server).with_context(|| format!("cannot listen on {listen}"))?;
-        addresses.push(address.to_string());
-    }
+    let cannot_listen = |address| format!("cannot listen on {address}");
+    let (relay, ready) = match args.intercept {
+        Some(listen) => {
+            let relay = Relay::for_every_link(args.round_trip)?;
+            let address = relay.intercept(listen).with_context(|| cannot_listen(listen))?;
+            (relay, format!("Intercepting on {address}."))
+        }
+        None => {
+            let relay = Relay::new(args.round_trip)?;
+            let mut addresses = Vec::new();
+            for (listen, server) in args.routes {
+                addresses
+                    .push(relay.forward(listen, server).with_context(|| cannot_listen(listen))?.to_string());
+            }
+            (relay, format!("PAGEFOLD_URL=pagefold://{}", addresses.join(",")))
+        }
+    };
     eprintln!("An exchange through the relay takes {:.3?}.", relay.probe()?);
-    print(format!("PAGEFOLD_URL=pagefold://{}", addresses.join(",")))?;
+    print(ready)?;
     loop {
         std::thread::park();
     }

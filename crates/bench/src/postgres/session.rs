@@ -1,0 +1,102 @@
+//! A connection on which every statement is prepared once, and then takes one round trip.
+
+use std::collections::HashMap;
+use std::fmt::Write;
+use std::time::Duration;
+
+use anyhow::Context;
+use postgres::fallible_iterator::FallibleIterator;
+use postgres::types::{ToSql, Type};
+use postgres::{Client, Config, NoTls, Row, Statement};
+use rusqlite::types::ValueRef;
+
+use crate::scenario::{Rows, Step, Stop};
+
+pub(crate) struct Session {
+    pub(super) client: Client,
+    /// Where its tables are. It stands for one of SQLite's databases.
+    pub(super) schema: String,
+    /// By SQLite's text, first with all their arguments and then with the first left to its default.
+    statements: [HashMap<String, Statement>; 2],
+    pub is_in_transaction: bool,
+}
+
+impl Session {
+    /// Transactions are serializable, as SQLite's are, and wait for a lock for at most `busy_timeout`.
+    pub fn open(url: &str, database: &str, busy_timeout: Duration) -> anyhow::Result<Self> {
+        let (schema, timeout) = (database.replace('-', "_"), busy_timeout.as_millis().max(1));
+        let options = format!(
+            "-c default_transaction_isolation=serializable -c lock_timeout={timeout} -c search_path={schema},public"
+        );
+        let client = url.parse::<Config>()?.options(&options).connect(NoTls);
+        let client = client.context("cannot connect to PostgreSQL")?;
+        Ok(Self { client, schema, statements: Default::default(), is_in_transaction: false })
+    }
+
+    pub fn script(&mut self, sql: &str) -> Step {
+        Ok(self.client.batch_execute(sql)?)
+    }
+
+    /// Runs a statement that was written for SQLite. The count is of the rows that it gave or changed.
+    ///
+    /// A NULL for the first argument asks SQLite to assign an id, so here it asks for the column's default.
+    pub fn run<'a, const N: usize>(
+        &mut self,
+        sql: &str,
+        values: impl Iterator<Item = ValueRef<'a>>,
+    ) -> Step<Rows<N>> {
+        let mut values = values.peekable();
+        let takes_default = values.next_if_eq(&ValueRef::Null).is_some();
+        let statement = self.prepare(sql, takes_default)?;
+        let typed = values.zip(statement.params());
+        let arguments = typed.map(|(value, wanted)| convert(value, wanted)).collect::<Step<Vec<_>>>()?;
+
+        let mut rows = self.client.query_raw(&statement, arguments.iter().map(|argument| &**argument))?;
+        let mut first = [0; N];
+        if let Some(row) = rows.next()? {
+            for (column, value) in first.iter_mut().enumerate().take(row.len()) {
+                *value = integer(&row, column)?;
+            }
+            while rows.next()?.is_some() {}
+        }
+        Ok(Rows { count: rows.rows_affected().unwrap_or(0) as i64, first })
+    }
+
+    fn prepare(&mut self, sql: &str, takes_default: bool) -> Step<Statement> {
+        let known = &mut self.statements[usize::from(takes_default)];
+        if !known.contains_key(sql) {
+            let text = if takes_default { sql.replacen('?', "DEFAULT", 1) } else { sql.into() };
+            known.insert(sql.into(), self.client.prepare(&number_parameters(&text))?);
+        }
+        Ok(known[sql].clone())
+    }
+}
+
+/// Turns `?, ?` into `$1, $2`.
+fn number_parameters(sql: &str) -> String {
+    let mut parts = sql.split('?');
+    let mut text = parts.next().unwrap_or_default().to_owned();
+    for (before, part) in parts.enumerate() {
+        write!(text, "${}{part}", before + 1).expect("a String takes any text");
+    }
+    text
+}
+
+/// PostgreSQL's binary format needs an integer of exactly the column's width.
+pub(super) fn convert<'a>(value: ValueRef<'a>, wanted: &Type) -> Step<Box<dyn ToSql + Sync + 'a>> {
+    let unfit = || Stop::Wrong("a value does not fit its column in PostgreSQL");
+    Ok(match value {
+        ValueRef::Integer(n) if *wanted == Type::INT4 => Box::new(i32::try_from(n).map_err(|_| unfit())?),
+        ValueRef::Integer(n) => Box::new(n),
+        ValueRef::Text(text) => Box::new(str::from_utf8(text).map_err(|_| unfit())?),
+        _ => return Err(unfit()),
+    })
+}
+
+fn integer(row: &Row, column: usize) -> Result<i64, postgres::Error> {
+    if *row.columns()[column].type_() == Type::INT4 {
+        row.try_get::<_, i32>(column).map(i64::from)
+    } else {
+        row.try_get(column)
+    }
+}
