@@ -74,6 +74,21 @@ fn the_node_example_runs() {
 }
 
 #[test]
+fn orders_placed_through_real_orms_are_saved_as_their_writers_saw_them() {
+    for orm in ["django", "sqlalchemy"] {
+        for place in ["--on=server", "--on=server --ids=loose", "--on=file"] {
+            let mut bench = Command::new(repository().join("scripts/bench-orders"));
+            bench
+                .args([orm, "--processes=4", "--products=50", "--warmup=0", "--seconds=1"])
+                .args(place.split(' '));
+            let report: serde_json::Value =
+                output(bench.arg("--programs").arg(binary().parent().unwrap())).parse().unwrap();
+            assert_eq!([&report["violations"], &report["errors"]], [0; 2], "{report}");
+        }
+    }
+}
+
+#[test]
 fn the_python_examples_run_from_the_wheel() {
     let pagefold = Pagefold::serve();
     let python = install_wheel(&pagefold);
