@@ -69,6 +69,9 @@ impl Replicas {
             "initdb",
             &["--username=postgres", "--auth=trust", "--encoding=UTF8", "--locale=C"],
         )?;
+        // A relay's connections come from another loopback address than the one that `initdb` trusts.
+        let trusted = "host all,replication postgres 127.0.0.0/8 trust\n";
+        fs::write(this.folder.join("primary/pg_hba.conf"), trusted)?;
         this.serve("primary", port)?;
         this.wait_until("true")?;
         for name in STANDBYS {
