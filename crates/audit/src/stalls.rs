@@ -21,9 +21,8 @@ use crate::fault::isolation::{Direction, Isolation};
 
 const BYSTANDERS: usize = 12;
 const BEFORE: Duration = Duration::from_secs(4);
-const FAULT_LASTS: Duration = Duration::from_secs(6);
-/// Long enough to see the victim come back.
-const RUN_SECONDS: &str = "16";
+/// How many threads for each core compete with the cluster when it is starved.
+const HOGS_PER_CORE: usize = 4;
 
 /// What to measure.
 #[derive(Clone, Debug, clap::Args)]
@@ -34,6 +33,9 @@ pub struct Options {
     /// How many times to go through them
     #[arg(long, default_value_t = 1)]
     rounds: u32,
+    /// For how many seconds a fault lasts. The load goes on as long again, to see the victim come back
+    #[arg(long, default_value_t = 6)]
+    lasts: u64,
     /// The folder with `pagefold` and `libpagefold.so`
     #[arg(long, default_value = "target/release")]
     build: PathBuf,
@@ -65,6 +67,14 @@ enum Fault {
     OsdPaused,
     /// The next owner has to read its packs through another gateway
     GatewayPausedOwnerKilled,
+    /// The owner, its group's leader, an OSD, a monitor and the gateway in use are killed together
+    MachineKilled,
+    /// The same fall silent, as when their machine loses power
+    MachinePaused,
+    /// `pagefold move`, to any other server
+    Moved,
+    /// Busy loops take most of the processors' time
+    Starved,
 }
 
 /// Where a database lives.
@@ -72,6 +82,7 @@ struct Place {
     owner: String,
     group: usize,
     version: u64,
+    epoch: u64,
 }
 
 struct Trial<'a> {
@@ -96,7 +107,7 @@ pub fn run(options: &Options) -> Result<()> {
     let listed: Value = serde_json::from_str(&trial.cluster.command(&["list", "--json"])?)?;
     trial.loaded = listed[0]["name"].as_str().context("the benchmark made no database")?.into();
 
-    println!("{:27}   stall  bystanders  a second  unknown  wrong", "fault");
+    println!("{:27}   stall  bystanders  their p99  a second  takeovers  unknown  wrong", "fault");
     let faults = if options.only.is_empty() { Fault::value_variants() } else { &options.only };
     (0..options.rounds).flat_map(|_| faults).try_for_each(|fault| trial.measure(*fault))?;
     trial.cluster.stop()?;
@@ -113,32 +124,41 @@ impl Trial<'_> {
         let names: Vec<_> = (0..BYSTANDERS).map(|number| format!("bystander{number}")).collect();
         let writers = names.iter().map(|name| self.open(name)).collect::<Result<Vec<_>>>()?;
         let idle = self.place(&self.loaded)?.version;
-        let mut bench = self.bench();
-        let bench = bench.args(["--warmup", "2", "--seconds", RUN_SECONDS]).stdout(Stdio::piped()).spawn()?;
+        let (mut bench, seconds) = (self.bench(), (BEFORE.as_secs() + 2 * self.options.lasts).to_string());
+        let bench = bench.args(["--warmup", "2", "--seconds", &seconds]).stdout(Stdio::piped()).spawn()?;
         wait_until(PATIENCE, || self.place(&self.loaded).is_ok_and(|place| place.version > idle + 100));
         sleep(BEFORE);
 
         let target = self.place(&self.loaded)?;
         let places = names.iter().map(|name| self.place(name)).collect::<Result<Vec<_>>>()?;
         let done = AtomicBool::new(false);
-        let (output, gaps) = thread::scope(|scope| {
+        let (output, writes) = thread::scope(|scope| {
             let writers: Vec<_> =
-                writers.into_iter().map(|db| scope.spawn(|| longest_gap(db, &done))).collect();
+                writers.into_iter().map(|db| scope.spawn(|| write_until(db, &done))).collect();
             let output = self.inject(fault, &target, bench.id()).and_then(|()| Ok(bench.wait_with_output()?));
             done.store(true, Relaxed);
             (output, writers.into_iter().map(|it| it.join().expect("it does not panic")).collect::<Vec<_>>())
         });
-        let spared = places.iter().zip(gaps).filter(|(place, _)| !fault.touches(&target, place));
-        let bystanders = spared.map(|(_, gap)| gap).max().context("no bystander lives elsewhere")?;
+        let spared = places.iter().zip(writes).filter(|(place, _)| !fault.touches(&target, place));
+        let (gaps, latencies): (Vec<_>, Vec<_>) = spared.map(|(_, writes)| writes).unzip();
+        let bystanders = gaps.into_iter().max().context("no bystander lives elsewhere")?;
+        let mut latencies = latencies.concat();
+        latencies.sort();
+        let p99 = latencies.get(latencies.len() * 99 / 100).context("no bystander wrote anything")?;
+        let mut takeovers = self.place(&self.loaded)?.epoch - target.epoch;
+        for (name, before) in names.iter().zip(&places) {
+            takeovers += self.place(name)?.epoch - before.epoch;
+        }
 
         let report: Value =
             serde_json::from_slice(&output?.stdout).context("the benchmark gave no report")?;
         let figure = |name: &str| report[name].as_f64().or(report[0][name].as_f64()).unwrap_or(f64::NAN);
         println!(
-            "{:27} {:5.2} s {:9.2} s {:9.0} {:8} {:6}",
+            "{:27} {:5.2} s {:9.2} s {:7.1} ms {:9.0} {takeovers:10} {:8} {:6}",
             fault.to_possible_value().expect("none is hidden").get_name(),
             figure("write_stall_ms") / 1000.0,
             bystanders.as_secs_f64(),
+            p99.as_secs_f64() * 1000.0,
             figure("goodput"),
             figure("unknown"),
             figure("violations"),
@@ -155,10 +175,12 @@ impl Trial<'_> {
         let members = (0..3).map(|member| format!("etcd{}", target.group * 3 + member));
         let members = members.filter_map(|name| nodes.iter().find(|node| node.name == name).cloned());
         let (leader, followers): (Vec<_>, Vec<_>) = members.partition(Node::leads_etcd);
-        let mut owner = with_role("server");
-        owner.retain(|node| node.address.as_ref() == Some(&target.owner));
+        let is_owner = |node: &Node| node.address.as_ref() == Some(&target.owner);
+        let (owner, others): (Vec<_>, Vec<_>) = with_role("server").into_iter().partition(is_owner);
         ensure!(leader.len() == 1 && followers.len() == 2 && owner.len() == 1, "a victim is missing");
         let (osd, gateway) = (&with_role("osd")[0], &with_role("gateway")[0]);
+        let machine = [&owner[0], &leader[0], osd, gateway, &with_role("mon")[0]];
+        let lasts = Duration::from_secs(self.options.lasts);
 
         // A node that is killed stays dead, as it would on a machine that is lost.
         self.cluster.supervisor().signal(Signal::STOP);
@@ -189,8 +211,19 @@ impl Trial<'_> {
                 gateway.signal(Signal::STOP);
                 owner[0].signal(Signal::KILL);
             }
+            MachineKilled => machine.iter().for_each(|node| node.signal(Signal::KILL)),
+            MachinePaused => machine.iter().for_each(|node| node.signal(Signal::STOP)),
+            Moved => {
+                let server = fastrand::choice(others).and_then(|node| node.address);
+                self.cluster.command(&[
+                    "move",
+                    &self.loaded,
+                    &server.context("there is no other server")?,
+                ])?;
+            }
+            Starved => starve(lasts)?,
         }
-        sleep(FAULT_LASTS);
+        sleep(if fault == Starved { Duration::ZERO } else { lasts });
         nodes.iter().chain([&self.cluster.supervisor()]).for_each(|node| node.signal(Signal::CONT));
         isolation.heal()
     }
@@ -212,7 +245,7 @@ impl Trial<'_> {
         let info: Value = serde_json::from_str(&self.cluster.command(&["info", name, "--json"])?)?;
         let read = || {
             let (owner, group) = (info["owner"].as_str()?.into(), info["group"].as_u64()? as usize);
-            Some(Place { owner, group, version: info["version"].as_u64()? })
+            Some(Place { owner, group, version: info["version"].as_u64()?, epoch: info["epoch"].as_u64()? })
         };
         read().context("`pagefold info` gave an odd answer")
     }
@@ -223,7 +256,8 @@ impl Fault {
     fn touches(self, target: &Place, other: &Place) -> bool {
         use Fault::*;
         match self {
-            None | FollowerKilled | FollowerPaused | OsdKilled | OsdPaused => false,
+            None | FollowerKilled | FollowerPaused | OsdKilled | OsdPaused | Moved | Starved => false,
+            MachineKilled | MachinePaused => other.group == target.group || other.owner == target.owner,
             LeaderKilled | LeaderPaused | LeaderCutOff | LeaderCutOffSecond => other.group == target.group,
             _ => other.owner == target.owner,
         }
@@ -237,15 +271,23 @@ fn clients(bench: u32) -> Result<Vec<Node>> {
     Ok(workers.split_whitespace().chain(["0"]).map(client).collect())
 }
 
-/// Writes until it is `done`, and returns the longest time from one acknowledgement to the next.
-fn longest_gap(db: Connection, done: &AtomicBool) -> Duration {
-    let (mut longest, mut last) = (Duration::ZERO, Instant::now());
+fn starve(time: Duration) -> Result<()> {
+    let (hogs, end) = (HOGS_PER_CORE * thread::available_parallelism()?.get(), Instant::now() + time);
+    thread::scope(|scope| (0..hogs).for_each(|_| drop(scope.spawn(|| while Instant::now() < end {}))));
+    Ok(())
+}
+
+/// Writes until it is `done`. Returns the longest time from one acknowledgement to the next, and how long each took.
+fn write_until(db: Connection, done: &AtomicBool) -> (Duration, Vec<Duration>) {
+    let (mut longest, mut last, mut latencies) = (Duration::ZERO, Instant::now(), Vec::new());
     while !done.load(Relaxed) {
+        let sent = Instant::now();
         if db.execute("INSERT INTO ticks VALUES (julianday())", []).is_ok() {
+            latencies.push(sent.elapsed());
             longest = longest.max(last.elapsed());
             last = Instant::now();
         }
         sleep(Duration::from_millis(10));
     }
-    longest.max(last.elapsed())
+    (longest.max(last.elapsed()), latencies)
 }

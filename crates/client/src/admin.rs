@@ -110,6 +110,15 @@ impl Admin {
         self.manage(name, Manage::Set(setting)).map(drop)
     }
 
+    /// Hands a database to the server with this address, and waits until that owns it.
+    pub fn move_to(&self, name: &str, server: &str) -> Result<(), Error> {
+        self.manage(name, Manage::Move(server.into()))?;
+        match self.info(name)?.owner {
+            owner if owner == server => Ok(()),
+            owner => Err(Error::Unavailable(format!("{server} did not take {name}, so it is on {owner}"))),
+        }
+    }
+
     /// Folds and collects now, and waits for that.
     pub fn collect(&self, name: &str) -> Result<(), Error> {
         let now = Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);

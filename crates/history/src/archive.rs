@@ -11,16 +11,15 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::Semaphore;
 
 use crate::cache::PageCache;
-use crate::claims::Claims;
-use crate::history::State;
 use crate::keys::{self, Fence, Head, Keys};
 use crate::layer::Packs;
 use crate::manifest::{Manifest, Publisher};
 use crate::pins::Pins;
 use crate::proof::{Anchor, Prover};
+use crate::replayed::Replayed;
 use crate::time::Timeline;
 use crate::upkeep::Upkeep;
-use crate::{Clock, DiskCache, Error, History, SystemClock, Witness, commits, log};
+use crate::{Clock, DiskCache, Error, Follower, History, SystemClock, Witness};
 
 /// The longest that one commit is held back before commits are refused altogether.
 const LONGEST_DELAY: Duration = Duration::from_millis(200);
@@ -159,9 +158,14 @@ impl Archive {
     /// Fences out every earlier owner, and opens the history under the next epoch. An id that was never
     /// used is an empty database.
     pub async fn take_over(self: &Arc<Self>, id: DatabaseId) -> Result<Arc<History>, Error> {
-        let (store, keys) = ((self.placement)(id), Keys::of(id));
+        self.take_over_from(Follower::new(self, id)).await
+    }
+
+    /// The same, starting from what a follower has read already.
+    pub async fn take_over_from(self: &Arc<Self>, follower: Follower) -> Result<Arc<History>, Error> {
+        let (store, keys) = ((self.placement)(follower.id), Keys::of(follower.id));
         let epoch = self.raise_fence(&*store, &keys).await?;
-        let opened = self.open(store.clone(), id, epoch).await;
+        let opened = self.open(store.clone(), follower, epoch).await;
         // A successor may have folded, trimmed and swept while this owner was reading.
         if keys::get(&*store, &keys.fence).await? != Some(Fence::Owned(epoch)) {
             return Err(Error::Deposed);
@@ -182,6 +186,7 @@ impl Archive {
         let mut ops = vec![
             Op::Put(keys.fence.clone(), keys::encode(&Fence::Owned(epoch))),
             Op::Put(keys.head.clone(), keys::encode(&Head { epoch, last: None })),
+            Op::Delete(keys.announcements()),
         ];
         if fence.is_none() {
             let anchor = (self.options.may_prove)().then(|| Anchor::due(ORIGIN));
@@ -195,19 +200,12 @@ impl Archive {
     async fn open(
         self: &Arc<Self>,
         store: Arc<dyn CommitStore>,
-        id: DatabaseId,
+        Follower { id, mut replayed, .. }: Follower,
         epoch: Epoch,
     ) -> Result<History, Error> {
-        let (keys, claims) = (Keys::of(id), Claims::default());
-        let stored = store.get(keys.manifest.clone()).await?;
-        let stored = stored.ok_or_else(|| Error::Damaged("the database has no manifest".into()))?;
-        let mut manifest = Manifest::decode(&stored)?;
-        for layer in &mut manifest.layers {
-            layer.claim = claims.claim(layer);
-        }
-        let free = commits::free_in_layers(&self.packs, &manifest, manifest.folded.version).await?;
-        let mut state = State::new(Arc::new(manifest), free, self.pages.new_shelf());
-        log::replay(self, &*store, &keys, &claims, &mut state).await?;
+        let keys = Keys::of(id);
+        Replayed::catch_up(&mut replayed, self, &*store, &keys).await?;
+        let Replayed { stored, claims, state } = replayed.expect("it has caught up");
 
         self.recount(0, state.unfolded);
         Ok(History {

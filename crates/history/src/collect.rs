@@ -75,6 +75,7 @@ impl History {
         writer.push_commits(&*self.free_pages(floor.version).await?, &[footprint]).await?;
         let (mut base, _) = writer.finish(Kind::Base).await?;
         base.date(&floor, &floor);
+        self.announce(&base).await;
         self.publish(|manifest| {
             manifest.layers.splice(manifest.place_of(&layers), [base]);
             manifest.floor = floor;

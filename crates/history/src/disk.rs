@@ -155,7 +155,20 @@ impl DiskCache {
         });
     }
 
+    /// The same, but it waits for the copy.
+    pub(crate) async fn fetch(self: &Arc<Self>, pack: &str, store: &dyn PackStore) -> Result<(), Error> {
+        let _permit = self.copies.acquire().await;
+        self.copy(pack, store).await
+    }
+
+    pub(crate) fn capacity(&self) -> u64 {
+        self.files.capacity()
+    }
+
     async fn copy(self: &Arc<Self>, pack: &str, store: &dyn PackStore) -> Result<(), Error> {
+        if self.files.contains_key(&self.file(pack)) {
+            return Ok(());
+        }
         let content = match store.get(pack).await {
             Err(pagefold_store::PackError::Missing(_)) => return Ok(()),
             content => content?,

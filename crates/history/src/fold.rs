@@ -34,9 +34,11 @@ impl History {
             let (first, last) =
                 (segment.commits[0].commit, segment.commits[segment.commits.len() - 1].commit);
             let anchor = self.anchor_for_fold(last.version).await?;
-            let _permit = self.archive.folds.acquire().await;
+            let permit = self.archive.folds.acquire().await;
             let mut layer = self.write_segment(&segment).await?;
+            drop(permit);
             layer.date(&first, &last);
+            self.announce(&layer).await;
             self.publish(|manifest| {
                 manifest.layers.extend(segment.staged.as_ref().map(|staged| staged.layer.clone()));
                 manifest.layers.push(layer);

@@ -69,9 +69,23 @@ impl Keys {
         format!("db/{}/hold/", self.id).into()..format!("db/{}/hold0", self.id).into()
     }
 
+    /// The key that tells a follower of a layer which is about to be published.
+    pub fn announcement(&self, serial: u64) -> Bytes {
+        format!("db/{}/next/{serial}", self.id).into()
+    }
+
+    pub fn announcements(&self) -> Range<Bytes> {
+        format!("db/{}/next/", self.id).into()..format!("db/{}/next0", self.id).into()
+    }
+
     pub fn owned_in(&self, epoch: Epoch) -> Guard {
         Guard { key: self.fence.clone(), value: Some(encode(&Fence::Owned(epoch))) }
     }
+}
+
+/// The range that has one key.
+pub(crate) fn only(key: &Bytes) -> Range<Bytes> {
+    key.clone()..[key, &b"\0"[..]].concat().into()
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {

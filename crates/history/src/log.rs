@@ -11,6 +11,7 @@ use crate::claims::Claims;
 use crate::history::State;
 use crate::keys::{self, Head, Keys};
 use crate::layer::Layer;
+use crate::revision::Built;
 use crate::{Archive, Change, Commit, Error, History, Record, Staged};
 
 /// How many log writes are read back at a time: few at first, and then as many as make about this many bytes.
@@ -69,13 +70,14 @@ impl History {
     }
 }
 
-/// Appends to `state` all that the log has after its head.
+/// Appends to `state` all that the log has after its head, up to `last`.
 pub(crate) async fn replay(
     archive: &Archive,
     store: &dyn CommitStore,
     keys: &Keys,
     claims: &Claims,
     state: &mut State,
+    last: Version,
 ) -> Result<(), Error> {
     let (mut batch, mut largest) = (*REPLAY_BATCH.start(), 1);
     loop {
@@ -89,6 +91,8 @@ pub(crate) async fn replay(
                 let expected = state.head.version.next();
                 if commit.version < expected {
                     continue;
+                } else if expected > last {
+                    return Ok(());
                 } else if commit.version > expected {
                     return Err(Error::Damaged(format!("the log lacks version {expected}")));
                 }
@@ -99,7 +103,7 @@ pub(crate) async fn replay(
                     None => None,
                 };
                 let record = Record { commit, changes: changes.into_owned(), staged, author };
-                let images = expand_images(&record)?;
+                let images = expand_images(&record, |page| archive.pages.live(state.shelf, page))?;
                 state.append(record, images, archive);
                 if state.unfolded > archive.options.replay_bytes {
                     return Err(Error::Invalid(format!(
@@ -117,12 +121,20 @@ pub(crate) async fn replay(
     }
 }
 
-fn expand_images(record: &Record) -> Result<Vec<(PageNo, Page)>, Error> {
+/// The new contents of the pages that a record has whole, and of those whose last version is `cached`.
+fn expand_images(
+    record: &Record,
+    cached: impl Fn(PageNo) -> Option<Built>,
+) -> Result<Vec<(PageNo, Page)>, Error> {
     let mut images = Vec::new();
     for (page, change) in &record.changes {
-        if let Change::Image(image) = change {
-            images.push((*page, image.expand(record.commit.shape.page_size)?));
-        }
+        let image = match change {
+            Change::Image(image) => Some(image.expand(record.commit.shape.page_size)?),
+            // A delta that does not fit is reported to whoever reads its page.
+            Change::Delta(delta) => cached(*page).and_then(|old| delta.apply(&old.stored.page).ok()),
+            Change::Free => None,
+        };
+        images.extend(image.map(|image| (*page, image)));
     }
     Ok(images)
 }

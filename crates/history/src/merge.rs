@@ -64,6 +64,7 @@ impl History {
         let (merged, _) = writer.finish(Kind::Changes).await?;
         let merged =
             Layer { first: *first, first_time: *first_time, last: *last, last_time: *last_time, ..merged };
+        self.announce(&merged).await;
         self.publish(|manifest| drop(manifest.layers.splice(manifest.place_of(&layers), [merged]))).await
     }
 }

@@ -6,7 +6,7 @@ use pagefold_format::proof::ContentHash;
 use pagefold_format::{Checksum, PageNo, PageSet, Version, pages_above};
 
 use crate::history::State;
-use crate::layer::Packs;
+use crate::layer::{Layer, Packs};
 use crate::offload::offload;
 use crate::revision::{Built, Chain};
 use crate::{Commit, Error, History, Stored, Summary};
@@ -159,12 +159,7 @@ impl History {
                     drop(state);
                     return Err(self.no_such_version(version));
                 }
-                let folded = state.manifest.folded.version;
-                let staged = state.tail.segments_after(folded).filter_map(|segment| segment.staged.as_ref());
-                let layers = state.manifest.layers.iter().chain(staged.map(|staged| &staged.layer));
-                let in_file = pages.iter().filter(|page| (1..=page_count).contains(&page.0));
-                let chains = in_file.map(|page| (*page, state.tail.chain(*page, version, folded)));
-                (layers.cloned().collect::<Vec<_>>(), chains.collect::<Vec<_>>())
+                (state.layers(), state.chains(pages, version, page_count))
             };
             packs.complete(&layers, version, &mut chains).await?;
             Ok(chains)
@@ -174,6 +169,19 @@ impl History {
 }
 
 impl State {
+    /// The manifest's layers and those that are staged in the tail, oldest first.
+    pub fn layers(&self) -> Vec<Layer> {
+        let unfolded = self.tail.segments_after(self.manifest.folded.version);
+        let staged = unfolded.filter_map(|segment| segment.staged.as_ref()).map(|staged| &staged.layer);
+        self.manifest.layers.iter().chain(staged).cloned().collect()
+    }
+
+    /// What the tail has of those of `pages` that are inside the file, which has this length at `version`.
+    pub fn chains(&self, pages: &[PageNo], version: Version, page_count: u32) -> Vec<(PageNo, Chain)> {
+        let in_file = pages.iter().filter(|page| (1..=page_count).contains(&page.0));
+        in_file.map(|page| (*page, self.tail.chain(*page, version, self.manifest.folded.version))).collect()
+    }
+
     /// Whether the tail has a revision for every change to a page since `version`.
     fn is_quiet_since(&self, version: Version) -> bool {
         self.tail.covers(version) && self.reshaped <= version

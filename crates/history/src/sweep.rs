@@ -12,7 +12,7 @@ use pagefold_format::{DatabaseId, Version};
 use pagefold_store::{Guard, Op, Write};
 
 use crate::claims::PackCount;
-use crate::keys::{self, Fence, Keys};
+use crate::keys::{self, Fence, Keys, only};
 use crate::layer::LayerId;
 use crate::manifest::Manifest;
 use crate::{Archive, Error, History};
@@ -74,6 +74,7 @@ impl Archive {
             Op::Put(keys.manifest.clone(), keys::encode(&emptied)),
             Op::Delete(only(&keys.head)),
             Op::Delete(keys.log_from(Version(0))),
+            Op::Delete(keys.announcements()),
         ];
         if !keys::write(&*store, Write { guards: vec![Guard { key: keys.fence.clone(), value: fence }], ops })
             .await?
@@ -157,9 +158,4 @@ impl Archive {
 
 fn uncounted(layers: BTreeSet<LayerId>) -> BTreeMap<LayerId, PackCount> {
     layers.into_iter().map(|layer| (layer, None)).collect()
-}
-
-/// The range that has only this key.
-fn only(key: &bytes::Bytes) -> std::ops::Range<bytes::Bytes> {
-    key.clone()..[key, &b"\0"[..]].concat().into()
 }

@@ -4,6 +4,7 @@
 //! and merges small layers; the other merges large ones and collects. Both look only at memory until there
 //! is work, so an idle database costs no requests. A third loop computes the digests of new commits.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -51,6 +52,8 @@ pub(crate) struct Upkeep {
     damaged: Mutex<Option<Version>>,
     /// Until then, readers of the previous owner may not have pinned their versions here.
     grace_ends: Instant,
+    /// Whether new layers are announced to a follower.
+    pub is_followed: AtomicBool,
     fold_now: Arc<Notify>,
     tidy_now: Arc<Notify>,
     prove_now: Arc<Notify>,
@@ -65,6 +68,7 @@ impl Upkeep {
             sweeping: Default::default(),
             damaged: Default::default(),
             grace_ends: Instant::now() + grace,
+            is_followed: Default::default(),
             fold_now: Default::default(),
             tidy_now: Default::default(),
             prove_now: Default::default(),

@@ -98,6 +98,8 @@ pub enum Manage {
     Set(Setting),
     /// Answers an auditor's question.
     Inquire(Inquiry),
+    /// Hands it to the server with this address, once that is warm.
+    Move(String),
 }
 
 /// What those requests return.

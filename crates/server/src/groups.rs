@@ -2,6 +2,7 @@
 //! all in one, so the loss of any other does not touch it.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -11,10 +12,11 @@ use pagefold_protocol::Refusal;
 use pagefold_store::{CommitStore, Etcd, StoreError};
 use parking_lot::RwLock;
 use rustix::time::{ClockId, clock_gettime};
+use tokio::net::TcpStream;
 
 use crate::keys::{Key, Records, Upgrade};
 use crate::log::Log;
-use crate::ownership::{Leases, on_lease_thread};
+use crate::ownership::{Conditions, Leases, on_lease_thread};
 
 /// A database's id starts with the number of its group, so that finding it needs no catalog.
 const GROUP_SHIFT: u32 = 48;
@@ -36,6 +38,10 @@ pub struct Host {
     pub start_log: fn(Arc<dyn CommitStore>) -> Log,
     /// Starts the task that renews a lease.
     pub start_renewals: fn(BoxFuture<'static, ()>),
+    /// Whether connections to a server's address are refused.
+    pub is_refusing: fn(String) -> BoxFuture<'static, bool>,
+    /// The requests a second from which a database is worth a standby.
+    pub standby_load: u64,
 }
 
 impl Host {
@@ -43,7 +49,19 @@ impl Host {
         uptime: || clock_gettime(ClockId::Boottime).try_into().expect("uptime is not negative"),
         start_log: Log::on_own_thread,
         start_renewals: on_lease_thread,
+        is_refusing: |address| {
+            let is_refused = |error: io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
+            Box::pin(async move { TcpStream::connect(address).await.is_err_and(is_refused) })
+        },
+        standby_load: 200,
     };
+}
+
+/// What all of a server's groups have in common.
+struct Common {
+    host: Host,
+    upgrade: Upgrade,
+    conditions: Arc<Conditions>,
 }
 
 /// One group, as this server uses it.
@@ -62,18 +80,18 @@ impl Group {
     fn new(
         number: u16,
         [store, log_store, lease_store]: [Arc<dyn CommitStore>; 3],
-        host: Host,
-        upgrade: &Upgrade,
+        Common { host, upgrade, conditions }: &Common,
     ) -> Arc<Self> {
         let records = Records::new(store.clone(), upgrade.clone());
         let for_renewals = Records::new(lease_store, upgrade.clone());
-        let leases = Leases::new(records.clone(), for_renewals, host.uptime, host.start_renewals);
-        Arc::new(Self { number, store, records, leases, log_store, log: OnceLock::new(), host })
+        let leases =
+            Leases::new(records.clone(), for_renewals, host.uptime, host.start_renewals, conditions.clone());
+        Arc::new(Self { number, store, records, leases, log_store, log: OnceLock::new(), host: *host })
     }
 
-    fn etcd(number: u16, urls: &str, host: Host, upgrade: &Upgrade) -> Result<Arc<Self>, StoreError> {
+    fn etcd(number: u16, urls: &str, common: &Common) -> Result<Arc<Self>, StoreError> {
         let connect = || Etcd::new(urls).map(|etcd| Arc::new(etcd) as Arc<dyn CommitStore>);
-        Ok(Self::new(number, [connect()?, connect()?, connect()?], host, upgrade))
+        Ok(Self::new(number, [connect()?, connect()?, connect()?], common))
     }
 
     /// The log writer, which is started by the first database that needs it.
@@ -110,22 +128,23 @@ pub struct Groups {
     /// Where the configured groups are, until the catalog has been told.
     unpublished: RwLock<Vec<String>>,
     are_private: bool,
-    upgrade: Upgrade,
-    host: Host,
+    common: Common,
 }
 
 impl Groups {
     pub fn new(stores: CommitStores, host: Host) -> Result<Arc<Self>, StoreError> {
-        let (upgrade, are_private) = (Upgrade::default(), matches!(stores, CommitStores::Given(_)));
+        let common =
+            Common { host, upgrade: Upgrade::default(), conditions: Conditions::new(host.uptime).into() };
+        let are_private = matches!(stores, CommitStores::Given(_));
         let (groups, unpublished): (Vec<_>, _) = match stores {
             CommitStores::Given(stores) => {
                 let group = |(number, store): (u16, Arc<_>)| {
-                    Group::new(number, [Arc::clone(&store), Arc::clone(&store), store], host, &upgrade)
+                    Group::new(number, [Arc::clone(&store), Arc::clone(&store), store], &common)
                 };
                 ((0..).zip(stores).map(group).collect(), Vec::new())
             }
             CommitStores::Etcd(urls) => {
-                let groups = (0..).zip(&urls).map(|(number, urls)| Group::etcd(number, urls, host, &upgrade));
+                let groups = (0..).zip(&urls).map(|(number, urls)| Group::etcd(number, urls, &common));
                 (groups.collect::<Result<_, _>>()?, urls)
             }
         };
@@ -133,7 +152,7 @@ impl Groups {
             return Err(StoreError::Refused("no group was named".into()));
         }
         let known = RwLock::new(groups.into_iter().map(|group| (group.number, group)).collect());
-        Ok(Arc::new(Self { known, unpublished: RwLock::new(unpublished), are_private, upgrade, host }))
+        Ok(Arc::new(Self { known, unpublished: RwLock::new(unpublished), are_private, common }))
     }
 
     /// Whether the stores are in this process, so that no other can be using them.
@@ -143,7 +162,16 @@ impl Groups {
 
     /// What these groups have shown of the cluster's upgrade.
     pub fn upgrade(&self) -> Upgrade {
-        self.upgrade.clone()
+        self.common.upgrade.clone()
+    }
+
+    pub fn host(&self) -> &Host {
+        &self.common.host
+    }
+
+    /// What this server's leases depend on.
+    pub fn conditions(&self) -> &Arc<Conditions> {
+        &self.common.conditions
     }
 
     /// The group that holds the catalog and the list of groups.
@@ -186,7 +214,7 @@ impl Groups {
         self.unpublished.write().clear();
         let last = self.known.read().keys().next_back().copied().unwrap_or(0);
         for (number, urls) in key(last).following(u16::MAX.into()).await? {
-            let group = Group::etcd(number, &urls, self.host, &self.upgrade)
+            let group = Group::etcd(number, &urls, &self.common)
                 .map_err(|error| Refusal::Later(error.to_string()))?;
             self.known.write().entry(number).or_insert(group);
         }

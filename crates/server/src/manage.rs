@@ -139,6 +139,13 @@ impl Node {
                 self.upgrade.require("set")?;
                 owner.set(setting).await.map(|()| Answer::Done)?
             }
+            Manage::Move(server) => {
+                // A tenant must not be able to put its load where it harms others.
+                if !requester.grant.databases.is_everything() {
+                    return Err(denied("moving a database needs a token for all databases, *"));
+                }
+                self.move_to(owner, &server).await.map(|()| Answer::Done)?
+            }
             Manage::Collect(time) => {
                 history.vouch_for(time);
                 // A very short window ends before the pins that every snapshot is given unasked.
@@ -223,6 +230,7 @@ fn action_of(request: &Manage, history: &History) -> Option<(&'static str, Strin
             ("retention", format!("from {old} to {new}"))
         }
         Manage::Set(setting) => ("set", setting.to_string()),
+        Manage::Move(server) => ("move", format!("to {server}")),
         Manage::Collect(_) => ("gc", format!("at version {head}")),
         // A restore is logged where it begins. There is no catch-all, so that each new request gets a decision.
         Manage::Differences { .. } => return None,

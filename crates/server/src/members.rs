@@ -78,8 +78,14 @@ fn key(home: &Group, position: u64) -> Key<'_, Member> {
     Key::new(&home.records, format!("member/{position:016x}"))
 }
 
-fn position(address: &str) -> u64 {
+/// Where a server comes in the order of keys.
+pub fn position(address: &str) -> u64 {
     xxh3_64(address.as_bytes())
+}
+
+/// The machine that a server is on.
+pub fn host(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host)
 }
 
 /// Every server of a crew that has not left.

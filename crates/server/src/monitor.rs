@@ -102,6 +102,7 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
         ("requests_per_second", "Its load at its last report to the cluster", node.load() as usize),
         ("client_bytes", "Memory held for connections and requests", node.tenants.everything.budget.used()),
         ("set_aside", "Databases that it could not open, and has set aside", node.set_aside.count()),
+        ("standbys", "Databases of other servers that it follows", node.standbys.count()),
     ];
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value as f64));

@@ -162,6 +162,6 @@ pub fn needed_to_manage(request: &Manage) -> Access {
         Info | Log { .. } | Verify(_) | Activity | Inquire(_) => Access::Read,
         Drop | Fork { .. } | Differences { .. } | Retain(_) | Collect(_) => Access::Admin,
         Settings => Access::Read,
-        Set(_) => Access::Admin,
+        Set(_) | Move(_) => Access::Admin,
     }
 }

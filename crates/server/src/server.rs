@@ -83,6 +83,8 @@ impl Server {
         tasks.spawn(node.clone().keep_house());
         let lanes = net::Lanes::default();
         let threads = lanes.threads();
+        let (conditions, sampled) = (node.groups.conditions().clone(), threads.clone());
+        tasks.spawn(async move { conditions.lag.keep_sampling(|| sampled.visit_all()).await });
         tasks.spawn(net::accept(listener, lanes, node.clone(), config.security));
         Ok(Self { node, lanes: threads, tasks })
     }

@@ -9,6 +9,7 @@ use pagefold_format::Timestamp;
 use pagefold_protocol::Refusal;
 
 use crate::keys::Key;
+use crate::members::host;
 use crate::node::Node;
 
 const EVERY: Duration = Duration::from_secs(10);
@@ -47,8 +48,4 @@ impl Node {
             Ok(())
         }
     }
-}
-
-fn host(address: &str) -> &str {
-    address.rsplit_once(':').map_or(address, |(host, _)| host)
 }

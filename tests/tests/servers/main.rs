@@ -7,6 +7,7 @@ mod growth;
 mod ledger;
 mod leftovers;
 mod lost_answers;
+mod moves;
 mod names;
 mod overload;
 mod rack;

@@ -16,6 +16,7 @@ mod import;
 mod info;
 mod list;
 mod log;
+mod r#move;
 mod node;
 mod restore;
 mod retention;
@@ -45,6 +46,7 @@ pub enum Command {
     Restore(restore::Args),
     Retention(retention::Args),
     Set(set::Args),
+    Move(r#move::Args),
     Gc(gc::Args),
     Drop(drop::Args),
     Hot(hot::Args),
@@ -75,6 +77,7 @@ impl Command {
             Self::Restore(args) => restore::run(args),
             Self::Retention(args) => retention::run(args),
             Self::Set(args) => set::run(args),
+            Self::Move(args) => r#move::run(args),
             Self::Gc(args) => gc::run(args),
             Self::Drop(args) => drop::run(args),
             Self::Hot(args) => hot::run(args),

@@ -14,9 +14,16 @@ use serde::Serialize;
 use super::link::Link;
 use crate::Error;
 
+/// Probes start this far apart, and come less often as a wait goes on.
+const FIRST_PROBE: Duration = Duration::from_millis(100);
 const PROBE_EVERY: Duration = Duration::from_millis(200);
-/// This, one probe's delay and an owner's lease add up to the time that a failover takes.
+/// How long a probe may go unanswered before another server is asked instead.
 const SUSPECT_AFTER: Duration = Duration::from_millis(400);
+/// The same for an owner that has been prompt lately. Its successor checks the suspicion, so a wrong one is cheap.
+/// This, the first probe's delay and the patience in the owner's lease add up to the time that a failover takes.
+const SUSPECT_OWNER_AFTER: Duration = Duration::from_millis(150);
+/// A server that was silent for longer than this and then answered was not slow, but stopped.
+const LONGEST_SLOWNESS: Duration = Duration::from_millis(600);
 /// TCP retransmits ever more rarely, so after a partition a new connection is quicker than the old one.
 const RECONNECT_AFTER: Duration = Duration::from_secs(5);
 
@@ -52,7 +59,7 @@ impl Call {
     ) -> Result<Self, Error> {
         let (id, sent) = (link.expect(), Instant::now());
         let mut call =
-            Self { link, length: 0, id, database, probe: None, sent, next_probe: sent + PROBE_EVERY };
+            Self { link, length: 0, id, database, probe: None, sent, next_probe: sent + FIRST_PROBE };
         call.length = call.link.send(id, request).map_err(|error| Error::Invalid(error.to_string()))?;
         Ok(call)
     }
@@ -75,7 +82,7 @@ impl Call {
 
     /// Waits for at most about `slice`.
     pub fn wait(&mut self, slice: Duration) -> Progress {
-        match self.link.receive(self.id, Instant::now() + slice.min(PROBE_EVERY / 4)) {
+        match self.link.receive(self.id, Instant::now() + slice.min(FIRST_PROBE / 4)) {
             Ok(Some(frame)) => Progress::Responded(frame.into()),
             Ok(None) => self.watch(),
             Err(reason) => Progress::Broken(reason),
@@ -92,20 +99,23 @@ impl Call {
         if silence > RECONNECT_AFTER {
             self.link.fail("the server does not answer");
         }
-        if silence > SUSPECT_AFTER {
+        // Or every client of an overloaded server would keep asking others about it.
+        let is_slow = (SUSPECT_OWNER_AFTER..LONGEST_SLOWNESS).contains(&self.link.recent_silence());
+        if silence > if self.database.is_none() || is_slow { SUSPECT_AFTER } else { SUSPECT_OWNER_AFTER } {
             return Progress::Suspect(format!("{} does not answer", self.link.address));
         }
         match self.probe {
             Some(id) => {
                 let Some(frame) = self.link.take(id) else { return Progress::Waiting };
                 self.link.forget(id);
-                (self.probe, self.next_probe) = (None, Instant::now() + PROBE_EVERY);
+                let pause = (self.sent.elapsed() / 4).clamp(FIRST_PROBE, PROBE_EVERY);
+                (self.probe, self.next_probe) = (None, Instant::now() + pause);
                 if let Err(Refusal::Ailing(reason)) = frame.message {
                     return Progress::Suspect(reason);
                 }
             }
             // A server that is answering others is alive, and if it is overloaded, a probe from each caller adds to it.
-            None if self.sent.elapsed() < 2 * PROBE_EVERY && self.link.heard().elapsed() < PROBE_EVERY => {}
+            None if self.sent.elapsed() < 2 * PROBE_EVERY && self.link.heard().elapsed() < FIRST_PROBE => {}
             None if Instant::now() >= self.next_probe => {
                 let id = *self.probe.insert(self.link.expect());
                 self.link.probed();

@@ -16,6 +16,9 @@ use serde::Serialize;
 use super::wire::{Credentials, Wire};
 use crate::lock;
 
+/// How long a silence is remembered after it has ended.
+const SILENCE_MEMORY: Duration = Duration::from_secs(5);
+
 /// A connection to a server. Once broken it stays broken.
 pub struct Link {
     pub address: String,
@@ -34,6 +37,8 @@ struct State {
     heard: Instant,
     /// When the first probe was sent since anything was last heard.
     probed: Option<Instant>,
+    /// The longest silence that has ended lately, and when it did.
+    past_silence: Option<(Duration, Instant)>,
     failure: Option<String>,
 }
 
@@ -54,6 +59,7 @@ impl Link {
             last_id: 0,
             heard: Instant::now(),
             probed: None,
+            past_silence: None,
             failure: None,
         };
         Ok(Self {
@@ -164,6 +170,11 @@ impl Link {
         lock(&self.state).probed.map_or(Duration::ZERO, |probed| probed.elapsed())
     }
 
+    /// The longest such silence that has ended in the last few seconds.
+    pub fn recent_silence(&self) -> Duration {
+        lock(&self.state).recent_silence()
+    }
+
     /// Breaks the link, and tells everyone who waits on it.
     pub fn fail(&self, reason: &str) {
         self.broken.store(true, Ordering::Relaxed);
@@ -182,7 +193,7 @@ impl Link {
         }
         let mut state = lock(&self.state);
         if heard {
-            (state.heard, state.probed) = (Instant::now(), None);
+            state.hear();
         }
         state.decoder = Some(decoder);
         state
@@ -204,6 +215,20 @@ impl Link {
 }
 
 impl State {
+    fn hear(&mut self) {
+        self.heard = Instant::now();
+        if let Some(silence) = self.probed.take().map(|probed| probed.elapsed())
+            && silence >= self.recent_silence()
+        {
+            self.past_silence = Some((silence, self.heard));
+        }
+    }
+
+    fn recent_silence(&self) -> Duration {
+        let recent = self.past_silence.filter(|(_, ended)| ended.elapsed() < SILENCE_MEMORY);
+        recent.map_or(Duration::ZERO, |(silence, _)| silence)
+    }
+
     fn take(&mut self, id: u32) -> Option<Frame<Response>> {
         self.calls.get_mut(&id)?.response.take()
     }

@@ -121,6 +121,19 @@ impl Packs {
         Ok(())
     }
 
+    /// Has a pack on the server's disk by the time it returns, if there is a disk.
+    pub async fn copy_to_disk(&self, name: String) -> Result<(), Error> {
+        let Some(disk) = &self.disk else { return Ok(()) };
+        disk.fetch(&name, &*self.store).await
+    }
+
+    /// Deletes the disk's copy of a layer.
+    pub fn forget_copy(&self, layer: &Layer) {
+        if let Some(disk) = &self.disk {
+            (0..layer.pack_count()).for_each(|pack| disk.forget(&layer.id.pack_name(pack)));
+        }
+    }
+
     pub async fn delete(&self, name: &str) -> Result<(), PackError> {
         self.disk.iter().for_each(|disk| disk.forget(name));
         self.store.delete(name).await

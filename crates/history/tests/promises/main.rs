@@ -2,6 +2,7 @@
 
 mod collection;
 mod faults;
+mod follower;
 mod log;
 mod model;
 mod proof;

@@ -12,7 +12,9 @@
 //! | `number` | every group | the group's own number |
 //! | `group/release` | every group | how far the upgrade to this release has come |
 //! | `deed/<database>` | the database's group | who owns it |
-//! | `lease/<id>` | every group | a counter that each renewal raises; see `ownership::lease` |
+//! | `lease/<id>` | every group | a counter that each renewal raises, and its terms; see `ownership::lease` |
+//! | `standby/<database>` | the database's group | who follows it, to take it over warm |
+//! | `invite/<hash>/<database>` | the standby's home group | the database's id, until that server has seen it |
 
 mod encoding;
 mod stage;

@@ -6,7 +6,7 @@ use pagefold_store::Memory;
 use super::*;
 use crate::catalog::Tally;
 use crate::members::Member;
-use crate::ownership::Deed;
+use crate::ownership::{Deed, Renewal, Standby};
 
 /// Checks the samples that version 2 wrote, and that it could not read them once they have been rewritten.
 fn check_old<T: Serialize + DeserializeOwned>(kind: &str) {
@@ -31,6 +31,8 @@ fn records_keep_their_bytes() {
     check_old::<u16>("number");
     check_old::<Deed>("deed");
     check_old::<u64>("lease");
+    check_new::<Renewal>("lease");
+    check_new::<Standby>("standby");
     check_new::<Member>("member");
     check_new::<Marker>("release");
     check_new::<Tally>("tally");

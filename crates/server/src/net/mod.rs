@@ -169,6 +169,9 @@ impl Inbox<'_> {
         loop {
             for count in 1.. {
                 if !self.handle_one().await? {
+                    if count == 1 {
+                        self.visitor.note_progress();
+                    }
                     break;
                 }
                 if count % REQUESTS_IN_A_ROUND == 0 {

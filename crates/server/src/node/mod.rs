@@ -2,6 +2,7 @@
 
 mod visitor;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -25,7 +26,7 @@ use crate::members::{HEARTBEAT, Members, QUICK_BEAT};
 use crate::names::Recent;
 use crate::overload::{Backlog, Share};
 use crate::owner::Owner;
-use crate::ownership::{SetAside, Strain};
+use crate::ownership::{SetAside, Standbys, Strain};
 use crate::tenant::Tenants;
 use crate::upgrade::Upgrader;
 
@@ -48,6 +49,7 @@ pub struct Node {
     pub turn_lease: Duration,
     pub tenants: Tenants,
     pub set_aside: SetAside,
+    pub standbys: Standbys,
     pub backlog: Arc<Backlog>,
     pub claims: Flights<DatabaseId, Result<bool, Refusal>>,
     table: Mutex<Table>,
@@ -122,6 +124,7 @@ impl Node {
             turn_lease,
             tenants: Tenants::default(),
             set_aside: SetAside::default(),
+            standbys: Standbys::default(),
             backlog: Arc::default(),
             claims: Flights::default(),
             table: Mutex::default(),
@@ -145,6 +148,28 @@ impl Node {
 
     pub fn load(&self) -> u64 {
         self.load.load(Relaxed)
+    }
+
+    /// Every owner that is serving here, with its requests a second, busiest first.
+    pub fn loads(&self) -> Vec<(Arc<Owner>, u64)> {
+        // A load that has just begun counts before the next heartbeat.
+        let load =
+            |seat: &Seat| seat.load.load(Relaxed).max(seat.requests.load(Relaxed) / HEARTBEAT.as_secs());
+        let seats = self.seats().into_iter().filter(|seat| seat.is_serving());
+        let mut loads: Vec<_> = seats.map(|seat| (seat.owner.clone(), load(&seat))).collect();
+        loads.sort_by_key(|(_, load)| Reverse(*load));
+        loads
+    }
+
+    /// Whether another server may be there to take over, and every server knows of short leases and standbys.
+    pub fn has_fast_failover(&self) -> bool {
+        self.upgrade.is_complete() && (!self.groups.are_private() || self.members.addresses().len() > 1)
+    }
+
+    fn allow_short_terms_if_useful(&self) {
+        if self.has_fast_failover() {
+            self.groups.conditions().allow_short_terms();
+        }
     }
 
     fn seat(&self, database: DatabaseId) -> Option<Arc<Seat>> {
@@ -207,6 +232,7 @@ impl Node {
         {
             tracing::debug!(%refusal, "left the upgrade for later");
         }
+        self.allow_short_terms_if_useful();
         Ok(())
     }
 
@@ -236,6 +262,8 @@ impl Node {
             self.keep_reporting(),
             self.keep_count(),
             self.keep_patrolling(),
+            self.keep_standbys(),
+            self.keep_standing_by(),
             self.keep_witnessing()
         );
     }
@@ -243,6 +271,7 @@ impl Node {
     async fn keep_ticking(&self) {
         loop {
             sleep(Duration::from_secs(1)).await;
+            self.allow_short_terms_if_useful();
             let seats = self.seats();
             let asked: Vec<_> =
                 seats.iter().map(|seat| usize::from(seat.was_asked.swap(false, Relaxed))).collect();
@@ -296,6 +325,7 @@ impl Node {
             self.members.leave(&self.address).await
         };
         let hand_over = async {
+            self.hand_over_active().await;
             join_all(self.seats().iter().map(|seat| Self::retire(&seat.owner))).await;
             join_all(self.groups.all().iter().map(|group| group.leases.surrender())).await
         };

@@ -77,7 +77,7 @@ impl Visitor {
             }
             (Request::Probe(_), seat) => {
                 let lease = seat.as_ref().map(|seat| seat.owner.lease()).inspect(|lease| lease.note_use());
-                reply.send(lease.map_or(Ok(()), |lease| lease.health()).map(|()| Answer::Done));
+                reply.send(lease.map_or(Ok(()), |lease| lease.fitness()).map(|()| Answer::Done));
             }
             (Request::Manage(_, request), Some(seat)) => {
                 let owner = seat.owner.clone();
@@ -98,6 +98,11 @@ impl Visitor {
             }
             (Request::Noted(..), _) => unreachable!("the note has been taken off"),
         }
+    }
+
+    /// Notes that part of a request has come. On a slow link that can go on for long, with the probes behind it.
+    pub fn note_progress(&self) {
+        self.seats.values().filter_map(Weak::upgrade).for_each(|seat| seat.owner.lease().note_use());
     }
 
     /// Takes the note off a request and puts it on the reply, where the commit will find it.

@@ -42,6 +42,8 @@ use crate::reply::{Caller, PeerId, Reply};
 
 /// How long an owner that is leaving waits for the writers under way.
 const LAST_CALL: Duration = Duration::from_millis(500);
+/// It stops waiting sooner if none of them commits for this long, since all the others stand still meanwhile.
+const LAST_CALL_GAP: Duration = Duration::from_millis(30);
 
 /// The owner of one database for one epoch.
 pub struct Owner {
@@ -233,9 +235,13 @@ impl Owner {
     pub async fn drain(&self) {
         // Turns are not handed on, so writers that were queueing here would collide under the next owner.
         self.state.lock().is_closing = true;
-        let last_call = now() + LAST_CALL;
-        while !self.state.lock().sequencer.is_idle() && now() < last_call {
+        let (last_call, mut head, mut moved) = (now() + LAST_CALL, self.history.head().version, now());
+        while !self.state.lock().sequencer.is_idle() && now() < last_call.min(moved + LAST_CALL_GAP) {
             tokio::time::sleep(Duration::from_millis(2)).await;
+            let is_saving = !self.state.lock().unsaved.is_empty();
+            if std::mem::replace(&mut head, self.history.head().version) < head || is_saving {
+                moved = now();
+            }
         }
         if let Ok(mut state) = self.serving() {
             state.phase = Phase::Draining;

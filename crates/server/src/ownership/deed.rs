@@ -1,4 +1,4 @@
-//! Finding, claiming and giving up a database. Servers never call each other: a client carries the news
+//! Finding, claiming and giving up a database. Servers send each other no messages: a client carries the news
 //! that an owner is unwell, and the commit store settles who comes next.
 
 use std::panic::AssertUnwindSafe;
@@ -8,13 +8,14 @@ use std::time::Duration;
 use futures::FutureExt;
 use pagefold_access::Grant;
 use pagefold_format::{DatabaseId, PageSet, Timestamp};
-use pagefold_history::{Error, History};
+use pagefold_history::{Error, Follower, History};
 use pagefold_protocol::admin::{Destination, Listing, Manage};
 use pagefold_protocol::{Answer, Refusal};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::LeaseId;
+use super::standby::Standby;
 use crate::groups::Group;
 use crate::keys::Key;
 use crate::node::Node;
@@ -60,6 +61,14 @@ impl Deed {
         Key::new(&group.records, format!("deed/{database}"))
     }
 
+    /// The claim under which it is held, if it is.
+    pub fn claim(&self) -> Option<u64> {
+        match self.title {
+            Title::Held { claim, .. } => Some(claim),
+            _ => None,
+        }
+    }
+
     pub fn with(&self, title: Title) -> Self {
         Self { listing: self.listing.clone(), title }
     }
@@ -74,8 +83,10 @@ impl Node {
         chosen: bool,
     ) -> Result<Destination, Refusal> {
         let group = self.groups.of(database).await?;
+        // A server that is leaving still shows the way to the databases that it has handed over.
+        let is_leaving = self.accepting().is_err();
+        suspects.extend(is_leaving.then(|| self.address.clone()));
         for _ in 0..RACES {
-            self.accepting()?;
             if self.owner(database).is_some_and(|owner| owner.lease().check().is_ok())
                 || self.set_aside.get(database).is_some()
             {
@@ -92,19 +103,17 @@ impl Node {
                 Title::Held { lease, .. } if self.may_keep(&group, *lease).await? => {
                     Some(self.address.clone())
                 }
-                Title::Held { server, home, lease, .. } => {
-                    // Under our own address and another lease, it was ours before a restart.
-                    let doubted = suspects.contains(server) || *server == self.address;
-                    let leases = &group.leases;
-                    if !if doubted { leases.outlive(*lease).await? } else { leases.is_over(*lease).await? } {
+                Title::Held { server, home, lease, claim } => {
+                    if !self.has_ended(&group, *lease, server, &suspects).await? {
                         return Ok(Destination::Owner(server.clone()));
                     }
+                    let standby = if chosen { None } else { Standby::of(&group, database, *claim).await? };
                     // A server that was only restarted still has the packs on its disk.
                     let is_back = !suspects.contains(server)
                         && (*server == self.address
                             || *home == group.number && self.members.is_reporting(&group, server).await?);
                     suspects.push(server.clone());
-                    is_back.then(|| server.clone())
+                    standby.filter(|standby| !suspects.contains(standby)).or(is_back.then(|| server.clone()))
                 }
             };
             let candidate = match heir {
@@ -122,6 +131,24 @@ impl Node {
         Err(Refusal::Later("servers are racing for the database".into()))
     }
 
+    /// Whether `holder`'s lease is over. If there is reason to doubt it, this watches it until that is clear.
+    async fn has_ended(
+        &self,
+        group: &Group,
+        lease: LeaseId,
+        holder: &String,
+        suspects: &[String],
+    ) -> Result<bool, Refusal> {
+        if *holder == self.address {
+            // Under our own address and another lease, it was ours before a restart.
+            group.leases.outlive(lease, async { true }).await
+        } else if suspects.contains(holder) {
+            group.leases.outlive(lease, (self.groups.host().is_refusing)(holder.clone())).await
+        } else {
+            group.leases.is_over(lease).await
+        }
+    }
+
     /// Whether `lease` is this server's, and still stands.
     async fn may_keep(&self, group: &Group, lease: LeaseId) -> Result<bool, Refusal> {
         Ok(group.leases.own().is_some_and(|own| own.id == lease) && !group.leases.is_over(lease).await?)
@@ -133,6 +160,7 @@ impl Node {
         if self.owner(database).is_some_and(|owner| owner.deed() == &old && !owner.lease().is_lost()) {
             return Ok(true);
         }
+        self.accepting()?;
         let (lease, key) = (group.leases.take().await?, Deed::key(group, database));
         lease.note_use();
         let (server, home) = (self.address.clone(), self.members.home.number);
@@ -186,7 +214,9 @@ impl Node {
         database: DatabaseId,
     ) -> Result<Result<(Arc<History>, Arc<PageSet>), Refusal>, Refusal> {
         let open = async {
-            let history = self.archive.take_over(database).await?;
+            let follower = self.standbys.promote(database).await;
+            let follower = follower.unwrap_or_else(|| Follower::new(&self.archive, database));
+            let history = self.archive.take_over_from(follower).await?;
             let free = history.free_pages(history.head().version).await.inspect_err(|_| history.close())?;
             Ok((history, free))
         };

@@ -1,44 +1,52 @@
 //! A server's lease in one group, which covers all of its databases there.
 //!
-//! The lease is a counter. Its holder trusts it for [`TERM`] from *before* it last raised it. Anyone else
-//! may delete it once it has stood still for longer than that, counted from *after* they read it. So the
-//! two clocks need to agree only in rate, and never on the time.
+//! The lease is a counter, stored with a term. Its holder trusts it for that term from *before* it last raised it.
+//! Anyone else may delete it once it has stood still for longer than that, counted from *after* they read it. So
+//! the two clocks need to agree only in rate, and never on the time.
 //!
-//! A holder that reaches the store but none of its clients would renew for ever. So the counter is odd after a
-//! renewal since which no request has come, and someone who sees that while a client waits asks it to resign.
+//! They also wait until the holder has had its chance: see [`Terms`]. They count only time in which their own
+//! writes to the store go through, so an election there costs no holder its lease.
+//!
+//! A holder that reaches the store but none of its clients would renew for ever. So the counter is odd while no
+//! request has come lately, and someone who sees that while a client waits asks it to resign.
 
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, maybe_done, poll_immediate};
 use pagefold_protocol::Refusal;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::lag::Lag;
+use super::terms::{Delays, Renewal, Terms};
 use crate::flight::Flights;
 use crate::keys::{Key, Records};
 
-/// Longer than the commit store takes to replace its leader, and most of what a failover takes.
-const TERM: Duration = Duration::from_millis(2000);
-/// Allows for one clock running a tenth faster than another.
-const WAIT_OUT: Duration = Duration::from_millis(2200);
-const RENEW_EVERY: Duration = Duration::from_millis(400);
-/// A holder that has failed to renew for this long sends its clients to look for another server.
+/// A holder that has failed to renew for this long is reported as unwell. Its clients are sent to look for another
+/// server sooner if its term is shorter.
 const AILING_AFTER: Duration = Duration::from_millis(600);
 /// A holder whose requests have all stood still for this long stops renewing.
 const HUNG_AFTER: Duration = Duration::from_secs(5);
-const POLL_EVERY: Duration = Duration::from_millis(50);
-/// A lease that is not used for this many renewals is left to lapse, so that an idle server costs nothing.
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// A lease that is not used for this long is left to lapse, so that an idle server costs nothing.
 /// It is still the holder's, and can be renewed again, until somebody revokes it.
-const IDLE_RENEWALS: u32 = 25;
-/// After this many more such renewals in a row, a holder that is suspected is asked to resign.
-const UNUSED_RENEWALS: u32 = 2;
-/// The counter that asks for that. The holder can no longer renew, and spares others the wait if it can.
+const IDLE_AFTER: Duration = Duration::from_secs(10);
+/// After this long without a request the counter is odd.
+const UNUSED_AFTER: Duration = Duration::from_millis(100);
+/// A watcher pauses for this part of the holder's patience between two looks.
+const LOOKS: u32 = 40;
+/// However long a look takes, it uses up no more than this part of that patience.
+const FEWEST_LOOKS: u32 = 8;
+/// A watcher gives up after this many looks in a row have failed.
+const MOST_FAILED_LOOKS: u32 = 3;
+/// The counter that asks a holder to resign. It can no longer renew, and spares others the wait if it can.
 const RESIGN: u64 = u64::MAX;
 const NEVER: u64 = u64::MAX;
 
@@ -46,7 +54,7 @@ const NEVER: u64 = u64::MAX;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LeaseId(u64);
 
-fn key(records: &Records, id: LeaseId) -> Key<'_, u64> {
+fn key(records: &Records, id: LeaseId) -> Key<'_, Renewal> {
     Key::new(records, format!("lease/{:016x}", id.0))
 }
 
@@ -55,6 +63,8 @@ pub struct Lease {
     pub id: LeaseId,
     uptime: fn() -> Duration,
     valid_until: AtomicU64,
+    /// The term of the last renewal.
+    term: AtomicU64,
     /// When the renewal now being tried was first tried.
     trying_since: AtomicU64,
     lost: AtomicBool,
@@ -69,15 +79,24 @@ impl Lease {
         if self.is_lost() {
             return Err(Refusal::NotOwner);
         }
-        if self.now() < self.valid_until.load(Relaxed) {
+        if self.now() < self.valid_until.load(SeqCst) {
             return Ok(());
         }
-        self.health().and(Err(Refusal::Later("the owner is renewing its lease".into())))
+        self.fitness().and(Err(Refusal::Later("the owner is renewing its lease".into())))
+    }
+
+    /// Fails if clients should see whether another server can do better.
+    pub fn fitness(&self) -> Result<(), Refusal> {
+        self.unless_stuck_for(self.term.load(Relaxed).min(micros(AILING_AFTER)))
     }
 
     /// Fails if the holder has lost touch with the commit store.
     pub fn health(&self) -> Result<(), Refusal> {
-        if self.now().saturating_sub(self.trying_since.load(Relaxed)) > AILING_AFTER.as_micros() as u64 {
+        self.unless_stuck_for(micros(AILING_AFTER))
+    }
+
+    fn unless_stuck_for(&self, limit: u64) -> Result<(), Refusal> {
+        if self.now().saturating_sub(self.trying_since.load(Relaxed)) > limit {
             return Err(Refusal::Ailing("the server cannot write to the commit store".into()));
         }
         Ok(())
@@ -95,28 +114,37 @@ impl Lease {
     }
 
     fn now(&self) -> u64 {
-        (self.uptime)().as_micros() as u64
+        micros((self.uptime)())
     }
 
-    /// Tries once to raise the counter from `count`, and says whether it did.
-    async fn renew(&self, records: &Records, count: &mut u64, was_used: bool) -> Result<bool, Refusal> {
-        let (key, started) = (key(records, self.id), self.now());
+    /// Tries once to replace `last` with a higher count, and says whether it did.
+    async fn renew(
+        &self,
+        records: &Records,
+        last: &mut Renewal,
+        terms: Terms,
+        was_used: bool,
+    ) -> Result<bool, Refusal> {
+        let (key, started, term) = (key(records, self.id), self.now(), micros(terms.term()));
         self.trying_since.fetch_min(started, Relaxed);
-        let next = (*count | 1) + 1 + u64::from(!was_used);
-        if key.swap(Some(count), Some(&next)).await? {
-            *count = next;
-            self.valid_until.store(started + TERM.as_micros() as u64, Relaxed);
+        // Others go by a shorter term from the moment that it is stored, whether or not we hear of that.
+        self.valid_until.fetch_min(started + term, SeqCst);
+        let next = Renewal { count: (last.count | 1) + 1 + u64::from(!was_used), terms };
+        if key.swap(Some(last), Some(&next)).await? {
+            *last = next;
+            self.valid_until.store(started + term, SeqCst);
+            self.term.store(term, Relaxed);
             self.trying_since.store(NEVER, Relaxed);
             return Ok(true);
         }
         match key.get().await? {
-            Some(RESIGN) => {
+            Some(Renewal { count: RESIGN, .. }) => {
                 tracing::warn!("clients cannot reach this server, so its databases are given up");
                 self.lost.store(true, SeqCst);
                 key.set(None).await?;
             }
             // An earlier try arrived after all.
-            Some(stored) if stored > *count => *count = stored,
+            Some(stored) if stored.count > last.count => *last = stored,
             _ => {
                 tracing::warn!("a lease was revoked, and its databases are given up");
                 self.lost.store(true, Relaxed);
@@ -124,6 +152,10 @@ impl Lease {
         }
         Ok(false)
     }
+}
+
+fn micros(time: Duration) -> u64 {
+    time.as_micros() as u64
 }
 
 /// Runs a task on a thread that does nothing but renew leases, so that no request can delay it.
@@ -155,29 +187,69 @@ impl Pulse {
     }
 }
 
-async fn keep_renewed(lease: Weak<Lease>, records: Records, wake: Arc<Notify>, mut pulse: Pulse) {
-    let (mut count, mut idle, mut pause) = (0, 0, RENEW_EVERY);
-    loop {
-        sleep(pause).await;
-        if idle >= IDLE_RENEWALS {
-            // The timeout only lets this task see that the lease is gone.
-            let _ = timeout(Duration::from_secs(600), wake.notified()).await;
+/// What a server's choice of terms depends on, in all groups.
+pub struct Conditions {
+    pub lag: Lag,
+    /// Whether there is another server, and all can read terms. Until then short ones would gain nothing.
+    allow_short_terms: AtomicBool,
+}
+
+impl Conditions {
+    pub fn new(uptime: fn() -> Duration) -> Self {
+        Self { lag: Lag::new(uptime), allow_short_terms: AtomicBool::new(false) }
+    }
+
+    pub fn allow_short_terms(&self) {
+        self.allow_short_terms.store(true, Relaxed);
+    }
+
+    fn terms(&self, delays: &Delays) -> Terms {
+        if self.allow_short_terms.load(Relaxed) { delays.terms(self.lag.worst()) } else { Terms::LONG }
+    }
+}
+
+/// The task that renews one lease.
+struct Renewer {
+    lease: Weak<Lease>,
+    records: Records,
+    wake: Arc<Notify>,
+    pulse: Pulse,
+    conditions: Arc<Conditions>,
+    last: Renewal,
+}
+
+impl Renewer {
+    async fn run(mut self) {
+        let (mut delays, mut used_at) = (Delays::default(), Instant::now());
+        let mut due = used_at + self.last.terms.renew_every();
+        loop {
+            sleep_until(due).await;
+            let Some(lease) = self.lease.upgrade().filter(|lease| !lease.is_lost()) else { return };
+            let started = Instant::now();
+            if lease.used.swap(false, Relaxed) {
+                used_at = started;
+            }
+            if started - used_at > IDLE_AFTER && lease.trying_since.load(Relaxed) == NEVER {
+                drop(lease);
+                // The timeout only lets this task see that the lease is gone.
+                let _ = timeout(Duration::from_secs(600), self.wake.notified()).await;
+                due = Instant::now();
+                continue;
+            }
+            let (terms, was_used) = (self.conditions.terms(&delays), started - used_at < UNUSED_AFTER);
+            due = if self.pulse.has_stopped() {
+                // Its clients are told that it is ailing, and another server can take its databases.
+                lease.trying_since.fetch_min(lease.now(), Relaxed);
+                started + RETRY_PAUSE
+            } else if lease.renew(&self.records, &mut self.last, terms, was_used).await == Ok(true) {
+                delays.note(due.elapsed());
+                Instant::now().max(started + terms.renew_every())
+            } else {
+                // Its clients have been sent elsewhere meanwhile, which must not make it look unreachable.
+                used_at = Instant::now();
+                used_at + RETRY_PAUSE
+            };
         }
-        let Some(lease) = lease.upgrade().filter(|lease| !lease.is_lost()) else { return };
-        idle = if lease.used.swap(false, Relaxed) { 0 } else { idle.saturating_add(1) };
-        pause = if idle >= IDLE_RENEWALS {
-            Duration::ZERO
-        } else if pulse.has_stopped() {
-            // Its clients are told that it is ailing, and another server can take its databases.
-            lease.trying_since.fetch_min(lease.now(), Relaxed);
-            idle = 0;
-            POLL_EVERY
-        } else if lease.renew(&records, &mut count, idle == 0).await == Ok(true) {
-            RENEW_EVERY
-        } else {
-            idle = 0;
-            POLL_EVERY
-        };
     }
 }
 
@@ -188,6 +260,7 @@ pub struct Leases {
     for_renewals: Records,
     uptime: fn() -> Duration,
     start_renewals: fn(BoxFuture<'static, ()>),
+    conditions: Arc<Conditions>,
     own: Mutex<Option<Arc<Lease>>>,
     taking: Flights<(), Result<Arc<Lease>, Refusal>>,
     watching: Flights<LeaseId, Result<bool, Refusal>>,
@@ -199,12 +272,14 @@ impl Leases {
         for_renewals: Records,
         uptime: fn() -> Duration,
         start_renewals: fn(BoxFuture<'static, ()>),
+        conditions: Arc<Conditions>,
     ) -> Self {
         Self {
             records,
             for_renewals,
             uptime,
             start_renewals,
+            conditions,
             own: Mutex::default(),
             taking: Flights::default(),
             watching: Flights::default(),
@@ -222,25 +297,29 @@ impl Leases {
             if let Some(lease) = self.own() {
                 return Ok(lease);
             }
+            let first = Renewal { count: 0, terms: self.conditions.terms(&Delays::default()) };
             let lease = Arc::new(Lease {
                 id: LeaseId(fastrand::u64(..)),
                 uptime: self.uptime,
-                valid_until: AtomicU64::new(((self.uptime)() + TERM).as_micros() as u64),
+                valid_until: AtomicU64::new(micros((self.uptime)() + first.terms.term())),
+                term: AtomicU64::new(micros(first.terms.term())),
                 trying_since: AtomicU64::new(NEVER),
                 lost: AtomicBool::new(false),
                 used: AtomicBool::new(false),
                 wake: Arc::default(),
             });
-            if !key(&self.records, lease.id).swap(None, Some(&0)).await? {
+            if !key(&self.records, lease.id).swap(None, Some(&first)).await? {
                 return Err(Refusal::Later("two leases drew the same id".into()));
             }
-            let (records, pulse) = (self.for_renewals.clone(), Pulse::of(Handle::current()));
-            (self.start_renewals)(Box::pin(keep_renewed(
-                Arc::downgrade(&lease),
-                records,
-                lease.wake.clone(),
-                pulse,
-            )));
+            let renewer = Renewer {
+                lease: Arc::downgrade(&lease),
+                records: self.for_renewals.clone(),
+                wake: lease.wake.clone(),
+                pulse: Pulse::of(Handle::current()),
+                conditions: self.conditions.clone(),
+                last: first,
+            };
+            (self.start_renewals)(Box::pin(renewer.run()));
             Ok(self.own.lock().insert(lease).clone())
         };
         self.taking.share((), work).await
@@ -266,54 +345,91 @@ impl Leases {
     }
 
     /// Watches a lease until it is renewed and in use, or else revokes it. Says whether it is over.
-    pub async fn outlive(&self, id: LeaseId) -> Result<bool, Refusal> {
-        let key = key(&self.records, id);
-        let work = async {
-            let Some(mut count) = key.get().await? else { return Ok(true) };
-            let (mut run_out, mut unused) = (Instant::now() + WAIT_OUT, 0);
-            while Instant::now() < run_out {
-                sleep(POLL_EVERY).await;
-                // A failed look costs nothing: the deletion below checks the count again.
-                let Ok(now) = key.get().await else { continue };
-                match now {
-                    None => return Ok(true),
-                    Some(now) if now == count => continue,
-                    Some(now) if now % 2 == 0 || count % 2 == 0 => return Ok(false),
-                    Some(now) => (count, run_out, unused) = (now, Instant::now() + WAIT_OUT, unused + 1),
-                }
-                if unused >= UNUSED_RENEWALS
-                    && count != RESIGN
-                    && key.swap(Some(&count), Some(&RESIGN)).await?
-                {
-                    // It was last renewed before `run_out` was set, and cannot be again.
-                    count = RESIGN;
-                }
+    ///
+    /// If the holder `seems_dead`, it gets no patience beyond its term. That is no proof, so it still gets its term.
+    pub async fn outlive(
+        &self,
+        id: LeaseId,
+        seems_dead: impl Future<Output = bool>,
+    ) -> Result<bool, Refusal> {
+        self.watching.share(id, self.watch(id, seems_dead)).await
+    }
+
+    async fn watch(&self, id: LeaseId, seems_dead: impl Future<Output = bool>) -> Result<bool, Refusal> {
+        let (key, mut seems_dead) = (key(&self.records, id), pin!(maybe_done(seems_dead)));
+        let Some(first) = key.get().await? else { return Ok(true) };
+        let (mut watch, mut failures) = (Watch::of(first), 0);
+        loop {
+            _ = poll_immediate(seems_dead.as_mut()).await;
+            if watch.has_run_out(seems_dead.as_mut().output_mut() == Some(&mut true)) {
+                return Ok(key.swap(Some(&watch.seen), None).await? || self.is_over(id).await?);
             }
-            Ok(key.swap(Some(&count), None).await? || self.is_over(id).await?)
-        };
-        self.watching.share(id, work).await
+            let began = Instant::now();
+            sleep(watch.seen.terms.patience() / LOOKS).await;
+            // A look is a write, so that it is held up by whatever holds up the holder's renewal.
+            let look = async |new: Renewal| match key.swap(Some(&watch.seen), Some(&new)).await? {
+                true => Ok(Some(new)),
+                false => key.get().await,
+            };
+            let count = if watch.should_resign() { RESIGN } else { watch.seen.count };
+            match look(Renewal { count, ..watch.seen }).await {
+                Ok(None) => return Ok(true),
+                Ok(Some(now)) if watch.shows_use(now) => return Ok(false),
+                Ok(Some(now)) => {
+                    watch.note(now, began.elapsed());
+                    failures = 0;
+                }
+                Err(refusal) if failures == MOST_FAILED_LOOKS => return Err(refusal),
+                Err(_) => failures += 1,
+            }
+        }
+    }
+}
+
+/// What has been seen of another server's lease. Its durations count only time in which the store worked.
+struct Watch {
+    seen: Renewal,
+    /// By when the term of that renewal has ended.
+    term_ends: Instant,
+    /// How long the holder has not renewed.
+    silent_for: Duration,
+    /// How long it has been watched, without a renewal that shows a request.
+    unused_for: Duration,
+    has_renewed: bool,
+}
+
+impl Watch {
+    fn of(seen: Renewal) -> Self {
+        let (term_ends, zero) = (Instant::now() + seen.terms.wait_out(), Duration::ZERO);
+        Self { seen, term_ends, silent_for: zero, unused_for: zero, has_renewed: false }
+    }
+
+    /// Whether `now` shows a holder that is alive, and that has had a request lately.
+    fn shows_use(&self, now: Renewal) -> bool {
+        let is_used = |renewal: Renewal| renewal.count.is_multiple_of(2);
+        now != self.seen && now.count != RESIGN && (is_used(now) || is_used(self.seen))
+    }
+
+    fn note(&mut self, now: Renewal, took: Duration) {
+        let worked = took.min(self.seen.terms.patience() / FEWEST_LOOKS);
+        if now == self.seen {
+            self.silent_for += worked;
+        } else {
+            // Whoever asked the holder to resign may have seen a later renewal than we have.
+            *self = Self { unused_for: self.unused_for, has_renewed: true, ..Self::of(now) };
+        }
+        self.unused_for += worked;
+    }
+
+    fn should_resign(&self) -> bool {
+        self.has_renewed && self.unused_for >= self.seen.terms.patience() / 2
+    }
+
+    fn has_run_out(&self, seems_dead: bool) -> bool {
+        let patience = if seems_dead { self.seen.terms.term() } else { self.seen.terms.patience() };
+        Instant::now() >= self.term_ends && self.silent_for >= patience
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use pagefold_store::Memory;
-
-    use super::*;
-    use crate::groups::Host;
-    use crate::keys::Upgrade;
-
-    #[test]
-    fn a_lease_is_renewed_while_every_worker_is_busy_but_not_for_ever() {
-        let records = Records::new(Arc::new(Memory::default()), Upgrade::default());
-        let leases = Leases::new(records.clone(), records, Host::REAL.uptime, on_lease_thread);
-        // Once this call has returned, nothing runs the workers' tasks.
-        let workers = Builder::new_current_thread().enable_all().build().unwrap();
-        let lease = workers.block_on(leases.take()).unwrap();
-        let first_term = lease.valid_until.load(Relaxed);
-        while !matches!(lease.check(), Err(Refusal::Ailing(_))) {
-            std::thread::sleep(POLL_EVERY);
-        }
-        assert!(lease.valid_until.load(Relaxed) > first_term);
-    }
-}
+mod tests;

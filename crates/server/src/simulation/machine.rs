@@ -138,7 +138,14 @@ impl Machine {
         };
         let groups = Groups::new(
             CommitStores::Given(stores.into()),
-            Host { uptime: || NOW.get(), start_log, start_renewals: |task| drop(tokio::spawn(task)) },
+            Host {
+                uptime: || NOW.get(),
+                start_log,
+                start_renewals: |task| drop(tokio::spawn(task)),
+                // A firewall can refuse connections to a server that is alive and well.
+                is_refusing: |_| Box::pin(std::future::ready(fastrand::bool())),
+                standby_load: 10,
+            },
         );
         let options = Options {
             cache_bytes: 1 << 16,
@@ -154,6 +161,8 @@ impl Machine {
         let node =
             Node::new(self.number.to_string(), None, groups, home, Arc::new(packs), options, TURN_LEASE);
         *wiring.process.lock() = Some((node.clone(), runtime.handle().clone()));
+        let conditions = node.groups.conditions().clone();
+        runtime.spawn(async move { conditions.lag.keep_sampling(async || ()).await });
         runtime.spawn(async move {
             let _ = node.announce().await;
             node.keep_house().await;
@@ -174,12 +183,16 @@ impl Drop for Machine {
     }
 }
 
-/// Does what an overloaded server would.
+/// Does what an overloaded server or an operator would.
 async fn hand_everything_over(node: Arc<Node>) {
     for listing in node.list(&Scope("*".into()), None).await.unwrap_or_default() {
         if let Some(owner) = node.owner(listing.id) {
-            let heir = Some(fastrand::usize(..super::SERVERS).to_string());
-            let _ = node.release(&owner, Title::Vacant { heir }).await;
+            let heir = fastrand::usize(..super::SERVERS).to_string();
+            if fastrand::bool() {
+                let _ = node.move_to(&owner, &heir).await;
+            } else {
+                let _ = node.release(&owner, Title::Vacant { heir: Some(heir) }).await;
+            }
         }
     }
 }

@@ -1,0 +1,202 @@
+//! Following a database that another server owns, so as to take it over warm and without the pack store.
+//!
+//! A follower replays the log as it grows, keeps the pages that are being written in the cache, and copies the
+//! packs to its disk. Its owner *announces* each new layer before it publishes it, and waits a moment for the
+//! follower to answer by deleting the announcement. So no manifest names a pack that the follower lacks. All of
+//! this is caching: if any of it fails, a takeover is only slower.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use pagefold_format::{DatabaseId, PageNo, PageSet, Version};
+use pagefold_store::{CommitStore, Op, Write};
+use tokio::task::{Id, JoinSet};
+use tokio::time::{sleep, timeout};
+
+use crate::keys::{self, Keys, only};
+use crate::layer::{Layer, LayerId};
+use crate::replayed::Replayed;
+use crate::{Archive, Error, History};
+
+/// An owner waits this long for an answer to an announcement, and as long again for each [`COPY_RATE`] bytes.
+const ANSWER_LIMIT: Duration = Duration::from_secs(1);
+const COPY_RATE: u64 = 32 << 20;
+const ANSWER_POLL: Duration = Duration::from_millis(50);
+/// Each of an owner's two loops announces one layer at a time. Any others were left by failed writes.
+const MOST_ANNOUNCEMENTS: usize = 8;
+/// How long one step waits for the copies under way.
+const COPY_WAIT: Duration = Duration::from_millis(200);
+const PARALLEL_PACKS: usize = 2;
+const COPY_ATTEMPTS: usize = 3;
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
+/// The most pages that one step brings into the cache.
+const MOST_TO_BUILD: usize = 4096;
+
+/// A database that is being followed. It is dropped, or given to [`Archive::take_over_from`].
+pub struct Follower {
+    archive: Arc<Archive>,
+    store: Arc<dyn CommitStore>,
+    pub(crate) id: DatabaseId,
+    keys: Keys,
+    pub(crate) replayed: Option<Replayed>,
+    copies: Copies,
+    /// The pages that were written up to this version have been brought into the cache.
+    built_through: Version,
+}
+
+/// The layers that are on their way to the disk, or have arrived.
+#[derive(Default)]
+struct Copies {
+    tasks: JoinSet<()>,
+    /// Each with its task, until that has ended.
+    layers: BTreeMap<LayerId, Option<Id>>,
+    /// Those that the database had at the last step.
+    published: Vec<Layer>,
+}
+
+impl Follower {
+    /// One that has read nothing yet.
+    pub fn new(archive: &Arc<Archive>, id: DatabaseId) -> Self {
+        Self {
+            archive: archive.clone(),
+            store: (archive.placement)(id),
+            id,
+            keys: Keys::of(id),
+            replayed: None,
+            copies: Copies::default(),
+            built_through: Version(0),
+        }
+    }
+
+    /// Catches up, and says whether it is warm. It may be cancelled at any point, and repeated after any error:
+    /// the owner can trim the log or delete a pack under it.
+    pub async fn step(&mut self) -> Result<bool, Error> {
+        // These first, so that the log has been read as far as any fold that is then let go ahead.
+        let announcements = self.store.scan(self.keys.announcements(), MOST_ANNOUNCEMENTS).await?;
+        let announced = announcements.iter().map(|(_, layer)| keys::decode::<Layer>(layer));
+        let announced = announced.collect::<Result<Vec<_>, _>>()?;
+        Replayed::catch_up(&mut self.replayed, &self.archive, &*self.store, &self.keys).await?;
+        let Replayed { state, .. } = self.replayed.as_ref().expect("it has caught up");
+
+        self.copies.start(&self.archive, state.layers(), &announced);
+        _ = timeout(COPY_WAIT, self.copies.finish()).await;
+        let copied = announcements.iter().zip(&announced).filter(|(_, layer)| self.copies.has(layer));
+        let ops: Vec<_> = copied.map(|((key, _), _)| Op::Delete(only(key))).collect();
+        if !ops.is_empty() {
+            keys::write(&*self.store, Write { guards: Vec::new(), ops }).await?;
+        }
+        let is_copied = self.copies.published.iter().all(|layer| self.copies.has(layer));
+        if is_copied {
+            self.build_written_pages().await?;
+        }
+        Ok(is_copied)
+    }
+
+    /// Brings the pages that have been written lately into the cache, where replay then keeps them current.
+    async fn build_written_pages(&mut self) -> Result<(), Error> {
+        let (Some(Replayed { state, .. }), cache) = (&self.replayed, &self.archive.pages) else {
+            return Ok(());
+        };
+        let (head, mut written) = (state.head, PageSet::new());
+        state
+            .tail
+            .commits(self.built_through, head.version)
+            .for_each(|each| each.touched.add_to(&mut written));
+        // One commit can touch a billion pages.
+        let written = written.iter().take(16 * MOST_TO_BUILD).map(PageNo);
+        let missing = written.filter(|page| cache.live(state.shelf, *page).is_none());
+        let missing: Vec<_> = missing.take(MOST_TO_BUILD).collect();
+        let mut chains = state.chains(&missing, head.version, head.shape.page_count);
+        self.archive.packs.complete(&state.layers(), head.version, &mut chains).await?;
+        for (page, chain) in chains {
+            if let Some(built) = chain.build()? {
+                cache.set_live(state.shelf, page, built);
+            }
+            tokio::task::consume_budget().await;
+        }
+        self.built_through = head.version;
+        Ok(())
+    }
+}
+
+impl Copies {
+    /// Starts on the layers that are new, and deletes the copies of those that the database no longer has.
+    fn start(&mut self, archive: &Arc<Archive>, published: Vec<Layer>, announced: &[Layer]) {
+        let current: BTreeSet<_> = published.iter().chain(announced).map(|layer| layer.id).collect();
+        self.layers.retain(|id, _| current.contains(id));
+        for gone in self.published.iter().filter(|layer| !current.contains(&layer.id)) {
+            archive.packs.forget_copy(gone);
+        }
+        // The newest layers are read most. One database may not push the server's own off the disk.
+        let mut room = archive.options.disk.as_ref().map_or(0, |disk| disk.capacity() / 2);
+        for layer in published.iter().rev().chain(announced) {
+            let fits = room.checked_sub(layer.bytes).inspect(|left| room = *left).is_some();
+            self.layers.entry(layer.id).or_insert_with(|| {
+                Some(self.tasks.spawn(copy_patiently(archive.clone(), layer.clone(), fits)).id())
+            });
+        }
+        self.published = published;
+    }
+
+    async fn finish(&mut self) {
+        while let Some(ended) = self.tasks.join_next_with_id().await {
+            let ended = ended.map_or_else(|error| error.id(), |(id, ())| id);
+            self.layers.values_mut().for_each(|task| _ = task.take_if(|task| *task == ended));
+        }
+    }
+
+    /// Whether all that can be done for a layer has been.
+    fn has(&self, layer: &Layer) -> bool {
+        self.layers.get(&layer.id) == Some(&None)
+    }
+}
+
+/// Copies a layer's packs if they fit, and reads its root, which every read that misses the cache needs.
+async fn copy_patiently(archive: Arc<Archive>, layer: Layer, fits: bool) {
+    let copy = async || {
+        let packs = stream::iter(0..if fits { layer.pack_count() } else { 0 });
+        let copies = packs.map(|pack| archive.packs.copy_to_disk(layer.id.pack_name(pack)).boxed());
+        copies.buffer_unordered(PARALLEL_PACKS).try_collect::<()>().boxed().await?;
+        archive.packs.root(&layer).await
+    };
+    for _ in 0..COPY_ATTEMPTS {
+        let Err(error) = copy().await else { return };
+        tracing::debug!(layer = %layer.id, %error, "a standby could not copy a layer");
+        sleep(PAUSE_AFTER_FAILURE).await;
+    }
+}
+
+impl History {
+    /// Says whether a follower is keeping up, and so is worth waiting for.
+    pub fn set_followed(&self, is_followed: bool) {
+        self.upkeep.is_followed.store(is_followed, Relaxed);
+    }
+
+    /// Gives the follower time to copy a layer that is about to be published, unless fold is falling behind.
+    pub(crate) async fn announce(&self, layer: &Layer) {
+        let is_behind = self.state.read().unfolded > 2 * self.archive.options.fold_bytes;
+        if is_behind || !self.upkeep.is_followed.load(Relaxed) {
+            return;
+        }
+        let key = self.keys.announcement(layer.id.serial);
+        let write = async |op| {
+            keys::write(&*self.store, Write { guards: vec![self.keys.owned_in(self.epoch)], ops: vec![op] })
+                .await
+        };
+        let exchange = async {
+            write(Op::Put(key.clone(), keys::encode(layer))).await?;
+            while self.store.get(key.clone()).await?.is_some() {
+                sleep(ANSWER_POLL).await;
+            }
+            Ok::<_, Error>(())
+        };
+        let limit = ANSWER_LIMIT.mul_f64(1.0 + layer.bytes as f64 / COPY_RATE as f64);
+        if !matches!(timeout(limit, exchange).await, Ok(Ok(()))) {
+            // If this fails too, the follower or the next takeover deletes it.
+            _ = write(Op::Delete(only(&key))).await;
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Taking over from what a follower has read.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use pagefold_format::PageNo;
+use pagefold_history::{Archive, DiskCache, Follower};
+use tempfile::TempDir;
+
+use crate::world::{Database, World};
+
+/// A server with a disk of its own.
+fn standby(world: &mut World, folder: &TempDir) -> Arc<Archive> {
+    world.options.disk = Some(DiskCache::open(folder.path().into(), 1 << 30).unwrap());
+    let server = world.server();
+    world.options.disk = None;
+    server
+}
+
+async fn warm(follower: &mut Follower) {
+    while !follower.step().await.unwrap() {}
+}
+
+async fn promote(db: &mut Database, server: &Arc<Archive>, follower: Follower) {
+    db.history = server.take_over_from(follower).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_stops_anywhere_takes_over_every_version_exactly() {
+    for seed in 0..8 {
+        let (mut world, mut rng) = (World::new(), fastrand::Rng::with_seed(seed));
+        world.options.fold_bytes = [8 << 10, 1 << 20][seed as usize % 2];
+        let (mut db, mut server) = (world.create(seed).await, world.server());
+        *world.stores.delays.lock() = Some(rng.fork());
+        let mut follower = Follower::new(&server, db.id);
+        for _ in 0..600 {
+            match rng.u32(..100) {
+                0..3 => {
+                    promote(&mut db, &server, follower).await;
+                    db.check(db.head().version).await;
+                    server = world.server();
+                    follower = Follower::new(&server, db.id);
+                }
+                3..8 => db.history.fold().await.unwrap(),
+                8..10 => db.history.collect_now().await.unwrap(),
+                10..50 => {
+                    drop(tokio::time::timeout(Duration::from_millis(rng.u64(..60)), follower.step()).await)
+                }
+                _ => db.churn().await,
+            }
+        }
+        db.check_window().await;
+    }
+}
+
+#[tokio::test]
+async fn a_takeover_needs_no_pack_store_even_just_after_a_fold() {
+    let (mut world, folder) = (World::new(), TempDir::new().unwrap());
+    let (mut db, server) = (world.create(1).await, standby(&mut world, &folder));
+    db.load(500).await;
+    db.history.fold().await.unwrap();
+    let mut follower = Follower::new(&server, db.id);
+    warm(&mut follower).await;
+
+    db.history.set_followed(true);
+    db.edit(1..100).await;
+    // The follower takes no step after the one that lets the fold go ahead.
+    let answer = async {
+        while !world.keys().await.iter().any(|key| key.contains("/next/")) {
+            tokio::task::yield_now().await;
+        }
+        while world.keys().await.iter().any(|key| key.contains("/next/")) {
+            follower.step().await.unwrap();
+        }
+    };
+    tokio::join!(db.history.fold(), answer).0.unwrap();
+    db.edit(50..150).await;
+
+    world.stores.packs_down.store(true, SeqCst);
+    promote(&mut db, &server, follower).await;
+    db.edit(400..500).await;
+    db.check(db.head().version).await;
+}
+
+#[tokio::test]
+async fn the_pages_that_are_being_written_are_in_the_new_owners_cache_across_folds() {
+    let (world, hot) = (World::new(), 10..20);
+    let (mut db, server) = (world.create(1).await, world.server());
+    db.load(100).await;
+    let mut follower = Follower::new(&server, db.id);
+    for _ in 0..3 {
+        db.edit(hot.clone()).await;
+        warm(&mut follower).await;
+        db.history.fold().await.unwrap();
+    }
+    db.edit(hot.clone()).await;
+    promote(&mut db, &server, follower).await;
+    assert!(hot.into_iter().all(|page| db.history.cached(PageNo(page), db.head().version).is_some()));
+    db.check(db.head().version).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_has_died_only_delays_a_fold_and_leaves_no_key_behind() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.load(10).await;
+    db.history.set_followed(true);
+    db.history.fold().await.unwrap();
+    assert_eq!(db.history.usage().unfolded_commits, 0);
+    assert!(!world.keys().await.iter().any(|key| key.contains("/next/")));
+}

@@ -1,0 +1,54 @@
+//! How late this server's threads run.
+//!
+//! From outside, a server that is starved of processor time looks like one that has stopped. Only the server can
+//! know that it has been slow lately, and so it says in its leases how patient others should be.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+const SAMPLE_EVERY: Duration = Duration::from_millis(100);
+/// What is kept of a delay at each later sample. Half is gone in 14 s.
+const DECAY: f64 = 0.995;
+/// A longer delay is a pause, which says nothing of the time after it. A starved server has shorter ones too.
+const LONGEST_REMEMBERED: Duration = Duration::from_millis(600);
+
+/// The delays that have been seen.
+pub struct Lag {
+    uptime: fn() -> Duration,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    worst: Duration,
+    /// When the sample under way should end.
+    due: Option<Duration>,
+}
+
+impl Lag {
+    pub fn new(uptime: fn() -> Duration) -> Self {
+        Self { uptime, state: Mutex::default() }
+    }
+
+    /// The worst recent delay, or the one that is going on now.
+    pub fn worst(&self) -> Duration {
+        let State { worst, due } = *self.state.lock();
+        worst.max(due.map_or(Duration::ZERO, |due| (self.uptime)().saturating_sub(due)))
+    }
+
+    /// Samples until it is cancelled. `visit` must end once every other thread that serves requests has run.
+    pub async fn keep_sampling<F: Future>(&self, visit: impl Fn() -> F) {
+        loop {
+            let due = (self.uptime)() + SAMPLE_EVERY;
+            self.state.lock().due = Some(due);
+            sleep(SAMPLE_EVERY).await;
+            visit().await;
+            let delay =
+                Some((self.uptime)().saturating_sub(due)).filter(|delay| *delay <= LONGEST_REMEMBERED);
+            let mut state = self.state.lock();
+            state.worst = state.worst.mul_f64(DECAY).max(delay.unwrap_or_default());
+        }
+    }
+}

@@ -1,0 +1,435 @@
+//! Standbys: servers that follow a database, so that it can fail over or be moved without a cold start.
+//!
+//! An owner appoints one by writing the database's standby record, and leaves an invitation in that server's home
+//! group, where it looks twice a second. The standby raises a counter in the record for as long as it follows.
+//! All of this is advice. A standby becomes the owner in the same way as any other server, by claiming the deed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::join_all;
+use pagefold_format::DatabaseId;
+use pagefold_history::Follower;
+use pagefold_protocol::Refusal;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Deed, Title};
+use crate::groups::Group;
+use crate::keys::Key;
+use crate::members::{Member, host, position};
+use crate::node::Node;
+use crate::owner::Owner;
+
+/// How many of a server's databases, the busiest, have a standby at all times.
+const MOST_STANDBYS: usize = 3;
+const REVIEW_EVERY: Duration = Duration::from_millis(500);
+const INVITATIONS_EVERY: Duration = Duration::from_millis(500);
+const INVITATIONS_AT_ONCE: usize = 64;
+const FOLLOW_EVERY: Duration = Duration::from_millis(200);
+const BEAT_EVERY: Duration = Duration::from_secs(1);
+/// A standby whose counter stands still for this long is given up.
+const SILENCE_LIMIT: Duration = Duration::from_secs(4);
+/// A standby whose owner has let go waits this long for a client to bring the database to it.
+const LINGER: Duration = Duration::from_secs(5);
+const MOVE_POLL: Duration = Duration::from_millis(50);
+/// How long `pagefold move` lets the new owner warm up.
+const MOVE_PATIENCE: Duration = Duration::from_secs(300);
+/// The same for a server that is leaving, whose supervisor allows it 15 s in all.
+const LEAVING_PATIENCE: Duration = Duration::from_secs(5);
+/// It does so for this many databases at most, and for none with fewer requests a second than this.
+const MOST_LEAVING: usize = 32;
+const LEAVING_LOAD: u64 = 10;
+
+/// The record of a database's standby.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standby {
+    server: String,
+    /// The claim of the owner that appointed it.
+    claim: u64,
+    beats: u64,
+    is_warm: bool,
+}
+
+impl Standby {
+    fn key(group: &Group, database: DatabaseId) -> Key<'_, Self> {
+        Key::new(&group.records, format!("standby/{database}"))
+    }
+
+    /// The server that stands by for the owner with this claim, if one has answered.
+    pub async fn of(group: &Group, database: DatabaseId, claim: u64) -> Result<Option<String>, Refusal> {
+        let record = Self::key(group, database).get().await?;
+        Ok(record.filter(|record| record.claim == claim && record.beats > 0).map(|record| record.server))
+    }
+}
+
+/// A server's invitation for a database, or the prefix of all its invitations.
+fn invitation<'a>(home: &'a Group, server: &str, database: Option<DatabaseId>) -> Key<'a, DatabaseId> {
+    let database = database.map(|database| database.to_string()).unwrap_or_default();
+    Key::new(&home.records, format!("invite/{:016x}/{database}", position(server)))
+}
+
+/// A server that may be given a database.
+pub struct Successor {
+    pub address: String,
+    /// The group in which it reports.
+    pub home: Arc<Group>,
+}
+
+/// The databases that this server follows, and those of its own that it is moving.
+#[derive(Default)]
+pub struct Standbys {
+    followed: Mutex<BTreeMap<DatabaseId, Arc<Followed>>>,
+    moving: Mutex<BTreeSet<DatabaseId>>,
+}
+
+struct Followed {
+    /// Locked while it is following.
+    follower: tokio::sync::Mutex<Option<Follower>>,
+    promoted: Notify,
+    /// Has the standby beat at once.
+    news: Notify,
+}
+
+/// Marks a database as moving, until it is dropped.
+struct Moving<'a>(&'a Standbys, DatabaseId);
+
+impl Standbys {
+    /// Stops following a database, and returns what has been read of it.
+    pub async fn promote(&self, database: DatabaseId) -> Option<Follower> {
+        let followed = self.followed.lock().remove(&database)?;
+        followed.promoted.notify_one();
+        followed.follower.lock().await.take()
+    }
+
+    /// How many databases this server follows.
+    pub fn count(&self) -> usize {
+        self.followed.lock().len()
+    }
+
+    fn start_moving(&self, database: DatabaseId) -> Option<Moving<'_>> {
+        self.moving.lock().insert(database).then(|| Moving(self, database))
+    }
+
+    fn is_moving(&self, database: DatabaseId) -> bool {
+        self.moving.lock().contains(&database)
+    }
+}
+
+impl Drop for Moving<'_> {
+    fn drop(&mut self) {
+        self.0.moving.lock().remove(&self.1);
+    }
+}
+
+/// An owner's watch on its standby's counter.
+struct Beats {
+    count: u64,
+    changed: Instant,
+}
+
+impl Beats {
+    fn new() -> Self {
+        Self { count: 0, changed: Instant::now() }
+    }
+
+    fn go_on(&mut self, record: &Standby) -> bool {
+        if record.beats != self.count {
+            *self = Self { count: record.beats, changed: Instant::now() };
+        }
+        self.changed.elapsed() < SILENCE_LIMIT
+    }
+}
+
+/// The owner's side.
+impl Node {
+    /// Keeps a standby for each of the busiest databases, until it is cancelled.
+    pub async fn keep_standbys(&self) {
+        let mut kept = BTreeMap::<DatabaseId, Beats>::new();
+        loop {
+            sleep(REVIEW_EVERY).await;
+            if !self.has_fast_failover() || self.accepting().is_err() {
+                continue;
+            }
+            // One that has a standby counts double, or two with the same load would take turns.
+            let mut loads = self.loads();
+            for (owner, load) in &mut loads {
+                *load *= if kept.contains_key(&owner.deed().listing.id) { 2 } else { 1 };
+            }
+            loads.sort_by_key(|(_, load)| std::cmp::Reverse(*load));
+
+            let mut reviews = Vec::new();
+            for (rank, (owner, load)) in loads.into_iter().enumerate() {
+                let (database, least) = (owner.deed().listing.id, self.groups.host().standby_load);
+                let (is_wanted, beats) = (rank < MOST_STANDBYS && load >= least, kept.remove(&database));
+                if is_wanted || beats.is_some() {
+                    reviews.push(async move {
+                        let mut beats = beats.unwrap_or_else(Beats::new);
+                        let outcome = self.review(&owner, is_wanted, &mut beats).await;
+                        (is_wanted || outcome.is_err()).then_some((database, beats))
+                    });
+                }
+            }
+            kept = join_all(reviews).await.into_iter().flatten().collect();
+        }
+    }
+
+    /// Appoints, replaces or dismisses a database's standby.
+    async fn review(&self, owner: &Owner, is_wanted: bool, beats: &mut Beats) -> Result<(), Refusal> {
+        let database = owner.deed().listing.id;
+        let group = self.groups.of(database).await?;
+        let key = Standby::key(&group, database);
+        let record = key.get().await?;
+        let current = record.as_ref().filter(|it| Some(it.claim) == owner.deed().claim());
+        let is_alive = current.is_some_and(|current| beats.go_on(current));
+        if self.standbys.is_moving(database) || is_wanted && is_alive {
+            owner.history().set_followed(is_alive && current.is_some_and(|current| current.is_warm));
+            return Ok(());
+        }
+        owner.history().set_followed(false);
+        let failed = current.map(|current| current.server.as_str());
+        match if is_wanted { self.choose_standby(&group, failed).await } else { None } {
+            Some(successor) => {
+                *beats = Beats::new();
+                self.appoint(&group, owner, record.as_ref(), &successor).await
+            }
+            None if record.is_some() => key.swap(record.as_ref(), None).await.map(drop),
+            None => Ok(()),
+        }
+    }
+
+    /// A server on another machine if there is one, and of the database's crew if that has one.
+    async fn choose_standby(&self, group: &Arc<Group>, failed: Option<&str>) -> Option<Successor> {
+        let any_group = fastrand::choice(self.groups.all()).expect("there is a first group");
+        let mut neighbour = None;
+        for home in [group, &self.members.home, &any_group] {
+            let mut crew = self.members.crew(home).await;
+            crew.retain(|member| member.address != self.address && Some(&*member.address) != failed);
+            fastrand::shuffle(&mut crew);
+            let (near, far) =
+                crew.into_iter().partition(|member| host(&member.address) == host(&self.address));
+            // The quieter of two, since every server would pick the same quietest.
+            let pick = |members: Vec<Member>| {
+                let member = members.into_iter().take(2).min_by_key(|member| member.load)?;
+                Some(Successor { address: member.address, home: home.clone() })
+            };
+            if let Some(successor) = pick(far) {
+                return Some(successor);
+            }
+            neighbour = neighbour.or(pick(near));
+        }
+        neighbour
+    }
+
+    /// Replaces the record, unless it is no longer `old`, and invites the server that it now names.
+    async fn appoint(
+        &self,
+        group: &Group,
+        owner: &Owner,
+        old: Option<&Standby>,
+        Successor { address, home }: &Successor,
+    ) -> Result<(), Refusal> {
+        let (database, claim) = (owner.deed().listing.id, owner.deed().claim().ok_or(Refusal::NotOwner)?);
+        let new = Standby { server: address.clone(), claim, beats: 0, is_warm: false };
+        if Standby::key(group, database).swap(old, Some(&new)).await? {
+            invitation(home, address, Some(database)).set(Some(&database)).await?;
+        }
+        Ok(())
+    }
+
+    /// The server with this address, if it has reported lately.
+    pub async fn find_successor(&self, address: &str) -> Result<Option<Successor>, Refusal> {
+        let (groups, mut failure) = (self.groups.all(), None);
+        let answers = join_all(groups.iter().map(|group| self.members.is_reporting(group, address))).await;
+        for (home, answer) in groups.into_iter().zip(answers) {
+            match answer {
+                Ok(true) => return Ok(Some(Successor { address: address.into(), home })),
+                Ok(false) => {}
+                Err(refusal) => failure = Some(refusal),
+            }
+        }
+        failure.map_or(Ok(None), Err)
+    }
+
+    /// Carries out `pagefold move`.
+    pub async fn move_to(&self, owner: &Arc<Owner>, server: &str) -> Result<(), Refusal> {
+        if server == self.address {
+            return Ok(());
+        }
+        let unknown =
+            || Refusal::Invalid(format!("no server is up at {server}; `pagefold status` lists them"));
+        self.hand_over(owner, &self.find_successor(server).await?.ok_or_else(unknown)?, MOVE_PATIENCE).await
+    }
+
+    /// Gives a database to another server once that is warm, or has had `patience` to become so. The database is
+    /// served meanwhile, and stays here if that server does not answer.
+    pub async fn hand_over(
+        &self,
+        owner: &Arc<Owner>,
+        successor: &Successor,
+        patience: Duration,
+    ) -> Result<(), Refusal> {
+        self.upgrade.require("move")?;
+        let listing = &owner.deed().listing;
+        let under_way = || Refusal::Later(format!("{} is being moved already", listing.name));
+        let _moving = self.standbys.start_moving(listing.id).ok_or_else(under_way)?;
+        self.warm_up(owner, successor, patience).await?;
+        if !self.release(owner, Title::Vacant { heir: Some(successor.address.clone()) }).await? {
+            return Err(Refusal::NotOwner);
+        }
+        tracing::info!(database = %listing.name, to = successor.address, "handed over");
+        Ok(())
+    }
+
+    async fn warm_up(&self, owner: &Owner, successor: &Successor, patience: Duration) -> Result<(), Refusal> {
+        let (database, Successor { address, home }) = (owner.deed().listing.id, successor);
+        let group = self.groups.of(database).await?;
+        let (started, mut beats, mut is_appointed) = (Instant::now(), Beats::new(), false);
+        let silent = || Refusal::Unavailable(format!("{address} does not answer, so nothing was moved"));
+        while owner.is_serving() {
+            let record = Standby::key(&group, database).get().await?;
+            match record.as_ref().filter(|it| it.server == *address && Some(it.claim) == owner.deed().claim())
+            {
+                Some(record) if is_appointed => {
+                    if record.is_warm || record.beats > 0 && started.elapsed() > patience {
+                        return Ok(());
+                    }
+                    beats.go_on(record).then_some(()).ok_or_else(silent)?;
+                }
+                _ if beats.changed.elapsed() > SILENCE_LIMIT => return Err(silent()),
+                // One that stands by already is asked afresh, since it may have died a moment ago.
+                _ => {
+                    self.appoint(&group, owner, record.as_ref(), successor).await?;
+                    is_appointed = true;
+                }
+            }
+            // When a whole cluster is stopped, its servers must not wait for each other.
+            self.members.is_reporting(home, address).await?.then_some(()).ok_or_else(silent)?;
+            sleep(MOVE_POLL).await;
+        }
+        Err(Refusal::NotOwner)
+    }
+
+    /// For a server that is leaving: hands over warm the databases that are in use.
+    pub async fn hand_over_active(&self) {
+        let hand_over = async |owner: Arc<Owner>| {
+            let (database, claim) = (owner.deed().listing.id, owner.deed().claim()?);
+            let group = self.groups.of(database).await.ok()?;
+            let successor = match Standby::of(&group, database, claim).await.ok()? {
+                Some(standby) => self.find_successor(&standby).await.ok().flatten(),
+                None => None,
+            };
+            let successor = match successor {
+                Some(standby) => standby,
+                None => self.choose_standby(&group, None).await?,
+            };
+            self.hand_over(&owner, &successor, LEAVING_PATIENCE / 2).await.ok()
+        };
+        if self.has_fast_failover() {
+            let active =
+                self.loads().into_iter().take(MOST_LEAVING).filter(|(_, load)| *load >= LEAVING_LOAD);
+            // Those that are left go the way of the idle ones.
+            _ = timeout(LEAVING_PATIENCE, join_all(active.map(|(owner, _)| hand_over(owner)))).await;
+        }
+    }
+}
+
+/// The standby's side.
+impl Node {
+    /// Follows the databases that this server is invited to, until it is cancelled.
+    pub async fn keep_standing_by(self: &Arc<Self>) {
+        let mut tasks = JoinSet::new();
+        loop {
+            sleep(INVITATIONS_EVERY).await;
+            while tasks.try_join_next().is_some() {}
+            if self.has_fast_failover()
+                && self.accepting().is_ok()
+                && let Err(refusal) = self.accept_invitations(&mut tasks).await
+            {
+                tracing::debug!(%refusal, "could not look for databases to stand by for");
+            }
+        }
+    }
+
+    async fn accept_invitations(self: &Arc<Self>, tasks: &mut JoinSet<()>) -> Result<(), Refusal> {
+        let key = |database| invitation(&self.members.home, &self.address, database);
+        for database in key(None).following_within(&key(None), INVITATIONS_AT_ONCE).await? {
+            let group = self.groups.of(database).await?;
+            key(Some(database)).set(None).await?;
+            let mut all = self.standbys.followed.lock();
+            let followed = all.entry(database).or_insert_with(|| {
+                let follower = Some(Follower::new(&self.archive, database)).into();
+                let followed = Arc::new(Followed { follower, promoted: Notify::new(), news: Notify::new() });
+                tasks.spawn(self.clone().stand_by(group, database, followed.clone()));
+                followed
+            });
+            followed.news.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Follows a database until this server is promoted or dismissed.
+    async fn stand_by(self: Arc<Self>, group: Arc<Group>, database: DatabaseId, followed: Arc<Followed>) {
+        let (is_warm, mut last_record) = (AtomicBool::new(false), None);
+        let follow = async {
+            let mut follower = followed.follower.lock().await;
+            while let Some(follower) = follower.as_mut() {
+                match follower.step().await {
+                    Ok(true) if !is_warm.swap(true, Relaxed) => followed.news.notify_one(),
+                    Ok(_) => {}
+                    Err(error) => tracing::debug!(%database, %error, "a standby will try again to catch up"),
+                }
+                sleep(FOLLOW_EVERY).await;
+            }
+        };
+        let beat = async {
+            let mut needed_at = Instant::now();
+            while needed_at.elapsed() < LINGER && self.accepting().is_ok() {
+                _ = timeout(BEAT_EVERY, followed.news.notified()).await;
+                let is_warm = is_warm.load(Relaxed);
+                // While the store is away, a takeover is as likely as it will ever be.
+                if self.beat(&group, database, is_warm, &mut last_record).await != Ok(false) {
+                    needed_at = Instant::now();
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = followed.promoted.notified() => {}
+            () = beat => {}
+            () = follow => {}
+        }
+        self.standbys.followed.lock().retain(|_, other| !Arc::ptr_eq(other, &followed));
+        if last_record.is_some() {
+            // If it is left, the next owner to want a standby replaces it.
+            _ = Standby::key(&group, database).swap(last_record.as_ref(), None).await;
+        }
+    }
+
+    /// Raises the record's counter, and says whether its owner still wants this server to follow.
+    async fn beat(
+        &self,
+        group: &Group,
+        database: DatabaseId,
+        is_warm: bool,
+        last_record: &mut Option<Standby>,
+    ) -> Result<bool, Refusal> {
+        let key = Standby::key(group, database);
+        let Some(old) = key.get().await?.filter(|record| record.server == self.address) else {
+            return Ok(false);
+        };
+        let new = Standby { beats: old.beats + 1, is_warm, ..old.clone() };
+        if key.swap(Some(&old), Some(&new)).await? {
+            *last_record = Some(new);
+        }
+        // So that a takeover finds these ready.
+        group.leases.take().await?;
+        group.log();
+        Ok(Deed::key(group, database).get().await?.and_then(|deed| deed.claim()) == Some(old.claim))
+    }
+}
