@@ -41,3 +41,12 @@ trusts only 127.0.0.1.
 
 PostgreSQL pays a round trip for each statement, so a relay that falls behind would flatter Pagefold. It has a quarter of the cores
 to itself for that reason.
+
+## Is it as fast as the study's C driver?
+
+Under `scripts/far` with a round trip of 24 ms, one writer's `book` took 161 ms. That is seven round trips: `BEGIN`, four
+statements, `COMMIT` and the standby's answer. So the driver adds none.
+
+We also ran both drivers in turn on the same three servers, with 16 writers, 20 MB and no delay, for 2 s each. The C driver made
+3,007, 2,784 and 2,968 commits a second with 1.5 to 1.9% aborts. Ours, in a debug build, made 2,306, 2,988 and 2,650 with 1.4 to
+1.7%. The machine was overloaded, so that rules out only a large difference.
