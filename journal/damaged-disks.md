@@ -51,6 +51,16 @@ A monitor's store is not copied from. RocksDB's repair runs on a copy of it, and
 its member's checksum of all keys with those of the other two, after each start and every ten minutes, and replaces the member if it
 alone differs twice in a row. etcd's own check at start-up does not say which side is wrong, and skips peers that have compacted.
 
+**Checksums of our own** (`crates/store/src/checksummed.rs`). The comparison needs all three members and takes up to ten minutes, and
+meanwhile a flipped bit in a log record became a wrong page. No record in the commit store had a checksum: only packs did. One in each record
+type would have been a dozen changes, and the next type would have forgotten it, so a wrapper around the store adds one to every value.
+A reader that meets a bad one asks each member for itself, and reports damage if none has a sound copy. Guards compare bytes, so
+a write whose guard fails reads the value, and is sent again if it differed only in having a checksum.
+
+A flipped bit in a *key* makes the record vanish, and no checksum shows that. A log without its last record looks complete, and a
+database without its fence looks new. So an absent key, a replayed log and the list of a database's forks must be confirmed by a second member, which sends
+only the keys. If no other member answers within a second, the first is believed.
+
 ## OSDs
 
 A disk that fails three starts is now given up once every placement group has *peered* on two other OSDs with nothing
@@ -79,8 +89,11 @@ In 53 faults of the fault check, none of which damaged a disk, it replaced none.
 
 - With two bad disks, a loss that leaves no proof goes unnoticed here: if B's log and store are both gone, or if an OSD's old copy was made after its last
   change of peers. The servers' own checks for a store that has gone back, or a pack that is missing, then remain.
-- A member can serve a flipped bit until it is compared, which needs all three running. If it meanwhile sends its whole store to a member
-  that lags, the sound one is outvoted. Only a checksum in each of our own records would close that.
+- A database's record from the previous release has no checksum until it is next written, which for all but a fork's holds is its next takeover or fold.
+- Each member judges a write's guards by its own copy, so a flipped bit there makes it skip writes that the others make. We
+  notice that on a read of the damaged value or of the log. Until the comparison replaces it, such a member, if it leads, could also
+  accept a deposed owner's write, which needs the bit to be in the very fence that a rival has just raised.
+- A damaged member that sends its whole store to one that lags outvotes the sound one. Reads then report damage.
 - A damaged voter that runs but never joins is found by its time limit: two minutes for etcd and ten for a monitor. An OSD that hangs while it starts is not found.
 - If a power loss drops the start of an entry and keeps its middle, a tenant's bytes there could pass for proof and make the group wait. They could not be copied.
 

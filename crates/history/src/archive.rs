@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 use crate::cache::PageCache;
 use crate::keys::{self, Fence, Head, Keys};
 use crate::layer::Packs;
+use crate::log::Log;
 use crate::manifest::{Manifest, Publisher};
 use crate::pins::Pins;
 use crate::proof::{Anchor, Prover};
@@ -204,7 +205,7 @@ impl Archive {
         epoch: Epoch,
     ) -> Result<History, Error> {
         let keys = Keys::of(id);
-        Replayed::catch_up(&mut replayed, self, &*store, &keys).await?;
+        Replayed::catch_up(&mut replayed, self, &*store, &keys, Log::Fenced).await?;
         let Replayed { stored, claims, state } = replayed.expect("it has caught up");
 
         self.recount(0, state.unfolded);

@@ -28,7 +28,10 @@ pub enum Error {
 
 impl From<StoreError> for Error {
     fn from(error: StoreError) -> Self {
-        Self::Unavailable(error.to_string())
+        match error {
+            StoreError::Damaged(what) => Self::Damaged(format!("in the commit store, {what}")),
+            StoreError::Refused(_) | StoreError::Unknown(_) => Self::Unavailable(error.to_string()),
+        }
     }
 }
 

@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::keys::{self, Keys, only};
 use crate::layer::{Layer, LayerId};
+use crate::log::Log;
 use crate::replayed::Replayed;
 use crate::{Archive, Error, History};
 
@@ -78,7 +79,7 @@ impl Follower {
         let announcements = self.store.scan(self.keys.announcements(), MOST_ANNOUNCEMENTS).await?;
         let announced = announcements.iter().map(|(_, layer)| keys::decode::<Layer>(layer));
         let announced = announced.collect::<Result<Vec<_>, _>>()?;
-        Replayed::catch_up(&mut self.replayed, &self.archive, &*self.store, &self.keys).await?;
+        Replayed::catch_up(&mut self.replayed, &self.archive, &*self.store, &self.keys, Log::Live).await?;
         let Replayed { state, .. } = self.replayed.as_ref().expect("it has caught up");
 
         self.copies.start(&self.archive, state.layers(), &announced);

@@ -70,6 +70,14 @@ impl History {
     }
 }
 
+/// Whether a log may change while it is read.
+#[derive(Clone, Copy)]
+pub(crate) enum Log {
+    Live,
+    /// Its reader is about to write after its end, so a second replica must confirm where that is.
+    Fenced,
+}
+
 /// Appends to `state` all that the log has after its head, up to `last`.
 pub(crate) async fn replay(
     archive: &Archive,
@@ -78,10 +86,15 @@ pub(crate) async fn replay(
     claims: &Claims,
     state: &mut State,
     last: Version,
+    log: Log,
 ) -> Result<(), Error> {
     let (mut batch, mut largest) = (*REPLAY_BATCH.start(), 1);
     loop {
-        let writes = store.scan(keys.log_from(state.head.version.next()), batch).await?;
+        let rest = keys.log_from(state.head.version.next());
+        let writes = match log {
+            Log::Live => store.scan(rest, batch).await?,
+            Log::Fenced => store.scan_confirmed(rest, batch).await?,
+        };
         for (_, value) in &writes {
             largest = value.len().max(largest);
             let (records, authors) = keys::decode_extended::<Vec<Logged>, Vec<Author>>(value)?;

@@ -9,8 +9,9 @@ use pagefold_store::CommitStore;
 use crate::claims::Claims;
 use crate::history::State;
 use crate::keys::Keys;
+use crate::log::{self, Log};
 use crate::manifest::Manifest;
-use crate::{Archive, Error, commits, log};
+use crate::{Archive, Error, commits};
 
 /// One manifest, and some of the log after it. Both are facts whoever owns the database, so this can be read
 /// without a fence, and be brought up to date after one.
@@ -28,6 +29,7 @@ impl Replayed {
         archive: &Archive,
         store: &dyn CommitStore,
         keys: &Keys,
+        log: Log,
     ) -> Result<(), Error> {
         let stored = store.get(keys.manifest.clone()).await?;
         let stored = stored.ok_or_else(|| Error::Damaged("the database has no manifest".into()))?;
@@ -35,7 +37,7 @@ impl Replayed {
         if slot.as_ref().is_none_or(|old| old.stored != stored) {
             let mut new = Self::of_manifest(archive, stored).await?;
             if let Some(Self { state: old, .. }) = slot {
-                log::replay(archive, store, keys, &new.claims, &mut new.state, old.head.version).await?;
+                log::replay(archive, store, keys, &new.claims, &mut new.state, old.head.version, log).await?;
                 if new.state.head == old.head {
                     new.state.shelf = old.shelf;
                 }
@@ -43,7 +45,7 @@ impl Replayed {
             *slot = Some(new);
         }
         let Self { claims, state, .. } = slot.as_mut().expect("it has just been filled");
-        log::replay(archive, store, keys, claims, state, Version(u64::MAX)).await
+        log::replay(archive, store, keys, claims, state, Version(u64::MAX), log).await
     }
 
     async fn of_manifest(archive: &Archive, stored: Bytes) -> Result<Self, Error> {

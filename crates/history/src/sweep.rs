@@ -131,7 +131,7 @@ impl Archive {
         for layer in Manifest::get(&*store, &keys).await?.iter().flat_map(|manifest| &manifest.layers) {
             unused.remove(&layer.id);
         }
-        let holds = store.scan(keys.holds(), MOST_HOLDS).await?;
+        let holds = store.scan_confirmed(keys.holds(), MOST_HOLDS).await?;
         if holds.len() == MOST_HOLDS {
             return Err(Error::Invalid(format!(
                 "packs cannot be deleted while a database has {MOST_HOLDS} forks"

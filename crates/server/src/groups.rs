@@ -9,12 +9,12 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use pagefold_format::DatabaseId;
 use pagefold_protocol::Refusal;
-use pagefold_store::{CommitStore, Etcd, StoreError};
+use pagefold_store::{Checksummed, CommitStore, Etcd, StoreError};
 use parking_lot::RwLock;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::net::TcpStream;
 
-use crate::keys::{Key, Records, Upgrade};
+use crate::keys::{Key, Records, Stage, Upgrade};
 use crate::log::Log;
 use crate::ownership::{Conditions, Leases, on_lease_thread};
 
@@ -79,9 +79,14 @@ pub struct Group {
 impl Group {
     fn new(
         number: u16,
-        [store, log_store, lease_store]: [Arc<dyn CommitStore>; 3],
+        stores: [Arc<dyn CommitStore>; 3],
         Common { host, upgrade, conditions }: &Common,
     ) -> Arc<Self> {
+        let [store, log_store, lease_store] = stores.map(|store| -> Arc<dyn CommitStore> {
+            let upgrade = upgrade.clone();
+            // From when the records are rewritten, so that those of the previous release get checksums too.
+            Arc::new(Checksummed::new(store, move || upgrade.stage() > Stage::Mixed))
+        });
         let records = Records::new(store.clone(), upgrade.clone());
         let for_renewals = Records::new(lease_store, upgrade.clone());
         let leases =

@@ -5,12 +5,18 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+
+use crate::checksummed::payload_len;
 
 /// The most bytes of keys and values in one call of [`CommitStore::write`].
 pub const MAX_WRITE_BYTES: usize = 8 << 20;
 
 /// The most writes, guards and operations, counted together, in one call of [`CommitStore::write`].
 pub const MAX_WRITE_OPS: usize = 4096;
+
+/// Keys and their values, in key order.
+pub type Entries = Vec<(Bytes, Bytes)>;
 
 /// A condition on one key.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,9 +48,9 @@ pub struct Write {
 impl Write {
     /// What this write counts towards [`MAX_WRITE_BYTES`].
     pub fn bytes(&self) -> usize {
-        let guards = self.guards.iter().map(|g| g.key.len() + g.value.as_ref().map_or(0, Bytes::len));
+        let guards = self.guards.iter().map(|g| g.key.len() + g.value.as_ref().map_or(0, payload_len));
         let ops = self.ops.iter().map(|op| match op {
-            Op::Put(key, value) => key.len() + value.len(),
+            Op::Put(key, value) => key.len() + payload_len(value),
             Op::Delete(range) => range.start.len() + range.end.len(),
         });
         guards.chain(ops).sum()
@@ -87,6 +93,9 @@ pub enum StoreError {
     /// A write may have been made, or may yet be.
     #[error("the commit store did not answer: {0}")]
     Unknown(String),
+    /// No replica has what was written. Only a read ends so.
+    #[error("a record in the commit store is damaged: {0}")]
+    Damaged(String),
 }
 
 /// What Pagefold needs from a transactional key-value store.
@@ -97,6 +106,21 @@ pub trait CommitStore: Send + Sync + 'static {
 
     /// Reads the first `limit` entries of a range in key order, as of one moment during the call.
     async fn scan(&self, range: Range<Bytes>, limit: usize) -> Result<Vec<(Bytes, Bytes)>, StoreError>;
+
+    /// Like [`CommitStore::scan`], for a range that seldom changes and in which a lost key would lose data.
+    async fn scan_confirmed(&self, range: Range<Bytes>, limit: usize) -> Result<Entries, StoreError> {
+        self.scan(range, limit).await
+    }
+
+    /// Each replica's own answer to a scan, the quickest first. There are none unless the store is replicated.
+    fn scan_replicas(
+        &self,
+        _range: Range<Bytes>,
+        _limit: usize,
+        _with_values: bool,
+    ) -> BoxStream<'_, Result<Entries, StoreError>> {
+        Box::pin(stream::empty())
+    }
 
     /// Makes independent writes, which must not share keys, in one durable step.
     /// Says for each whether its guards held. The store never repeats a write by itself.

@@ -5,6 +5,7 @@
 //! | [`CommitStore`] | [`Embedded`] | [`Etcd`] | [`Memory`] |
 //! | [`PackStore`] | [`Objects::folder`] | [`Objects::open`] with `s3://` | [`Objects::memory`] |
 
+mod checksummed;
 mod commit;
 mod embedded;
 mod endpoints;
@@ -14,7 +15,8 @@ mod memory;
 mod objects;
 mod pack;
 
-pub use commit::{CommitStore, Guard, MAX_WRITE_BYTES, MAX_WRITE_OPS, Op, StoreError, Write};
+pub use checksummed::Checksummed;
+pub use commit::{CommitStore, Entries, Guard, MAX_WRITE_BYTES, MAX_WRITE_OPS, Op, StoreError, Write};
 pub use embedded::Embedded;
 pub use etcd::Etcd;
 pub use memory::Memory;

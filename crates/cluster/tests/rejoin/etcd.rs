@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use pagefold_store::{CommitStore, Etcd, Op, Write};
+use pagefold_store::{Checksummed, CommitStore, Etcd, Op, Write};
 use rustix::process::Signal;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
@@ -341,4 +341,31 @@ async fn a_member_with_a_flipped_bit_that_etcd_does_not_notice_is_replaced() {
     rig.until_a_file_has("etcd1/member/snap/db", "early/7").await;
     rig.until_well().await;
     assert_eq!(count(&rig, "early").await, KEYS);
+}
+
+/// Each member has other damage, so the leader has some, and no comparison can mend it first.
+#[tokio::test]
+async fn flipped_bits_in_keys_and_values_are_never_served() {
+    const VALUES: [&str; 3] = ["first value", "second value", "third value"];
+    const NAMES: [&str; 3] = ["log/first", "log/second", "log/third"];
+    let checked = |rig: &Rig| Checksummed::new(Arc::new(store(rig)), || true);
+    let mut rig = Rig::start(true).await;
+    let mut entries: Vec<(Bytes, Bytes)> = VALUES.map(|it| (it[..3].into(), it.into())).into();
+    entries.extend(NAMES.map(|name| (name.into(), Bytes::new())));
+    let ops: Vec<_> = entries.iter().map(|(key, value)| Op::Put(key.clone(), value.clone())).collect();
+    until(async || checked(&rig).write(vec![Write { guards: Vec::new(), ops: ops.clone() }]).await).await;
+    for member in MEMBERS {
+        rig.until_a_file_has(&format!("{member}/member/snap/db"), NAMES[2]).await;
+    }
+    rig.power_off().await;
+    for (n, member) in MEMBERS.into_iter().enumerate() {
+        damage(&rig, member, &[(STORE, FlipIn(VALUES[n])), (STORE, FlipIn(NAMES[n]))]);
+    }
+    rig.power_on().await;
+    rig.until_well().await;
+    for (key, value) in entries {
+        assert_eq!(until(async || checked(&rig).get(key.clone()).await).await, Some(value));
+    }
+    let log = checked(&rig).scan_confirmed("log/".into().."log0".into(), usize::MAX).await;
+    assert!(log.is_err(), "no member has the whole log, and yet it read {log:?}");
 }

@@ -233,5 +233,8 @@ fn successor(key: &[u8]) -> Bytes {
 async fn bounded<T>(call: impl Future<Output = Result<T, StoreError>>) -> Result<T, Refusal> {
     let result = tokio::time::timeout(PATIENCE, call).await;
     let result = result.unwrap_or_else(|_| Err(StoreError::Unknown(format!("it took over {PATIENCE:?}"))));
-    result.map_err(|error| Refusal::Later(error.to_string()))
+    result.map_err(|error| match error {
+        StoreError::Damaged(_) => crate::refusal::damaged(error.to_string()),
+        StoreError::Refused(_) | StoreError::Unknown(_) => Refusal::Later(error.to_string()),
+    })
 }

@@ -86,6 +86,11 @@ impl Leader {
         }
     }
 
+    /// A connection to each member, whether it leads or not.
+    pub fn members(&self) -> &[Arc<Channel>] {
+        &self.members
+    }
+
     /// Notices from an answer that there has been an election, which may have made our member a follower.
     pub fn observe(&self, header: Option<&ResponseHeader>) {
         self.route().take_if(|route| header.is_some_and(|header| header.raft_term > route.term));

@@ -10,9 +10,11 @@ mod wire;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::stream::{BoxStream, FuturesUnordered};
 
 use self::channel::Failure;
 use self::leader::Leader;
@@ -23,7 +25,11 @@ use self::wire::{
     Compare, DeleteRangeRequest, KeyValue, PutRequest, RangeRequest, RequestOp, ResponseHeader, TxnRequest,
 };
 pub use self::wire::{Member, StoreHash};
-use crate::commit::{CommitStore, Guard, Op, StoreError, Write, check_writes};
+use crate::commit::{CommitStore, Entries, Guard, Op, StoreError, Write, check_writes};
+
+/// How long one particular member may take over a scan of keys, and over one of values.
+const KEYS_LIMIT: Duration = Duration::from_secs(1);
+const VALUES_LIMIT: Duration = Duration::from_secs(10);
 
 /// The etcd engine.
 ///
@@ -91,11 +97,23 @@ impl CommitStore for Etcd {
     }
 
     async fn scan(&self, range: Range<Bytes>, limit: usize) -> Result<Vec<(Bytes, Bytes)>, StoreError> {
-        let Some((key, range_end)) = bounds(range).filter(|_| limit > 0) else { return Ok(Vec::new()) };
-        // etcd adds one to the limit, which must not overflow.
-        let limit = limit.min(i32::MAX as usize) as i64;
-        let found = self.read(RangeRequest { key, range_end, limit }).await?;
-        Ok(found.into_iter().map(|entry| (entry.key, entry.value)).collect())
+        let Some(request) = scan_request(range, limit) else { return Ok(Vec::new()) };
+        Ok(entries(self.read(request).await?))
+    }
+
+    fn scan_replicas(
+        &self,
+        range: Range<Bytes>,
+        limit: usize,
+        with_values: bool,
+    ) -> BoxStream<'_, Result<Entries, StoreError>> {
+        let request = scan_request(range, limit).map(|it| RangeRequest { keys_only: !with_values, ..it });
+        let time_limit = if with_values { VALUES_LIMIT } else { KEYS_LIMIT };
+        let answers = self.leader.members().iter().filter_map(|member| {
+            let request = request.clone()?;
+            Some(async move { Ok(entries(member.call_within(time_limit, &request).await?.kvs)) })
+        });
+        Box::pin(answers.collect::<FuturesUnordered<_>>())
     }
 
     async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
@@ -113,6 +131,16 @@ impl CommitStore for Etcd {
         }
         Ok(held)
     }
+}
+
+fn scan_request(range: Range<Bytes>, limit: usize) -> Option<RangeRequest> {
+    let (key, range_end) = bounds(range).filter(|_| limit > 0)?;
+    // etcd adds one to the limit, which must not overflow.
+    Some(RangeRequest { key, range_end, limit: limit.min(i32::MAX as usize) as i64, keys_only: false })
+}
+
+fn entries(found: Vec<KeyValue>) -> Entries {
+    found.into_iter().map(|entry| (entry.key, entry.value)).collect()
 }
 
 fn nested(write: Write) -> RequestOp {

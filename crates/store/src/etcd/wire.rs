@@ -50,7 +50,7 @@ pub struct KeyValue {
     pub value: Bytes,
 }
 
-#[derive(Message)]
+#[derive(Clone, Message)]
 pub struct RangeRequest {
     #[prost(bytes = "bytes", tag = 1)]
     pub key: Bytes,
@@ -58,6 +58,8 @@ pub struct RangeRequest {
     pub range_end: Bytes,
     #[prost(int64, tag = 3)]
     pub limit: i64,
+    #[prost(bool, tag = "8")]
+    pub keys_only: bool,
 }
 
 #[derive(Message)]

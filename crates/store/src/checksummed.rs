@@ -1,0 +1,289 @@
+//! Checksums on a commit store's values. etcd has none: it serves whatever its disk returns.
+//!
+//! A value is stored as a tag, the value, and the XXH3-64 of the value seeded with that of its key. One that has no
+//! tag is from before there were checksums, and is taken as it is. A checksum can't show that a key is missing,
+//! so where that matters a second replica must agree.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::StreamExt;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::commit::{CommitStore, Entries, Guard, Op, StoreError, Write};
+
+/// Too long for the LEB128 number or the format byte with which every other value starts.
+const TAG: [u8; 12] = [0xc5; 12];
+/// A value that has this many bytes of the tag has a checksum, so damage to the tag does not hide it.
+const RECOGNIZABLE: usize = 9;
+const CHECKSUM_BYTES: usize = 8;
+/// How often a write is sent, if its guards fail only on how their values are stored.
+const ATTEMPTS: usize = 4;
+
+/// A commit store that gives no value which differs from the one that was written.
+pub struct Checksummed {
+    inner: Arc<dyn CommitStore>,
+    may_add: Box<dyn Fn() -> bool + Send + Sync>,
+}
+
+impl Checksummed {
+    /// Checksums are always checked, and are added once `may_add` says that every reader knows them.
+    pub fn new(inner: Arc<dyn CommitStore>, may_add: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self { inner, may_add: Box::new(may_add) }
+    }
+
+    fn stored_form(&self, write: &Write) -> Write {
+        if !(self.may_add)() {
+            return write.clone();
+        }
+        let guard = |Guard { key, value }: &Guard| Guard {
+            key: key.clone(),
+            value: value.as_ref().map(|value| wrap(key, value)),
+        };
+        let op = |op: &Op| match op {
+            Op::Put(key, value) => Op::Put(key.clone(), wrap(key, value)),
+            Op::Delete(_) => op.clone(),
+        };
+        Write { guards: write.guards.iter().map(guard).collect(), ops: write.ops.iter().map(op).collect() }
+    }
+
+    /// Sends a write again if its guards failed only because a value has a checksum, or has none.
+    async fn retry(&self, write: &Write) -> Result<bool, StoreError> {
+        if write.guards.iter().all(|guard| guard.value.is_none()) {
+            return Ok(false);
+        }
+        for _ in 1..ATTEMPTS {
+            let mut guards = Vec::new();
+            for Guard { key, value } in &write.guards {
+                let stored = self.inner.get(key.clone()).await?;
+                if stored.clone().map(|stored| unwrap(key, stored)).transpose()? != *value {
+                    return Ok(false);
+                }
+                guards.push(Guard { key: key.clone(), value: stored });
+            }
+            if self.inner.write(vec![Write { guards, ..self.stored_form(write) }]).await? == [true] {
+                return Ok(true);
+            }
+        }
+        Err(StoreError::Unknown("a write's guards fail, though its reads say that they hold".into()))
+    }
+
+    /// The values of what was read, or of the first replica's answer that is sound.
+    async fn sound(&self, read: Entries, range: Range<Bytes>, limit: usize) -> Result<Entries, StoreError> {
+        let damage = match unwrap_all(read) {
+            Ok(entries) => return Ok(entries),
+            Err(damage) => damage,
+        };
+        let (mut answers, mut silence) = (self.inner.scan_replicas(range, limit, true), None);
+        while let Some(answer) = answers.next().await {
+            match answer.map(unwrap_all) {
+                Ok(Ok(entries)) => return Ok(entries),
+                Ok(Err(_)) => {}
+                Err(error) => silence = Some(StoreError::Unknown(format!("{damage}, and another: {error}"))),
+            }
+        }
+        Err(silence.unwrap_or(damage))
+    }
+
+    /// Whether two replicas have exactly these keys, or no replica that answers has others.
+    async fn are_confirmed(&self, entries: &Entries, range: Range<Bytes>, limit: usize) -> bool {
+        let mut answers = self.inner.scan_replicas(range, limit, false);
+        let (mut agreeing, mut is_disputed) = (0, false);
+        while agreeing < 2
+            && let Some(answer) = answers.next().await
+        {
+            match answer {
+                Ok(other) if keys(&other).eq(keys(entries)) => agreeing += 1,
+                Ok(_) => is_disputed = true,
+                Err(_) => {}
+            }
+        }
+        agreeing == 2 || !is_disputed
+    }
+
+    /// What was read if its keys are confirmed, and otherwise an answer whose keys two replicas have.
+    async fn confirmed(
+        &self,
+        read: Entries,
+        range: Range<Bytes>,
+        limit: usize,
+    ) -> Result<Entries, StoreError> {
+        if self.are_confirmed(&read, range.clone(), limit).await {
+            return Ok(read);
+        }
+        let (mut answers, mut earlier) = (self.inner.scan_replicas(range, limit, true), Vec::new());
+        while let Some(answer) = answers.next().await {
+            let Ok(Ok(entries)) = answer.map(unwrap_all) else { continue };
+            if earlier.iter().any(|other| keys(other).eq(keys(&entries))) {
+                return Ok(entries);
+            }
+            earlier.push(entries);
+        }
+        Err(StoreError::Unknown("its replicas differ on which keys there are".into()))
+    }
+}
+
+#[async_trait]
+impl CommitStore for Checksummed {
+    async fn get(&self, key: Bytes) -> Result<Option<Bytes>, StoreError> {
+        let only = key.clone()..[&key[..], &[0]].concat().into();
+        let mut entries = match self.inner.get(key.clone()).await? {
+            Some(stored) => self.sound(vec![(key, stored)], only, 1).await?,
+            None => self.confirmed(Vec::new(), only, 1).await?,
+        };
+        Ok(entries.pop().map(|(_, value)| value))
+    }
+
+    async fn scan(&self, range: Range<Bytes>, limit: usize) -> Result<Entries, StoreError> {
+        self.sound(self.inner.scan(range.clone(), limit).await?, range, limit).await
+    }
+
+    async fn scan_confirmed(&self, range: Range<Bytes>, limit: usize) -> Result<Entries, StoreError> {
+        self.confirmed(self.scan(range.clone(), limit).await?, range, limit).await
+    }
+
+    async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
+        let mut held = self.inner.write(writes.iter().map(|write| self.stored_form(write)).collect()).await?;
+        for (write, held) in writes.iter().zip(&mut held).filter(|(_, held)| !**held) {
+            // Other writes of the step have been made. And each replica judges a guard by its own copy, so
+            // what a damaged one has refused, the others may have done.
+            *held = self.retry(write).await.map_err(|error| StoreError::Unknown(error.to_string()))?;
+        }
+        Ok(held)
+    }
+}
+
+/// A stored value's length without its checksum, which does not count towards the size of a write.
+pub(crate) fn payload_len(stored: &Bytes) -> usize {
+    let added = if stored.starts_with(&TAG) { TAG.len() + CHECKSUM_BYTES } else { 0 };
+    stored.len().saturating_sub(added)
+}
+
+fn checksum(key: &[u8], value: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    xxh3_64_with_seed(value, xxh3_64(key)).to_le_bytes()
+}
+
+fn wrap(key: &[u8], value: &[u8]) -> Bytes {
+    [&TAG, value, &checksum(key, value)].concat().into()
+}
+
+fn unwrap(key: &[u8], stored: Bytes) -> Result<Bytes, StoreError> {
+    if stored.iter().zip(&TAG).filter(|(byte, tag)| byte == tag).count() < RECOGNIZABLE {
+        return Ok(stored);
+    }
+    match stored.strip_prefix(&TAG).and_then(<[u8]>::split_last_chunk) {
+        Some((value, sum)) if *sum == checksum(key, value) => Ok(stored.slice_ref(value)),
+        _ => Err(StoreError::Damaged(format!("{} fails its checksum", key.escape_ascii()))),
+    }
+}
+
+fn unwrap_all(entries: Entries) -> Result<Entries, StoreError> {
+    entries.into_iter().map(|(key, stored)| Ok((key.clone(), unwrap(&key, stored)?))).collect()
+}
+
+fn keys(entries: &Entries) -> impl Iterator<Item = &Bytes> {
+    entries.iter().map(|(key, _)| key)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::stream::{self, BoxStream};
+
+    use super::*;
+    use crate::Memory;
+
+    /// Three replicas that each judge a write for themselves, as etcd's do. The first answers.
+    #[derive(Default)]
+    struct Replicas([Memory; 3]);
+
+    #[async_trait]
+    impl CommitStore for Replicas {
+        async fn get(&self, key: Bytes) -> Result<Option<Bytes>, StoreError> {
+            self.0[0].get(key).await
+        }
+
+        async fn scan(&self, range: Range<Bytes>, limit: usize) -> Result<Entries, StoreError> {
+            self.0[0].scan(range, limit).await
+        }
+
+        fn scan_replicas(
+            &self,
+            range: Range<Bytes>,
+            limit: usize,
+            _with_values: bool,
+        ) -> BoxStream<'_, Result<Entries, StoreError>> {
+            stream::iter(&self.0).then(move |replica| replica.scan(range.clone(), limit)).boxed()
+        }
+
+        async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
+            self.0[2].write(writes.clone()).await?;
+            self.0[1].write(writes.clone()).await?;
+            self.0[0].write(writes).await
+        }
+    }
+
+    fn swap(old: Option<&'static str>, new: &'static str) -> Vec<Write> {
+        let guards = vec![Guard { key: "key".into(), value: old.map(Bytes::from) }];
+        vec![Write { guards, ops: vec![Op::Put("key".into(), new.into())] }]
+    }
+
+    async fn with_a_value() -> (Arc<Replicas>, Checksummed) {
+        let replicas = Arc::new(Replicas::default());
+        let store = Checksummed::new(replicas.clone(), || true);
+        store.write(swap(None, "value")).await.unwrap();
+        (replicas, store)
+    }
+
+    async fn change(replica: &Memory, op: Op) {
+        replica.write(vec![Write { guards: Vec::new(), ops: vec![op] }]).await.unwrap();
+    }
+
+    fn flipped(bit: usize) -> Op {
+        let mut stored = wrap(b"key", b"value").to_vec();
+        stored[bit / 8] ^= 1 << (bit % 8);
+        Op::Put("key".into(), stored.into())
+    }
+
+    #[tokio::test]
+    async fn any_flipped_bit_is_read_from_another_replica_or_reported() {
+        for bit in 0..wrap(b"key", b"value").len() * 8 {
+            let (replicas, store) = with_a_value().await;
+            for replica in &replicas.0 {
+                assert_eq!(store.get("key".into()).await.unwrap().unwrap(), "value");
+                assert_eq!(store.scan("a".into().."z".into(), 9).await.unwrap()[0].1, "value");
+                change(replica, flipped(bit)).await;
+            }
+            assert!(matches!(store.get("key".into()).await, Err(StoreError::Damaged(_))));
+            assert!(matches!(store.scan("a".into().."z".into(), 9).await, Err(StoreError::Damaged(_))));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_key_that_one_replica_has_lost_is_not_taken_to_be_absent() {
+        let (replicas, store) = with_a_value().await;
+        change(&replicas.0[0], Op::Delete("a".into().."z".into())).await;
+        assert_eq!(store.get("key".into()).await.unwrap().unwrap(), "value");
+        assert_eq!(store.scan_confirmed("a".into().."z".into(), 9).await.unwrap()[0].1, "value");
+    }
+
+    #[tokio::test]
+    async fn a_guard_that_fails_on_a_damaged_copy_leaves_the_outcome_unknown() {
+        let (replicas, store) = with_a_value().await;
+        change(&replicas.0[0], flipped(100)).await;
+        assert!(matches!(store.write(swap(Some("value"), "new")).await, Err(StoreError::Unknown(_))));
+    }
+
+    #[tokio::test]
+    async fn guards_compare_values_with_or_without_a_checksum() {
+        let (replicas, adding) = with_a_value().await;
+        let waiting = Checksummed::new(replicas.clone(), || false);
+        assert_eq!(waiting.write(swap(Some("other"), "bare")).await.unwrap(), [false]);
+        assert_eq!(waiting.write(swap(Some("value"), "bare")).await.unwrap(), [true]);
+        assert_eq!(replicas.get("key".into()).await.unwrap().unwrap(), "bare");
+        assert_eq!(adding.write(swap(Some("value"), "new")).await.unwrap(), [false]);
+        assert_eq!(adding.write(swap(Some("bare"), "new")).await.unwrap(), [true]);
+        assert_eq!(waiting.get("key".into()).await.unwrap().unwrap(), "new");
+    }
+}
