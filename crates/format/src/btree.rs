@@ -13,11 +13,11 @@ const INDEX_INTERIOR: u8 = 2;
 const TABLE_INTERIOR: u8 = 5;
 const INDEX_LEAF: u8 = 10;
 const TABLE_LEAF: u8 = 13;
-const LEAF_HEADER: usize = 8;
-const INTERIOR_HEADER: usize = 12;
-const LINK: usize = 4;
+pub(crate) const LEAF_HEADER: usize = 8;
+pub(crate) const INTERIOR_HEADER: usize = 12;
+pub(crate) const LINK: usize = 4;
 /// A cell takes at least the room of the free block that it may become.
-const SMALLEST_CELL: usize = 4;
+pub(crate) const SMALLEST_CELL: usize = 4;
 
 /// What a page is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -136,6 +136,15 @@ impl<'a> Node<'a> {
         read_u32(self.bytes, self.cell_offset(index)).map(PageNo)
     }
 
+    /// One of [`Node::cells`].
+    pub fn body(&self, index: usize) -> Option<&'a [u8]> {
+        Some(&self.bytes[self.body_range(index)?])
+    }
+
+    pub(crate) fn body_range(&self, index: usize) -> Option<Range<usize>> {
+        Some(self.cell(self.cell_offset(index)).filter(|_| index < self.cell_count())?.body)
+    }
+
     /// What one cell holds.
     pub fn row(&self, index: usize) -> Option<Row<'a>> {
         let cell = self.cell(self.cell_offset(index)).filter(|_| index < self.cell_count())?;
@@ -151,7 +160,7 @@ impl<'a> Node<'a> {
             let pages = (size - (end - start) as u64).div_ceil((self.bytes.len() - LINK) as u64);
             Chain { first: PageNo(first), length: pages as u32 }
         });
-        Some(Row { rowid: rowid.map(|id| id as i64), record: &body[start..end], overflow })
+        Some(Row { rowid: rowid.map(|id| id as i64), record: &body[start..end], size, overflow })
     }
 
     /// Where the page holds the number of another page. `None` if that can't be known.
@@ -207,25 +216,31 @@ impl<'a> Node<'a> {
     fn cell(&self, at: usize) -> Option<Cell> {
         let start = if self.is_interior() { at + LINK } else { at };
         let (payload, mut end) = read_varint(self.bytes, start)?;
-        let size = self.bytes.len() as u64;
-        let most_local = match self.kind {
+        let tree = match self.kind {
             Kind::Interior(Tree::Table) => return Some(Cell { body: start..end, overflows: false }),
             Kind::Leaf(Tree::Table) => {
                 end = read_varint(self.bytes, end)?.1;
-                size - 35
+                Tree::Table
             }
-            _ => (size - 12) * 64 / 255 - 23,
+            _ => Tree::Index,
         };
-        let overflows = payload > most_local;
-        end += if overflows {
-            let least_local = (size - 12) * 32 / 255 - 23;
-            let local = least_local + (payload - least_local) % (size - LINK as u64);
-            (if local <= most_local { local } else { least_local }) as usize + LINK
-        } else {
-            payload as usize
-        };
+        let local = local_length(tree, payload, self.bytes.len());
+        let overflows = (local as u64) < payload;
+        end += if overflows { local + LINK } else { local };
         (end <= self.bytes.len()).then_some(Cell { body: start..end, overflows })
     }
+}
+
+/// How many of a record's bytes stay in its cell. The rest go to overflow pages.
+pub(crate) fn local_length(tree: Tree, record: u64, page_size: usize) -> usize {
+    let size = page_size as u64;
+    let most = if tree == Tree::Table { size - 35 } else { (size - 12) * 64 / 255 - 23 };
+    if record <= most {
+        return record as usize;
+    }
+    let least = (size - 12) * 32 / 255 - 23;
+    let local = least + (record - least) % (size - LINK as u64);
+    (if local <= most { local } else { least }) as usize
 }
 
 /// An interior page as what it means: `children[0] dividers[0] children[1] … children[n]`.

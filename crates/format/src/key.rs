@@ -47,7 +47,7 @@ impl<'a> FromIterator<Value<'a>> for Key {
 impl Key {
     /// What it is made of.
     pub fn values(&self) -> Vec<Value<'_>> {
-        Row { rowid: None, record: &self.0, overflow: None }.values().take(MOST_VALUES).collect()
+        Row::of(&self.0).values().take(MOST_VALUES).collect()
     }
 }
 

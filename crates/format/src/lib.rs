@@ -12,9 +12,11 @@ mod ids;
 mod key;
 mod page;
 pub mod proof;
+pub mod record;
 pub mod row;
 pub mod schema;
 pub mod search;
+pub mod tree;
 pub mod words;
 
 pub use author::{Author, Label, LongLabel};

@@ -10,8 +10,11 @@ use crate::btree::{read_u32, read_varint};
 /// The part of a row that is in its b-tree page.
 #[derive(Clone, Copy, Debug)]
 pub struct Row<'a> {
-    pub(crate) rowid: Option<i64>,
+    /// Its key, in a table that has rowids.
+    pub rowid: Option<i64>,
     pub(crate) record: &'a [u8],
+    /// The length of the whole record.
+    pub(crate) size: u64,
     /// Where the rest is.
     pub overflow: Option<Chain>,
 }
@@ -64,13 +67,33 @@ impl Value<'_> {
         };
         match (self, other) {
             (Self::Integer(a), Self::Integer(b)) => a.cmp(b),
+            (Self::Integer(a), Self::Real(b)) => compare_numbers(*a, *b),
+            (Self::Real(a), Self::Integer(b)) => compare_numbers(*b, *a).reverse(),
             (Self::Text(a), Self::Text(b)) | (Self::Blob(a), Self::Blob(b)) => a.cmp(b),
             _ => rank(self).partial_cmp(&rank(other)).unwrap_or(Ordering::Equal),
         }
     }
 }
 
+/// Exactly, though neither type can hold all of the other's values.
+fn compare_numbers(integer: i64, real: f64) -> Ordering {
+    let whole = i128::from(integer).cmp(&(real as i128));
+    whole.then(0.0.partial_cmp(&real.fract()).unwrap_or(Ordering::Equal))
+}
+
 impl<'a> Row<'a> {
+    /// A record that stands alone.
+    pub(crate) fn of(record: &'a [u8]) -> Self {
+        Self { rowid: None, record, size: record.len() as u64, overflow: None }
+    }
+
+    /// How many columns the record has, if its header is wholly in the page.
+    pub fn column_count(&self) -> Option<usize> {
+        let (header_size, start) = read_varint(self.record, 0)?;
+        let types = self.record.get(start..usize::try_from(header_size).ok()?)?;
+        Some(types.iter().filter(|byte| **byte < 0x80).count())
+    }
+
     /// The rowid if there is one, and then the columns that are wholly in the page. The key comes first.
     pub fn values(&self) -> impl Iterator<Item = Value<'a>> + use<'a> {
         let (header_size, mut at) = read_varint(self.record, 0).unwrap_or_default();
@@ -112,7 +135,7 @@ mod tests {
     #[test]
     fn a_record_gives_its_values_until_it_is_cut_off() {
         let record = [7, 0, 2, 9, 17, 14, 15, 0xff, 0xfe, b'h', b'i', 7];
-        let values: Vec<_> = Row { rowid: Some(5), record: &record, overflow: None }.values().collect();
+        let values: Vec<_> = Row { rowid: Some(5), ..Row::of(&record) }.values().collect();
         let (integer, text) = (Value::Integer, Value::Text(b"hi"));
         assert_eq!(values, [integer(5), Value::Null, integer(-2), integer(1), text, Value::Blob(&[7])]);
     }
@@ -121,7 +144,7 @@ mod tests {
         #[test]
         fn noise_is_parsed_within_its_bounds(size in 0..20u8, noise: Vec<u8>) {
             let record = [&[size], &noise[..]].concat();
-            let row = Row { rowid: None, record: &record, overflow: None };
+            let row = Row::of(&record);
             prop_assert!(row.values().count() <= record.len());
         }
     }

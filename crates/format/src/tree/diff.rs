@@ -1,0 +1,211 @@
+//! Working out which rows a statement changed, from the pages that it read and wrote.
+//!
+//! SQLite starts with nothing in its cache and gets to a page only from its parent. So whatever it changed is
+//! reached from the root through pages that it used, and a subtree whose top it did not use is as it was.
+
+use std::cmp::Ordering;
+
+use bytes::Bytes;
+
+use super::cell::{node, whole_record};
+use super::{Action, BTree, Change, DEEPEST, Error, Pages};
+use crate::btree::Tree;
+use crate::row::Chain;
+use crate::{Page, PageNo, record};
+
+/// A database before and after a statement.
+pub trait Versions {
+    /// Whether the statement read or wrote a page.
+    fn was_used(&self, number: PageNo) -> bool;
+    /// Whether it wrote a page.
+    fn was_written(&self, number: PageNo) -> bool;
+    /// A page as it was before the statement, or as it is after.
+    fn page(&self, number: PageNo, is_after: bool) -> Result<Page, Error>;
+}
+
+/// What a statement did to some trees.
+#[derive(Debug, Default)]
+pub struct Difference {
+    /// In each tree, in the order of their keys.
+    pub changes: Vec<Change>,
+    /// The written pages that are part of those trees afterwards.
+    pub accounted: Vec<PageNo>,
+}
+
+/// One side of a subtree that has changed, in key order.
+#[derive(Default)]
+struct Side {
+    pages: Vec<Page>,
+    items: Vec<Item>,
+}
+
+#[derive(Clone, Copy)]
+enum Item {
+    /// A cell of one of the side's pages.
+    Cell { page: usize, index: usize },
+    /// A subtree that was not used.
+    Subtree(PageNo),
+}
+
+struct Reader<'a, V>(&'a V, bool);
+
+impl<V: Versions> Pages for Reader<'_, V> {
+    fn page(&mut self, number: PageNo) -> Result<Page, Error> {
+        self.0.page(number, self.1)
+    }
+}
+
+impl Difference {
+    /// Adds what was done to one tree.
+    pub fn add(&mut self, tree: &BTree, versions: &impl Versions) -> Result<(), Error> {
+        if versions.was_used(tree.root) { self.search(tree, tree.root, 0, versions) } else { Ok(()) }
+    }
+
+    /// Looks below a page that holds the same span of keys on both sides.
+    fn search(&mut self, tree: &BTree, number: PageNo, depth: usize, versions: &impl Versions) -> Result<(), Error> {
+        if depth > DEEPEST {
+            return Err(Error::Malformed);
+        }
+        if versions.was_written(number) {
+            let (mut before, mut after) = (Side::default(), Side::default());
+            before.flatten(tree, number, depth, &mut Reader(versions, false), &mut Vec::new())?;
+            after.flatten(tree, number, depth, &mut Reader(versions, true), &mut self.accounted)?;
+            return self.merge(tree, &before, &after, versions);
+        }
+        let page = tree.read(number, &mut Reader(versions, true))?;
+        for child in node(&page).children().filter(|child| versions.was_used(*child)) {
+            self.search(tree, child, depth + 1, versions)?;
+        }
+        if !node(&page).is_interior() || tree.sort() == Tree::Index {
+            // A long row that keeps its length is overwritten in place, and then its cell may not change.
+            let cells = (0..node(&page).cell_count()).map(|index| Item::Cell { page: 0, index });
+            let side = Side { pages: vec![page.clone()], items: Vec::new() };
+            for cell in cells {
+                self.compare_chains(tree, &side, cell, versions)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn merge(&mut self, tree: &BTree, before: &Side, after: &Side, versions: &impl Versions) -> Result<(), Error> {
+        let (mut old, mut new) = (before.items.iter().copied().peekable(), after.items.iter().copied().peekable());
+        loop {
+            let order = match (old.peek().copied(), new.peek().copied()) {
+                (None, None) => return Ok(()),
+                (Some(Item::Subtree(a)), Some(Item::Subtree(b))) if a == b => {
+                    (old.next(), new.next());
+                    continue;
+                }
+                (Some(a @ Item::Cell { .. }), Some(b @ Item::Cell { .. })) if before.body(a) == after.body(b) => {
+                    (old.next(), new.next());
+                    self.compare_chains(tree, after, b, versions)?;
+                    continue;
+                }
+                (Some(a @ Item::Cell { .. }), Some(b @ Item::Cell { .. })) => {
+                    let (a, b) = (before.key(a, Reader(versions, false))?, after.key(b, Reader(versions, true))?);
+                    match (a.0, b.0) {
+                        (Some(a), Some(b)) => a.cmp(&b),
+                        _ => tree.order.compare(record::values(&a.1), record::values(&b.1)),
+                    }
+                }
+                (Some(Item::Cell { .. }), _) => Ordering::Less,
+                (_, Some(Item::Cell { .. })) => Ordering::Greater,
+                _ => return Err(Error::Malformed),
+            };
+            let (gone, come) = (old.next_if(|_| order.is_le()), new.next_if(|_| order.is_ge()));
+            match (gone, come) {
+                (_, Some(cell)) => {
+                    let action = if order.is_eq() { Action::Update } else { Action::Insert };
+                    self.put(tree, action, after, cell, versions)?;
+                }
+                (Some(cell), None) => {
+                    let (rowid, record) = before.key(cell, Reader(versions, false))?;
+                    let (tree, rowid) = (tree.clone(), rowid.unwrap_or(0));
+                    self.changes.push(Change { tree, action: Action::Delete, rowid, record });
+                }
+                (None, None) => return Err(Error::Malformed),
+            }
+        }
+    }
+
+    /// For a cell that is the same on both sides: notes an update if its overflow pages are not.
+    fn compare_chains(&mut self, tree: &BTree, side: &Side, cell: Item, versions: &impl Versions) -> Result<(), Error> {
+        let row = side.row(cell)?;
+        let Some(Chain { first, length }) = row.overflow else { return Ok(()) };
+        let mut next = Some(first);
+        for _ in 0..length {
+            let Some(number) = next.filter(|number| versions.was_used(*number)) else { break };
+            if versions.was_written(number) {
+                return self.put(tree, Action::Update, side, cell, versions);
+            }
+            next = Chain::next(&versions.page(number, true)?);
+        }
+        Ok(())
+    }
+
+    fn put(
+        &mut self,
+        tree: &BTree,
+        action: Action,
+        side: &Side,
+        cell: Item,
+        versions: &impl Versions,
+    ) -> Result<(), Error> {
+        let row = side.row(cell)?;
+        let account = |number| self.accounted.extend(versions.was_written(number).then_some(number));
+        let record = whole_record(&row, &mut Reader(versions, true), account)?;
+        self.changes.push(Change { tree: tree.clone(), action, rowid: row.rowid.unwrap_or(0), record });
+        Ok(())
+    }
+}
+
+impl Side {
+    /// Lists a subtree, and notes its written pages.
+    fn flatten<V: Versions>(
+        &mut self,
+        tree: &BTree,
+        number: PageNo,
+        depth: usize,
+        reader: &mut Reader<'_, V>,
+        written: &mut Vec<PageNo>,
+    ) -> Result<(), Error> {
+        if !reader.0.was_used(number) {
+            self.items.push(Item::Subtree(number));
+            return Ok(());
+        }
+        if depth > DEEPEST {
+            return Err(Error::Malformed);
+        }
+        written.extend(reader.0.was_written(number).then_some(number));
+        let (content, page) = (tree.read(number, reader)?, self.pages.len());
+        self.pages.push(content.clone());
+        let node = node(&content);
+        for index in 0..=node.cell_count() {
+            if node.is_interior() {
+                self.flatten(tree, node.child(index).ok_or(Error::Malformed)?, depth + 1, reader, written)?;
+            }
+            if index < node.cell_count() && (!node.is_interior() || tree.sort() == Tree::Index) {
+                self.items.push(Item::Cell { page, index });
+            }
+        }
+        Ok(())
+    }
+
+    fn body(&self, item: Item) -> Option<&[u8]> {
+        let Item::Cell { page, index } = item else { return None };
+        node(&self.pages[page]).body(index)
+    }
+
+    fn row(&self, item: Item) -> Result<crate::row::Row<'_>, Error> {
+        let Item::Cell { page, index } = item else { return Err(Error::Malformed) };
+        node(&self.pages[page]).row(index).ok_or(Error::Malformed)
+    }
+
+    /// A cell's rowid, or else its record.
+    fn key(&self, item: Item, mut pages: impl Pages) -> Result<(Option<i64>, Bytes), Error> {
+        match self.row(item)? {
+            row if row.rowid.is_some() => Ok((row.rowid, Bytes::new())),
+            row => Ok((None, whole_record(&row, &mut pages, |_| {})?)),
+        }
+    }
+}

@@ -1,0 +1,340 @@
+//! Applying a change to a tree.
+//!
+//! Nearly every change rewrites a few bytes of one leaf. A page that overflows is split in two, and one that has
+//! become nearly empty is joined to a neighbour. Either way its parent is then changed in the same manner.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use super::cell::{node, place, walk_chain};
+use super::scan::Step;
+use super::slotted::SlottedPage;
+use super::{Action, BTree, Change, DEEPEST, Draft, Error, Pages};
+use crate::btree::{self, INTERIOR_HEADER, Interior, LEAF_HEADER, LINK, Node, SMALLEST_CELL, Tree};
+use crate::record::{self, push_varint};
+use crate::row::Value;
+use crate::{Page, PageNo};
+
+/// A page that has shrunk to less than this share of its size is joined to a neighbour.
+const SPARSE: usize = 4;
+
+/// Some of a page's cells, and what takes their place.
+struct Splice {
+    cells: Range<usize>,
+    bodies: Vec<Vec<u8>>,
+    /// In an interior page, the children around the new cells. They replace those around the old.
+    children: Vec<PageNo>,
+}
+
+/// What a page holds or should hold, however much that is.
+#[derive(Default)]
+struct Contents<'a> {
+    bodies: Vec<&'a [u8]>,
+    /// One more than the bodies, or none in a leaf.
+    children: Vec<PageNo>,
+}
+
+impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
+    /// Makes a change.
+    pub fn apply(&mut self, change: &Change) -> Result<(), Error> {
+        let Change { tree, action, rowid, record } = change;
+        let key: Vec<_> = match tree.sort() {
+            Tree::Table => vec![Value::Integer(*rowid)],
+            Tree::Index => record::values(record).take(tree.order.key_length()).collect(),
+        };
+        if key.len() < tree.order.key_length() {
+            return Err(Error::Malformed);
+        }
+        let (path, is_found) = self.locate(tree, &key)?;
+        if is_found == (*action == Action::Insert) {
+            return Err(Error::Mismatch);
+        }
+        let step = path.last().ok_or(Error::Malformed)?;
+        let (at, is_interior) = (step.index, node(&step.page).is_interior());
+        if *action == Action::Raise && !self.is_raised_by(step, record)? {
+            return Ok(());
+        }
+        if is_found {
+            self.free_chain(step)?;
+        }
+        match action {
+            Action::Insert => {
+                let bodies = vec![self.make_cell(change)?];
+                self.splice(tree, path, Splice { cells: at..at, bodies, children: Vec::new() })
+            }
+            Action::Update | Action::Raise => {
+                let body = self.make_cell(change)?;
+                self.replace_cell(tree, path, body)
+            }
+            Action::Delete if is_interior => self.delete_divider(tree, path),
+            Action::Delete => self.remove_cell(tree, path),
+        }
+    }
+
+    /// The way to a key's cell, or to where in a leaf it would be.
+    fn locate(&mut self, tree: &BTree, key: &[Value<'_>]) -> Result<(Vec<Step>, bool), Error> {
+        let mut is_found = false;
+        let path = tree.descend(key, Ordering::Less, self, |step, pages| {
+            let node = node(&step.page);
+            if let Some(row) = node.row(step.index).filter(|_| tree.sort() == Tree::Index || !node.is_interior()) {
+                is_found = place(&tree.order, key, &row, pages)?.is_eq();
+            }
+            Ok(is_found)
+        })?;
+        Ok((path, is_found))
+    }
+
+    /// Whether a row of `sqlite_sequence` has a lower value than `record`. It must be of the same table.
+    fn is_raised_by(&mut self, step: &Step, record: &[u8]) -> Result<bool, Error> {
+        let old = super::Entry::new(step.number, &step.page, step.index)?.record(self)?;
+        let [old, new] = [&old[..], record].map(|record| record::values(record).collect::<Vec<_>>());
+        match (&old[..], &new[..]) {
+            ([name, Value::Integer(old)], [same, Value::Integer(new)]) if name == same => Ok(old < new),
+            _ => Err(Error::Mismatch),
+        }
+    }
+
+    fn free_chain(&mut self, step: &Step) -> Result<(), Error> {
+        let row = node(&step.page).row(step.index).ok_or(Error::Malformed)?;
+        let mut chain = Vec::new();
+        walk_chain(&row, self, |number, _| chain.push(number))?;
+        chain.into_iter().try_for_each(|number| self.free(number))
+    }
+
+    /// The body of a change's cell. What does not fit in that is put on new overflow pages.
+    fn make_cell(&mut self, change: &Change) -> Result<Vec<u8>, Error> {
+        let (size, sort) = (self.page_size(), change.tree.sort());
+        let (local, rest) = change.record.split_at(btree::local_length(sort, change.record.len() as u64, size));
+        let mut body = Vec::with_capacity(local.len() + 22);
+        push_varint(&mut body, change.record.len() as u64);
+        if sort == Tree::Table {
+            push_varint(&mut body, change.rowid as u64);
+        }
+        body.extend_from_slice(local);
+        let parts = rest.chunks(size - LINK);
+        let numbers = parts.clone().map(|_| self.allocate()).collect::<Result<Vec<_>, _>>()?;
+        body.extend(numbers.first().into_iter().flat_map(|first| first.0.to_be_bytes()));
+        for (index, part) in parts.enumerate() {
+            let mut page = vec![0; size];
+            btree::write_link(&mut page, 0, numbers.get(index + 1).copied().unwrap_or(PageNo(0)));
+            page[LINK..][..part.len()].copy_from_slice(part);
+            self.create(numbers[index], page.into());
+        }
+        Ok(body)
+    }
+
+    fn remove_cell(&mut self, tree: &BTree, path: Vec<Step>) -> Result<(), Error> {
+        let at = path.last().ok_or(Error::Malformed)?.index;
+        self.splice(tree, path, Splice { cells: at..at + 1, bodies: Vec::new(), children: Vec::new() })
+    }
+
+    fn replace_cell(&mut self, tree: &BTree, path: Vec<Step>, body: Vec<u8>) -> Result<(), Error> {
+        let Step { page, index, .. } = path.last().ok_or(Error::Malformed)?;
+        let children = [*index, index + 1].into_iter().filter_map(|at| node(page).child(at)).collect();
+        let splice = Splice { cells: *index..index + 1, bodies: vec![body], children };
+        self.splice(tree, path, splice)
+    }
+
+    /// Removes an entry from an interior page of an index. The entry before it, which is in a leaf, takes its place.
+    fn delete_divider(&mut self, tree: &BTree, path: Vec<Step>) -> Result<(), Error> {
+        let divider = path.last().ok_or(Error::Malformed)?;
+        let left = node(&divider.page).child(divider.index).ok_or(Error::Malformed)?;
+        let heir = BTree { root: left, ..tree.clone() };
+        let heir = heir.scan(&super::Bound::END, super::Direction::Backward, self)?.next(self)?;
+        let heir = heir.ok_or(Error::Malformed)?;
+        let record = heir.record(self)?;
+        self.replace_cell(tree, path, heir.body().to_vec())?;
+
+        // For a moment the entry is there twice. The place before both is in the leaf, however pages have moved.
+        let key: Vec<_> = record::values(&record).take(tree.order.key_length()).collect();
+        let path = tree.descend(&key, Ordering::Less, self, |_, _| Ok(false))?;
+        match path.last().and_then(|leaf| node(&leaf.page).body(leaf.index)) {
+            Some(body) if body == heir.body() => self.remove_cell(tree, path),
+            _ => Err(Error::Malformed),
+        }
+    }
+
+    /// Changes the last page of a path, and then as many of those above it as that takes.
+    fn splice(&mut self, tree: &BTree, mut path: Vec<Step>, mut splice: Splice) -> Result<(), Error> {
+        let is_append = splice.cells.is_empty()
+            && path.iter().all(|step| step.index == node(&step.page).cell_count());
+        while let Some(Step { number, page, .. }) = path.pop() {
+            let shrinks = splice.bodies.len() < splice.cells.len();
+            if let Some(edited) = in_place(&page, &splice)? {
+                let is_sparse = match path.is_empty() {
+                    true => edited.used() == 0 && node(&page).is_interior(),
+                    false => edited.used() < page.len() / SPARSE,
+                };
+                if !(shrinks && is_sparse) {
+                    return self.replace(number, edited.finish());
+                }
+            }
+            let mut contents = Contents::of(&page)?;
+            contents.splice(&splice)?;
+            let Some(parent) = path.last() else { return self.store_root(tree, contents, is_append) };
+            splice = if shrinks {
+                self.join(tree, parent, contents)?
+            } else {
+                let parts = self.store(tree, &[number], &contents, is_append)?;
+                Splice { cells: parent.index..parent.index, ..parts }
+            };
+            if splice.cells.is_empty() && splice.bodies.is_empty() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores a page's contents together with a neighbour's, in one page if they fit. Returns the parent's change.
+    fn join(&mut self, tree: &BTree, parent: &Step, own: Contents<'_>) -> Result<Splice, Error> {
+        let (above, divider) = (node(&parent.page), parent.index.saturating_sub(1));
+        let [Some(left), Some(right)] = [divider, divider + 1].map(|at| above.child(at)) else {
+            return Err(Error::Malformed);
+        };
+        let is_left = parent.index == divider;
+        let neighbour = tree.read(if is_left { right } else { left }, self)?;
+        let other = Contents::of(&neighbour)?;
+        if left == right || other.children.is_empty() != own.children.is_empty() {
+            return Err(Error::Malformed);
+        }
+        let (mut all, rest) = if is_left { (own, other) } else { (other, own) };
+        if !all.is_table_leaf(tree) {
+            all.bodies.push(above.body(divider).ok_or(Error::Malformed)?);
+        }
+        all.bodies.extend(rest.bodies);
+        all.children.extend(rest.children);
+        Ok(Splice { cells: divider..divider + 1, ..self.store(tree, &[left, right], &all, false)? })
+    }
+
+    /// A root keeps its number, so the tree grows and shrinks below it.
+    fn store_root(&mut self, tree: &BTree, contents: Contents<'_>, is_append: bool) -> Result<(), Error> {
+        let size = self.page_size();
+        if let [only] = contents.children[..] {
+            let page = tree.read(only, self)?;
+            self.free(only)?;
+            return self.replace(tree.root, page);
+        }
+        if let Some(page) = contents.to_page(tree, 0..contents.bodies.len(), size) {
+            return self.replace(tree.root, page);
+        }
+        let Splice { bodies, children, .. } = self.store(tree, &[], &contents, is_append)?;
+        let root = Contents { bodies: bodies.iter().map(Vec::as_slice).collect(), children };
+        self.replace(tree.root, root.to_page(tree, 0..bodies.len(), size).ok_or(Error::Malformed)?)
+    }
+
+    /// Spreads contents over as many pages as they need, first the `old` ones. Returns those and their dividers.
+    fn store(
+        &mut self,
+        tree: &BTree,
+        old: &[PageNo],
+        contents: &Contents<'_>,
+        is_append: bool,
+    ) -> Result<Splice, Error> {
+        let (size, mut parts) = (self.page_size(), Vec::new());
+        contents.divide(tree, 0..contents.bodies.len(), size, is_append, &mut parts)?;
+        let mut splice = Splice { cells: 0..0, bodies: Vec::new(), children: Vec::new() };
+        for (index, part) in parts.iter().enumerate() {
+            let page = contents.to_page(tree, part.clone(), size).ok_or(Error::Malformed)?;
+            let number = match old.get(index) {
+                Some(number) => self.replace(*number, page).map(|()| *number)?,
+                None => self.allocate().inspect(|number| self.create(*number, page))?,
+            };
+            splice.children.push(number);
+            if index + 1 < parts.len() {
+                let divider = match contents.is_table_leaf(tree) {
+                    true => Node::rowid_of(contents.bodies[part.end - 1]).ok_or(Error::Malformed)?,
+                    false => contents.bodies[part.end],
+                };
+                splice.bodies.push(divider.to_vec());
+            }
+        }
+        old.iter().skip(parts.len()).try_for_each(|number| self.free(*number))?;
+        Ok(splice)
+    }
+}
+
+/// The page with a splice made, unless that takes moving its other cells.
+fn in_place(page: &[u8], Splice { cells, bodies, children }: &Splice) -> Result<Option<SlottedPage>, Error> {
+    let mut edited = SlottedPage::new(page)?;
+    let is_overwritten = cells.len() == 1 && bodies.len() == 1 && edited.overwrite(cells.start, &bodies[0]);
+    if !is_overwritten {
+        cells.clone().rev().try_for_each(|index| edited.remove(index))?;
+        for (index, body) in bodies.iter().enumerate() {
+            if !edited.insert(cells.start + index, children.get(index).copied(), body) {
+                return Ok(None);
+            }
+        }
+    }
+    for (index, child) in children.iter().enumerate() {
+        edited.set_child(cells.start + index, *child)?;
+    }
+    Ok(Some(edited))
+}
+
+impl<'a> Contents<'a> {
+    fn of(page: &'a [u8]) -> Result<Self, Error> {
+        let node = node(page);
+        let contents = Self { bodies: node.cells().ok_or(Error::Malformed)?, children: node.children().collect() };
+        let is_whole = !node.is_interior() || contents.children.len() == contents.bodies.len() + 1;
+        if is_whole { Ok(contents) } else { Err(Error::Malformed) }
+    }
+
+    fn splice(&mut self, Splice { cells, bodies, children }: &'a Splice) -> Result<(), Error> {
+        if cells.end > self.bodies.len() || self.children.is_empty() != children.is_empty() {
+            return Err(Error::Malformed);
+        }
+        self.bodies.splice(cells.clone(), bodies.iter().map(Vec::as_slice));
+        if !children.is_empty() {
+            self.children.splice(cells.start..=cells.end, children.iter().copied());
+        }
+        Ok(())
+    }
+
+    /// Whether all of its cells stay when it is split. From any other page, one moves up to be the divider.
+    fn is_table_leaf(&self, tree: &BTree) -> bool {
+        self.children.is_empty() && tree.sort() == Tree::Table
+    }
+
+    /// The bytes that some of its cells take in a page, with their pointers.
+    fn sizes(&self, cells: Range<usize>) -> impl Iterator<Item = usize> {
+        let link = if self.children.is_empty() { 0 } else { LINK };
+        self.bodies[cells].iter().map(move |body| 2 + SMALLEST_CELL.max(link + body.len()))
+    }
+
+    /// Halves some cells until each part fits a page. Rows that are added at the end leave full pages behind.
+    fn divide(
+        &self,
+        tree: &BTree,
+        cells: Range<usize>,
+        size: usize,
+        is_append: bool,
+        parts: &mut Vec<Range<usize>>,
+    ) -> Result<(), Error> {
+        let total: usize = self.sizes(cells.clone()).sum();
+        if total + if self.children.is_empty() { LEAF_HEADER } else { INTERIOR_HEADER } <= size {
+            parts.push(cells);
+            return Ok(());
+        }
+        let promoted = usize::from(!self.is_table_leaf(tree));
+        if cells.len() < 2 + promoted || parts.len() > DEEPEST {
+            return Err(Error::Malformed);
+        }
+        let mut so_far = 0;
+        let half = self.sizes(cells.clone()).take_while(|size| {
+            so_far += size;
+            so_far <= total / 2
+        });
+        let left = if is_append { cells.len() } else { half.count() };
+        let cut = cells.start + left.clamp(1, cells.len() - 1 - promoted);
+        self.divide(tree, cells.start..cut, size, false, parts)?;
+        self.divide(tree, cut + promoted..cells.end, size, false, parts)
+    }
+
+    fn to_page(&self, tree: &BTree, cells: Range<usize>, size: usize) -> Option<Page> {
+        if self.children.is_empty() {
+            return btree::leaf_page(tree.sort(), &self.bodies[cells], size);
+        }
+        let children = self.children[cells.start..=cells.end].to_vec();
+        Interior { tree: tree.sort(), children, dividers: self.bodies[cells].to_vec() }.to_page(size)
+    }
+}

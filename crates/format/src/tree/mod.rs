@@ -1,0 +1,106 @@
+//! Whole b-trees, as rows: finding them, changing them, and telling which of them SQLite has changed.
+//!
+//! The pages come from a [`Pages`], which may lack some. They may also be a tenant's invention, so nothing here
+//! panics on them or follows them for ever. Reserved bytes and `auto_vacuum` are not understood.
+
+mod cell;
+mod diff;
+mod draft;
+mod edit;
+mod order;
+mod scan;
+mod slotted;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub use self::cell::Entry;
+pub use self::diff::{Difference, Versions};
+pub use self::draft::{Draft, Edits};
+pub use self::order::{Bound, Collation, Column, KeyRange, Order};
+pub use self::scan::{Digest, Direction, Scan};
+use crate::{Page, PageNo};
+
+/// SQLite's own limit on the depth of a tree.
+const DEEPEST: usize = 20;
+
+/// One version of a database's pages.
+pub trait Pages {
+    /// A page's content.
+    fn page(&mut self, number: PageNo) -> Result<Page, Error>;
+}
+
+impl<F: FnMut(PageNo) -> Result<Page, Error>> Pages for F {
+    fn page(&mut self, number: PageNo) -> Result<Page, Error> {
+        self(number)
+    }
+}
+
+/// Why a tree could not be read or changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// Fetch this page, and try again.
+    #[error("page {0} is not at hand")]
+    Missing(PageNo),
+    /// The pages are not a b-tree of that sort.
+    #[error("a b-tree is malformed")]
+    Malformed,
+    /// It would take more work or room than is allowed.
+    #[error("there are too many rows")]
+    TooLarge,
+    /// A row to be inserted is there, or one to be changed is not.
+    #[error("a change does not fit the rows that are there")]
+    Mismatch,
+}
+
+/// A table or an index: all that must be known of it to find a key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BTree {
+    /// Its root page.
+    pub root: PageNo,
+    /// How its keys are sorted.
+    pub order: Order,
+}
+
+/// What is done to one row, or to one entry of an index.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    /// Where.
+    pub tree: BTree,
+    /// What.
+    pub action: Action,
+    /// The key in a table with rowids. Elsewhere it is 0.
+    pub rowid: i64,
+    /// The new record. To delete from an index, the old one.
+    pub record: Bytes,
+}
+
+/// The kinds of [`Change`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// Adds a row whose key is not there.
+    Insert,
+    /// Replaces a row.
+    Update,
+    /// Removes a row.
+    Delete,
+    /// Replaces a row of `sqlite_sequence`, unless it already has a higher value.
+    Raise,
+}
+
+impl BTree {
+    /// The table with rowids that has this root.
+    pub fn table(root: PageNo) -> Self {
+        Self { root, order: Order::ROWID }
+    }
+}
+
+impl Change {
+    /// The range that holds its row and no other.
+    pub fn key(&self) -> KeyRange {
+        match self.tree.order.is_rowid() {
+            true => KeyRange::rowid(self.rowid),
+            false => KeyRange::prefix(crate::record::values(&self.record).take(self.tree.order.key_length())),
+        }
+    }
+}

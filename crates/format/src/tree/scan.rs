@@ -1,0 +1,198 @@
+//! Reading a tree's rows in order.
+
+use std::cmp::Ordering;
+
+use serde::{Deserialize, Serialize};
+
+use super::cell::{Entry, node, place, search};
+use super::{BTree, Bound, DEEPEST, Error, KeyRange, Pages};
+use crate::btree::Tree;
+use crate::row::Value;
+use crate::{Page, PageNo, record};
+
+/// Which way a [`Scan`] goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    /// In the tree's order.
+    Forward,
+    /// Against it.
+    Backward,
+}
+
+/// A walk through a tree from some place. It reads no page before it must.
+#[derive(Clone, Debug)]
+pub struct Scan {
+    tree: BTree,
+    direction: Direction,
+    /// From the root down.
+    path: Vec<Step>,
+    /// Whether the last step's child is yet to be entered.
+    must_descend: bool,
+}
+
+/// A place in a page: in a leaf, before a cell; in an interior page, the child that comes before that cell.
+#[derive(Clone, Debug)]
+pub(super) struct Step {
+    pub number: PageNo,
+    pub page: Page,
+    pub index: usize,
+}
+
+/// A hash of the rows in a range. If two are equal, so are the rows, but for what lies on overflow pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest([u8; 16]);
+
+impl BTree {
+    /// The way down to a place. It ends early at a step for which `is_there` holds.
+    pub(super) fn descend<P: Pages>(
+        &self,
+        key: &[Value<'_>],
+        tie: Ordering,
+        pages: &mut P,
+        mut is_there: impl FnMut(&Step, &mut P) -> Result<bool, Error>,
+    ) -> Result<Vec<Step>, Error> {
+        let (mut path, mut number) = (Vec::with_capacity(4), self.root);
+        while path.len() < DEEPEST {
+            let page = self.read(number, pages)?;
+            // A table's divider is the highest rowid that its child may have, so that row is on its left.
+            let is_table_interior = self.sort() == Tree::Table && node(&page).is_interior();
+            let tie = if is_table_interior && !key.is_empty() { Ordering::Less } else { tie };
+            let step = Step { index: search(&self.order, key, tie, &page, pages)?, number, page };
+            let child = node(&step.page).child(step.index);
+            let is_last = is_there(&step, pages)? || !node(&step.page).is_interior();
+            path.push(step);
+            if is_last {
+                return Ok(path);
+            }
+            number = child.ok_or(Error::Malformed)?;
+        }
+        Err(Error::Malformed)
+    }
+
+    /// Starts a walk.
+    pub fn scan(&self, from: &Bound, direction: Direction, pages: &mut impl Pages) -> Result<Scan, Error> {
+        let key: Vec<_> = from.values().take(self.order.key_length()).collect();
+        let path = self.descend(&key, from.side(), pages, |_, _| Ok(false))?;
+        Ok(Scan { tree: self.clone(), direction, path, must_descend: false })
+    }
+
+    /// The row that has a rowid.
+    pub fn find(&self, rowid: i64, pages: &mut impl Pages) -> Result<Option<Entry>, Error> {
+        let path = self.descend(&[Value::Integer(rowid)], Ordering::Less, pages, |_, _| Ok(false))?;
+        let found = path.last().filter(|leaf| node(&leaf.page).row(leaf.index).and_then(|row| row.rowid) == Some(rowid));
+        found.map(|leaf| Entry::new(leaf.number, &leaf.page, leaf.index)).transpose()
+    }
+
+    /// The highest rowid, unless the table is empty.
+    pub fn last_rowid(&self, pages: &mut impl Pages) -> Result<Option<i64>, Error> {
+        let last = self.scan(&Bound::END, Direction::Backward, pages)?.next(pages)?;
+        Ok(last.and_then(|entry| entry.row().rowid))
+    }
+
+    /// Shows `visit` each row of a range, in order.
+    pub fn each_in<P: Pages>(
+        &self,
+        range: &KeyRange,
+        pages: &mut P,
+        mut visit: impl FnMut(&Entry, &mut P) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let end: Vec<_> = range.high.values().take(self.order.key_length()).collect();
+        let mut scan = self.scan(&range.low, Direction::Forward, pages)?;
+        if range.low == range.high {
+            return Ok(());
+        }
+        while !scan.ends_by(&end, range.high.side())
+            && let Some(entry) = scan.next(pages)?
+        {
+            let order = place(&self.order, &end, &entry.row(), pages)?;
+            if order.then(range.high.side()).is_lt() {
+                break;
+            }
+            visit(&entry, pages)?;
+            if order.is_eq() && end.len() == self.order.key_length() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// The digest of a range's rows, or only of their keys. Each row uses up one of `allowance`.
+    pub fn digest(
+        &self,
+        range: &KeyRange,
+        keys_only: bool,
+        allowance: &mut usize,
+        pages: &mut impl Pages,
+    ) -> Result<Digest, Error> {
+        let mut hasher = blake3::Hasher::new();
+        self.each_in(range, pages, |entry, _| {
+            *allowance = allowance.checked_sub(1).ok_or(Error::TooLarge)?;
+            // Each of these says its own length.
+            match entry.row() {
+                row if keys_only && (row.rowid.is_some() || row.overflow.is_none()) => {
+                    hasher.update(&[0]).update(&record::encode(row.values().take(self.order.key_length())))
+                }
+                _ => hasher.update(&[1]).update(entry.body()),
+            };
+            Ok(())
+        })?;
+        Ok(Digest(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes")))
+    }
+}
+
+impl Scan {
+    /// Which way it goes.
+    pub fn direction(&self) -> Direction {
+        self.direction
+    }
+
+    /// The next row.
+    pub fn next(&mut self, pages: &mut impl Pages) -> Result<Option<Entry>, Error> {
+        let is_forward = self.direction == Direction::Forward;
+        loop {
+            self.enter_child(pages)?;
+            let Some(step) = self.path.last_mut() else { return Ok(None) };
+            let node = node(&step.page);
+            let cell = if is_forward { Some(step.index) } else { step.index.checked_sub(1) };
+            let Some(cell) = cell.filter(|cell| *cell < node.cell_count()) else {
+                self.path.pop();
+                continue;
+            };
+            step.index = if is_forward { cell + 1 } else { cell };
+            self.must_descend = node.is_interior();
+            if !node.is_interior() || self.tree.sort() == Tree::Index {
+                return Entry::new(step.number, &step.page, cell).map(Some);
+            }
+        }
+    }
+
+    fn enter_child(&mut self, pages: &mut impl Pages) -> Result<(), Error> {
+        while self.must_descend {
+            let parent = self.path.last().filter(|_| self.path.len() < DEEPEST).ok_or(Error::Malformed)?;
+            let number = node(&parent.page).child(parent.index).ok_or(Error::Malformed)?;
+            let page = self.tree.read(number, pages)?;
+            let count = node(&page).cell_count();
+            // Only a root may be empty. Otherwise a small tree could be walked for ever and give nothing.
+            if count == 0 {
+                return Err(Error::Malformed);
+            }
+            self.must_descend = node(&page).is_interior();
+            let index = if self.direction == Direction::Forward { 0 } else { count };
+            self.path.push(Step { number, page, index });
+        }
+        Ok(())
+    }
+
+    /// Whether a forward walk through a table is at the end of a leaf, whose divider shows that the next one has
+    /// nothing before a place. That spares reading it.
+    fn ends_by(&self, key: &[Value<'_>], side: Ordering) -> bool {
+        let is_left = |step: &&Step| step.index < node(&step.page).cell_count();
+        let Some(step) = self.path.iter().rev().find(is_left).filter(|_| !key.is_empty()) else { return false };
+        let divider = node(&step.page).row(step.index).and_then(|row| row.rowid);
+        node(&step.page).is_interior()
+            && divider.is_some_and(|divider| {
+                let next = Value::Integer(divider.saturating_add(1));
+                key[0].compare(&next).then(side).is_lt()
+            })
+    }
+}
