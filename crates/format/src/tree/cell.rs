@@ -34,6 +34,11 @@ impl Entry {
         node(&self.page).body(self.index).expect("it was read when the entry was made")
     }
 
+    /// Part of its page, without a copy.
+    pub fn share(&self, part: &[u8]) -> Bytes {
+        self.page.slice_ref(part)
+    }
+
     /// Its whole record.
     pub fn record(&self, pages: &mut impl Pages) -> Result<Bytes, Error> {
         let row = self.row();

@@ -1,0 +1,494 @@
+//! Cursors over the database as a dry run has changed it. Each notes the keys that it passes over.
+
+use std::cmp::Ordering;
+
+use pagefold_format::tree::{self, BTree, Bound, Direction, Entry, KeyRange, Order, Pages, Scan};
+use pagefold_format::{PageNo, record};
+
+use crate::store::{Store, Stored, Values};
+use crate::{Footprint, Program, Read, Unsupported, Value, Write, limits};
+
+/// A place among a [`Cursors`]' cursors.
+pub type CursorId = usize;
+
+/// All the cursors of one path through a program.
+pub struct Cursors<'a, P> {
+    program: &'a Program,
+    pages: &'a mut P,
+    pub footprint: &'a mut Footprint,
+    /// What has been written to each of the program's trees, and then the temporary tables.
+    stores: Vec<Store>,
+    all: Vec<Cursor>,
+    rows_left: u32,
+}
+
+struct Cursor {
+    store: usize,
+    row: Row,
+    /// The walk through the stored rows that brought it here, and the one that this has come to beyond `row`.
+    scan: Option<(Scan, Option<Entry>)>,
+    /// What it has passed over since its last seek.
+    passage: Option<Passage>,
+}
+
+/// Where a cursor is.
+#[derive(Clone)]
+enum Row {
+    /// Past the end, or not yet anywhere. Its columns are NULL.
+    None,
+    Stored(Entry),
+    Written(Stored),
+    /// On some row, or on none: a page is missing, or a write has moved it.
+    Unknown,
+}
+
+struct Passage {
+    start: Bound,
+    direction: Direction,
+    /// Where the loop was told to stop. The row beyond that was only looked at to see that it is beyond.
+    limit: Option<Bound>,
+    keys_only: bool,
+    is_empty: bool,
+    leads_to: Option<PageNo>,
+}
+
+/// Why a cursor could not move.
+enum Stop {
+    Missing,
+    Unsupported(Unsupported),
+}
+
+impl From<tree::Error> for Stop {
+    fn from(error: tree::Error) -> Self {
+        match error {
+            tree::Error::Missing(_) => Self::Missing,
+            tree::Error::TooLarge => Self::Unsupported(Unsupported::TooLong),
+            tree::Error::Malformed | tree::Error::Mismatch => Self::Unsupported(Unsupported::Malformed),
+        }
+    }
+}
+
+impl From<Unsupported> for Stop {
+    fn from(reason: Unsupported) -> Self {
+        Self::Unsupported(reason)
+    }
+}
+
+/// Whether a cursor is on a row. `None` if a page is missing.
+pub type Found = Result<Option<bool>, Unsupported>;
+
+impl<'a, P: Pages> Cursors<'a, P> {
+    pub fn new(program: &'a Program, pages: &'a mut P, footprint: &'a mut Footprint) -> Self {
+        let stores = program.trees.iter().map(|tree| Store::new(tree.order.clone())).collect();
+        Self { program, pages, footprint, stores, all: Vec::new(), rows_left: limits::ROWS }
+    }
+
+    /// Opens one of the program's trees.
+    pub fn open(&mut self, store: usize) -> CursorId {
+        self.all.push(Cursor { store, row: Row::None, scan: None, passage: None });
+        self.all.len() - 1
+    }
+
+    pub fn open_temporary(&mut self, order: &Order) -> CursorId {
+        self.stores.push(Store::new(order.clone()));
+        self.open(self.stores.len() - 1)
+    }
+
+    /// Notes what the cursors have passed over since their last seeks.
+    pub fn close_all(mut self) -> Result<(), Unsupported> {
+        (0..self.all.len()).try_for_each(|id| self.end_passage(id))
+    }
+
+    /// Which of the program's trees a cursor is on, unless it is on a temporary one.
+    pub fn tree_index(&self, id: CursorId) -> Option<usize> {
+        Some(self.all[id].store).filter(|store| *store < self.program.trees.len())
+    }
+
+    pub fn order(&self, id: CursorId) -> &Order {
+        &self.store(id).order
+    }
+
+    pub fn clear(&mut self, id: CursorId) {
+        self.stores[self.all[id].store].clear();
+        self.all[id].row = Row::None;
+    }
+
+    /// How many rows have been put in a temporary table.
+    pub fn written_count(&self, id: CursorId) -> usize {
+        self.store(id).len()
+    }
+
+    /// Goes to the nearest row on one side of the place before, or after, all keys that start with `prefix`.
+    pub fn seek(&mut self, id: CursorId, prefix: &[Value], is_after: bool, direction: Direction) -> Found {
+        self.attempt(id, |this| {
+            let start = this.begin_passage(id, prefix, is_after, direction)?;
+            if let Some(tree) = this.tree(id) {
+                this.all[id].scan = Some((tree.scan(&start, direction, this.pages)?, None));
+            }
+            this.advance(id, prefix.into(), is_after, direction)
+        })
+    }
+
+    /// Goes to the first row whose key starts with `prefix`, if there is one.
+    pub fn find(&mut self, id: CursorId, prefix: &[Value]) -> Found {
+        let found = match (self.tree(id), prefix) {
+            (Some(tree), [Value::Integer(rowid)]) if tree.order.is_rowid() => self.attempt(id, |this| {
+                this.begin_passage(id, prefix, false, Direction::Forward)?;
+                this.count_row()?;
+                this.all[id].row = match this.store(id).get(prefix)? {
+                    Some(written) if written.record.is_some() => Row::Written(written.clone()),
+                    Some(_) => Row::None,
+                    None => tree.find(*rowid, this.pages)?.map_or(Row::None, Row::Stored),
+                };
+                Ok(!matches!(this.all[id].row, Row::None))
+            })?,
+            _ => match self.seek(id, prefix, false, Direction::Forward)? {
+                Some(true) => self.compare(id, prefix)?.map(Ordering::is_eq),
+                other => other,
+            },
+        };
+        if found != Some(true) {
+            self.limit(id, prefix, true, Direction::Forward);
+        }
+        Ok(found)
+    }
+
+    /// Whether a tree has no rows. Programs ask that only as a short cut, so any other answer is not noted as a read.
+    pub fn is_empty(&mut self, id: CursorId) -> Found {
+        let probe = self.open(self.all[id].store);
+        let found = self.seek(probe, &[], false, Direction::Forward)?;
+        if found == Some(true) {
+            self.all[probe].passage = None;
+        }
+        Ok(found.map(|found| !found))
+    }
+
+    /// Goes to the next row, or the one before.
+    pub fn step(&mut self, id: CursorId, direction: Direction) -> Found {
+        match self.all[id].row {
+            Row::None => return Ok(Some(false)),
+            Row::Unknown if self.footprint.is_complete => return Err(Unsupported::Malformed),
+            Row::Unknown => return Ok(Some(false)),
+            Row::Stored(_) | Row::Written(_) => {}
+        }
+        let is_after = direction == Direction::Forward;
+        let goes_on = self.all[id].scan.as_ref().is_some_and(|(scan, _)| scan.direction() == direction);
+        // Only rows that this run has written need the key to be found among.
+        let needs_key = !goes_on || !self.store(id).is_empty();
+        let Some(key) = (if needs_key { self.key(id)? } else { Some(Values::default()) }) else {
+            return self.attempt(id, |_| Err(Stop::Missing));
+        };
+        if !goes_on {
+            return self.seek(id, &key, is_after, direction);
+        }
+        if let Some(passage) = &mut self.all[id].passage {
+            (passage.limit, passage.is_empty) = (None, false);
+        }
+        self.attempt(id, |this| this.advance(id, key, is_after, direction))
+    }
+
+    /// How the cursor's key compares with `prefix`. `None` if a page is missing.
+    pub fn compare(&mut self, id: CursorId, prefix: &[Value]) -> Result<Option<Ordering>, Unsupported> {
+        let Some(key) = self.key(id)? else { return Ok(None) };
+        if prefix.len() > key.len() {
+            return Err(Unsupported::UnknownKey);
+        }
+        self.store(id).compare(&key, prefix).map(Some)
+    }
+
+    /// Says that a loop which goes this way ends at a place, and that the cursor has got that far.
+    pub fn limit(&mut self, id: CursorId, prefix: &[Value], is_after: bool, direction: Direction) {
+        let fits = prefix.len() <= self.order(id).key_length();
+        if let Some(passage) = self.all[id].passage.as_mut().filter(|it| it.direction == direction && fits) {
+            passage.limit = bound(prefix, is_after);
+        }
+    }
+
+    /// Says that the rows which an index's entries name will be looked up in a table.
+    pub fn leads_to(&mut self, index: CursorId, table: CursorId) {
+        let root = self.tree(table).map(|tree| tree.root);
+        if let Cursor { row: Row::Unknown, passage: Some(passage), .. } = &mut self.all[index] {
+            passage.leads_to = root;
+        }
+    }
+
+    pub fn is_on_no_row(&self, id: CursorId) -> bool {
+        matches!(self.all[id].row, Row::None)
+    }
+
+    /// Leaves a cursor on no row, as for the missing side of an outer join.
+    pub fn park(&mut self, id: CursorId) -> Result<(), Unsupported> {
+        self.end_passage(id)?;
+        self.all[id].row = Row::None;
+        Ok(())
+    }
+
+    /// A column of the cursor's row, or `default` if the row is older than that column.
+    pub fn column(&mut self, id: CursorId, column: usize, default: &Value) -> Result<Value, Unsupported> {
+        let order = self.order(id);
+        let (is_table, is_key) = (order.is_rowid(), !order.is_rowid() && column < order.key_length());
+        self.look(id, is_key);
+        Ok(match self.current(id)? {
+            Row::None => Value::Null,
+            Row::Written(Stored { record: Some(record), .. }) => record.get(column).unwrap_or(default).clone(),
+            Row::Stored(entry) => {
+                let row = entry.row();
+                match row.values().nth(column + usize::from(is_table)) {
+                    Some(value) => Value::stored(value, |bytes| entry.share(bytes)),
+                    None if row.column_count().is_some_and(|count| count <= column) => default.clone(),
+                    None => Value::Unknown,
+                }
+            }
+            Row::Written(_) | Row::Unknown => Value::Unknown,
+        })
+    }
+
+    /// The rowid of the cursor's row, which in an index is its last value.
+    pub fn rowid(&mut self, id: CursorId) -> Result<Value, Unsupported> {
+        let is_table = self.order(id).is_rowid();
+        self.look(id, is_table);
+        Ok(match &self.all[id].row {
+            Row::None => Value::Null,
+            Row::Unknown => Value::Unknown,
+            Row::Written(row) if is_table => row.key[0].clone(),
+            Row::Stored(entry) if is_table => entry.row().rowid.map_or(Value::Unknown, Value::Integer),
+            _ => self.record(id)?.and_then(|record| record.last().cloned()).unwrap_or_default(),
+        })
+    }
+
+    /// All the values of an entry of an index or a sorter. `None` if a page is missing.
+    pub fn record(&mut self, id: CursorId) -> Result<Option<Values>, Unsupported> {
+        match self.all[id].row.clone() {
+            Row::Written(row) => Ok(row.record),
+            Row::Stored(entry) => match entry.record(self.pages).map_err(Stop::from) {
+                Ok(whole) => Ok(Some(record::values(&whole).map(|it| Value::stored(it, |bytes| whole.slice_ref(bytes))).collect())),
+                Err(stop) => self.give_up(stop).map(|()| None),
+            },
+            Row::None | Row::Unknown => Ok(None),
+        }
+    }
+
+    /// The highest rowid of a table, or 0. This is not noted as a read: new rowids have rules of their own.
+    pub fn last_rowid(&mut self, id: CursorId) -> Result<Value, Unsupported> {
+        let Some(tree) = self.tree(id) else {
+            let last = self.store(id).beyond(&[], true, Direction::Backward)?;
+            return Ok(last.map_or(Value::Integer(0), |row| row.key[0].clone()));
+        };
+        if self.store(id).has_deletions() {
+            return Err(Unsupported::Feature("a new rowid after a deletion from the same table".into()));
+        }
+        let stored = match tree.last_rowid(self.pages) {
+            Ok(stored) => stored,
+            Err(error) => return self.give_up(error.into()).map(|()| Value::Unknown),
+        };
+        let written = self.store(id).beyond(&[], true, Direction::Backward)?.and_then(|row| row.key[0].integer());
+        Ok(Value::Integer(stored.max(written).unwrap_or(0)))
+    }
+
+    /// Notes that what becomes of a key depends on its row, as when that is replaced without a look.
+    pub fn depend_on(&mut self, id: CursorId, key: &[Value]) -> Result<(), Unsupported> {
+        let Some(tree) = self.tracked_tree(id) else { return Ok(()) };
+        let (Some(low), Some(high)) = (bound(key, false), bound(key, true)) else {
+            return self.give_up(Unsupported::UnknownKey.into());
+        };
+        let is_empty = matches!(&self.all[id], Cursor { passage: Some(Passage { limit: Some(_), .. }), .. });
+        let range = KeyRange { low, high };
+        self.footprint.reads.push(Read { tree: tree.clone(), range, keys_only: false, is_empty, leads_to: None });
+        Ok(())
+    }
+
+    /// Sets a row, or deletes it if there is no record.
+    pub fn write(&mut self, id: CursorId, key: Values, record: Option<Values>) -> Result<(), Unsupported> {
+        if let Some(tree) = self.tree(id) {
+            let known: Vec<_> = key.iter().map_while(Value::known).collect();
+            // An unknown value is most often a new rowid or the time, either of which is the highest yet.
+            let after = Bound::new(known.iter().copied(), true);
+            if let Err(error) = tree.scan(&after, Direction::Forward, self.pages) {
+                self.give_up(error.into())?;
+            }
+            let place = if known.len() == key.len() { KeyRange::prefix(known) } else { KeyRange::at(after) };
+            self.footprint.writes.push(Write { tree: tree.clone(), place });
+        }
+        // SQLite's cursor moves to what it writes. No program reads on from there, unless it was there already.
+        let stays = self.key(id)?.is_some_and(|own| self.store(id).compare(&own, &key) == Ok(Ordering::Equal));
+        if !stays {
+            self.end_passage(id)?;
+            self.all[id].row = Row::Unknown;
+        }
+        self.stores[self.all[id].store].put(Stored { key, record });
+        Ok(())
+    }
+
+    /// Deletes the cursor's row.
+    pub fn delete(&mut self, id: CursorId) -> Result<(), Unsupported> {
+        self.look(id, true);
+        match self.key(id)? {
+            Some(key) => self.write(id, key, None),
+            None => self.give_up(Unsupported::Malformed.into()),
+        }
+    }
+
+    fn store(&self, id: CursorId) -> &Store {
+        &self.stores[self.all[id].store]
+    }
+
+    fn tree(&self, id: CursorId) -> Option<&'a BTree> {
+        self.program.trees.get(self.all[id].store)
+    }
+
+    /// A tree whose reads are noted.
+    fn tracked_tree(&self, id: CursorId) -> Option<&'a BTree> {
+        self.tree(id).filter(|_| self.program.sequence != Some(self.all[id].store))
+    }
+
+    /// Moves a cursor. If a page is missing, or has been, it is left on an unknown row instead.
+    fn attempt(&mut self, id: CursorId, movement: impl FnOnce(&mut Self) -> Result<bool, Stop>) -> Found {
+        match movement(self) {
+            Ok(found) => Ok(Some(found)),
+            Err(stop) => {
+                self.give_up(stop)?;
+                // What it has passed so far is kept, and the place where it stopped is what to fetch.
+                let reached = self.key(id)?.filter(|_| self.all[id].scan.is_some());
+                let Cursor { row, passage, scan, .. } = &mut self.all[id];
+                if let (Some(passage), Some(key)) = (passage, reached) {
+                    passage.limit = bound(&key, passage.direction == Direction::Forward);
+                }
+                (*row, *scan) = (Row::Unknown, None);
+                Ok(None)
+            }
+        }
+    }
+
+    /// Once a page is missing the run is only a guide, and goes on whatever else is wrong.
+    fn give_up(&mut self, stop: Stop) -> Result<(), Unsupported> {
+        match stop {
+            Stop::Unsupported(Unsupported::TooLong) => return Err(Unsupported::TooLong),
+            Stop::Unsupported(reason) if self.footprint.is_complete => return Err(reason),
+            Stop::Unsupported(_) => {}
+            Stop::Missing => self.footprint.is_complete = false,
+        }
+        Ok(())
+    }
+
+    /// Moves to the nearest row beyond a place, be it a stored one or one that this run has written.
+    fn advance(&mut self, id: CursorId, mut from: Values, mut is_after: bool, direction: Direction) -> Result<bool, Stop> {
+        let is_forward = direction == Direction::Forward;
+        loop {
+            self.count_row()?;
+            let stored = match &mut self.all[id].scan {
+                Some((scan, ahead @ None)) => {
+                    *ahead = scan.next(self.pages)?;
+                    ahead.clone()
+                }
+                Some((_, ahead)) => ahead.clone(),
+                None => None,
+            };
+            let written = self.store(id).beyond(&from, is_after, direction)?.cloned();
+            // Which comes first on the way: less for the written one.
+            let order = match (&written, &stored) {
+                (Some(written), Some(entry)) => {
+                    let key = self.key_of(id, entry)?;
+                    let order = self.store(id).compare(&written.key, &key)?;
+                    if is_forward { order } else { order.reverse() }
+                }
+                (Some(_), None) => Ordering::Less,
+                (None, _) => Ordering::Greater,
+            };
+            let cursor = &mut self.all[id];
+            if let Some((_, ahead)) = cursor.scan.as_mut().filter(|_| order.is_ge()) {
+                *ahead = None;
+            }
+            match written.filter(|_| order.is_le()) {
+                Some(Stored { key, record: None }) => (from, is_after) = (key, is_forward),
+                written => {
+                    cursor.row = written.map(Row::Written).or(stored.map(Row::Stored)).unwrap_or(Row::None);
+                    return Ok(!matches!(cursor.row, Row::None));
+                }
+            }
+        }
+    }
+
+    fn count_row(&mut self) -> Result<(), Unsupported> {
+        self.rows_left = self.rows_left.checked_sub(1).ok_or(Unsupported::TooLong)?;
+        Ok(())
+    }
+
+    /// The cursor's row, as this run's writes have left it since the cursor came there.
+    fn current(&mut self, id: CursorId) -> Result<Row, Unsupported> {
+        if !self.store(id).is_empty()
+            && let Some(key) = self.key(id)?
+        {
+            match self.store(id).get(&key) {
+                Ok(Some(written)) => return Ok(Row::Written(written.clone())),
+                Ok(None) => {}
+                Err(_) => return Ok(Row::Unknown),
+            }
+        }
+        Ok(self.all[id].row.clone())
+    }
+
+    fn key(&mut self, id: CursorId) -> Result<Option<Values>, Unsupported> {
+        match self.all[id].row.clone() {
+            Row::Written(row) => Ok(Some(row.key)),
+            Row::Stored(entry) => self.key_of(id, &entry).map(Some).or_else(|stop| self.give_up(stop).map(|()| None)),
+            Row::None | Row::Unknown => Ok(None),
+        }
+    }
+
+    fn key_of(&mut self, id: CursorId, entry: &Entry) -> Result<Values, Stop> {
+        if let Some(rowid) = entry.row().rowid {
+            return Ok([Value::Integer(rowid)].into());
+        }
+        let (whole, length) = (entry.record(self.pages)?, self.order(id).key_length());
+        Ok(record::values(&whole).take(length).map(|it| Value::stored(it, |bytes| whole.slice_ref(bytes))).collect())
+    }
+
+    /// Notes that the program has looked at the cursor's row, or only at its key.
+    fn look(&mut self, id: CursorId, is_key: bool) {
+        let Cursor { row, passage: Some(passage), .. } = &mut self.all[id] else { return };
+        passage.keys_only &= is_key;
+        if matches!(row, Row::Stored(_) | Row::Written(_)) {
+            passage.limit = None;
+        }
+    }
+
+    fn begin_passage(&mut self, id: CursorId, prefix: &[Value], is_after: bool, direction: Direction) -> Result<Bound, Stop> {
+        self.end_passage(id)?;
+        self.all[id].row = Row::None;
+        if self.tree(id).is_none() {
+            return Ok(Bound::START);
+        }
+        let start = bound(prefix, is_after).filter(|_| prefix.len() <= self.order(id).key_length());
+        let start = start.ok_or(Unsupported::UnknownKey)?;
+        let passage = Passage { start: start.clone(), direction, limit: None, keys_only: true, is_empty: true, leads_to: None };
+        self.all[id].passage = Some(passage);
+        Ok(start)
+    }
+
+    fn end_passage(&mut self, id: CursorId) -> Result<(), Unsupported> {
+        self.all[id].scan = None;
+        let Some(Passage { start, direction, limit, keys_only, is_empty, leads_to }) = self.all[id].passage.take() else {
+            return Ok(());
+        };
+        let is_forward = direction == Direction::Forward;
+        let is_empty = is_empty && (limit.is_some() || self.is_on_no_row(id)) && !matches!(self.all[id].row, Row::Unknown);
+        let end = match limit {
+            Some(limit) => limit,
+            None if self.is_on_no_row(id) => if is_forward { Bound::END } else { Bound::START },
+            None => self.key(id)?.and_then(|key| bound(&key, is_forward)).unwrap_or_else(|| start.clone()),
+        };
+        let (low, high) = if is_forward { (start, end) } else { (end, start) };
+        // AUTOINCREMENT's own reads are of interest only as pages to fetch.
+        let tree = if self.footprint.is_complete { self.tracked_tree(id) } else { self.tree(id) };
+        if let Some(tree) = tree.filter(|tree| tree.order.compare_bounds(&low, &high).is_le()) {
+            let range = KeyRange { low, high };
+            self.footprint.reads.push(Read { tree: tree.clone(), range, keys_only, is_empty, leads_to });
+        }
+        Ok(())
+    }
+}
+
+fn bound(prefix: &[Value], is_after: bool) -> Option<Bound> {
+    let is_known = prefix.iter().all(|value| value.known().is_some());
+    is_known.then(|| Bound::new(prefix.iter().filter_map(Value::known), is_after))
+}

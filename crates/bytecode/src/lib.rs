@@ -1,0 +1,95 @@
+//! Works out which rows a statement will read, by running its bytecode ahead of SQLite.
+//!
+//! A VFS sees that a statement read a page, but not which of the page's rows it looked at. `EXPLAIN` lists the
+//! statement's program, with its joins, triggers, foreign keys and upserts all spelled out as seeks and loops. A
+//! [`dry_run`] follows that program over the same pages and the same bound values, writes nothing, and notes each
+//! range of keys that a cursor passes over. If those ranges hold the same rows in a later version, the statement
+//! would go the same way there.
+//!
+//! It need not compute everything. A value that it can't be sure of, such as the time, is [`Value::Unknown`]. A branch
+//! on such a value is followed both ways, and anything else that needs one ends the run with [`Unsupported`], as does
+//! any opcode that is not known here. The statement is then validated by its pages.
+//!
+//! This crate does no I/O and never calls SQLite. journal/rows.md says why it reads bytecode and not SQL.
+
+mod cursor;
+mod footprint;
+mod machine;
+mod opcode;
+mod program;
+mod store;
+mod value;
+
+use pagefold_format::PageNo;
+use pagefold_format::tree::Pages;
+
+pub use self::footprint::{Assignment, Footprint, Read, Sequence, Write};
+use self::machine::{Choices, Machine};
+pub use self::program::{Listed, Program};
+pub use self::value::Value;
+
+/// How much of a statement is worth following. One that needs more touches enough pages to be judged by those.
+mod limits {
+    /// Opcodes, on all paths together.
+    pub const STEPS: u32 = 30_000;
+    /// Rows that the cursors of one path pass over.
+    pub const ROWS: u32 = 400;
+    /// Ways through the branches that can't be decided.
+    pub const PATHS: usize = 16;
+    /// Triggers within triggers.
+    pub const DEPTH: usize = 32;
+}
+
+/// What a statement runs with, besides the database.
+pub trait Environment {
+    /// A bound value, counted from 1.
+    fn parameter(&self, index: usize) -> Value;
+    /// The result of one of SQLite's own functions that depends on its arguments alone.
+    fn call(&mut self, function: &str, arguments: &[Value]) -> Value;
+    /// What `last_insert_rowid()` gives as the statement starts.
+    fn last_insert_rowid(&self) -> i64;
+    /// Whether the transaction has broken a foreign key and not yet mended it.
+    fn has_violations(&self) -> bool;
+}
+
+/// Why a statement has to be validated by its pages.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unsupported {
+    /// It does something that is not followed here.
+    #[error("it uses {0}")]
+    Feature(String),
+    /// It seeks a key, or sorts by one, that can't be known beforehand.
+    #[error("a key depends on a value that can't be known beforehand")]
+    UnknownKey,
+    /// It has too many branches that can't be decided.
+    #[error("too many of its conditions can't be known beforehand")]
+    TooManyPaths,
+    /// It goes through too many rows.
+    #[error("it goes through too many rows")]
+    TooLong,
+    /// A page or the program makes no sense.
+    #[error("its program or one of its pages was not understood")]
+    Malformed,
+}
+
+/// Follows a program over some pages. For each table in `floors`, new rowids start above that one at least.
+///
+/// If a page is missing, the run goes on as best it can, to name as many as possible of the keys that will be
+/// needed. The footprint then says that it is not complete.
+pub fn dry_run(
+    program: &Program,
+    environment: &mut impl Environment,
+    floors: &[(PageNo, i64)],
+    pages: &mut impl Pages,
+) -> Result<Footprint, Unsupported> {
+    let (mut footprint, mut choices, mut steps_left) = (Footprint::new(), Choices::default(), limits::STEPS);
+    for _ in 0..limits::PATHS {
+        let machine = Machine::new(program, environment, floors, pages, &mut choices, &mut footprint);
+        machine.run(&mut steps_left)?;
+        if !footprint.is_complete || !choices.next_path() {
+            footprint.simplify();
+            return Ok(footprint);
+        }
+    }
+    Err(Unsupported::TooManyPaths)
+}

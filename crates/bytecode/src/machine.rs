@@ -1,0 +1,900 @@
+//! One path through a program. Each opcode does what SQLite's does, as far as later reads depend on it.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use pagefold_format::PageNo;
+use pagefold_format::tree::{self, Collation, Direction, Pages};
+
+use crate::cursor::{CursorId, Cursors};
+use crate::opcode::Opcode::{self, *};
+use crate::program::{Instruction, Operand};
+use crate::store::Values;
+use crate::value::Register;
+use crate::{Assignment, Environment, Footprint, Value, limits};
+
+type Outcome<T = Flow> = Result<T, crate::Unsupported>;
+const MALFORMED: crate::Unsupported = crate::Unsupported::Malformed;
+const UNKNOWN_KEY: crate::Unsupported = crate::Unsupported::UnknownKey;
+
+/// Flags, by the names that SQLite's source gives them.
+const OPFLAG_NCHANGE: u16 = 0x01;
+const OPFLAG_SEEKEQ: u16 = 0x02;
+const OPFLAG_LASTROWID: u16 = 0x20;
+const OPFLAG_ISNOOP: u16 = 0x40;
+const SQLITE_JUMPIFNULL: u16 = 0x10;
+const SQLITE_NULLEQ: u16 = 0x80;
+const SQLITE_AFF_MASK: u16 = 0x47;
+const OE_IGNORE: i32 = 4;
+
+/// SQLite's own functions that depend on their arguments alone. Any other has an unknown result.
+const PURE_FUNCTIONS: &[&str] = &[
+    "->>", "abs", "glob", "hex", "instr", "length", "like", "lower", "ltrim", "nullif", "replace", "round", "rtrim",
+    "sign", "substr", "substring", "trim", "typeof", "unicode", "upper",
+];
+
+/// How the branches that can't be decided are taken on this path, so that every path gets its turn.
+#[derive(Default)]
+pub struct Choices {
+    jumps: Vec<bool>,
+    used: usize,
+}
+
+impl Choices {
+    fn next(&mut self) -> bool {
+        if self.used == self.jumps.len() {
+            self.jumps.push(false);
+        }
+        self.used += 1;
+        self.jumps[self.used - 1]
+    }
+
+    /// Prepares the next path, if there is one.
+    pub fn next_path(&mut self) -> bool {
+        self.used = 0;
+        while self.jumps.pop_if(|jumps| *jumps).is_some() {}
+        self.jumps.last_mut().map(|last| *last = true).is_some()
+    }
+}
+
+/// The state of a dry run.
+pub struct Machine<'a, E, P> {
+    program: &'a crate::Program,
+    environment: &'a mut E,
+    floors: &'a [(PageNo, i64)],
+    choices: &'a mut Choices,
+    cursors: Cursors<'a, P>,
+    frame: Frame,
+    /// The frames that wait for a trigger to end, outermost first.
+    callers: Vec<Frame>,
+    steps: u32,
+    /// The result of the last comparison.
+    comparison: Option<Ordering>,
+    /// Whether a foreign key may have been found broken.
+    may_have_violations: bool,
+    /// For each register in which AUTOINCREMENT counts, its table's name.
+    counters: Vec<(i32, bytes::Bytes)>,
+    /// Each table in which a rowid has been picked, and whether that has been looked at.
+    assignments: Vec<(usize, Assignment, bool)>,
+}
+
+/// The statement's own routine at work, or a trigger's.
+#[derive(Default)]
+struct Frame {
+    routine: usize,
+    address: usize,
+    registers: Vec<Register>,
+    slots: Vec<Option<Slot>>,
+    /// The addresses of the `Once` instructions that have been passed.
+    passed: Vec<usize>,
+    last_insert_rowid: Value,
+}
+
+/// What a program knows by a cursor's number.
+#[derive(Clone, Copy)]
+enum Slot {
+    Open(Open),
+    /// One row, which is in a register.
+    Pseudo { register: i32 },
+}
+
+#[derive(Clone, Copy, Default)]
+struct Open {
+    id: CursorId,
+    /// Whether its seeks are for equal keys only.
+    seeks_equal: bool,
+    /// The index whose entry names the row to go to, once that is needed, and the address that said so.
+    deferred: Option<(CursorId, Option<i64>, usize)>,
+    /// How many columns of a key have been found, for leaving an `IN` early.
+    seek_hit: i32,
+    sequence: i64,
+}
+
+enum Flow {
+    Next,
+    Jump(i32),
+    End,
+}
+
+impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
+    pub fn new(
+        program: &'a crate::Program,
+        environment: &'a mut E,
+        floors: &'a [(PageNo, i64)],
+        pages: &'a mut P,
+        choices: &'a mut Choices,
+        footprint: &'a mut Footprint,
+    ) -> Self {
+        Self {
+            program,
+            floors,
+            choices,
+            cursors: Cursors::new(program, pages, footprint),
+            frame: Frame { last_insert_rowid: Value::Integer(environment.last_insert_rowid()), ..Frame::default() },
+            callers: Vec::new(),
+            steps: 0,
+            comparison: None,
+            may_have_violations: environment.has_violations(),
+            counters: Vec::new(),
+            assignments: Vec::new(),
+            environment,
+        }
+    }
+
+    /// Runs to the end of the path, and adds what it finds to the footprint.
+    pub fn run(mut self, steps_left: &mut u32) -> Outcome<()> {
+        loop {
+            *steps_left = steps_left.checked_sub(1).ok_or(crate::Unsupported::TooLong)?;
+            self.steps += 1;
+            let flow = self.instruction(self.frame.address).and_then(|instruction| self.execute(instruction));
+            match flow {
+                Ok(Flow::Next) => self.frame.address += 1,
+                Ok(Flow::Jump(address)) => self.frame.address = address as usize,
+                Ok(Flow::End) => break,
+                Err(MALFORMED | UNKNOWN_KEY) if self.is_guessing() => break,
+                Err(reason) => return Err(reason),
+            }
+        }
+        self.may_stop();
+        let known = &mut self.cursors.footprint.assignments;
+        for (_, assignment, _) in self.assignments.into_iter().filter(|(.., is_used)| *is_used) {
+            match known.iter_mut().find(|other| other.table == assignment.table) {
+                Some(other) => other.count = other.count.max(assignment.count),
+                None => known.push(Assignment { count: assignment.count.max(1), ..assignment }),
+            }
+        }
+        self.cursors.close_all()
+    }
+
+    fn instruction(&self, address: usize) -> Outcome<&'a Instruction> {
+        self.program.routines[self.frame.routine].get(address).ok_or(MALFORMED)
+    }
+
+    /// Whether a page has been missing, so that all that is left to do is to guess at the next keys.
+    fn is_guessing(&self) -> bool {
+        !self.cursors.footprint.is_complete
+    }
+
+    /// Notes that SQLite's count of steps may stop here.
+    fn may_stop(&mut self) {
+        if let Some(stops) = &mut self.cursors.footprint.stops {
+            stops.push(self.steps);
+        }
+    }
+
+    /// Jumps if a condition holds. If that is not known, this path goes one way and another will go the other.
+    fn branch(&mut self, condition: Option<bool>, to: i32) -> Outcome {
+        let jumps = condition.unwrap_or_else(|| !self.is_guessing() && self.choices.next());
+        Ok(if jumps { Flow::Jump(to) } else { Flow::Next })
+    }
+
+    fn execute(&mut self, instruction: &'a Instruction) -> Outcome {
+        let &Instruction { opcode, p1, p2, p3, ref p4, p5 } = instruction;
+        let here = Value::Integer(self.frame.address as i64);
+        match opcode {
+            Unsupported => match p4 {
+                Operand::Feature(feature) => Err(crate::Unsupported::Feature(feature.clone())),
+                _ => Err(MALFORMED),
+            },
+            Noop | Explain | TableLock | CursorHint | ColumnsUsed | CursorLock | CursorUnlock | ResetCount | Stale
+            | Abortable | ReleaseReg | ClrSubtype | FilterAdd | Transaction | Close => Ok(Flow::Next),
+            // Short cuts that leave the result as it is. Without them we read more than SQLite, never less.
+            Filter | SeekScan => {
+                self.cursors.footprint.stops = None;
+                Ok(Flow::Next)
+            }
+            Init | Goto => self.branch(Some(p2 != 0), p2),
+            Gosub => self.set(p1, here).map(|_| Flow::Jump(p2)),
+            Return => match self.get(p1) {
+                Value::Integer(address) => Ok(Flow::Jump(address as i32 + 1)),
+                Value::Null if p3 == 1 => Ok(Flow::Next),
+                _ => Err(MALFORMED),
+            },
+            InitCoroutine => {
+                self.set(p1, Value::Integer(i64::from(p3) - 1))?;
+                self.branch(Some(p2 != 0), p2)
+            }
+            Yield => {
+                let other = self.integer(p1)?;
+                self.set(p1, here).map(|_| Flow::Jump(other as i32 + 1))
+            }
+            EndCoroutine => {
+                let caller = self.integer(p1)?;
+                self.set(p1, Value::Integer(self.frame.address as i64 - 1))?;
+                Ok(Flow::Jump(self.instruction(caller as usize)?.p2))
+            }
+            Once => {
+                let is_passed = self.frame.passed.contains(&self.frame.address);
+                self.frame.passed.extend((!is_passed).then_some(self.frame.address));
+                self.branch(Some(is_passed), p2)
+            }
+            Program => self.enter(p4, p5 != 0),
+            Param => {
+                let caller = self.callers.last().ok_or(MALFORMED)?;
+                let first = self.program.routines[caller.routine][caller.address].p1;
+                let register = caller.registers.get((first + p1) as usize).cloned().unwrap_or_default();
+                self.put(p2, register)
+            }
+            Halt => self.halt(p1, p2),
+            HaltIfNull => match self.raw(p3) {
+                Register::Value(Value::Null) => self.halt(p1, p2),
+                Register::Value(Value::Unknown) => self.may_fail(),
+                _ => Ok(Flow::Next),
+            },
+            ResultRow => {
+                self.values(p1..p1 + p2);
+                self.may_fail()
+            }
+            FkCheck => self.may_fail(),
+            FkCounter => {
+                self.may_have_violations = true;
+                Ok(Flow::Next)
+            }
+            FkIfZero => self.branch((!self.may_have_violations || self.is_guessing()).then_some(true), p2),
+            If | IfNot | IsNull | NotNull | IfPos | IfNotZero | DecrJumpZero | MustBeInt | Eq | Ne | Lt | Le | Gt
+            | Ge | ElseEq | Compare | Jump => self.test(instruction),
+            Function | PureFunc | AggStep | AggFinal | CollSeq => self.call(instruction),
+            RowSetAdd | RowSetRead | RowSetTest => self.use_row_set(instruction),
+            OpenRead | OpenWrite | ReopenIdx | OpenEphemeral | OpenAutoindex | SorterOpen | OpenPseudo => {
+                self.open(instruction)
+            }
+            Rewind | Sort | SorterSort | Last | Next | SorterNext | Prev | IfEmpty | Count | SeekGE | SeekGT
+            | SeekLE | SeekLT | IdxGE | IdxGT | IdxLE | IdxLT | SeekHit | IfNoHope | SeekRowid | NotExists | Found
+            | NotFound | NoConflict | DeferredSeek | FinishSeek => self.seek(instruction),
+            Column | Rowid | IdxRowid | SorterData | NullRow | IfNullRow | Sequence | SequenceTest => {
+                self.read(instruction)
+            }
+            NewRowid | Insert | IdxInsert | SorterInsert | Delete | IdxDelete | ResetSorter => self.write(instruction),
+            _ => self.compute(instruction),
+        }
+    }
+
+    /// SQLite may stop here with an error, or wait for the application, which may never come back.
+    fn may_fail(&mut self) -> Outcome {
+        self.may_stop();
+        Ok(Flow::Next)
+    }
+
+    fn enter(&mut self, routine: &Operand, is_not_recursive: bool) -> Outcome {
+        let &Operand::Routine(routine) = routine else { return Err(MALFORMED) };
+        if is_not_recursive && self.callers.iter().chain([&self.frame]).any(|frame| frame.routine == routine) {
+            return Ok(Flow::Next);
+        }
+        if self.callers.len() == limits::DEPTH {
+            return if self.is_guessing() { Ok(Flow::End) } else { Err(crate::Unsupported::TooLong) };
+        }
+        let frame = Frame { routine, last_insert_rowid: self.frame.last_insert_rowid.clone(), ..Frame::default() };
+        self.callers.push(std::mem::replace(&mut self.frame, frame));
+        Ok(Flow::Jump(0))
+    }
+
+    fn halt(&mut self, code: i32, action: i32) -> Outcome {
+        if code != 0 {
+            // A guess may have led here, and the statement is more likely to succeed.
+            return Ok(if self.is_guessing() { Flow::Next } else { Flow::End });
+        }
+        let Some(caller) = self.callers.pop() else { return Ok(Flow::End) };
+        self.frame = caller;
+        self.branch(Some(action == OE_IGNORE), self.instruction(self.frame.address)?.p2)
+    }
+
+    /// The conditional jumps on registers.
+    fn test(&mut self, &Instruction { opcode, p1, p2, p3, ref p4, p5 }: &Instruction) -> Outcome {
+        let condition = match opcode {
+            If => self.get(p1).truth(p3 != 0),
+            IfNot => self.get(p1).truth(p3 == 0).map(|truth| !truth),
+            IsNull | NotNull => match self.raw(p1) {
+                Register::Value(value) => value.is_null(),
+                _ => Some(false),
+            }
+            .map(|is_null| is_null == (opcode == IsNull)),
+            IfPos | IfNotZero | DecrJumpZero => {
+                let count = self.get(p1).integer();
+                let less = count.map(|count| match opcode {
+                    DecrJumpZero => count.saturating_sub(1),
+                    _ if count <= 0 => count,
+                    IfPos => count - i64::from(p3),
+                    _ => count - 1,
+                });
+                self.set(p1, less.map_or(Value::Unknown, Value::Integer))?;
+                count.map(|count| match opcode {
+                    IfPos => count > 0,
+                    IfNotZero => count != 0,
+                    _ => count == 1,
+                })
+            }
+            MustBeInt => {
+                let value = self.get(p1).with_affinity(b'C');
+                let fails = value.known().map(|_| value.integer().is_none());
+                self.set(p1, value)?;
+                match (p2, fails) {
+                    (0, Some(true)) => return Ok(Flow::End),
+                    (0, _) => return self.may_fail(),
+                    _ => fails,
+                }
+            }
+            ElseEq => self.comparison.map(Ordering::is_eq),
+            Compare => {
+                let (Operand::Order(order), 0) = (p4, p5) else { return Err(MALFORMED) };
+                let (a, b) = (self.values(p1..p1 + p3), self.values(p2..p2 + p3));
+                let mut orders = (0..a.len()).map(|at| a[at].compare(&b[at], order.column(at)));
+                self.comparison = orders.find(|order| *order != Some(Ordering::Equal)).unwrap_or(Some(Ordering::Equal));
+                Some(false)
+            }
+            Jump => return Ok(Flow::Jump([p1, p2, p3][(self.comparison.ok_or(UNKNOWN_KEY)? as i8 + 1) as usize])),
+            _ => self.compare(opcode, p3, p1, p4, p5),
+        };
+        self.branch(condition, p2)
+    }
+
+    /// Whether `<` or one of its kin jumps.
+    fn compare(&mut self, opcode: Opcode, left: i32, right: i32, collation: &Operand, flags: u16) -> Option<bool> {
+        let (left, right) = (self.get(left), self.get(right));
+        let collation = if let Operand::Collation(collation) = collation { *collation } else { None };
+        let has_null = left == Value::Null || right == Value::Null;
+        if has_null && flags & SQLITE_NULLEQ == 0 {
+            self.comparison = Some(Ordering::Greater);
+            return Some(flags & SQLITE_JUMPIFNULL != 0);
+        }
+        self.comparison = match has_null {
+            true => left.compare(&right, tree::Column::default()),
+            false => left.compare_as(&right, (flags & SQLITE_AFF_MASK) as u8, collation),
+        };
+        self.comparison.map(|order| match opcode {
+            Eq => order.is_eq(),
+            Ne => order.is_ne(),
+            Lt => order.is_lt(),
+            Le => order.is_le(),
+            Gt => order.is_gt(),
+            _ => order.is_ge(),
+        })
+    }
+
+    /// The opcodes that only set registers.
+    fn compute(&mut self, &Instruction { opcode, p1, p2, p3, ref p4, p5 }: &Instruction) -> Outcome {
+        let constant = || if let Operand::Value(value) = p4 { value.clone() } else { Value::Unknown };
+        let letters = if let Operand::Letters(letters) = p4 { &letters[..] } else { &[] };
+        match opcode {
+            Integer => self.set(p2, Value::Integer(p1.into())),
+            Int64 | Real | Blob => self.set(p2, constant()),
+            // A LIKE that uses an index makes a second pass, for blobs.
+            String8 => match (p3 > 0 && self.integer(p3)? == i64::from(p5), constant()) {
+                (true, Value::Text(bytes)) => self.set(p2, Value::Blob(bytes)),
+                (_, text) => self.set(p2, text),
+            },
+            Variable => self.set(p2, self.environment.parameter(p1 as usize)),
+            SoftNull => self.set(p1, Value::Null),
+            Null | BeginSubrtn => {
+                // A "cleared" NULL is equal to no other, even where NULLs are.
+                let null = if p1 == 0 || opcode == BeginSubrtn { Value::Null } else { Value::Unknown };
+                (p2..=p2.max(p3)).try_fold(Flow::Next, |_, register| self.set(register, null.clone()))
+            }
+            Move | Copy | SCopy | IntCopy => {
+                let count = match opcode {
+                    Move => p3,
+                    Copy => p3 + 1,
+                    _ => 1,
+                };
+                (0..count).try_fold(Flow::Next, |_, at| self.put(p2 + at, self.raw(p1 + at)))
+            }
+            Add | Subtract | Multiply | Divide | Remainder | BitAnd | BitOr | ShiftLeft | ShiftRight | Concat | And
+            | Or => {
+                let result = self.get(p2).operate(opcode, &self.get(p1));
+                self.set(p3, result)
+            }
+            AddImm => self.update(p1, p1, |value| value.integer().map(|n| Value::Integer(n.wrapping_add(p2.into())))),
+            Not | BitNot if self.get(p1) == Value::Null => self.set(p2, Value::Null),
+            Not => self.update(p1, p2, |value| value.truth(false).map(|truth| Value::boolean(!truth))),
+            BitNot => self.update(p1, p2, |value| value.integer().map(|number| Value::Integer(!number))),
+            IsTrue => {
+                let &Operand::Count(inverts) = p4 else { return Err(MALFORMED) };
+                self.update(p1, p2, |value| value.truth(p3 != 0).map(|truth| Value::boolean(truth != (inverts != 0))))
+            }
+            ZeroOrNull => {
+                let other = self.get(p3);
+                let zero = |value: &Value| value.is_null().map(|it| if it { Value::Null } else { Value::Integer(0) });
+                self.update(p1, p2, |value| Some(zero(&value)?.operate(Add, &zero(&other)?)))
+            }
+            OffsetLimit => {
+                let (limit, offset) = (self.integer(p1)?, self.integer(p3)?);
+                self.set(p2, Value::Integer(limit.checked_add(offset.max(0)).filter(|_| limit > 0).unwrap_or(-1)))
+            }
+            MemMax => {
+                let highest = self.get(p2).integer().zip(self.counter(p1)).map(|(a, b)| a.max(b));
+                self.set_counter(p1, highest)
+            }
+            RealAffinity => self.update(p1, p1, |value| match value {
+                Value::Integer(number) => Some(Value::Real(number as f64)),
+                other => Some(other),
+            }),
+            Cast => self.update(p1, p1, |value| Some(value.cast(p2 as u8))),
+            Affinity | MakeRecord => {
+                for (register, letter) in (p1..).zip(letters) {
+                    if let Register::Value(value) = self.raw(register) {
+                        self.set(register, value.with_affinity(*letter))?;
+                    } else if matches!(letter, b'B' | b'E') {
+                        self.update(register, register, |value| Some(value.with_affinity(*letter)))?;
+                    }
+                }
+                if opcode == Affinity {
+                    return Ok(Flow::Next);
+                }
+                self.put(p3, Register::Record((p1..p1 + p2).map(|register| self.raw(register)).collect()))
+            }
+            _ => Err(MALFORMED),
+        }
+    }
+
+    /// Functions and aggregates.
+    fn call(&mut self, &Instruction { opcode, p1, p2, p3, ref p4, p5 }: &Instruction) -> Outcome {
+        let Operand::Function { name, arguments } = p4 else {
+            return if opcode == CollSeq && p1 != 0 { self.set(p1, Value::Integer(0)) } else { Ok(Flow::Next) };
+        };
+        // A function that compares is told its collation by the instruction before it.
+        let (collation, skip_flag) = match self.instruction(self.frame.address.wrapping_sub(1))? {
+            Instruction { opcode: CollSeq, p1, p4: Operand::Collation(collation), .. } => (*collation, *p1),
+            _ => (Some(Collation::Binary), 0),
+        };
+        match opcode {
+            AggFinal if name == "count" && self.get(p1) == Value::Null => self.set(p1, Value::Integer(0)),
+            AggFinal if matches!(&**name, "count" | "sum" | "min" | "max") => self.may_fail(),
+            AggFinal => self.set(p1, Value::Unknown),
+            AggStep => {
+                let (arguments, so_far) = (self.values(p2..p2 + i32::from(p5)), self.get(p3));
+                let (result, is_skipped) = aggregate(name, so_far, arguments.first(), collation);
+                if skip_flag != 0 {
+                    self.set(skip_flag, is_skipped.map_or(Value::Unknown, Value::boolean))?;
+                }
+                self.set(p3, result)
+            }
+            _ => {
+                let result = if name == "last_insert_rowid" {
+                    self.frame.last_insert_rowid.clone()
+                } else if *arguments <= 3 && collation == Some(Collation::Binary) && PURE_FUNCTIONS.contains(&&**name) {
+                    let arguments = self.values(p2..p2 + *arguments as i32);
+                    self.environment.call(name, &arguments)
+                } else {
+                    // Its arguments are not known for sure, and a new rowid may be among them.
+                    self.assignments.iter_mut().for_each(|(.., is_used)| *is_used |= *arguments != 0);
+                    Value::Unknown
+                };
+                self.may_stop();
+                self.set(p3, result)
+            }
+        }
+    }
+
+    fn use_row_set(&mut self, &Instruction { opcode, p1, p2, p3, ref p4, .. }: &Instruction) -> Outcome {
+        let mut rowids = if let Register::RowSet(rowids) = self.raw(p1) { rowids } else { Vec::new() };
+        if opcode == RowSetRead {
+            let Some(lowest) = rowids.iter().min().copied() else { return Ok(Flow::Jump(p2)) };
+            rowids.retain(|rowid| *rowid != lowest);
+            self.put(p1, Register::RowSet(rowids))?;
+            return self.set(p3, Value::Integer(lowest));
+        }
+        let rowid = match self.get(if opcode == RowSetAdd { p2 } else { p3 }).integer() {
+            Some(rowid) => rowid,
+            None if self.is_guessing() => return Ok(Flow::Next),
+            None => return Err(UNKNOWN_KEY),
+        };
+        // The terms of an OR each give a row at most once, so it does not matter which term has added it.
+        if opcode == RowSetTest && !matches!(p4, Operand::Count(0)) && rowids.contains(&rowid) {
+            return Ok(Flow::Jump(p2));
+        }
+        rowids.push(rowid);
+        self.put(p1, Register::RowSet(rowids))
+    }
+
+    fn open(&mut self, &Instruction { opcode, p1, p2, p3, ref p4, p5 }: &Instruction) -> Outcome {
+        let slot = match p4 {
+            Operand::Tree(tree) => {
+                let open = self.slot(p1).ok().copied();
+                let open = open.filter(|open| opcode == ReopenIdx && self.cursors.tree_index(open.id) == Some(*tree));
+                let open = open.unwrap_or_else(|| Open { id: self.cursors.open(*tree), ..Open::default() });
+                Slot::Open(Open { seeks_equal: p5 & OPFLAG_SEEKEQ != 0, ..open })
+            }
+            Operand::Order(order) => {
+                if p3 > 0 && opcode != SorterOpen {
+                    self.put(p3, Register::Record([].into()))?;
+                }
+                Slot::Open(Open { id: self.cursors.open_temporary(order), ..Open::default() })
+            }
+            _ => Slot::Pseudo { register: p2 },
+        };
+        let at = usize::try_from(p1).ok().filter(|at| *at < 1 << 14).ok_or(MALFORMED)?;
+        if self.frame.slots.len() <= at {
+            self.frame.slots.resize(at + 1, None);
+        }
+        self.frame.slots[at] = Some(slot);
+        Ok(Flow::Next)
+    }
+
+    /// The opcodes that move a cursor.
+    fn seek(&mut self, &Instruction { opcode, p1, p2, p3, ref p4, .. }: &Instruction) -> Outcome {
+        use Direction::{Backward, Forward};
+        let count = if let Operand::Count(count) = p4 { i32::try_from(*count).map_err(|_| MALFORMED)? } else { 0 };
+        let Open { id, seek_hit, .. } = *self.slot(p1)?;
+        if !matches!(opcode, DeferredSeek | FinishSeek | SeekHit) {
+            self.slot(p1)?.deferred = None;
+        }
+        let jumps = match opcode {
+            Rewind | Sort | SorterSort => self.cursors.seek(id, &[], false, Forward)?.map(|found| !found && p2 != 0),
+            Last => self.cursors.seek(id, &[], true, Backward)?.map(|found| !found && p2 != 0),
+            IfEmpty => self.cursors.is_empty(id)?,
+            Next | SorterNext | Prev => {
+                let found = self.cursors.step(id, if opcode == Prev { Backward } else { Forward })?;
+                if found != Some(true) {
+                    self.limit_by(p2 as usize, p1)?;
+                }
+                Some(found == Some(true))
+            }
+            Count => {
+                let (mut rows, mut found) = (0, self.cursors.seek(id, &[], false, Forward)?);
+                while found == Some(true) {
+                    (rows, found) = (rows + 1, self.cursors.step(id, Forward)?);
+                }
+                return self.set(p2, if self.is_guessing() { Value::Unknown } else { Value::Integer(rows) });
+            }
+            SeekGE | SeekGT | SeekLE | SeekLT => return self.seek_range(opcode, p1, p2, p3..p3 + count),
+            IdxGE | IdxGT | IdxLE | IdxLT => {
+                let key = self.values(p3..p3 + count);
+                let is_beyond = self.cursors.compare(id, &key)?.map(|order| match opcode {
+                    IdxGE => order.is_ge(),
+                    IdxGT => order.is_gt(),
+                    IdxLE => order.is_le(),
+                    _ => order.is_lt(),
+                });
+                if is_beyond != Some(false) {
+                    self.limit_by(self.frame.address, p1)?;
+                }
+                is_beyond
+            }
+            SeekHit => {
+                self.slot(p1)?.seek_hit = seek_hit.min(p3).max(p2);
+                Some(false)
+            }
+            IfNoHope if seek_hit >= count => Some(false),
+            SeekRowid | NotExists => match self.get(p3).with_affinity(b'C') {
+                key @ (Value::Integer(_) | Value::Unknown) => self.cursors.find(id, &[key])?.map(|found| !found),
+                _ => Some(true),
+            },
+            Found | NotFound | NoConflict | IfNoHope => {
+                let key = if count > 0 { self.values(p3..p3 + count) } else { self.record(p3)? };
+                let is_null = opcode == NoConflict && key.contains(&Value::Null);
+                let found = if is_null { Some(false) } else { self.cursors.find(id, &key)? };
+                if opcode == IfNoHope && found == Some(false) {
+                    self.slot(p1)?.seek_hit = count;
+                }
+                found.map(|found| found == (opcode == Found))
+            }
+            DeferredSeek if self.cursors.is_on_no_row(id) => Some(false),
+            DeferredSeek => {
+                let deferred = (id, self.cursors.rowid(id)?.integer(), self.frame.address);
+                let table = self.slot(p3)?;
+                table.deferred = Some(deferred);
+                let table = table.id;
+                self.cursors.leads_to(id, table);
+                Some(false)
+            }
+            _ => self.finish_seek(p1).map(|_| Some(false))?,
+        };
+        self.branch(jumps, p2)
+    }
+
+    fn seek_range(&mut self, opcode: Opcode, cursor: i32, otherwise: i32, registers: Range<i32>) -> Outcome {
+        let Open { id, seeks_equal, .. } = *self.slot(cursor)?;
+        let is_table = self.cursors.order(id).is_rowid();
+        let key = match is_table {
+            true => [self.get(registers.start).with_affinity(b'C')].into(),
+            false => self.values(registers),
+        };
+        if is_table && key[0] == Value::Null {
+            return Ok(Flow::Jump(otherwise));
+        }
+        let direction = if matches!(opcode, SeekGE | SeekGT) { Direction::Forward } else { Direction::Backward };
+        let mut found = self.cursors.seek(id, &key, matches!(opcode, SeekGT | SeekLE), direction)?;
+        if !seeks_equal || is_table {
+            if found == Some(false) {
+                self.limit_by(self.frame.address + 1, cursor)?;
+            }
+            return self.branch(found.map(|found| !found), otherwise);
+        }
+        // It does the work of the instruction after it, too.
+        if found == Some(true) {
+            found = self.cursors.compare(id, &key)?.map(Ordering::is_eq);
+        }
+        if found != Some(true) {
+            self.cursors.limit(id, &key, direction == Direction::Forward, direction);
+        }
+        Ok(Flow::Jump(if found == Some(false) { otherwise } else { self.frame.address as i32 + 2 }))
+    }
+
+    /// If the instruction at an address would end a cursor's loop at some key, nothing beyond that key matters.
+    fn limit_by(&mut self, address: usize, cursor: i32) -> Outcome<()> {
+        let &Instruction { opcode, p1, p3, p4: Operand::Count(count), .. } = self.instruction(address)? else {
+            return Ok(());
+        };
+        let (is_after, direction) = match opcode {
+            IdxGT | IdxGE if p1 == cursor => (opcode == IdxGT, Direction::Forward),
+            IdxLT | IdxLE if p1 == cursor => (opcode == IdxLE, Direction::Backward),
+            _ => return Ok(()),
+        };
+        let (id, key) = (self.slot(cursor)?.id, self.values(p3..p3 + count as i32));
+        self.cursors.limit(id, &key, is_after, direction);
+        Ok(())
+    }
+
+    /// Takes a table's cursor to the row that an index has named.
+    fn finish_seek(&mut self, cursor: i32) -> Outcome<CursorId> {
+        let open = self.slot(cursor)?;
+        let (id, deferred) = (open.id, open.deferred.take());
+        if let Some((_, rowid, _)) = deferred
+            && self.cursors.find(id, &[rowid.map_or(Value::Unknown, Value::Integer)])? == Some(false)
+        {
+            return Err(MALFORMED);
+        }
+        Ok(id)
+    }
+
+    /// The opcodes that look at a cursor's row.
+    fn read(&mut self, &Instruction { opcode, p1, p2, p3, ref p4, .. }: &Instruction) -> Outcome {
+        let default = if let Operand::Value(default) = p4 { default } else { &Value::Unknown };
+        let open = match (self.frame.slots.get(p1 as usize).copied().flatten(), opcode) {
+            (Some(Slot::Open(open)), _) => open,
+            (Some(Slot::Pseudo { register }), Column) => {
+                let value = self.record(register)?.get(p2 as usize).unwrap_or(default).clone();
+                return self.set(p3, value);
+            }
+            (None, IfNullRow) => return Ok(Flow::Next),
+            _ => return Err(MALFORMED),
+        };
+        match opcode {
+            Column => {
+                let in_index = open.deferred.and_then(|(index, _, address)| match &self.instruction(address).ok()?.p4 {
+                    Operand::Columns(places) => Some((index, places.get(p2 as usize)?.checked_sub(1)?)),
+                    _ => None,
+                });
+                let (id, column) = if let Some(place) = in_index { place } else { (self.finish_seek(p1)?, p2 as usize) };
+                let value = self.cursors.column(id, column, default)?;
+                self.set(p3, value)
+            }
+            Rowid | IdxRowid => {
+                let rowid = match open.deferred {
+                    Some((_, rowid, _)) => rowid.map_or(Value::Unknown, Value::Integer),
+                    None => self.cursors.rowid(open.id)?,
+                };
+                if self.program.sequence.is_some() && self.cursors.tree_index(open.id) == self.program.sequence {
+                    self.note_sequence(p2, &rowid)?;
+                }
+                self.set(p2, rowid)
+            }
+            SorterData => {
+                let record = self.cursors.record(open.id)?.ok_or(MALFORMED)?;
+                self.put(p2, Register::Record(record.iter().cloned().map(Register::Value).collect()))
+            }
+            NullRow => {
+                self.slot(p1)?.deferred = None;
+                self.cursors.park(open.id).map(|()| Flow::Next)
+            }
+            IfNullRow if open.deferred.is_none() && self.cursors.is_on_no_row(open.id) => {
+                self.set(p3, Value::Null).map(|_| Flow::Jump(p2))
+            }
+            IfNullRow => Ok(Flow::Next),
+            _ => {
+                self.slot(p1)?.sequence += 1;
+                match opcode {
+                    Sequence => self.set(p2, Value::Integer(open.sequence)),
+                    _ => self.branch(Some(open.sequence == 0), p2),
+                }
+            }
+        }
+    }
+
+    /// AUTOINCREMENT has found its row. It keeps the table's name, the count and that row's key side by side.
+    fn note_sequence(&mut self, register: i32, rowid: &Value) -> Outcome<()> {
+        let (Value::Text(name), Some(root)) = (self.get(register - 2), self.program.sequence_root()) else {
+            return Err(MALFORMED);
+        };
+        self.counters.push((register - 1, name.clone()));
+        let sequences = &mut self.cursors.footprint.sequences;
+        let sequence = rowid.integer().map(|rowid| crate::Sequence { root, rowid, name });
+        let new = sequence.filter(|sequence| !sequences.contains(sequence));
+        sequences.extend(new);
+        Ok(())
+    }
+
+    /// The opcodes that change a tree.
+    fn write(&mut self, &Instruction { opcode, p1, p2, p3, p5, .. }: &Instruction) -> Outcome {
+        let flags = if opcode == Delete { p2 as u16 } else { p5 };
+        if matches!(opcode, Insert | Delete) && flags & OPFLAG_ISNOOP != 0 {
+            return Ok(Flow::Next);
+        }
+        let id = self.finish_seek(p1)?;
+        let (tree, key_length) = (self.cursors.tree_index(id), self.cursors.order(id).key_length());
+        match opcode {
+            NewRowid => return self.new_rowid(id, p2, p3),
+            ResetSorter => self.cursors.clear(id),
+            Insert => {
+                let is_new = matches!(self.raw(p3), Register::NewRowid { tree: own, .. } if Some(own) == tree);
+                let (key, record): (Values, _) = ([self.get(p3)].into(), self.record(p2)?);
+                if flags & OPFLAG_LASTROWID != 0 {
+                    self.frame.last_insert_rowid = key[0].clone();
+                }
+                match self.assignments.iter_mut().find(|(own, ..)| is_new && Some(*own) == tree) {
+                    Some((_, assignment, _)) => assignment.count += 1,
+                    None => self.cursors.depend_on(id, &key)?,
+                }
+                self.cursors.write(id, key, Some(record))?;
+            }
+            IdxInsert | SorterInsert => {
+                let record = self.record(p2)?;
+                let mut key = record[..key_length.min(record.len())].to_vec();
+                if opcode == SorterInsert {
+                    // A sorter keeps equal keys, in the order in which they came.
+                    key.push(Value::Integer(self.cursors.written_count(id) as i64));
+                } else if tree.is_none() {
+                    key = record.to_vec();
+                } else if flags & OPFLAG_NCHANGE != 0 {
+                    // It is a row of a table WITHOUT ROWID, which REPLACE may overwrite without a look.
+                    self.cursors.depend_on(id, &key)?;
+                }
+                self.cursors.write(id, key.into(), Some(record))?;
+            }
+            IdxDelete if tree.is_some() => {
+                let key = self.values(p2..p2 + key_length as i32);
+                self.cursors.write(id, key, None)?;
+            }
+            Delete => self.cursors.delete(id)?,
+            _ => return Err(MALFORMED),
+        }
+        Ok(Flow::Next)
+    }
+
+    fn new_rowid(&mut self, cursor: CursorId, register: i32, counter: i32) -> Outcome {
+        let mut floor = self.cursors.last_rowid(cursor)?.integer();
+        let Some(tree) = self.cursors.tree_index(cursor) else {
+            return self.set(register, floor.map_or(Value::Unknown, |floor| Value::Integer(floor + 1)));
+        };
+        let sequence = self.counters.iter().find(|(own, _)| *own == counter).map(|(_, name)| name.clone());
+        if (self.program.sequence == Some(tree) || counter != 0 && sequence.is_none()) && !self.is_guessing() {
+            return Err(crate::Unsupported::Feature("AUTOINCREMENT for a table's first row".into()));
+        }
+        let table = self.program.trees[tree].root;
+        if counter != 0 {
+            floor = floor.zip(self.counter(counter)).map(|(last, counted)| last.max(counted));
+        }
+        if let Some((_, least)) = self.floors.iter().find(|(root, _)| *root == table) {
+            floor = floor.map(|floor| floor.max(*least));
+        }
+        // After the highest rowid there is, SQLite picks at random.
+        let id = floor.and_then(|floor| floor.checked_add(1));
+        if id.is_none() && !self.is_guessing() {
+            return Err(UNKNOWN_KEY);
+        }
+        if self.assignments.iter().all(|(own, ..)| *own != tree) && self.program.sequence != Some(tree) {
+            self.assignments.push((tree, Assignment { table, count: 0, sequence }, counter != 0));
+        }
+        if counter != 0 {
+            self.set_counter(counter, id)?;
+        }
+        self.put(register, Register::NewRowid { id: id.map_or(Value::Unknown, Value::Integer), tree })
+    }
+
+    /// AUTOINCREMENT counts in a register of the statement's own frame, even from a trigger.
+    fn counter(&self, register: i32) -> Option<i64> {
+        match self.callers.first().unwrap_or(&self.frame).registers.get(register as usize)? {
+            Register::Value(value) => value.integer(),
+            _ => None,
+        }
+    }
+
+    fn set_counter(&mut self, register: i32, count: Option<i64>) -> Outcome {
+        let frame = self.callers.first_mut().unwrap_or(&mut self.frame);
+        let place = frame.registers.get_mut(register as usize).ok_or(MALFORMED)?;
+        *place = Register::Value(count.map_or(Value::Unknown, Value::Integer));
+        Ok(Flow::Next)
+    }
+
+    fn slot(&mut self, cursor: i32) -> Outcome<&mut Open> {
+        match self.frame.slots.get_mut(cursor as usize) {
+            Some(Some(Slot::Open(open))) => Ok(open),
+            _ => Err(MALFORMED),
+        }
+    }
+
+    /// A register, for copying.
+    fn raw(&self, register: i32) -> Register {
+        self.frame.registers.get(register as usize).cloned().unwrap_or_default()
+    }
+
+    /// A register's value, for a use that may make a difference.
+    fn get(&mut self, register: i32) -> Value {
+        self.reveal(&self.raw(register))
+    }
+
+    fn reveal(&mut self, register: &Register) -> Value {
+        match register {
+            Register::Value(value) => value.clone(),
+            Register::NewRowid { id, tree } => {
+                self.assignments.iter_mut().for_each(|(own, _, is_used)| *is_used |= own == tree);
+                id.clone()
+            }
+            Register::Record(_) | Register::RowSet(_) => Value::Unknown,
+        }
+    }
+
+    fn integer(&mut self, register: i32) -> Outcome<i64> {
+        self.get(register).integer().ok_or(UNKNOWN_KEY)
+    }
+
+    fn values(&mut self, registers: Range<i32>) -> Values {
+        registers.map(|register| self.get(register)).collect()
+    }
+
+    fn record(&mut self, register: i32) -> Outcome<Values> {
+        let Register::Record(record) = self.raw(register) else { return Err(MALFORMED) };
+        Ok(record.iter().map(|register| self.reveal(register)).collect())
+    }
+
+    fn put(&mut self, register: i32, content: Register) -> Outcome {
+        let at = usize::try_from(register).ok().filter(|at| *at < 1 << 16).ok_or(MALFORMED)?;
+        if self.frame.registers.len() <= at {
+            self.frame.registers.resize(at + 16, Register::default());
+        }
+        self.frame.registers[at] = content;
+        Ok(Flow::Next)
+    }
+
+    fn set(&mut self, register: i32, value: Value) -> Outcome {
+        self.put(register, Register::Value(value))
+    }
+
+    /// Sets one register from another. `None` stands for an unknown result.
+    fn update(&mut self, from: i32, to: i32, change: impl FnOnce(Value) -> Option<Value>) -> Outcome {
+        let value = change(self.get(from)).unwrap_or_default();
+        self.set(to, value)
+    }
+}
+
+/// One step of an aggregate. Also says whether `min` or `max` has passed over this row.
+fn aggregate(name: &str, so_far: Value, argument: Option<&Value>, collation: Option<Collation>) -> (Value, Option<bool>) {
+    let one_more = |count: &Value| if *count == Value::Null { Value::Integer(1) } else { count.operate(Add, &Value::Integer(1)) };
+    match (name, argument) {
+        (_, Some(Value::Unknown)) => (Value::Unknown, None),
+        ("count" | "sum" | "min" | "max", Some(Value::Null)) => (so_far.clone(), so_far.is_null().map(|it| !it)),
+        ("count", _) => (one_more(&so_far), None),
+        ("sum", Some(first @ Value::Integer(_))) | ("min" | "max", Some(first)) if so_far == Value::Null => {
+            (first.clone(), Some(false))
+        }
+        ("sum", Some(next @ Value::Integer(_))) => (so_far.operate(Add, next), None),
+        ("min" | "max", Some(next)) => {
+            let better = if name == "min" { Ordering::Less } else { Ordering::Greater };
+            match next.compare_as(&so_far, b'A', collation) {
+                Some(order) if order == better => (next.clone(), Some(false)),
+                Some(_) => (so_far, Some(true)),
+                None => (Value::Unknown, None),
+            }
+        }
+        _ => (Value::Unknown, None),
+    }
+}

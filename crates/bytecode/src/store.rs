@@ -1,0 +1,93 @@
+//! The rows that a dry run has written, or has put in a temporary table or a sorter.
+
+use std::cmp::Ordering;
+use std::rc::Rc;
+
+use pagefold_format::tree::{Direction, Order};
+
+use crate::{Unsupported, Value};
+
+/// Some values: a key, the start of one, or a record.
+pub type Values = Rc<[Value]>;
+
+/// Rows in the order of their keys.
+pub struct Store {
+    pub order: Order,
+    rows: Vec<Stored>,
+    /// Whether it has a row whose place is not known.
+    is_unsure: bool,
+}
+
+/// A row, or the news that a stored one has been deleted.
+#[derive(Clone)]
+pub struct Stored {
+    pub key: Values,
+    pub record: Option<Values>,
+}
+
+impl Store {
+    pub fn new(order: Order) -> Self {
+        Self { order, rows: Vec::new(), is_unsure: false }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty() && !self.is_unsure
+    }
+
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
+    pub fn has_deletions(&self) -> bool {
+        self.rows.iter().any(|row| row.record.is_none())
+    }
+
+    pub fn clear(&mut self) {
+        self.rows.clear();
+        self.is_unsure = false;
+    }
+
+    /// Compares two keys, as far as both go.
+    pub fn compare(&self, a: &[Value], b: &[Value]) -> Result<Ordering, Unsupported> {
+        for (index, (a, b)) in a.iter().zip(b).enumerate() {
+            let order = a.compare(b, self.order.column(index)).ok_or(Unsupported::UnknownKey)?;
+            if order.is_ne() {
+                return Ok(order);
+            }
+        }
+        Ok(Ordering::Equal)
+    }
+
+    /// Sets or deletes a row. If its place can't be known, that is a problem only for whoever reads here later.
+    pub fn put(&mut self, row: Stored) {
+        match self.count_before(&row.key, false).and_then(|at| Ok((at, self.count_before(&row.key, true)?))) {
+            Ok((at, end)) => drop(self.rows.splice(at..end, [row])),
+            Err(_) => self.is_unsure = true,
+        }
+    }
+
+    /// The row that has a key.
+    pub fn get(&self, key: &[Value]) -> Result<Option<&Stored>, Unsupported> {
+        let Some(row) = self.beyond(key, false, Direction::Forward)? else { return Ok(None) };
+        Ok(self.compare(key, &row.key)?.is_eq().then_some(row))
+    }
+
+    /// The nearest row on one side of the place that is before, or after, all keys that start with `prefix`.
+    pub fn beyond(&self, prefix: &[Value], is_after: bool, side: Direction) -> Result<Option<&Stored>, Unsupported> {
+        if self.is_unsure {
+            return Err(Unsupported::UnknownKey);
+        }
+        let at = self.count_before(prefix, is_after)?;
+        Ok(if side == Direction::Forward { self.rows.get(at) } else { self.rows[..at].last() })
+    }
+
+    fn count_before(&self, prefix: &[Value], is_after: bool) -> Result<usize, Unsupported> {
+        let (mut low, mut high) = (0, self.rows.len());
+        while low < high {
+            let middle = low.midpoint(high);
+            let order = self.compare(&self.rows[middle].key, prefix)?;
+            if order.is_lt() || order.is_eq() && is_after { low = middle + 1 } else { high = middle }
+        }
+        Ok(low)
+    }
+}
