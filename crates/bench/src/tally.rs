@@ -111,6 +111,9 @@ pub(crate) struct Wire {
     pub round_trips: i64,
     pub bytes_sent: i64,
     pub bytes_received: i64,
+    /// An earlier release does not count these.
+    #[serde(default)]
+    pub row_commits: i64,
 }
 
 impl Wire {
@@ -118,6 +121,7 @@ impl Wire {
         self.round_trips += sign * other.round_trips;
         self.bytes_sent += sign * other.bytes_sent;
         self.bytes_received += sign * other.bytes_received;
+        self.row_commits += sign * other.row_commits;
     }
 }
 

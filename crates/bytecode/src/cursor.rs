@@ -230,7 +230,9 @@ impl<'a, P: Pages> Cursors<'a, P> {
         self.look(id, is_key);
         Ok(match self.current(id)? {
             Row::None => Value::Null,
-            Row::Written(Stored { record: Some(record), .. }) => record.get(column).unwrap_or(default).clone(),
+            Row::Written(Stored { record: Some(record), .. }) => {
+                record.get(column).unwrap_or(default).clone()
+            }
             Row::Stored(entry) => {
                 let row = entry.row();
                 match row.values().nth(column + usize::from(is_table)) {
@@ -261,7 +263,11 @@ impl<'a, P: Pages> Cursors<'a, P> {
         match self.all[id].row.clone() {
             Row::Written(row) => Ok(row.record),
             Row::Stored(entry) => match entry.record(self.pages).map_err(Stop::from) {
-                Ok(whole) => Ok(Some(record::values(&whole).map(|it| Value::stored(it, |bytes| whole.slice_ref(bytes))).collect())),
+                Ok(whole) => Ok(Some(
+                    record::values(&whole)
+                        .map(|it| Value::stored(it, |bytes| whole.slice_ref(bytes)))
+                        .collect(),
+                )),
                 Err(stop) => self.give_up(stop).map(|()| None),
             },
             Row::None | Row::Unknown => Ok(None),
@@ -281,7 +287,8 @@ impl<'a, P: Pages> Cursors<'a, P> {
             Ok(stored) => stored,
             Err(error) => return self.give_up(error.into()).map(|()| Value::Unknown),
         };
-        let written = self.store(id).beyond(&[], true, Direction::Backward)?.and_then(|row| row.key[0].integer());
+        let written =
+            self.store(id).beyond(&[], true, Direction::Backward)?.and_then(|row| row.key[0].integer());
         Ok(Value::Integer(stored.max(written).unwrap_or(0)))
     }
 
@@ -293,7 +300,13 @@ impl<'a, P: Pages> Cursors<'a, P> {
         };
         let is_empty = matches!(&self.all[id], Cursor { passage: Some(Passage { limit: Some(_), .. }), .. });
         let range = KeyRange { low, high };
-        self.footprint.reads.push(Read { tree: tree.clone(), range, keys_only: false, is_empty, leads_to: None });
+        self.footprint.reads.push(Read {
+            tree: tree.clone(),
+            range,
+            keys_only: false,
+            is_empty,
+            leads_to: None,
+        });
         Ok(())
     }
 
@@ -310,7 +323,8 @@ impl<'a, P: Pages> Cursors<'a, P> {
             self.footprint.writes.push(Write { tree: tree.clone(), place });
         }
         // SQLite's cursor moves to what it writes. No program reads on from there, unless it was there already.
-        let stays = self.key(id)?.is_some_and(|own| self.store(id).compare(&own, &key) == Ok(Ordering::Equal));
+        let stays =
+            self.key(id)?.is_some_and(|own| self.store(id).compare(&own, &key) == Ok(Ordering::Equal));
         if !stays {
             self.end_passage(id)?;
             self.all[id].row = Row::Unknown;
@@ -371,7 +385,13 @@ impl<'a, P: Pages> Cursors<'a, P> {
     }
 
     /// Moves to the nearest row beyond a place, be it a stored one or one that this run has written.
-    fn advance(&mut self, id: CursorId, mut from: Values, mut is_after: bool, direction: Direction) -> Result<bool, Stop> {
+    fn advance(
+        &mut self,
+        id: CursorId,
+        mut from: Values,
+        mut is_after: bool,
+        direction: Direction,
+    ) -> Result<bool, Stop> {
         let is_forward = direction == Direction::Forward;
         loop {
             self.count_row()?;
@@ -430,7 +450,9 @@ impl<'a, P: Pages> Cursors<'a, P> {
     fn key(&mut self, id: CursorId) -> Result<Option<Values>, Unsupported> {
         match self.all[id].row.clone() {
             Row::Written(row) => Ok(Some(row.key)),
-            Row::Stored(entry) => self.key_of(id, &entry).map(Some).or_else(|stop| self.give_up(stop).map(|()| None)),
+            Row::Stored(entry) => {
+                self.key_of(id, &entry).map(Some).or_else(|stop| self.give_up(stop).map(|()| None))
+            }
             Row::None | Row::Unknown => Ok(None),
         }
     }
@@ -440,7 +462,10 @@ impl<'a, P: Pages> Cursors<'a, P> {
             return Ok([Value::Integer(rowid)].into());
         }
         let (whole, length) = (entry.record(self.pages)?, self.order(id).key_length());
-        Ok(record::values(&whole).take(length).map(|it| Value::stored(it, |bytes| whole.slice_ref(bytes))).collect())
+        Ok(record::values(&whole)
+            .take(length)
+            .map(|it| Value::stored(it, |bytes| whole.slice_ref(bytes)))
+            .collect())
     }
 
     /// Notes that the program has looked at the cursor's row, or only at its key.
@@ -452,7 +477,13 @@ impl<'a, P: Pages> Cursors<'a, P> {
         }
     }
 
-    fn begin_passage(&mut self, id: CursorId, prefix: &[Value], is_after: bool, direction: Direction) -> Result<Bound, Stop> {
+    fn begin_passage(
+        &mut self,
+        id: CursorId,
+        prefix: &[Value],
+        is_after: bool,
+        direction: Direction,
+    ) -> Result<Bound, Stop> {
         self.end_passage(id)?;
         self.all[id].row = Row::None;
         if self.tree(id).is_none() {
@@ -460,21 +491,38 @@ impl<'a, P: Pages> Cursors<'a, P> {
         }
         let start = bound(prefix, is_after).filter(|_| prefix.len() <= self.order(id).key_length());
         let start = start.ok_or(Unsupported::UnknownKey)?;
-        let passage = Passage { start: start.clone(), direction, limit: None, keys_only: true, is_empty: true, leads_to: None };
+        let passage = Passage {
+            start: start.clone(),
+            direction,
+            limit: None,
+            keys_only: true,
+            is_empty: true,
+            leads_to: None,
+        };
         self.all[id].passage = Some(passage);
         Ok(start)
     }
 
     fn end_passage(&mut self, id: CursorId) -> Result<(), Unsupported> {
         self.all[id].scan = None;
-        let Some(Passage { start, direction, limit, keys_only, is_empty, leads_to }) = self.all[id].passage.take() else {
+        let Some(Passage { start, direction, limit, keys_only, is_empty, leads_to }) =
+            self.all[id].passage.take()
+        else {
             return Ok(());
         };
         let is_forward = direction == Direction::Forward;
-        let is_empty = is_empty && (limit.is_some() || self.is_on_no_row(id)) && !matches!(self.all[id].row, Row::Unknown);
+        let is_empty = is_empty
+            && (limit.is_some() || self.is_on_no_row(id))
+            && !matches!(self.all[id].row, Row::Unknown);
         let end = match limit {
             Some(limit) => limit,
-            None if self.is_on_no_row(id) => if is_forward { Bound::END } else { Bound::START },
+            None if self.is_on_no_row(id) => {
+                if is_forward {
+                    Bound::END
+                } else {
+                    Bound::START
+                }
+            }
             None => self.key(id)?.and_then(|key| bound(&key, is_forward)).unwrap_or_else(|| start.clone()),
         };
         let (low, high) = if is_forward { (start, end) } else { (end, start) };

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use pagefold_format::PageNo;
-use pagefold_format::tree::{BTree, KeyRange};
+use pagefold_format::tree::{BTree, Change, KeyRange};
 
 /// All that a statement may read and write, on any of its paths.
 #[derive(Clone, Debug)]
@@ -61,8 +61,6 @@ pub struct Assignment {
 pub struct Sequence {
     /// The root of `sqlite_sequence`.
     pub root: PageNo,
-    /// The row's own key.
-    pub rowid: i64,
     /// The table that it counts for.
     pub name: Bytes,
 }
@@ -85,9 +83,19 @@ impl Footprint {
         self.stops.as_ref().is_none_or(|stops| stops.contains(&steps))
     }
 
+    /// Whether a change that SQLite has made is among those that the dry run allows.
+    pub fn allows_change(&self, change: &Change) -> bool {
+        let key = change.key();
+        let is_there = |write: &Write| {
+            write.place.low == write.place.high || write.tree.order.overlap(&write.place, &key)
+        };
+        self.writes.iter().any(|write| write.tree == change.tree && is_there(write))
+    }
+
     /// Whether the statement writes inside a range that it reads.
     pub fn writes_in(&self, read: &Read) -> bool {
-        let is_inside = |write: &Write| write.tree == read.tree && read.tree.order.overlap(&write.place, &read.range);
+        let is_inside =
+            |write: &Write| write.tree == read.tree && read.tree.order.overlap(&write.place, &read.range);
         self.writes.iter().any(is_inside)
     }
 

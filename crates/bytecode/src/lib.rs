@@ -67,6 +67,9 @@ pub enum Unsupported {
     /// It goes through too many rows.
     #[error("it goes through too many rows")]
     TooLong,
+    /// SQLite has not done what the dry run foretold.
+    #[error("it did not go as its dry run foretold")]
+    Mismatch,
     /// A page or the program makes no sense.
     #[error("its program or one of its pages was not understood")]
     Malformed,

@@ -29,8 +29,26 @@ const OE_IGNORE: i32 = 4;
 
 /// SQLite's own functions that depend on their arguments alone. Any other has an unknown result.
 const PURE_FUNCTIONS: &[&str] = &[
-    "->>", "abs", "glob", "hex", "instr", "length", "like", "lower", "ltrim", "nullif", "replace", "round", "rtrim",
-    "sign", "substr", "substring", "trim", "typeof", "unicode", "upper",
+    "->>",
+    "abs",
+    "glob",
+    "hex",
+    "instr",
+    "length",
+    "like",
+    "lower",
+    "ltrim",
+    "nullif",
+    "replace",
+    "round",
+    "rtrim",
+    "sign",
+    "substr",
+    "substring",
+    "trim",
+    "typeof",
+    "unicode",
+    "upper",
 ];
 
 /// How the branches that can't be decided are taken on this path, so that every path gets its turn.
@@ -95,7 +113,9 @@ struct Frame {
 enum Slot {
     Open(Open),
     /// One row, which is in a register.
-    Pseudo { register: i32 },
+    Pseudo {
+        register: i32,
+    },
 }
 
 #[derive(Clone, Copy, Default)]
@@ -130,7 +150,10 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             floors,
             choices,
             cursors: Cursors::new(program, pages, footprint),
-            frame: Frame { last_insert_rowid: Value::Integer(environment.last_insert_rowid()), ..Frame::default() },
+            frame: Frame {
+                last_insert_rowid: Value::Integer(environment.last_insert_rowid()),
+                ..Frame::default()
+            },
             callers: Vec::new(),
             steps: 0,
             comparison: None,
@@ -196,8 +219,10 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 Operand::Feature(feature) => Err(crate::Unsupported::Feature(feature.clone())),
                 _ => Err(MALFORMED),
             },
-            Noop | Explain | TableLock | CursorHint | ColumnsUsed | CursorLock | CursorUnlock | ResetCount | Stale
-            | Abortable | ReleaseReg | ClrSubtype | FilterAdd | Transaction | Close => Ok(Flow::Next),
+            Noop | Explain | TableLock | CursorHint | ColumnsUsed | CursorLock | CursorUnlock
+            | ResetCount | Stale | Abortable | ReleaseReg | ClrSubtype | FilterAdd | Transaction | Close => {
+                Ok(Flow::Next)
+            }
             // Short cuts that leave the result as it is. Without them we read more than SQLite, never less.
             Filter | SeekScan => {
                 self.cursors.footprint.stops = None;
@@ -251,20 +276,22 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 Ok(Flow::Next)
             }
             FkIfZero => self.branch((!self.may_have_violations || self.is_guessing()).then_some(true), p2),
-            If | IfNot | IsNull | NotNull | IfPos | IfNotZero | DecrJumpZero | MustBeInt | Eq | Ne | Lt | Le | Gt
-            | Ge | ElseEq | Compare | Jump => self.test(instruction),
+            If | IfNot | IsNull | NotNull | IfPos | IfNotZero | DecrJumpZero | MustBeInt | Eq | Ne | Lt
+            | Le | Gt | Ge | ElseEq | Compare | Jump => self.test(instruction),
             Function | PureFunc | AggStep | AggFinal | CollSeq => self.call(instruction),
             RowSetAdd | RowSetRead | RowSetTest => self.use_row_set(instruction),
             OpenRead | OpenWrite | ReopenIdx | OpenEphemeral | OpenAutoindex | SorterOpen | OpenPseudo => {
                 self.open(instruction)
             }
-            Rewind | Sort | SorterSort | Last | Next | SorterNext | Prev | IfEmpty | Count | SeekGE | SeekGT
-            | SeekLE | SeekLT | IdxGE | IdxGT | IdxLE | IdxLT | SeekHit | IfNoHope | SeekRowid | NotExists | Found
-            | NotFound | NoConflict | DeferredSeek | FinishSeek => self.seek(instruction),
+            Rewind | Sort | SorterSort | Last | Next | SorterNext | Prev | IfEmpty | Count | SeekGE
+            | SeekGT | SeekLE | SeekLT | IdxGE | IdxGT | IdxLE | IdxLT | SeekHit | IfNoHope | SeekRowid
+            | NotExists | Found | NotFound | NoConflict | DeferredSeek | FinishSeek => self.seek(instruction),
             Column | Rowid | IdxRowid | SorterData | NullRow | IfNullRow | Sequence | SequenceTest => {
                 self.read(instruction)
             }
-            NewRowid | Insert | IdxInsert | SorterInsert | Delete | IdxDelete | ResetSorter => self.write(instruction),
+            NewRowid | Insert | IdxInsert | SorterInsert | Delete | IdxDelete | ResetSorter => {
+                self.write(instruction)
+            }
             _ => self.compute(instruction),
         }
     }
@@ -277,13 +304,15 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
 
     fn enter(&mut self, routine: &Operand, is_not_recursive: bool) -> Outcome {
         let &Operand::Routine(routine) = routine else { return Err(MALFORMED) };
-        if is_not_recursive && self.callers.iter().chain([&self.frame]).any(|frame| frame.routine == routine) {
+        if is_not_recursive && self.callers.iter().chain([&self.frame]).any(|frame| frame.routine == routine)
+        {
             return Ok(Flow::Next);
         }
         if self.callers.len() == limits::DEPTH {
             return if self.is_guessing() { Ok(Flow::End) } else { Err(crate::Unsupported::TooLong) };
         }
-        let frame = Frame { routine, last_insert_rowid: self.frame.last_insert_rowid.clone(), ..Frame::default() };
+        let frame =
+            Frame { routine, last_insert_rowid: self.frame.last_insert_rowid.clone(), ..Frame::default() };
         self.callers.push(std::mem::replace(&mut self.frame, frame));
         Ok(Flow::Jump(0))
     }
@@ -338,17 +367,29 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 let (Operand::Order(order), 0) = (p4, p5) else { return Err(MALFORMED) };
                 let (a, b) = (self.values(p1..p1 + p3), self.values(p2..p2 + p3));
                 let mut orders = (0..a.len()).map(|at| a[at].compare(&b[at], order.column(at)));
-                self.comparison = orders.find(|order| *order != Some(Ordering::Equal)).unwrap_or(Some(Ordering::Equal));
+                self.comparison =
+                    orders.find(|order| *order != Some(Ordering::Equal)).unwrap_or(Some(Ordering::Equal));
                 Some(false)
             }
-            Jump => return Ok(Flow::Jump([p1, p2, p3][(self.comparison.ok_or(UNKNOWN_KEY)? as i8 + 1) as usize])),
+            Jump => {
+                return Ok(Flow::Jump(
+                    [p1, p2, p3][(self.comparison.ok_or(UNKNOWN_KEY)? as i8 + 1) as usize],
+                ));
+            }
             _ => self.compare(opcode, p3, p1, p4, p5),
         };
         self.branch(condition, p2)
     }
 
     /// Whether `<` or one of its kin jumps.
-    fn compare(&mut self, opcode: Opcode, left: i32, right: i32, collation: &Operand, flags: u16) -> Option<bool> {
+    fn compare(
+        &mut self,
+        opcode: Opcode,
+        left: i32,
+        right: i32,
+        collation: &Operand,
+        flags: u16,
+    ) -> Option<bool> {
         let (left, right) = (self.get(left), self.get(right));
         let collation = if let Operand::Collation(collation) = collation { *collation } else { None };
         let has_null = left == Value::Null || right == Value::Null;
@@ -397,27 +438,35 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 };
                 (0..count).try_fold(Flow::Next, |_, at| self.put(p2 + at, self.raw(p1 + at)))
             }
-            Add | Subtract | Multiply | Divide | Remainder | BitAnd | BitOr | ShiftLeft | ShiftRight | Concat | And
-            | Or => {
+            Add | Subtract | Multiply | Divide | Remainder | BitAnd | BitOr | ShiftLeft | ShiftRight
+            | Concat | And | Or => {
                 let result = self.get(p2).operate(opcode, &self.get(p1));
                 self.set(p3, result)
             }
-            AddImm => self.update(p1, p1, |value| value.integer().map(|n| Value::Integer(n.wrapping_add(p2.into())))),
+            AddImm => self
+                .update(p1, p1, |value| value.integer().map(|n| Value::Integer(n.wrapping_add(p2.into())))),
             Not | BitNot if self.get(p1) == Value::Null => self.set(p2, Value::Null),
             Not => self.update(p1, p2, |value| value.truth(false).map(|truth| Value::boolean(!truth))),
             BitNot => self.update(p1, p2, |value| value.integer().map(|number| Value::Integer(!number))),
             IsTrue => {
                 let &Operand::Count(inverts) = p4 else { return Err(MALFORMED) };
-                self.update(p1, p2, |value| value.truth(p3 != 0).map(|truth| Value::boolean(truth != (inverts != 0))))
+                self.update(p1, p2, |value| {
+                    value.truth(p3 != 0).map(|truth| Value::boolean(truth != (inverts != 0)))
+                })
             }
             ZeroOrNull => {
                 let other = self.get(p3);
-                let zero = |value: &Value| value.is_null().map(|it| if it { Value::Null } else { Value::Integer(0) });
+                let zero = |value: &Value| {
+                    value.is_null().map(|it| if it { Value::Null } else { Value::Integer(0) })
+                };
                 self.update(p1, p2, |value| Some(zero(&value)?.operate(Add, &zero(&other)?)))
             }
             OffsetLimit => {
                 let (limit, offset) = (self.integer(p1)?, self.integer(p3)?);
-                self.set(p2, Value::Integer(limit.checked_add(offset.max(0)).filter(|_| limit > 0).unwrap_or(-1)))
+                self.set(
+                    p2,
+                    Value::Integer(limit.checked_add(offset.max(0)).filter(|_| limit > 0).unwrap_or(-1)),
+                )
             }
             MemMax => {
                 let highest = self.get(p2).integer().zip(self.counter(p1)).map(|(a, b)| a.max(b));
@@ -448,7 +497,11 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
     /// Functions and aggregates.
     fn call(&mut self, &Instruction { opcode, p1, p2, p3, ref p4, p5 }: &Instruction) -> Outcome {
         let Operand::Function { name, arguments } = p4 else {
-            return if opcode == CollSeq && p1 != 0 { self.set(p1, Value::Integer(0)) } else { Ok(Flow::Next) };
+            return if opcode == CollSeq && p1 != 0 {
+                self.set(p1, Value::Integer(0))
+            } else {
+                Ok(Flow::Next)
+            };
         };
         // A function that compares is told its collation by the instruction before it.
         let (collation, skip_flag) = match self.instruction(self.frame.address.wrapping_sub(1))? {
@@ -470,7 +523,10 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             _ => {
                 let result = if name == "last_insert_rowid" {
                     self.frame.last_insert_rowid.clone()
-                } else if *arguments <= 3 && collation == Some(Collation::Binary) && PURE_FUNCTIONS.contains(&&**name) {
+                } else if *arguments <= 3
+                    && collation == Some(Collation::Binary)
+                    && PURE_FUNCTIONS.contains(&&**name)
+                {
                     let arguments = self.values(p2..p2 + *arguments as i32);
                     self.environment.call(name, &arguments)
                 } else {
@@ -509,7 +565,8 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         let slot = match p4 {
             Operand::Tree(tree) => {
                 let open = self.slot(p1).ok().copied();
-                let open = open.filter(|open| opcode == ReopenIdx && self.cursors.tree_index(open.id) == Some(*tree));
+                let open = open
+                    .filter(|open| opcode == ReopenIdx && self.cursors.tree_index(open.id) == Some(*tree));
                 let open = open.unwrap_or_else(|| Open { id: self.cursors.open(*tree), ..Open::default() });
                 Slot::Open(Open { seeks_equal: p5 & OPFLAG_SEEKEQ != 0, ..open })
             }
@@ -532,13 +589,16 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
     /// The opcodes that move a cursor.
     fn seek(&mut self, &Instruction { opcode, p1, p2, p3, ref p4, .. }: &Instruction) -> Outcome {
         use Direction::{Backward, Forward};
-        let count = if let Operand::Count(count) = p4 { i32::try_from(*count).map_err(|_| MALFORMED)? } else { 0 };
+        let count =
+            if let Operand::Count(count) = p4 { i32::try_from(*count).map_err(|_| MALFORMED)? } else { 0 };
         let Open { id, seek_hit, .. } = *self.slot(p1)?;
         if !matches!(opcode, DeferredSeek | FinishSeek | SeekHit) {
             self.slot(p1)?.deferred = None;
         }
         let jumps = match opcode {
-            Rewind | Sort | SorterSort => self.cursors.seek(id, &[], false, Forward)?.map(|found| !found && p2 != 0),
+            Rewind | Sort | SorterSort => {
+                self.cursors.seek(id, &[], false, Forward)?.map(|found| !found && p2 != 0)
+            }
             Last => self.cursors.seek(id, &[], true, Backward)?.map(|found| !found && p2 != 0),
             IfEmpty => self.cursors.is_empty(id)?,
             Next | SorterNext | Prev => {
@@ -575,7 +635,9 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             }
             IfNoHope if seek_hit >= count => Some(false),
             SeekRowid | NotExists => match self.get(p3).with_affinity(b'C') {
-                key @ (Value::Integer(_) | Value::Unknown) => self.cursors.find(id, &[key])?.map(|found| !found),
+                key @ (Value::Integer(_) | Value::Unknown) => {
+                    self.cursors.find(id, &[key])?.map(|found| !found)
+                }
                 _ => Some(true),
             },
             Found | NotFound | NoConflict | IfNoHope => {
@@ -611,7 +673,8 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         if is_table && key[0] == Value::Null {
             return Ok(Flow::Jump(otherwise));
         }
-        let direction = if matches!(opcode, SeekGE | SeekGT) { Direction::Forward } else { Direction::Backward };
+        let direction =
+            if matches!(opcode, SeekGE | SeekGT) { Direction::Forward } else { Direction::Backward };
         let mut found = self.cursors.seek(id, &key, matches!(opcode, SeekGT | SeekLE), direction)?;
         if !seeks_equal || is_table {
             if found == Some(false) {
@@ -631,7 +694,8 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
 
     /// If the instruction at an address would end a cursor's loop at some key, nothing beyond that key matters.
     fn limit_by(&mut self, address: usize, cursor: i32) -> Outcome<()> {
-        let &Instruction { opcode, p1, p3, p4: Operand::Count(count), .. } = self.instruction(address)? else {
+        let &Instruction { opcode, p1, p3, p4: Operand::Count(count), .. } = self.instruction(address)?
+        else {
             return Ok(());
         };
         let (is_after, direction) = match opcode {
@@ -670,11 +734,13 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         };
         match opcode {
             Column => {
-                let in_index = open.deferred.and_then(|(index, _, address)| match &self.instruction(address).ok()?.p4 {
-                    Operand::Columns(places) => Some((index, places.get(p2 as usize)?.checked_sub(1)?)),
-                    _ => None,
-                });
-                let (id, column) = if let Some(place) = in_index { place } else { (self.finish_seek(p1)?, p2 as usize) };
+                let in_index =
+                    open.deferred.and_then(|(index, _, address)| match &self.instruction(address).ok()?.p4 {
+                        Operand::Columns(places) => Some((index, places.get(p2 as usize)?.checked_sub(1)?)),
+                        _ => None,
+                    });
+                let (id, column) =
+                    if let Some(place) = in_index { place } else { (self.finish_seek(p1)?, p2 as usize) };
                 let value = self.cursors.column(id, column, default)?;
                 self.set(p3, value)
             }
@@ -683,8 +749,10 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                     Some((_, rowid, _)) => rowid.map_or(Value::Unknown, Value::Integer),
                     None => self.cursors.rowid(open.id)?,
                 };
-                if self.program.sequence.is_some() && self.cursors.tree_index(open.id) == self.program.sequence {
-                    self.note_sequence(p2, &rowid)?;
+                if self.program.sequence.is_some()
+                    && self.cursors.tree_index(open.id) == self.program.sequence
+                {
+                    self.note_sequence(p2)?;
                 }
                 self.set(p2, rowid)
             }
@@ -711,15 +779,16 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
     }
 
     /// AUTOINCREMENT has found its row. It keeps the table's name, the count and that row's key side by side.
-    fn note_sequence(&mut self, register: i32, rowid: &Value) -> Outcome<()> {
+    fn note_sequence(&mut self, register: i32) -> Outcome<()> {
         let (Value::Text(name), Some(root)) = (self.get(register - 2), self.program.sequence_root()) else {
             return Err(MALFORMED);
         };
         self.counters.push((register - 1, name.clone()));
         let sequences = &mut self.cursors.footprint.sequences;
-        let sequence = rowid.integer().map(|rowid| crate::Sequence { root, rowid, name });
-        let new = sequence.filter(|sequence| !sequences.contains(sequence));
-        sequences.extend(new);
+        let sequence = crate::Sequence { root, name };
+        if !sequences.contains(&sequence) {
+            sequences.push(sequence);
+        }
         Ok(())
     }
 
@@ -735,7 +804,8 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             NewRowid => return self.new_rowid(id, p2, p3),
             ResetSorter => self.cursors.clear(id),
             Insert => {
-                let is_new = matches!(self.raw(p3), Register::NewRowid { tree: own, .. } if Some(own) == tree);
+                let is_new =
+                    matches!(self.raw(p3), Register::NewRowid { tree: own, .. } if Some(own) == tree);
                 let (key, record): (Values, _) = ([self.get(p3)].into(), self.record(p2)?);
                 if flags & OPFLAG_LASTROWID != 0 {
                     self.frame.last_insert_rowid = key[0].clone();
@@ -776,7 +846,8 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             return self.set(register, floor.map_or(Value::Unknown, |floor| Value::Integer(floor + 1)));
         };
         let sequence = self.counters.iter().find(|(own, _)| *own == counter).map(|(_, name)| name.clone());
-        if (self.program.sequence == Some(tree) || counter != 0 && sequence.is_none()) && !self.is_guessing() {
+        if (self.program.sequence == Some(tree) || counter != 0 && sequence.is_none()) && !self.is_guessing()
+        {
             return Err(crate::Unsupported::Feature("AUTOINCREMENT for a table's first row".into()));
         }
         let table = self.program.trees[tree].root;
@@ -877,11 +948,20 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
 }
 
 /// One step of an aggregate. Also says whether `min` or `max` has passed over this row.
-fn aggregate(name: &str, so_far: Value, argument: Option<&Value>, collation: Option<Collation>) -> (Value, Option<bool>) {
-    let one_more = |count: &Value| if *count == Value::Null { Value::Integer(1) } else { count.operate(Add, &Value::Integer(1)) };
+fn aggregate(
+    name: &str,
+    so_far: Value,
+    argument: Option<&Value>,
+    collation: Option<Collation>,
+) -> (Value, Option<bool>) {
+    let one_more = |count: &Value| {
+        if *count == Value::Null { Value::Integer(1) } else { count.operate(Add, &Value::Integer(1)) }
+    };
     match (name, argument) {
         (_, Some(Value::Unknown)) => (Value::Unknown, None),
-        ("count" | "sum" | "min" | "max", Some(Value::Null)) => (so_far.clone(), so_far.is_null().map(|it| !it)),
+        ("count" | "sum" | "min" | "max", Some(Value::Null)) => {
+            (so_far.clone(), so_far.is_null().map(|it| !it))
+        }
         ("count", _) => (one_more(&so_far), None),
         ("sum", Some(first @ Value::Integer(_))) | ("min" | "max", Some(first)) if so_far == Value::Null => {
             (first.clone(), Some(false))

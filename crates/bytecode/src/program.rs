@@ -66,7 +66,10 @@ pub enum Operand {
     Tree(usize),
     /// A place among [`Program::routines`].
     Routine(usize),
-    Function { name: String, arguments: usize },
+    Function {
+        name: String,
+        arguments: usize,
+    },
     /// For each column of a table, 1 more than its place in an index, or else 0.
     Columns(Vec<usize>),
     /// What to tell the user of an instruction that is not followed.
@@ -121,7 +124,8 @@ impl Program {
 
     /// Whether it may compare texts by anything but their bytes.
     pub fn uses_collations(&self) -> bool {
-        let is_special = |order: &Order| (0..order.key_length()).any(|at| order.column(at).collation != Collation::Binary);
+        let is_special =
+            |order: &Order| (0..order.key_length()).any(|at| order.column(at).collation != Collation::Binary);
         self.trees.iter().any(|tree| is_special(&tree.order))
             || self.instructions().any(|instruction| match &instruction.p4 {
                 Operand::Collation(collation) => *collation != Some(Collation::Binary),
@@ -141,7 +145,15 @@ impl Program {
         let strange = || format!("a form of the opcode {} that is not understood", listed.opcode);
         let has_free_operands = matches!(
             opcode,
-            Init | Integer | Transaction | TableLock | OpenRead | OpenWrite | ReopenIdx | Function | PureFunc | Blob
+            Init | Integer
+                | Transaction
+                | TableLock
+                | OpenRead
+                | OpenWrite
+                | ReopenIdx
+                | Function
+                | PureFunc
+                | Blob
         );
         if !has_free_operands && [p1, p2, p3].iter().any(|operand| *operand > HIGHEST_OPERAND) {
             return Err(strange());
@@ -159,7 +171,10 @@ impl Program {
                     return Err("the schema's own table".into());
                 }
                 let order = if text.starts_with("k(") { parse_order(text)? } else { Order::ROWID };
-                Operand::Tree(self.open(BTree { root: PageNo(p2 as u32), order }, opcode == OpenWrite).ok_or_else(strange)?)
+                Operand::Tree(
+                    self.open(BTree { root: PageNo(p2 as u32), order }, opcode == OpenWrite)
+                        .ok_or_else(strange)?,
+                )
             }
             OpenEphemeral | OpenAutoindex | SorterOpen | Compare => {
                 Operand::Order(if text.starts_with("k(") { parse_order(text)? } else { Order::ROWID })
@@ -169,13 +184,16 @@ impl Program {
             }
             Int64 => Operand::Value(Value::Integer(text.parse().map_err(|_| strange())?)),
             // It is listed with 16 digits, and takes 17 to be sure of.
-            Real => Operand::Value(if matches!(text, "0" | "0.0") { Value::Real(0.0) } else { Value::Unknown }),
+            Real => {
+                Operand::Value(if matches!(text, "0" | "0.0") { Value::Real(0.0) } else { Value::Unknown })
+            }
             String8 => Operand::Value(Value::Text(Bytes::copy_from_slice(bytes))),
             // The value for a row that is older than its column. The listing does not say of which type it is.
             Column => Operand::Value(if listed.p4.is_none() { Value::Null } else { Value::Unknown }),
             Affinity | MakeRecord => Operand::Letters(Bytes::copy_from_slice(bytes)),
             Function | PureFunc | AggStep | AggFinal => {
-                let (name, count) = text.strip_suffix(')').and_then(|text| text.rsplit_once('(')).ok_or_else(strange)?;
+                let (name, count) =
+                    text.strip_suffix(')').and_then(|text| text.rsplit_once('(')).ok_or_else(strange)?;
                 // For a function that takes any number of arguments, the listing does not say how many it is given.
                 let arguments = count.parse().unwrap_or(usize::MAX);
                 Operand::Function { name: name.to_ascii_lowercase(), arguments }
@@ -184,8 +202,10 @@ impl Program {
                 let places = text.trim_matches(['[', ']']).split(',').filter(|place| !place.is_empty());
                 Operand::Columns(places.map(str::parse).collect::<Result<_, _>>().map_err(|_| strange())?)
             }
-            SeekGE | SeekGT | SeekLE | SeekLT | IdxGE | IdxGT | IdxLE | IdxLT | Found | NotFound | NoConflict
-            | IfNoHope | RowSetTest | IsTrue => Operand::Count(text.parse().unwrap_or(if text.is_empty() { 0 } else { usize::MAX })),
+            SeekGE | SeekGT | SeekLE | SeekLT | IdxGE | IdxGT | IdxLE | IdxLT | Found | NotFound
+            | NoConflict | IfNoHope | RowSetTest | IsTrue => {
+                Operand::Count(text.parse().unwrap_or(if text.is_empty() { 0 } else { usize::MAX }))
+            }
             _ => Operand::None,
         })
     }
@@ -206,7 +226,8 @@ impl Program {
     /// are first called, and that settles it if none is called from two places, or if there is only one.
     fn link_routines(&mut self) -> Result<(), Unsupported> {
         let count = self.routines.len().checked_sub(1).ok_or(Unsupported::Malformed)?;
-        let calls: Vec<_> = self.routines.iter_mut().flatten().filter(|it| it.opcode == Opcode::Program).collect();
+        let calls: Vec<_> =
+            self.routines.iter_mut().flatten().filter(|it| it.opcode == Opcode::Program).collect();
         if calls.len() != count && count != 1 {
             return Err(Unsupported::Feature("a trigger that is fired from several places".into()));
         }

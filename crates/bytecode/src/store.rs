@@ -73,7 +73,12 @@ impl Store {
     }
 
     /// The nearest row on one side of the place that is before, or after, all keys that start with `prefix`.
-    pub fn beyond(&self, prefix: &[Value], is_after: bool, side: Direction) -> Result<Option<&Stored>, Unsupported> {
+    pub fn beyond(
+        &self,
+        prefix: &[Value],
+        is_after: bool,
+        side: Direction,
+    ) -> Result<Option<&Stored>, Unsupported> {
         if self.is_unsure {
             return Err(Unsupported::UnknownKey);
         }

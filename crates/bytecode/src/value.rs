@@ -42,7 +42,10 @@ pub enum Register {
     Value(Value),
     /// A rowid that SQLite has picked in one of the program's trees. It matters only once it is looked at: an
     /// upsert that ends as an update never does.
-    NewRowid { id: Value, tree: usize },
+    NewRowid {
+        id: Value,
+        tree: usize,
+    },
     Record(Rc<[Register]>),
     RowSet(Vec<i64>),
 }
@@ -109,7 +112,12 @@ impl Value {
     }
 
     /// The order of two operands of `<` and its kin, neither of which is NULL.
-    pub(crate) fn compare_as(&self, other: &Self, affinity: u8, collation: Option<Collation>) -> Option<Ordering> {
+    pub(crate) fn compare_as(
+        &self,
+        other: &Self,
+        affinity: u8,
+        collation: Option<Collation>,
+    ) -> Option<Ordering> {
         let is_text = |value: &Self| matches!(value, Self::Text(_));
         let convert = |value: &Self| match affinity {
             NUMERIC.. if is_text(value) => value.clone().with_affinity(NUMERIC),
@@ -135,7 +143,8 @@ impl Value {
             },
             (REAL, Self::Integer(number)) if is_small(number) => Self::Real(number as f64),
             (REAL, Self::Integer(_)) => Self::Unknown,
-            (NUMERIC | INTEGER, Self::Real(number)) if number.fract() == 0.0 => match is_small(number as i64) {
+            (NUMERIC | INTEGER, Self::Real(number)) if number.fract() == 0.0 => match is_small(number as i64)
+            {
                 true => Self::Integer(number as i64),
                 false => Self::Unknown,
             },
@@ -224,7 +233,8 @@ fn number_in(text: &[u8]) -> Option<Value> {
     if let Ok(number) = text.parse() {
         return Some(Value::Integer(number));
     }
-    let bare = text.split('\0').next().unwrap_or_default().trim_matches([' ', '\t', '\n', '\x0b', '\x0c', '\r']);
+    let bare =
+        text.split('\0').next().unwrap_or_default().trim_matches([' ', '\t', '\n', '\x0b', '\x0c', '\r']);
     // This also takes `inf` and `nan`, which does no harm.
     bare.parse::<f64>().is_ok().then_some(Value::Unknown)
 }

@@ -10,6 +10,7 @@ use crate::cache::Cache;
 use crate::foresight::Lessons;
 use crate::habits::Habits;
 use crate::net::{Credentials, Network};
+use crate::rows::RowHabits;
 use crate::{Error, Settings};
 
 /// How many different settings a process keeps clients for, beyond those that are in use.
@@ -31,6 +32,7 @@ pub(crate) struct Process {
     pub network: Arc<Network>,
     pub cache: Cache,
     pub habits: Habits,
+    pub row_habits: RowHabits,
     pub lessons: Lessons,
     /// How many prefetches are under way.
     pub prefetches: AtomicUsize,
@@ -91,6 +93,7 @@ impl Process {
             network: Network::new(settings.servers()?, Credentials::new(settings)?, settings.timeout),
             cache: Cache::new(settings.cache_bytes),
             habits: Habits::default(),
+            row_habits: RowHabits::default(),
             lessons: Lessons::default(),
             prefetches: AtomicUsize::new(0),
             random: u128::from_le_bytes(random),

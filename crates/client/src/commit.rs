@@ -5,8 +5,9 @@
 
 use pagefold_format::btree::Node;
 use pagefold_format::{CommitId, Delta, PageNo, PageSet};
+use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::{
-    Answer, BATCH_BYTES, BATCH_PAGES, Batch, Changes, Commit, Fetched, Request,
+    Answer, BATCH_BYTES, BATCH_PAGES, Batch, Changes, Commit, Fetched, Loss, Request,
 };
 
 use crate::buffer::Buffer;
@@ -41,6 +42,11 @@ impl Connection {
             None => self.follow_fork().and_then(|()| self.plan()).and_then(|plan| self.save(plan, patience)),
         };
         result.inspect_err(|error| {
+            if let (Error::Conflict { page, .. }, Some(rows), false) = (error, &self.rows, self.turn.has_lost)
+            {
+                rows.learn_from_loss(self, Loss::Stale(*page));
+                rows.learn(self, false);
+            }
             if let (Error::Conflict { .. } | Error::Busy(_), Some(purpose)) = (error, self.purpose)
                 && !std::mem::replace(&mut self.turn.has_lost, true)
             {
@@ -54,7 +60,12 @@ impl Connection {
     /// Commits the write buffer.
     pub(crate) fn save(&mut self, mut plan: Plan, patience: &mut dyn Patience) -> Result<(), Error> {
         let parcel = self.pack(&mut plan)?;
-        if parcel.inline.is_empty() && parcel.staged.is_empty() && plan.footprint.freed.is_empty() {
+        let has_changes = !plan.rows.changes.is_empty();
+        if parcel.inline.is_empty()
+            && parcel.staged.is_empty()
+            && plan.footprint.freed.is_empty()
+            && !has_changes
+        {
             // It changed nothing, so it is as good as a reader of its snapshot.
             self.release_turn();
             self.carry_on(plan);
@@ -67,11 +78,16 @@ impl Connection {
             match self.attempt(&plan, &parcel, patience)? {
                 Outcome::Answered(Answer::Saved { snapshot, changes, altered, read_no_stale_page }) => {
                     self.stats.commits += 1;
+                    self.stats.row_commits += u64::from(has_changes);
                     cache::count_commit(self.remote.database());
                     self.remember(&plan, &parcel, &changes, altered.as_ref());
                     let is_successor = snapshot.version == self.snapshot.version.next()
                         && plan.relocation.is_none()
+                        && !has_changes
                         && altered.map_or(plan.footprint.exact, |pages| pages.is_empty());
+                    // Rows are checked by what they hold, whatever has become of their pages.
+                    let read_no_stale_page =
+                        read_no_stale_page && plan.rows.ranges.is_empty() && !has_changes;
                     let writes = self.carry_on(plan);
                     if is_successor {
                         self.adopt(snapshot);
@@ -153,14 +169,19 @@ impl Connection {
             Ok(batches) => batches,
             Err(interruption) => return Ok(*interruption),
         };
-        let request = Request::Commit(Commit {
+        let commit = Commit {
             id,
             epoch: self.epoch,
             seen: self.process.cache.seen(self.remote.database()),
             footprint: plan.footprint.clone(),
             writes: parcel.inline.clone(),
             batches,
-        });
+        };
+        let Rows { ranges, floors, changes } = &plan.rows;
+        let request = match ranges.is_empty() && floors.is_empty() && changes.is_empty() {
+            true => Request::Commit(commit),
+            false => Request::CommitRows(commit, plan.rows.clone()),
+        };
         match self.await_once(&request, patience, &mut self.process.network.deadline()) {
             Outcome::Lost(_) => self.resolve(id).map(Outcome::Answered),
             outcome => Ok(outcome),
@@ -212,6 +233,9 @@ impl Connection {
     /// Leaves things right for a cursor that stays open, and so keeps SQLite's cache. Returns the writes.
     fn carry_on(&mut self, plan: Plan) -> Buffer {
         self.study();
+        if let Some(rows) = self.rows.take() {
+            rows.learn(self, true);
+        }
         self.finish_turn();
         self.streak.end();
         self.view.keep(&plan.header, plan.first_page, plan.free_list);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use pagefold_format::{Epoch, Label};
 use pagefold_protocol::ProtocolVersion;
+use pagefold_protocol::rows::Terms;
 use pagefold_protocol::transaction::{Request, Snapshot};
 
 use crate::ahead::Ahead;
@@ -14,6 +15,7 @@ use crate::foresight::Foresight;
 use crate::habits::Streak;
 use crate::net::Remote;
 use crate::prefetch::Predictor;
+use crate::rows::{Opening, RowTransaction};
 use crate::stranded::Stranded;
 use crate::trail::Trail;
 use crate::turn::Turn;
@@ -56,6 +58,12 @@ pub struct Connection {
     pub(crate) ahead: Ahead,
     pub(crate) buffer: Buffer,
     pub(crate) turn: Turn,
+    /// Present if the open transaction may be validated by rows.
+    pub(crate) rows: Option<Box<RowTransaction>>,
+    /// What the owner last told a writer of this connection about rows.
+    pub(crate) last_terms: Option<Terms>,
+    pub(crate) opening: Option<Opening>,
+    pub(crate) last_fallback: String,
     pub(crate) stranded: Option<Stranded>,
     /// Why this transaction can no longer commit.
     pub(crate) failure: Option<Error>,
@@ -116,6 +124,10 @@ impl Connection {
             ahead: Ahead::default(),
             buffer: Buffer::over(snapshot.shape),
             turn: Turn::default(),
+            rows: None,
+            last_terms: None,
+            opening: None,
+            last_fallback: String::new(),
             stranded: None,
             failure: None,
             streak: Streak::default(),

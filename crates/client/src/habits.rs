@@ -65,7 +65,7 @@ impl Habits {
 }
 
 /// How one connection's last writes went.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Streak {
     losses: u8,
     /// When the last was lost, and what it had said that it was for.

@@ -2,6 +2,7 @@
 
 use pagefold_format::header::{self, Header};
 use pagefold_format::{Page, PageNo, PageSet};
+use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::Footprint;
 
 use crate::relocate::Relocation;
@@ -20,6 +21,8 @@ pub struct Plan {
     pub free_list: Option<FreeList>,
     /// Where its new pages have moved, if it is to be staged. The sets above have their new numbers.
     pub relocation: Option<Relocation>,
+    /// What it read as rows, and what it changes as rows if it writes no pages.
+    pub rows: Rows,
 }
 
 impl Connection {
@@ -32,6 +35,11 @@ impl Connection {
         if page_count == 0 || u64::from(page_count - 1) * page_size.bytes() as u64 >= self.buffer.size {
             return Err(damaged("the page count in the header does not fit the file"));
         }
+        if let Some(plan) = self.plan_changes(header)? {
+            return Ok(plan);
+        }
+        self.go_as_pages();
+        self.failure.clone().map_or(Ok(()), Err)?;
         let shape = self.view.shape();
         let is_resized = page_size != shape.page_size;
         let reshapes = is_resized || page_count < shape.page_count;
@@ -84,7 +92,38 @@ impl Connection {
             opaque: header.reserved_bytes != 0,
         };
         let first_page = self.buffer.page(PageNo::FIRST, page_size)?;
-        Ok(Plan { header, first_page, footprint, written, free_list, relocation: None })
+        let rows = self.rows.as_ref().map(|rows| rows.to_commit()).unwrap_or_default();
+        Ok(Plan { header, first_page, footprint, written, free_list, relocation: None, rows })
+    }
+
+    /// The plan of a transaction that has changed nothing but rows that it knows of.
+    fn plan_changes(&mut self, header: Header) -> Result<Option<Plan>, Error> {
+        let Some(rows) = self.rows.as_ref().filter(|rows| !rows.is_paged()).map(|rows| rows.to_commit())
+        else {
+            return Ok(None);
+        };
+        let (first_page, shape) = (self.buffer.page(PageNo::FIRST, header.page_size)?, self.snapshot.shape);
+        let mut unstamped = first_page.to_vec();
+        header::unstamp(&mut unstamped);
+        if self.stored_page(PageNo::FIRST)?.is_none_or(|stored| stored != unstamped) {
+            return Ok(None);
+        }
+        let footprint = Footprint {
+            snapshot: self.snapshot.version,
+            reads: self.trail.reads() | PageSet::from([PageNo::FIRST.0]),
+            page_size: shape.page_size,
+            page_count: shape.page_count,
+            ..Footprint::default()
+        };
+        Ok(Some(Plan {
+            header,
+            first_page,
+            footprint,
+            written: PageSet::new(),
+            free_list: None,
+            relocation: None,
+            rows,
+        }))
     }
 
     /// One of a plan's pages, as it is to be stored.

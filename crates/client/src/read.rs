@@ -58,12 +58,16 @@ impl Connection {
 
     /// What the file holds at a page's place; `None` for zeros.
     fn block(&mut self, number: PageNo, patience: &mut dyn Patience) -> Result<Option<Page>, Error> {
-        for buffer in
-            [&self.buffer].into_iter().chain(self.stranded.as_ref().map(|stranded| &stranded.writes))
-        {
-            if let Some(block) = buffer.blocks.get(number)? {
-                return Ok(Some(block));
+        if let Some(block) = self.buffer.blocks.get(number)? {
+            if number != PageNo::FIRST {
+                self.with_rows(|rows, connection| rows.note_own_read(connection, number));
             }
+            return Ok(Some(block));
+        }
+        if let Some(stranded) = &self.stranded
+            && let Some(block) = stranded.writes.blocks.get(number)?
+        {
+            return Ok(Some(block));
         }
         if number.0 > self.buffer.inherited || number == self.buffer.block_size.lock_page() {
             return Ok(None);
@@ -74,6 +78,14 @@ impl Connection {
         }
         if let Some(page) = self.view.own_page(number) {
             return Ok(Some(page));
+        }
+        if number != PageNo::FIRST
+            && let Some(rows) = &mut self.rows
+        {
+            if rows.is_in_statement() {
+                return self.page_for_rows(number);
+            }
+            rows.note_ordinary_read();
         }
         self.keep_turn();
         self.prefetch(number)?;
@@ -87,6 +99,15 @@ impl Connection {
         self.predictor.add(number, &page);
         self.stats.prefetch_hits += u64::from(self.ahead.remove(number));
         Ok(Some(if number == PageNo::FIRST { self.view.first_page(&page) } else { page }))
+    }
+
+    /// A stored page for a statement that is validated by its rows. It stays out of the read set.
+    fn page_for_rows(&mut self, number: PageNo) -> Result<Option<Page>, Error> {
+        let page =
+            self.with_rows(|rows, connection| rows.read_stored(connection, number)).transpose()?.flatten();
+        let Some(page) = page else { return self.page_without_content(number) };
+        self.predictor.add(number, &page);
+        Ok(Some(page))
     }
 
     /// A page as it is stored for the snapshot. `None` if it is free.

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use pagefold_format::{Epoch, Timestamp, Version};
+use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::transaction::{Advice, Answer, Loss, Request, Snapshot, Standing};
 
 use crate::ahead::Ahead;
 use crate::buffer::Buffer;
 use crate::cache::{Head, Moment};
 use crate::foresight::Occasion;
+use crate::rows::{Opening, RowTransaction};
 use crate::stranded::Stranded;
 use crate::turn::Turn;
 use crate::view::View;
@@ -24,6 +26,7 @@ impl Connection {
     /// Takes a snapshot.
     pub fn begin(&mut self, purpose: Purpose, patience: &mut dyn Patience) -> Result<(), Error> {
         self.follow_fork()?;
+        let opening = self.opening.take();
         self.end();
         if self.fixed {
             self.purpose = Some(Purpose::Read);
@@ -38,6 +41,16 @@ impl Connection {
             self.epoch = epoch;
             self.start(snapshot, purpose, None, None);
             return Ok(());
+        }
+        let seen = self.process.cache.seen(self.remote.database());
+        if let Some((standing, seen)) = standing.zip(seen).filter(|_| !self.is_unproven)
+            && self.server_version() >= ProtocolVersion::V3
+        {
+            let begun = self.begin_writing(purpose, standing, seen, opening, patience);
+            // During an upgrade the database may just have moved to a server that is still old.
+            if begun.is_ok() || self.server_version() >= ProtocolVersion::V3 {
+                return begun;
+            }
         }
         match self.take_snapshot(At::Latest, purpose, standing, patience) {
             Err(Error::NotFound(_)) if self.is_unproven => {
@@ -57,8 +70,12 @@ impl Connection {
                 self.process.habits.learn(statement, self.turn.is_writing);
             }
             self.study();
+            if let Some(rows) = self.rows.take().filter(|_| !self.turn.is_writing && self.failure.is_none()) {
+                rows.learn(self, true);
+            }
             self.remote.hold(self.fixed.then_some(self.snapshot.version));
         }
+        (self.rows, self.opening) = (None, None);
         self.rollback();
         self.failure = None;
         self.trail.release();
@@ -168,6 +185,48 @@ impl Connection {
             Answer::Lost(Loss::NoTurn) => Err(Error::no_turn()),
             _ => Err(Error::unexpected_answer()),
         }
+    }
+
+    /// Takes a writer's snapshot, along with what its first statement is thought to need.
+    fn begin_writing(
+        &mut self,
+        purpose: Purpose,
+        standing: Standing,
+        seen: Version,
+        opening: Option<Opening>,
+        patience: &mut dyn Patience,
+    ) -> Result<(), Error> {
+        let database = self.remote.database();
+        let needs = Box::new(opening.as_ref().map(|opening| opening.needs.clone()).unwrap_or_default());
+        let is_enrolled = !needs.ids.is_empty() || needs.keys.iter().any(|need| need.lock.is_some());
+        let lookups = if standing.tentative && opening.is_none() {
+            self.lookups(Occasion::Begin, seen)
+        } else {
+            Vec::new()
+        };
+        let asked = Moment::now(database);
+        let answer = self.await_turn(&Request::BeginWriting { seen, standing, lookups, needs }, patience)?;
+        let Answer::BegunWriting { snapshot, epoch, changes, advice, terms, pages, grant } = answer else {
+            return Err(if let Answer::Lost(_) = answer {
+                Error::no_turn()
+            } else {
+                Error::unexpected_answer()
+            });
+        };
+        self.process.cache.advance(database, &changes);
+        self.process.cache.confirm(database, Head { snapshot, epoch, asked });
+        self.epoch = epoch;
+        self.start(snapshot, purpose, Some(standing), advice);
+        if is_enrolled {
+            self.turn.note_request();
+        }
+        if !standing.alone {
+            self.last_terms = terms;
+        }
+        // Our own pages need the padding, both to move and to have numbers for new ones.
+        self.rows = terms.filter(|_| !self.view.is_exact()).map(|terms| RowTransaction::new(terms).into());
+        self.opening = opening.map(|opening| Opening { grant, ..opening });
+        self.keep_ahead(pages)
     }
 
     pub(crate) fn start(

@@ -27,8 +27,14 @@ pub struct Stats {
     pub waits: u64,
     /// Times that a running transaction's snapshot moved forward.
     pub snapshot_moves: u64,
+    /// Statements that were validated by their rows.
+    pub row_statements: u64,
+    /// Statements that might have been, and were validated by their pages.
+    pub page_statements: u64,
     /// Commits that were saved.
     pub commits: u64,
+    /// Those of them that were sent as changes to rows.
+    pub row_commits: u64,
     /// Commits that were refused for a conflict.
     pub conflicts: u64,
 }

@@ -8,7 +8,7 @@
 use std::time::{Duration, Instant};
 
 use pagefold_format::btree::{Kind, Node};
-use pagefold_format::{Page, PageNo, schema};
+use pagefold_format::{Page, PageNo, Version, schema};
 use pagefold_protocol::transaction::{
     Advice, Answer, Claim, Fetched, Loss, RENEW_AFTER, Request, Standing, Want,
 };
@@ -78,6 +78,20 @@ impl Turn {
         self.touched
     }
 
+    pub fn losses(&self) -> u8 {
+        self.losses
+    }
+
+    /// The version after which a leaf counts as lately written, while it has company.
+    pub fn recent(&self) -> Option<Version> {
+        self.advice.as_ref().map(|advice| advice.recent)
+    }
+
+    /// From now on the owner counts it as a writer.
+    pub fn note_request(&mut self) {
+        self.heard.get_or_insert_with(Instant::now);
+    }
+
     /// Whether it should claim this interior page before reading it.
     pub fn is_gate(&self, page: PageNo) -> bool {
         self.advice.as_ref().is_some_and(|advice| advice.gates.contains(&page))
@@ -106,7 +120,7 @@ impl Connection {
         let (recent, is_gate) = (advice.recent, self.turn.is_gate(number));
         if self.turn.class.is_none() {
             self.turn.class = Some(number);
-            if advice.crowded.contains(&number) && !self.turn.is_tentative {
+            if advice.crowded.contains(&number) && !self.turn.is_tentative && !self.has_read_rows() {
                 self.claim(Want::Admission, patience)?;
                 return self.claim_page(number, patience);
             }
@@ -136,6 +150,10 @@ impl Connection {
         if self.turn.is_large && self.turn.is_writing {
             self.protect();
         }
+        self.renew_turn();
+    }
+
+    pub(crate) fn renew_turn(&mut self) {
         if let Some(heard) = self.turn.heard.as_mut().filter(|heard| heard.elapsed() > RENEW_AFTER) {
             *heard = Instant::now();
             self.remote.tell(&Request::Renew);
@@ -274,6 +292,11 @@ impl Connection {
         }
     }
 
+    /// A claim says nothing of ranges, so it must not move a snapshot from which any has been read.
+    fn has_read_rows(&self) -> bool {
+        self.rows.as_ref().is_some_and(|rows| rows.has_begun())
+    }
+
     fn claim(&mut self, want: Want, patience: &mut dyn Patience) -> Result<Option<Fetched>, Error> {
         let database = self.remote.database();
         let lookups = match want {
@@ -285,12 +308,16 @@ impl Connection {
             want,
             snapshot: self.snapshot.version,
             reads: self.trail.reads().clone(),
-            ceiling: if self.turn.advice.is_some() { self.view.shape().page_count } else { 0 },
+            ceiling: if self.turn.advice.is_some() && !self.has_read_rows() {
+                self.view.shape().page_count
+            } else {
+                0
+            },
             seen: self.process.cache.seen(database),
             class: self.turn.class.unwrap_or(PageNo::FIRST),
             losses: self.turn.losses,
         };
-        self.turn.heard.get_or_insert_with(Instant::now);
+        self.turn.note_request();
         match self.await_turn(&Request::Claim(claim, lookups), patience)? {
             Answer::Granted { moved, page, companions, gates } => {
                 if let Some(advice) = &mut self.turn.advice {
@@ -299,6 +326,7 @@ impl Connection {
                 if let Some((snapshot, changes)) = moved {
                     self.process.cache.advance(database, &changes);
                     self.adopt(snapshot);
+                    self.rows.iter_mut().for_each(|rows| rows.forget_pages());
                     self.stats.snapshot_moves += 1;
                 }
                 self.turn.handed.extend(companions.iter().map(|(number, _)| *number));

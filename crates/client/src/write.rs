@@ -1,5 +1,7 @@
 //! Buffering what SQLite writes. None of it leaves the process before the commit.
 
+use pagefold_format::PageNo;
+
 use crate::buffer::Buffer;
 use crate::stranded::Stranded;
 use crate::{Connection, Error};
@@ -28,7 +30,9 @@ impl Connection {
     pub fn write(&mut self, mut bytes: &[u8], mut offset: u64) -> Result<(), Error> {
         self.begin_write()?;
         self.follow_fork()?;
-        self.keep_turn();
+        if !self.rows.as_ref().is_some_and(|rows| rows.is_in_statement()) {
+            self.keep_turn();
+        }
         let block_size = self.buffer.block_size.bytes();
         while !bytes.is_empty() {
             let (number, start) = self.buffer.locate(offset).ok_or_else(Error::too_large)?;
@@ -38,6 +42,10 @@ impl Connection {
                 self.read_file(&mut block, offset - start as u64, &mut || None)?;
             }
             block[start..][..part.len()].copy_from_slice(part);
+            if number != PageNo::FIRST && self.rows.is_some() {
+                let before = self.buffer.blocks.get(number)?;
+                self.with_rows(|rows, connection| rows.note_write(connection, number, before));
+            }
             self.buffer
                 .blocks
                 .insert(number, block.into())
@@ -51,6 +59,9 @@ impl Connection {
     /// Buffers a change of the file's length.
     pub fn truncate(&mut self, size: u64) -> Result<(), Error> {
         self.begin_write()?;
+        if size < self.view.shape().file_size() {
+            self.go_as_pages();
+        }
         self.buffer.truncate(size);
         Ok(())
     }
@@ -58,6 +69,7 @@ impl Connection {
     /// Drops the buffered writes, and keeps the snapshot and the read set.
     pub fn rollback(&mut self) {
         self.buffer = Buffer::over(self.view.shape());
+        self.rows.iter_mut().for_each(|rows| rows.roll_back());
         // A conflict stands for as long as the snapshot does.
         self.failure.take_if(|failure| !matches!(failure, Error::Conflict { .. }));
         self.release_turn();

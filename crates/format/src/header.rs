@@ -15,6 +15,7 @@ const FIRST_TRUNK: usize = 32;
 const FREE_COUNT: usize = 36;
 const SCHEMA_COOKIE: usize = 40;
 const LARGEST_ROOT: usize = 52;
+const TEXT_ENCODING: usize = 56;
 const COUNTER_COPY: usize = 92;
 const WRITER_VERSION: usize = 96;
 
@@ -62,6 +63,16 @@ impl Header {
             free_count: field(FREE_COUNT),
         })
     }
+}
+
+/// The number that changes with the schema.
+pub fn schema_cookie(page: &[u8]) -> Option<u32> {
+    crate::btree::read_u32(page, SCHEMA_COOKIE)
+}
+
+/// Whether the database's texts are in UTF-8, and its pages have no reserved bytes.
+pub fn is_plain(page: &[u8]) -> bool {
+    page.get(RESERVED_BYTES) == Some(&0) && crate::btree::read_u32(page, TEXT_ENCODING) == Some(1)
 }
 
 /// Fills in the fields of page 1 that change with every commit or allocation.

@@ -190,7 +190,7 @@ impl Cell {
     pub fn values<P: Pages>(&self, pages: &mut P, count: usize) -> Result<Vec<Datum>, P::Error> {
         let (mut record, mut rest) = (Cow::Borrowed(&self.local[..]), self.overflow);
         loop {
-            let row = Row { rowid: self.rowid, record: &record, overflow: None };
+            let row = Row { rowid: self.rowid, ..Row::of(&record) };
             let has_enough = || count < usize::MAX && row.values().take(count).count() == count;
             let Some(Chain { first, length }) = rest.filter(|_| !has_enough()) else {
                 return Ok(row.values().take(count).map(Datum::from).collect());

@@ -72,7 +72,11 @@ impl File {
         };
         let mut bytes = self.pages.iter().zip(1..).map(page).collect::<Vec<_>>().concat();
         let first_free = self.free.min().map(PageNo);
-        header::stamp(&mut bytes, 1, &Shape { page_size, page_count: self.pages.len() as u32, free_count, first_free });
+        header::stamp(
+            &mut bytes,
+            1,
+            &Shape { page_size, page_count: self.pages.len() as u32, free_count, first_free },
+        );
         let mut db = Connection::open_in_memory().unwrap();
         db.deserialize_read_exact(MAIN_DB, &bytes[..], bytes.len(), true).unwrap();
         db
@@ -89,6 +93,10 @@ impl Versions for Pair<'_> {
 
     fn was_written(&self, number: PageNo) -> bool {
         self.0.page(number) != self.1.page(number)
+    }
+
+    fn may_have_written_overflow(&self) -> bool {
+        true
     }
 
     fn page(&self, number: PageNo, is_after: bool) -> Result<Page, Error> {
@@ -120,8 +128,12 @@ fn statements(random: &mut fastrand::Rng, page_size: usize, is_growing: bool) ->
             4..=5 => format!("INSERT OR REPLACE INTO w VALUES ({a}, {b});"),
             6 => format!("UPDATE t SET a = {a} WHERE id = (SELECT min(id) FROM t WHERE id > {id});"),
             7 => format!("UPDATE w SET v = {b} WHERE k = (SELECT min(k) FROM w WHERE k > {a});"),
-            8..=10 => format!("DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY abs(id - {id}) LIMIT 2);"),
-            _ => format!("DELETE FROM w WHERE k = coalesce((SELECT min(k) FROM w WHERE k > {a}), (SELECT max(k) FROM w));"),
+            8..=10 => {
+                format!("DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY abs(id - {id}) LIMIT 2);")
+            }
+            _ => format!(
+                "DELETE FROM w WHERE k = coalesce((SELECT min(k) FROM w WHERE k > {a}), (SELECT max(k) FROM w));"
+            ),
         }
     };
     (0..12).map(statement).collect()
@@ -144,7 +156,8 @@ fn digests(file: &File) -> Vec<Vec<Bytes>> {
     let records = |tree: BTree| {
         let mut all = Vec::new();
         let whole = KeyRange { low: Bound::START, high: Bound::END };
-        tree.each_in(&whole, pages, |entry, pages| entry.record(pages).map(|record| all.push(record))).unwrap();
+        tree.each_in(&whole, pages, |entry, pages| entry.record(pages).map(|record| all.push(record)))
+            .unwrap();
         let mut backward = tree.scan(&Bound::END, Direction::Backward, pages).unwrap();
         for record in all.iter().rev() {
             assert_eq!(backward.next(pages).unwrap().unwrap().record(pages).unwrap(), record);
@@ -171,7 +184,10 @@ fn the_changes_that_sqlite_made_give_the_same_rows_in_a_sound_file_at_every_page
             let verdict: String = copy.query_row("PRAGMA integrity_check", [], |row| row.get(0)).unwrap();
             assert_eq!(verdict, "ok", "seed {seed}, round {round}");
             if round % 12 == 0 {
-                assert!(dump(&copy) == dump(&db) && digests(&ours) == digests(&theirs), "seed {seed}, round {round}");
+                assert!(
+                    dump(&copy) == dump(&db) && digests(&ours) == digests(&theirs),
+                    "seed {seed}, round {round}"
+                );
             }
         }
     }
@@ -216,7 +232,8 @@ fn damaged_pages_and_invented_changes_give_errors_and_no_panic() {
                 change.record = change.record.slice(..random.usize(..=change.record.len()));
             }
             for change in changes.chunks(3) {
-                let _ = change[0].tree.digest(&change[0].key(), false, &mut 100, &mut |number| file.page(number));
+                let _ =
+                    change[0].tree.digest(&change[0].key(), false, &mut 100, &mut |number| file.page(number));
                 outcomes.insert(format!("{:?}", file.apply(change)));
             }
         }

@@ -9,6 +9,7 @@ use pagefold_format::{
 use serde::{Deserialize, Serialize};
 
 use crate::At;
+use crate::rows::{Acquire, Grant, Needs, Rows, Terms};
 
 /// The most bytes of pages in one message. A commit of more is staged.
 pub const BATCH_BYTES: usize = 896 << 10;
@@ -91,6 +92,22 @@ pub enum Request {
         /// The root of the tree in which it lost, if it did.
         blamed: Option<PageNo>,
     },
+    /// As [`Request::Begin`] for a writer, from a client that can have it validated by rows.
+    BeginWriting {
+        /// As in [`Request::Begin`].
+        seen: Version,
+        /// What it says of itself.
+        standing: Standing,
+        /// As in [`Request::Begin`].
+        #[serde(deserialize_with = "crate::bounded::list")]
+        lookups: Vec<Lookup>,
+        /// What its first statement will use, as far as the pages of `seen` tell.
+        needs: Box<Needs>,
+    },
+    /// Waits for a statement's locks and tickets, and brings its pages. It may move the snapshot forward.
+    Acquire(Box<Acquire>),
+    /// As [`Request::Commit`], for a transaction that has read or changed rows as such.
+    CommitRows(Commit, Rows),
 }
 
 impl Request {
@@ -107,6 +124,8 @@ impl Request {
                 | Claim(..)
                 | Stage(_)
                 | Resolve { .. }
+                | BeginWriting { .. }
+                | Acquire(_)
         )
     }
 }
@@ -372,6 +391,32 @@ pub enum Answer {
     Lost(Loss),
     /// The commit will never be saved, but a new attempt under this epoch may be.
     NotSaved(Epoch),
+    /// A writer's transaction has begun.
+    BegunWriting {
+        /// What it sees.
+        snapshot: Snapshot,
+        /// The owner's epoch.
+        epoch: Epoch,
+        /// Up to the snapshot.
+        changes: Changes,
+        /// Absent if it has the database to itself.
+        advice: Option<Advice>,
+        /// Present if it is to be validated by rows where it can be.
+        terms: Option<Terms>,
+        /// What its lookups and needs led to.
+        pages: Vec<(PageNo, Fetched)>,
+        /// For its needs.
+        grant: Grant,
+    },
+    /// A statement has what it asked for.
+    Acquired {
+        /// The transaction's new snapshot, if that has moved, and the changes up to it.
+        moved: Option<(Snapshot, Changes)>,
+        /// Those that hold its keys.
+        pages: Vec<(PageNo, Fetched)>,
+        /// The rest.
+        grant: Grant,
+    },
 }
 
 /// What one table or index has cost its writers.

@@ -12,12 +12,19 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use pagefold_format::btree::{Kind, Node, Tree};
-use pagefold_format::{PageNo, Version};
+use pagefold_format::{Epoch, PageNo, PageSet, Version};
+use pagefold_protocol::rows::{
+    Floor, Grant, IdRequest, LockMode, MOST_COUNTERS, MOST_NEEDS, Needs, Ticket, TicketKind,
+};
 use pagefold_protocol::transaction::{Advice, Claim, Loss, Standing, TreeReport, Want};
 
-use self::scheduling::Scheduler;
 pub use self::scheduling::WriterId;
-pub use self::validation::{Cut, Effects, Ledger, Past, Proposal, Rejection, Repairs, Rewrite};
+use self::scheduling::{RangeLock, Scheduler};
+pub use self::validation::{
+    Cut, Effects, Ledger, MOST_EDITED_BYTES, Past, Proposal, Rejection, Repairs, Rewrite, check_ranges,
+};
+
+use self::validation::CheckedRows;
 
 /// How many changed pages the ledger remembers while there are writers, and how many in between.
 const BUSY_MEMORY: usize = 128 * 1024;
@@ -35,8 +42,47 @@ pub enum Request<C = ()> {
         /// Whether it wants a leaf.
         is_leaf: bool,
     },
+    /// To run a statement whose keys are known.
+    Acquire(Box<Acquisition>),
     /// To finish one. The `C` comes back if it is to be saved.
     Commit(Box<Proposal>, C),
+}
+
+/// A statement's request for range locks and tickets, and how far it has got.
+#[derive(Debug)]
+pub struct Acquisition {
+    locks: Vec<RangeLock>,
+    ids: Vec<IdRequest>,
+    position: Position,
+    /// That of the owner, which loose tickets carry.
+    epoch: Epoch,
+    /// Since when it has had to wait for its locks, and in which tree.
+    queued: Option<(Instant, PageNo)>,
+    tickets: Vec<Ticket>,
+}
+
+/// Where a running transaction stands.
+#[derive(Debug)]
+pub struct Position {
+    /// The version that it reads.
+    pub snapshot: Version,
+    /// The pages that it has read.
+    pub reads: PageSet,
+    /// The longest file that it could move to.
+    pub ceiling: u32,
+    /// How many attempts in a row it has lost.
+    pub losses: u8,
+}
+
+impl Acquisition {
+    /// What the sequencer has to grant of a statement's needs.
+    pub fn new(needs: &Needs, position: Position, epoch: Epoch) -> Self {
+        let keys = needs.keys.iter().take(MOST_NEEDS);
+        let locks =
+            keys.filter_map(|need| RangeLock::new(&need.tree, need.range.clone(), need.lock?)).collect();
+        let ids = needs.ids.iter().take(MOST_COUNTERS).rev().cloned().collect();
+        Self { locks, ids, position, epoch, queued: None, tickets: Vec::new() }
+    }
 }
 
 /// The answer to a [`Request`].
@@ -53,6 +99,15 @@ pub enum Answer<C = ()> {
         /// The same, or the saved version.
         to: Version,
     },
+    /// Run the statement.
+    Acquired {
+        /// The newest snapshot that its pages allow. Its ranges are yet to be checked there.
+        newest: Version,
+        /// Its tickets, and whether it has waited.
+        grant: Grant,
+    },
+    /// Bring this page of the saved version into the [`Past`], and then submit the request again.
+    Missing(PageNo, Request<C>),
     /// Make this durable, and then call [`Sequencer::saved`].
     Save {
         /// What it does.
@@ -107,6 +162,7 @@ impl<T, C> Sequencer<T, C> {
             }
             Request::Begin(standing) => self.scheduler.begin(id, *standing, now),
             Request::Commit(..) => self.scheduler.ask_to_commit(id, now),
+            Request::Acquire(acquisition) => self.scheduler.enrol(id, acquisition.position.losses, now),
             Request::Claim { claim, is_leaf } => match claim.want {
                 Want::Admission => self.scheduler.admit(id, claim.class, claim.losses, now),
                 // It would only keep others waiting.
@@ -126,10 +182,10 @@ impl<T, C> Sequencer<T, C> {
     /// The next answer that is due. Call it until there is none, after every other call.
     pub fn poll(&mut self, past: &impl Past, now: Instant) -> Option<(T, Answer<C>)> {
         while let Some(id) = self.scheduler.next_ready() {
-            if self.waiting.get(&id).is_some_and(|(request, _)| self.needs_log(id, request)) {
-                self.scheduler.await_log(id, now);
-            } else if let Some((request, token)) = self.waiting.remove(&id) {
-                return Some((token, self.answer(id, request, past, now)));
+            let Some((request, token)) = self.waiting.remove(&id) else { continue };
+            match self.answer(id, request, past, now) {
+                Ok(answer) => return Some((token, answer)),
+                Err(request) => drop(self.waiting.insert(id, (request, token))),
             }
         }
         self.decided.pop_front()
@@ -247,7 +303,7 @@ impl<T, C> Sequencer<T, C> {
                 self.ledger.lately_changed(route.page, saved)
                     && (*is_leaf || self.scheduler.is_shaken(route.page))
             }
-            Request::Claim { .. } | Request::Commit(..) => false,
+            Request::Claim { .. } | Request::Acquire(_) | Request::Commit(..) => false,
         }
     }
 
@@ -256,17 +312,50 @@ impl<T, C> Sequencer<T, C> {
         self.scheduler.advice(id, self.ledger.shape().page_size, now).filter(|_| !self.is_opaque)
     }
 
-    fn answer(&mut self, id: WriterId, request: Request<C>, past: &impl Past, now: Instant) -> Answer<C> {
-        let outcome = match request {
+    /// Answers a request, or gives it back if its writer has been made to wait again.
+    fn answer(
+        &mut self,
+        id: WriterId,
+        mut request: Request<C>,
+        past: &impl Past,
+        now: Instant,
+    ) -> Result<Answer<C>, Request<C>> {
+        if self.needs_log(id, &request) {
+            self.scheduler.await_log(id, now);
+            return Err(request);
+        }
+        let outcome = match &mut request {
             Request::Begin(_) => Ok(Answer::Begin(self.advice(id, now))),
             Request::Claim { claim, is_leaf } => {
                 let proceed = |to| Answer::Proceed { want: claim.want, from: claim.snapshot, to };
-                self.snapshot_for(&claim, is_leaf, past).map(proceed).map_err(Rejection::Stale)
+                self.snapshot_for(claim, *is_leaf, past).map(proceed).map_err(Rejection::Stale)
             }
-            Request::Commit(proposal, cargo) => self.commit(id, *proposal, cargo, past, now),
+            Request::Acquire(acquisition) => match self.acquire(id, acquisition, past, now).transpose() {
+                Some(outcome) => outcome,
+                None => return Err(request),
+            },
+            Request::Commit(proposal, _) => match self.prepare_commit(id, proposal, past, now) {
+                Ok(None) => return Err(request),
+                Ok(Some((rows, keys))) => {
+                    let Request::Commit(proposal, cargo) = request else {
+                        unreachable!("it has just matched")
+                    };
+                    let outcome = self.commit(id, *proposal, rows, &keys, past, now);
+                    let save = |(effects, is_awaited)| Answer::Save { effects, is_awaited, cargo };
+                    return Ok(outcome.map_or_else(|rejection| self.reject(id, rejection, now), save));
+                }
+                Err(rejection) => Err(rejection),
+            },
         };
-        outcome.unwrap_or_else(|rejection| match rejection {
-            Rejection::Stale(page) => {
+        Ok(outcome.unwrap_or_else(|rejection| match rejection {
+            Rejection::Missing(page) => Answer::Missing(page, request),
+            rejection => self.reject(id, rejection, now),
+        }))
+    }
+
+    fn reject(&mut self, id: WriterId, rejection: Rejection, now: Instant) -> Answer<C> {
+        match rejection {
+            Rejection::Stale(page) | Rejection::Missing(page) => {
                 self.scheduler.lose(id, page, now);
                 Answer::Lost(Loss::Stale(page))
             }
@@ -278,54 +367,138 @@ impl<T, C> Sequencer<T, C> {
                 self.scheduler.end(id, now);
                 Answer::TooLarge(limit)
             }
-        })
+        }
     }
 
+    /// Grants a statement's locks and then its tickets. `None` if it has been made to wait for one.
+    fn acquire(
+        &mut self,
+        id: WriterId,
+        acquisition: &mut Acquisition,
+        past: &impl Past,
+        now: Instant,
+    ) -> Result<Option<Answer<C>>, Rejection> {
+        let Acquisition { locks, ids, position, epoch, queued, tickets } = acquisition;
+        if !locks.is_empty() && !self.scheduler.lock_ranges(id, locks, queued, now) {
+            return Ok(None);
+        }
+        locks.clear();
+        while let Some(request) = ids.last() {
+            let (table, is_loose) = (request.counter.table, request.kind == TicketKind::Loose);
+            if !is_loose && !self.scheduler.may_take_ticket(id, table, now) {
+                return Ok(None);
+            }
+            let floor = match self.ledger.floor(&request.counter, is_loose, past) {
+                Err(missing @ Rejection::Missing(_)) => return Err(missing),
+                floor => floor.ok(),
+            };
+            let taken =
+                floor.map(|floor| self.scheduler.take_ticket(id, request, floor, self.ledger.saved(), now));
+            let Ok(taken) = taken.transpose() else { return Ok(None) };
+            let loose = is_loose.then_some(*epoch);
+            tickets.extend(taken.flatten().map(|(floor, count)| Ticket { table, floor, count, loose }));
+            ids.pop();
+        }
+        let Position { snapshot, reads, ceiling, .. } = position;
+        let newest = self.newest_snapshot(*snapshot, reads, *ceiling, past).map_err(Rejection::Stale)?;
+        let grant = Grant {
+            tickets: std::mem::take(tickets),
+            kept: Vec::new(),
+            waited_in: queued.map(|(_, root)| root),
+        };
+        Ok(Some(Answer::Acquired { newest: newest.unwrap_or(*snapshot), grant }))
+    }
+
+    /// Checks a commit's rows once it is its turn, and lists the keys that it changes. `None` if it has been made
+    /// to wait.
+    fn prepare_commit(
+        &mut self,
+        id: WriterId,
+        proposal: &Proposal,
+        past: &impl Past,
+        now: Instant,
+    ) -> Result<Option<(CheckedRows, Vec<RangeLock>)>, Rejection> {
+        let changes = proposal.rows.changes.iter().take(MOST_NEEDS);
+        let keys: Vec<_> =
+            changes.filter_map(|it| RangeLock::new(&it.tree, it.key(), LockMode::Exclusive)).collect();
+        if !self.scheduler.may_exit(id, now) || !self.scheduler.may_commit_rows(id, &keys, now) {
+            return Ok(None);
+        }
+        for floor in &proposal.rows.floors {
+            if let Floor::Exactly(counter, _) = floor
+                && self.scheduler.would_trespass(id, counter.table)
+            {
+                return Err(Rejection::Stale(counter.table));
+            }
+        }
+        let rows = self.ledger.check_rows(proposal, past)?;
+        Ok(self.scheduler.may_rewrite(id, rows.pages(), now).then_some((rows, keys)))
+    }
+
+    /// Returns the commit's effects, and whether many are queueing for one of its pages.
     fn commit(
         &mut self,
         id: WriterId,
         proposal: Proposal,
-        cargo: C,
+        rows: CheckedRows,
+        keys: &[RangeLock],
         past: &impl Past,
         now: Instant,
-    ) -> Result<Answer<C>, Rejection> {
+    ) -> Result<(Effects, bool), Rejection> {
         self.is_opaque = proposal.footprint.opaque;
         // One large commit says nothing of how fast the file grows while writers wait for each other.
-        let new_pages = if proposal.staged.is_empty() { proposal.footprint.allocated.len() } else { 0 };
+        let is_typical = proposal.staged.is_empty();
         let cut = proposal.writes.iter().find_map(|Rewrite { number, before, after, .. }| {
             let (root, at) = self.scheduler.suggest_cut(id, *number, before.as_ref()?, after)?;
             Some(Cut { leaf: *number, root, at })
         });
-        let effects = self.ledger.commit(proposal, cut, past)?;
+        let effects = self.ledger.commit_checked(proposal, rows, cut, past)?;
+        let new_pages =
+            effects.writes.iter().filter(|write| is_typical && write.before.is_none()).count() as u64;
         for write in effects.writes.iter().filter(|write| changes_an_entry(write)) {
             self.scheduler.shake(write.number, effects.version);
         }
         let wrote: Vec<PageNo> = effects.writes.iter().map(|write| write.number).collect();
         let is_awaited = self.scheduler.is_awaited(id);
         self.scheduler.sequenced(id, effects.version, &wrote, new_pages, now);
-        Ok(Answer::Save { effects, is_awaited, cargo })
+        let floor_of = |counter: &_| self.ledger.floor(counter, false, past).ok();
+        self.scheduler.rows_sequenced(id, effects.version, keys, floor_of, now);
+        Ok((effects, is_awaited))
     }
 
     /// The newest snapshot that a writer can go on at, or the page to blame if it is sure to lose.
     fn snapshot_for(&self, claim: &Claim, is_leaf: bool, past: &impl Past) -> Result<Version, PageNo> {
         let Claim { snapshot, reads, ceiling, want, .. } = claim;
-        self.ledger.advance(*snapshot, reads, *ceiling, past).or_else(|obstacle| {
-            // Behind changed interior pages it stays where it is, and may well commit all the same.
-            let is_hopeless = |page: &PageNo| {
-                let content = past.page(*page, *snapshot);
-                *page == PageNo::FIRST
-                    || content.is_some_and(|content| !Node::guess(*page, &content).is_interior())
-            };
-            match (self.ledger.stale(*snapshot, reads, past).into_iter().find(is_hopeless), want) {
-                (Some(page), _) => Err(page),
-                (None, Want::Page { route, .. })
-                    if is_leaf && self.ledger.lately_changed(route.page, *snapshot) =>
-                {
-                    Err(if obstacle == PageNo::FIRST { route.page } else { obstacle })
-                }
-                (None, _) => Ok(*snapshot),
+        match (self.newest_snapshot(*snapshot, reads, *ceiling, past)?, want) {
+            (Ok(newest), _) => Ok(newest),
+            (Err(obstacle), Want::Page { route, .. })
+                if is_leaf && self.ledger.lately_changed(route.page, *snapshot) =>
+            {
+                Err(if obstacle == PageNo::FIRST { route.page } else { obstacle })
             }
-        })
+            (Err(_), _) => Ok(*snapshot),
+        }
+    }
+
+    /// The saved version if a transaction's pages let it move there, or else the page that keeps it where it is.
+    /// The outer error is a page for which it is sure to lose.
+    fn newest_snapshot(
+        &self,
+        snapshot: Version,
+        reads: &PageSet,
+        ceiling: u32,
+        past: &impl Past,
+    ) -> Result<Result<Version, PageNo>, PageNo> {
+        let newest = self.ledger.advance(snapshot, reads, ceiling, past);
+        // Behind changed interior pages it stays where it is, and may well commit all the same.
+        let is_hopeless = |page: &PageNo| {
+            let content = past.page(*page, snapshot);
+            *page == PageNo::FIRST
+                || content.is_some_and(|content| !Node::guess(*page, &content).is_interior())
+        };
+        let hopeless =
+            newest.err().and_then(|_| self.ledger.stale(snapshot, reads, past).into_iter().find(is_hopeless));
+        hopeless.map_or(Ok(newest), Err)
     }
 }
 

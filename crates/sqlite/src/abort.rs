@@ -119,6 +119,8 @@ impl Abort {
     pub fn recover(&mut self, host: &Host, starting: Statement<'_>) -> Option<(Recovery, Failure)> {
         self.failed_release.take_if(|_| host.autocommit());
         let reason = self.reason.as_ref().filter(|_| self.wanted.reads).or(self.failed_release.as_ref())?;
+        // A module may write as the transaction commits, and the commit should then be busy and not read-only.
+        self.wanted.writes &= !starting.commits();
         let is = |verbs| starting.verb().is_some_and(|verb| sql::is_any(verb, verbs));
         if host.autocommit()
             || host.only_running().is_none()

@@ -6,7 +6,7 @@
 use std::ffi::{CStr, CString, c_char, c_int, c_uint, c_void};
 use std::ptr::NonNull;
 
-use crate::ffi::{Db, EntryPoint, Stmt, TraceCallback, Vfs};
+use crate::ffi::{Db, EntryPoint, Stmt, TraceCallback, Value, Vfs};
 
 /// SQLite's `sqlite3_api_routines`: an array of functions that only ever grows at its end.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,9 +25,19 @@ macro_rules! routines {
 }
 
 routines! {
+    2 fn bind_blob(statement: *mut Stmt, index: c_int, bytes: *const c_void, length: c_int, owner: isize) -> c_int;
+    3 fn bind_double(statement: *mut Stmt, index: c_int, number: f64) -> c_int;
+    5 fn bind_int64(statement: *mut Stmt, index: c_int, number: i64) -> c_int;
+    6 fn bind_null(statement: *mut Stmt, index: c_int) -> c_int;
+    7 fn bind_parameter_count(statement: *mut Stmt) -> c_int;
+    10 fn bind_text(statement: *mut Stmt, index: c_int, text: *const c_char, length: c_int, owner: isize) -> c_int;
+    12 fn bind_value(statement: *mut Stmt, index: c_int, value: *mut Value) -> c_int;
     16 fn close(db: *mut Db) -> c_int;
+    20 fn column_bytes(statement: *mut Stmt, column: c_int) -> c_int;
     22 fn column_count(statement: *mut Stmt) -> c_int;
+    29 fn column_int64(statement: *mut Stmt, column: c_int) -> i64;
     36 fn column_text(statement: *mut Stmt, column: c_int) -> *const c_char;
+    39 fn column_value(statement: *mut Stmt, column: c_int) -> *mut Value;
     48 fn data_count(statement: *mut Stmt) -> c_int;
     49 fn db_handle(statement: *mut Stmt) -> *mut Db;
     55 fn exec(db: *mut Db, sql: *const c_char, callback: *mut c_void, argument: *mut c_void, error: *mut c_void) -> c_int;
@@ -38,20 +48,32 @@ routines! {
     65 fn last_insert_rowid(db: *mut Db) -> i64;
     67 fn libversion_number() -> c_int;
     70 fn open(name: *const c_char, db: *mut *mut Db) -> c_int;
+    77 fn reset(statement: *mut Stmt) -> c_int;
     94 fn step(statement: *mut Stmt) -> c_int;
+    102 fn value_blob(value: *mut Value) -> *const c_void;
+    103 fn value_bytes(value: *mut Value) -> c_int;
+    105 fn value_double(value: *mut Value) -> f64;
+    107 fn value_int64(value: *mut Value) -> i64;
+    109 fn value_text(value: *mut Value) -> *const c_void;
+    113 fn value_type(value: *mut Value) -> c_int;
     116 fn prepare_v2(db: *mut Db, sql: *const c_char, length: c_int, out: *mut *mut Stmt, tail: *mut *const c_char) -> c_int;
     127 fn file_control(db: *mut Db, schema: *const c_char, operation: c_int, argument: *mut c_void) -> c_int;
     141 fn vfs_find(name: *const c_char) -> *mut Vfs;
     142 fn vfs_register(vfs: *mut Vfs, make_default: c_int) -> c_int;
     152 fn next_stmt(db: *mut Db, previous: *mut Stmt) -> *mut Stmt;
     153 fn sql(statement: *mut Stmt) -> *const c_char;
+    165 fn db_status(db: *mut Db, which: c_int, now: *mut c_int, highest: *mut c_int, reset: c_int) -> c_int;
     170 fn stmt_status(statement: *mut Stmt, which: c_int, reset: c_int) -> c_int;
+    182 fn db_release_memory(db: *mut Db) -> c_int;
     184 fn stmt_busy(statement: *mut Stmt) -> c_int;
     185 fn stmt_readonly(statement: *mut Stmt) -> c_int;
     187 fn uri_boolean(file: *const c_char, key: *const c_char, default: c_int) -> c_int;
     189 fn uri_parameter(file: *const c_char, key: *const c_char) -> *const c_char;
     192 fn auto_extension(entry: EntryPoint) -> c_int;
     198 fn msize(memory: *mut c_void) -> u64;
+    204 fn value_dup(value: *mut Value) -> *mut Value;
+    205 fn value_free(value: *mut Value) -> ();
+    212 fn db_cacheflush(db: *mut Db) -> c_int;
     214 fn trace_v2(db: *mut Db, events: c_uint, callback: TraceCallback, context: *mut c_void) -> c_int;
     215 fn expanded_sql(statement: *mut Stmt) -> *mut c_char;
     216 fn set_last_insert_rowid(db: *mut Db, rowid: i64) -> ();

@@ -27,6 +27,7 @@ use crate::host::{Host, Statement};
 use crate::patience::Waiter;
 use crate::rerun::Rerun;
 use crate::trace::Event;
+use crate::tracker::Tracker;
 use crate::{exclusive, ffi, purpose, sql};
 
 pub const NO_AUTO_VACUUM: &str = "Pagefold does not support auto_vacuum, which makes all writers \
@@ -35,6 +36,7 @@ const TWO_DATABASES: &str = "one transaction cannot write two Pagefold databases
     was saved, so write each in a transaction of its own";
 pub const FORKED: &str = "this transaction began before a fork, and only the parent can commit it";
 const NEW_PAGE_SIZE: &str = "sqlite3_serialize began before SQLite knew the page size; call it again";
+const OUTLIVED: &str = "a statement was left open across a rollback beside other writers, and must be reset";
 const NOT_SAVED: &str = "SQLite ended a commit that Pagefold did not recognize; nothing was saved";
 const ALREADY_SAVED: &str = "the last commit is saved, but SQLite has not ended its transaction: \
     either an attached file failed to commit with it, or locking_mode is EXCLUSIVE";
@@ -57,11 +59,14 @@ pub struct Database {
     /// SQLite introduces its connection just after opening the file.
     pub host: Option<Host>,
     pub waiter: Waiter,
+    pub tracker: Tracker,
     pub last_error: String,
     /// Whether it is attached where nothing can refuse `locking_mode=EXCLUSIVE`.
     is_unguarded: bool,
     /// Whether SQLite has yet to be told to call for each page, as it must then.
     needs_every_read: bool,
+    /// Whether it has been told so, and not otherwise since.
+    pub hears_every_read: bool,
     mailbox: Mailbox,
     lock: c_int,
     write: Write,
@@ -102,9 +107,11 @@ impl Database {
             connection,
             host: None,
             waiter: Waiter::default(),
+            tracker: Tracker::default(),
             last_error: String::new(),
             is_unguarded: false,
             needs_every_read: false,
+            hears_every_read: false,
             mailbox: Mailbox::default(),
             lock: ffi::LOCK_NONE,
             write: Write::Nothing,
@@ -124,18 +131,27 @@ impl Database {
     }
 
     /// Takes the news of a statement. What is returned comes back to the file, and so is for the caller to do.
-    pub fn hear(&mut self, event: Event, statement: Statement<'_>) -> Option<(Host, Recovery)> {
-        if event == Event::End {
-            self.stepping.take_if(|id| *id == statement.id());
-            return None;
-        }
-        self.stepping = Some(statement.id());
-        // With `:memory:` for a main database there is no file to hear of it from.
-        self.may_lack_journal |= self.is_unguarded && statement.is_pragma("journal_mode");
+    pub fn hear(&mut self, event: Event, statement: Statement<'_>) -> Option<Recovery> {
         let host = self.host?;
-        let (recovery, failure) = self.abort.recover(&host, statement)?;
-        self.failed(failure);
-        Some((host, recovery))
+        match event {
+            Event::End => _ = self.stepping.take_if(|id| *id == statement.id()),
+            Event::Row => self.tracker.note_row(&host, statement, &mut self.connection),
+            Event::NestedStart => self.tracker.note_start(statement, true, &mut self.connection),
+            Event::Start => {
+                self.tracker.note_start(statement, false, &mut self.connection);
+                self.stepping = Some(statement.id());
+                // With `:memory:` for a main database there is no file to hear of it from.
+                self.may_lack_journal |= self.is_unguarded && statement.is_pragma("journal_mode");
+                let (recovery, failure) = self.abort.recover(&host, statement)?;
+                self.failed(failure);
+                return Some(recovery);
+            }
+        }
+        None
+    }
+
+    pub fn is_locked(&self) -> bool {
+        self.lock != ffi::LOCK_NONE
     }
 
     pub fn lock(&mut self, level: c_int) -> Result<(), Failure> {
@@ -178,6 +194,10 @@ impl Database {
         begun.map_err(|error| self.lock_failed(&error))?;
         self.mailbox.set_padded(self.connection.is_padded());
         self.rerun.begin(self.host.as_ref().filter(|_| purpose != Purpose::Read), asked);
+        if let Some(host) = &self.host {
+            self.needs_every_read |= self.connection.tracks_rows() && !self.hears_every_read;
+            self.tracker.note_snapshot(host, purpose, &mut self.connection, &mut self.waiter);
+        }
         Ok(())
     }
 
@@ -228,9 +248,21 @@ impl Database {
         let must_seal = if matches!(error, Error::Busy(_)) { has_written } else { is_hidden };
         if must_seal {
             self.abort.seal(error.clone(), has_written);
-            return Failure::of(error, During::Nested);
+            return self.nested_failure(error);
         }
         Failure::of(error, if host.is_writing_elsewhere() { During::Copy } else { During::Read })
+    }
+
+    /// A module may read as the transaction commits. SQLite then rolls back for any error but a plain busy one, and
+    /// after a busy error the application takes the transaction to be open.
+    fn nested_failure(&self, error: &Error) -> Failure {
+        let failure = Failure::of(error, During::Nested);
+        let is_committing = || self.host.is_some_and(|host| host.running().any(Statement::commits));
+        if failure.code == ffi::BUSY_SNAPSHOT && is_committing() {
+            Failure { code: ffi::BUSY, ..failure }
+        } else {
+            failure
+        }
     }
 
     /// Fails with what the application has yet to hear of, until that is sure to reach it.
@@ -264,14 +296,29 @@ impl Database {
         if self.lock == ffi::LOCK_NONE { Ok(()) } else { self.check_read() }
     }
 
-    /// Fails if SQLite must not use a page, be it one from its own cache.
-    pub fn check_read(&mut self) -> Result<(), Failure> {
+    /// SQLite is about to use a page for a query or a blob, be it one from its own cache.
+    pub fn fetch(&mut self) -> Result<(), Failure> {
+        if let Some(host) = &self.host {
+            self.tracker.note_fetch(host, &mut self.connection);
+        }
+        self.check_read()
+    }
+
+    fn heed_tracker(&mut self) {
+        if let Some(error) = self.tracker.take_fatal() {
+            self.abort.defer(error);
+        }
+    }
+
+    /// Fails if SQLite must not use a page.
+    fn check_read(&mut self) -> Result<(), Failure> {
         self.report_late()?;
+        self.heed_tracker();
         if let Some(reason) = self.abort.reason().cloned() {
             // The transaction stays as it is. It is for the application to roll back, or else `hear` does.
             self.abort.seal(reason.clone(), self.lock >= ffi::LOCK_RESERVED);
             self.cookie.force_reload();
-            return Err(Failure::of(&reason, During::Nested));
+            return Err(self.nested_failure(&reason));
         }
         self.refuse_exclusive_mode(ffi::IOERR_READ)
     }
@@ -299,6 +346,9 @@ impl Database {
             return;
         }
         self.cache_is_suspect |= matches!(self.write, Write::Buffered(_));
+        self.tracker.note_unlock(&mut self.connection);
+        // A rollback has put pages from the journal into SQLite's cache, where an open cursor would find them.
+        let is_mixed = self.tracker.take_fatal().is_some() || self.connection.has_outlived_journal();
         match level {
             ffi::LOCK_NONE => self.connection.end(),
             _ => self.connection.rollback(),
@@ -307,6 +357,9 @@ impl Database {
         self.held_exclusively &= level != ffi::LOCK_NONE;
         self.lock = level;
         self.abort.clear();
+        if is_mixed && level != ffi::LOCK_NONE {
+            self.abort.defer(Error::Busy(OUTLIVED.into()));
+        }
         self.mailbox.set_padded(level != ffi::LOCK_NONE && self.connection.is_padded());
         self.waiter.renew();
     }
@@ -326,6 +379,10 @@ impl Database {
         if self.writer != process::id() {
             return Err(Failure::new(ffi::ERROR, FORKED));
         }
+        if let Some(host) = &self.host {
+            self.tracker.note_commit(host, self.stepping.is_some(), &mut self.connection);
+        }
+        self.heed_tracker();
         if let Some(reason) = self.abort.reason().cloned() {
             return Err(self.commit_failed(reason));
         }
@@ -476,6 +533,11 @@ impl Contents for Database {
         };
         if offset < header::LENGTH as u64 {
             self.watch_page_size(&buffer[..found])?;
+        }
+        if let Some(host) =
+            self.host.filter(|_| offset == 0 && found > header::LENGTH && self.connection.tracks_rows())
+        {
+            self.tracker.note_first_page(&host);
         }
         self.cookie.apply(&mut buffer[..found], offset);
         if offset >= buffer.len() as u64

@@ -39,7 +39,7 @@ pub unsafe extern "C" fn sqlite3_pagefold_auto_init(
     routines: *const c_void,
 ) -> c_int {
     // SAFETY: the same contract, and SQLite calls this as it opens the connection.
-    unsafe { enter(error, routines, |api| trace::listen(api, db)) }
+    unsafe { enter(error, routines, |api| trace::listen(api, db, false)) }
 }
 
 unsafe fn enter(error: *mut *mut c_char, routines: *const c_void, listen: impl FnOnce(Api)) -> c_int {

@@ -18,6 +18,7 @@ pub const CANTOPEN: c_int = 14;
 pub const SCHEMA: c_int = 17;
 pub const AUTH: c_int = 23;
 pub const ROW: c_int = 100;
+pub const DONE: c_int = 101;
 pub const OK_LOAD_PERMANENTLY: c_int = 1 << 8;
 pub const BUSY_SNAPSHOT: c_int = BUSY | 2 << 8;
 pub const IOERR_READ: c_int = IOERR | 1 << 8;
@@ -47,15 +48,33 @@ pub const FCNTL_JOURNAL_POINTER: c_int = 28;
 pub const FCNTL_PDB: c_int = 30;
 
 pub const IOCAP_POWERSAFE_OVERWRITE: c_int = 0x1000;
+pub const DBSTATUS_CACHE_USED: c_int = 1;
+pub const DBSTATUS_CACHE_HIT: c_int = 7;
+pub const DBSTATUS_CACHE_MISS: c_int = 8;
+pub const DBSTATUS_DEFERRED_FKS: c_int = 10;
+pub const STMTSTATUS_VM_STEP: c_int = 4;
+pub const STMTSTATUS_REPREPARE: c_int = 5;
+pub const STMTSTATUS_RUN: c_int = 6;
 pub const STMTSTATUS_MEMUSED: c_int = 99;
 pub const TXN_WRITE: c_int = 2;
 pub const TRACE_STMT: c_uint = 1;
 pub const TRACE_PROFILE: c_uint = 2;
+pub const TRACE_ROW: c_uint = 4;
+
+pub const INTEGER: c_int = 1;
+pub const FLOAT: c_int = 2;
+pub const BLOB: c_int = 4;
+pub const NULL: c_int = 5;
+/// Has SQLite copy what is bound.
+pub const TRANSIENT: isize = -1;
 
 /// `sqlite3`, a connection.
 pub type Db = c_void;
 /// `sqlite3_stmt`.
 pub type Stmt = c_void;
+
+/// `sqlite3_value`.
+pub type Value = c_void;
 
 /// An extension's entry point.
 pub type EntryPoint = unsafe extern "C" fn(*mut Db, *mut *mut c_char, *const c_void) -> c_int;

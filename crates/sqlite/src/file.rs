@@ -12,6 +12,7 @@ use crate::failure::Failure;
 use crate::host::{Host, Statement};
 use crate::journal::Journal;
 use crate::trace::Event;
+use crate::tracker::IdleFile;
 use crate::{attached, ffi, pragma};
 
 /// What a database and a journal have in common.
@@ -107,12 +108,23 @@ unsafe fn enter<T: Contents>(
 /// Tells the database in `file`, if that is one of ours, of a statement of its connection.
 pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>) {
     // SAFETY: the caller passes an open file.
-    let Some(Ok(mut database)) = (unsafe { as_database(file) }).map(Mutex::try_lock) else { return };
-    let Some((host, recovery)) = database.hear(event, statement) else { return };
+    let Some(cell) = (unsafe { as_database(file) }) else { return };
+    let Ok(mut database) = cell.try_lock() else { return };
+    let (recovery, Some(host)) = (database.hear(event, statement), database.host) else { return };
+    let pragmas = database.take_pragmas();
     drop(database);
-    host.roll_back();
-    if recovery == Recovery::RollBackAndInterrupt {
-        host.interrupt();
+    pragmas.into_iter().flat_map(|(_, pragmas)| pragmas).for_each(|pragma| host.set_pragma(pragma));
+    let file = IdleFile { database: cell, host };
+    match (recovery, event) {
+        (Some(recovery), _) => {
+            host.roll_back();
+            if recovery == Recovery::RollBackAndInterrupt {
+                host.interrupt();
+            }
+        }
+        (None, Event::Start) => _ = file.start(statement),
+        (None, Event::End) => _ = file.end(statement),
+        (None, Event::NestedStart | Event::Row) => {}
     }
 }
 
@@ -202,7 +214,7 @@ unsafe extern "C" fn fetch(file: *mut ffi::File, _: i64, _: c_int, page: *mut *m
     // SAFETY: SQLite passes its open file and a place for the answer.
     unsafe {
         page.write(std::ptr::null_mut());
-        enter::<Database>(file, ffi::IOERR_READ, Database::check_read)
+        enter::<Database>(file, ffi::IOERR_READ, Database::fetch)
     }
 }
 

@@ -5,18 +5,23 @@ use std::iter;
 use std::marker::PhantomData;
 use std::ptr::{self, null_mut};
 
+use pagefold_bytecode::Value;
 use pagefold_client::Statements;
 use pagefold_format::Key;
 
 use crate::api::{Api, optional};
-use crate::counters::Counters;
 use crate::database::Database;
-use crate::{exclusive, ffi, file, sql, values};
+use crate::layout::{Counters, Layout};
+use crate::query::{self, Calculator, Query};
+use crate::{exclusive, ffi, file, sql, trace, values};
 
 /// A statement that is longer than this with its values written out is not looked into.
 const LONGEST_EXPANSION: usize = 8 << 10;
 /// Nor is one that takes more memory than this, which counts the values that SQLite has copied.
 const LARGEST_STATEMENT: c_int = 256 << 10;
+
+/// Opcodes change from one version to the next, now and then in what they mean. This is the last that has been checked.
+const NEWEST_UNDERSTOOD: c_int = 3_055_999;
 
 /// A file's connection. It is only used from inside the file's methods, where SQLite holds the
 /// connection's mutex, so no statement or schema can go away meanwhile.
@@ -65,7 +70,85 @@ impl Host {
     }
 
     pub fn can_restore_counters(&self) -> bool {
-        Counters::are_restorable(self.api)
+        Layout::of(self.api).has_counters()
+    }
+
+    /// Whether this SQLite's statements can be given a dry run.
+    pub fn is_understood(&self) -> bool {
+        // SAFETY: every version has this function.
+        Layout::of(self.api).has_bindings() && unsafe { self.api.libversion_number() } <= NEWEST_UNDERSTOOD
+    }
+
+    /// Prepares a statement of our own. The file must not be in use, since this may come back to it.
+    pub fn query(&self, sql: &[u8]) -> Option<Query> {
+        // SAFETY: the connection is open, and no query is kept beyond the call from SQLite in which it is made.
+        unsafe { Query::prepare(self.api, self.db(), sql) }
+    }
+
+    /// The same for the `EXPLAIN` of a statement, with that one's values.
+    pub fn explain(&self, statement: Statement<'_>) -> Option<Query> {
+        let (mut query, layout) =
+            (self.query(&[b"EXPLAIN ", statement.sql()?].concat())?, Layout::of(self.api));
+        // SAFETY: the statement exists, and so do its values.
+        let is_bound = unsafe {
+            let mut values =
+                (1..).map_while(|index| Some((index, layout.binding(self.api, statement.raw, index)?)));
+            values.all(|(index, value)| query.bind_copy(index, value))
+        };
+        is_bound.then_some(query)
+    }
+
+    pub fn calculator(&self) -> Calculator {
+        Calculator::new(self.api)
+    }
+
+    /// Starts or stops hearing of each row. Only for the trace callback, which shows that it is still ours.
+    pub fn trace_rows(&self, is_wanted: bool) {
+        // SAFETY: the connection is open.
+        unsafe { trace::listen(self.api, self.db(), is_wanted) }
+    }
+
+    /// Has SQLite write out its dirty pages and forget those that no cursor holds. This comes back to the file.
+    pub fn empty_cache(&self) -> bool {
+        // SAFETY: the connection is open.
+        let is_flushed = unsafe { self.api.db_cacheflush(self.db()) } == ffi::OK;
+        self.release_memory();
+        is_flushed
+    }
+
+    /// Has SQLite forget the clean pages that no cursor holds.
+    pub fn release_memory(&self) {
+        // SAFETY: the connection is open.
+        unsafe { self.api.db_release_memory(self.db()) };
+    }
+
+    /// The memory that the connection's pages take.
+    pub fn cache_size(&self) -> i32 {
+        self.status(ffi::DBSTATUS_CACHE_USED)
+    }
+
+    /// A count that rises whenever SQLite uses a page, be it one from its cache.
+    pub fn page_accesses(&self) -> u32 {
+        self.status(ffi::DBSTATUS_CACHE_HIT).wrapping_add(self.status(ffi::DBSTATUS_CACHE_MISS)) as u32
+    }
+
+    /// Whether the transaction has broken a foreign key and not yet mended it.
+    pub fn has_violations(&self) -> bool {
+        self.status(ffi::DBSTATUS_DEFERRED_FKS) != 0
+    }
+
+    fn status(&self, which: c_int) -> c_int {
+        let (mut now, mut highest) = (0, 0);
+        // SAFETY: the connection is open.
+        unsafe { self.api.db_status(self.db(), which, &mut now, &mut highest, 0) };
+        now
+    }
+
+    /// The statement that was prepared last, if it is running. An open blob always is that one at first.
+    pub fn newest_running(&self) -> Option<Statement<'_>> {
+        // SAFETY: the connection is open, and the statement comes from its own list.
+        let newest = unsafe { Statement::new(self.api, self.api.next_stmt(self.db(), null_mut())) };
+        Some(newest).filter(|newest| !newest.raw.is_null() && newest.is_running())
     }
 
     pub fn restore_counters(&self, counters: Counters) {
@@ -262,6 +345,47 @@ impl<'a> Statement<'a> {
     pub fn sql(self) -> Option<&'a [u8]> {
         // SAFETY: the text lasts as long as the statement.
         unsafe { optional(self.api.sql(self.raw)).map(CStr::to_bytes) }
+    }
+
+    /// Whether it has been stepped, and has not ended or been reset.
+    pub fn is_running(self) -> bool {
+        // SAFETY: the statement exists.
+        unsafe { self.api.stmt_busy(self.raw) != 0 }
+    }
+
+    /// Whether it has never run before. That can only be asked as it starts.
+    pub fn is_first_run(self) -> bool {
+        self.status(ffi::STMTSTATUS_RUN) == 0
+    }
+
+    /// How often SQLite has prepared it again.
+    pub fn reprepares(self) -> u32 {
+        self.status(ffi::STMTSTATUS_REPREPARE)
+    }
+
+    /// How many opcodes it has run, up to the end of its last step.
+    pub fn steps(self) -> u32 {
+        self.status(ffi::STMTSTATUS_VM_STEP)
+    }
+
+    fn status(self, which: c_int) -> u32 {
+        // SAFETY: the statement exists.
+        unsafe { self.api.stmt_status(self.raw, which, 0) as u32 }
+    }
+
+    /// A value that is bound to it, counted from 1.
+    pub fn parameter(self, index: usize) -> Value {
+        // SAFETY: the statement exists, and so do its values.
+        unsafe {
+            Layout::of(self.api)
+                .binding(self.api, self.raw, index)
+                .map_or(Value::Unknown, |it| query::copy_of(self.api, it))
+        }
+    }
+
+    /// Whether it is `COMMIT`, or a `RELEASE` that may be one.
+    pub fn commits(self) -> bool {
+        self.verb().is_some_and(|verb| sql::is_any(verb, &["commit", "end", "release"]))
     }
 
     /// Its first word.

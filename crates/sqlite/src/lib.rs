@@ -11,8 +11,6 @@ mod abort;
 mod api;
 mod attached;
 mod cookie;
-#[allow(unsafe_code)]
-mod counters;
 mod database;
 #[allow(unsafe_code)]
 mod entry;
@@ -26,10 +24,15 @@ mod files;
 #[allow(unsafe_code)]
 mod host;
 mod journal;
+#[allow(unsafe_code)]
+mod layout;
 mod open;
 mod patience;
 mod pragma;
+mod programs;
 mod purpose;
+#[allow(unsafe_code)]
+mod query;
 #[cfg(feature = "rusqlite")]
 #[allow(unsafe_code)]
 mod register;
@@ -37,6 +40,7 @@ mod rerun;
 mod sql;
 #[allow(unsafe_code)]
 mod trace;
+mod tracker;
 mod values;
 #[allow(unsafe_code)]
 mod vfs;

@@ -10,6 +10,9 @@ use crate::{exclusive, ffi};
 /// Sees a pragma being prepared, with its name in lower case. Returns its answer, or `None` to leave it to SQLite.
 pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<Option<String>, Failure> {
     let refuse = |message: &str| Err(Failure::new(ffi::ERROR, message));
+    if name == "mmap_size" && value.is_some() {
+        database.hears_every_read = value == Some("1");
+    }
     if name == "page_count" {
         database.before_page_count()?;
     }
@@ -32,10 +35,11 @@ pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<O
             Ok(Some(format!("{time:.6}")))
         }
         ("pagefold_error", None) => Ok(Some(database.last_error.clone())),
+        ("pagefold_fallback", None) => Ok(Some(connection.last_fallback().into())),
         ("pagefold_stats", None) => Ok(serde_json::to_string(&connection.stats()).ok()),
         _ if name.starts_with("pagefold_") => refuse(
             "Pagefold's pragmas are pagefold_note and, with no value, pagefold_version, pagefold_time, \
-             pagefold_error and pagefold_stats",
+             pagefold_error, pagefold_fallback and pagefold_stats",
         ),
         ("locking_mode", Some("exclusive")) => refuse(exclusive::REFUSED),
         ("auto_vacuum", Some("1" | "2" | "full" | "incremental")) => refuse(NO_AUTO_VACUUM),

@@ -17,6 +17,10 @@ use crate::{ffi, file};
 pub enum Event {
     /// The application has started it.
     Start,
+    /// It has been started inside another, or one of its triggers has.
+    NestedStart,
+    /// It has a row. This is heard only while [`listen`] has asked for it.
+    Row,
     /// It has run to its end, has failed, or is about to be reset.
     End,
 }
@@ -29,14 +33,15 @@ pub fn listen_to_new_connections(api: Api) {
 
 unsafe extern "C" fn on_open(db: *mut ffi::Db, _: *mut *mut c_char, routines: *const c_void) -> c_int {
     // SAFETY: SQLite passes a new connection and its table.
-    unsafe { Api::new(routines).inspect(|api| listen(*api, db)) };
+    unsafe { Api::new(routines).inspect(|api| listen(*api, db, false)) };
     ffi::OK
 }
 
-/// Sets the callback. The connection must be so new that the application can't have set its own.
-pub unsafe fn listen(api: Api, db: *mut ffi::Db) {
+/// Sets the callback. The application must not have its own: the connection is new, or ours has just been called.
+pub unsafe fn listen(api: Api, db: *mut ffi::Db, hears_rows: bool) {
+    let events = ffi::TRACE_STMT | ffi::TRACE_PROFILE | if hears_rows { ffi::TRACE_ROW } else { 0 };
     // SAFETY: the table lives as long as its SQLite does.
-    unsafe { api.trace_v2(db, ffi::TRACE_STMT | ffi::TRACE_PROFILE, on_trace, api.as_ptr().cast_mut()) };
+    unsafe { api.trace_v2(db, events, on_trace, api.as_ptr().cast_mut()) };
 }
 
 unsafe extern "C" fn on_trace(
@@ -51,6 +56,8 @@ unsafe extern "C" fn on_trace(
         let event = match kind {
             // For a trigger, or a statement that runs inside another, the detail is a comment instead.
             ffi::TRACE_STMT if ptr::eq(detail.cast(), api.sql(raw)) => Event::Start,
+            ffi::TRACE_STMT => Event::NestedStart,
+            ffi::TRACE_ROW => Event::Row,
             ffi::TRACE_PROFILE => Event::End,
             _ => return ffi::OK,
         };

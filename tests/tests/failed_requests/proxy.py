@@ -13,7 +13,8 @@ GREETING_BYTES = 9
 HEADER = struct.Struct("<II")
 ONE_WAY = 0
 TRANSACTION = 0
-BEGIN, PREFETCH, LOOK_UP, CLAIM, COMMIT = 0, 2, 3, 5, 7
+BEGIN, PREFETCH, LOOK_UP, CLAIM, COMMIT, BEGIN_WRITING, ACQUIRE, COMMIT_ROWS = 0, 2, 3, 5, 7, 12, 13, 14
+CAN_LOSE = (CLAIM, COMMIT, ACQUIRE, COMMIT_ROWS)
 NO_PAGES = bytes([0, 1, 2, 0])
 STALE = bytes([0, 1, 7, 0, 2])
 ABANDONED = bytes([1, 3])
@@ -56,11 +57,11 @@ class Proxy:
 
     def decide(self, kind):
         """Returns whether the server should get a request, and the answer to give in place of its own, if any."""
-        self.has_begun_again |= self.has_struck and kind == BEGIN
+        self.has_begun_again |= self.has_struck and kind in (BEGIN, BEGIN_WRITING)
         if self.refusals_left:
             self.refusals_left -= 1
             return False, UNAVAILABLE
-        if self.fault is None or self.has_struck or self.fault is Fault.CONFLICT and kind not in (CLAIM, COMMIT):
+        if self.fault is None or self.has_struck or self.fault is Fault.CONFLICT and kind not in CAN_LOSE:
             return True, None
         self.countdown -= 1
         if self.countdown >= 0:

@@ -59,6 +59,7 @@ fn divide(kind: &str, page_size: u32, rows: u32, parents_after: i64) {
     let pagefold = Pagefold::serve_with(&["--turn-lease", LONG_LEASE, "--metrics=+1"]);
     let db = pagefold.open("db");
     create(&db, kind, page_size, rows);
+    pagefold.command(&["set", "db", "validation", "pages"]);
     let (first, pages_before) = (db.version(), db.number("PRAGMA page_count"));
     assert_eq!(parents(&db), i64::from(rows > FEW_ROWS));
 

@@ -61,6 +61,7 @@ fn a_conflict_names_the_table_or_index() {
     let pagefold = bank("0");
     let (db, other) = (pagefold.open("db"), pagefold.open("db"));
     db.run("CREATE INDEX by_balance ON accounts(balance)");
+    pagefold.command(&["set", "db", "validation", "pages"]);
     for (mine, theirs, culprit) in [
         ("SET note = 'a' WHERE id = 150", "SET note = 'b' WHERE id = 150", "table accounts"),
         ("SET balance = 1 WHERE id = 1", "SET balance = 1 WHERE id = 200", "index by_balance"),

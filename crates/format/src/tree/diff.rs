@@ -19,6 +19,8 @@ pub trait Versions {
     fn was_used(&self, number: PageNo) -> bool;
     /// Whether it wrote a page.
     fn was_written(&self, number: PageNo) -> bool;
+    /// False if none of those can be an overflow page, which spares looking at each row's.
+    fn may_have_written_overflow(&self) -> bool;
     /// A page as it was before the statement, or as it is after.
     fn page(&self, number: PageNo, is_after: bool) -> Result<Page, Error>;
 }
@@ -62,7 +64,13 @@ impl Difference {
     }
 
     /// Looks below a page that holds the same span of keys on both sides.
-    fn search(&mut self, tree: &BTree, number: PageNo, depth: usize, versions: &impl Versions) -> Result<(), Error> {
+    fn search(
+        &mut self,
+        tree: &BTree,
+        number: PageNo,
+        depth: usize,
+        versions: &impl Versions,
+    ) -> Result<(), Error> {
         if depth > DEEPEST {
             return Err(Error::Malformed);
         }
@@ -76,7 +84,8 @@ impl Difference {
         for child in node(&page).children().filter(|child| versions.was_used(*child)) {
             self.search(tree, child, depth + 1, versions)?;
         }
-        if !node(&page).is_interior() || tree.sort() == Tree::Index {
+        if versions.may_have_written_overflow() && (!node(&page).is_interior() || tree.sort() == Tree::Index)
+        {
             // A long row that keeps its length is overwritten in place, and then its cell may not change.
             let cells = (0..node(&page).cell_count()).map(|index| Item::Cell { page: 0, index });
             let side = Side { pages: vec![page.clone()], items: Vec::new() };
@@ -87,22 +96,36 @@ impl Difference {
         Ok(())
     }
 
-    fn merge(&mut self, tree: &BTree, before: &Side, after: &Side, versions: &impl Versions) -> Result<(), Error> {
-        let (mut old, mut new) = (before.items.iter().copied().peekable(), after.items.iter().copied().peekable());
+    fn merge(
+        &mut self,
+        tree: &BTree,
+        before: &Side,
+        after: &Side,
+        versions: &impl Versions,
+    ) -> Result<(), Error> {
+        let (mut old, mut new) =
+            (before.items.iter().copied().peekable(), after.items.iter().copied().peekable());
         loop {
             let order = match (old.peek().copied(), new.peek().copied()) {
                 (None, None) => return Ok(()),
                 (Some(Item::Subtree(a)), Some(Item::Subtree(b))) if a == b => {
-                    (old.next(), new.next());
+                    old.next();
+                    new.next();
                     continue;
                 }
-                (Some(a @ Item::Cell { .. }), Some(b @ Item::Cell { .. })) if before.body(a) == after.body(b) => {
-                    (old.next(), new.next());
-                    self.compare_chains(tree, after, b, versions)?;
+                (Some(a @ Item::Cell { .. }), Some(b @ Item::Cell { .. }))
+                    if before.body(a) == after.body(b) =>
+                {
+                    old.next();
+                    new.next();
+                    if versions.may_have_written_overflow() {
+                        self.compare_chains(tree, after, b, versions)?;
+                    }
                     continue;
                 }
                 (Some(a @ Item::Cell { .. }), Some(b @ Item::Cell { .. })) => {
-                    let (a, b) = (before.key(a, Reader(versions, false))?, after.key(b, Reader(versions, true))?);
+                    let (a, b) =
+                        (before.key(a, Reader(versions, false))?, after.key(b, Reader(versions, true))?);
                     match (a.0, b.0) {
                         (Some(a), Some(b)) => a.cmp(&b),
                         _ => tree.order.compare(record::values(&a.1), record::values(&b.1)),
@@ -129,7 +152,13 @@ impl Difference {
     }
 
     /// For a cell that is the same on both sides: notes an update if its overflow pages are not.
-    fn compare_chains(&mut self, tree: &BTree, side: &Side, cell: Item, versions: &impl Versions) -> Result<(), Error> {
+    fn compare_chains(
+        &mut self,
+        tree: &BTree,
+        side: &Side,
+        cell: Item,
+        versions: &impl Versions,
+    ) -> Result<(), Error> {
         let row = side.row(cell)?;
         let Some(Chain { first, length }) = row.overflow else { return Ok(()) };
         let mut next = Some(first);

@@ -81,7 +81,9 @@ impl<P: Pages, V> Pages for Draft<P, V> {
     fn page(&mut self, number: PageNo) -> Result<Page, Error> {
         match self.edits.written.get(&number) {
             Some((_, page)) => Ok(page.clone()),
-            None if self.edits.freed.contains_key(&number) || self.spare.contains(&number) => Err(Error::Malformed),
+            None if self.edits.freed.contains_key(&number) || self.spare.contains(&number) => {
+                Err(Error::Malformed)
+            }
             None => self.base.page(number),
         }
     }

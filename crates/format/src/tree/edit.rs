@@ -76,7 +76,9 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
         let mut is_found = false;
         let path = tree.descend(key, Ordering::Less, self, |step, pages| {
             let node = node(&step.page);
-            if let Some(row) = node.row(step.index).filter(|_| tree.sort() == Tree::Index || !node.is_interior()) {
+            if let Some(row) =
+                node.row(step.index).filter(|_| tree.sort() == Tree::Index || !node.is_interior())
+            {
                 is_found = place(&tree.order, key, &row, pages)?.is_eq();
             }
             Ok(is_found)
@@ -104,7 +106,8 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
     /// The body of a change's cell. What does not fit in that is put on new overflow pages.
     fn make_cell(&mut self, change: &Change) -> Result<Vec<u8>, Error> {
         let (size, sort) = (self.page_size(), change.tree.sort());
-        let (local, rest) = change.record.split_at(btree::local_length(sort, change.record.len() as u64, size));
+        let (local, rest) =
+            change.record.split_at(btree::local_length(sort, change.record.len() as u64, size));
         let mut body = Vec::with_capacity(local.len() + 22);
         push_varint(&mut body, change.record.len() as u64);
         if sort == Tree::Table {
@@ -156,8 +159,8 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
 
     /// Changes the last page of a path, and then as many of those above it as that takes.
     fn splice(&mut self, tree: &BTree, mut path: Vec<Step>, mut splice: Splice) -> Result<(), Error> {
-        let is_append = splice.cells.is_empty()
-            && path.iter().all(|step| step.index == node(&step.page).cell_count());
+        let is_append =
+            splice.cells.is_empty() && path.iter().all(|step| step.index == node(&step.page).cell_count());
         while let Some(Step { number, page, .. }) = path.pop() {
             let shrinks = splice.bodies.len() < splice.cells.len();
             if let Some(edited) = in_place(&page, &splice)? {
@@ -274,7 +277,8 @@ fn in_place(page: &[u8], Splice { cells, bodies, children }: &Splice) -> Result<
 impl<'a> Contents<'a> {
     fn of(page: &'a [u8]) -> Result<Self, Error> {
         let node = node(page);
-        let contents = Self { bodies: node.cells().ok_or(Error::Malformed)?, children: node.children().collect() };
+        let contents =
+            Self { bodies: node.cells().ok_or(Error::Malformed)?, children: node.children().collect() };
         let is_whole = !node.is_interior() || contents.children.len() == contents.bodies.len() + 1;
         if is_whole { Ok(contents) } else { Err(Error::Malformed) }
     }

@@ -9,6 +9,7 @@ mod draft;
 mod edit;
 mod order;
 mod scan;
+mod sequence;
 mod slotted;
 
 use bytes::Bytes;
@@ -19,6 +20,7 @@ pub use self::diff::{Difference, Versions};
 pub use self::draft::{Draft, Edits};
 pub use self::order::{Bound, Collation, Column, KeyRange, Order};
 pub use self::scan::{Digest, Direction, Scan};
+pub use self::sequence::SequenceRow;
 use crate::{Page, PageNo};
 
 /// SQLite's own limit on the depth of a tree.

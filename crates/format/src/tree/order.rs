@@ -145,6 +145,11 @@ impl Order {
         self.compare_bounds(&a.low, &b.high).is_lt() && self.compare_bounds(&b.low, &a.high).is_lt()
     }
 
+    /// The same, or else whether one ends where the other starts.
+    pub fn touch(&self, a: &KeyRange, b: &KeyRange) -> bool {
+        self.compare_bounds(&a.low, &b.high).is_le() && self.compare_bounds(&b.low, &a.high).is_le()
+    }
+
     /// Whether all of `inner` is in `outer`.
     pub fn covers(&self, outer: &KeyRange, inner: &KeyRange) -> bool {
         self.compare_bounds(&outer.low, &inner.low).is_le()
@@ -169,7 +174,9 @@ impl Order {
             (Value::Real(number), _) => (1, of_number(number)),
             (Value::Text(text), Collation::Binary) => (2, of_bytes(text, |byte| *byte)),
             (Value::Text(text), Collation::NoCase) => (2, of_bytes(text, u8::to_ascii_lowercase)),
-            (Value::Text(text), Collation::RTrim) => (2, of_bytes(without_trailing_spaces(text), |byte| *byte)),
+            (Value::Text(text), Collation::RTrim) => {
+                (2, of_bytes(without_trailing_spaces(text), |byte| *byte))
+            }
             (Value::Blob(blob), _) => (3, of_bytes(blob, |byte| *byte)),
         };
         let rank = class << 62 | within >> 2;
@@ -231,7 +238,8 @@ mod tests {
 
     fn bound() -> impl Strategy<Value = Bound> {
         let texts: [&[u8]; 8] = [b"", b"a", b"A", b"a ", b"a\0b", b"a\0", b"a\x01", b"abcdefghij"];
-        let mut values = vec![Value::Null, Value::Real(-0.0), Value::Real(0.5), Value::Real(9.223372036854776e18)];
+        let mut values =
+            vec![Value::Null, Value::Real(-0.0), Value::Real(0.5), Value::Real(9.223372036854776e18)];
         values.extend([i64::MIN, -1, 0, 1, i64::MAX - 1, i64::MAX].map(Value::Integer));
         values.extend(texts.map(Value::Text).into_iter().chain(texts.map(Value::Blob)));
         (vec(prop::sample::select(values), 0..3), any::<bool>()).prop_map(|(it, after)| Bound::new(it, after))

@@ -79,7 +79,9 @@ impl BTree {
     /// The row that has a rowid.
     pub fn find(&self, rowid: i64, pages: &mut impl Pages) -> Result<Option<Entry>, Error> {
         let path = self.descend(&[Value::Integer(rowid)], Ordering::Less, pages, |_, _| Ok(false))?;
-        let found = path.last().filter(|leaf| node(&leaf.page).row(leaf.index).and_then(|row| row.rowid) == Some(rowid));
+        let found = path
+            .last()
+            .filter(|leaf| node(&leaf.page).row(leaf.index).and_then(|row| row.rowid) == Some(rowid));
         found.map(|leaf| Entry::new(leaf.number, &leaf.page, leaf.index)).transpose()
     }
 
@@ -187,7 +189,9 @@ impl Scan {
     /// nothing before a place. That spares reading it.
     fn ends_by(&self, key: &[Value<'_>], side: Ordering) -> bool {
         let is_left = |step: &&Step| step.index < node(&step.page).cell_count();
-        let Some(step) = self.path.iter().rev().find(is_left).filter(|_| !key.is_empty()) else { return false };
+        let Some(step) = self.path.iter().rev().find(is_left).filter(|_| !key.is_empty()) else {
+            return false;
+        };
         let divider = node(&step.page).row(step.index).and_then(|row| row.rowid);
         node(&step.page).is_interior()
             && divider.is_some_and(|divider| {

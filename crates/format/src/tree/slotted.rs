@@ -29,7 +29,8 @@ pub struct SlottedPage {
 
 impl SlottedPage {
     pub fn new(page: &[u8]) -> Result<Self, Error> {
-        let read = |at: usize| page.get(at..at + 2).map(|pair| usize::from(pair[0]) << 8 | usize::from(pair[1]));
+        let read =
+            |at: usize| page.get(at..at + 2).map(|pair| usize::from(pair[0]) << 8 | usize::from(pair[1]));
         let header = if node(page).is_interior() { INTERIOR_HEADER } else { LEAF_HEADER };
         let count = node(page).cell_count();
         let content_start = read(CONTENT_START).map(|at| if at == 0 { 1 << 16 } else { at });
@@ -40,7 +41,8 @@ impl SlottedPage {
         let mut next = read(FIRST_FREE_BLOCK);
         while let Some(at @ 1..) = next {
             let earliest = free_blocks.last().map_or(content_start, |block| block.end);
-            let size = read(at + 2).filter(|size| *size >= SMALLEST_CELL && at >= earliest && at + size <= page.len());
+            let size = read(at + 2)
+                .filter(|size| *size >= SMALLEST_CELL && at >= earliest && at + size <= page.len());
             free_blocks.push(at..at + size.ok_or(Error::Malformed)?);
             next = read(at);
         }

@@ -106,12 +106,19 @@ impl Scheduler {
         self.writers.entry(id).and_modify(|writer| writer.intents.push(page));
     }
 
-    /// Whether `from` is `to`, or waits for a page whose holder does, and so on.
-    fn waits_for(&self, from: WriterId, to: WriterId) -> bool {
+    /// Whether `from` is `to`, or waits for one who does, and so on.
+    pub(super) fn waits_for(&self, from: WriterId, to: WriterId) -> bool {
+        self.chain_from(from).any(|id| id == to)
+    }
+
+    /// A writer, the one that it waits for, and so on.
+    pub(super) fn chain_from(&self, first: WriterId) -> impl Iterator<Item = WriterId> {
         let next = |id: &WriterId| match self.writers.get(id)?.state {
             State::Waiting { at: Place::Intent { page, .. }, .. } => self.intents.holder(page),
+            State::Waiting { at: Place::Behind(other, _), .. } => Some(other),
+            State::Waiting { at: Place::Exit, .. } => self.sole,
             _ => None,
         };
-        std::iter::successors(Some(from), next).take(self.writers.len()).any(|id| id == to)
+        std::iter::successors(Some(first), next).take(self.writers.len())
     }
 }

@@ -35,13 +35,18 @@ impl Scheduler {
 
     /// A writer wants to commit.
     pub fn ask_to_commit(&mut self, id: WriterId, now: Instant) {
-        self.writer(id, 0, now);
-        if self.sole.is_some_and(|sole| sole != id) {
+        self.writer(id, 0, now).is_committing = true;
+        self.wake(id, now);
+    }
+
+    /// Whether nobody else has the database to itself. Otherwise the writer has been made to wait for that one.
+    pub fn may_exit(&mut self, id: WriterId, now: Instant) -> bool {
+        let is_barred = self.sole.is_some_and(|sole| sole != id);
+        if is_barred {
             self.allowance.start_spending(now);
-            self.wait(id, Place::Exit, now)
-        } else {
-            self.wake(id, now)
+            self.wait(id, Place::Exit, now);
         }
+        !is_barred
     }
 
     pub(super) fn open_door(&mut self, now: Instant) {

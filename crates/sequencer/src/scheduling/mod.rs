@@ -13,7 +13,10 @@ mod gates;
 mod heat;
 mod intents;
 mod line;
+mod range_locks;
+mod rows;
 mod saving;
+mod tickets;
 mod trees;
 mod window;
 mod writer;
@@ -29,9 +32,12 @@ use self::allowance::Allowance;
 use self::gates::Gates;
 use self::heat::Heat;
 use self::intents::Intents;
+pub use self::range_locks::RangeLock;
+use self::range_locks::RangeLocks;
+use self::tickets::Tickets;
 use self::trees::Trees;
 use self::window::{LossRate, Window};
-use self::writer::{Place, State, Writer};
+use self::writer::{Place, State, Wait, Writer};
 
 /// The database counts as contended for this long after two writers overlap.
 const CONTENTION_MEMORY: Duration = Duration::from_secs(2);
@@ -67,6 +73,8 @@ pub struct Scheduler {
     windows: HashMap<PageNo, Window>,
     losses: LossRate,
     intents: Intents,
+    range_locks: RangeLocks,
+    tickets: Tickets,
     gates: Gates,
     /// Interior pages in which a commit that is not yet durable has changed an entry.
     shaken: Vec<(Version, PageNo)>,
@@ -162,12 +170,13 @@ impl Scheduler {
                 Place::Door => self.door.retain(|(other, _)| *other != id),
                 Place::Window(class) => self.windows.entry(class).or_default().line.leave(id),
                 Place::Intent { page, .. } => self.intents.leave(page, id),
-                Place::Exit | Place::Log => {}
+                Place::Exit | Place::Log | Place::Behind(..) | Place::Vacancy => {}
             }
         }
         self.set_state(id, State::Running { heard: now });
         self.unseat(id, has_lost, now);
         self.ready.retain(|other| *other != id);
+        self.release_rows(id, now);
         for page in self.writers.remove(&id).map(|writer| writer.intents).unwrap_or_default() {
             self.pass_on(page, now);
         }
@@ -190,6 +199,8 @@ impl Scheduler {
         }
         self.open_door(now);
         self.gates.expire(now);
+        self.tickets.tick(now);
+        self.wake_nudged(now);
     }
 
     /// The writers that came over one link.
@@ -207,6 +218,12 @@ impl Scheduler {
         self.trees.report()
     }
 
+    /// Counts a writer in, if it is new.
+    pub fn enrol(&mut self, id: WriterId, losses: u8, now: Instant) {
+        self.writer(id, losses, now);
+        self.wake(id, now);
+    }
+
     fn writer(&mut self, id: WriterId, losses: u8, now: Instant) -> &mut Writer {
         if self.writers.len() > usize::from(self.writers.contains_key(&id)) {
             self.last_overlap = Some(now);
@@ -218,6 +235,9 @@ impl Scheduler {
             seat: None,
             intents: Vec::new(),
             leaves: Vec::new(),
+            followers: Vec::new(),
+            is_committing: false,
+            skips_next_lock: false,
         })
     }
 
@@ -234,8 +254,13 @@ impl Scheduler {
         if let State::Waiting { at, since } = writer.state {
             // Time spent waiting doesn't count against a writer.
             writer.since += now - since;
-            if let Place::Intent { page, tree } = at {
-                self.trees.waited(tree, now - since, self.gates.is_for_appends(page));
+            match at {
+                Place::Intent { page, tree } => {
+                    self.trees.waited(tree, now - since, self.gates.is_for_appends(page))
+                }
+                Place::Behind(_, Wait::Lock(tree)) => self.trees.waited(tree, now - since, false),
+                Place::Behind(_, Wait::Ticket(table)) => self.trees.waited(table, now - since, true),
+                _ => {}
             }
             self.set_state(id, State::Running { heard: now });
         }

@@ -4,6 +4,8 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::{PageNo, Version};
 
+use super::WriterId;
+
 /// Each loss in a row doubles a writer's lease, so a slow application gets through too.
 const MOST_DOUBLINGS: u8 = 5;
 /// The least for one that is alone. It grows with the work done, which a lapse would waste.
@@ -25,6 +27,11 @@ pub struct Writer {
     pub intents: Vec<PageNo>,
     /// The leaves that it asked for, each with its tree.
     pub leaves: Vec<(PageNo, PageNo)>,
+    /// Those who have been made to wait behind it, in order. Some may have stopped waiting since.
+    pub followers: Vec<WriterId>,
+    pub is_committing: bool,
+    /// Whether it is to go on without the lock that it waits for, since that would be a deadlock.
+    pub skips_next_lock: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,6 +53,21 @@ pub enum Place {
     Exit,
     /// For the next durable write.
     Log,
+    /// For another writer to move on.
+    Behind(WriterId, Wait),
+    /// For somebody to take the ticket before its own.
+    Vacancy,
+}
+
+/// What one writer has that another waits for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Wait {
+    /// A range of the tree that has this root.
+    Lock(PageNo),
+    /// A ticket for the table that has this root.
+    Ticket(PageNo),
+    /// An intent on a page that the other's changes would rewrite.
+    Page,
 }
 
 impl Writer {

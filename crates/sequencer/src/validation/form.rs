@@ -16,6 +16,8 @@ impl Ledger {
             write.after.len() == footprint.page_size.bytes()
                 && write.before.is_none() == footprint.allocated.contains(write.number.0)
         };
+        let has_no_pages =
+            written.is_empty() && footprint.freed.is_empty() && !footprint.exact && !footprint.opaque;
         let rules = [
             (footprint.snapshot <= self.saved, "its snapshot doesn't exist"),
             (footprint.reads.contains(PageNo::FIRST.0), "it didn't read page 1"),
@@ -25,6 +27,7 @@ impl Ledger {
             (footprint.allocated.is_subset(&written), "a new page has no content"),
             ((written - &footprint.allocated).is_subset(&footprint.reads), "it overwrites a page unread"),
             (footprint.freed.is_subset(&footprint.reads), "it frees a page unread"),
+            (proposal.rows.changes.is_empty() || has_no_pages, "it changes both rows and pages"),
         ];
         first_broken(rules)
     }

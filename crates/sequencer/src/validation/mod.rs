@@ -10,6 +10,14 @@
 //! 5. Each of its new pages is free, or can be renumbered.
 //! 6. If it shrank the file, changed the page size or is a restore, there is no later version.
 //!
+//! What a transaction has read as *rows* is not among its pages. For that:
+//!
+//! 7. Each range of keys that it read holds the same rows in the newest version.
+//! 8. In each table where it let SQLite pick a rowid, the highest id so far is the one that it took it to be.
+//! 9. Or, with loose ids, nobody else has used those on its ticket.
+//! 10. If it has changes and no pages, each applies to the newest tree: a key that it adds is not there, and one
+//!     that it replaces or deletes is. The result is ordinary pages, so nothing beyond here knows of rows.
+//!
 //! Whatever can't be parsed, isn't at hand, or is too much to compare, is a conflict.
 
 mod divide;
@@ -19,16 +27,21 @@ mod proposal;
 mod recent;
 mod reconcile;
 mod renumber;
+mod rows;
 mod space;
 
 use foldhash::HashMap;
 use pagefold_format::btree::Node;
+use pagefold_format::tree::{self, Edits, Pages};
 use pagefold_format::{Checksum, Page, PageNo, PageSet, Shape, Version};
+use pagefold_protocol::rows::{Counter, Floor};
 use pagefold_protocol::transaction::{Changes, Footprint, Patch};
 
 pub use self::divide::Cut;
 pub use self::proposal::{Effects, Proposal, Rejection, Repairs, Rewrite};
 use self::recent::Recent;
+use self::rows::LooseIds;
+pub use self::rows::{MOST_EDITED_BYTES, check_ranges};
 use self::space::Space;
 
 /// A longer delta of an interior page isn't sent to clients unasked.
@@ -61,13 +74,28 @@ pub struct Ledger {
     recent: Recent,
     /// The newest content of pages that were written after `saved`.
     unsaved: HashMap<PageNo, Page>,
+    loose_ids: LooseIds,
+}
+
+/// A proposal's rows, found to be valid in the newest version, and the pages that its changes make of that.
+pub struct CheckedRows {
+    head: Version,
+    edits: Edits,
+}
+
+impl CheckedRows {
+    /// The pages that the changes rewrite or free.
+    pub fn pages(&self) -> impl Iterator<Item = PageNo> {
+        self.edits.written.keys().chain(self.edits.freed.keys()).copied()
+    }
 }
 
 impl Ledger {
     /// Starts from a saved version.
     pub fn new(version: Version, shape: Shape, free: PageSet, checksum: Checksum) -> Self {
         let (space, recent) = (Space::new(shape, free), Recent::new(version));
-        Self { saved: version, last_gap: version, space, checksum, recent, unsaved: HashMap::default() }
+        let (unsaved, loose_ids) = Default::default();
+        Self { saved: version, last_gap: version, space, checksum, recent, unsaved, loose_ids }
     }
 
     /// The last version given out.
@@ -138,13 +166,50 @@ impl Ledger {
         }
     }
 
+    /// The number after which SQLite would put a table's next row in the newest version.
+    pub fn floor(
+        &mut self,
+        counter: &Counter,
+        is_for_loose_ids: bool,
+        past: &impl Past,
+    ) -> Result<i64, Rejection> {
+        let floor = rows::floor_of(counter, &mut self.newest_pages(past))?;
+        if is_for_loose_ids {
+            self.loose_ids.observe(counter.table, floor);
+        }
+        Ok(floor)
+    }
+
+    /// Rules 7 to 10. Nothing may be committed between this and the commit that its result is for.
+    pub fn check_rows(&mut self, proposal: &Proposal, past: &impl Past) -> Result<CheckedRows, Rejection> {
+        let mut loose_ids = std::mem::take(&mut self.loose_ids);
+        let (page_size, vacancies) = (self.space.page_size(), self.space.vacancies().map(PageNo));
+        let edits =
+            rows::check(&proposal.rows, &mut loose_ids, self.newest_pages(past), page_size, vacancies);
+        self.loose_ids = loose_ids;
+        Ok(CheckedRows { head: self.head(), edits: edits? })
+    }
+
     /// Gives the proposal the next version, or leaves everything as it was. It makes the `cut` too if it can.
     pub fn commit(
         &mut self,
-        mut proposal: Proposal,
+        proposal: Proposal,
         cut: Option<Cut>,
         past: &impl Past,
     ) -> Result<Effects, Rejection> {
+        let rows = self.check_rows(&proposal, past)?;
+        self.commit_checked(proposal, rows, cut, past)
+    }
+
+    /// The same, for a proposal whose rows have just been checked.
+    pub fn commit_checked(
+        &mut self,
+        mut proposal: Proposal,
+        rows: CheckedRows,
+        cut: Option<Cut>,
+        past: &impl Past,
+    ) -> Result<Effects, Rejection> {
+        assert_eq!(rows.head, self.head(), "rows were checked against another version");
         self.check_form(&proposal).map_err(Rejection::Malformed)?;
         let footprint = &proposal.footprint;
         let stale = self.stale(footprint.snapshot, &footprint.reads, past);
@@ -166,6 +231,10 @@ impl Ledger {
             self.reconcile(page, &mut proposal, &mut repairs, &mut allowance, past)
                 .ok_or(Rejection::Stale(page))?;
         }
+        if !proposal.rows.changes.is_empty() {
+            proposal.add(rows.edits, self.space.page_size());
+            page_count = page_count.max(proposal.footprint.allocated.max().unwrap_or(0));
+        }
         if proposal.writes.iter().map(|write| write.delta.as_bytes().len()).sum::<usize>() > MOST_DELTA_BYTES
         {
             return Err(Rejection::Stale(PageNo::FIRST));
@@ -185,7 +254,16 @@ impl Ledger {
             self.make_cut(cut, &mut proposal, &mut repairs, past);
             page_count = page_count.max(proposal.footprint.allocated.max().unwrap_or(0));
         }
-        Ok(self.apply(proposal, page_count, repairs))
+        let floors = std::mem::take(&mut proposal.rows.floors);
+        let effects = self.apply(proposal, page_count, repairs);
+        for floor in floors {
+            if let Floor::Loose(counter, _) = floor
+                && let Ok(floor) = self.floor(&counter, false, past)
+            {
+                self.loose_ids.advance(counter.table, floor);
+            }
+        }
+        Ok(effects)
     }
 
     fn apply(&mut self, proposal: Proposal, page_count: u32, repairs: Repairs) -> Effects {
@@ -225,6 +303,13 @@ impl Ledger {
             self.unsaved.get(&page).cloned()
         } else {
             past.page(page, self.saved)
+        }
+    }
+
+    fn newest_pages(&self, past: &impl Past) -> impl Pages {
+        move |page: PageNo| match self.space.is_used(page.0) {
+            true => self.newest(page, past).ok_or(tree::Error::Missing(page)),
+            false => Err(tree::Error::Malformed),
         }
     }
 

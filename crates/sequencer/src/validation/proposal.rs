@@ -1,6 +1,8 @@
 //! What goes into validation, and what comes out.
 
-use pagefold_format::{Checksum, Delta, Page, PageNo, PageSet, Shape, Version};
+use pagefold_format::tree::Edits;
+use pagefold_format::{Checksum, Delta, Page, PageNo, PageSet, PageSize, Shape, Version};
+use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::Footprint;
 
 /// A transaction that asks to commit.
@@ -14,8 +16,27 @@ pub struct Proposal {
     pub staged: PageSet,
     /// What the freed, dropped and staged pages do to the database's checksum.
     pub checksum_change: Checksum,
+    /// What it read and changed as rows.
+    pub rows: Rows,
     /// The most bytes to which it may grow the file.
     pub size_limit: u64,
+}
+
+impl Proposal {
+    /// Takes the pages that its changes have made as its own writes.
+    pub(super) fn add(&mut self, Edits { written, freed }: Edits, page_size: PageSize) {
+        self.footprint.page_size = page_size;
+        for (number, (before, after)) in written {
+            if before.is_none() {
+                self.footprint.allocated.insert(number.0);
+            }
+            self.writes.push(Rewrite::new(number, before, after));
+        }
+        for (number, before) in freed {
+            self.footprint.freed.insert(number.0);
+            self.checksum_change.toggle(number, &before);
+        }
+    }
 }
 
 /// One page's new content.
@@ -77,8 +98,10 @@ pub struct Repairs {
 /// Why a proposal doesn't commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rejection {
-    /// Another commit got to this page first.
+    /// Another commit got to this page first, or to rows of the tree whose root it is.
     Stale(PageNo),
+    /// It can't be judged until this page of the newest version is in the [`Past`](super::Past).
+    Missing(PageNo),
     /// No correct client would have sent it.
     Malformed(&'static str),
     /// It would grow the file past this many bytes.

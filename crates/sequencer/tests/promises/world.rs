@@ -51,6 +51,7 @@ impl Versions {
             ..Footprint::default()
         };
         Proposal {
+            rows: Default::default(),
             footprint,
             writes,
             staged: PageSet::new(),

@@ -140,7 +140,13 @@ impl Arrival {
 
     /// Whether it may wait for other writers.
     fn is_writer(&self) -> bool {
-        matches!(self.request, Request::Begin { standing: Some(_), .. } | Request::Claim(..))
+        matches!(
+            self.request,
+            Request::Begin { standing: Some(_), .. }
+                | Request::Claim(..)
+                | Request::BeginWriting { .. }
+                | Request::Acquire(_)
+        )
     }
 
     fn weigh(&self) -> Option<(Work, usize)> {
@@ -154,6 +160,10 @@ impl Arrival {
             Request::Commit(commit) => {
                 let bytes: usize = commit.writes.iter().map(|(_, delta)| delta.as_bytes().len()).sum();
                 (Work::Commits, if bytes < LARGE_COMMIT_BYTES { SMALL } else { LARGE })
+            }
+            Request::CommitRows(commit, rows) => {
+                let bytes: usize = commit.writes.iter().map(|(_, delta)| delta.as_bytes().len()).sum();
+                (Work::Commits, if bytes + rows.changed_bytes() < LARGE_COMMIT_BYTES { SMALL } else { LARGE })
             }
             Request::Resolve { .. } | Request::Stage(_) => (Work::Commits, SMALL),
             _ => (Work::Reads, SMALL),

@@ -4,7 +4,9 @@
 use pagefold_format::Version;
 use pagefold_protocol::At;
 use pagefold_protocol::admin::Manage;
+use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::{BATCH_PAGES, Commit, Footprint, Lookup, PREFETCH_BYTES, Request};
+use pagefold_sequencer::MOST_EDITED_BYTES;
 
 use super::Owner;
 use super::lookup::MOST_PAGES as MOST_FOUND;
@@ -40,12 +42,21 @@ impl Owner {
             Request::FreePages(_) | Request::Resolve { .. } => BROWSING_BYTES,
             Request::Claim(claim, lookups) => found_by(lookups, claim.snapshot) + listing(claim.reads.len()),
             Request::Stage(batch) => STAGING_BYTES + batch.pages.len() * batch.page_size.bytes(),
-            Request::Commit(commit) => {
+            Request::BeginWriting { lookups, needs, .. } => {
+                let pages = if needs.keys.is_empty() && needs.ids.is_empty() { 0 } else { MOST_FOUND };
+                found_by(lookups, Version(u64::MAX)) + pages * self.page_bytes(Version(u64::MAX))
+            }
+            Request::Acquire(acquire) => {
+                MOST_FOUND * self.page_bytes(acquire.snapshot) + listing(acquire.reads.len())
+            }
+            Request::Commit(commit) | Request::CommitRows(commit, _) => {
+                let edited =
+                    if let Request::CommitRows(_, rows) = request { self.edited_size(rows) } else { 0 };
                 let Footprint { reads, allocated, freed, .. } = &commit.footprint;
                 let empty =
                     self.history.head().shape.free_count as usize + self.growth(&commit.footprint) as usize;
                 let listed = listing(reads.len() + allocated.len() + freed.len());
-                self.unpacked_size(commit) + listed + empty / EMPTY_PAGES_IN_A_BYTE
+                self.unpacked_size(commit) + edited + listed + empty / EMPTY_PAGES_IN_A_BYTE
             }
             Request::Fetch { .. } | Request::Renew | Request::GiveUp | Request::End { .. } => 0,
         }
@@ -71,6 +82,16 @@ impl Owner {
         let shape = self.history.head().shape;
         let kept = if *page_size == shape.page_size { shape.page_count } else { 0 };
         allocated.max().unwrap_or(0).max(*page_count).saturating_sub(kept)
+    }
+
+    /// The size of the pages that a commit's changes are likely to write: one for each, and their long records.
+    pub(super) fn edited_size(&self, rows: &Rows) -> usize {
+        MOST_EDITED_BYTES.min(rows.changes.len() * self.page_bytes(Version(u64::MAX)) + rows.changed_bytes())
+    }
+
+    /// How many pages that is.
+    pub(super) fn edited_pages(&self, rows: &Rows) -> u32 {
+        (self.edited_size(rows) / self.page_bytes(Version(u64::MAX))) as u32
     }
 
     fn page_bytes(&self, snapshot: Version) -> usize {

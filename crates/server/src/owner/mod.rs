@@ -10,6 +10,7 @@ mod lookup;
 mod prefetch;
 mod prepare;
 mod read;
+mod rows;
 mod settings;
 mod stage;
 mod turns;
@@ -22,6 +23,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use pagefold_format::{CommitId, PageSet, Version};
 use pagefold_history::{Brief, Commit, History};
+use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::{Request, Snapshot};
 use pagefold_protocol::{DatabaseSettings, Refusal, Setting};
 use pagefold_sequencer::{Ledger, Sequencer};
@@ -31,8 +33,9 @@ use tokio::sync::Notify;
 use self::commit::Unsaved;
 pub use self::commit::{Acknowledgement, Batch};
 use self::settings::SettingsCache;
-use self::turns::{Cargo, Waiter, now};
+use self::turns::{Cargo, Statement, Waiter, now};
 use crate::budget::Budget;
+use crate::keys::Upgrade;
 use crate::limits::Limits;
 use crate::log::Log;
 use crate::ownership::{Deed, Lease};
@@ -52,6 +55,7 @@ pub struct Owner {
     lease: Arc<Lease>,
     log: Log,
     settings: SettingsCache,
+    upgrade: Upgrade,
     state: Brief<Mutex<State>>,
     settled: Notify,
     /// Whether the phase is `Serving`. Every request asks, so this takes no lock.
@@ -91,6 +95,7 @@ impl Owner {
         free: PageSet,
         lease: Arc<Lease>,
         log: Log,
+        upgrade: Upgrade,
         turn_lease: Duration,
     ) -> Arc<Self> {
         let head = history.head();
@@ -119,6 +124,7 @@ impl Owner {
             lease,
             log,
             settings,
+            upgrade,
             state,
             settled: Notify::new(),
             is_serving: true.into(),
@@ -169,7 +175,14 @@ impl Owner {
                 let charge = reply.charge.take().expect("a batch is always charged");
                 self.later(reply, async move |owner| owner.stage(caller, limits, batch, charge).await)
             }
-            Request::Commit(commit) => self.commit(caller, limits, commit, reply),
+            Request::Commit(commit) => self.commit(caller, limits, commit, Rows::default(), reply),
+            Request::CommitRows(commit, rows) => self.commit(caller, limits, commit, rows, reply),
+            Request::BeginWriting { seen, standing, lookups, needs } => {
+                let statement = Some(Statement::First { needs, standing, advice: None });
+                let waiter = Waiter { lookups, statement, ..Waiter::new(caller, reply, Some(seen)) };
+                self.submit_unless_behind(pagefold_sequencer::Request::Begin(standing), seen, waiter);
+            }
+            Request::Acquire(acquire) => self.acquire(caller, acquire, reply),
             Request::Resolve { id, snapshot, epoch } => self.resolve(id, snapshot, epoch, reply),
             Request::Renew => self.state.lock().sequencer.renew(caller.into(), now()),
             Request::GiveUp => {

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use pagefold_format::{Checksum, PageNo, PageSet};
 use pagefold_history::{Pressure, Staged, Stored, offload};
-use pagefold_protocol::Refusal;
-use pagefold_protocol::transaction::{Answer, BATCH_BYTES, BATCH_PAGES, Commit};
+use pagefold_protocol::rows::{Floor, MOST_CHANGED_BYTES, MOST_RANGES, Rows, Ticket};
+use pagefold_protocol::transaction::{Answer, BATCH_BYTES, BATCH_PAGES, Commit, Loss};
+use pagefold_protocol::{Ids, Refusal};
 use pagefold_sequencer::{Proposal, Request, Rewrite};
 
 use super::turns::{Cargo, InMemory, Waiter};
@@ -21,16 +22,24 @@ const LARGE_BYTES: usize = 2 << 20;
 /// By how much a delta that simply spells its page out is longer than the page, and a little more.
 const LONGEST_OVERHEAD: usize = 16;
 
-/// What a commit refers to and doesn't carry.
+/// What goes with a commit's pages.
 #[derive(Default)]
 struct Context {
     /// The snapshot's version of each of [`replaced`].
     bases: Vec<Option<Stored>>,
     staged: Option<Staged>,
+    rows: Rows,
 }
 
 impl Owner {
-    pub(super) fn commit(self: &Arc<Self>, caller: Caller, limits: Limits, commit: Commit, mut reply: Reply) {
+    pub(super) fn commit(
+        self: &Arc<Self>,
+        caller: Caller,
+        limits: Limits,
+        commit: Commit,
+        rows: Rows,
+        mut reply: Reply,
+    ) {
         let (epoch, snapshot) = (self.history.epoch(), commit.footprint.snapshot);
         if commit.epoch > epoch || snapshot > self.history.head().version {
             return reply.refuse(behind());
@@ -38,8 +47,11 @@ impl Owner {
         if commit.epoch < epoch {
             return reply.answer(Answer::NotSaved(epoch));
         }
-        if let Err(complaint) = check_size(&commit) {
+        if let Err(complaint) = check_size(&commit, &rows) {
             return reply.refuse(Refusal::Invalid(complaint.into()));
+        }
+        if let Some(root) = self.first_lapsed(&rows) {
+            return reply.answer(Answer::Lost(Loss::Stale(root)));
         }
         if let Err(refusal) = limits.check_history(self.history.usage().pack_bytes) {
             return reply.refuse(refusal);
@@ -52,9 +64,9 @@ impl Owner {
                 return reply.refuse(Refusal::Unavailable(reason.into()));
             }
         };
-        let bytes = self.unpacked_size(&commit);
-        reply.reservation =
-            self.history.reserve(bytes as u64, self.growth(&commit.footprint), commit.batches > 0);
+        let bytes = self.unpacked_size(&commit) + self.edited_size(&rows);
+        let growth = self.growth(&commit.footprint).saturating_add(self.edited_pages(&rows));
+        reply.reservation = self.history.reserve(bytes as u64, growth, commit.batches > 0);
         if reply.reservation.is_none() {
             return reply
                 .refuse(Refusal::Later("the log has no room until the pack store takes some of it".into()));
@@ -63,14 +75,14 @@ impl Owner {
         if (commit.batches, pause, is_large) == (0, None, false)
             && let Some(bases) = replaced(&commit).map(|page| self.history.cached(page, snapshot)).collect()
         {
-            return self.propose(caller, limits, commit, Context { bases, ..Context::default() }, reply);
+            return self.propose(caller, limits, commit, Context { bases, staged: None, rows }, reply);
         }
         let owner = self.clone();
         tokio::spawn(async move {
             if let Some(pause) = pause {
                 tokio::time::sleep(pause).await;
             }
-            match owner.load(caller, &commit).await {
+            match owner.load(caller, &commit, rows).await {
                 // If it panics, dropping the reply tells the client.
                 Ok(Some(context)) if is_large => {
                     _ = offload(move || owner.propose(caller, limits, commit, context, reply)).await;
@@ -82,9 +94,26 @@ impl Owner {
         });
     }
 
+    /// A tree in which a commit counts on terms that no longer hold: on rows being validated at all, or on a loose
+    /// ticket from another owner, whose ids this one may have given out again.
+    fn first_lapsed(&self, rows: &Rows) -> Option<PageNo> {
+        let Some(terms) = self.terms() else {
+            return rows
+                .ranges
+                .first()
+                .map(|it| it.tree.root)
+                .or(rows.changes.first().map(|it| it.tree.root));
+        };
+        let is_good = |ticket: &Ticket| terms.ids == Ids::Loose && ticket.loose == Some(self.history.epoch());
+        rows.floors.iter().find_map(|floor| match floor {
+            Floor::Loose(counter, ticket) if !is_good(ticket) => Some(counter.table),
+            _ => None,
+        })
+    }
+
     /// Does the I/O that a commit needs. `None` if its staged pages are not here.
-    async fn load(&self, caller: Caller, commit: &Commit) -> Result<Option<Context>, Refusal> {
-        let mut context = Context::default();
+    async fn load(&self, caller: Caller, commit: &Commit, rows: Rows) -> Result<Option<Context>, Refusal> {
+        let mut context = Context { rows, ..Context::default() };
         if commit.batches > 0 {
             let Some(staged) = self.finish_upload(caller, commit).await? else { return Ok(None) };
             context.staged = Some(staged);
@@ -113,10 +142,10 @@ impl Owner {
         reply: Reply,
     ) {
         let (id, seen) = (commit.id, commit.seen);
-        let Context { bases, staged } = context;
-        match proposal(commit, bases, staged.as_ref(), limits.database_size) {
+        let Context { bases, staged, rows } = context;
+        match proposal(commit, bases, staged.as_ref(), rows, limits.database_size) {
             Ok(proposal) => {
-                let waiter = Waiter { caller, reply, seen, lookups: Vec::new() };
+                let waiter = Waiter::new(caller, reply, seen);
                 self.submit(Request::Commit(proposal.into(), Cargo { id, staged }), waiter);
             }
             Err(complaint) => reply.refuse(Refusal::Invalid(format!("the commit is malformed: {complaint}"))),
@@ -124,10 +153,15 @@ impl Owner {
     }
 }
 
-fn check_size(Commit { footprint, writes, batches, .. }: &Commit) -> Result<(), &'static str> {
+fn check_size(Commit { footprint, writes, batches, .. }: &Commit, rows: &Rows) -> Result<(), &'static str> {
     let pages = writes.len() as u64 + if *batches == 0 { footprint.freed.len() } else { 0 };
     let bytes: usize = writes.iter().map(|(_, delta)| delta.as_bytes().len()).sum();
-    if pages > BATCH_PAGES || bytes > BATCH_BYTES {
+    let items = rows.ranges.len().max(rows.changes.len()).max(rows.floors.len());
+    if pages > BATCH_PAGES
+        || bytes > BATCH_BYTES
+        || items > MOST_RANGES
+        || rows.changed_bytes() > MOST_CHANGED_BYTES
+    {
         Err("the commit is too large to be sent whole")
     } else {
         Ok(())
@@ -144,6 +178,7 @@ fn proposal(
     commit: Commit,
     bases: Vec<Option<Stored>>,
     staged: Option<&Staged>,
+    rows: Rows,
     size_limit: u64,
 ) -> Result<Proposal, &'static str> {
     let Commit { footprint, writes: deltas, .. } = commit;
@@ -168,12 +203,12 @@ fn proposal(
         for page in &footprint.freed {
             checksum_change.toggle(PageNo(page), &next_base()?);
         }
-        return Ok(Proposal { footprint, writes, staged: PageSet::new(), checksum_change, size_limit });
+        return Ok(Proposal { footprint, writes, staged: PageSet::new(), checksum_change, rows, size_limit });
     };
     // Pages that are cut off the end are not staged as freed. The new length says so.
     if !staged.freed().iter().eq(footprint.freed.range(..=footprint.page_count)) {
         return Err("it frees other pages than it has staged");
     }
     let (checksum_change, staged) = (staged.checksum_change(), staged.pages() - staged.freed());
-    Ok(Proposal { footprint, writes, staged, checksum_change, size_limit })
+    Ok(Proposal { footprint, writes, staged, checksum_change, rows, size_limit })
 }

@@ -31,7 +31,7 @@ impl Owner {
                 self.begin_at_head(seen, None, lookups, reply);
             }
             (At::Latest, Some(standing)) => {
-                self.submit(Request::Begin(standing), Waiter { caller, reply, seen, lookups });
+                self.submit(Request::Begin(standing), Waiter { lookups, ..Waiter::new(caller, reply, seen) });
             }
             _ => {
                 let budget =
@@ -63,7 +63,7 @@ impl Owner {
     }
 
     /// The newest durable commit, kept for long enough that a short transaction needs no pin of its own.
-    fn pin_head(&self) -> Result<Commit, Refusal> {
+    pub(super) fn pin_head(&self) -> Result<Commit, Refusal> {
         let mut state = self.serving()?;
         let head = self.history.head();
         state.pins.hold_briefly(|| self.history.pin(head.version)).map_err(refusal::of)?;
@@ -103,7 +103,7 @@ impl Owner {
             .unwrap_or_else(|| listed(seen, to, seen.and_then(|seen| self.history.changed_lately(seen, to))))
     }
 
-    async fn look_up_changes(&self, seen: Option<Version>, to: Version) -> Changes {
+    pub(super) async fn look_up_changes(&self, seen: Option<Version>, to: Version) -> Changes {
         let pages = match seen.filter(|seen| *seen < to) {
             // Without them the client only loses its cache.
             Some(seen) => self.history.changed(seen, to).await.unwrap_or(None),

@@ -8,11 +8,13 @@ use std::time::{Duration, Instant};
 use pagefold_format::btree::{Kind, Node};
 use pagefold_format::{CommitId, Page, PageNo, PageSet, Version};
 use pagefold_history::{History, Staged};
-use pagefold_protocol::Refusal;
-use pagefold_protocol::transaction::{Advice, Answer, Claim, Lookup, Snapshot, Want};
-use pagefold_sequencer::{Answer as Decision, Past, Request, WriterId};
+use pagefold_protocol::rows::{self, Acquire, Needs, Terms};
+use pagefold_protocol::transaction::{Advice, Answer, Claim, Lookup, Loss, Snapshot, Standing, Want};
+use pagefold_protocol::{DatabaseSettings, Refusal, Validation};
+use pagefold_sequencer::{Acquisition, Answer as Decision, Past, Position, Request, WriterId};
 use parking_lot::MutexGuard;
 
+use super::rows::Walk;
 use super::{Owner, Phase, State, behind, snapshot_of, start_here};
 use crate::limits::too_large;
 use crate::log::Urgency;
@@ -20,6 +22,9 @@ use crate::reply::{Caller, Reply};
 
 /// How often leases on turns are looked at, while anyone is waiting.
 const TICK: Duration = Duration::from_millis(10);
+
+/// A request that needs more pages than this from packs loses. They will be in memory for its next attempt.
+const MOST_LOADS: u16 = 512;
 
 /// A request that is with the sequencer.
 pub struct Waiter {
@@ -29,6 +34,26 @@ pub struct Waiter {
     pub seen: Option<Version>,
     /// What to look up once it may read.
     pub lookups: Vec<Lookup>,
+    pub statement: Option<Statement>,
+    /// How many pages have had to be read from packs to judge it.
+    pub loads: u16,
+}
+
+/// The statement for which a writer that is validated by rows is waiting.
+pub enum Statement {
+    /// It begins a transaction. The advice is known once it has passed the door.
+    First {
+        needs: Box<Needs>,
+        standing: Standing,
+        advice: Option<Advice>,
+    },
+    Later(Box<Acquire>),
+}
+
+impl Waiter {
+    pub fn new(caller: Caller, reply: Reply, seen: Option<Version>) -> Self {
+        Self { caller, reply, seen, lookups: Vec::new(), statement: None, loads: 0 }
+    }
 }
 
 /// What the log needs of a commit and the sequencer does not.
@@ -41,6 +66,9 @@ pub struct Cargo {
 enum Due {
     Begin(Option<Advice>),
     Grant(Grant),
+    /// With the snapshot that it may move to, if that is newer.
+    Acquired(Option<Snapshot>, rows::Grant),
+    Missing(PageNo, Version, Request<Cargo>),
     Verdict(Result<Answer, Refusal>),
 }
 
@@ -83,8 +111,42 @@ impl Owner {
                 Err(error) => return reply.refuse(owner.failed(error)),
             };
             let (seen, is_leaf) = (claim.seen, matches!(kind, Some(Kind::Leaf(_))));
-            owner.submit(Request::Claim { claim, is_leaf }, Waiter { caller, reply, seen, lookups });
+            owner.submit(
+                Request::Claim { claim, is_leaf },
+                Waiter { lookups, ..Waiter::new(caller, reply, seen) },
+            );
         });
+    }
+
+    /// Has a statement wait for its range locks and tickets.
+    pub(super) fn acquire(self: &Arc<Self>, caller: Caller, mut acquire: Box<Acquire>, reply: Reply) {
+        let Acquire { snapshot, seen, ceiling, losses, .. } = *acquire;
+        let position = Position { snapshot, reads: std::mem::take(&mut acquire.reads), ceiling, losses };
+        let request =
+            Request::Acquire(Acquisition::new(&acquire.needs, position, self.history.epoch()).into());
+        let waiter =
+            Waiter { statement: Some(Statement::Later(acquire)), ..Waiter::new(caller, reply, seen) };
+        self.submit_unless_behind(request, seen.map_or(snapshot, |seen| seen.max(snapshot)), waiter);
+    }
+
+    /// What writers are told about rows, unless they are to be validated by pages.
+    pub(super) fn terms(&self) -> Option<Terms> {
+        let DatabaseSettings { validation, ids } = self.settings();
+        (validation == Validation::Rows && self.upgrade.is_complete()).then_some(Terms { ids })
+    }
+
+    /// Hands a request to the sequencer, unless its client has seen a version that this owner has not.
+    pub(super) fn submit_unless_behind(
+        self: &Arc<Self>,
+        request: Request<Cargo>,
+        known: Version,
+        waiter: Waiter,
+    ) {
+        if known > self.history.head().version {
+            waiter.reply.refuse(behind())
+        } else {
+            self.submit(request, waiter)
+        }
     }
 
     /// Hands a request to the sequencer.
@@ -121,7 +183,7 @@ impl Owner {
     /// Acts on all that the sequencer has decided. Every change to the sequencer is followed by this.
     pub(super) fn proceed(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
         let (now, mut due, mut urgency) = (now(), Vec::new(), Urgency::Low);
-        while let Some((waiter, decision)) = state.sequencer.poll(&InMemory(&self.history), now) {
+        while let Some((mut waiter, decision)) = state.sequencer.poll(&InMemory(&self.history), now) {
             let answer = match decision {
                 Decision::Save { effects, is_awaited, cargo } => {
                     if is_awaited {
@@ -132,7 +194,37 @@ impl Owner {
                     self.enqueue(&mut state, effects, cargo, waiter);
                     continue;
                 }
-                Decision::Begin(advice) => Due::Begin(advice),
+                Decision::Begin(given) => match &mut waiter.statement {
+                    Some(Statement::First { needs, standing, advice }) => {
+                        *advice = given;
+                        if advice.is_none() || self.terms().is_none() {
+                            **needs = Needs::default();
+                        }
+                        if needs.ids.is_empty() && needs.keys.iter().all(|need| need.lock.is_none()) {
+                            Due::Acquired(None, rows::Grant::default())
+                        } else {
+                            // It has read nothing yet, so it can wait for as long as it takes, and then start afresh.
+                            let (snapshot, losses) = (state.saved.version, standing.losses);
+                            let position = Position { snapshot, reads: PageSet::new(), ceiling: 0, losses };
+                            let request = Request::Acquire(
+                                Acquisition::new(needs, position, self.history.epoch()).into(),
+                            );
+                            state.sequencer.submit(
+                                waiter.caller.into(),
+                                request,
+                                waiter,
+                                &InMemory(&self.history),
+                                now,
+                            );
+                            continue;
+                        }
+                    }
+                    _ => Due::Begin(given),
+                },
+                Decision::Acquired { newest, grant } => {
+                    Due::Acquired(Some(state.saved).filter(|saved| saved.version == newest), grant)
+                }
+                Decision::Missing(page, request) => Due::Missing(page, state.saved.version, request),
                 Decision::Proceed { want, from, to } => {
                     let to = (to > from).then_some(state.saved);
                     let companions = match want {
@@ -167,15 +259,108 @@ impl Owner {
         if needs_hurrying {
             self.log.hurry(urgency);
         }
-        for (Waiter { caller, reply, seen, lookups }, answer) in due {
-            match answer {
-                Due::Begin(advice) => self.begin_at_head(seen, advice, lookups, reply),
-                Due::Grant(grant) => {
-                    self.promptly(reply, async move |owner| owner.grant(grant, caller, seen, lookups).await)
-                }
-                Due::Verdict(verdict) => reply.send(verdict),
+        due.into_iter().for_each(|(waiter, answer)| self.deliver(waiter, answer));
+    }
+
+    fn deliver(self: &Arc<Self>, waiter: Waiter, answer: Due) {
+        let Waiter { caller, seen, .. } = waiter;
+        match answer {
+            Due::Begin(advice) => self.begin_at_head(seen, advice, waiter.lookups, waiter.reply),
+            Due::Grant(grant) => self.promptly(waiter.reply, async move |owner| {
+                owner.grant(grant, caller, seen, waiter.lookups).await
+            }),
+            Due::Acquired(newest, grant) => {
+                self.promptly(waiter.reply, async move |owner| match waiter.statement {
+                    Some(Statement::First { needs, advice, .. }) => {
+                        owner.begun_writing(seen, advice, waiter.lookups, &needs, grant).await
+                    }
+                    Some(Statement::Later(acquire)) => {
+                        Ok(owner.acquired(caller, &acquire, seen, newest, grant).await)
+                    }
+                    None => unreachable!("only a statement acquires"),
+                })
             }
+            Due::Missing(page, version, request) => {
+                drop(tokio::spawn(self.clone().load_and_submit(page, version, request, waiter)))
+            }
+            Due::Verdict(verdict) => waiter.reply.send(verdict),
         }
+    }
+
+    /// The sequencer does no I/O, so a page that it lacks is brought into memory before it is asked again.
+    async fn load_and_submit(
+        self: Arc<Self>,
+        page: PageNo,
+        version: Version,
+        request: Request<Cargo>,
+        waiter: Waiter,
+    ) {
+        match self.history.read(page, version).await {
+            Ok(_) if waiter.loads < MOST_LOADS => {
+                self.submit(request, Waiter { loads: waiter.loads + 1, ..waiter })
+            }
+            Ok(_) => waiter.reply.answer(Answer::Lost(Loss::Stale(page))),
+            Err(error) => waiter.reply.refuse(self.failed(error)),
+        }
+    }
+
+    /// The answer to a writer that has passed the door, and has the locks and tickets of its first statement.
+    async fn begun_writing(
+        &self,
+        seen: Option<Version>,
+        advice: Option<Advice>,
+        lookups: Vec<Lookup>,
+        needs: &Needs,
+        grant: rows::Grant,
+    ) -> Result<Answer, Refusal> {
+        let snapshot = snapshot_of(&self.pin_head()?);
+        let mut changes = self.changes(seen, snapshot.version);
+        if changes.from.is_none() {
+            changes = Box::pin(self.look_up_changes(seen, snapshot.version)).await;
+        }
+        let mut walk = Walk::new(&self.history, snapshot.version);
+        walk.supply(needs).await;
+        let (found, _) = walk.finish(&needs.cached, changes.from.unwrap_or_default(), Some(&changes));
+        let mut pages: Vec<_> =
+            found.into_iter().map(|(page, it)| (page, self.fetched(page, snapshot.version, it))).collect();
+        pages.extend(
+            self.look_up(lookups, snapshot.version, Some(&changes)).await.into_iter().map(Into::into),
+        );
+        // The snapshot is already chosen, so a pause before this point cannot make it stale unnoticed.
+        self.lease.check()?;
+        let (epoch, terms) = (self.history.epoch(), self.terms().filter(|_| advice.is_some()));
+        Ok(Answer::BegunWriting { snapshot, epoch, changes, advice, terms, pages, grant })
+    }
+
+    /// The answer to a later statement. Its snapshot moves only if a page that it needs has changed.
+    async fn acquired(
+        self: &Arc<Self>,
+        caller: Caller,
+        acquire: &Acquire,
+        seen: Option<Version>,
+        newest: Option<Snapshot>,
+        mut grant: rows::Grant,
+    ) -> Answer {
+        let mut walk = Walk::new(&self.history, newest.map_or(acquire.snapshot, |newest| newest.version));
+        walk.supply(&acquire.needs).await;
+        let to = newest.filter(|_| walk.has_changed_since(acquire.snapshot));
+        if to.is_some() {
+            if let Some(root) = walk.first_stale(&acquire.ranges).await {
+                let mut state = self.state.lock();
+                state.sequencer.end(caller.into(), None, now());
+                self.proceed(state);
+                return Answer::Lost(Loss::Stale(root));
+            }
+            walk.visit(&acquire.changed).await;
+        }
+        let moved = to.map(|to| (to, self.changes(seen, to.version)));
+        let version = to.map_or(acquire.snapshot, |to| to.version);
+        let found;
+        (found, grant.kept) =
+            walk.finish(&acquire.needs.cached, acquire.snapshot, moved.as_ref().map(|(_, changes)| changes));
+        let pages =
+            found.into_iter().map(|(page, stored)| (page, self.fetched(page, version, stored))).collect();
+        Answer::Acquired { moved, pages, grant }
     }
 
     async fn grant(

@@ -186,6 +186,7 @@ impl Node {
             Arc::unwrap_or_clone(free),
             lease,
             group.log(),
+            self.upgrade.clone(),
             self.turn_lease,
         );
         let confirm = async {

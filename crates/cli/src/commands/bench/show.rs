@@ -37,6 +37,7 @@ const COST: &[Column] = &[
     ("ROUND TRIPS", |report| format!("{:.2}", report.round_trips)),
     ("BYTES SENT", |report| format!("{:.0}", report.bytes_sent)),
     ("RECEIVED", |report| format!("{:.0}", report.bytes_received)),
+    ("AS ROWS", |report| format!("{:.0}%", 100.0 * report.row_share)),
     ("FILES MB", |r| {
         format!("{:.1} to {:.1}, {:.1} free", r.file_mb_before, r.file_mb_after, r.free_mb_after)
     }),

@@ -1,0 +1,234 @@
+//! Making SQLite pick the ids that a ticket names, and recording what those rest on.
+//!
+//! SQLite takes the highest id that it sees, and adds one. To have it start from a ticket's floor instead, it is shown
+//! a *mark* for the length of one statement: a higher value in `sqlite_sequence`, or else an empty row at the floor.
+//! The dry run has shown that the statement looks at that row for nothing else.
+
+use pagefold_bytecode::{Assignment, Footprint, Unsupported};
+use pagefold_format::tree::{self, Action, BTree, Change, KeyRange, Pages, SequenceRow};
+use pagefold_format::{PageNo, record};
+use pagefold_protocol::Ids;
+use pagefold_protocol::rows::{Counter, Floor, IdRequest, MOST_COUNTERS, Sequence, Ticket, TicketKind};
+
+use super::habits::IdHabit;
+
+/// A transaction's tickets, and the ids that it has taken.
+#[derive(Default)]
+pub struct IdState {
+    tables: Vec<Table>,
+    floors: Vec<Floor>,
+    /// Whether it has an id that is right only if others commit first.
+    has_gap: bool,
+}
+
+struct Table {
+    root: PageNo,
+    /// The first statement that took an id here.
+    statement: u64,
+    ticket: Option<Ticket>,
+    /// How many ids its statements have taken.
+    taken: u32,
+}
+
+/// What SQLite would find in one version of the database.
+#[derive(Clone, Copy)]
+pub struct Highest {
+    last_rowid: i64,
+    sequence: Option<SequenceRow>,
+}
+
+/// What must be done to the transaction's pages before a statement, and after it.
+#[derive(Default)]
+pub struct Marks {
+    pub before: Vec<Change>,
+    pub after: Vec<Change>,
+}
+
+impl Highest {
+    pub fn of(counter: &Counter, pages: &mut impl Pages) -> Result<Self, tree::Error> {
+        let last_rowid = BTree::table(counter.table).last_rowid(pages)?.unwrap_or(0);
+        let sequence =
+            counter.sequence.as_ref().map(|it| SequenceRow::find(it.root, &it.name, pages)).transpose()?;
+        Ok(Self { last_rowid, sequence: sequence.flatten() })
+    }
+
+    pub fn floor(self) -> i64 {
+        self.sequence.map_or(self.last_rowid, |row| row.value.max(self.last_rowid))
+    }
+}
+
+/// Where the floor of a statement's new rowids is kept.
+pub fn counter_of(assignment: &Assignment, sequence_root: Option<PageNo>) -> Counter {
+    let sequence = sequence_root.zip(assignment.sequence.clone()).map(|(root, name)| Sequence { root, name });
+    Counter { table: assignment.table, sequence }
+}
+
+impl IdState {
+    pub fn floors(&self) -> &[Floor] {
+        &self.floors
+    }
+
+    pub fn has_gap(&self) -> bool {
+        self.has_gap
+    }
+
+    /// For each table with a ticket, the floor that SQLite is to be shown.
+    pub fn ticket_floors(&self) -> Vec<(PageNo, i64)> {
+        self.tables.iter().filter_map(|table| Some((table.root, table.ticket?.floor))).collect()
+    }
+
+    /// For each table, the first statement that took an id there, and how many were taken in all.
+    pub fn usage(&self) -> impl Iterator<Item = (u64, PageNo, u32)> {
+        self.tables
+            .iter()
+            .filter(|table| table.taken > 0)
+            .map(|table| (table.statement, table.root, table.taken))
+    }
+
+    /// What to ask for, unless the transaction has all the ids that a statement takes. `own` is what it now sees.
+    pub fn request(
+        &self,
+        counter: Counter,
+        count: u32,
+        own: Option<Highest>,
+        wish: Wish,
+    ) -> Option<IdRequest> {
+        let known = self.tables.iter().find(|table| table.root == counter.table);
+        let used = match known.map(|table| table.ticket) {
+            Some(Some(ticket)) if own.is_none_or(|own| covers(&ticket, own, count)) => return None,
+            Some(Some(ticket)) => {
+                own.map_or(0, |own| own.floor().saturating_sub(ticket.floor).clamp(0, 1 << 16) as u32)
+            }
+            // It has asked, and been given none.
+            Some(None) => return None,
+            None if self.tables.len() >= MOST_COUNTERS => return None,
+            None => 0,
+        };
+        let (kind, count) = if wish.ids == Ids::Loose && counter.sequence.is_some() {
+            (
+                TicketKind::Loose,
+                Some(if wish.is_last_statement { count } else { count.max(wish.habit.most()) }),
+            )
+        } else {
+            let foretold = wish.habit.count().filter(|total| known.is_none() && *total >= count);
+            let kind = if wish.needs_certainty || wish.habit.needs_certainty() {
+                TicketKind::Certain
+            } else {
+                TicketKind::InOrder
+            };
+            (kind, if wish.is_last_statement { Some(used + count) } else { foretold })
+        };
+        Some(IdRequest { counter, count, kind })
+    }
+
+    /// Takes the owner's answer to some requests.
+    pub fn receive(&mut self, statement: u64, requests: &[IdRequest], tickets: &[Ticket]) {
+        for root in requests.iter().map(|request| request.counter.table) {
+            let ticket = tickets.iter().find(|ticket| ticket.table == root).copied();
+            match self.tables.iter_mut().find(|table| table.root == root) {
+                Some(table) => table.ticket = ticket,
+                None => self.tables.push(Table { root, statement, ticket, taken: 0 }),
+            }
+        }
+    }
+
+    /// Records what a statement's new ids in one table rest on, and adds the marks that make SQLite pick them.
+    pub fn assign(
+        &mut self,
+        counter: Counter,
+        count: u32,
+        [stored, own]: [Highest; 2],
+        footprint: &Footprint,
+        marks: &mut Marks,
+    ) -> Result<(), Refusal> {
+        let is_in_order = match (stored.sequence, own.sequence) {
+            (Some(stored_row), Some(own_row)) => {
+                stored.last_rowid <= stored_row.value && stored_row.value <= own_row.value
+            }
+            _ => counter.sequence.is_none() && stored.last_rowid <= own.last_rowid,
+        };
+        if !is_in_order {
+            return Err(Refusal::Unsupported(Unsupported::Feature(
+                "a new rowid after the highest was taken back".into(),
+            )));
+        }
+        let table = self.tables.iter_mut().find(|table| table.root == counter.table);
+        let ticket = table.and_then(|table| {
+            table.taken += count;
+            table.ticket
+        });
+        if ticket.is_some_and(|ticket| !covers(&ticket, own, count)) {
+            return Err(Refusal::TooFew);
+        }
+        let floor = ticket.map_or(stored.floor(), |ticket| ticket.floor.max(stored.floor()));
+        if floor > own.floor() {
+            marks.add(&counter, own, floor, footprint)?;
+        }
+        self.has_gap |= floor > stored.floor();
+        self.rest_on(match ticket {
+            Some(ticket) if ticket.loose.is_some() => Floor::Loose(counter, ticket),
+            _ => Floor::Exactly(counter, floor),
+        });
+        Ok(())
+    }
+
+    pub fn rest_on(&mut self, floor: Floor) {
+        if !self.floors.contains(&floor) {
+            self.floors.push(floor);
+        }
+    }
+}
+
+/// What a statement would like of a ticket.
+#[derive(Clone, Copy)]
+pub struct Wish {
+    pub ids: Ids,
+    pub habit: IdHabit,
+    /// Whether the transaction ends with it.
+    pub is_last_statement: bool,
+    pub needs_certainty: bool,
+}
+
+/// Why a statement can't be given its ids as rows.
+pub enum Refusal {
+    Unsupported(Unsupported),
+    /// It takes more than its ticket has, and others have the next.
+    TooFew,
+    /// It would see the row that marks the floor.
+    SeesTheMark,
+}
+
+/// Whether a ticket has `count` more ids for a transaction that now sees `own`.
+fn covers(ticket: &Ticket, own: Highest, count: u32) -> bool {
+    let last = i128::from(own.floor().max(ticket.floor)) + i128::from(count);
+    ticket.count.is_none_or(|limit| last <= i128::from(ticket.floor) + i128::from(limit))
+}
+
+impl Marks {
+    fn add(
+        &mut self,
+        counter: &Counter,
+        own: Highest,
+        floor: i64,
+        footprint: &Footprint,
+    ) -> Result<(), Refusal> {
+        if let Some((Sequence { name, .. }, row)) = counter.sequence.as_ref().zip(own.sequence) {
+            self.before.push(row.set_to(name, floor));
+            self.after.push(row.set_to(name, row.value));
+            return Ok(());
+        }
+        let (tree, key) = (BTree::table(counter.table), KeyRange::rowid(floor));
+        if footprint.reads.iter().any(|read| read.tree == tree && tree.order.overlap(&read.range, &key)) {
+            return Err(Refusal::SeesTheMark);
+        }
+        let insert = Change {
+            tree,
+            action: Action::Insert,
+            rowid: floor,
+            record: record::encode([pagefold_format::row::Value::Null]),
+        };
+        self.after.push(Change { action: Action::Delete, ..insert.clone() });
+        self.before.push(insert);
+        Ok(())
+    }
+}

@@ -1,0 +1,119 @@
+//! A transaction's own pages, as a rendering of its changes on its snapshot.
+//!
+//! What is true of the transaction is its list of changes. The pages are only how SQLite is shown them, and between
+//! two statements, when SQLite has none in its cache, they can be thrown away and made anew on a later snapshot.
+//! What can't be changed is what SQLite keeps for itself: its free list, which starts in page 1, and its journal.
+
+use pagefold_format::tree::{self, Change, Draft, Edits};
+use pagefold_format::{PageNo, PageSet};
+
+use super::source::{BasePages, Layer, OnMiss, Source};
+use crate::blocks::Blocks;
+use crate::{Connection, Error};
+
+/// The last pages of the view's padding are kept for pages that we add. SQLite adds its own beyond them.
+const SCRATCH_PAGES: u32 = 192;
+
+/// How the transaction's own pages have come about.
+#[derive(Default)]
+pub struct Rendering {
+    /// The stored pages that they were made from.
+    sources: PageSet,
+    scratch_used: u32,
+    /// Counts the times that they were changed behind SQLite's back, after which its journal is of no use.
+    generation: u32,
+    /// Whether they are pages that could not be committed as such, since SQLite has not allocated or freed them all.
+    is_synthetic: bool,
+    /// Whether SQLite's free list may name a page, which a later snapshot might be using.
+    has_freed: bool,
+}
+
+impl Rendering {
+    pub fn sources(&self) -> &PageSet {
+        &self.sources
+    }
+
+    pub fn generation(&self) -> u32 {
+        self.generation
+    }
+
+    pub fn is_synthetic(&self) -> bool {
+        self.is_synthetic
+    }
+
+    /// The longest file on which the changes could be rendered anew, in a view of this many pages. 0 if none.
+    pub fn ceiling(&self, view: u32) -> u32 {
+        if self.has_freed { 0 } else { view.saturating_sub(SCRATCH_PAGES) }
+    }
+
+    /// SQLite has changed the pages, having read these stored ones.
+    pub fn extend(&mut self, sources: impl Iterator<Item = PageNo>, has_freed: bool) {
+        self.sources.extend(sources.map(|number| number.0));
+        self.has_freed |= has_freed;
+    }
+
+    /// Throws the pages away, and makes them anew. If that can't be done, they stay as they were.
+    pub fn redo(
+        &mut self,
+        connection: &mut Connection,
+        base: &mut BasePages,
+        changes: &[Change],
+    ) -> Result<bool, Error> {
+        if self.has_freed {
+            return Ok(false);
+        }
+        let Some((edits, sources)) = draft(connection, base, Layer::Snapshot, 0, changes)? else {
+            return Ok(false);
+        };
+        let old = std::mem::replace(&mut connection.buffer.blocks, Blocks::new(connection.buffer.block_size));
+        *self = Self { generation: self.generation + u32::from(!old.is_empty()), sources, ..Self::default() };
+        self.install(connection, edits).map(|()| true)
+    }
+
+    /// Makes some changes to the pages as they are.
+    pub fn amend(
+        &mut self,
+        connection: &mut Connection,
+        base: &mut BasePages,
+        changes: &[Change],
+    ) -> Result<bool, Error> {
+        let Some((edits, sources)) = draft(connection, base, Layer::Own, self.scratch_used, changes)? else {
+            return Ok(false);
+        };
+        self.sources |= sources;
+        self.generation += 1;
+        self.install(connection, edits).map(|()| true)
+    }
+
+    fn install(&mut self, connection: &mut Connection, Edits { written, freed }: Edits) -> Result<(), Error> {
+        self.is_synthetic |= !freed.is_empty();
+        let top = connection.view.shape().page_count;
+        for (number, (before, page)) in written {
+            if before.is_none() {
+                self.is_synthetic = true;
+                self.scratch_used = self.scratch_used.max(top - number.0 + 1);
+            }
+            connection.buffer.blocks.insert(number, page)?;
+        }
+        Ok(())
+    }
+}
+
+/// The pages that some changes make, and the stored ones that this took. `None` if they don't fit.
+fn draft(
+    connection: &mut Connection,
+    base: &mut BasePages,
+    layer: Layer,
+    scratch_used: u32,
+    changes: &[Change],
+) -> Result<Option<(Edits, PageSet)>, Error> {
+    let (view, stored) = (connection.view.shape(), connection.snapshot.shape.page_count);
+    let lowest = view.page_count.saturating_sub(SCRATCH_PAGES).max(stored) + 1;
+    let scratch = (lowest..=view.page_count.saturating_sub(scratch_used)).rev().map(PageNo);
+    let scratch = scratch.filter(|number| *number != view.page_size.lock_page());
+    let mut source = Source::new(connection, base, layer, OnMiss::Fetch);
+    let mut draft = Draft::new(|number| tree::Pages::page(&mut source, number), view.page_size, scratch);
+    let edits = changes.iter().try_for_each(|change| draft.apply(change)).map(|()| draft.finish());
+    source.check()?;
+    Ok(edits.ok().map(|edits| (edits, source.used)))
+}

@@ -1,0 +1,137 @@
+//! The pages that a transaction's rows are read from.
+
+use foldhash::HashMap;
+use pagefold_format::tree::{self, Pages};
+use pagefold_format::{Page, PageNo, PageSet, Version};
+use pagefold_protocol::transaction::{Answer, Request};
+
+use crate::{Connection, Error};
+
+/// The snapshot's pages that a transaction has used for rows, each with the version that wrote it. It keeps them
+/// itself, since the process's cache moves on.
+#[derive(Default)]
+pub struct BasePages(HashMap<PageNo, (Version, Page)>);
+
+impl BasePages {
+    pub fn get(&self, number: PageNo) -> Option<&Page> {
+        self.0.get(&number).map(|(_, page)| page)
+    }
+
+    pub fn insert(&mut self, number: PageNo, written: Version, page: Page) {
+        self.0.insert(number, (written, page));
+    }
+
+    pub fn numbers(&self) -> impl Iterator<Item = PageNo> {
+        self.0.keys().copied()
+    }
+
+    /// Those of them that are also right for a later snapshot.
+    pub fn keeping(&self, unchanged: &[PageNo]) -> Self {
+        Self(unchanged.iter().filter_map(|number| Some((*number, self.0.get(number)?.clone()))).collect())
+    }
+}
+
+/// Which version of the database a [`Source`] shows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Layer {
+    Snapshot,
+    /// The snapshot under the transaction's own writes.
+    Own,
+}
+
+/// What a [`Source`] does about a page that is not in memory.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OnMiss {
+    Report,
+    Fetch,
+}
+
+/// One version of the database, for reading trees from.
+pub struct Source<'a> {
+    connection: &'a mut Connection,
+    base: &'a mut BasePages,
+    layer: Layer,
+    on_miss: OnMiss,
+    /// The stored pages that it has given out.
+    pub used: PageSet,
+    /// The version that wrote the last of them.
+    pub last_written: Version,
+    /// Why a page could not be fetched.
+    failure: Option<Error>,
+}
+
+impl<'a> Source<'a> {
+    pub fn new(
+        connection: &'a mut Connection,
+        base: &'a mut BasePages,
+        layer: Layer,
+        on_miss: OnMiss,
+    ) -> Self {
+        Self {
+            connection,
+            base,
+            layer,
+            on_miss,
+            used: PageSet::new(),
+            last_written: Version(0),
+            failure: None,
+        }
+    }
+
+    /// Fails if a page was missing because the cluster could not give it.
+    pub fn check(&mut self) -> Result<(), Error> {
+        self.failure.take().map_or(Ok(()), Err)
+    }
+
+    /// A page of the snapshot. `None` if it is free, or is not in memory and not to be fetched.
+    pub fn stored(&mut self, number: PageNo) -> Result<Option<Page>, Error> {
+        if !self.base.0.contains_key(&number) {
+            let connection = &mut *self.connection;
+            let found = match connection.cached(number) {
+                Some(found) => found,
+                None if self.on_miss == OnMiss::Report => return Ok(None),
+                None => match connection
+                    .remote
+                    .ask(&Request::Fetch { snapshot: connection.snapshot.version, page: number })?
+                {
+                    Answer::Page(Some(fetched)) => {
+                        (fetched.written, connection.receive_page(number, fetched)?)
+                    }
+                    Answer::Page(None) => return Ok(None),
+                    _ => return Err(Error::unexpected_answer()),
+                },
+            };
+            self.base.0.insert(number, found);
+        }
+        let (written, page) = &self.base.0[&number];
+        self.last_written = *written;
+        self.used.insert(number.0);
+        Ok(Some(page.clone()))
+    }
+
+    fn find(&mut self, number: PageNo) -> Result<Option<Page>, Error> {
+        if self.layer == Layer::Own
+            && let Some(own) = self.connection.buffer.blocks.get(number)?
+        {
+            return Ok(Some(own));
+        }
+        self.stored(number)
+    }
+}
+
+impl Pages for Source<'_> {
+    fn page(&mut self, number: PageNo) -> Result<Page, tree::Error> {
+        if self.failure.is_some() {
+            return Err(tree::Error::Missing(number));
+        }
+        match self.find(number) {
+            Ok(Some(page)) => Ok(page),
+            Ok(None) if self.on_miss == OnMiss::Fetch => Err(tree::Error::Malformed),
+            Ok(None) => Err(tree::Error::Missing(number)),
+            Err(error) => {
+                self.failure = Some(error);
+                Err(tree::Error::Missing(number))
+            }
+        }
+    }
+}

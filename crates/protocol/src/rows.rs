@@ -1,0 +1,194 @@
+//! What the messages of a transaction carry if it is validated by rows.
+
+use bytes::Bytes;
+use pagefold_format::tree::{BTree, Change, Digest, KeyRange};
+use pagefold_format::{Epoch, PageNo, PageSet, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::Ids;
+
+/// The most ranges that a transaction may have read, and the most changes that it may make.
+pub const MOST_RANGES: usize = 1024;
+/// The most rows that its ranges may hold together.
+pub const MOST_ROWS: usize = 4096;
+/// The most bytes of records in its changes.
+pub const MOST_CHANGED_BYTES: usize = 512 << 10;
+/// The most [`Need`]s in one list. An owner ignores any more.
+pub const MOST_NEEDS: usize = 64;
+/// The most tables in which one transaction takes ids by ticket.
+pub const MOST_COUNTERS: usize = 16;
+
+/// What an owner tells a writer that may have its transaction validated by rows.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Terms {
+    /// What is promised of AUTOINCREMENT's ids.
+    pub ids: Ids,
+}
+
+/// What a statement is about to use.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Needs {
+    /// The keys whose pages it wants.
+    #[serde(deserialize_with = "crate::bounded::list")]
+    pub keys: Vec<Need>,
+    /// The tables in which SQLite will pick rowids.
+    #[serde(deserialize_with = "crate::bounded::list")]
+    pub ids: Vec<IdRequest>,
+    /// The pages on the way that it has already.
+    #[serde(deserialize_with = "crate::bounded::list")]
+    pub cached: Vec<PageNo>,
+}
+
+/// Some keys of one tree.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Need {
+    /// The table or index.
+    pub tree: BTree,
+    /// The keys.
+    pub range: KeyRange,
+    /// Whether to keep other writers from them until this transaction is durable. That is only advice.
+    pub lock: Option<LockMode>,
+    /// If the tree is an index, the root of the table in which its entries' rows will be looked up.
+    pub leads_to: Option<PageNo>,
+}
+
+/// Whom a lock on a range keeps out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LockMode {
+    /// Those who would change its rows.
+    Shared,
+    /// Those who would lock it at all, too.
+    Exclusive,
+}
+
+/// Where SQLite finds the number after which a table's next rowid comes. We call that number the *floor*.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counter {
+    /// The table's root.
+    pub table: PageNo,
+    /// With AUTOINCREMENT, its row of `sqlite_sequence`.
+    pub sequence: Option<Sequence>,
+}
+
+/// A row of `sqlite_sequence`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sequence {
+    /// The root of `sqlite_sequence`.
+    pub root: PageNo,
+    /// The name of the table that the row counts for.
+    pub name: Bytes,
+}
+
+/// A request for a [`Ticket`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IdRequest {
+    /// For which table.
+    pub counter: Counter,
+    /// How many ids the transaction will take there. If it can't say, the next writer has to wait for its commit.
+    pub count: Option<u32>,
+    /// How they are to be given out.
+    pub kind: TicketKind,
+}
+
+/// What a [`Ticket`] may count on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TicketKind {
+    /// That those who hold earlier tickets will commit.
+    InOrder,
+    /// Nothing: it waits until every earlier id is durable.
+    Certain,
+    /// Nothing: its ids need only be unique.
+    Loose,
+}
+
+/// Some ids that are set aside for one transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    /// The table's root.
+    pub table: PageNo,
+    /// They come after this.
+    pub floor: i64,
+    /// How many there are, if there is a limit.
+    pub count: Option<u32>,
+    /// For loose ids, the epoch of the owner that issued them.
+    pub loose: Option<Epoch>,
+}
+
+/// A running transaction's request for what its next statement needs. Any owner can answer it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Acquire {
+    /// What the statement is about to use.
+    pub needs: Needs,
+    /// The version that the transaction reads.
+    pub snapshot: Version,
+    /// The highest version that its process has seen.
+    pub seen: Option<Version>,
+    /// The pages that it has read as pages.
+    pub reads: PageSet,
+    /// The ranges that it has read as rows.
+    #[serde(deserialize_with = "crate::bounded::list")]
+    pub ranges: Vec<RangeRead>,
+    /// The keys that it has changed, whose pages it will want anew if its snapshot moves.
+    #[serde(deserialize_with = "crate::bounded::list")]
+    pub changed: Vec<Need>,
+    /// The longest file that it could move to.
+    pub ceiling: u32,
+    /// How many attempts in a row it has lost.
+    pub losses: u8,
+}
+
+/// What comes with a writer's locks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Grant {
+    /// One for each [`IdRequest`] that could be met.
+    pub tickets: Vec<Ticket>,
+    /// Those of [`Needs::cached`] that are unchanged.
+    pub kept: Vec<PageNo>,
+    /// The root of a tree in which it had to wait for a lock.
+    pub waited_in: Option<PageNo>,
+}
+
+/// A range that a transaction has read, and what its snapshot held there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RangeRead {
+    /// The table or index.
+    pub tree: BTree,
+    /// The keys.
+    pub range: KeyRange,
+    /// Whether all that matters is which keys have a row.
+    pub keys_only: bool,
+    /// Of the rows, or of their keys.
+    pub digest: Digest,
+}
+
+/// What must be so of a table's floor for the ids that a transaction took to be right.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Floor {
+    /// It is this, so the ids are those that one SQLite would have picked.
+    Exactly(Counter, i64),
+    /// The sequence is at least this, so it was right to leave it alone for a lower id that the application gave.
+    AtLeast(Sequence, i64),
+    /// Nobody else has been given these ids.
+    Loose(Counter, Ticket),
+}
+
+/// The part of a commit that is about rows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Rows {
+    /// What it read, besides its pages.
+    #[serde(deserialize_with = "crate::bounded::list")]
+    pub ranges: Vec<RangeRead>,
+    /// What its new rowids rest on.
+    #[serde(deserialize_with = "crate::bounded::list")]
+    pub floors: Vec<Floor>,
+    /// What it changes, in order. A commit that has any writes no pages.
+    #[serde(deserialize_with = "crate::bounded::list")]
+    pub changes: Vec<Change>,
+}
+
+impl Rows {
+    /// The bytes of its changes' records.
+    pub fn changed_bytes(&self) -> usize {
+        self.changes.iter().map(|change| change.record.len()).sum()
+    }
+}

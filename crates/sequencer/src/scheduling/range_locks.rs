@@ -1,0 +1,145 @@
+//! Advisory locks on ranges of keys: who holds them, and who has been waiting long enough not to be passed.
+
+use std::time::Instant;
+
+use foldhash::HashMap;
+use pagefold_format::PageNo;
+use pagefold_format::tree::{BTree, KeyRange};
+use pagefold_protocol::rows::LockMode;
+
+use super::WriterId;
+
+/// Beyond these, a lock is granted without being recorded. A client chooses both.
+const MOST_IN_A_TREE: usize = 4096;
+const MOST_TREES: usize = 4096;
+const LONGEST_KEY: usize = 512;
+
+/// A range that a writer wants to keep others from.
+#[derive(Clone, Debug)]
+pub struct RangeLock {
+    tree: BTree,
+    range: KeyRange,
+    mode: LockMode,
+    /// The ranks of its ends.
+    ranks: [u64; 2],
+}
+
+/// All of a database's range locks, by their trees' roots.
+///
+/// A tree has about one for each writer, and nearly all of them can be told from a new one by their ranks, so a
+/// pass over a flat list is as quick as a search of an interval tree would be.
+#[derive(Default)]
+pub struct RangeLocks {
+    trees: HashMap<PageNo, Vec<Entry>>,
+    /// The trees in which each writer has an entry.
+    writers: HashMap<WriterId, Vec<PageNo>>,
+}
+
+struct Entry {
+    ranks: [u64; 2],
+    writer: WriterId,
+    /// Since when it has been waiting, unless it has been granted.
+    waiting: Option<Instant>,
+    lock: Box<RangeLock>,
+}
+
+impl RangeLock {
+    /// The lock, unless its keys are too long to be worth comparing.
+    pub fn new(tree: &BTree, range: KeyRange, mode: LockMode) -> Option<Self> {
+        let is_short =
+            range.low.weight().max(range.high.weight()).max(tree.order.key_length()) <= LONGEST_KEY;
+        let ranks = [&range.low, &range.high].map(|bound| tree.order.rank(bound));
+        is_short.then(|| Self { tree: tree.clone(), range, mode, ranks })
+    }
+
+    /// The root of its tree.
+    pub fn root(&self) -> PageNo {
+        self.tree.root
+    }
+}
+
+impl Entry {
+    fn is_near(&self, lock: &RangeLock) -> bool {
+        self.ranks[0] <= lock.ranks[1] && lock.ranks[0] <= self.ranks[1]
+    }
+
+    fn excludes(&self, lock: &RangeLock) -> bool {
+        self.is_near(lock)
+            && self.lock.mode.max(lock.mode) == LockMode::Exclusive
+            && lock.tree.order.overlap(&self.lock.range, &lock.range)
+    }
+}
+
+impl RangeLocks {
+    /// Another writer that stands in the way of one of some locks, and the root of the tree where it does.
+    ///
+    /// That is one who holds a lock, or who has been waiting for one since before `seniority`.
+    pub fn obstacle(
+        &self,
+        writer: WriterId,
+        locks: &[RangeLock],
+        seniority: Option<Instant>,
+        counts: impl Fn(WriterId) -> bool,
+    ) -> Option<(WriterId, PageNo)> {
+        locks.iter().find_map(|lock| {
+            let stands = |entry: &&Entry| {
+                entry.writer != writer
+                    && entry.excludes(lock)
+                    && entry.waiting.is_none_or(|since| seniority.is_some_and(|before| since < before))
+                    && counts(entry.writer)
+            };
+            // Of those who wait, the last is the one to queue behind, so that each release wakes one and not all.
+            let last =
+                self.trees.get(&lock.root())?.iter().filter(stands).max_by_key(|entry| entry.waiting)?;
+            Some((last.writer, lock.root()))
+        })
+    }
+
+    /// Records that a writer waits for some locks.
+    pub fn queue(&mut self, writer: WriterId, locks: &[RangeLock], since: Instant) {
+        locks.iter().for_each(|lock| self.add(writer, lock, Some(since)));
+    }
+
+    /// Gives a writer the locks that it has been waiting for.
+    pub fn promote(&mut self, writer: WriterId) {
+        for root in self.writers.get(&writer).into_iter().flatten() {
+            let own = self.trees.get_mut(root).into_iter().flatten().filter(|entry| entry.writer == writer);
+            own.for_each(|entry| entry.waiting = None);
+        }
+    }
+
+    /// Gives a writer some locks, whoever else has them.
+    pub fn grant(&mut self, writer: WriterId, locks: &[RangeLock]) {
+        locks.iter().for_each(|lock| self.add(writer, lock, None));
+    }
+
+    pub fn release(&mut self, writer: WriterId) {
+        for root in self.writers.remove(&writer).unwrap_or_default() {
+            let Some(entries) = self.trees.get_mut(&root) else { continue };
+            entries.retain(|entry| entry.writer != writer);
+            if entries.is_empty() {
+                self.trees.remove(&root);
+            }
+        }
+    }
+
+    fn add(&mut self, writer: WriterId, lock: &RangeLock, waiting: Option<Instant>) {
+        if self.trees.len() >= MOST_TREES && !self.trees.contains_key(&lock.root()) {
+            return;
+        }
+        let entries = self.trees.entry(lock.root()).or_default();
+        let is_held = |entry: &Entry| {
+            entry.writer == writer
+                && entry.is_near(lock)
+                && entry.lock.mode >= lock.mode
+                && lock.tree.order.covers(&entry.lock.range, &lock.range)
+        };
+        if entries.len() < MOST_IN_A_TREE && !entries.iter().any(is_held) {
+            entries.push(Entry { ranks: lock.ranks, writer, waiting, lock: Box::new(lock.clone()) });
+            let roots = self.writers.entry(writer).or_default();
+            if !roots.contains(&lock.root()) {
+                roots.push(lock.root());
+            }
+        }
+    }
+}

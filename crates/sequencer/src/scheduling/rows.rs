@@ -1,0 +1,221 @@
+//! Making a writer wait for another's range lock or ticket.
+//!
+//! A writer waits behind one other at a time, and asks again when that one has moved on. Following those links shows
+//! a deadlock as it is about to form. It is then left to validation which of them loses.
+
+use std::time::{Duration, Instant};
+
+use pagefold_format::{PageNo, Version};
+use pagefold_protocol::rows::{Counter, IdRequest};
+
+use super::range_locks::RangeLock;
+use super::tickets::Obstacle;
+use super::writer::{Place, State, Wait};
+use super::{Scheduler, WriterId};
+
+/// A writer may take a lock that another is waiting for, until that one has waited this long. Strict order would
+/// make everyone who overlaps the waiter wait for what the waiter waits for.
+const SENIORITY: Duration = Duration::from_millis(15);
+
+impl Scheduler {
+    /// Whether a writer has been given its locks. If not, it has been made to wait, and `queued` says since when and
+    /// in which tree.
+    pub fn lock_ranges(
+        &mut self,
+        id: WriterId,
+        locks: &[RangeLock],
+        queued: &mut Option<(Instant, PageNo)>,
+        now: Instant,
+    ) -> bool {
+        let since = queued.map(|(since, _)| since);
+        if self.lease.is_zero() || self.is_sole(id) {
+            return true;
+        }
+        let seniority =
+            now.checked_sub(SENIORITY).map(|senior| since.map_or(senior, |since| since.min(senior)));
+        if let Some((other, root)) = self.range_locks.obstacle(id, locks, seniority, |_| true)
+            && self.follow(id, other, Wait::Lock(root), now)
+        {
+            if since.is_none() {
+                *queued = Some((now, root));
+                self.range_locks.queue(id, locks, now);
+            }
+            return false;
+        }
+        match since {
+            Some(_) => self.range_locks.promote(id),
+            None => self.range_locks.grant(id, locks),
+        }
+        true
+    }
+
+    /// Whether a writer may ask for a ticket now. If not, it has been made to wait.
+    pub fn may_take_ticket(&mut self, id: WriterId, table: PageNo, now: Instant) -> bool {
+        !self
+            .tickets
+            .obstacle_to_taking(id, table)
+            .is_some_and(|other| self.follow(id, other, Wait::Ticket(table), now))
+    }
+
+    /// Gives a writer a ticket if there is one to be had: its floor and its length. `Err` if it has been made to wait.
+    pub fn take_ticket(
+        &mut self,
+        id: WriterId,
+        request: &IdRequest,
+        floor: i64,
+        saved: Version,
+        now: Instant,
+    ) -> Result<Option<(i64, Option<u32>)>, ()> {
+        let taken = self.tickets.take(id, request, floor, saved);
+        self.wake_nudged(now);
+        match taken {
+            Ok(ticket) => {
+                self.wake_followers(id, |wait| matches!(wait, Wait::Ticket(_)), now);
+                Ok(ticket)
+            }
+            Err(obstacle) if self.wait_for(id, obstacle, request.counter.table, now) => Err(()),
+            Err(_) => Ok(None),
+        }
+    }
+
+    /// Whether it is a writer's turn to commit changes to some keys. If not, it has been made to wait.
+    pub fn may_commit_rows(&mut self, id: WriterId, keys: &[RangeLock], now: Instant) -> bool {
+        if let Some((obstacle, table)) = self.tickets.obstacle_to_committing(id)
+            && self.wait_for(id, obstacle, table, now)
+        {
+            return false;
+        }
+        // Going first would make the holder lose. One who has committed has nothing left to lose.
+        let obstacle = self.range_locks.obstacle(id, keys, None, |other| !self.has_committed(other));
+        self.is_sole(id)
+            || !obstacle.is_some_and(|(other, root)| self.follow(id, other, Wait::Lock(root), now))
+    }
+
+    /// The same for the pages that its changes have turned out to rewrite.
+    pub fn may_rewrite(
+        &mut self,
+        id: WriterId,
+        mut pages: impl Iterator<Item = PageNo>,
+        now: Instant,
+    ) -> bool {
+        let holder = pages.find_map(|page| {
+            self.intents.holder(page).filter(|other| *other != id && !self.has_committed(*other))
+        });
+        self.is_sole(id) || !holder.is_some_and(|other| self.follow(id, other, Wait::Page, now))
+    }
+
+    /// Whether a writer that takes a table's next id would make everyone who has a ticket there lose.
+    pub fn would_trespass(&self, id: WriterId, table: PageNo) -> bool {
+        !self.is_sole(id) && self.tickets.would_trespass(id, table)
+    }
+
+    /// A writer's changes have a version. Nobody should read those keys before that is durable.
+    ///
+    /// `floor_of` gives a table's floor as the commit has left it.
+    pub fn rows_sequenced(
+        &mut self,
+        id: WriterId,
+        version: Version,
+        keys: &[RangeLock],
+        mut floor_of: impl FnMut(&Counter) -> Option<i64>,
+        now: Instant,
+    ) {
+        self.range_locks.grant(id, keys);
+        let counters = self.tickets.counters_of(id);
+        self.tickets.release(id, Some(version), now);
+        for counter in counters {
+            floor_of(&counter).inspect(|floor| self.tickets.settle(counter.table, *floor));
+        }
+        self.wake_nudged(now);
+        let committing = self.writers.get(&id).map(|writer| writer.followers.clone()).unwrap_or_default();
+        let committing: Vec<_> = committing.into_iter().filter(|other| self.is_committing(*other)).collect();
+        committing.into_iter().for_each(|other| self.wake_if_behind(other, id, |_| true, now));
+        self.wake_followers(id, |wait| !matches!(wait, Wait::Lock(_)), now);
+    }
+
+    /// Passes on a writer's range locks and tickets.
+    pub(super) fn release_rows(&mut self, id: WriterId, now: Instant) {
+        self.range_locks.release(id);
+        self.tickets.release(id, None, now);
+        self.wake_followers(id, |_| true, now);
+    }
+
+    pub(super) fn wake_nudged(&mut self, now: Instant) {
+        for id in self.tickets.take_nudged() {
+            if let Some(State::Waiting { at: Place::Vacancy | Place::Behind(_, Wait::Ticket(_)), .. }) =
+                self.state_of(id)
+            {
+                self.wake(id, now);
+            }
+        }
+    }
+
+    fn state_of(&self, id: WriterId) -> Option<State> {
+        self.writers.get(&id).map(|writer| writer.state)
+    }
+
+    fn has_committed(&self, id: WriterId) -> bool {
+        matches!(self.state_of(id), Some(State::Saving(_)))
+    }
+
+    fn is_committing(&self, id: WriterId) -> bool {
+        self.writers.get(&id).is_some_and(|writer| writer.is_committing)
+    }
+
+    fn wait_for(&mut self, id: WriterId, obstacle: Obstacle, table: PageNo, now: Instant) -> bool {
+        match obstacle {
+            Obstacle::Writer(other) => return self.follow(id, other, Wait::Ticket(table), now),
+            Obstacle::Vacancy => self.wait(id, Place::Vacancy, now),
+            Obstacle::Log => self.await_log(id, now),
+        }
+        true
+    }
+
+    /// Has one writer wait behind another, unless that would be a deadlock.
+    fn follow(&mut self, id: WriterId, other: WriterId, wait: Wait, now: Instant) -> bool {
+        let is_forced = |writer: &mut super::Writer| std::mem::take(&mut writer.skips_next_lock);
+        if !matches!(wait, Wait::Ticket(_)) && self.writers.get_mut(&id).is_some_and(is_forced) {
+            return false;
+        }
+        if self.waits_for(other, id) {
+            // A lock can be done without, but a ticket can't be. So if it is for a ticket, another has to go on.
+            let is_for_lock = |it: &WriterId| {
+                matches!(
+                    self.state_of(*it),
+                    Some(State::Waiting { at: Place::Behind(_, Wait::Lock(_) | Wait::Page), .. })
+                )
+            };
+            let breakable = self.chain_from(other).take_while(|it| *it != id).find(is_for_lock);
+            let Some(breakable) = breakable.filter(|_| matches!(wait, Wait::Ticket(_))) else { return false };
+            self.writers.entry(breakable).and_modify(|writer| writer.skips_next_lock = true);
+            self.wake(breakable, now);
+        }
+        let Some(leader) = self.writers.get_mut(&other) else { return false };
+        leader.followers.push(id);
+        self.wait(id, Place::Behind(other, wait), now);
+        true
+    }
+
+    fn wake_followers(&mut self, id: WriterId, is_meant: impl Fn(Wait) -> bool, now: Instant) {
+        let Some(writer) = self.writers.get_mut(&id) else { return };
+        let mut followers = std::mem::take(&mut writer.followers);
+        followers.iter().for_each(|other| self.wake_if_behind(*other, id, &is_meant, now));
+        followers.retain(|other| matches!(self.state_of(*other), Some(State::Waiting { at: Place::Behind(it, _), .. }) if it == id));
+        self.writers.entry(id).and_modify(|writer| writer.followers = followers);
+    }
+
+    fn wake_if_behind(
+        &mut self,
+        id: WriterId,
+        leader: WriterId,
+        is_meant: impl Fn(Wait) -> bool,
+        now: Instant,
+    ) {
+        if let Some(State::Waiting { at: Place::Behind(other, wait), .. }) = self.state_of(id)
+            && other == leader
+            && is_meant(wait)
+        {
+            self.wake(id, now);
+        }
+    }
+}

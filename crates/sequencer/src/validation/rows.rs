@@ -1,0 +1,137 @@
+//! Rules 7 to 10: validating a transaction by the rows that it read, and making its changes in the newest tree.
+
+use std::ops::RangeInclusive;
+
+use foldhash::HashMap;
+use pagefold_format::tree::{self, BTree, Draft, Edits, Pages, SequenceRow};
+use pagefold_format::{PageNo, PageSize};
+use pagefold_protocol::rows::{Counter, Floor, MOST_ROWS, RangeRead, Rows, Sequence};
+
+use super::Rejection;
+
+/// The most bytes of pages that one commit's changes may write and free.
+pub const MOST_EDITED_BYTES: usize = 8 << 20;
+/// The most times that judging one commit may ask for a page.
+const MOST_PAGE_READS: usize = 64 * 1024;
+/// Loose ids that others have used are remembered in this many runs for each table, and for this many tables.
+const MOST_RUNS: usize = 64;
+const MOST_TABLES: usize = 4096;
+
+/// Rules 7, 8 and 10. `newest` is the version that the commit is to follow.
+pub fn check(
+    rows: &Rows,
+    loose_ids: &mut LooseIds,
+    mut newest: impl Pages,
+    page_size: PageSize,
+    vacancies: impl Iterator<Item = PageNo>,
+) -> Result<Edits, Rejection> {
+    let mut reads_left = MOST_PAGE_READS;
+    let mut pages = |number| {
+        reads_left = reads_left.checked_sub(1).ok_or(tree::Error::TooLarge)?;
+        newest.page(number)
+    };
+    check_ranges(&rows.ranges, &mut pages)?;
+    rows.floors.iter().try_for_each(|floor| check_floor(floor, loose_ids, &mut pages))?;
+    let mut draft = Draft::new(pages, page_size, vacancies);
+    for change in &rows.changes {
+        draft.apply(change).map_err(blame(change.tree.root))?;
+        if draft.weight() * page_size.bytes() > MOST_EDITED_BYTES {
+            return Err(Rejection::Stale(change.tree.root));
+        }
+    }
+    Ok(draft.finish())
+}
+
+/// Rule 7: each range holds the rows that it held for the transaction.
+pub fn check_ranges(ranges: &[RangeRead], pages: &mut impl Pages) -> Result<(), Rejection> {
+    let mut rows_left = MOST_ROWS;
+    for RangeRead { tree, range, keys_only, digest } in ranges {
+        if tree.digest(range, *keys_only, &mut rows_left, pages).map_err(blame(tree.root))? != *digest {
+            return Err(Rejection::Stale(tree.root));
+        }
+    }
+    Ok(())
+}
+
+/// Rules 8 and 9.
+fn check_floor(floor: &Floor, loose_ids: &mut LooseIds, pages: &mut impl Pages) -> Result<(), Rejection> {
+    let (root, holds) = match floor {
+        Floor::Exactly(counter, value) => {
+            let counted = counter.sequence.as_ref().map(|sequence| value_of(sequence, pages)).transpose()?;
+            (
+                counter.table,
+                floor_of(counter, pages)? == *value && counted.is_none_or(|it| it == Some(*value)),
+            )
+        }
+        Floor::AtLeast(sequence, value) => (sequence.root, value_of(sequence, pages)? >= Some(*value)),
+        Floor::Loose(counter, ticket) => {
+            let ids = ticket.floor.saturating_add(1)
+                ..=ticket.floor.saturating_add(ticket.count.unwrap_or(0).into());
+            loose_ids.observe(counter.table, floor_of(counter, pages)?);
+            (counter.table, loose_ids.are_unused(counter.table, &ids))
+        }
+    };
+    if holds { Ok(()) } else { Err(Rejection::Stale(root)) }
+}
+
+/// The number after which SQLite would put a table's next row.
+pub fn floor_of(counter: &Counter, pages: &mut impl Pages) -> Result<i64, Rejection> {
+    let last = BTree::table(counter.table).last_rowid(pages).map_err(blame(counter.table))?.unwrap_or(0);
+    let counted = counter.sequence.as_ref().map(|sequence| value_of(sequence, pages)).transpose()?;
+    Ok(counted.flatten().map_or(last, |counted| counted.max(last)))
+}
+
+fn value_of(Sequence { root, name }: &Sequence, pages: &mut impl Pages) -> Result<Option<i64>, Rejection> {
+    Ok(SequenceRow::find(*root, name, pages).map_err(blame(*root))?.map(|row| row.value))
+}
+
+/// A tree that can't be read as the client said is most likely one that has been dropped, so that is a conflict.
+fn blame(root: PageNo) -> impl Fn(tree::Error) -> Rejection {
+    move |error| match error {
+        tree::Error::Missing(page) => Rejection::Missing(page),
+        _ => Rejection::Stale(root),
+    }
+}
+
+/// The ids that commits without a loose ticket have used, in tables for which such tickets are out.
+///
+/// A writer that is validated by pages takes the floor plus one, as SQLite always does, though that id may be on a
+/// ticket. Its row could be deleted again before the ticket's holder commits, so looking for the row is not enough.
+#[derive(Default)]
+pub struct LooseIds(HashMap<PageNo, Used>);
+
+struct Used {
+    /// The floor when it was last looked at.
+    floor: i64,
+    by_others: Vec<RangeInclusive<i64>>,
+}
+
+impl LooseIds {
+    /// Notes a table's floor, to which only others can have raised it since the last call.
+    pub fn observe(&mut self, table: PageNo, floor: i64) {
+        if self.0.len() >= MOST_TABLES && !self.0.contains_key(&table) {
+            return;
+        }
+        let used = self.0.entry(table).or_insert(Used { floor, by_others: Vec::new() });
+        if floor > used.floor {
+            used.by_others.push(used.floor + 1..=floor);
+        }
+        if let [oldest, next, ..] = &used.by_others[..]
+            && used.by_others.len() > MOST_RUNS
+        {
+            let both = *oldest.start().min(next.start())..=*oldest.end().max(next.end());
+            used.by_others.splice(..2, [both]);
+        }
+        used.floor = floor;
+    }
+
+    /// Notes the floor that a commit with a loose ticket has left.
+    pub fn advance(&mut self, table: PageNo, floor: i64) {
+        self.0.entry(table).and_modify(|used| used.floor = floor);
+    }
+
+    fn are_unused(&self, table: PageNo, ids: &RangeInclusive<i64>) -> bool {
+        let is_apart = |run: &RangeInclusive<i64>| run.end() < ids.start() || ids.end() < run.start();
+        self.0.get(&table).is_some_and(|used| used.by_others.iter().all(is_apart))
+    }
+}

@@ -1,0 +1,164 @@
+//! Giving a writer whose transaction is validated by rows what its next statement needs.
+//!
+//! The sequencer grants its locks and tickets. What is done here takes no lock, since all of it is about durable
+//! versions: finding the pages that hold its keys, and moving its snapshot if they have changed.
+
+use pagefold_format::row::Value;
+use pagefold_format::tree::{self, BTree, Bound, Direction, KeyRange, Pages, SequenceRow};
+use pagefold_format::{Page, PageNo, Version};
+use pagefold_history::{History, Stored};
+use pagefold_protocol::rows::{IdRequest, MOST_NEEDS, Need, Needs, RangeRead, Sequence};
+use pagefold_protocol::transaction::Changes;
+use pagefold_sequencer::{Rejection, check_ranges};
+
+use super::lookup::MOST_PAGES;
+
+/// The most rows of one range that are followed, and the most of those that are looked up in another table.
+const MOST_ROWS: usize = 400;
+const MOST_FOLLOWED: usize = 16;
+/// The most pages that are read from the pack store for one request.
+const MOST_LOADS: usize = 4 * MOST_PAGES;
+
+/// A durable version, and the pages of it that have been used so far.
+pub struct Walk<'a> {
+    history: &'a History,
+    version: Version,
+    /// Those that have had to be read from packs. The cache need not keep them.
+    loaded: Vec<(PageNo, Stored)>,
+    /// Those to send, in the order of their first use.
+    visited: Vec<(PageNo, Stored)>,
+    /// Whether pages that are used now are to be sent.
+    is_collecting: bool,
+}
+
+impl<'a> Walk<'a> {
+    pub fn new(history: &'a History, version: Version) -> Self {
+        Self { history, version, loaded: Vec::new(), visited: Vec::new(), is_collecting: true }
+    }
+
+    /// Finds the pages that a statement will use. One that can't be read is left for it to ask for.
+    pub async fn supply(&mut self, needs: &Needs) {
+        self.visit(&needs.keys).await;
+        for IdRequest { counter, .. } in needs.ids.iter().take(MOST_NEEDS) {
+            self.persist(|walk| BTree::table(counter.table).last_rowid(walk).map(drop)).await;
+            if let Some(Sequence { root, name }) = &counter.sequence {
+                self.persist(|walk| SequenceRow::find(*root, name, walk).map(drop)).await;
+            }
+        }
+    }
+
+    pub async fn visit(&mut self, keys: &[Need]) {
+        for need in keys.iter().take(MOST_NEEDS) {
+            self.persist(|walk| walk.cover(need)).await;
+        }
+    }
+
+    /// The root of a tree in which one of a transaction's ranges does not hold what it read there, if there is one.
+    pub async fn first_stale(&mut self, ranges: &[RangeRead]) -> Option<PageNo> {
+        self.is_collecting = false;
+        let stale = loop {
+            match check_ranges(ranges, self) {
+                Ok(()) => break None,
+                Err(Rejection::Missing(page)) if self.load(page).await => {}
+                Err(Rejection::Stale(root)) => break Some(root),
+                Err(_) => break Some(PageNo::FIRST),
+            }
+        };
+        self.is_collecting = true;
+        stale
+    }
+
+    /// Whether any of the pages so far is different in an earlier version.
+    pub fn has_changed_since(&self, version: Version) -> bool {
+        self.visited.iter().any(|(_, stored)| stored.written > version)
+    }
+
+    /// The pages to send to a client that has `cached` as of `from`, and those of these that it can keep as they
+    /// are. It mends the rest of them if `changes` has their patches.
+    pub fn finish(
+        self,
+        cached: &[PageNo],
+        from: Version,
+        changes: Option<&Changes>,
+    ) -> (Vec<(PageNo, Stored)>, Vec<PageNo>) {
+        let is_patched = |page: &PageNo| {
+            changes.is_some_and(|it| {
+                it.from.is_some()
+                    && it.patches.iter().any(|patch| patch.page == *page)
+                    && !it.pages.contains(page)
+            })
+        };
+        let (mut pages, mut kept) = (self.visited, Vec::new());
+        pages.retain(|(number, stored)| match cached.contains(number) {
+            true if stored.written <= from => {
+                kept.push(*number);
+                false
+            }
+            true => !is_patched(number),
+            false => true,
+        });
+        (pages, kept)
+    }
+
+    fn cover(&mut self, Need { tree, range, leads_to, lock }: &Need) -> Result<(), tree::Error> {
+        let (mut rowids, mut rows_left) = (Vec::new(), MOST_ROWS);
+        tree.each_in(range, self, |entry, _| {
+            if let (Some(_), Some(Value::Integer(rowid))) = (leads_to, entry.row().values().last()) {
+                rowids.push(rowid);
+            }
+            rows_left = rows_left.checked_sub(1).ok_or(tree::Error::TooLarge)?;
+            Ok(())
+        })?;
+        // A scan that has not been told where to stop wants at least the nearest row.
+        if is_open_ended(range, lock.is_some() || leads_to.is_some()) {
+            let direction = if range.low == Bound::END { Direction::Backward } else { Direction::Forward };
+            let nearest = tree.scan(&range.low, direction, self)?.next(self)?;
+            let last_value = nearest.as_ref().and_then(|entry| entry.row().values().last());
+            rowids.extend(
+                last_value
+                    .and_then(|value| if let Value::Integer(rowid) = value { Some(rowid) } else { None }),
+            );
+        }
+        let Some(table) = leads_to.map(BTree::table) else { return Ok(()) };
+        rowids.into_iter().take(MOST_FOLLOWED).try_for_each(|rowid| table.find(rowid, self).map(drop))
+    }
+
+    /// Does something again for as long as that finds a page missing which can be loaded.
+    async fn persist(&mut self, attempt: impl Fn(&mut Self) -> Result<(), tree::Error>) {
+        while let Err(tree::Error::Missing(page)) = attempt(self)
+            && self.load(page).await
+        {}
+    }
+
+    async fn load(&mut self, page: PageNo) -> bool {
+        if self.loaded.len() == MOST_LOADS {
+            return false;
+        }
+        let stored = Box::pin(self.history.read(page, self.version)).await;
+        stored.ok().flatten().map(|stored| self.loaded.push((page, stored))).is_some()
+    }
+}
+
+fn is_open_ended(range: &KeyRange, is_read: bool) -> bool {
+    range.low == range.high && (is_read || range.low.side().is_lt() || range.low == Bound::END)
+}
+
+impl Pages for Walk<'_> {
+    fn page(&mut self, number: PageNo) -> Result<Page, tree::Error> {
+        if let Some((_, stored)) = self.visited.iter().find(|(page, _)| *page == number) {
+            return Ok(stored.page.clone());
+        }
+        let loaded =
+            || self.loaded.iter().find(|(page, _)| *page == number).map(|(_, stored)| Some(stored.clone()));
+        let stored =
+            self.history.cached(number, self.version).or_else(loaded).ok_or(tree::Error::Missing(number))?;
+        let stored = stored.ok_or(tree::Error::Malformed)?;
+        if self.is_collecting {
+            if self.visited.len() == MOST_PAGES {
+                return Err(tree::Error::TooLarge);
+            }
+            self.visited.push((number, stored.clone()));
+        }
+        Ok(stored.page)
+    }
+}

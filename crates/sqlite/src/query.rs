@@ -1,0 +1,177 @@
+//! Statements of our own, on the application's connection or on a scratch one.
+
+use std::ffi::c_int;
+use std::ptr::null_mut;
+use std::slice;
+
+use pagefold_bytecode::Value;
+
+use crate::api::Api;
+use crate::ffi;
+
+/// A longer text or blob is no key, and is not worth a copy.
+const LONGEST_VALUE: usize = 4096;
+
+/// A prepared statement, which is finalized when this is dropped.
+pub struct Query {
+    api: Api,
+    raw: *mut ffi::Stmt,
+}
+
+impl Query {
+    /// The connection must outlive the result, and the caller must hold its mutex while using that.
+    pub unsafe fn prepare(api: Api, db: *mut ffi::Db, sql: &[u8]) -> Option<Self> {
+        let (length, mut raw) = (c_int::try_from(sql.len()).ok()?, null_mut());
+        // SAFETY: the caller's promise.
+        unsafe { api.prepare_v2(db, sql.as_ptr().cast(), length, &mut raw, null_mut()) };
+        (!raw.is_null()).then(|| Self { api, raw })
+    }
+
+    /// Binds a copy of a value of SQLite's, which must be valid.
+    pub unsafe fn bind_copy(&mut self, index: usize, value: *mut ffi::Value) -> bool {
+        // SAFETY: the caller's promise.
+        unsafe { self.api.bind_value(self.raw, index as c_int, value) == ffi::OK }
+    }
+
+    /// False if the value is unknown.
+    pub fn bind(&mut self, index: usize, value: &Value) -> bool {
+        let (api, raw, index) = (self.api, self.raw, index as c_int);
+        // SAFETY: SQLite copies the bytes, whose address is not null even if there are none.
+        let code = unsafe {
+            match value {
+                Value::Null => api.bind_null(raw, index),
+                Value::Integer(number) => api.bind_int64(raw, index, *number),
+                Value::Real(number) => api.bind_double(raw, index, *number),
+                Value::Text(text) => {
+                    api.bind_text(raw, index, text.as_ptr().cast(), text.len() as c_int, ffi::TRANSIENT)
+                }
+                Value::Blob(blob) => {
+                    api.bind_blob(raw, index, blob.as_ptr().cast(), blob.len() as c_int, ffi::TRANSIENT)
+                }
+                Value::Unknown => return false,
+            }
+        };
+        code == ffi::OK
+    }
+
+    /// Whether there is another row. `None` after an error.
+    pub fn step(&mut self) -> Option<bool> {
+        // SAFETY: the statement is ours alone.
+        match unsafe { self.api.step(self.raw) } {
+            ffi::ROW => Some(true),
+            ffi::DONE => Some(false),
+            _ => None,
+        }
+    }
+
+    pub fn reset(&mut self) {
+        // SAFETY: the statement is ours alone.
+        unsafe { self.api.reset(self.raw) };
+    }
+
+    pub fn integer(&self, column: c_int) -> i64 {
+        // SAFETY: the statement is ours alone.
+        unsafe { self.api.column_int64(self.raw, column) }
+    }
+
+    /// A column's text, unless it is NULL.
+    pub fn text(&self, column: c_int) -> Option<&[u8]> {
+        // SAFETY: the text lasts until the next step, which takes `self` by a mutable reference.
+        unsafe {
+            let text = self.api.column_text(self.raw, column);
+            (!text.is_null())
+                .then(|| slice::from_raw_parts(text.cast(), self.api.column_bytes(self.raw, column) as usize))
+        }
+    }
+
+    pub fn value(&self, column: c_int) -> Value {
+        // SAFETY: the value lasts until the next step.
+        unsafe { copy_of(self.api, self.api.column_value(self.raw, column)) }
+    }
+}
+
+impl Drop for Query {
+    fn drop(&mut self) {
+        // SAFETY: the statement is ours alone.
+        unsafe { self.api.finalize(self.raw) };
+    }
+}
+
+/// A valid value of SQLite's, which is left exactly as it is.
+pub unsafe fn copy_of(api: Api, value: *mut ffi::Value) -> Value {
+    // SAFETY: asking for a text or a blob may convert it, so that is asked of a duplicate.
+    unsafe {
+        let kind = api.value_type(value);
+        match kind {
+            ffi::INTEGER => return Value::Integer(api.value_int64(value)),
+            ffi::FLOAT => return Value::Real(api.value_double(value)),
+            ffi::NULL => return Value::Null,
+            ffi::BLOB if api.value_bytes(value) as usize > LONGEST_VALUE => return Value::Unknown,
+            _ => {}
+        }
+        let duplicate = api.value_dup(value);
+        if duplicate.is_null() {
+            return Value::Unknown;
+        }
+        let start = if kind == ffi::BLOB { api.value_blob(duplicate) } else { api.value_text(duplicate) };
+        let bytes = match api.value_bytes(duplicate) as usize {
+            0 => Some(Vec::new()),
+            length if start.is_null() || length > LONGEST_VALUE => None,
+            length => Some(slice::from_raw_parts(start.cast::<u8>(), length).to_vec()),
+        };
+        api.value_free(duplicate);
+        bytes.map_or(Value::Unknown, |bytes| {
+            if kind == ffi::BLOB { Value::Blob(bytes.into()) } else { Value::Text(bytes.into()) }
+        })
+    }
+}
+
+/// A connection to nothing, in which the same SQLite works out the results of its own functions.
+pub struct Calculator {
+    api: Api,
+    db: *mut ffi::Db,
+    /// By name and number of arguments.
+    calls: Vec<(String, usize, Option<Query>)>,
+}
+
+// SAFETY: the connection is ours alone, and is used by one thread at a time.
+unsafe impl Send for Calculator {}
+
+impl Calculator {
+    pub fn new(api: Api) -> Self {
+        Self { api, db: null_mut(), calls: Vec::new() }
+    }
+
+    pub fn call(&mut self, function: &str, arguments: &[Value]) -> Value {
+        let Some(query) = self.query(function, arguments.len()) else { return Value::Unknown };
+        let is_bound = arguments.iter().zip(1..).all(|(argument, index)| query.bind(index, argument));
+        let result = if is_bound && query.step() == Some(true) { query.value(0) } else { Value::Unknown };
+        query.reset();
+        result
+    }
+
+    fn query(&mut self, function: &str, count: usize) -> Option<&mut Query> {
+        let known =
+            self.calls.iter().position(|(name, own_count, _)| name == function && *own_count == count);
+        let at = known.unwrap_or_else(|| {
+            let sql = format!("SELECT \"{function}\"({})", vec!["?"; count].join(","));
+            // SAFETY: the connection is closed only after its statements have been dropped.
+            let query = unsafe {
+                let is_open =
+                    !self.db.is_null() || self.api.open(c":memory:".as_ptr(), &mut self.db) == ffi::OK;
+                is_open.then(|| Query::prepare(self.api, self.db, sql.as_bytes())).flatten()
+            };
+            self.calls.push((function.into(), count, query));
+            self.calls.len() - 1
+        });
+        self.calls[at].2.as_mut()
+    }
+}
+
+impl Drop for Calculator {
+    fn drop(&mut self) {
+        self.calls.clear();
+        // SAFETY: SQLite takes a null connection too.
+        unsafe { self.api.close(self.db) };
+    }
+}

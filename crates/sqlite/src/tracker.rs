@@ -1,0 +1,447 @@
+//! Putting each statement between two *fences*, so that the client can validate it by its rows.
+//!
+//! A fence has SQLite write out its dirty pages and forget all but page 1. After that, every page that a statement uses
+//! comes through `xRead`, and after the next one, every page that it changed has come through `xWrite`.
+//!
+//! The client may trust what happens between them only if that statement alone did it, and ran the program that was
+//! listed for it. All the checks of that are here. Whichever fails, the statement counts as an ordinary use of pages.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use pagefold_bytecode::{Environment, Unsupported, Value};
+use pagefold_client::{Connection, Error, Patience, Purpose, Setback};
+
+use crate::database::Database;
+use crate::host::{Host, Statement};
+use crate::programs::{self, Compiled, Programs};
+use crate::query::Calculator;
+use crate::{purpose, sql};
+
+/// How many opcodes `SAVEPOINT`, `RELEASE` and `ROLLBACK TO` have run if they have succeeded.
+const SAVEPOINT_STEPS: u32 = 4;
+
+/// One file's watch over its connection's statements.
+#[derive(Default)]
+pub struct Tracker {
+    programs: Programs,
+    calculator: Option<Calculator>,
+    /// The memory that SQLite's caches took when it had only this transaction's page 1.
+    empty_cache: Option<i32>,
+    run: Option<Run>,
+    /// Whether the trace callback has been asked for each row.
+    hears_rows: bool,
+    /// Why SQLite must be shown no more of this transaction, until the file has taken that over.
+    fatal: Option<Error>,
+}
+
+/// A statement that has started, and has not been accounted for.
+struct Run {
+    statement: usize,
+    kind: Kind,
+    reprepares: u32,
+    /// Its count of opcodes from earlier runs.
+    steps_before: u32,
+}
+
+enum Kind {
+    /// It is about to take the transaction's snapshot.
+    Opening(Arc<Compiled>),
+    Query(Accesses),
+    Write(Option<u32>),
+    /// It has been reset before its last row. SQLite said so while its cursors were still open.
+    Reset {
+        steps: u32,
+        accesses: u32,
+    },
+    Savepoint(Savepoint, Vec<u8>),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Savepoint {
+    Open,
+    Release,
+    Undo,
+}
+
+/// How many times SQLite should have asked its cache for a page by now.
+///
+/// Between a query's rows the application can open a blob, which no trace tells of if it misses its row. But SQLite
+/// counts every use of a page, and calls `xFetch` for each of a query's.
+struct Accesses(u32);
+
+/// A statement's view of its connection.
+struct Surroundings<'a> {
+    host: &'a Host,
+    statement: Statement<'a>,
+    calculator: &'a mut Calculator,
+}
+
+impl Environment for Surroundings<'_> {
+    fn parameter(&self, index: usize) -> Value {
+        self.statement.parameter(index)
+    }
+
+    fn call(&mut self, function: &str, arguments: &[Value]) -> Value {
+        self.calculator.call(function, arguments)
+    }
+
+    fn last_insert_rowid(&self) -> i64 {
+        self.host.counters().last_insert_rowid()
+    }
+
+    fn has_violations(&self) -> bool {
+        self.host.has_violations()
+    }
+}
+
+/// A file that is not in use, so that SQLite can be asked to do things that come back to it.
+#[derive(Clone, Copy)]
+pub struct IdleFile<'a> {
+    pub database: &'a Mutex<Database>,
+    pub host: Host,
+}
+
+impl<'a> IdleFile<'a> {
+    /// The application has started a statement.
+    pub fn start(self, statement: Statement<'_>) -> Option<()> {
+        self.settle_last_run()?;
+        let database = self.enter()?;
+        let (is_open, connection) = (database.is_locked(), &database.connection);
+        let is_wanted = if is_open { connection.tracks_savepoints() } else { connection.expects_rows() };
+        let verb = statement.verb().filter(|_| is_wanted)?;
+        if sql::is_any(verb, &["savepoint", "release", "rollback"]) {
+            drop(database);
+            return is_open.then(|| self.start_savepoint(statement))?;
+        }
+        let is_wanted = sql::is_any(verb, &["select", "insert", "update", "delete", "replace", "with"])
+            && if is_open {
+                connection.tracks_rows()
+            } else {
+                connection.may_write(purpose::guess(&self.host))
+            };
+        drop(database);
+        if !is_wanted || !self.host.is_understood() {
+            return None;
+        }
+        let compiled = self.compile(statement)?;
+        if self.host.only_running().is_none() {
+            return self.fall_back(statement, "another statement is running");
+        }
+        if is_open && !self.fence() {
+            return self.fall_back(statement, "SQLite would not empty its cache");
+        }
+        let mut database = self.enter()?;
+        let Database { tracker, connection, waiter, .. } = &mut *database;
+        match is_open {
+            true => tracker.begin(&self.host, statement, &compiled, 0, connection, waiter),
+            false => tracker.await_snapshot(&self.host, statement, compiled, connection),
+        }
+        if statement.writes() && statement.returns_rows() && tracker.run.is_some() {
+            tracker.hears_rows = true;
+            self.host.trace_rows(true);
+        }
+        Some(())
+    }
+
+    /// A statement has run to its end, has failed, or is about to be reset.
+    pub fn end(self, statement: Statement<'_>) -> Option<()> {
+        let mut database = self.enter()?;
+        let Database { tracker, connection, .. } = &mut *database;
+        let run = tracker.run.take_if(|run| run.statement == statement.id())?;
+        let (steps, accesses) = (statement.steps().wrapping_sub(run.steps_before), self.host.page_accesses());
+        let was_alone = match run.kind {
+            Kind::Opening(_) | Kind::Reset { .. } => false,
+            Kind::Query(Accesses(expected)) => accesses == expected,
+            Kind::Write(at_first_row) => at_first_row.is_none_or(|then| accesses == then),
+            Kind::Savepoint(action, name) => {
+                drop(database);
+                return self.end_savepoint(action, Some(&name[..]).filter(|_| steps == SAVEPOINT_STEPS));
+            }
+        };
+        if !was_alone || run.reprepares != statement.reprepares() {
+            tracker.abandon(connection);
+        } else if statement.is_running() {
+            tracker.run = Some(Run { kind: Kind::Reset { steps, accesses }, ..run });
+        } else {
+            drop(database);
+            self.finish(run.statement, steps)?;
+        }
+        Some(())
+    }
+
+    fn enter(self) -> Option<MutexGuard<'a, Database>> {
+        self.database.try_lock().ok()
+    }
+
+    /// Accounts for the statement before the one that is starting.
+    fn settle_last_run(self) -> Option<()> {
+        let mut database = self.enter()?;
+        let Database { tracker, connection, .. } = &mut *database;
+        if std::mem::take(&mut tracker.hears_rows) {
+            self.host.trace_rows(false);
+        }
+        match tracker.run.take() {
+            Some(Run { statement, kind: Kind::Reset { steps, accesses }, .. })
+                if accesses == self.host.page_accesses() =>
+            {
+                drop(database);
+                self.finish(statement, steps)?;
+            }
+            Some(_) => tracker.abandon(connection),
+            None => {}
+        }
+        Some(())
+    }
+
+    fn finish(self, statement: usize, steps: u32) -> Option<()> {
+        let is_fenced = self.fence();
+        let mut database = self.enter()?;
+        let Database { tracker, connection, .. } = &mut *database;
+        let ended =
+            if is_fenced { connection.end_statement(Some(steps)) } else { connection.abandon_statement() };
+        tracker.heed(statement, ended);
+        Some(())
+    }
+
+    /// Whether SQLite has handed over all of its pages. It says nothing if it can't, as when a cursor holds one.
+    fn fence(self) -> bool {
+        let Some(empty) = self.enter().and_then(|database| database.tracker.empty_cache) else {
+            return false;
+        };
+        self.host.cache_size() <= empty || self.host.empty_cache() && self.host.cache_size() <= empty
+    }
+
+    fn compile(self, statement: Statement<'_>) -> Option<Arc<Compiled>> {
+        let known = self.enter()?.tracker.programs.get(statement);
+        let compiled = known.or_else(|| {
+            let compiled = programs::compile(&self.host, statement);
+            self.enter()?.tracker.programs.insert(statement, compiled.clone());
+            Some(compiled)
+        });
+        compiled?.map_err(|reason| self.fall_back(statement, &reason.to_string())).ok()
+    }
+
+    fn fall_back(self, statement: Statement<'_>, reason: &str) -> Option<()> {
+        self.enter()?.connection.note_fallback(statement.sql().unwrap_or_default(), reason);
+        None
+    }
+
+    fn start_savepoint(self, statement: Statement<'_>) -> Option<()> {
+        let mut found = None;
+        let listed = programs::list(&self.host, statement, |listed| {
+            let actions = [Savepoint::Open, Savepoint::Release, Savepoint::Undo];
+            if let ("Savepoint", Some(name)) = (listed.opcode, listed.p4) {
+                found = actions.get(listed.operands[0] as usize).map(|action| (*action, name.to_vec()));
+            }
+        });
+        let is_undo = matches!(found, Some((Savepoint::Undo, _)));
+        let is_fenced = !is_undo || self.fence();
+        let mut database = self.enter()?;
+        let Database { tracker, connection, .. } = &mut *database;
+        if is_undo || listed.is_err() {
+            connection.begin_undo();
+        }
+        if !is_fenced || listed.is_err() {
+            tracker.abandon(connection);
+            return None;
+        }
+        let (action, name) = found?;
+        tracker.run = Some(Run::of(statement, Kind::Savepoint(action, name)));
+        Some(())
+    }
+
+    /// `name` is there if the statement has succeeded.
+    fn end_savepoint(self, action: Savepoint, name: Option<&[u8]>) -> Option<()> {
+        let is_fenced = action != Savepoint::Undo || self.fence();
+        let mut database = self.enter()?;
+        let Database { tracker, connection, .. } = &mut *database;
+        match action {
+            Savepoint::Open => connection.open_savepoint(name?),
+            Savepoint::Release => connection.release_savepoint(name?),
+            Savepoint::Undo if is_fenced => tracker.heed(0, connection.end_undo(name)),
+            Savepoint::Undo => tracker.abandon(connection),
+        }
+        Some(())
+    }
+}
+
+impl Run {
+    fn of(statement: Statement<'_>, kind: Kind) -> Self {
+        Self {
+            statement: statement.id(),
+            kind,
+            reprepares: statement.reprepares(),
+            steps_before: statement.steps(),
+        }
+    }
+}
+
+impl Tracker {
+    /// Any statement is starting. One that runs inside another spoils that one's account.
+    pub fn note_start(&mut self, statement: Statement<'_>, is_nested: bool, connection: &mut Connection) {
+        // A trigger is announced as a start of its statement.
+        if is_nested && self.run.as_ref().is_some_and(|run| run.statement == statement.id()) {
+            return;
+        }
+        self.programs.note_start(statement);
+        if is_nested {
+            self.spoil(connection);
+        }
+    }
+
+    /// A statement has a row for the application. A write has by then done all of its work.
+    pub fn note_row(&mut self, host: &Host, statement: Statement<'_>, connection: &mut Connection) {
+        match &mut self.run {
+            Some(Run { statement: own, kind: Kind::Write(at_first_row), .. }) if *own == statement.id() => {
+                at_first_row.get_or_insert_with(|| host.page_accesses());
+            }
+            _ => self.spoil(connection),
+        }
+    }
+
+    /// SQLite is about to use a page for a query or a blob, be it one from its cache.
+    pub fn note_fetch(&mut self, host: &Host, connection: &mut Connection) {
+        let Some(run) = &mut self.run else { return };
+        if matches!(run.kind, Kind::Reset { .. })
+            || host.newest_running().is_some_and(|it| it.id() != run.statement)
+        {
+            self.spoil(connection);
+        } else if let Kind::Query(Accesses(expected)) = &mut run.kind {
+            *expected = expected.wrapping_add(1);
+        }
+    }
+
+    /// SQLite has taken a snapshot for this purpose.
+    pub fn note_snapshot(
+        &mut self,
+        host: &Host,
+        purpose: Purpose,
+        connection: &mut Connection,
+        patience: &mut dyn Patience,
+    ) {
+        self.empty_cache = None;
+        let Some(Run { statement, kind: Kind::Opening(compiled), .. }) = self.run.take() else { return };
+        let statement = host.only_running().filter(|running| running.id() == statement);
+        if let Some(statement) = statement.filter(|_| purpose != Purpose::Read && connection.tracks_rows()) {
+            // SQLite is about to drop its cache, and to read page 1.
+            self.begin(host, statement, &compiled, 1, connection, patience);
+        }
+    }
+
+    /// SQLite is reading page 1 into a cache that it has just emptied.
+    pub fn note_first_page(&mut self, host: &Host) {
+        if host.others().next().is_some() {
+            host.release_memory();
+        }
+        self.empty_cache = Some(host.cache_size());
+    }
+
+    /// The transaction is committing. `is_heard` if the statement that does so was heard to start.
+    pub fn note_commit(&mut self, host: &Host, is_heard: bool, connection: &mut Connection) {
+        let (running, run) =
+            (host.only_running(), self.run.take_if(|run| !matches!(run.kind, Kind::Savepoint(..))));
+        // Committing uses page 1.
+        let is_untouched = |since: u32| host.page_accesses().wrapping_sub(since) <= 1;
+        let is_sound = run.as_ref().zip(running).is_some_and(|(run, running)| {
+            (run.statement, run.reprepares) == (running.id(), running.reprepares())
+                && running.writes()
+                && match run.kind {
+                    Kind::Write(at_first_row) => at_first_row.is_none_or(is_untouched),
+                    Kind::Reset { accesses, .. } => is_untouched(accesses),
+                    _ => false,
+                }
+        });
+        let ended = if is_sound { connection.end_statement(None) } else { connection.abandon_statement() };
+        self.heed(run.as_ref().map_or(0, |run| run.statement), ended);
+        // A cursor that stays open keeps SQLite's cache, which must then hold pages that have really been committed.
+        if running.is_none() {
+            connection.go_as_pages();
+        }
+        // If the application has taken the trace callback, it may have rolled back to a savepoint unheard.
+        if !is_heard && run.is_none() && connection.has_outlived_journal() {
+            self.fatal =
+                Some(Error::Busy("the trace callback was replaced in the middle of a transaction".into()));
+        }
+    }
+
+    /// The transaction has stopped writing, or has ended.
+    pub fn note_unlock(&mut self, connection: &mut Connection) {
+        self.spoil(connection);
+    }
+
+    /// Why SQLite must be shown no more of this transaction, if that has just come about.
+    pub fn take_fatal(&mut self) -> Option<Error> {
+        self.fatal.take()
+    }
+
+    fn await_snapshot(
+        &mut self,
+        host: &Host,
+        statement: Statement<'_>,
+        compiled: Arc<Compiled>,
+        connection: &mut Connection,
+    ) {
+        let calculator = self.calculator.get_or_insert_with(|| host.calculator());
+        connection.foresee(describe(&compiled, host), &mut Surroundings { host, statement, calculator });
+        self.run = Some(Run::of(statement, Kind::Opening(compiled)));
+    }
+
+    /// `accesses` is how many pages SQLite will use on its own account before the statement does.
+    fn begin(
+        &mut self,
+        host: &Host,
+        statement: Statement<'_>,
+        compiled: &Compiled,
+        accesses: u32,
+        connection: &mut Connection,
+        patience: &mut dyn Patience,
+    ) {
+        let calculator = self.calculator.get_or_insert_with(|| host.calculator());
+        let surroundings = &mut Surroundings { host, statement, calculator };
+        match connection.begin_statement(describe(compiled, host), surroundings, patience) {
+            Ok(()) if statement.writes() => self.run = Some(Run::of(statement, Kind::Write(None))),
+            Ok(()) => {
+                self.run = Some(Run::of(
+                    statement,
+                    Kind::Query(Accesses(host.page_accesses().wrapping_add(accesses))),
+                ))
+            }
+            // Nothing has been changed. SQLite's own read will meet the same error, without a long wait.
+            Err(Setback::Fatal(error)) if !matches!(error, Error::Unavailable(_)) => {}
+            Err(setback) => {
+                if let Setback::Unsupported(reason) = &setback {
+                    connection.note_fallback(statement.sql().unwrap_or_default(), &reason.to_string());
+                }
+                self.heed(statement.id(), Err(setback));
+            }
+        }
+    }
+
+    fn spoil(&mut self, connection: &mut Connection) {
+        if self.run.take().is_some() {
+            self.abandon(connection);
+        }
+    }
+
+    fn abandon(&mut self, connection: &mut Connection) {
+        self.heed(0, connection.abandon_statement());
+    }
+
+    fn heed(&mut self, statement: usize, outcome: Result<(), Setback>) {
+        match outcome {
+            Err(Setback::Fatal(error)) => self.fatal = Some(error),
+            Err(Setback::Unsupported(reason @ (Unsupported::TooLong | Unsupported::Mismatch))) => {
+                self.programs.note_failure(statement, &reason);
+            }
+            _ => {}
+        }
+    }
+}
+
+fn describe<'a>(compiled: &'a Compiled, host: &Host) -> pagefold_client::Statement<'a> {
+    pagefold_client::Statement {
+        program: &compiled.program,
+        fingerprint: compiled.fingerprint,
+        is_autocommit: host.autocommit(),
+    }
+}
