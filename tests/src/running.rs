@@ -134,10 +134,11 @@ impl Pagefold {
         self.start();
     }
 
-    /// The files in a single server's pack store.
+    /// The packs in a single server's pack store, finished or not.
     pub fn packs(&self) -> Vec<PathBuf> {
         let mut files = files_in(&self.data().join("packs"));
-        files.retain(|file| !file.starts_with(self.data().join("packs/actions")));
+        let others = ["actions", "checkpoints", "watermarks"].map(|it| self.data().join("packs").join(it));
+        files.retain(|file| !others.iter().any(|folder| file.starts_with(folder)));
         files
     }
 

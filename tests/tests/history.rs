@@ -168,7 +168,7 @@ fn history_is_kept_forked_restored_and_collected_in_ceph() {
     for name in ["shop", "trial"] {
         assert_eq!(pagefold.open(name).text(DIGEST), digest);
         pagefold.command(&["verify", name]);
-        pagefold.command(&["drop", name]);
+        pagefold.command(&["drop", name, "--forever", "--yes"]);
     }
 }
 
@@ -187,13 +187,13 @@ fn a_fork_copies_nothing_goes_its_own_way_and_outlives_its_parent() {
 
     parent.run(FILL);
     expire(&pagefold, "shop");
-    pagefold.command(&["drop", "shop"]);
+    pagefold.command(&["drop", "shop", "--forever", "--yes"]);
     let fork = pagefold.open("trial");
     assert_eq!(fork.text(DIGEST), digest);
     fork.run("DELETE FROM t WHERE id > 1000");
     fork.check();
     pagefold.command(&["verify", "trial"]);
-    pagefold.command(&["drop", "trial"]);
+    pagefold.command(&["drop", "trial", "--forever", "--yes"]);
     assert_eq!(pack_bytes(&pagefold), 0);
 }
 

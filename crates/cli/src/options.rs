@@ -44,7 +44,7 @@ pub fn parse_moment(text: &str) -> anyhow::Result<At> {
     }
 }
 
-fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
+pub fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
     let time: jiff::Timestamp =
         text.parse().ok().context("write a time with its offset, such as 2027-01-04T09:00:00Z")?;
     Ok(Timestamp(time.as_microsecond().try_into().context("no database is older than 1970")?))

@@ -8,6 +8,7 @@ use comfy_table::{Table, presets};
 use indicatif::{ProgressBar, ProgressStyle};
 use pagefold_client::{Action, Attested, Outcome};
 pub use pagefold_format::words::{duration, time};
+use pagefold_recovery::Progress;
 use serde_json::{Value, json};
 
 /// Nobody reads standard output any more.
@@ -133,4 +134,31 @@ pub fn spinner(doing: &'static str) -> ProgressBar {
     let spinner = ProgressBar::new_spinner().with_message(doing);
     spinner.enable_steady_tick(Duration::from_millis(100));
     spinner
+}
+
+/// Shows how a backup or a recovery is getting on: in a bar on a terminal, and otherwise in a line now and then.
+pub async fn showing<T>(doing: &'static str, progress: &Progress, work: impl Future<Output = T>) -> T {
+    const TICK: Duration = Duration::from_millis(200);
+    const TICKS_BETWEEN_LINES: u64 = 25;
+    let bar = ProgressBar::new_spinner();
+    let show = async {
+        for tick in 1.. {
+            tokio::time::sleep(TICK).await;
+            let (done, all) = progress.databases();
+            let line = format!("{doing}: {done} of {all} databases, {} copied", size(progress.copied()));
+            if !bar.is_hidden() {
+                bar.set_message(line);
+            } else if tick % TICKS_BETWEEN_LINES == 0 {
+                eprintln!("{line}");
+            }
+        }
+    };
+    tokio::select! {
+        outcome = work => outcome,
+        () = show => unreachable!("the ticks never end"),
+    }
+}
+
+pub fn databases(count: usize) -> String {
+    format!("{count} database{}", if count == 1 { "" } else { "s" })
 }

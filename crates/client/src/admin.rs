@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
-use pagefold_format::{Timestamp, Version};
+use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_protocol::admin::{self, Cluster, MAX_ENTRIES, Manage};
 use pagefold_protocol::{Answer, DatabaseSettings, Request, Setting};
 
@@ -50,9 +50,9 @@ impl Admin {
 
     /// Up to `limit` retained commits, newest first, starting at `from`.
     pub fn log(&self, name: &str, mut from: At, limit: usize) -> Result<Vec<LogEntry>, Error> {
-        let mut all = Vec::new();
+        let (mut all, mut overlap) = (Vec::new(), 0);
         loop {
-            let request = Manage::Log { from, limit: limit.saturating_sub(all.len()) };
+            let request = Manage::Log { from, limit: limit.saturating_sub(all.len()) + overlap };
             let more = match self.manage(name, request) {
                 Ok(Answer::Admin(admin::Answer::Log(more))) => more,
                 Ok(_) => return Err(Error::unexpected_answer()),
@@ -60,15 +60,16 @@ impl Admin {
                 Err(Error::NotFound(_)) if !all.is_empty() => return Ok(all),
                 Err(error) => return Err(error),
             };
-            all.extend_from_slice(&more);
-            match more.get(MAX_ENTRIES - 1).and_then(|last| last.version.0.checked_sub(1)) {
-                Some(next) => from = At::Version(Version(next)),
+            all.extend_from_slice(&more[overlap.min(more.len())..]);
+            match more.get(MAX_ENTRIES - 1) {
+                // The version before it may be one that a recovery has lost.
+                Some(last) => (from, overlap) = (At::Version(last.version), 1),
                 None => return Ok(all),
             }
         }
     }
 
-    /// Deletes a database and its history.
+    /// Deletes a database and its history, for good.
     pub fn drop(&self, name: &str) -> Result<(), Error> {
         self.manage(name, Manage::Drop).map(drop)
     }
@@ -187,14 +188,25 @@ impl Admin {
     }
 
     pub(crate) fn manage(&self, name: &str, request: Manage) -> Result<Answer, Error> {
+        self.manage_whichever(name, request).map(|(_, answer)| answer)
+    }
+
+    /// The same, and says which database had the name.
+    pub(crate) fn manage_whichever(
+        &self,
+        name: &str,
+        request: Manage,
+    ) -> Result<(DatabaseId, Answer), Error> {
         let network = &self.client.process()?.network;
         Remote::open(network, &name.parse()?, false, |mut remote, _| {
             let (mut retries, mut lost) = (network.deadline(), false);
             loop {
                 let outcome = remote.manage(request.clone(), &mut retries, Deadline::after(LONGEST_WORK));
                 match (outcome, &request) {
-                    (Outcome::Answered(answer), _) => return Ok(answer),
-                    (Outcome::Failed(Error::NotFound(_)), Manage::Drop) if lost => return Ok(Answer::Done),
+                    (Outcome::Answered(answer), _) => return Ok((remote.database(), answer)),
+                    (Outcome::Failed(Error::NotFound(_)), Manage::Drop | Manage::Discard) if lost => {
+                        return Ok((remote.database(), Answer::Done));
+                    }
                     (Outcome::Failed(error), _) => return Err(error),
 
                     (Outcome::Lost(reason), _) => {

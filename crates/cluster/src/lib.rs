@@ -24,5 +24,5 @@ mod supervisor;
 
 pub use local::Local;
 pub use plan::Plan;
-pub use report::{Health, survey};
+pub use report::{Health, refound, survey};
 pub use supervisor::Supervisor;

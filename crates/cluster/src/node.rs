@@ -172,6 +172,11 @@ impl Node {
         if self.founded_mark().exists() { Ok(()) } else { files::replace(&self.founded_mark(), b"") }
     }
 
+    /// Lets its group be founded again.
+    pub fn forget_founding(&self) -> Result<()> {
+        files::remove(&self.founded_mark())
+    }
+
     /// Whether an operator has said that the node must start now, whatever may be lost.
     pub fn is_overridden(&self) -> bool {
         self.override_mark().exists()

@@ -144,7 +144,7 @@ pub fn admit(me: &Standing, others: [&Standing; 2]) -> Result<Admission> {
         );
         ensure!(
             group.iter().all(|voter| !voter.founded),
-            "all three disks of its group are empty; see \"A lost majority\" in docs/operations.md"
+            "all three disks of its group are empty; if they are gone for good, run `pagefold recover`"
         );
         return Ok(Admission::Founding);
     }

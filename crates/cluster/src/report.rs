@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::join_all;
 use prost::Message;
 use serde::de::DeserializeOwned;
@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::ceph::{Errand, Errands};
+use crate::etcd::generation;
 use crate::etcd::{self, Excerpt};
 use crate::exchange::{self, Call, Encrypted};
 use crate::node::Node;
@@ -46,8 +47,12 @@ enum Question {
     Errand(Errand),
     /// The [`Health`] of the supervisor's own nodes.
     Machine,
-    /// The [`Health`] of every node. Only this one needs no seal.
+    /// The [`Health`] of every node. It needs no seal.
     Cluster,
+    /// Has each etcd group that has lost all its disks founded anew. Anyone on the supervisor's machine may ask.
+    Refound,
+    /// One member's part in that: its name, the new generation, and whether it may start.
+    RefoundMember(String, String, bool),
 }
 
 /// How one node is doing.
@@ -72,6 +77,22 @@ impl Health {
 /// Asks any supervisor, at `HOST:PORT`, to check every node of its cluster now.
 pub async fn survey(supervisor: &str) -> Result<Vec<Health>> {
     exchange::ask(supervisor, None, &Question::Cluster, CLUSTER_LIMIT).await
+}
+
+/// Has a supervisor on this machine found each etcd group anew whose three disks are empty. Returns their numbers.
+pub async fn refound(supervisor: &str) -> Result<Vec<usize>> {
+    exchange::ask(supervisor, None, &Question::Refound, ERRAND_LIMIT).await
+}
+
+/// Tells a member's supervisor of its group's new generation.
+pub async fn refound_member(
+    plan: &Plan,
+    member: &NodePlan,
+    generation: String,
+    may_start: bool,
+) -> Result<()> {
+    let question = Question::RefoundMember(member.name.clone(), generation, may_start);
+    ask(plan, member.machine, question, MACHINE_LIMIT).await
 }
 
 /// Asks a voter's supervisor, which may be this one, about it.
@@ -135,9 +156,12 @@ struct Reporter {
 
 impl Reporter {
     async fn answer(self: Arc<Self>, socket: TcpStream) -> Result<()> {
+        let (caller, own) = (socket.peer_addr()?.ip(), socket.local_addr()?.ip());
+        let is_local = caller == own || caller.is_loopback();
         let call = Call::receive(socket, self.plan.key(KEY)).await?;
         match call.question()? {
             Question::Cluster => call.answer(self.cluster_health().await).await,
+            Question::Refound => call.answer(self.refound(is_local).await).await,
             _ if !call.is_sealed() => {
                 call.answer(Err::<(), _>(anyhow!("only a supervisor may ask that"))).await
             }
@@ -146,6 +170,10 @@ impl Reporter {
             }
             Question::Standing(name) => call.answer(async { self.node(&name)?.standing().await }.await).await,
             Question::Excerpt(name, index) => call.answer(self.excerpt(&name, index).await).await,
+            Question::RefoundMember(name, generation, may_start) => {
+                let refound = async { generation::refound(self.node(&name)?, &generation, may_start).await };
+                call.answer(refound.await).await
+            }
             Question::Errand(errand) => call.answer(self.errand(errand).await).await,
             Question::Machine => {
                 let checks =
@@ -157,6 +185,15 @@ impl Reporter {
 
     fn node(&self, name: &str) -> Result<&Node> {
         self.nodes.iter().find(|node| node.me.name == name).context("its configuration has no such node")
+    }
+
+    async fn refound(&self, is_local: bool) -> Result<Vec<usize>> {
+        ensure!(
+            is_local,
+            "a lost group is replaced only from one of the cluster's machines, with its --supervisor"
+        );
+        let _turns = self.surveys.acquire_many(MAX_SURVEYS as u32).await?;
+        generation::refound_lost_groups(&self.plan).await
     }
 
     async fn excerpt(&self, member: &str, index: u64) -> Result<Encrypted> {

@@ -46,6 +46,15 @@ impl Version {
     }
 }
 
+impl std::str::FromStr for DatabaseId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let id = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
+        id.map(Self).ok_or("a database's id is 16 hexadecimal digits")
+    }
+}
+
 impl Epoch {
     /// The epoch of the next owner.
     pub fn next(self) -> Self {

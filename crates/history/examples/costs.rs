@@ -24,12 +24,12 @@ async fn main() {
 
     let (archive, before, mut idle) = (server(), resident_bytes(), Vec::new());
     for id in 1..=IDLE_DATABASES {
-        idle.push(archive.take_over(DatabaseId(id)).await.unwrap());
+        idle.push(archive.take_over(DatabaseId(id), None).await.unwrap());
     }
     tokio::time::sleep(Duration::from_secs(2)).await;
     println!("an idle database: {} bytes", (resident_bytes() - before) / IDLE_DATABASES);
 
-    let history = archive.take_over(DatabaseId(0)).await.unwrap();
+    let history = archive.take_over(DatabaseId(0), None).await.unwrap();
     commit(&history, &*store, 1..=PAGES).await;
     history.fold().await.unwrap();
     let mut spent = Duration::ZERO;
@@ -40,7 +40,7 @@ async fn main() {
     println!("log_write and append: {:.1?} a commit", spent / COMMITS);
 
     let start = Instant::now();
-    let successor = server().take_over(DatabaseId(0)).await.unwrap();
+    let successor = server().take_over(DatabaseId(0), None).await.unwrap();
     println!("a takeover that replays {COMMITS} commits: {:.0?}", start.elapsed());
     let start = Instant::now();
     successor.fold().await.unwrap();

@@ -11,6 +11,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::Semaphore;
 
 use crate::cache::PageCache;
+use crate::checkpoint::Checkpointer;
 use crate::keys::{self, Fence, Head, Keys};
 use crate::layer::Packs;
 use crate::log::Log;
@@ -20,7 +21,7 @@ use crate::proof::{Anchor, Prover};
 use crate::replayed::Replayed;
 use crate::time::Timeline;
 use crate::upkeep::Upkeep;
-use crate::{Clock, DiskCache, Error, Follower, History, SystemClock, Witness};
+use crate::{Clock, DatabaseLabel, DiskCache, Error, Follower, History, SystemClock, Witness};
 
 /// The longest that one commit is held back before commits are refused altogether.
 const LONGEST_DELAY: Duration = Duration::from_millis(200);
@@ -46,7 +47,8 @@ pub struct Options {
     pub disk: Option<Arc<DiskCache>>,
     /// A tail is folded once it is this large. It bounds what a takeover has to replay.
     pub fold_bytes: u64,
-    /// A smaller tail is folded after this long at most, and half of it at least.
+    /// A smaller tail is folded after this long at most, and three quarters of it at least. It bounds what a
+    /// recovery loses.
     pub fold_after: Duration,
     /// Commits slow down, those of long tails first, so that all tails together stay below this size.
     pub log_bytes: u64,
@@ -66,7 +68,7 @@ impl Default for Options {
             cache_bytes: 1 << 30,
             disk: None,
             fold_bytes: 16 << 20,
-            fold_after: Duration::from_secs(80),
+            fold_after: Duration::from_secs(45),
             log_bytes: 384 << 20,
             replay_bytes: 1 << 30,
             pin_grace: Duration::from_secs(15),
@@ -142,6 +144,11 @@ impl Archive {
         })
     }
 
+    /// The pack store.
+    pub fn pack_store(&self) -> &dyn PackStore {
+        &*self.packs.store
+    }
+
     /// What lets collection count the time for which a database had no owner, or was idle under another.
     pub fn witness(&self) -> &Witness {
         &self.witness
@@ -158,15 +165,25 @@ impl Archive {
 
     /// Fences out every earlier owner, and opens the history under the next epoch. An id that was never
     /// used is an empty database.
-    pub async fn take_over(self: &Arc<Self>, id: DatabaseId) -> Result<Arc<History>, Error> {
-        self.take_over_from(Follower::new(self, id)).await
+    ///
+    /// Only a database with a label keeps checkpoints, and so can be recovered.
+    pub async fn take_over(
+        self: &Arc<Self>,
+        id: DatabaseId,
+        label: Option<DatabaseLabel>,
+    ) -> Result<Arc<History>, Error> {
+        self.take_over_from(Follower::new(self, id), label).await
     }
 
     /// The same, starting from what a follower has read already.
-    pub async fn take_over_from(self: &Arc<Self>, follower: Follower) -> Result<Arc<History>, Error> {
+    pub async fn take_over_from(
+        self: &Arc<Self>,
+        follower: Follower,
+        label: Option<DatabaseLabel>,
+    ) -> Result<Arc<History>, Error> {
         let (store, keys) = ((self.placement)(follower.id), Keys::of(follower.id));
         let epoch = self.raise_fence(&*store, &keys).await?;
-        let opened = self.open(store.clone(), follower, epoch).await;
+        let opened = self.open(store.clone(), follower, epoch, label).await;
         // A successor may have folded, trimmed and swept while this owner was reading.
         if keys::get(&*store, &keys.fence).await? != Some(Fence::Owned(epoch)) {
             return Err(Error::Deposed);
@@ -177,7 +194,7 @@ impl Archive {
     }
 
     /// An unknown outcome is an error: two rivals that each assumed success would share an epoch.
-    async fn raise_fence(&self, store: &dyn CommitStore, keys: &Keys) -> Result<Epoch, Error> {
+    pub(crate) async fn raise_fence(&self, store: &dyn CommitStore, keys: &Keys) -> Result<Epoch, Error> {
         let fence = store.get(keys.fence.clone()).await?;
         let epoch = match fence.as_deref().map(keys::decode).transpose()? {
             Some(Fence::Dropped) => return Err(Error::Dropped),
@@ -203,10 +220,17 @@ impl Archive {
         store: Arc<dyn CommitStore>,
         Follower { id, mut replayed, .. }: Follower,
         epoch: Epoch,
+        label: Option<DatabaseLabel>,
     ) -> Result<History, Error> {
         let keys = Keys::of(id);
+        // The successor of an owner that was at work a moment ago does not wait for the pack store.
+        let folder = match &label {
+            Some(label) if replayed.is_none() => self.checkpoints_to_go_on_from(id, epoch, label).await?,
+            _ => None,
+        };
         Replayed::catch_up(&mut replayed, self, &*store, &keys, Log::Fenced).await?;
         let Replayed { stored, claims, state } = replayed.expect("it has caught up");
+        let checkpointer = label.map(|label| Checkpointer::new(label, folder, &state.manifest));
 
         self.recount(0, state.unfolded);
         Ok(History {
@@ -222,6 +246,7 @@ impl Archive {
             pins: Pins::above(state.manifest.floor.version),
             claims: claims.into(),
             upkeep: Upkeep::new(if epoch > Epoch(1) { self.options.pin_grace } else { Duration::ZERO }),
+            checkpointer,
             state: crate::Brief::new(RwLock::new(state)),
         })
     }

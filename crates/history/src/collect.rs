@@ -5,7 +5,7 @@
 
 use pagefold_format::{PageNo, Version, pages_above, truncate_set};
 
-use crate::layer::{Kind, Layer, LayerWriter, Scan};
+use crate::layer::{Kind, Layer, LayerWriter, Scan, since_base};
 use crate::manifest::Manifest;
 use crate::record::{Footprint, Runs};
 use crate::revision::{Chain, Revision};
@@ -19,12 +19,8 @@ impl History {
     pub(crate) fn expired<'a>(&self, manifest: &'a Manifest) -> &'a [Layer] {
         let (horizon, pinned) = (self.horizon(), self.pins.oldest().unwrap_or(Version(u64::MAX)));
         let layers = &manifest.layers;
-        let mut count = layers.partition_point(|layer| layer.last_time <= horizon && layer.last <= pinned);
-        // Staged pages cannot be parted from the rest of their commit, which begins the next layer.
-        while count > 0 && layers.get(count).is_some_and(|next| next.first == layers[count - 1].last) {
-            count -= 1;
-        }
-        &layers[..count]
+        let count = layers.partition_point(|layer| layer.last_time <= horizon && layer.last <= pinned);
+        &layers[..manifest.whole_commits(count)]
     }
 
     /// Whether flattening these layers would free enough to pay for itself.
@@ -48,11 +44,11 @@ impl History {
     /// Replaces the oldest layers with a base of their last version, unless a reader has come for an older one.
     pub(crate) async fn flatten(&self, layers: Vec<Layer>) -> Result<(), Error> {
         let floor = self.commit(layers[layers.len() - 1].last).await?;
-        if !self.pins.raise_floor(floor.version) {
+        if self.hold().is_some() || !self.pins.raise_floor(floor.version) {
             return Ok(());
         }
         let mut writer = LayerWriter::new(self);
-        let mut scan = Scan::new(&self.archive.packs, &layers).await?;
+        let mut scan = Scan::new(&self.archive.packs, since_base(&layers, floor.version)).await?;
         let (mut page, mut revisions) = (PageNo::FIRST, Vec::new());
         while let Some(((next, version), revision)) = scan.next().await?
             && next.0 <= floor.shape.page_count
@@ -77,6 +73,10 @@ impl History {
         base.date(&floor, &floor);
         self.announce(&base).await;
         self.publish(|manifest| {
+            if self.hold().is_some() {
+                // It was placed while the base was being written.
+                return self.pins.restore_floor(manifest.floor.version);
+            }
             manifest.layers.splice(manifest.place_of(&layers), [base]);
             manifest.floor = floor;
         })

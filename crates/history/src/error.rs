@@ -1,6 +1,6 @@
 //! Why a history gave no answer.
 
-use pagefold_format::BadDelta;
+use pagefold_format::{BadDelta, Version};
 use pagefold_store::{PackError, StoreError};
 
 /// Why a history gave no answer, sorted by what the caller should do.
@@ -12,6 +12,12 @@ pub enum Error {
     /// Tell the user.
     #[error("the database has been dropped")]
     Dropped,
+    /// Tell the user. It has the last version that was committed here.
+    #[error(
+        "the database was recovered elsewhere, so this copy is fenced; use the recovered one, or run \
+         `pagefold recover` here. Its last version here, {0}, can still be exported with --version"
+    )]
+    Superseded(Version),
     /// Tell the user: the time or version is expired or in the future.
     #[error("{0}")]
     OutOfRange(String),

@@ -1,9 +1,12 @@
 //! The part of a manifest that can grow. It is stored as JSON, so a field with a default can be added at any time.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use pagefold_format::{DatabaseId, Timestamp, Version, words};
 use serde::{Deserialize, Serialize};
 
+use crate::clock::micros;
 use crate::{Error, History};
 
 /// A database's settings, by name. The history keeps them, and does not look into them.
@@ -13,6 +16,70 @@ pub type Settings = BTreeMap<String, String>;
 #[serde(default)]
 pub(crate) struct Extras {
     pub settings: Settings,
+    /// Nothing is collected or dropped before this time.
+    pub hold: Option<Timestamp>,
+    pub dropped: Option<Dropped>,
+    /// The ids that the database had before each recovery, oldest first.
+    pub ancestors: Vec<DatabaseId>,
+    /// Oldest first.
+    pub gaps: Vec<Gap>,
+}
+
+/// When a database was dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dropped {
+    /// The time of the drop.
+    pub at: Timestamp,
+    /// Until when that can be undone. `None` once its data is being deleted.
+    pub until: Option<Timestamp>,
+}
+
+impl Dropped {
+    /// A drop at this time, which can be undone for the length of a window.
+    pub fn for_window(at: Timestamp, window: Duration) -> Self {
+        Self { at, until: Some(Timestamp(at.0.saturating_add(micros(window)))) }
+    }
+}
+
+/// A stretch of history that is lost. Its versions are never given out again, and its times are refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    /// The last version before it.
+    pub after: Version,
+    /// That version is known to have been the newest up to this time.
+    pub through: Timestamp,
+    /// The first version after it.
+    pub resumes: Version,
+    /// The time of that version.
+    pub resumed: Timestamp,
+}
+
+impl Gap {
+    pub(crate) fn has_version(&self, version: Version) -> bool {
+        self.after < version && version < self.resumes
+    }
+
+    pub(crate) fn has_time(&self, time: Timestamp) -> bool {
+        self.through < time && time < self.resumed
+    }
+
+    /// The error for asking about `what`, which is in this gap.
+    pub(crate) fn refuse(&self, what: &str) -> Error {
+        let (through, resumed) = (words::time(self.through), words::time(self.resumed));
+        Error::OutOfRange(format!(
+            "{what} was lost: the database was recovered up to version {} at {through}, and goes on from \
+             version {} at {resumed}",
+            self.after, self.resumes
+        ))
+    }
+}
+
+impl Extras {
+    /// What a fork at `version` starts with.
+    pub fn for_fork(&self, version: Version) -> Self {
+        let gaps = self.gaps.iter().copied().filter(|gap| gap.resumes <= version).collect();
+        Self { gaps, hold: None, dropped: None, ancestors: Vec::new(), ..self.clone() }
+    }
 }
 
 impl History {
@@ -24,5 +91,10 @@ impl History {
     /// Changes one setting. The previous release cannot read the manifest afterwards.
     pub async fn set_setting(&self, name: &str, value: &str) -> Result<(), Error> {
         self.publish(|manifest| drop(manifest.extras.settings.insert(name.into(), value.into()))).await
+    }
+
+    /// The stretches of history that were lost, oldest first.
+    pub fn gaps(&self) -> Vec<Gap> {
+        self.manifest().extras.gaps.clone()
     }
 }

@@ -23,6 +23,7 @@ impl History {
             if folded >= version {
                 return Ok(());
             }
+            self.list_checkpoints().await?;
             // Sealing as late as possible keeps an outage from leaving a small segment for each attempt.
             let segment = {
                 let mut state = self.state.write();

@@ -1,12 +1,9 @@
 //! Forks: a new manifest that lists another database's layers.
 
-use std::collections::BTreeMap;
-
 use pagefold_format::{DatabaseId, Epoch, Version};
 use pagefold_store::{Guard, Op, Write};
 
 use crate::keys::{self, Fence, Keys};
-use crate::layer::LayerId;
 use crate::manifest::Manifest;
 use crate::{Commit, Error, History};
 
@@ -15,6 +12,7 @@ impl History {
     ///
     /// The child must be placed in this database's commit store. If this fails, destroy the child.
     pub async fn fork(&self, version: Version, child: DatabaseId) -> Result<Commit, Error> {
+        self.unless_superseded()?;
         let _pin = self.pin(version)?;
         let commit = self.commit(version).await?;
         self.fold_through(version).await?;
@@ -28,23 +26,15 @@ impl History {
             believed: self.believed(),
             ..Manifest::clone(&self.manifest())
         };
-        manifest.layers.retain(|layer| layer.first <= version);
-        let mut holds = BTreeMap::<DatabaseId, Vec<LayerId>>::new();
-        for layer in &mut manifest.layers {
-            (layer.last, layer.last_time) = (layer.last.min(version), layer.last_time.min(commit.time));
-            holds.entry(layer.id.home).or_default().push(layer.id);
-        }
-        manifest.lenders = holds.keys().copied().collect();
+        manifest.clip_layers(&commit);
+        manifest.extras = manifest.extras.for_fork(version);
+        let mut ops = manifest.borrow_layers(child);
 
         // In one write, so that no hold can outlive a child that was dropped half made. The second guard is
         // because a successor could have retired those layers already.
         let Keys { fence, manifest: key, .. } = Keys::of(child);
         let guards = vec![Guard { key: fence.clone(), value: None }, self.keys.owned_in(self.epoch)];
-        let mut ops =
-            vec![Op::Put(fence, keys::encode(&Fence::Owned(Epoch(0)))), Op::Put(key, manifest.encode())];
-        ops.extend(
-            holds.iter().map(|(home, layers)| Op::Put(Keys::of(*home).hold(child), keys::encode(layers))),
-        );
+        ops.extend([Op::Put(fence, keys::encode(&Fence::Owned(Epoch(0)))), Op::Put(key, manifest.encode())]);
         if !keys::write(&*self.store, Write { guards, ops }).await? {
             self.confirm_ownership().await?;
             return Err(Error::Invalid(format!("the id {child} has been used before")));

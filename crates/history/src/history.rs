@@ -10,6 +10,7 @@ use pagefold_store::CommitStore;
 use parking_lot::{Mutex, RwLock};
 
 use crate::cache::{PageCache, Shelf};
+use crate::checkpoint::Checkpointer;
 use crate::claims::Claims;
 use crate::keys::Keys;
 use crate::manifest::{Manifest, Publisher};
@@ -51,6 +52,8 @@ pub struct History {
     pub(crate) pins: Arc<Pins>,
     pub(crate) claims: Arc<Claims>,
     pub(crate) upkeep: Upkeep,
+    /// A database without a name has no checkpoints.
+    pub(crate) checkpointer: Option<Checkpointer>,
 }
 
 /// What a database takes up.
@@ -123,10 +126,11 @@ impl History {
     /// What the database takes up.
     pub fn usage(&self) -> Usage {
         let state = self.state.read();
+        let unfolded = state.tail.segments_after(state.manifest.folded.version);
         Usage {
             layers: state.manifest.layers.len(),
             pack_bytes: state.manifest.layers.iter().map(|layer| layer.bytes).sum(),
-            unfolded_commits: state.head.version.0 - state.manifest.folded.version.0,
+            unfolded_commits: unfolded.map(|segment| segment.commits.len() as u64).sum(),
         }
     }
 
@@ -140,6 +144,9 @@ impl History {
     }
 
     pub(crate) fn no_such_version(&self, version: Version) -> Error {
+        if let Some(gap) = self.gaps().iter().find(|gap| gap.has_version(version)) {
+            return gap.refuse(&format!("version {version}"));
+        }
         let (floor, head) = (self.pins.floor(), self.head().version);
         let why = if version > head { "is in the future" } else { "has expired" };
         Error::OutOfRange(format!("version {version} {why}; versions {floor} to {head} are kept"))
@@ -177,6 +184,12 @@ impl State {
         Self { head, free: free.into(), tail, manifest, shelf, reshaped, resized, unfolded: 0 }
     }
 
+    /// The version of the record after the head.
+    pub fn next_version(&self) -> Version {
+        let gap = self.manifest.extras.gaps.last().filter(|gap| gap.after == self.head.version);
+        gap.map_or(self.head.version.next(), |gap| gap.resumes)
+    }
+
     pub fn has(&self, version: Version) -> bool {
         (self.manifest.floor.version..=self.head.version).contains(&version)
     }
@@ -186,7 +199,7 @@ impl State {
     pub fn append(&mut self, record: Record, mut images: Vec<(PageNo, Page)>, archive: &Archive) -> u64 {
         let (cache, segment_weight) = (&archive.pages, archive.segment_weight());
         let Record { commit, mut changes, mut staged, author } = record;
-        assert_eq!(commit.version, self.head.version.next(), "records are appended in order");
+        assert_eq!(commit.version, self.next_version(), "records are appended in order");
         let (before, after) = (self.head.shape, commit.shape);
         let kept =
             if before.page_size == after.page_size { before.page_count.min(after.page_count) } else { 0 };

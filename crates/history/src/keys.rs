@@ -65,6 +65,11 @@ impl Keys {
         format!("db/{}/hold/{holder}", self.id).into()
     }
 
+    /// Exists once the cluster that this database was recovered from is known to be gone, so that its packs may go.
+    pub fn released(&self) -> Bytes {
+        format!("db/{}/released", self.id).into()
+    }
+
     pub fn holds(&self) -> Range<Bytes> {
         format!("db/{}/hold/", self.id).into()..format!("db/{}/hold0", self.id).into()
     }

@@ -10,11 +10,13 @@
 //! copy in memory. *Fold* rewrites the tail as a *layer*: every page version in a range of commits,
 //! sorted by page. Neighbouring layers are merged so that they stay few. *Collection* flattens the layers
 //! that have left the window into a *base* with one image of each page, and the *sweep* deletes the packs
-//! that nobody needs any more. `docs/formats.md` has every byte.
+//! that nobody needs any more. A *checkpoint* copies the manifest to the pack store, for recovery.
+//! `docs/formats.md` has every byte.
 
 mod archive;
 mod brief;
 mod cache;
+mod checkpoint;
 mod claims;
 mod clock;
 mod collect;
@@ -26,6 +28,7 @@ mod fold;
 mod follower;
 mod fork;
 mod history;
+mod hold;
 mod keys;
 mod layer;
 mod log;
@@ -47,10 +50,11 @@ mod upkeep;
 
 pub use archive::{Archive, Options, Placement, Pressure, Reservation};
 pub use brief::Brief;
+pub use checkpoint::{Checkpoint, Damage, DatabaseLabel, Folder, Found, LayerFolder, Standing, Watermark};
 pub use clock::{Clock, SystemClock, Witness};
 pub use disk::DiskCache;
 pub use error::Error;
-pub use extras::Settings;
+pub use extras::{Dropped, Gap, Settings};
 pub use follower::Follower;
 pub use history::{History, Usage};
 pub use offload::offload;

@@ -70,6 +70,12 @@ impl History {
     }
 }
 
+/// The start of a recovered database's log: a commit that changes no page.
+pub(crate) fn first_write(keys: &Keys, commit: Commit) -> Op {
+    let logged = vec![Logged { commit, changes: Cow::Borrowed(&[]), staged: None }];
+    Op::Put(keys.log(commit.version), keys::encode(&logged))
+}
+
 /// Whether a log may change while it is read.
 #[derive(Clone, Copy)]
 pub(crate) enum Log {
@@ -101,7 +107,7 @@ pub(crate) async fn replay(
             let mut authors = authors.into_iter().flatten();
             for Logged { commit, changes, staged } in records {
                 let author = authors.next().unwrap_or_default();
-                let expected = state.head.version.next();
+                let expected = state.next_version();
                 if commit.version < expected {
                     continue;
                 } else if expected > last {

@@ -1,5 +1,6 @@
 //! The list of a database's layers, and how a new one is published.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,9 +10,10 @@ use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_store::{CommitStore, Guard, Op, Write};
 use serde::{Deserialize, Serialize};
 
+use crate::claims::Claim;
 use crate::extras::Extras;
 use crate::keys::{self, Fence, Keys};
-use crate::layer::Layer;
+use crate::layer::{Layer, LayerId};
 use crate::proof::Anchor;
 use crate::time::Believed;
 use crate::{Commit, Error, History};
@@ -84,6 +86,55 @@ impl Manifest {
         store.get(keys.manifest.clone()).await?.map(|bytes| Self::decode(&bytes)).transpose()
     }
 
+    /// Whether it has the order that all code takes for granted, as one from outside may not.
+    pub fn is_ordered(&self) -> bool {
+        let spans = self.layers.iter().flat_map(|it| [(it.first, it.first_time), (it.last, it.last_time)]);
+        let (floor, folded) =
+            ((self.floor.version, self.floor.time), (self.folded.version, self.folded.time));
+        let all: Vec<_> = [floor].into_iter().chain(spans).chain([folded]).collect();
+        all.is_sorted_by(|a, b| a.0 <= b.0 && a.1 <= b.1)
+            && self.extras.gaps.iter().all(|it| it.after < it.resumes)
+    }
+
+    /// A copy that does not keep its layers from the sweep.
+    pub fn unclaimed(&self) -> Self {
+        let mut copy = self.clone();
+        copy.layers.iter_mut().for_each(|layer| layer.claim = Claim::default());
+        copy
+    }
+
+    /// Leaves out of the layers all that comes after a commit.
+    pub fn clip_layers(&mut self, last: &Commit) {
+        self.layers.retain(|layer| layer.first <= last.version);
+        for layer in &mut self.layers {
+            (layer.last, layer.last_time) = (layer.last.min(last.version), layer.last_time.min(last.time));
+        }
+    }
+
+    /// How many of the first `count` layers can stand without the rest. Staged pages cannot be parted from the rest
+    /// of their commit, which begins the next layer.
+    pub fn whole_commits(&self, mut count: usize) -> usize {
+        while count > 0
+            && self.layers.get(count).is_some_and(|next| next.first == self.layers[count - 1].last)
+        {
+            count -= 1;
+        }
+        count
+    }
+
+    /// Makes this the manifest of `holder`, and returns the writes that keep others' layers for it.
+    pub fn borrow_layers(&mut self, holder: DatabaseId) -> Vec<Op> {
+        let mut holds = BTreeMap::<DatabaseId, Vec<LayerId>>::new();
+        for layer in self.layers.iter().filter(|layer| layer.id.home != holder) {
+            holds.entry(layer.id.home).or_default().push(layer.id);
+        }
+        self.lenders = holds.keys().copied().collect();
+        holds
+            .iter()
+            .map(|(home, layers)| Op::Put(Keys::of(*home).hold(holder), keys::encode(layers)))
+            .collect()
+    }
+
     /// Where these layers are. Whoever rewrites layers has reserved them, so they have not been replaced.
     pub fn place_of(&self, layers: &[Layer]) -> Range<usize> {
         let start = self.layers.iter().position(|layer| layer.id == layers[0].id);
@@ -144,6 +195,7 @@ impl History {
         state.unfolded -= folded;
         state.manifest = manifest;
         self.archive.recount(state.unfolded + folded, state.unfolded);
+        self.upkeep.fold_soon();
         self.upkeep.tidy_soon();
         Ok(())
     }

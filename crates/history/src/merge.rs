@@ -32,7 +32,7 @@ pub(crate) fn choose(
         let (first, last) = (&run[0], &run[run.len() - 1]);
         let sizes = || run.iter().map(|layer| layer.bytes.max(SMALL_LAYER));
         let total: u64 = sizes().sum();
-        first.kind != Kind::Base
+        run.iter().all(|layer| layer.kind != Kind::Base)
             && total <= most_bytes
             && sizes().all(|size| size * GROWTH <= total)
             && (last.last_time <= horizon

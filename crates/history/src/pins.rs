@@ -52,6 +52,11 @@ impl Pins {
         }
         unread
     }
+
+    /// Takes back the versions that a collection has given up, and then not collected after all.
+    pub fn restore_floor(&self, floor: Version) {
+        self.0.lock().floor = floor;
+    }
 }
 
 impl Pin {

@@ -3,19 +3,22 @@
 //! A layer is needed while its home's owner claims it, or while a fork *holds* it: a key beside the home's
 //! own lists the layers that each fork uses. Whoever lets go of a layer looks for other users afterwards,
 //! so of two that let go at once at least one finds none.
+//!
+//! A layer is also needed while its home's checkpoint lists it, and for as long as another cluster may be using it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_format::{DatabaseId, Version};
-use pagefold_store::{Guard, Op, Write};
+use pagefold_store::{CommitStore, Guard, Op, Write};
 
+use crate::checkpoint::Checkpointer;
 use crate::claims::PackCount;
 use crate::keys::{self, Fence, Keys, only};
 use crate::layer::LayerId;
 use crate::manifest::Manifest;
-use crate::{Archive, Error, History};
+use crate::{Archive, Checkpoint, DatabaseLabel, Error, Folder, History};
 
 const PARALLEL_DELETES: usize = 8;
 /// More forks of one database than this would make its sweep wrong, so it stops instead.
@@ -37,17 +40,21 @@ impl History {
     /// Deletes the layers that this owner has finished with, unless a fork or their home needs them.
     pub(crate) async fn sweep(&self) -> Result<(), Error> {
         let _sweeping = self.upkeep.sweeping.lock().await;
+        self.checkpointer.iter().for_each(Checkpointer::end_old_loans);
         let abandoned = self.claims.abandoned();
         if abandoned.is_empty() {
             return Ok(());
         }
         // The manifest and the log lack these layers, and so will any that a successor starts from.
         self.confirm_ownership().await?;
+        // So does the checkpoint that any recovery starts from.
+        self.checkpoint().await?;
+        self.check_fence().await?;
         for home in abandoned.keys().map(|layer| layer.home).collect::<BTreeSet<_>>() {
             let mut layers = abandoned.clone();
             layers.retain(|layer, _| layer.home == home);
             if home == self.id {
-                self.archive.delete_unused(home, &layers, None).await?;
+                self.archive.delete_unused(&*self.store, home, layers, None).await?;
             } else {
                 self.archive.give_back(home, self.id, &layers).await?;
             }
@@ -59,19 +66,26 @@ impl History {
 
 impl Archive {
     /// Fences out the owner and deletes all that no fork needs. Call it again until it succeeds.
-    pub async fn destroy(self: &Arc<Self>, id: DatabaseId) -> Result<(), Error> {
+    pub async fn destroy(
+        self: &Arc<Self>,
+        id: DatabaseId,
+        label: Option<DatabaseLabel>,
+    ) -> Result<(), Error> {
         let (store, keys) = ((self.placement)(id), Keys::of(id));
-        // An emptied manifest stays until the end, to say who the lenders are.
+        // An emptied manifest stays until the end, to say who the lenders are and what the tombstone must say.
         let mut emptied = Manifest::new(self.options.clock.wall());
         let fence = store.get(keys.fence.clone()).await?;
-        emptied.lenders = match Manifest::get(&*store, &keys).await {
+        let old = match Manifest::get(&*store, &keys).await {
             // Its holds on other databases' packs are then left, which costs only space.
-            Err(Error::Damaged(_)) => Vec::new(),
-            old => old?.map_or(Vec::new(), |old| old.lenders),
+            Err(Error::Damaged(_)) => None,
+            old => old?,
         };
+        if let Some(old) = old {
+            (emptied.sequence, emptied.lenders, emptied.extras) = (old.sequence, old.lenders, old.extras);
+        }
         let ops = vec![
             Op::Put(keys.fence.clone(), keys::encode(&Fence::Dropped)),
-            Op::Put(keys.manifest.clone(), keys::encode(&emptied)),
+            Op::Put(keys.manifest.clone(), emptied.encode()),
             Op::Delete(only(&keys.head)),
             Op::Delete(keys.log_from(Version(0))),
             Op::Delete(keys.announcements()),
@@ -84,13 +98,48 @@ impl Archive {
             ));
         }
 
-        self.delete_unused(id, &uncounted(self.stored_layers(id).await?), None).await?;
-        for lender in emptied.lenders {
-            self.give_back(lender, id, &uncounted(self.held(lender, id).await?)).await?;
+        if let Some(label) = label {
+            self.store_tombstone(id, label, &emptied).await?;
+        }
+        if !Folder::list(&*self.packs.store, id).await?.is_fenced() {
+            self.delete_unused(&*store, id, uncounted(self.stored_layers(id).await?), None).await?;
+            for lender in emptied.lenders {
+                self.give_back(lender, id, &uncounted(self.held(lender, id).await?)).await?;
+            }
         }
         keys::write(&*store, Write { guards: Vec::new(), ops: vec![Op::Delete(only(&keys.manifest))] })
             .await?;
         Ok(())
+    }
+
+    /// Lets go of the packs of an id that a recovery has replaced, now that no other cluster can be using them.
+    /// `stores` are all of this cluster's.
+    pub async fn release(&self, home: DatabaseId, stores: &[Arc<dyn CommitStore>]) -> Result<(), Error> {
+        let (packs, keys) = (&*self.packs.store, Keys::of(home));
+        let mut folder = Folder::list(packs, home).await?;
+        if folder.is_fenced() {
+            folder.keep_last(packs, 0).await?;
+        } else if !folder.read(packs).await?.checkpoints.first().is_some_and(|it| it.is_tombstone()) {
+            return Ok(());
+        }
+        let mut holders = Vec::new();
+        for store in stores {
+            // What a group that went back to an older state has kept of it.
+            let ops = [only(&keys.manifest), keys.log_from(Version(0))].map(Op::Delete).into();
+            if folder.is_fenced() {
+                keys::write(&**store, Write { guards: Vec::new(), ops }).await?;
+            }
+            holders.extend(store.scan(keys.holds(), 1).await?.first().map(|_| store));
+        }
+        // Holds are only ever compared within one group. A family is split only if groups were added meanwhile.
+        let store = match holders[..] {
+            [] => &stores[0],
+            [store] => store,
+            _ => return Ok(()),
+        };
+        let ops = vec![Op::Put(keys.released(), keys::encode(&()))];
+        keys::write(&**store, Write { guards: Vec::new(), ops }).await?;
+        self.delete_unused(&**store, home, uncounted(self.stored_layers(home).await?), None).await
     }
 
     async fn stored_layers(&self, home: DatabaseId) -> Result<BTreeSet<LayerId>, Error> {
@@ -99,7 +148,7 @@ impl Archive {
     }
 
     async fn held(&self, home: DatabaseId, holder: DatabaseId) -> Result<BTreeSet<LayerId>, Error> {
-        Ok(keys::get(&*(self.placement)(home), &Keys::of(home).hold(holder)).await?.unwrap_or_default())
+        Ok(keys::get(&*(self.placement)(holder), &Keys::of(home).hold(holder)).await?.unwrap_or_default())
     }
 
     /// Ends a hold on some layers, and deletes those for which it was the last use.
@@ -110,25 +159,47 @@ impl Archive {
         layers: &BTreeMap<LayerId, PackCount>,
     ) -> Result<(), Error> {
         // Once the hold is gone nothing remembers these layers, so a crash then must find them deleted.
-        self.delete_unused(home, layers, Some(holder)).await?;
+        let store = (self.placement)(holder);
+        self.delete_unused(&*store, home, self.spared_by(&*store, home, layers).await?, Some(holder)).await?;
         let (key, mut rest) = (Keys::of(home).hold(holder), self.held(home, holder).await?);
         rest.retain(|layer| !layers.contains_key(layer));
         let op = if rest.is_empty() { Op::Delete(only(&key)) } else { Op::Put(key, keys::encode(&rest)) };
-        keys::write(&*(self.placement)(home), Write { guards: Vec::new(), ops: vec![op] }).await?;
-        self.delete_unused(home, layers, None).await
+        keys::write(&*store, Write { guards: Vec::new(), ops: vec![op] }).await?;
+        self.delete_unused(&*store, home, self.spared_by(&*store, home, layers).await?, None).await
+    }
+
+    /// Those of a lender's `layers` that no recovery of it needs, and no other cluster.
+    async fn spared_by(
+        &self,
+        store: &dyn CommitStore,
+        home: DatabaseId,
+        layers: &BTreeMap<LayerId, PackCount>,
+    ) -> Result<BTreeMap<LayerId, PackCount>, Error> {
+        let (packs, keys, mut spared) = (&*self.packs.store, Keys::of(home), layers.clone());
+        if store.get(keys.released()).await?.is_some() {
+            return Ok(spared);
+        }
+        // The manifest first: what it lacks, no later checkpoint has.
+        let mut needed: Vec<_> =
+            Manifest::get(store, &keys).await?.iter().flat_map(|it| &it.layers).map(|it| it.id).collect();
+        let found = Folder::list(packs, home).await?.read(packs).await?;
+        needed.extend(found.checkpoints.iter().flat_map(Checkpoint::layer_ids));
+        let is_ours = store.get(keys.fence).await?.is_some() && !Folder::list(packs, home).await?.is_fenced();
+        spared.retain(|layer, _| is_ours && !needed.contains(layer));
+        Ok(spared)
     }
 
     /// Deletes those of `layers` that neither their home's manifest nor a hold lists, `holder`'s aside.
     async fn delete_unused(
         &self,
+        store: &dyn CommitStore,
         home: DatabaseId,
-        layers: &BTreeMap<LayerId, PackCount>,
+        mut unused: BTreeMap<LayerId, PackCount>,
         holder: Option<DatabaseId>,
     ) -> Result<(), Error> {
-        let (store, keys) = ((self.placement)(home), Keys::of(home));
-        let mut unused = layers.clone();
+        let keys = Keys::of(home);
         // In this order: a new hold is only ever on a layer that the manifest or another hold lists.
-        for layer in Manifest::get(&*store, &keys).await?.iter().flat_map(|manifest| &manifest.layers) {
+        for layer in Manifest::get(store, &keys).await?.iter().flat_map(|manifest| &manifest.layers) {
             unused.remove(&layer.id);
         }
         let holds = store.scan_confirmed(keys.holds(), MOST_HOLDS).await?;

@@ -35,6 +35,10 @@ impl Believed {
         Self { time, step: None }
     }
 
+    pub fn time(&self) -> Timestamp {
+        self.time
+    }
+
     /// `certain` is a time that has certainly come.
     fn advance(&mut self, certain: Timestamp, wall: Timestamp, vouched: Timestamp, retention: Duration) {
         self.time = self.time.max(wall.min(certain));
@@ -104,6 +108,9 @@ impl History {
                 "{time} {why}; times from {start} to {end} can be opened"
             )));
         }
+        if let Some(gap) = self.gaps().iter().find(|gap| gap.has_time(time)) {
+            return Err(gap.refuse(&format!("what happened at {}", words::time(time))));
+        }
         self.seal(time).await?;
         let commit = self.last_commit(|_, at| at <= time).await?;
         commit.ok_or_else(|| Error::OutOfRange(format!("{} has just expired", words::time(time))))
@@ -132,7 +139,7 @@ impl History {
     async fn window(&self) -> Result<(Timestamp, Timestamp), Error> {
         let wall = self.archive.options.clock.wall();
         let now = wall.0.min(self.believed().time.0 + micros(SMALL_STEP));
-        let start = Timestamp(now.saturating_sub(micros(self.retention())));
+        let start = self.start_of_window(Timestamp(now));
         let floor = self.pins.floor();
         let floor =
             self.last_commit(|version, _| version <= floor).await?.unwrap_or_else(|| self.manifest().floor);
@@ -141,7 +148,22 @@ impl History {
 
     /// Collection need not keep what was superseded at or before this time.
     pub(crate) fn horizon(&self) -> Timestamp {
-        Timestamp(self.believed().time.0.saturating_sub(micros(self.retention())))
+        self.start_of_window(self.believed().time)
+    }
+
+    /// Under a hold, the window reaches back to all that there is.
+    fn start_of_window(&self, now: Timestamp) -> Timestamp {
+        match self.hold() {
+            Some(_) => Timestamp(0),
+            None => Timestamp(now.0.saturating_sub(micros(self.retention()))),
+        }
+    }
+
+    /// Gives no later commit of this owner's `time` or an earlier one. Returns the last version that has a time.
+    pub(crate) fn spend(&self, time: Timestamp) -> Version {
+        let mut timeline = self.timeline.lock();
+        timeline.spent = timeline.spent.max(time);
+        timeline.stamped
     }
 
     pub(crate) fn believed(&self) -> Believed {
@@ -158,12 +180,8 @@ impl History {
     }
 
     /// Makes sure that every commit at or before `time` has been appended, under any owner, for ever.
-    async fn seal(&self, time: Timestamp) -> Result<(), Error> {
-        let stamped = {
-            let mut timeline = self.timeline.lock();
-            timeline.spent = timeline.spent.max(time);
-            timeline.stamped
-        };
+    pub(crate) async fn seal(&self, time: Timestamp) -> Result<(), Error> {
+        let stamped = self.spend(time);
         // Polling keeps this rare question off the path of every commit.
         let settled = async {
             while self.head().version < stamped && self.head().time < time {

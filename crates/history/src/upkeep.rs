@@ -97,6 +97,7 @@ impl History {
     /// Folds, collects and sweeps all that can be now, and waits for it.
     pub async fn collect_now(&self) -> Result<(), Error> {
         self.fold().await?;
+        self.checkpoint().await?;
         self.forget_tail_through(self.manifest().folded.version).await?;
         // By the wall clock, which a new owner may come to believe while it waits.
         let expiry = self
@@ -117,6 +118,9 @@ impl History {
     }
 
     pub(crate) fn start_upkeep(self: &Arc<Self>) {
+        if self.unless_superseded().is_err() {
+            return;
+        }
         let mut loops = self.upkeep.loops.lock();
         loops.spawn(fold_loop(Pacer::new(self, &self.upkeep.fold_now)));
         loops.spawn(tidy_loop(Pacer::new(self, &self.upkeep.tidy_now)));
@@ -125,6 +129,7 @@ impl History {
 
     async fn fold_and_merge(&self) -> Result<(), Error> {
         self.fold().await?;
+        self.checkpoint().await?;
         // A fold can add hundreds of layers. The next one waits, and so in the end do commits, until they are few.
         while self.merge_small().await? {}
         Ok(())
@@ -194,24 +199,31 @@ impl History {
 }
 
 async fn fold_loop(mut pacer: Pacer) {
-    let mut waiting_since = None;
+    let (mut waiting_since, mut checkpointed) = (None, None);
     while let Some(history) = pacer.next().await {
         let (options, unfolded) = (&history.archive.options, history.state.read().unfolded);
         waiting_since = (unfolded > 0).then(|| waiting_since.unwrap_or_else(Instant::now));
         // A commit must be folded before it can be collected, so a short window calls for early folds.
         // Each database has a period of its own, or those that woke together would fold together for ever.
-        let share = 1.0 - (xxh3_64(&history.id.0.to_le_bytes()) % 512) as f64 / 1024.0;
+        let share = 1.0 - (xxh3_64(&history.id.0.to_le_bytes()) % 256) as f64 / 1024.0;
         let patience = options.fold_after.min(history.retention() / 4).mul_f64(share);
         let due = unfolded >= options.fold_bytes
             || (unfolded >= WORTH_FOLDING && history.archive.fullness() > CROWDED)
-            || waiting_since.is_some_and(|since| since.elapsed() >= patience);
+            || waiting_since.is_some_and(|since| since.elapsed() >= patience)
+            // Commits may have waited under an earlier owner, or while the last fold's layers were merged.
+            || (unfolded > 0 && history.recovery_lag() >= patience);
+        let is_quiet = unfolded == 0 && checkpointed == Some(history.manifest().sequence);
         let outcome = if due {
             Box::pin(history.fold_and_merge()).await.inspect(|()| waiting_since = None)
         } else {
-            // What was folded before this pause has lingered long enough.
-            history.forget_tail_through(history.manifest().folded.version).await
+            let sequence = history.manifest().sequence;
+            match checkpointed == Some(sequence) {
+                // What was folded before this pause has lingered long enough.
+                true => history.forget_tail_through(history.manifest().folded.version).await,
+                false => Box::pin(history.checkpoint()).await.inspect(|()| checkpointed = Some(sequence)),
+            }
         };
-        pacer.note("fold", outcome.map(|()| if unfolded > 0 { TICK } else { IDLE_TICK }));
+        pacer.note("fold", outcome.map(|()| if is_quiet { IDLE_TICK } else { TICK }));
     }
 }
 
@@ -286,7 +298,7 @@ impl Pacer {
         self.failures = if outcome.is_ok() { 0 } else { self.failures.saturating_add(1) };
         self.pause = match outcome {
             Ok(pause) => Some(pause),
-            Err(Error::Deposed | Error::Dropped) => None,
+            Err(Error::Deposed | Error::Dropped | Error::Superseded(_)) => None,
             Err(error) => {
                 let history = self.history.upgrade();
                 if let (Error::Damaged(_), Some(history)) = (&error, &history) {

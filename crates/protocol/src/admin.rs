@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::{Action, Bookmark, Finding, Inquiry};
 use crate::transaction::TreeReport;
-use crate::{At, DatabaseSettings, Name, Setting};
+use crate::{At, DatabaseSettings, Name, Setting, recovery};
 
 /// The most entries in one answer to [`Cluster::List`] or [`Manage::Log`].
 pub const MAX_ENTRIES: usize = 1000;
@@ -52,6 +52,10 @@ pub enum Cluster {
         /// Where the previous answer ended.
         after: Option<Bookmark>,
     },
+    /// Looks after databases that have been dropped.
+    Dropped(recovery::Dropped),
+    /// Takes a step of a backup or a recovery.
+    Recovery(recovery::Request),
 }
 
 /// What only a database's owner can do. Each is safe to repeat.
@@ -66,7 +70,7 @@ pub enum Manage {
         /// The most to list.
         limit: usize,
     },
-    /// Deletes it.
+    /// Deletes it for good.
     Drop,
     /// Makes a new database that starts as one of its versions.
     Fork {
@@ -100,6 +104,19 @@ pub enum Manage {
     Inquire(Inquiry),
     /// Hands it to the server with this address, once that is warm.
     Move(String),
+    /// Drops it so that it can be brought back. Follow it with [`recovery::Dropped::Settle`].
+    Discard,
+    /// Places or lengthens a hold, or only asks about it.
+    Hold(Option<Timestamp>),
+    /// Gives a checkpoint with every commit so far, and keeps its packs for a minute.
+    Lend,
+    /// Keeps those packs for another minute, or lets go of them.
+    RenewLoan {
+        /// The checkpoint's sequence number.
+        sequence: u64,
+        /// Whether to keep them.
+        is_needed: bool,
+    },
 }
 
 /// What those requests return.
@@ -140,6 +157,8 @@ pub enum Answer {
     Actions(Vec<Action>, Option<Bookmark>),
     /// For `Inquire`.
     Finding(Finding),
+    /// For the requests that have to do with drops, holds, backups and recovery.
+    Recovery(recovery::Answer),
 }
 
 /// Where a client should go.

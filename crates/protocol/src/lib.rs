@@ -9,6 +9,7 @@ mod bounded;
 pub mod frame;
 mod message;
 mod name;
+pub mod recovery;
 pub mod rows;
 mod settings;
 pub mod transaction;

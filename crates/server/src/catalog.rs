@@ -1,24 +1,31 @@
 //! Names. The catalog says which database a name stands for, and nothing else.
 //!
-//! A database's deed is made before its name and removed after it, so a name always leads somewhere.
+//! A database's deed is made before its name and removed after it, so a name always leads somewhere. One that does not
+//! belongs to a database that was lost with its group, and stays taken until that is recovered.
 
+use std::collections::BTreeMap;
+
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_access::Scope;
-use pagefold_format::DatabaseId;
+use pagefold_format::{DatabaseId, Timestamp};
+use pagefold_history::{Checkpoint, Folder};
 use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
+use pagefold_protocol::recovery::Condition;
 use pagefold_protocol::{Name, Refusal};
 use serde::{Deserialize, Serialize};
 
-use crate::groups::Group;
+use crate::groups::{self, Group};
 use crate::keys::Key;
 use crate::limits::too_many;
 use crate::node::Node;
-use crate::ownership::{Deed, Title};
+use crate::ownership::{Deed, Title, label};
 use crate::pass::Requester;
 
 /// A scope with fewer databases than this is counted afresh for each that is added.
 const QUICK_TO_COUNT: u64 = 256;
 /// How often to try again after losing a race for a scope's tally.
 const RACES: usize = 16;
+const PARALLEL_NAMES: usize = 32;
 
 /// How many databases a scope has. It changes in one write with each name that the scope's tokens add, so no race
 /// between servers can pass the limit. Drops leave it too high, which a count mends before anyone is refused.
@@ -45,19 +52,24 @@ impl Node {
         if self.owner(listing.id).is_some() {
             return Ok(Some(listing.id));
         }
+        let Some(mut deed) = self.deed(listing.id).await? else { return Err(lost(name)) };
         let group = self.groups.of(listing.id).await?;
         let key = Deed::key(&group, listing.id);
-        let mut deed = key.get().await?;
-        if let Some(unnamed) = deed.as_ref().filter(|deed| deed.title == Title::Unnamed) {
-            // A patrol that looked before the name was there may be about to drop it. This settles who wins.
-            key.swap(Some(unnamed), Some(&unnamed.with(Title::Vacant { heir: None }))).await?;
-            deed = key.get().await?;
-        }
-        match deed.map(|deed| deed.title) {
-            Some(Title::Dropping | Title::Dropped(_)) | None => {
-                self.finish_drop(&listing).await.map(|()| None)
+        if let Title::Unnamed | Title::Discarding(_) | Title::Discarded(_) = deed.title {
+            match deed.title {
+                Title::Discarding(dropped) | Title::Discarded(dropped) => {
+                    self.reconcile(&group, &deed, dropped).await?;
+                }
+                // A patrol that looked before the name was there may be about to drop it. This settles who wins.
+                _ => _ = key.swap(Some(&deed), Some(&deed.with(Title::Vacant { heir: None }))).await?,
             }
-            Some(_) => Ok(Some(listing.id)),
+            let Some(settled) = key.get().await? else { return Ok(None) };
+            deed = settled;
+        }
+        match deed.title {
+            Title::Dropping | Title::Dropped(_) => self.finish_drop(&listing).await.map(|()| None),
+            Title::Discarding(_) | Title::Discarded(_) => Ok(None),
+            _ => Ok(Some(listing.id)),
         }
     }
 
@@ -83,6 +95,7 @@ impl Node {
     /// Makes the deed of a new id, by which all that is then stored for it can be found.
     pub async fn reserve(&self, name: &Name, group: &Group, id: DatabaseId) -> Result<Listing, Refusal> {
         group.check_number().await?;
+        self.seeding.share((), self.seed()).await?;
         let listing = Listing { name: name.clone(), id, group: group.number, created: self.clock.wall() };
         let deed = Deed { listing, title: Title::Unnamed };
         if !Deed::key(group, id).swap(None, Some(&deed)).await? {
@@ -110,6 +123,79 @@ impl Node {
             self.post(&listing.name, Some(listing.id)).await;
         }
         Ok(Ok(named == *listing))
+    }
+
+    /// The same, for a database that had the name before, and so is not counted against any limit.
+    pub async fn register_again(&self, listing: &Listing) -> Result<bool, Refusal> {
+        let first = self.groups.first();
+        let key = key(&first, listing.name.as_str());
+        let is_ours = key.swap(None, Some(listing)).await? || key.get().await?.as_ref() == Some(listing);
+        if is_ours {
+            self.post(&listing.name, Some(listing.id)).await;
+        }
+        Ok(is_ours)
+    }
+
+    /// Before a new catalog gives out its first name, it takes those that the pack store has. Otherwise an
+    /// application would create an empty database in place of its own, if it came before the recovery.
+    async fn seed(&self) -> Result<(), Refusal> {
+        let first = self.groups.first();
+        let seeded = Key::new(&first.records, "catalog".into());
+        if !self.upgrade.is_complete() || seeded.get().await?.is_some() {
+            return Ok(());
+        }
+        let mut newest = BTreeMap::<DatabaseId, Checkpoint>::new();
+        let folders = Folder::read_all(self.archive.pack_store()).await.map_err(crate::refusal::of)?;
+        let mut all: Vec<_> = folders.into_values().flat_map(|(_, found)| found.checkpoints).collect();
+        all.sort_by_key(Checkpoint::sequence);
+        newest.extend(all.into_iter().map(|checkpoint| (checkpoint.origin(), checkpoint)));
+        let take = |Checkpoint { id, label, .. }: Checkpoint| {
+            let (name, group) = (label.name.parse().ok()?, groups::number_of(id));
+            let listing = Listing { name, id, group, created: label.created };
+            Some(async move { self.seed_name(&listing).await }.boxed())
+        };
+        let takes: Vec<_> =
+            newest.into_values().filter(|it| it.dropped().is_none()).filter_map(take).collect();
+        stream::iter(takes).buffer_unordered(PARALLEL_NAMES).try_collect::<()>().await?;
+        seeded.set(Some(&())).await
+    }
+
+    async fn seed_name(&self, listing: &Listing) -> Result<(), Refusal> {
+        // First, or a name that a drop frees meanwhile would be put back.
+        if self.listed(&listing.name).await?.is_some() {
+            return Ok(());
+        }
+        let is_due = match self.deed(listing.id).await? {
+            Some(deed) => matches!(deed.title, Title::Vacant { .. } | Title::Held { .. }),
+            None => self.examine(listing.id).await? == Condition::Lost,
+        };
+        if is_due {
+            key(&self.groups.first(), listing.name.as_str()).swap(None, Some(listing)).await?;
+        }
+        Ok(())
+    }
+
+    /// Frees a database's name, unless the drop at `at` has done so already.
+    pub async fn free_name_once(&self, listing: &Listing, at: Timestamp) -> Result<(), Refusal> {
+        let first = self.groups.first();
+        let key = key(&first, listing.name.as_str());
+        let done = Key::new(&first.records, format!("unnamed/{}/{at}", listing.id));
+        match key.get().await?.filter(|named| named.id == listing.id) {
+            Some(named) => _ = done.create_and_remove(&(), &key, &named).await?,
+            None => done.set(Some(&())).await?,
+        }
+        Ok(())
+    }
+
+    /// Takes a name from a database that is lost, and gives it to `heir` if there is one.
+    pub async fn take_from_lost(&self, name: &Name, heir: Option<&Listing>) -> Result<(), Refusal> {
+        let first = self.groups.first();
+        let key = key(&first, name.as_str());
+        let named = key.get().await?.ok_or(Refusal::NoDatabase)?;
+        if self.deed(named.id).await?.is_some() {
+            return Err(Refusal::Invalid(format!("{name} is not lost")));
+        }
+        key.swap(Some(&named), heir).await.map(drop)
     }
 
     /// Adds a name unless it is taken, or its creator's scope has `limit` of them. The errors are as above.
@@ -183,7 +269,7 @@ impl Node {
     /// Deletes a database that is being dropped, or will never be named. Whoever finds such a deed calls this.
     pub async fn finish_drop(&self, listing: &Listing) -> Result<(), Refusal> {
         let (first, group) = (self.groups.first(), self.groups.of(listing.id).await?);
-        self.archive.destroy(listing.id).await.map_err(crate::refusal::of)?;
+        self.archive.destroy(listing.id, Some(label(listing))).await.map_err(crate::refusal::of)?;
         let key = key(&first, listing.name.as_str());
         if let Some(named) = key.get().await?.filter(|named| named.id == listing.id) {
             self.post(&listing.name, None).await;
@@ -192,4 +278,8 @@ impl Node {
         let deed = Deed { listing: listing.clone(), title: Title::Dropped(self.clock.wall()) };
         Deed::key(&group, listing.id).set(Some(&deed)).await
     }
+}
+
+fn lost(name: &Name) -> Refusal {
+    Refusal::Damaged(format!("{name} was lost with its commit store; `pagefold recover` brings it back"))
 }

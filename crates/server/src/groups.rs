@@ -21,6 +21,11 @@ use crate::ownership::{Conditions, Leases, on_lease_thread};
 /// A database's id starts with the number of its group, so that finding it needs no catalog.
 const GROUP_SHIFT: u32 = 48;
 
+/// The number of a database's group.
+pub fn number_of(database: DatabaseId) -> u16 {
+    (database.0 >> GROUP_SHIFT) as u16
+}
+
 /// The commit store's groups, in the same order on every server. The first also holds the catalog.
 pub enum CommitStores {
     /// Stores in this process.
@@ -194,7 +199,7 @@ impl Groups {
 
     /// A database's group, if this server has heard of it.
     pub fn known(&self, database: DatabaseId) -> Option<Arc<Group>> {
-        self.numbered((database.0 >> GROUP_SHIFT) as u16)
+        self.numbered(number_of(database))
     }
 
     /// A database's group, which may have been added since this server started.

@@ -7,6 +7,7 @@
 mod actions;
 mod budget;
 mod catalog;
+mod dropped;
 mod flight;
 mod groups;
 mod inquiry;
@@ -24,6 +25,7 @@ mod owner;
 mod ownership;
 mod pass;
 mod pins;
+mod recovery;
 mod refusal;
 mod reply;
 mod server;

@@ -9,13 +9,13 @@ use pagefold_format::{Version, words};
 use pagefold_history::{Commit, History};
 use pagefold_protocol::admin::{self, Cluster, Destination, Directions, Info, LogEntry, MAX_ENTRIES, Manage};
 use pagefold_protocol::admin::{NodeStatus, Status};
-use pagefold_protocol::{Answer, At, Name, Refusal};
+use pagefold_protocol::{Answer, At, Name, Refusal, recovery};
 
 use crate::groups::Group;
 use crate::inquiry::{self, entry};
 use crate::node::Node;
 use crate::owner::Owner;
-use crate::ownership::Title;
+use crate::ownership::{Title, label};
 use crate::pass::{Requester, allow, denied};
 use crate::{members, refusal};
 
@@ -45,10 +45,16 @@ impl Node {
                 }
             }
             Cluster::Route { database, suspects, chosen } => {
-                if !grant.databases.is_everything() {
-                    allow(grant, &self.name_of(database).await?, Access::Read)?;
+                let route = async {
+                    if !grant.databases.is_everything() {
+                        allow(grant, &self.name_of(database).await?, Access::Read)?;
+                    }
+                    self.route(database, suspects, chosen).await
+                };
+                match route.await {
+                    Err(Refusal::NoDatabase) => return Err(self.explain_absence(database).await),
+                    destination => admin::Answer::Routed(self.directions(destination?)),
                 }
-                admin::Answer::Routed(self.directions(self.route(database, suspects, chosen).await?))
             }
             Cluster::List { after } => {
                 admin::Answer::Listed(self.list(&grant.databases, after.as_ref()).await?)
@@ -65,7 +71,24 @@ impl Node {
                 let (actions, next) = self.actions.read(&grant.databases, since, after).await?;
                 admin::Answer::Actions(actions, next)
             }
-            Cluster::Describe => admin::Answer::Described(self.describe()?),
+            Cluster::Describe => match self.superseded().first() {
+                Some(owner) => {
+                    let name = &owner.deed().listing.name;
+                    return Err(Refusal::Unavailable(format!(
+                        "{name} was recovered elsewhere, and is fenced here"
+                    )));
+                }
+                None => admin::Answer::Described(self.describe()?),
+            },
+            Cluster::Dropped(request) => {
+                admin::Answer::Recovery(self.answer_for_dropped(requester, request).await?)
+            }
+            Cluster::Recovery(_) if !grant.databases.is_everything() || grant.access < Access::Admin => {
+                return Err(denied("backup and recovery need an admin's token for all databases, *"));
+            }
+            Cluster::Recovery(request) => {
+                admin::Answer::Recovery(self.answer_for_recovery(grant, request).await?)
+            }
         })
     }
 
@@ -106,11 +129,26 @@ impl Node {
             Manage::Activity => admin::Answer::Activity(vec![owner.activity().await]).into(),
             Manage::Log { from, limit } => admin::Answer::Log(log(history, from, limit).await?).into(),
             Manage::Drop => {
-                // A write that timed out may have marked the deed all the same.
-                if !self.release(owner, Title::Dropping).await.map_err(|_| Refusal::Abandoned)? {
-                    return Err(Refusal::NotOwner);
-                }
+                self.give_up(owner, Title::Dropping).await?;
                 self.finish_drop(listing).await.map_err(|_| Refusal::Abandoned)?;
+                Answer::Done
+            }
+            Manage::Discard => self.discard(owner).await.map(|()| Answer::Done)?,
+            Manage::Hold(until) => {
+                if let Some(until) = until {
+                    self.upgrade.require("a hold")?;
+                    history.set_hold(until).await.map_err(refusal::of)?;
+                }
+                // A drop may have come just before.
+                owner.is_serving().then_some(()).ok_or(Refusal::NotOwner)?;
+                admin::Answer::Recovery(recovery::Answer::Held(history.hold())).into()
+            }
+            Manage::Lend => {
+                let checkpoint = history.lend().await.map_err(refusal::of)?;
+                admin::Answer::Recovery(recovery::Answer::Checkpoint(checkpoint.encode())).into()
+            }
+            Manage::RenewLoan { sequence, is_needed } => {
+                history.renew_loan(sequence, is_needed);
                 Answer::Done
             }
             Manage::Fork { name, at, nonce } => {
@@ -186,6 +224,9 @@ impl Node {
         if registered != Ok(true) {
             self.finish_drop(&listing).await?;
             registered?;
+        } else if let Err(error) = self.archive.store_checkpoint(child, label(&listing)).await {
+            // Its first owner does it otherwise, which the patrol finds for it.
+            tracing::warn!(%name, %error, "could not store a new fork's checkpoint");
         }
         is_done().await?.then_some(()).ok_or(Refusal::Later("the name is being created and dropped".into()))
     }
@@ -198,7 +239,8 @@ impl Node {
         // The groups that are known already can be reported on without it.
         let _ = self.groups.refresh().await;
         let groups = self.groups.all();
-        let (crews, nodes) = tokio::join!(
+        let (backup, crews, nodes) = tokio::join!(
+            self.backup_status(),
             join_all(groups.iter().map(|group| members::all(group))),
             join_all(groups.iter().map(|group| health(group)))
         );
@@ -207,6 +249,7 @@ impl Node {
         servers.sort();
         servers.dedup();
         let mut nodes = nodes.concat();
+        nodes.extend(backup);
         if let Err(detail) = self.upgrader().check().await {
             // An upgrade goes on to the next machine when all is healthy, so this must not count against that.
             nodes.push(NodeStatus { name: "upgrade".into(), role: "cluster".into(), healthy: true, detail });
@@ -219,7 +262,9 @@ impl Node {
 fn action_of(request: &Manage, history: &History) -> Option<(&'static str, String)> {
     let head = history.head().version;
     Some(match request {
-        Manage::Drop => ("drop", format!("at version {head}")),
+        Manage::Drop => ("drop", format!("at version {head}, for good")),
+        Manage::Discard => ("drop", format!("at version {head}")),
+        Manage::Hold(Some(until)) => ("hold", format!("until {}", words::time(*until))),
         Manage::Fork { name, at: At::Latest, .. } => ("fork", format!("to {name}, at version {head}")),
         Manage::Fork { name, at: At::Version(at), .. } => ("fork", format!("to {name}, at version {at}")),
         Manage::Fork { name, at: At::Time(at), .. } => {
@@ -239,6 +284,9 @@ fn action_of(request: &Manage, history: &History) -> Option<(&'static str, Strin
         | Manage::Verify(_)
         | Manage::Activity
         | Manage::Settings
+        | Manage::Hold(None)
+        | Manage::Lend
+        | Manage::RenewLoan { .. }
         | Manage::Inquire(_) => {
             return None;
         }
@@ -266,7 +314,13 @@ pub async fn locate(history: &History, at: At) -> Result<Commit, Refusal> {
 async fn log(history: &History, from: At, limit: usize) -> Result<Vec<LogEntry>, Refusal> {
     let last = locate(history, from).await?.version;
     let oldest = history.oldest().await.map_err(refusal::of)?.version.max(Version(1));
-    let first = Version(last.next().0.saturating_sub(limit.min(MAX_ENTRIES) as u64)).max(oldest);
+    let mut first = Version(last.next().0.saturating_sub(limit.min(MAX_ENTRIES) as u64));
+    for gap in history.gaps().iter().rev().filter(|gap| gap.resumes <= last) {
+        if first < gap.resumes {
+            first.0 = first.0.saturating_sub(gap.resumes.0 - gap.after.0 - 1);
+        }
+    }
+    let first = first.max(oldest);
     if first > last {
         return Ok(Vec::new());
     }

@@ -56,7 +56,12 @@ pub fn count(Repairs { passed, displaced, merged, renumbered, divided, .. }: &Re
 type Figure = (&'static str, MetricType, &'static str, fn(&Activity) -> f64);
 
 const FOR_EACH_DATABASE: [Figure; 8] = [
-    ("commits", MetricType::Counter, "Commits since the database was created", |it| it.version.0 as f64),
+    (
+        "commits",
+        MetricType::Counter,
+        "Commits since the database was created; a recovery makes it leap",
+        |it| it.version.0 as f64,
+    ),
     ("conflicts", MetricType::Counter, "Transactions that lost, under this owner", |it| it.conflicts as f64),
     ("waits", MetricType::Counter, "Waits for a page, under this owner", |it| it.waits as f64),
     ("wait_seconds", MetricType::Counter, "How long those waits took", |it| it.waited.as_secs_f64()),
@@ -106,6 +111,13 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
     ];
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value as f64));
+    }
+    let lag = node.owners().iter().map(|owner| owner.history().recovery_lag()).max().unwrap_or_default();
+    let help = "The age of the oldest commit that is not yet in a checkpoint";
+    registry.register("recovery_lag_seconds", help, ConstGauge::new(lag.as_secs_f64()));
+    if let Some((_, age)) = node.last_backup().await {
+        let help = "How long ago the last complete backup began";
+        registry.register("backup_age_seconds", help, ConstGauge::new(age.as_secs_f64()));
     }
     for (name, work) in [("read_backlog", Work::Reads), ("commit_backlog", Work::Commits)] {
         registry.register(

@@ -84,7 +84,13 @@ impl Node {
                 None => needs_signpost = true,
             }
         }
-        if let Some(found) = self.follow(self.listed(name).await?).await? {
+        let listed = self.listed(name).await?;
+        let mut found = self.follow(listed).await?;
+        if listed.is_some() && found.is_none() {
+            // It may be lost, or its drop may have been undone.
+            found = self.follow(self.look_up(name).await?).await?;
+        }
+        if let Some(found) = found {
             if needs_signpost {
                 self.post(name, Some(found.0)).await;
             }

@@ -160,9 +160,9 @@ pub fn needed_to_transact(request: &transaction::Request) -> Access {
 pub fn needed_to_manage(request: &Manage) -> Access {
     use Manage::*;
     match request {
-        Info | Log { .. } | Verify(_) | Activity | Inquire(_) => Access::Read,
+        Info | Log { .. } | Verify(_) | Activity | Inquire(_) | Hold(None) => Access::Read,
         Drop | Fork { .. } | Differences { .. } | Retain(_) | Collect(_) => Access::Admin,
         Settings => Access::Read,
-        Set(_) | Move(_) => Access::Admin,
+        Set(_) | Move(_) | Discard | Hold(Some(_)) | Lend | RenewLoan { .. } => Access::Admin,
     }
 }

@@ -15,6 +15,7 @@ pub fn of(error: Error) -> Refusal {
         Error::OutOfRange(reason) => Refusal::OutOfRange(reason),
         Error::Unavailable(reason) => Refusal::Later(reason),
         Error::Invalid(reason) => Refusal::Invalid(reason),
+        Error::Superseded(_) => Refusal::Unavailable(error.to_string()),
         Error::Damaged(_) => damaged(error.to_string()),
     }
 }

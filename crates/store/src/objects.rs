@@ -142,6 +142,14 @@ impl PackStore for Objects {
         Ok(entries)
     }
 
+    async fn folders(&self) -> Result<Vec<String>, PackError> {
+        let listing = self.endpoints.call(|store| store.list_with_delimiter(None)).await;
+        let mut folders: Vec<_> =
+            listing.map_err(unavailable)?.common_prefixes.into_iter().map(String::from).collect();
+        folders.sort_unstable();
+        Ok(folders)
+    }
+
     async fn delete(&self, name: &str) -> Result<(), PackError> {
         if let Some(root) = &self.folder {
             return root.delete(name).await.map_err(unavailable);

@@ -1,5 +1,6 @@
 //! The pack store: a large, durable home for immutable files.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::SystemTime;
 
@@ -15,6 +16,13 @@ pub struct PackEntry {
     pub size: u64,
     /// When it was stored, by the store's clock.
     pub stored: SystemTime,
+}
+
+impl PackEntry {
+    /// Whether this is what a put has left, or is still writing.
+    pub fn is_unfinished(&self) -> bool {
+        self.name.contains('#')
+    }
 }
 
 /// Why the pack store gave no answer.
@@ -47,6 +55,13 @@ pub trait PackStore: Send + Sync + 'static {
     /// Lists, sorted by name, the packs whose names begin with the whole parts in `folder`.
     /// What a put has left unfinished may be listed too, under a longer name, so that it can be deleted.
     async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError>;
+
+    /// Lists, sorted, the first parts of the names that have several.
+    async fn folders(&self) -> Result<Vec<String>, PackError> {
+        let first_part = |pack: &PackEntry| Some(pack.name.split_once('/')?.0.to_owned());
+        let folders: BTreeSet<_> = self.list("").await?.iter().filter_map(first_part).collect();
+        Ok(folders.into_iter().collect())
+    }
 
     /// Removes a pack, if it exists.
     async fn delete(&self, name: &str) -> Result<(), PackError>;

@@ -90,7 +90,7 @@ fn damaged_and_lost_copies_change_no_answer_and_are_made_again() {
     wait_until_warm(&pagefold, &digest);
     fs::remove_dir_all(pagefold.data().join("cache")).unwrap();
     wait_until_warm(&pagefold, &digest);
-    pagefold.command(&["drop", "db"]);
+    pagefold.command(&["drop", "db", "--forever", "--yes"]);
     eventually(|| copies(&pagefold).is_empty());
 }
 

@@ -63,7 +63,7 @@ pub fn play(pagefold: &Pagefold, order: Order, seed: u64) -> Counts {
     serial.compare(&db, &stage.workload);
     serial.finish();
     pagefold.command(&["verify", &name]);
-    pagefold.command(&["drop", &name]);
+    pagefold.command(&["drop", &name, "--forever", "--yes"]);
 
     counts.add("rounds", 1);
     counts.add("attempts", attempts.len() as u64);

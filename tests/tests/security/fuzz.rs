@@ -377,7 +377,7 @@ fn a_damaged_file_is_refused_or_is_sound() {
                         db.query_row("PRAGMA quick_check", [], |row| row.get::<_, String>(0)).ok()
                     };
                     assert_eq!(verdict(&original), verdict(&imported), "{:?}", &file[..100]);
-                    pagefold.command(&["drop", &name]);
+                    pagefold.command(&["drop", &name, "--forever", "--yes"]);
                 }
             }
         }

@@ -103,7 +103,7 @@ fn a_name_that_is_dropped_and_made_again_serves_no_old_page() {
     let pagefold = Pagefold::serve();
     let old = pagefold.open("shop");
     old.run("CREATE TABLE t(x); INSERT INTO t VALUES ('old')");
-    pagefold.command(&["drop", "shop"]);
+    pagefold.command(&["drop", "shop", "--forever", "--yes"]);
     let elsewhere = connect(&uri("shop", &format!("{}/", pagefold.url))).unwrap();
     elsewhere.run("CREATE TABLE t(x); INSERT INTO t VALUES ('new')");
     assert_eq!(pagefold.open("shop").text("SELECT x FROM t"), "new");

@@ -1,16 +1,62 @@
-use pagefold_client::Name;
+use std::io::IsTerminal;
 
+use anyhow::{Result, ensure};
+use pagefold_client::{Admin, Error, Name};
+use pagefold_format::DatabaseId;
+
+use super::undrop::find_dropped;
 use crate::options::admin;
 use crate::output;
 
-/// Delete a database and its history, for good
+/// Drop a database. `undrop` brings it back, for as long as its retention window
+///
+/// Its name is free at once.
 #[derive(clap::Args)]
 pub struct Args {
     /// The database
     name: Name,
+    /// Delete it and its history for good. If no database has the name, this means the last that was dropped
+    #[arg(long)]
+    forever: bool,
+    /// Delete the dropped database with this id, from `list --dropped`
+    #[arg(long, requires = "forever")]
+    id: Option<DatabaseId>,
+    /// Do not ask
+    #[arg(long, short)]
+    yes: bool,
 }
 
-pub fn run(Args { name }: Args) -> anyhow::Result<()> {
-    admin()?.drop(name.as_str())?;
-    output::print(format!("Dropped {name}."))
+pub fn run(Args { name, forever, id, yes }: Args) -> Result<()> {
+    let admin = admin()?;
+    if !forever {
+        admin.discard(name.as_str())?;
+        return output::print(format!("Dropped {name}. `pagefold undrop {name}` brings it back."));
+    }
+    if !yes {
+        confirm(&name)?;
+    }
+    match id {
+        Some(_) => admin.purge(find_dropped(&admin, &name, id)?.id)?,
+        None => delete(&admin, &name)?,
+    }
+    output::print(format!("Dropped {name} for good."))
+}
+
+fn delete(admin: &Admin, name: &Name) -> Result<()> {
+    match admin.drop(name.as_str()) {
+        Err(missing @ Error::NotFound(_)) => {
+            Ok(admin.purge(find_dropped(admin, name, None).map_err(|_| missing)?.id)?)
+        }
+        Err(damage @ Error::Damaged(_)) => Ok(admin.forget_lost(name.as_str()).map_err(|_| damage)?),
+        outcome => Ok(outcome?),
+    }
+}
+
+fn confirm(name: &Name) -> Result<()> {
+    ensure!(std::io::stdin().is_terminal(), "without a terminal to ask on, --forever needs --yes");
+    eprint!("This deletes {name} and all of its history, and cannot be undone. Go on? [y/N] ");
+    let mut answer = String::new();
+    std::io::stdin().read_line(&mut answer)?;
+    ensure!([name.as_str(), "y", "yes"].contains(&answer.trim()), "nothing was dropped");
+    Ok(())
 }

@@ -18,6 +18,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let Info { listing, owner, epoch, head, oldest, retention, stored_bytes, .. } =
         admin.info(args.name.as_str())?;
     let [validation, ids] = admin.settings(args.name.as_str())?.each().map(|setting| setting.words().1);
+    // A server of the previous release knows no holds.
+    let hold = admin.hold(args.name.as_str(), None).unwrap_or(None);
     args.format.record(json!({
         "name": listing.name,
         "id": listing.id.to_string(),
@@ -32,6 +34,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "retention": output::duration(retention),
         "validation": validation,
         "ids": ids,
+        "held_until": hold.map(output::time),
         "stored": stored_bytes,
         "owner": owner,
         "epoch": epoch,

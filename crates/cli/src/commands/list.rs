@@ -1,3 +1,4 @@
+use pagefold_client::DroppedDatabase;
 use serde_json::json;
 
 use crate::options::admin;
@@ -6,11 +7,21 @@ use crate::output::{self, Format};
 /// List the databases
 #[derive(clap::Args)]
 pub struct Args {
+    /// List those that are dropped and can be brought back
+    #[arg(long)]
+    dropped: bool,
     #[command(flatten)]
     format: Format,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    if args.dropped {
+        let row = |DroppedDatabase { listing, at, until }| {
+            let [created, at, until] = [listing.created, at, until].map(output::time);
+            json!({"name": listing.name, "id": listing.id.to_string(), "created": created, "dropped": at, "until": until})
+        };
+        return args.format.rows(admin()?.list_dropped()?.into_iter().map(row).collect());
+    }
     let listings = admin()?.list()?.into_iter();
     let row = |db: pagefold_client::Listing| json!({"name": db.name, "created": output::time(db.created), "group": db.group});
     args.format.rows(listings.map(row).collect())

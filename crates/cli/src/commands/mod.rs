@@ -1,5 +1,6 @@
 //! The subcommands. Each module has an `Args`, whose doc comment is its help, and a `run`.
 
+mod backup;
 mod bench;
 mod blame;
 mod cluster;
@@ -11,6 +12,7 @@ mod drop;
 mod export;
 mod fork;
 mod gc;
+mod hold;
 mod hot;
 mod import;
 mod info;
@@ -18,6 +20,7 @@ mod list;
 mod log;
 mod r#move;
 mod node;
+mod recover;
 mod restore;
 mod retention;
 mod serve;
@@ -25,6 +28,7 @@ mod set;
 mod status;
 mod token;
 mod top;
+mod undrop;
 mod verify;
 
 #[derive(clap::Subcommand)]
@@ -49,6 +53,10 @@ pub enum Command {
     Move(r#move::Args),
     Gc(gc::Args),
     Drop(drop::Args),
+    Undrop(undrop::Args),
+    Hold(hold::Args),
+    Backup(backup::Args),
+    Recover(recover::Args),
     Hot(hot::Args),
     Top(top::Args),
     Console(console::Args),
@@ -80,6 +88,10 @@ impl Command {
             Self::Move(args) => r#move::run(args),
             Self::Gc(args) => gc::run(args),
             Self::Drop(args) => drop::run(args),
+            Self::Undrop(args) => undrop::run(args),
+            Self::Hold(args) => hold::run(args),
+            Self::Backup(args) => backup::run(args),
+            Self::Recover(args) => recover::run(args),
             Self::Hot(args) => hot::run(args),
             Self::Top(args) => top::run(args),
             Self::Console(args) => console::run(args),

@@ -4,6 +4,7 @@
 //! as a learner under a new identity, and gets its vote when it has caught up.
 
 mod frames;
+pub mod generation;
 mod salvage;
 mod store;
 mod wal;
@@ -75,6 +76,7 @@ impl Service for Member {
             Admission::Needed { term } => read_tail(node).await?.forgo_vote(term)?,
             Admission::Covered => {}
         }
+        generation::stamp(node)?;
         // etcd reads these only when its folder is empty.
         let group: Vec<_> =
             group.iter().map(|it| format!("{}={}", it.name, node.plan.peer_url(it))).collect();
@@ -82,7 +84,7 @@ impl Service for Member {
             "--initial-cluster",
             &group.join(","),
             "--initial-cluster-token",
-            &node.plan.id.to_string(),
+            &format!("{}{}", node.plan.id, generation::current(node)?),
         ]);
         command.args([
             "--initial-cluster-state",
@@ -123,7 +125,7 @@ impl Service for Member {
     }
 
     async fn disk(&self, node: &Node) -> Result<Disk> {
-        if joining_mark(node).exists() {
+        if joining_mark(node).exists() || generation::is_superseded(node)? {
             return Ok(Disk::default());
         }
         // A leader sends an entry before it stores it, so its disk may lack one that it will yet commit.
@@ -144,6 +146,10 @@ impl Service for Member {
     }
 
     async fn salvage(&self, node: &Node, source: &NodePlan) -> Result<()> {
+        if generation::is_superseded(node)? {
+            files::clear_folder(&node.folder())?;
+            generation::stamp(node)?;
+        }
         let folder = node.folder();
         let mut receiver = spawn_blocking(move || Receiver::open(&folder)).await??;
         while receiver.receive(report::excerpt(&node.plan, source, receiver.next_index()).await?)? {

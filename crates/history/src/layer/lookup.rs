@@ -7,7 +7,7 @@ use pagefold_format::{PageNo, Version};
 
 use super::block::PageBlock;
 use super::packs::spans;
-use super::{Directory, Extent, Key, Layer, Packs, Root};
+use super::{Directory, Extent, Key, Layer, Packs, Root, since_base};
 use crate::Error;
 use crate::revision::Chain;
 
@@ -27,7 +27,8 @@ impl Packs {
             chains.iter().filter(|(_, chain)| !chain.is_complete()).map(|(page, _)| *page).collect();
         // The roots say which layers a page needs, so the layers need not be read one after another.
         let mut lookups = Vec::new();
-        let layers: Vec<_> = layers.iter().rev().filter(|layer| layer.first <= version).collect();
+        let layers: Vec<_> =
+            since_base(layers, version).iter().rev().filter(|layer| layer.first <= version).collect();
         for wave in layers.chunks(PARALLEL_LAYERS) {
             if open.is_empty() {
                 break;

@@ -9,6 +9,7 @@
 //! against a chain of hashes that starts in the commit store.
 
 mod block;
+mod check;
 #[cfg(test)]
 mod fuzz;
 mod lookup;
@@ -22,6 +23,7 @@ use pagefold_format::{DatabaseId, Epoch, PageNo, PageSet, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::block::Entry;
+pub(crate) use self::check::Checker;
 pub(crate) use self::packs::Packs;
 pub(crate) use self::scan::Scan;
 pub(crate) use self::write::LayerWriter;
@@ -99,6 +101,13 @@ impl Layer {
     fn version_of(&self, stored: Version) -> Version {
         if self.kind == Kind::Staged { self.first } else { stored }
     }
+}
+
+/// The layers from the last base at or before `version` on. A backup may have put older ones underneath a base, and
+/// their pages must not show through where it has none.
+pub(crate) fn since_base(layers: &[Layer], version: Version) -> &[Layer] {
+    let base = layers.iter().rposition(|layer| layer.kind == Kind::Base && layer.first <= version);
+    &layers[base.unwrap_or(0)..]
 }
 
 /// Where a block is, and what it must be.

@@ -151,9 +151,7 @@ async fn decode_span<B: Block>(name: &str, span: &[Extent], bytes: &[u8]) -> Res
             tokio::task::yield_now().await;
         }
         let stored = bytes.get((extent.offset - start) as usize..(extent.end() - start) as usize);
-        blocks.push(stored.and_then(|stored| decode(stored, extent)).ok_or_else(|| {
-            Error::Damaged(format!("the pack {name} fails its checksum at byte {}", extent.offset))
-        })?);
+        blocks.push(stored.and_then(|stored| decode(stored, extent)).ok_or_else(|| extent.damaged(name))?);
     }
     Ok(blocks)
 }
@@ -165,6 +163,10 @@ pub(super) fn decode<B: Block>(stored: &[u8], extent: &Extent) -> Option<B> {
 }
 
 impl Extent {
+    pub(super) fn damaged(&self, pack: &str) -> Error {
+        Error::Damaged(format!("the pack {pack} fails its checksum at byte {}", self.offset))
+    }
+
     fn end(&self) -> u32 {
         self.offset + self.length
     }

@@ -15,7 +15,7 @@ use crate::revision::Revision;
 use crate::{Archive, Error, History};
 
 /// A pack's first bytes. The last is the format's version.
-const MAGIC: &[u8; 8] = b"PGFPACK1";
+pub(super) const MAGIC: &[u8; 8] = b"PGFPACK1";
 /// Sizes before compression. A cold read of one page fetches and decompresses one block.
 const BLOCK_BYTES: usize = 16 << 10;
 /// The versions of one page compress well together, so they may fill a larger one.

@@ -137,9 +137,9 @@ async fn forks_share_packs_and_outlive_their_parents() {
     let mut grandchild = child.fork(Version(2), 3, world.server()).await;
     assert_eq!(world.stores.bytes_put.load(SeqCst), written);
 
-    world.server().destroy(parent.id).await.unwrap();
+    world.server().destroy(parent.id, None).await.unwrap();
     child.check_window().await;
-    world.server().destroy(child.id).await.unwrap();
+    world.server().destroy(child.id, None).await.unwrap();
     grandchild.edit([3, 4]).await;
     grandchild.move_to(world.server()).await;
     grandchild.check_window().await;

@@ -45,7 +45,7 @@ async fn fold_and_collection_survive_a_failure_at_every_step() {
             db.move_to(world.server()).await;
             db.check_window().await;
             fork.check_window().await;
-            world.server().destroy(fork.id).await.unwrap();
+            world.server().destroy(fork.id, None).await.unwrap();
             assert_eq!(world.pack_bytes().await, db.history.usage().pack_bytes, "step {step}");
             if finished {
                 assert!(step > 15 && db.history.pin(Version(1)).is_err(), "nothing was collected");
@@ -61,11 +61,11 @@ async fn a_drop_that_fails_at_any_step_is_finished_by_the_next() {
         let world = World::new();
         let (db, fork) = untidy(&world).await;
         world.stores.changes_left.store(step, SeqCst);
-        let finished =
-            world.server().destroy(db.id).await.is_ok() && world.server().destroy(fork.id).await.is_ok();
+        let finished = world.server().destroy(db.id, None).await.is_ok()
+            && world.server().destroy(fork.id, None).await.is_ok();
         world.stores.changes_left.store(i64::MAX, SeqCst);
-        world.server().destroy(db.id).await.unwrap();
-        world.server().destroy(fork.id).await.unwrap();
+        world.server().destroy(db.id, None).await.unwrap();
+        world.server().destroy(fork.id, None).await.unwrap();
         assert_eq!(world.pack_bytes().await, 0);
         assert!(world.keys().await.iter().all(|key| key.ends_with("/fence")));
         if finished {
@@ -110,7 +110,7 @@ async fn a_read_survives_a_fork_deleting_the_layer_that_its_own_database_has_jus
     let page = slow_read(&world, &db, async {
         db.history.collect_now().await.unwrap();
         for fork in [fork, other] {
-            world.server().destroy(fork.id).await.unwrap();
+            world.server().destroy(fork.id, None).await.unwrap();
         }
     });
     assert_eq!(page.await.unwrap().unwrap().page, db.versions.last().unwrap().1[&100]);
@@ -128,7 +128,7 @@ async fn packs_that_a_successor_or_a_drop_has_deleted_are_not_reported_as_damage
     assert!(matches!(outcome.await, Err(Error::Deposed)));
 
     new.move_to(world.server()).await;
-    let outcome = slow_read(&world, &new, async { world.server().destroy(new.id).await.unwrap() });
+    let outcome = slow_read(&world, &new, async { world.server().destroy(new.id, None).await.unwrap() });
     assert!(matches!(outcome.await, Err(Error::Dropped)));
 }
 
@@ -186,7 +186,7 @@ async fn a_damaged_pack_gives_an_error_and_never_a_wrong_page() {
             damaged[at] ^= 1;
             world.stores.packs.put(&pack.name, damaged.into()).await.unwrap();
             let outcome = async {
-                let history = world.server().take_over(db.id).await?;
+                let history = world.server().take_over(db.id, None).await?;
                 for (page, content) in pages {
                     assert_eq!(history.read(PageNo(*page), head.version).await?.unwrap().page, content);
                 }

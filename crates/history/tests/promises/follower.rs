@@ -23,7 +23,7 @@ async fn warm(follower: &mut Follower) {
 }
 
 async fn promote(db: &mut Database, server: &Arc<Archive>, follower: Follower) {
-    db.history = server.take_over_from(follower).await.unwrap();
+    db.history = server.take_over_from(follower, None).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

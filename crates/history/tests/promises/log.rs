@@ -72,9 +72,9 @@ async fn a_dropped_database_stays_dropped() {
     let world = World::new();
     let mut db = world.create(1).await;
     db.load(10).await;
-    world.server().destroy(db.id).await.unwrap();
+    world.server().destroy(db.id, None).await.unwrap();
     assert!(matches!(db.history.logged().await, Err(Error::Dropped)));
-    assert!(matches!(world.server().take_over(db.id).await, Err(Error::Dropped)));
+    assert!(matches!(world.server().take_over(db.id, None).await, Err(Error::Dropped)));
     assert_eq!(world.pack_bytes().await, 0);
 }
 
@@ -109,7 +109,7 @@ async fn a_billion_unwritten_pages_cost_next_to_nothing_and_hide_what_was_there(
         if round == 1 {
             history.fold().await.unwrap();
         }
-        history = world.server().take_over(db.id).await.unwrap();
+        history = world.server().take_over(db.id, None).await.unwrap();
     }
     assert!(world.pack_bytes().await < 1 << 20);
 }
@@ -137,8 +137,8 @@ async fn a_log_that_needs_too_much_memory_is_not_opened_and_can_be_dropped() {
     db.load(10).await;
     db.edit(1..10).await;
     world.options.replay_bytes = 1000;
-    assert!(matches!(world.server().take_over(db.id).await, Err(Error::Invalid(_))));
-    world.server().destroy(db.id).await.unwrap();
+    assert!(matches!(world.server().take_over(db.id, None).await, Err(Error::Invalid(_))));
+    world.server().destroy(db.id, None).await.unwrap();
     assert_eq!(world.pack_bytes().await, 0);
 }
 

@@ -53,7 +53,7 @@ async fn run(mut world: World, seed: u64) {
                 }
             }
             63..68 if at > 0 || forks.start > 2 && databases.len() > 1 => {
-                world.server().destroy(databases.remove(at).id).await.unwrap();
+                world.server().destroy(databases.remove(at).id, None).await.unwrap();
             }
             68..120 => check_everything(&databases[at], old).await,
             120..180 => databases[at].check(databases[at].head().version).await,
@@ -64,7 +64,7 @@ async fn run(mut world: World, seed: u64) {
         db.check_window().await;
         db.history.close();
         db.history.collect_now().await.unwrap();
-        world.server().destroy(db.id).await.unwrap();
+        world.server().destroy(db.id, None).await.unwrap();
     }
 }
 

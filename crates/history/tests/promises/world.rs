@@ -200,7 +200,7 @@ impl World {
     }
 
     pub async fn create_on(&self, server: Arc<Archive>, id: u64) -> Database {
-        let history = server.take_over(DatabaseId(id)).await.unwrap();
+        let history = server.take_over(DatabaseId(id), None).await.unwrap();
         let versions = vec![(history.head(), BTreeMap::new())];
         Database {
             id: DatabaseId(id),
@@ -254,7 +254,7 @@ impl Database {
     }
 
     pub async fn move_to(&mut self, server: Arc<Archive>) {
-        self.history = server.take_over(self.id).await.unwrap();
+        self.history = server.take_over(self.id, None).await.unwrap();
     }
 
     pub async fn fork(&self, version: Version, id: u64, server: Arc<Archive>) -> Self {

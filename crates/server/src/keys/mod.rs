@@ -11,6 +11,10 @@
 //! | `action/<time>-<nonce>` | the first group | an entry of the log of admins' actions, until it is archived |
 //! | `number` | every group | the group's own number |
 //! | `group/release` | every group | how far the upgrade to this release has come |
+//! | `catalog` | the first group | that the names in the pack store have been looked for |
+//! | `unnamed/<database>/<time>` | the first group | that a drop has freed its name |
+//! | `recovered/<database>` | the first group | the id under which a lost database came back |
+//! | `backup` | the first group | where the last backup went, and when it began |
 //! | `deed/<database>` | the database's group | who owns it |
 //! | `lease/<id>` | every group | a counter that each renewal raises, and its terms; see `ownership::lease` |
 //! | `standby/<database>` | the database's group | who follows it, to take it over warm |
@@ -196,6 +200,20 @@ impl<'a, T: Serialize + DeserializeOwned> Key<'a, T> {
         let mut write = replace(other.key.clone(), old.map(|old| format.encode(old)), format.encode(new));
         write.guards.push(Guard { key: self.key.clone(), value: None });
         write.ops.push(Op::Put(self.key.clone(), format.encode(value)));
+        Ok(bounded(self.records.store.write(vec![write])).await? == [true])
+    }
+
+    /// In one write, sets this key if it has no value, and removes `other` if it is still `old`. Says whether both
+    /// held. It is only for use once the upgrade is complete.
+    pub async fn create_and_remove<U: Serialize>(
+        &self,
+        value: &T,
+        other: &Key<'_, U>,
+        old: &U,
+    ) -> Result<bool, Refusal> {
+        let mut write = replace(self.key.clone(), None, Format::Tagged.encode(value));
+        write.guards.push(Guard { key: other.key.clone(), value: Some(Format::Tagged.encode(old)) });
+        write.ops.push(Op::Delete(other.key.clone()..successor(&other.key)));
         Ok(bounded(self.records.store.write(vec![write])).await? == [true])
     }
 

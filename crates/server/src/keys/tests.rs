@@ -35,6 +35,8 @@ fn records_keep_their_bytes() {
     check_new::<Standby>("standby");
     check_new::<Member>("member");
     check_new::<Marker>("release");
+    check_new::<Deed>("deed");
+    check_new::<(String, Timestamp)>("backup");
     check_new::<Tally>("tally");
 }
 

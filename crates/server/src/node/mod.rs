@@ -52,6 +52,7 @@ pub struct Node {
     pub standbys: Standbys,
     pub backlog: Arc<Backlog>,
     pub claims: Flights<DatabaseId, Result<bool, Refusal>>,
+    pub seeding: Flights<(), Result<(), Refusal>>,
     table: Mutex<Table>,
     /// Tells of a new seat in the table.
     gained: Notify,
@@ -127,6 +128,7 @@ impl Node {
             standbys: Standbys::default(),
             backlog: Arc::default(),
             claims: Flights::default(),
+            seeding: Flights::default(),
             table: Mutex::default(),
             gained: Notify::new(),
             leaving: AtomicBool::new(false),
@@ -264,6 +266,8 @@ impl Node {
             self.keep_patrolling(),
             self.keep_standbys(),
             self.keep_standing_by(),
+            self.keep_raising_watermarks(),
+            self.keep_listening(),
             self.keep_witnessing()
         );
     }
@@ -320,6 +324,7 @@ impl Node {
     /// Gives up every database, so that others can take them at once.
     pub async fn drain(&self) {
         self.leaving.store(true, Relaxed);
+        let owners = self.owners();
         let leave = async {
             let _reporting = self.reporting.lock().await;
             self.members.leave(&self.address).await
@@ -333,6 +338,7 @@ impl Node {
         if let Some(refusal) = surrendered.into_iter().chain([left]).find_map(Result::err) {
             tracing::warn!(%refusal, "left without saying so; others will wait for the lease to run out");
         }
+        Self::fold_for(owners).await;
     }
 
     /// Stops at once, and tells nobody.

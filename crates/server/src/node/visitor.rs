@@ -8,14 +8,15 @@ use pagefold_access::Access;
 use pagefold_format::DatabaseId;
 use pagefold_protocol::admin::Cluster;
 use pagefold_protocol::frame::Frame;
-use pagefold_protocol::transaction;
 use pagefold_protocol::{Answer, At, ProtocolVersion, Refusal, Request};
+use pagefold_protocol::{recovery, transaction};
 
 use super::{Node, Seat};
 use crate::actions;
 use crate::overload::{Arrival, Door};
 use crate::owner::Owner;
 use crate::pass::{Pass, Requester, Security, allow, needed_to_manage, needed_to_transact};
+use crate::refusal;
 use crate::reply::{Caller, Peer, PeerId, Reply};
 
 /// The most requests that one process may have waiting.
@@ -161,6 +162,9 @@ impl Visitor {
         let grant = self.pass.grant(&self.node.tenants)?;
         if let Some(seat) = &seat {
             allow(grant, &seat.owner.deed().listing.name, needed)?;
+            if needs_the_present(request) {
+                seat.owner.history().unless_superseded().map_err(refusal::of)?;
+            }
         }
         // Every unanswered request holds a reference to the peer.
         let unanswered = if is_immediate(request) { 0 } else { Arc::strong_count(&self.peer) };
@@ -199,6 +203,19 @@ impl Visitor {
     }
 }
 
+/// Whether a request takes the newest version for the database's, as it is not once a recovery has replaced it.
+fn needs_the_present(request: &Request) -> bool {
+    use transaction::Request::{Begin, Resolve};
+    match request {
+        Request::Transaction(_, _, Begin { at, .. }) => *at == At::Latest,
+        Request::Transaction(_, _, Resolve { .. }) => false,
+        Request::Transaction(_, _, step) => {
+            needed_to_transact(step) == Access::Write && !is_immediate(request)
+        }
+        _ => false,
+    }
+}
+
 /// Whether a request is over as soon as it has been read, and so can't pile up.
 fn is_immediate(request: &Request) -> bool {
     use transaction::Request::{End, GiveUp, Renew};
@@ -213,6 +230,9 @@ fn cost(owner: Option<&Owner>, request: &Request) -> usize {
     match (request, owner) {
         (Request::Transaction(_, _, step), Some(owner)) => owner.cost_of_step(step),
         (Request::Manage(_, chore), Some(owner)) => owner.cost_of_chore(chore),
+        (Request::Cluster(Cluster::Recovery(recovery::Request::ReadPack { .. })), _) => {
+            recovery::READ_BYTES as usize
+        }
         (Request::Cluster(Cluster::Route { suspects, .. }), _) => WAITING_BYTES + size_of_val(&suspects[..]),
         (Request::Cluster(Cluster::Actions { .. }), _) => actions::READING_BYTES,
         // These can wait for their turn long after their connection has closed.

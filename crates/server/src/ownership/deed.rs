@@ -8,8 +8,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use pagefold_access::Grant;
 use pagefold_format::{DatabaseId, PageSet, Timestamp};
-use pagefold_history::{Error, Follower, History};
+use pagefold_history::{DatabaseLabel, Dropped, Error, Follower, History};
 use pagefold_protocol::admin::{Destination, Listing, Manage};
+use pagefold_protocol::recovery::State;
 use pagefold_protocol::{Answer, Refusal};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -54,6 +55,31 @@ pub enum Title {
     Unnamed,
     /// Gone at this time. Its packs are looked for once more, since a put may have been on its way.
     Dropped(Timestamp),
+    /// Dropped in a way that can be undone. The catalog and the pack store may not know yet.
+    Discarding(Dropped),
+    /// The same, once they do.
+    Discarded(Dropped),
+    /// Being made from a checkpoint. It stays so until a recovery completes it.
+    Recovering,
+}
+
+impl Title {
+    pub fn state(&self) -> State {
+        match self {
+            Self::Vacant { .. } | Self::Held { .. } => State::Live,
+            Self::Unnamed => State::Unnamed,
+            Self::Dropping | Self::Dropped(_) => State::Destroyed,
+            Self::Discarding(Dropped { at, until }) | Self::Discarded(Dropped { at, until }) => {
+                State::Dropped { at: *at, until: until.unwrap_or(*at) }
+            }
+            Self::Recovering => State::Recovering,
+        }
+    }
+}
+
+/// What a database's checkpoints say of it.
+pub fn label(listing: &Listing) -> DatabaseLabel {
+    DatabaseLabel { name: listing.name.to_string(), created: listing.created }
 }
 
 impl Deed {
@@ -67,6 +93,10 @@ impl Deed {
             Title::Held { claim, .. } => Some(claim),
             _ => None,
         }
+    }
+
+    pub fn label(&self) -> DatabaseLabel {
+        label(&self.listing)
     }
 
     pub fn with(&self, title: Title) -> Self {
@@ -97,7 +127,14 @@ impl Node {
                 Title::Dropping => {
                     return self.finish_drop(&deed.listing).await.and(Err(Refusal::NoDatabase));
                 }
-                Title::Dropped(_) => return Err(Refusal::NoDatabase),
+                Title::Dropped(_) | Title::Discarding(_) | Title::Discarded(_) => {
+                    return Err(Refusal::NoDatabase);
+                }
+                Title::Recovering => {
+                    return Err(Refusal::Later(
+                        "the database is being recovered; see `pagefold recover`".into(),
+                    ));
+                }
                 Title::Unnamed => None,
                 Title::Vacant { heir } => heir.clone().filter(|heir| !suspects.contains(heir)),
                 Title::Held { lease, .. } if self.may_keep(&group, *lease).await? => {
@@ -171,7 +208,7 @@ impl Node {
         // Not before the swap: `old` may have been read just before another claim of ours succeeded.
         let remembered = self.evict(database);
         let began = Instant::now();
-        let (history, free) = match self.open_history(database).await? {
+        let (history, free) = match self.open_history(&deed).await? {
             Ok(opened) => opened,
             Err(refusal) => {
                 self.set_aside.add(deed, lease, refusal, began);
@@ -199,7 +236,14 @@ impl Node {
             }
             // Had we been paused since the swap, our epoch could be newer than the rightful owner's. We
             // would then commit behind its back while it answered reads under a good lease.
-            Ok(key.get().await?.as_ref() == Some(&deed) && self.install(owner.clone()))
+            if key.get().await?.as_ref() != Some(&deed) {
+                return Ok(false);
+            }
+            if owner.history().is_dropped() {
+                // The drop has been undone.
+                owner.history().set_dropped(None).await.map_err(refusal::of)?;
+            }
+            Ok(self.install(owner.clone()))
         };
         let result = confirm.await;
         match result {
@@ -212,12 +256,13 @@ impl Node {
     /// A database's history and its free pages. The inner error is the database's own fault, and will last.
     async fn open_history(
         &self,
-        database: DatabaseId,
+        deed: &Deed,
     ) -> Result<Result<(Arc<History>, Arc<PageSet>), Refusal>, Refusal> {
         let open = async {
+            let database = deed.listing.id;
             let follower = self.standbys.promote(database).await;
             let follower = follower.unwrap_or_else(|| Follower::new(&self.archive, database));
-            let history = self.archive.take_over_from(follower).await?;
+            let history = self.archive.take_over_from(follower, Some(deed.label())).await?;
             let free = history.free_pages(history.head().version).await.inspect_err(|_| history.close())?;
             Ok((history, free))
         };
@@ -238,20 +283,29 @@ impl Node {
         database: DatabaseId,
         request: &Manage,
     ) -> Result<Answer, Refusal> {
-        let (Some(unopened), Manage::Drop) = (self.set_aside.get(database), request) else {
+        let (Some(unopened), Manage::Drop | Manage::Discard) = (self.set_aside.get(database), request) else {
             return Err(self.set_aside.refusal(grant, database));
         };
         let (deed, group) = (&unopened.deed, self.groups.of(database).await?);
         allow(grant, &deed.listing.name, needed_to_manage(request))?;
         let drop = async {
+            let dropped = self.archive.drop_unopened(database).await.map_err(refusal::of)?;
+            let title = match request {
+                Manage::Discard => {
+                    self.upgrade.require("a drop that can be undone").map(|()| Title::Discarding(dropped))?
+                }
+                _ => Title::Dropping,
+            };
             // A write that timed out may have marked the deed all the same.
             let is_marked =
-                Deed::key(&group, database).swap(Some(deed), Some(&deed.with(Title::Dropping))).await;
+                Deed::key(&group, database).swap(Some(deed), Some(&deed.with(title.clone()))).await;
             self.set_aside.remove(database);
             if !is_marked.map_err(|_| Refusal::Abandoned)? {
                 return Err(Refusal::NotOwner);
             }
-            self.finish_drop(&deed.listing).await.map_err(|_| Refusal::Abandoned)?;
+            if title == Title::Dropping {
+                self.finish_drop(&deed.listing).await.map_err(|_| Refusal::Abandoned)?;
+            }
             Ok(Answer::Done)
         };
         self.actions.record(grant, &deed.listing.name, "drop", "which could not be opened".into(), drop).await

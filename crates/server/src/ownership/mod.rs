@@ -16,7 +16,7 @@ mod terms;
 
 pub use aside::SetAside;
 pub use balance::Strain;
-pub use deed::{Deed, Title};
+pub use deed::{Deed, Title, label};
 pub use lease::{Conditions, Lease, LeaseId, Leases, on_lease_thread};
 pub use standby::Standbys;
 #[cfg(test)]

@@ -45,7 +45,8 @@ impl Node {
             self.tidy(&group, deed).await?;
         }
         deeds.retain(|deed| {
-            self.owner(deed.listing.id).is_none() && !matches!(deed.title, Title::Unnamed | Title::Dropped(_))
+            self.owner(deed.listing.id).is_none()
+                && matches!(deed.title, Title::Vacant { .. } | Title::Held { .. } | Title::Dropping)
         });
         let Some(Deed { title, .. }) = fastrand::choice(&deeds) else { return Ok(()) };
         let suspects = match title {
@@ -80,10 +81,10 @@ impl Node {
                 }
             }
             Title::Dropped(time) if has_settled(time) => {
-                self.archive.destroy(listing.id).await.map_err(refusal::of)?;
+                self.archive.destroy(listing.id, Some(deed.label())).await.map_err(refusal::of)?;
                 key.set(None).await?;
             }
-            _ => {}
+            _ => self.tidy_dropped(group, deed, now).await?,
         }
         Ok(())
     }

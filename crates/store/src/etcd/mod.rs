@@ -7,9 +7,9 @@ mod queue;
 mod tls;
 mod wire;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -37,8 +37,8 @@ const VALUES_LIMIT: Duration = Duration::from_secs(10);
 /// should have an `Etcd` to itself.
 pub struct Etcd {
     leader: Arc<Leader>,
-    /// The highest revision that any answer has had.
-    revision: AtomicI64,
+    /// The highest revision that any answer has had, by cluster id. A group that is founded anew starts from nothing.
+    revisions: Mutex<BTreeMap<u64, i64>>,
     reads: ReadQueue<(Bytes, Bytes, i64), Vec<KeyValue>>,
 }
 
@@ -53,7 +53,7 @@ impl Etcd {
     pub fn with_credentials(urls: &str, credentials: &Credentials) -> Result<Self, StoreError> {
         Ok(Self {
             leader: Leader::new(urls, credentials)?,
-            revision: AtomicI64::new(0),
+            revisions: Mutex::default(),
             reads: ReadQueue::new(),
         })
     }
@@ -72,21 +72,29 @@ impl Etcd {
     /// A member that has been paused is known to give a stale answer now and then (etcd's issue 20418). A new
     /// owner that missed the end of the log would overwrite it. It has just written, so the revision tells.
     async fn read_once(&self, request: &RangeRequest) -> Result<Vec<KeyValue>, Failure> {
-        let seen = self.revision.load(SeqCst);
+        let seen = self.revisions().clone();
         let response = self.leader.call(request).await?;
-        if self.observe(response.header.as_ref()) < seen {
+        self.observe(response.header.as_ref());
+        let (cluster, revision) = response.header.map_or((0, 0), |it| (it.cluster_id, it.revision));
+        if let Some(seen) = seen.get(&cluster).filter(|seen| revision < **seen) {
             let advice = "if that lasts, see docs/operations.md on recovering a lost majority";
             return Err(Failure::InDoubt(format!("etcd has gone back behind revision {seen}; {advice}")));
         }
         Ok(response.kvs)
     }
 
-    /// Notes what an answer says of the group, and returns its revision.
-    fn observe(&self, header: Option<&ResponseHeader>) -> i64 {
+    /// Notes what an answer says of the group.
+    fn observe(&self, header: Option<&ResponseHeader>) {
         self.leader.observe(header);
-        let revision = header.map_or(0, |header| header.revision);
-        self.revision.fetch_max(revision, SeqCst);
-        revision
+        if let Some(header) = header {
+            let mut revisions = self.revisions();
+            let highest = revisions.entry(header.cluster_id).or_default();
+            *highest = header.revision.max(*highest);
+        }
+    }
+
+    fn revisions(&self) -> MutexGuard<'_, BTreeMap<u64, i64>> {
+        self.revisions.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

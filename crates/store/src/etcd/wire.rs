@@ -34,6 +34,8 @@ methods! {
 
 #[derive(Message)]
 pub struct ResponseHeader {
+    #[prost(uint64, tag = 1)]
+    pub cluster_id: u64,
     #[prost(uint64, tag = 2)]
     pub member_id: u64,
     #[prost(int64, tag = 3)]

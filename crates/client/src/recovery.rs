@@ -1,0 +1,120 @@
+//! Drops that can be undone, holds, and the steps of backups and recovery.
+
+use pagefold_format::{DatabaseId, Timestamp};
+use pagefold_protocol::admin::{self, Cluster, Manage};
+use pagefold_protocol::recovery::{Answer, Dropped, Request, State};
+
+use crate::{Admin, Error, Listing};
+
+/// A database that is dropped and can be brought back.
+#[derive(Clone, Debug)]
+pub struct DroppedDatabase {
+    /// Its entry in the catalog, as that was.
+    pub listing: Listing,
+    /// When it was dropped.
+    pub at: Timestamp,
+    /// Until when it can be brought back.
+    pub until: Timestamp,
+}
+
+impl Admin {
+    /// Drops a database so that [`Admin::undrop`] can bring it back, and returns its id.
+    pub fn discard(&self, name: &str) -> Result<DatabaseId, Error> {
+        let (database, _) = self.manage_whichever(name, Manage::Discard)?;
+        self.settle_drop(database).map_err(|error| {
+            Error::Unavailable(format!("{name} is dropped, but the pack store does not know yet: {error}"))
+        })?;
+        Ok(database)
+    }
+
+    /// Waits until the pack store has all of a dropped database, and knows that it is dropped.
+    pub fn settle_drop(&self, database: DatabaseId) -> Result<(), Error> {
+        self.ask(Cluster::Dropped(Dropped::Settle(database))).map(drop)
+    }
+
+    /// The databases that are dropped and can be brought back, in order of name.
+    pub fn list_dropped(&self) -> Result<Vec<DroppedDatabase>, Error> {
+        let dropped = |(listing, state)| match state {
+            State::Dropped { at, until } => Some(DroppedDatabase { listing, at, until }),
+            _ => None,
+        };
+        let all = self.databases(|after| Cluster::Dropped(Dropped::List { after }))?;
+        let mut all: Vec<_> = all.into_iter().filter_map(dropped).collect();
+        all.sort_by_key(|it| (it.listing.name.clone(), it.at));
+        Ok(all)
+    }
+
+    /// Gives a dropped database its name back.
+    pub fn undrop(&self, dropped: &Listing) -> Result<(), Error> {
+        self.ask(Cluster::Dropped(Dropped::Undo(dropped.id)))?;
+        // Its first owner tells the pack store.
+        self.info(dropped.name.as_str()).map(drop)
+    }
+
+    /// Deletes a dropped database for good.
+    pub fn purge(&self, database: DatabaseId) -> Result<(), Error> {
+        self.ask(Cluster::Dropped(Dropped::Purge(database))).map(drop)
+    }
+
+    /// Frees the name of a database that is lost. Whatever the pack store has of it stays.
+    pub fn forget_lost(&self, name: &str) -> Result<(), Error> {
+        self.ask(Cluster::Dropped(Dropped::Forget(name.parse()?))).map(drop)
+    }
+
+    /// Places or lengthens a hold if `until` is given, and says when the database's hold ends.
+    pub fn hold(&self, name: &str, until: Option<Timestamp>) -> Result<Option<Timestamp>, Error> {
+        match self.manage(name, Manage::Hold(until))? {
+            pagefold_protocol::Answer::Admin(admin::Answer::Recovery(Answer::Held(until))) => Ok(until),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+
+    /// A checkpoint with all of a database's commits so far. Its packs are kept for a minute.
+    pub fn borrow_checkpoint(&self, name: &str) -> Result<Vec<u8>, Error> {
+        match self.manage(name, Manage::Lend)? {
+            pagefold_protocol::Answer::Admin(admin::Answer::Recovery(Answer::Checkpoint(bytes))) => {
+                Ok(bytes.into())
+            }
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+
+    /// Has those packs kept for another minute, or no longer.
+    pub fn renew_loan(&self, name: &str, sequence: u64, is_needed: bool) -> Result<(), Error> {
+        self.manage(name, Manage::RenewLoan { sequence, is_needed }).map(drop)
+    }
+
+    /// Every database that the groups have, whether or not it has a name.
+    pub fn inventory(&self) -> Result<Vec<(Listing, State)>, Error> {
+        self.databases(|after| Cluster::Recovery(Request::Inventory { after }))
+    }
+
+    /// Takes one step of a backup or a recovery.
+    pub fn recovery_step(&self, request: Request) -> Result<Answer, Error> {
+        self.ask(Cluster::Recovery(request))
+    }
+
+    fn databases(
+        &self,
+        list: impl Fn(Option<DatabaseId>) -> Cluster,
+    ) -> Result<Vec<(Listing, State)>, Error> {
+        let (mut all, mut after) = (Vec::new(), None);
+        loop {
+            let Answer::Databases(more, next) = self.ask(list(after))? else {
+                return Err(Error::unexpected_answer());
+            };
+            all.extend(more);
+            after = next;
+            if next.is_none() {
+                return Ok(all);
+            }
+        }
+    }
+
+    fn ask(&self, request: Cluster) -> Result<Answer, Error> {
+        match self.client.process()?.network.ask_any(request)?? {
+            admin::Answer::Recovery(answer) => Ok(answer),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Making a database out of a checkpoint.
+//!
+//! It gets a new id, and borrows the checkpoint's layers as a fork would. So nothing that it writes can overwrite the
+//! old database's packs, and no client's cache or snapshot of that one can be taken for this one's.
+
+use pagefold_format::{CommitId, DatabaseId, Epoch, Timestamp, Version};
+use pagefold_store::{Guard, Op, Write};
+
+use super::{Checkpoint, DatabaseLabel, Folder};
+use crate::keys::{self, Fence, Keys};
+use crate::manifest::Manifest;
+use crate::{Archive, Commit, Error, Gap, log};
+
+/// What the stores say of an id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// The commit store has never heard of it.
+    Unused,
+    /// The commit store has all that the pack store has of it.
+    Current,
+    /// The commit store has an older state, or a recovery has replaced it.
+    Stale,
+    /// Its data has been deleted.
+    Destroyed,
+}
+
+impl Archive {
+    /// Compares what the two stores have of a database.
+    pub async fn standing(&self, id: DatabaseId) -> Result<Standing, Error> {
+        let (store, keys) = ((self.placement)(id), Keys::of(id));
+        // In this order, since a manifest is published before its checkpoint.
+        let folder = Folder::list(&*self.packs.store, id).await?;
+        let sequence = Manifest::get(&*store, &keys).await?.map(|manifest| manifest.sequence);
+        Ok(match keys::get(&*store, &keys.fence).await? {
+            None => Standing::Unused,
+            Some(Fence::Dropped) => Standing::Destroyed,
+            Some(_) if folder.is_fenced() || folder.newest_sequence() > sequence => Standing::Stale,
+            Some(_) => Standing::Current,
+        })
+    }
+
+    /// Lists a database's checkpoints for its new owner, and fails if they are ahead of the commit store. A database
+    /// that is being created does not wait for that.
+    pub(crate) async fn checkpoints_to_go_on_from(
+        &self,
+        id: DatabaseId,
+        epoch: Epoch,
+        label: &DatabaseLabel,
+    ) -> Result<Option<Folder>, Error> {
+        let Some(manifest) = Manifest::get(&*(self.placement)(id), &Keys::of(id)).await? else {
+            return Ok(None);
+        };
+        if epoch == Epoch(1) && manifest.layers.is_empty() {
+            return Ok(None);
+        }
+        let folder = Folder::list(self.pack_store(), id).await?;
+        if folder.newest_sequence() > Some(manifest.sequence) {
+            return Err(Error::Damaged(format!(
+                "the commit store has gone back to an older state of {} than the pack store has; run \
+                 `pagefold recover`",
+                label.name
+            )));
+        }
+        Ok(Some(folder))
+    }
+
+    /// Makes the unused `id` a database with the history in `checkpoint`. It is safe to repeat.
+    ///
+    /// The packs must be in this pack store. Either the checkpoint's id is fenced, or they were `copied_to` the folder
+    /// of `id`, or of another that is to be adopted after it.
+    pub async fn adopt(
+        &self,
+        id: DatabaseId,
+        checkpoint: Checkpoint,
+        copied_to: Option<DatabaseId>,
+    ) -> Result<(), Error> {
+        let (through, last) = (checkpoint.complete_through(), checkpoint.head());
+        let Checkpoint { id: former, label, mut manifest, .. } = checkpoint;
+        manifest.extras.gaps.retain(|gap| gap.resumes <= last.version);
+        // Each commit is at least a microsecond after the last, so no version is higher than its time. A version
+        // that is the present time is therefore above all that were lost, however often this checkpoint is used.
+        let taken = [through.0, manifest.sealed.0, last.time.0, last.version.0].into_iter().fold(0, u64::max);
+        let time = self.options.clock.wall().max(Timestamp(taken.saturating_add(1)));
+        let commit = Commit { version: Version(time.0), time, id: CommitId::default(), ..last };
+        manifest.sequence = time.0.max(manifest.sequence.saturating_add(1));
+        manifest.extras.gaps.push(Gap {
+            after: last.version,
+            through,
+            resumes: commit.version,
+            resumed: time,
+        });
+        manifest.extras.ancestors.push(former);
+
+        let (store, keys) = ((self.placement)(id), Keys::of(id));
+        let mut ops = manifest.borrow_layers(id);
+        ops.extend([
+            // Not 0, so that the first owner looks for what an interrupted copy has left.
+            Op::Put(keys.fence.clone(), keys::encode(&Fence::Owned(Epoch(1)))),
+            Op::Put(keys.manifest.clone(), manifest.encode()),
+            log::first_write(&keys, commit),
+        ]);
+        let mut guards = vec![Guard { key: keys.fence.clone(), value: None }];
+        for home in manifest.lenders.iter().filter(|home| Some(**home) == copied_to) {
+            // It may sweep the copies as soon as it has been adopted itself.
+            guards.push(Guard { key: Keys::of(*home).fence, value: None });
+        }
+        keys::write(&*store, Write { guards, ops }).await?;
+        self.store_checkpoint(id, label).await.map(drop)
+    }
+
+    /// Stores a checkpoint of a database that may have no owner, and returns it.
+    pub async fn store_checkpoint(&self, id: DatabaseId, label: DatabaseLabel) -> Result<Checkpoint, Error> {
+        let checkpoint = self.current_checkpoint(id, label).await?;
+        Folder::empty(id).store(&*self.packs.store, &checkpoint).await?;
+        Ok(checkpoint)
+    }
+
+    /// A checkpoint of what the commit store has of a database, apart from its log.
+    pub async fn current_checkpoint(
+        &self,
+        id: DatabaseId,
+        label: DatabaseLabel,
+    ) -> Result<Checkpoint, Error> {
+        let (store, keys) = ((self.placement)(id), Keys::of(id));
+        let manifest = Manifest::get(&*store, &keys).await?;
+        match (manifest, keys::get(&*store, &keys.fence).await?) {
+            (Some(manifest), Some(Fence::Owned(_))) => Ok(Checkpoint::new(id, label, &manifest)),
+            (_, Some(Fence::Dropped)) => Err(Error::Dropped),
+            _ => Err(Error::Invalid(format!("{} was not adopted; run `pagefold recover` again", label.name))),
+        }
+    }
+
+    /// Replaces a database's checkpoints with one that says that it is gone. `manifest` is its last.
+    pub(crate) async fn store_tombstone(
+        &self,
+        id: DatabaseId,
+        label: DatabaseLabel,
+        manifest: &Manifest,
+    ) -> Result<(), Error> {
+        let store = &*self.packs.store;
+        let mut folder = Folder::list(store, id).await?;
+        let mut last = Checkpoint::new(id, label, manifest);
+        let stored = folder.read(store).await?.checkpoints;
+        last.manifest.sequence = manifest.sequence.max(folder.newest_sequence().unwrap_or(0));
+        let tombstone = stored.into_iter().find(Checkpoint::is_tombstone);
+        folder.store(store, &tombstone.unwrap_or_else(|| last.tombstone(self.options.clock.wall()))).await?;
+        folder.trim(store).await
+    }
+}

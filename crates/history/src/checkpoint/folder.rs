@@ -1,0 +1,175 @@
+//! Where checkpoints are kept: `checkpoints/<id>/<sequence>-<hash>.<copy>`, beside the fence if there is one.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use pagefold_format::DatabaseId;
+use pagefold_store::{PackEntry, PackError, PackStore};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Checkpoint;
+use crate::Error;
+
+const ROOT: &str = "checkpoints";
+const FENCE: &str = "fence";
+/// The newest checkpoint, and one to fall back on: a second copy, or the one before if that is still whole.
+const KEPT: usize = 2;
+/// An owner that is alive replaces its checkpoints while they are being read, but not this often.
+const MOST_LISTINGS: usize = 8;
+const PARALLEL_READS: usize = 32;
+
+/// One database's checkpoints in a pack store, as of some listing.
+#[derive(Clone, Debug)]
+pub struct Folder {
+    id: DatabaseId,
+    /// Oldest first.
+    entries: Vec<Entry>,
+    is_fenced: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Entry {
+    sequence: u64,
+    hash: u64,
+    copy: u8,
+    size: u64,
+}
+
+/// What was read from a [`Folder`].
+#[derive(Clone, Debug, Default)]
+pub struct Found {
+    /// Newest first, and each once.
+    pub checkpoints: Vec<Checkpoint>,
+    /// The names of those that could not be read, and have no copy or successor that could.
+    pub damaged: Vec<String>,
+}
+
+impl Entry {
+    fn parse(file: &str, size: u64) -> Option<Self> {
+        let (sequence, rest) = file.split_once('-')?;
+        let (hash, copy) = rest.split_once('.')?;
+        let hex = |text| u64::from_str_radix(text, 16).ok();
+        Some(Self { sequence: hex(sequence)?, hash: hex(hash)?, copy: copy.parse().ok()?, size })
+    }
+
+    fn name(&self, id: DatabaseId) -> String {
+        format!("{ROOT}/{id}/{:016x}-{:016x}.{}", self.sequence, self.hash, self.copy)
+    }
+}
+
+impl Folder {
+    /// That of a database which has no checkpoint yet.
+    pub fn empty(id: DatabaseId) -> Self {
+        Self { id, entries: Vec::new(), is_fenced: false }
+    }
+
+    /// Lists one database's.
+    pub async fn list(store: &dyn PackStore, id: DatabaseId) -> Result<Self, Error> {
+        Ok(Self::sort(store.list(&format!("{ROOT}/{id}")).await?).remove(&id).unwrap_or(Self::empty(id)))
+    }
+
+    /// Lists and reads every database's.
+    pub async fn read_all(store: &dyn PackStore) -> Result<BTreeMap<DatabaseId, (Self, Found)>, Error> {
+        let read = |(id, mut folder): (DatabaseId, Self)| {
+            async move { folder.read(store).await.map(|found| (id, (folder, found))) }.boxed()
+        };
+        let reads: Vec<_> = Self::sort(store.list(ROOT).await?).into_iter().map(read).collect();
+        stream::iter(reads).buffer_unordered(PARALLEL_READS).try_collect().await
+    }
+
+    fn sort(objects: Vec<PackEntry>) -> BTreeMap<DatabaseId, Self> {
+        let mut folders = BTreeMap::new();
+        for PackEntry { name, size, .. } in objects {
+            let [_, id, file] = name.split('/').collect::<Vec<_>>()[..] else { continue };
+            let Ok(id) = id.parse() else { continue };
+            let folder = folders.entry(id).or_insert(Self::empty(id));
+            folder.is_fenced |= file == FENCE;
+            folder.entries.extend(Entry::parse(file, size));
+        }
+        folders.values_mut().for_each(|folder| folder.entries.sort());
+        folders
+    }
+
+    /// Says for good that a recovery has taken this id's packs over.
+    pub async fn fence(store: &dyn PackStore, id: DatabaseId) -> Result<(), Error> {
+        let note = Bytes::from_static(b"This database was recovered under another id.\n");
+        Ok(store.put(&format!("{ROOT}/{id}/{FENCE}"), note).await?)
+    }
+
+    /// Whether a recovery has taken its packs over.
+    pub fn is_fenced(&self) -> bool {
+        self.is_fenced
+    }
+
+    pub(crate) fn newest_sequence(&self) -> Option<u64> {
+        self.entries.last().map(|entry| entry.sequence)
+    }
+
+    /// Reads the checkpoints, and lists them again if one has just been replaced.
+    pub async fn read(&mut self, store: &dyn PackStore) -> Result<Found, Error> {
+        for _ in 0..MOST_LISTINGS {
+            match self.read_listed(store).await {
+                Err(PackError::Missing(_)) => *self = Self::list(store, self.id).await?,
+                found => return Ok(found?),
+            }
+        }
+        Err(Error::Unavailable(format!("the checkpoints of {} keep being replaced", self.id)))
+    }
+
+    async fn read_listed(&self, store: &dyn PackStore) -> Result<Found, PackError> {
+        let mut found = Found::default();
+        for copies in self.entries.chunk_by(|a, b| a.hash == b.hash).rev() {
+            let mut checkpoint = None;
+            for entry in copies {
+                let bytes = store.get_range(&entry.name(self.id), 0..entry.size).await?;
+                checkpoint = Checkpoint::decode(&bytes).ok().filter(|_| xxh3_64(&bytes) == entry.hash);
+                if checkpoint.is_some() {
+                    break;
+                }
+            }
+            match checkpoint.filter(|checkpoint| checkpoint.id == self.id) {
+                Some(checkpoint) => found.checkpoints.push(checkpoint),
+                None if found.checkpoints.is_empty() => found.damaged.push(copies[0].name(self.id)),
+                None => {}
+            }
+        }
+        Ok(found)
+    }
+
+    /// Stores a checkpoint twice, so that no other is needed.
+    pub async fn store(&mut self, store: &dyn PackStore, checkpoint: &Checkpoint) -> Result<(), Error> {
+        self.store_copies(store, checkpoint, KEPT as u8).await
+    }
+
+    pub(crate) async fn store_copies(
+        &mut self,
+        store: &dyn PackStore,
+        checkpoint: &Checkpoint,
+        copies: u8,
+    ) -> Result<(), Error> {
+        let bytes = checkpoint.encode();
+        let (sequence, hash, size) = (checkpoint.sequence(), xxh3_64(&bytes), bytes.len() as u64);
+        let new: Vec<_> = (0..copies).map(|copy| Entry { sequence, hash, copy, size }).collect();
+        // Before the puts, which may succeed without saying so.
+        self.entries.retain(|entry| !new.contains(entry));
+        self.entries.extend_from_slice(&new);
+        let names: Vec<_> = new.iter().map(|entry| entry.name(self.id)).collect();
+        try_join_all(names.iter().map(|name| store.put(name, bytes.clone()))).await?;
+        Ok(())
+    }
+
+    /// Deletes all but what was stored last. Call it only after that has succeeded.
+    pub async fn trim(&mut self, store: &dyn PackStore) -> Result<(), Error> {
+        self.keep_last(store, KEPT).await
+    }
+
+    pub(crate) async fn keep_last(&mut self, store: &dyn PackStore, count: usize) -> Result<(), Error> {
+        while self.entries.len() > count {
+            store.delete(&self.entries[0].name(self.id)).await?;
+            self.entries.remove(0);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,184 @@
+//! Checkpoints: how the pack store describes itself.
+//!
+//! A *checkpoint* is a copy of a database's manifest, with its name, in the pack store. Two rules make it enough
+//! to recover from, and let a recovery take over from a cluster that may still be alive:
+//!
+//! 1. Before a pack is deleted, a checkpoint that lacks it is stored, and *then* the database's folder is found to
+//!    have no *fence*.
+//! 2. A recovery stores the fence, and *then* takes the newest checkpoint.
+//!
+//! Whichever of the two looks second sees what the other has stored. So no clock is involved.
+
+mod adopt;
+mod backup;
+mod folder;
+mod owner;
+mod transfer;
+mod watermark;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pagefold_format::{DatabaseId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+pub use self::adopt::Standing;
+use self::backup::Protection;
+pub use self::folder::{Folder, Found};
+pub(crate) use self::owner::Checkpointer;
+pub use self::transfer::{Damage, LayerFolder};
+pub use self::watermark::Watermark;
+use crate::manifest::Manifest;
+use crate::{Commit, Dropped, Error};
+
+/// A checkpoint's first bytes. The last is the format's version.
+const MAGIC: &[u8; 8] = b"PGFCKPT1";
+
+/// What the catalog knows of a database, and the history does not.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseLabel {
+    /// Its name.
+    pub name: String,
+    /// When it was created.
+    pub created: Timestamp,
+}
+
+/// All that is needed, beside its packs, to bring a database back.
+#[derive(Clone, Debug)]
+pub struct Checkpoint {
+    /// The database's id when this was stored.
+    pub id: DatabaseId,
+    /// Its name and age.
+    pub label: DatabaseLabel,
+    /// It has every commit up to this time.
+    pub through: Timestamp,
+    manifest: Manifest,
+    protection: Protection,
+}
+
+/// A checkpoint as it is stored.
+#[derive(Serialize, Deserialize)]
+struct Encoded {
+    id: DatabaseId,
+    label: DatabaseLabel,
+    through: Timestamp,
+    manifest: Bytes,
+    protection: Protection,
+}
+
+impl Checkpoint {
+    fn new(id: DatabaseId, label: DatabaseLabel, manifest: &Manifest) -> Self {
+        let (through, manifest) = (manifest.folded.time, manifest.unclaimed());
+        Self { id, label, through, manifest, protection: Protection::default() }
+    }
+
+    /// The bytes that are stored or sent.
+    pub fn encode(&self) -> Bytes {
+        let Self { id, label, through, manifest, protection } = self.clone();
+        let encoded = Encoded { id, label, through, manifest: manifest.encode(), protection };
+        postcard::to_extend(&encoded, MAGIC.to_vec()).expect("our own types can be encoded").into()
+    }
+
+    /// The reverse.
+    pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
+        let unreadable = || Error::Damaged("a checkpoint is unreadable, or from a later release".into());
+        let encoded = bytes.strip_prefix(MAGIC).and_then(|rest| postcard::from_bytes(rest).ok());
+        let Encoded { id, label, through, manifest, protection } = encoded.ok_or_else(unreadable)?;
+        let manifest =
+            Some(Manifest::decode(&manifest)?).filter(Manifest::is_ordered).ok_or_else(unreadable)?;
+        Ok(Self { id, label, through, manifest, protection })
+    }
+
+    /// Of two checkpoints of one database, the later has the higher number, across recoveries too.
+    pub fn sequence(&self) -> u64 {
+        self.manifest.sequence
+    }
+
+    /// The ids that the database had before this one, oldest first.
+    pub fn ancestors(&self) -> &[DatabaseId] {
+        &self.manifest.extras.ancestors
+    }
+
+    /// The database's first id, which is the same after any number of recoveries.
+    pub fn origin(&self) -> DatabaseId {
+        self.ancestors().first().copied().unwrap_or(self.id)
+    }
+
+    /// Its newest commit.
+    pub fn head(&self) -> Commit {
+        self.manifest.folded
+    }
+
+    /// The time up to which it is known to have every commit.
+    pub fn complete_through(&self) -> Timestamp {
+        // An earlier recovery's own commit may not have been folded.
+        let unfolded = self.manifest.extras.gaps.iter().find(|gap| gap.resumes > self.head().version);
+        unfolded.map_or(self.through, |gap| gap.through)
+    }
+
+    /// How long its history is kept.
+    pub fn retention(&self) -> Duration {
+        self.manifest.retention
+    }
+
+    /// The end of its hold, which may have passed.
+    pub fn hold(&self) -> Option<Timestamp> {
+        self.manifest.extras.hold
+    }
+
+    /// When it was dropped, if it was.
+    pub fn dropped(&self) -> Option<Dropped> {
+        self.manifest.extras.dropped
+    }
+
+    /// Whether this only records that the database's data was deleted.
+    pub fn is_tombstone(&self) -> bool {
+        self.dropped().is_some_and(|dropped| dropped.until.is_none())
+    }
+
+    /// Says that the database comes back dropped, or does not.
+    pub fn set_dropped(&mut self, dropped: Option<Dropped>) {
+        self.manifest.extras.dropped = dropped;
+    }
+
+    /// Takes from a later checkpoint of the same database all but its commits, and never a weaker hold or window.
+    pub fn catch_up_with(&mut self, later: &Self) {
+        let (mine, theirs) = (&mut self.manifest, &later.manifest);
+        mine.extras.hold = mine.extras.hold.max(theirs.extras.hold);
+        mine.sequence = mine.sequence.max(theirs.sequence);
+        mine.sealed = mine.sealed.max(theirs.sealed).max(later.through);
+        if !later.is_tombstone() {
+            mine.retention = mine.retention.max(theirs.retention);
+            mine.extras.settings = theirs.extras.settings.clone();
+        }
+        let earlier = std::mem::take(&mut mine.extras.ancestors).into_iter().chain([self.id]);
+        for id in theirs.extras.ancestors.iter().copied().chain(earlier) {
+            if id != later.id && !mine.extras.ancestors.contains(&id) {
+                mine.extras.ancestors.push(id);
+            }
+        }
+        (self.id, self.label) = (later.id, later.label.clone());
+    }
+
+    /// What is left to say once the data is deleted.
+    fn tombstone(&self, now: Timestamp) -> Self {
+        let mut manifest = Manifest { sequence: self.sequence() + 1, ..Manifest::new(now) };
+        manifest.extras.ancestors = self.ancestors().to_vec();
+        manifest.extras.dropped = Some(Dropped { at: self.dropped().map_or(now, |it| it.at), until: None });
+        Self::new(self.id, self.label.clone(), &manifest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::extras::Extras;
+
+    #[test]
+    fn what_recovery_reads_keeps_its_bytes() {
+        crate::keys::check_samples::<Encoded>(3, "checkpoint");
+        crate::keys::check_samples::<Vec<Watermark>>(3, "watermarks");
+        let encode = |extras: &Extras| serde_json::to_vec(extras).unwrap();
+        pagefold_samples::check(3, "extras", encode, |bytes| serde_json::from_slice(bytes));
+    }
+}

@@ -1,0 +1,197 @@
+//! An owner's part: keeping its database's checkpoint current, and noticing that a recovery has replaced it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use pagefold_format::{DatabaseId, Timestamp, Version};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Checkpoint, DatabaseLabel, Folder, Watermark};
+use crate::clock::micros;
+use crate::layer::LayerId;
+use crate::manifest::Manifest;
+use crate::{Error, History};
+
+/// How long a backup's packs are kept for it, unless it asks again.
+const LOAN: Duration = Duration::from_secs(60);
+
+/// What an owner knows of its database's checkpoints.
+pub(crate) struct Checkpointer {
+    label: DatabaseLabel,
+    /// Held while storing one. `None` until this owner has listed it.
+    folder: tokio::sync::Mutex<Option<Folder>>,
+    /// The last that this owner stored. `None` also while the outcome of storing the next is unknown.
+    stored: Mutex<Option<Outline>>,
+    /// The time of the last commit that is known to be in a checkpoint, and its version.
+    covered: Mutex<(Timestamp, Version)>,
+    is_superseded: AtomicBool,
+    /// The manifests whose packs are being copied, and until when.
+    loans: Mutex<Vec<(Arc<Manifest>, Instant)>>,
+}
+
+/// Enough of a manifest to tell how another differs.
+#[derive(Clone, PartialEq, Eq)]
+struct Outline {
+    layers: Vec<LayerId>,
+    /// A hash of what is left without the layers, the commits and the clocks.
+    rest: u64,
+}
+
+impl Outline {
+    fn of(manifest: &Manifest) -> Self {
+        let Manifest { sequence, sealed, believed, folded, layers, anchor, .. } = Manifest::new(Timestamp(0));
+        let rest = Manifest { sequence, sealed, believed, folded, layers, anchor, ..manifest.clone() };
+        Self { layers: manifest.layers.iter().map(|layer| layer.id).collect(), rest: xxh3_64(&rest.encode()) }
+    }
+
+    /// Whether `earlier` is still whole and right, apart from lacking some commits.
+    fn extends(&self, earlier: &Self) -> bool {
+        self.rest == earlier.rest && self.layers.starts_with(&earlier.layers)
+    }
+}
+
+impl Checkpointer {
+    /// `folder` must have been listed after this owner raised the epoch, and have nothing newer than `manifest`.
+    pub fn new(label: DatabaseLabel, folder: Option<Folder>, manifest: &Manifest) -> Self {
+        Self {
+            label,
+            is_superseded: folder.as_ref().is_some_and(Folder::is_fenced).into(),
+            folder: folder.into(),
+            stored: Mutex::default(),
+            covered: Mutex::new((manifest.folded.time, manifest.folded.version)),
+            loans: Mutex::default(),
+        }
+    }
+
+    fn supersede(&self) {
+        if !self.is_superseded.swap(true, Relaxed) {
+            tracing::error!(database = self.label.name, "was recovered elsewhere, and is fenced here");
+        }
+    }
+
+    pub fn end_old_loans(&self) {
+        self.loans.lock().retain(|(_, until)| Instant::now() < *until);
+    }
+}
+
+impl History {
+    /// Stores a checkpoint, unless the last one says all that the manifest does.
+    pub async fn checkpoint(&self) -> Result<(), Error> {
+        let Some(checkpointer) = &self.checkpointer else { return Ok(()) };
+        self.list_checkpoints().await?;
+        self.unless_superseded()?;
+        let (mut folder, store) = (checkpointer.folder.lock().await, &*self.archive.packs.store);
+        let folder = folder.as_mut().expect("it has just been listed");
+        let checkpoint = Checkpoint::new(self.id, checkpointer.label.clone(), &self.manifest());
+        let (outline, stored) = (Outline::of(&checkpoint.manifest), checkpointer.stored.lock().clone());
+        if stored.as_ref() == Some(&outline) {
+            return Ok(());
+        }
+        let copies = if stored.is_some_and(|stored| outline.extends(&stored)) { 1 } else { 2 };
+        *checkpointer.stored.lock() = None;
+        folder.store_copies(store, &checkpoint, copies).await?;
+        *checkpointer.stored.lock() = Some(outline);
+        *checkpointer.covered.lock() = (checkpoint.head().time, checkpoint.head().version);
+        folder.trim(store).await
+    }
+
+    /// Makes up for a takeover that did not wait for the pack store. No pack is folded or deleted before this.
+    pub(crate) async fn list_checkpoints(&self) -> Result<(), Error> {
+        let Some(checkpointer) = &self.checkpointer else { return Ok(()) };
+        let mut known = checkpointer.folder.lock().await;
+        if known.is_none() {
+            let folder = Folder::list(&*self.archive.packs.store, self.id).await?;
+            if folder.newest_sequence() > Some(self.manifest().sequence) {
+                // Unless that is a successor's, the commit store has gone back.
+                self.confirm_ownership().await?;
+                checkpointer.supersede();
+                return self.unless_superseded();
+            } else if folder.is_fenced() {
+                checkpointer.supersede();
+            }
+            *known = Some(folder);
+        }
+        Ok(())
+    }
+
+    /// Looks whether a recovery has taken the database over, and fails if so.
+    pub async fn check_fence(&self) -> Result<(), Error> {
+        if let Some(checkpointer) = &self.checkpointer
+            && Folder::list(&*self.archive.packs.store, self.id).await?.is_fenced()
+        {
+            checkpointer.supersede();
+        }
+        self.unless_superseded()
+    }
+
+    /// Fails if a recovery is known to have taken the database over. It takes no lock until then.
+    pub fn unless_superseded(&self) -> Result<(), Error> {
+        match self.checkpointer.as_ref().is_some_and(|it| it.is_superseded.load(Relaxed)) {
+            true => Err(Error::Superseded(self.head().version)),
+            false => Ok(()),
+        }
+    }
+
+    /// The age of the oldest commit that a recovery would lose, or an upper bound on it.
+    pub fn recovery_lag(&self) -> Duration {
+        let Some((time, version)) = self.checkpointer.as_ref().map(|it| *it.covered.lock()) else {
+            return Duration::ZERO;
+        };
+        let state = self.state.read();
+        let oldest = match state.tail.covers(version) {
+            true => state.tail.commits(version, state.head.version).next().map(|each| each.commit.time),
+            false => Some(time),
+        };
+        let now = self.archive.options.clock.wall();
+        Duration::from_micros(oldest.map_or(0, |oldest| now.0.saturating_sub(oldest.0)))
+    }
+
+    /// How long the checkpoint's newest commit has stayed the newest. It holds only if nobody had taken over by
+    /// some moment after the call, and if no successor's clock is behind by more than `margin`.
+    pub fn watermark(&self, margin: Duration) -> Option<Watermark> {
+        let checkpointer = self.checkpointer.as_ref().filter(|it| it.stored.lock().is_some())?;
+        let (time, version) = *checkpointer.covered.lock();
+        let now = Timestamp(self.archive.options.clock.wall().0.saturating_sub(micros(margin)));
+        let stamped = self.spend(now);
+        let state = self.state.read();
+        let next = state.tail.commits(version, state.head.version).next();
+        let through = match next.filter(|_| state.tail.covers(version)) {
+            Some(next) => Timestamp(next.commit.time.0 - 1),
+            None if stamped == version => now.max(time),
+            None => time,
+        };
+        Some(Watermark { id: self.id, name: checkpointer.label.name.clone(), version, through })
+    }
+
+    /// A checkpoint with every commit so far. Its packs are kept for a while: see [`Self::renew_loan`].
+    pub async fn lend(&self) -> Result<Checkpoint, Error> {
+        let checkpointer = self.checkpointer.as_ref().ok_or_else(|| unnamed(self.id))?;
+        let now = self.archive.options.clock.wall();
+        self.seal(now).await?;
+        self.fold().await?;
+        self.checkpoint().await?;
+        self.confirm_ownership().await?;
+        let manifest = self.manifest();
+        let checkpoint = Checkpoint::new(self.id, checkpointer.label.clone(), &manifest);
+        checkpointer.loans.lock().push((manifest, Instant::now() + LOAN));
+        Ok(Checkpoint { through: checkpoint.through.max(now), ..checkpoint })
+    }
+
+    /// Keeps the packs of the checkpoint with this sequence number for longer, or else lets go of them.
+    pub fn renew_loan(&self, sequence: u64, is_needed: bool) {
+        let Some(checkpointer) = &self.checkpointer else { return };
+        let mut loans = checkpointer.loans.lock();
+        match loans.iter().position(|(manifest, _)| manifest.sequence == sequence) {
+            Some(at) if is_needed => loans[at].1 = Instant::now() + LOAN,
+            Some(at) => drop(loans.remove(at)),
+            None => {}
+        }
+    }
+}
+
+fn unnamed(id: DatabaseId) -> Error {
+    Error::Invalid(format!("the database {id} has no name, and so no checkpoints"))
+}

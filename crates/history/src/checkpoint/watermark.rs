@@ -1,0 +1,85 @@
+//! Watermarks: how long a checkpoint stayed current.
+//!
+//! A checkpoint is stored only when something has changed. Without more, a database whose last commit is a week old
+//! could not be told from one that has lost a week. So one small object speaks for all that a server owns.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, UNIX_EPOCH};
+
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use pagefold_format::{DatabaseId, Timestamp, Version};
+use pagefold_store::{PackEntry, PackError, PackStore};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::clock::micros;
+use crate::{Error, keys};
+
+const ROOT: &str = "watermarks";
+/// How long the last word of a server that has stopped is kept.
+const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
+const PARALLEL_READS: usize = 16;
+
+/// Says that a version, which is in a checkpoint, was a database's newest up to some time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Watermark {
+    /// The database.
+    pub id: DatabaseId,
+    /// Its name, by which it can be reported if its checkpoints are lost.
+    pub name: String,
+    /// The version.
+    pub version: Version,
+    /// The time.
+    pub through: Timestamp,
+}
+
+impl Watermark {
+    /// Stores some as one object, and returns its name.
+    pub async fn store(store: &dyn PackStore, watermarks: &[Self]) -> Result<String, Error> {
+        let bytes = keys::encode(&watermarks);
+        let name = format!("{ROOT}/{:016x}", xxh3_64(&bytes));
+        store.put(&name, bytes).await?;
+        Ok(name)
+    }
+
+    /// Stores some in place of those that were stored before.
+    pub async fn replace_all(store: &dyn PackStore, watermarks: &[Self]) -> Result<(), Error> {
+        let name = Self::store(store, watermarks).await?;
+        let own = store.list(ROOT).await?.into_iter().find(|object| object.name == name).map(|it| it.stored);
+        // Another writer's put may be under way.
+        Self::delete_if(store, |object| Some(object.stored) < own && !object.is_unfinished()).await
+    }
+
+    /// Deletes those that were stored long ago.
+    pub async fn forget_old(store: &dyn PackStore, now: Timestamp) -> Result<(), Error> {
+        let stored =
+            |object: &PackEntry| micros(object.stored.duration_since(UNIX_EPOCH).unwrap_or_default());
+        Self::delete_if(store, |object| stored(object) + micros(KEPT_FOR) < now.0).await
+    }
+
+    async fn delete_if(store: &dyn PackStore, is_old: impl Fn(&PackEntry) -> bool) -> Result<(), Error> {
+        for object in store.list(ROOT).await? {
+            if is_old(&object) {
+                store.delete(&object.name).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// All that can be read, by database. One that is damaged or gone only makes a recovery claim less.
+    pub async fn read_all(store: &dyn PackStore) -> Result<BTreeMap<DatabaseId, Vec<Self>>, Error> {
+        let read = async |PackEntry { name, size, .. }| match store.get_range(&name, 0..size).await {
+            Ok(bytes) if name == format!("{ROOT}/{:016x}", xxh3_64(&bytes)) => {
+                Ok(keys::decode::<Vec<Self>>(&bytes).unwrap_or_default())
+            }
+            Ok(_) | Err(PackError::Missing(_)) => Ok(Vec::new()),
+            Err(error) => Err(error),
+        };
+        let reads: Vec<_> = store.list(ROOT).await?.into_iter().map(|object| read(object).boxed()).collect();
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        for watermark in stream::iter(reads).buffer_unordered(PARALLEL_READS).try_concat().await? {
+            all.entry(watermark.id).or_default().push(watermark);
+        }
+        Ok(all)
+    }
+}

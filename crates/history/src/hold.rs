@@ -1,0 +1,108 @@
+//! Holds, which keep a whole history until a date, and drops that can be undone.
+
+use pagefold_format::{DatabaseId, Timestamp, words};
+use pagefold_store::{Op, Write};
+
+use crate::keys::{self, Keys};
+use crate::manifest::Manifest;
+use crate::{Archive, Checkpoint, DatabaseLabel, Dropped, Error, Folder, History, Standing};
+
+impl History {
+    /// The end of the hold, while there is one. A clock that jumps ahead does not end it.
+    pub fn hold(&self) -> Option<Timestamp> {
+        self.manifest().extras.hold.filter(|until| self.believed().time() < *until)
+    }
+
+    /// Places or lengthens a hold. When this succeeds, the hold would also survive a recovery.
+    pub async fn set_hold(&self, until: Timestamp) -> Result<(), Error> {
+        if until <= self.archive.options.clock.wall() {
+            return Err(Error::Invalid(format!("{} has passed; a hold must end later", words::time(until))));
+        }
+        self.publish(|manifest| manifest.extras.hold = manifest.extras.hold.max(Some(until))).await?;
+        self.checkpoint().await?;
+        match self.manifest().extras.hold.filter(|held| *held > until) {
+            Some(held) => Err(Error::Invalid(format!(
+                "the database is held until {}, and a hold can only be lengthened",
+                words::time(held)
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Does `work` unless the database is held. No hold can be placed until it ends.
+    pub async fn unless_held<T>(&self, work: impl Future<Output = T>) -> Result<T, Error> {
+        let _settled = self.settled().await?;
+        match self.hold() {
+            Some(until) => Err(held(until)),
+            None => Ok(work.await),
+        }
+    }
+
+    /// A drop at this moment, which can be undone for the length of the window.
+    pub fn drop_now(&self) -> Dropped {
+        Dropped::for_window(self.archive.options.clock.wall(), self.retention())
+    }
+
+    /// Records that the database is dropped, or is not, in the pack store too, along with all of its commits.
+    pub async fn set_dropped(&self, dropped: Option<Dropped>) -> Result<(), Error> {
+        self.fold().await?;
+        self.publish(|manifest| manifest.extras.dropped = dropped).await?;
+        self.checkpoint().await
+    }
+
+    /// Whether the manifest says that the database is dropped.
+    pub fn is_dropped(&self) -> bool {
+        self.manifest().extras.dropped.is_some()
+    }
+}
+
+impl Archive {
+    /// The same as [`History::drop_now`] for a database that cannot be opened, as far as either store can still
+    /// tell. It fails if that is held.
+    pub async fn drop_unopened(&self, id: DatabaseId) -> Result<Dropped, Error> {
+        let now = self.options.clock.wall();
+        let manifest = match Manifest::get(&*(self.placement)(id), &Keys::of(id)).await {
+            Err(Error::Damaged(_)) => None,
+            manifest => manifest?,
+        };
+        let manifest = manifest.unwrap_or(Manifest::new(now));
+        let found = Folder::list(self.pack_store(), id).await?.read(self.pack_store()).await?;
+        let until = found.checkpoints.iter().map(Checkpoint::hold).fold(manifest.extras.hold, Option::max);
+        match until.filter(|until| Some(*until) > self.witness().now()) {
+            Some(until) => Err(held(until)),
+            None => Ok(Dropped::for_window(now, manifest.retention)),
+        }
+    }
+
+    /// The same as [`History::set_dropped`] for such a database, without the commits that are only in its log.
+    pub async fn mark_unopened(
+        &self,
+        id: DatabaseId,
+        label: DatabaseLabel,
+        dropped: Dropped,
+    ) -> Result<(), Error> {
+        let (store, keys) = ((self.placement)(id), Keys::of(id));
+        let epoch = self.raise_fence(&*store, &keys).await?;
+        let mut manifest = match (Manifest::get(&*store, &keys).await, self.standing(id).await) {
+            (Ok(Some(manifest)), Ok(Standing::Current)) => manifest,
+            (Err(error @ Error::Unavailable(_)), _) | (_, Err(error @ Error::Unavailable(_))) => {
+                return Err(error);
+            }
+            // The checkpoint that the pack store has is worth more than any that could be made from this.
+            _ => return Ok(()),
+        };
+        (manifest.sequence, manifest.extras.dropped) = (manifest.sequence + 1, Some(dropped));
+        let ops = vec![Op::Put(keys.manifest.clone(), manifest.encode())];
+        if !keys::write(&*store, Write { guards: vec![keys.owned_in(epoch)], ops }).await? {
+            return Err(Error::Deposed);
+        }
+        self.store_checkpoint(id, label).await.map(drop)
+    }
+}
+
+fn held(until: Timestamp) -> Error {
+    Error::Invalid(format!(
+        "the database is held until {}, and cannot be dropped before then",
+        words::time(until)
+    ))
+}

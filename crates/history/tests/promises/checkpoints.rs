@@ -1,0 +1,219 @@
+//! At every moment, the pack store alone is enough to bring a database back.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use pagefold_format::{DatabaseId, Timestamp, Version};
+use pagefold_history::{Archive, Checkpoint, Clock, DatabaseLabel, Error, Folder};
+use pagefold_store::{Memory, Objects, PackStore};
+
+use crate::world::{DAY, Database, HOUR, World};
+
+fn label() -> DatabaseLabel {
+    DatabaseLabel { name: "shop".into(), created: Timestamp(1) }
+}
+
+async fn take_over(world: &World, db: &mut Database) {
+    db.history = world.server().take_over(db.id, Some(label())).await.unwrap();
+}
+
+async fn create(world: &World) -> Database {
+    let mut db = world.create(1).await;
+    take_over(world, &mut db).await;
+    db
+}
+
+async fn newest(packs: &dyn PackStore, id: DatabaseId) -> Checkpoint {
+    Folder::list(packs, id).await.unwrap().read(packs).await.unwrap().checkpoints.remove(0)
+}
+
+/// A copy of the pack store as it is at one instant.
+async fn freeze(world: &World) -> Arc<Objects> {
+    let (packs, copy) = (&world.stores.packs, Objects::memory());
+    let copy_all = async {
+        for object in packs.list("").await.unwrap() {
+            copy.put(&object.name, packs.get(&object.name).await.unwrap()).await.unwrap();
+        }
+    };
+    tokio::task::unconstrained(copy_all).await;
+    Arc::new(copy)
+}
+
+/// Recovers a database in a cluster with a new commit store, and holds it against the record.
+/// It must have the versions in `needed`.
+async fn check_recovery(
+    world: &World,
+    packs: Arc<dyn PackStore>,
+    db: &Database,
+    checkpoint: Checkpoint,
+    needed: &[Version],
+) {
+    assert!(checkpoint.inspect(&*packs, u64::MAX).await.unwrap().is_none());
+    let (commits, id, last) = (Arc::new(Memory::default()), DatabaseId(99), checkpoint.head());
+    let server = Archive::new(Arc::new(move |_| commits.clone()), packs, world.options.clone());
+    server.adopt(id, checkpoint, None).await.unwrap();
+    let mut recovered = db.clone();
+    recovered.history = server.take_over(id, Some(label())).await.unwrap();
+    let (history, gaps) = (&recovered.history, recovered.history.gaps());
+    assert!(history.head().version > db.head().version);
+    assert_eq!(history.verify(history.head().version).await.unwrap().checksum, last.checksum);
+    for version in (history.oldest().await.unwrap().version.0..=last.version.0).map(Version) {
+        match gaps.iter().any(|gap| gap.after < version && version < gap.resumes) {
+            true => assert!(matches!(history.commit(version).await, Err(Error::OutOfRange(_)))),
+            false => recovered.check(version).await,
+        }
+    }
+    for version in needed {
+        assert!(*version >= history.oldest().await.unwrap().version);
+        recovered.check(*version).await;
+    }
+    // Collection must get across the gaps too.
+    world.clock.pass(60 * DAY);
+    history.collect_now().await.unwrap();
+    history.verify(history.head().version).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn whenever_the_commit_store_is_lost_each_database_and_fork_can_be_recovered() {
+    for seed in 0..4 {
+        let (mut world, mut rng) = (World::new(), fastrand::Rng::with_seed(seed));
+        world.options.fold_bytes = 8 << 10;
+        *world.stores.delays.lock() = Some(rng.fork());
+        let mut databases = vec![create(&world).await];
+        databases[0].history.set_retention(HOUR).await.unwrap();
+        databases[0].history.checkpoint().await.unwrap();
+        for _ in 0..600 {
+            world.clock.pass(Duration::from_secs(rng.u64(..60)));
+            tokio::time::sleep(Duration::from_millis(rng.u64(..500))).await;
+            let (at, next) = (rng.usize(..databases.len()), databases.len() as u64 + 1);
+            let db = &mut databases[at];
+            match rng.u32(..100) {
+                0..2 => take_over(&world, db).await,
+                2 if next < 5 => {
+                    let mut child = db.fork(db.head().version, next, world.server()).await;
+                    take_over(&world, &mut child).await;
+                    child.history.checkpoint().await.unwrap();
+                    databases.push(child);
+                }
+                _ => db.churn().await,
+            }
+            let packs = freeze(&world).await;
+            for db in &databases {
+                let damage = newest(&*packs, db.id).await.inspect(&*packs, 0).await.unwrap();
+                assert!(damage.is_none(), "seed {seed}: {damage:?}");
+            }
+        }
+        let packs = freeze(&world).await;
+        let db = &databases[rng.usize(..databases.len())];
+        check_recovery(&world, packs.clone(), db, newest(&*packs, db.id).await, &[]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_commit_waits_a_minute_for_its_checkpoint_even_across_takeovers() {
+    let world = World::new();
+    let mut db = create(&world).await;
+    db.load(100).await;
+    for second in 1..600 {
+        world.clock.pass(Duration::from_secs(1));
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        db.edit([1]).await;
+        if second % 100 == 30 || second % 100 == 60 {
+            take_over(&world, &mut db).await;
+        }
+        if second > 5 {
+            let covered = newest(&world.stores.packs, db.id).await.head().version;
+            let oldest_lost = db.versions.get(covered.0 as usize + 1).map(|(commit, _)| commit.time);
+            assert!(oldest_lost.is_none_or(|time| world.clock.wall().0 - time.0 < 50_000_000), "at {second}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn whenever_the_fence_comes_the_old_owner_deletes_nothing_that_the_recovery_takes() {
+    for seed in 0..40 {
+        let (world, mut rng) = (World::new(), fastrand::Rng::with_seed(seed));
+        let mut db = create(&world).await;
+        for _ in 0..2 {
+            db.load(20).await;
+            db.history.collect_now().await.unwrap();
+        }
+        world.clock.pass(40 * DAY);
+        *world.stores.delays.lock() = Some(rng.fork());
+        let recover = async {
+            tokio::time::sleep(Duration::from_millis(rng.u64(..150))).await;
+            Folder::fence(&*world.stores, db.id).await.unwrap();
+            newest(&*world.stores, db.id).await
+        };
+        let (checkpoint, _) = tokio::join!(recover, db.history.collect_now());
+        assert!(matches!(db.history.check_fence().await, Err(Error::Superseded(_))));
+        world.server().destroy(db.id, Some(label())).await.unwrap();
+        check_recovery(&world, freeze(&world).await, &db, checkpoint, &[]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_keeps_all_that_it_has_seen_until_the_old_window_has_passed() {
+    for seed in 0..6 {
+        let (world, backup, mut rng) =
+            (World::new(), Arc::new(Objects::memory()), fastrand::Rng::with_seed(seed));
+        let mut db = create(&world).await;
+        db.rng = rng.fork();
+        let (mut last, mut seen) = (None, Vec::new());
+        for round in 0..20 {
+            for _ in 0..20 {
+                db.churn().await;
+            }
+            // Whoever shortens the window may put it back before the next backup.
+            if round > 1 && rng.bool() {
+                db.history.set_retention(Duration::from_secs(1)).await.unwrap();
+                db.history.fold().await.unwrap();
+                world.clock.pass(HOUR);
+                db.history.collect_now().await.unwrap();
+                db.history.set_retention(if rng.bool() { 30 * DAY } else { HOUR }).await.unwrap();
+            }
+            let lent = db.history.lend().await.unwrap();
+            let checkpoint = lent.clone().for_backup(last.as_ref(), world.clock.wall());
+            assert!(
+                checkpoint.copy(&*world.stores, (&*backup, &checkpoint), &|_| ()).await.unwrap().is_none()
+            );
+            db.history.renew_loan(lent.sequence(), false);
+            seen.push(checkpoint.head().version);
+            last = Some(Checkpoint::decode(&checkpoint.encode()).unwrap());
+        }
+        let kept = last.unwrap();
+        assert_eq!(kept.retention(), 30 * DAY);
+        check_recovery(&world, backup, &db, kept.clone(), &seen).await;
+
+        db.history.set_retention(HOUR).await.unwrap();
+        let noticed = db.history.lend().await.unwrap().for_backup(Some(&kept), world.clock.wall());
+        world.clock.pass(31 * DAY);
+        let lent = db.history.lend().await.unwrap();
+        let later = lent.clone().for_backup(Some(&noticed), world.clock.wall());
+        assert!(later.layers().eq(lent.layers()) && later.retention() == HOUR);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_jumps_ahead_does_not_end_a_hold_and_an_idle_database_stores_nothing() {
+    let world = World::new();
+    let mut db = create(&world).await;
+    db.history.set_retention(HOUR).await.unwrap();
+    db.history.set_hold(Timestamp(world.clock.wall().0 + 10 * DAY.as_micros() as u64)).await.unwrap();
+    db.load(10).await;
+    db.load(10).await;
+    world.clock.pass(5 * DAY);
+    world.clock.jump(100 * DAY.as_micros() as i64);
+    db.history.collect_now().await.unwrap();
+    db.check(Version(1)).await;
+    assert!(matches!(db.history.unless_held(async {}).await, Err(Error::Invalid(_))));
+
+    tokio::time::sleep(HOUR).await;
+    let requests = world.stores.requests.load(SeqCst);
+    tokio::time::sleep(DAY).await;
+    assert_eq!(world.stores.requests.load(SeqCst), requests);
+    world.clock.pass(6 * DAY);
+    db.history.collect_now().await.unwrap();
+    assert!(matches!(db.history.commit(Version(1)).await, Err(Error::OutOfRange(_))));
+}

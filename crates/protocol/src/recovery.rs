@@ -1,0 +1,162 @@
+//! Messages for dropped databases, backups and recovery. Any server takes them, and each is safe to repeat.
+
+use std::ops::Range;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use pagefold_format::{DatabaseId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::Name;
+use crate::admin::Listing;
+
+/// The most bytes in one [`Request::ReadPack`].
+pub const READ_BYTES: u64 = 2 << 20;
+/// The most bytes in one [`Request::Upload`].
+pub const UPLOAD_BYTES: usize = 12 << 20;
+
+/// What can be done about databases that have lost their names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Dropped {
+    /// Lists those that can be brought back, in order of id.
+    List {
+        /// The last id of the previous answer.
+        after: Option<DatabaseId>,
+    },
+    /// Waits until the pack store knows of a drop.
+    Settle(DatabaseId),
+    /// Gives one its name back.
+    Undo(DatabaseId),
+    /// Deletes one for good.
+    Purge(DatabaseId),
+    /// Frees the name of a database that was lost and cannot be recovered.
+    Forget(Name),
+}
+
+/// The steps of a backup or a recovery. They need an admin's token for all databases.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Lists the databases that the groups have, named or not, in order of id.
+    Inventory {
+        /// The last id of the previous answer.
+        after: Option<DatabaseId>,
+    },
+    /// Lists a folder of the pack store, in order of name.
+    ListPacks {
+        /// Which.
+        folder: String,
+        /// The last name of the previous answer, or nothing.
+        after: String,
+    },
+    /// Lists the folders at the top of the pack store.
+    ListFolders,
+    /// Reads from the pack store.
+    ReadPack {
+        /// Which object.
+        name: String,
+        /// Which bytes.
+        range: Range<u64>,
+    },
+    /// Says what has become of an id.
+    Examine(DatabaseId),
+    /// Shuts out whoever may still have a database that is lost here.
+    Fence(DatabaseId),
+    /// Has every server on the pack store look for new fences.
+    Announce,
+    /// Chooses the id under which a lost database comes back.
+    Reserve {
+        /// Its name.
+        name: Name,
+        /// When it was created.
+        created: Timestamp,
+        /// The id that it had.
+        lost: DatabaseId,
+    },
+    /// Adds a pack to the folder of such an id, or an object to the log of actions.
+    Upload {
+        /// The pack's whole name.
+        name: String,
+        /// How many parts came before.
+        part: u8,
+        /// Whether this completes it.
+        is_last: bool,
+        /// The part.
+        content: Bytes,
+    },
+    /// Gives such an id its history.
+    Adopt {
+        /// The id.
+        database: DatabaseId,
+        /// The history.
+        checkpoint: Bytes,
+        /// The id to whose folder its packs were uploaded, unless they stay in place.
+        copied_to: Option<DatabaseId>,
+    },
+    /// Puts a database that was adopted, or whose name was lost, in the catalog.
+    Publish(DatabaseId),
+    /// Lets the packs of a fenced id be deleted once nothing here needs them.
+    Release(DatabaseId),
+    /// Notes that a backup is complete.
+    NoteBackup {
+        /// Where it went, without any secret.
+        destination: String,
+        /// How long ago it began.
+        age: Duration,
+    },
+}
+
+/// What those requests return.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    /// There is nothing more to say.
+    Done,
+    /// For `Inventory` and `List`, with where to go on unless that was all.
+    Databases(Vec<(Listing, State)>, Option<DatabaseId>),
+    /// For `ListPacks`: names, sizes and times, and whether there are more.
+    Packs(Vec<(String, u64, SystemTime)>, bool),
+    /// For `ListFolders`.
+    Folders(Vec<String>),
+    /// For `ReadPack`, unless the object is missing.
+    Bytes(Option<Bytes>),
+    /// For `Examine`.
+    Condition(Condition),
+    /// For `Reserve`.
+    Reserved(DatabaseId),
+    /// For `Publish`: the name that it got, which is another if its own was taken.
+    Published(Name),
+    /// For [`Manage::Hold`](crate::admin::Manage::Hold): the end of the hold, while there is one.
+    Held(Option<Timestamp>),
+    /// For [`Manage::Lend`](crate::admin::Manage::Lend).
+    Checkpoint(Bytes),
+}
+
+/// What a database's group says of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum State {
+    /// It can be opened.
+    Live,
+    /// It is being created, and may never get a name.
+    Unnamed,
+    /// It can be brought back.
+    Dropped {
+        /// When it was dropped.
+        at: Timestamp,
+        /// Until when.
+        until: Timestamp,
+    },
+    /// It is being deleted, or has been.
+    Destroyed,
+    /// A recovery has begun to make it.
+    Recovering,
+}
+
+/// Whether the cluster has an id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    /// It has all that the pack store has of it.
+    Present,
+    /// It has nothing of it, or only an old state.
+    Lost,
+    /// It has deleted it on request.
+    Destroyed,
+}

@@ -1,0 +1,112 @@
+//! Keeping one backup from deleting packs that another, to the same place, counts on.
+//!
+//! Any number may copy at once, and one deletes only while none copies. Each stores an object to say what it is doing,
+//! and then looks for the other kind. The objects are stored again and again, and one that has stood still is taken
+//! for that of a killed run, going by the store's clock alone.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use pagefold_store::PackStore;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+
+use crate::Error;
+
+pub const FOLDER: &str = "backup/locks";
+const RENEW_EVERY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Activity {
+    Copying,
+    Deleting,
+}
+
+impl Activity {
+    const ALL: [Self; 2] = [Self::Copying, Self::Deleting];
+
+    fn name(self) -> &'static str {
+        match self {
+            Self::Copying => "copying",
+            Self::Deleting => "deleting",
+        }
+    }
+
+    /// After this long, others ignore a lock. Its holder trusts it for half as long. A lock for copying may have to
+    /// share a slow link with packs, and delays nothing that is urgent.
+    fn term(self) -> Duration {
+        Duration::from_secs(if self == Self::Copying { 120 } else { 20 })
+    }
+}
+
+pub struct Lock<'a> {
+    store: &'a dyn PackStore,
+    activity: Activity,
+    name: String,
+    /// When the last renewal began, unless one came too late.
+    renewed: Cell<Option<Instant>>,
+}
+
+impl<'a> Lock<'a> {
+    pub async fn take(store: &'a dyn PackStore, activity: Activity) -> Result<Self, Error> {
+        let name = format!("{FOLDER}/{}-{:016x}", activity.name(), fastrand::u64(..));
+        let lock = Self { store, activity, name, renewed: Some(Instant::now()).into() };
+        lock.renew().await.map(|()| lock)
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    async fn renew(&self) -> Result<(), Error> {
+        let began = Instant::now();
+        self.store.put(&self.name, Bytes::new()).await?;
+        self.renewed.set(self.check().ok().map(|()| began));
+        Ok(())
+    }
+
+    /// Fails if others may have taken this lock's holder for dead.
+    pub fn check(&self) -> Result<(), Error> {
+        let is_fresh = self.renewed.get().is_some_and(|at| at.elapsed() < self.activity.term() / 2);
+        is_fresh
+            .then_some(())
+            .ok_or(Error::Refused("the backup stood still for too long; run it again".into()))
+    }
+
+    /// Whether another run is doing what this one must not overlap with.
+    pub async fn is_opposed(&self) -> Result<bool, Error> {
+        let locks = self.store.list(FOLDER).await?;
+        let own = locks.iter().find(|lock| lock.name == self.name);
+        let now = own.ok_or(Error::Refused("the backup's lock has vanished; run it again".into()))?.stored;
+        let mut is_opposed = false;
+        for lock in &locks {
+            let Some(activity) = Activity::ALL.into_iter().find(|it| lock.name.contains(it.name())) else {
+                continue;
+            };
+            if now.duration_since(lock.stored).is_ok_and(|age| age > activity.term()) {
+                self.store.delete(&lock.name).await?;
+            } else {
+                is_opposed |= activity != self.activity;
+            }
+        }
+        Ok(is_opposed)
+    }
+
+    /// Keeps the lock for as long as `work` takes, and then gives it up.
+    pub async fn during<T>(&self, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        let done = Notify::new();
+        // A renewal is never cut short, or it could land after the lock has been given up.
+        let renew = async {
+            while timeout(RENEW_EVERY, done.notified()).await.is_err() {
+                // `check` fails if this goes on failing.
+                let _ = self.renew().await;
+            }
+        };
+        let (outcome, ()) = tokio::join!(work.inspect(|_| done.notify_one()), renew);
+        // One that is left behind only runs out.
+        let _ = self.store.delete(&self.name).await;
+        outcome
+    }
+}

@@ -1,0 +1,162 @@
+//! Drops that can be undone.
+//!
+//! Such a drop changes the deed, frees the name, and tells the pack store. The database keeps its id and its history
+//! until the patrol finds that its time is up.
+//!
+//! The deed and the name are in different groups, so neither change is atomic with the other. Each drop therefore
+//! frees the name exactly once. If the catalog has the name after that, someone has undone the drop.
+
+use std::sync::Arc;
+
+use pagefold_access::{Access, Grant};
+use pagefold_format::{DatabaseId, Timestamp};
+use pagefold_history::{Dropped, Error};
+use pagefold_protocol::Refusal;
+use pagefold_protocol::recovery::{self, Answer, State};
+
+use crate::groups::Group;
+use crate::node::Node;
+use crate::owner::Owner;
+use crate::ownership::{Deed, Title};
+use crate::pass::{Requester, allow};
+use crate::refusal;
+
+impl Node {
+    /// Takes a database from its owner and leaves `title` on its deed, unless it is held.
+    pub async fn give_up(&self, owner: &Arc<Owner>, title: Title) -> Result<(), Refusal> {
+        let released = owner.history().unless_held(self.release(owner, title)).await.map_err(refusal::of)?;
+        // A write that timed out may have marked the deed all the same.
+        released.map_err(|_| Refusal::Abandoned)?.then_some(()).ok_or(Refusal::NotOwner)
+    }
+
+    /// Drops a database so that it can be brought back.
+    pub async fn discard(&self, owner: &Arc<Owner>) -> Result<(), Refusal> {
+        self.upgrade.require("a drop that can be undone")?;
+        self.give_up(owner, Title::Discarding(owner.history().drop_now())).await
+    }
+
+    pub async fn answer_for_dropped(
+        &self,
+        requester: &Requester,
+        request: recovery::Dropped,
+    ) -> Result<Answer, Refusal> {
+        let grant = &*requester.grant;
+        let find = async |database| {
+            let group = self.groups.of(database).await?;
+            let deed = Deed::key(&group, database).get().await?.ok_or(Refusal::NoDatabase)?;
+            allow(grant, &deed.listing.name, Access::Admin).map(|()| (group, deed))
+        };
+        match request {
+            recovery::Dropped::List { after } => return self.list_dropped(grant, after).await,
+            recovery::Dropped::Settle(database) => {
+                let (group, deed) = find(database).await?;
+                self.settle_drop(&group, deed).await?;
+            }
+            recovery::Dropped::Undo(database) => {
+                let (group, deed) = find(database).await?;
+                let undo =
+                    async { self.undrop(requester, self.settle_drop(&group, deed.clone()).await?).await };
+                self.actions
+                    .record(grant, &deed.listing.name, "undrop", format!("id {database}"), undo)
+                    .await?;
+            }
+            recovery::Dropped::Purge(database) => {
+                let (group, deed) = find(database).await?;
+                let (detail, purge) = (format!("id {database}, for good"), self.purge(&group, &deed));
+                self.actions.record(grant, &deed.listing.name, "drop", detail, purge).await?;
+            }
+            recovery::Dropped::Forget(name) => {
+                allow(grant, &name, Access::Admin)?;
+                let forget = self.take_from_lost(&name, None);
+                self.actions.record(grant, &name, "drop", "which was lost".into(), forget).await?;
+            }
+        }
+        Ok(Answer::Done)
+    }
+
+    async fn list_dropped(&self, grant: &Grant, after: Option<DatabaseId>) -> Result<Answer, Refusal> {
+        let (mut databases, next) = self.inventory(after).await?;
+        databases.retain(|(listing, state)| {
+            grant.databases.covers(listing.name.as_str())
+                && matches!(state, State::Dropped { until, .. } if self.clock.wall() < *until)
+        });
+        Ok(Answer::Databases(databases, next))
+    }
+
+    /// Takes the steps of a drop that follow the first, and returns the deed as it then is.
+    pub async fn settle_drop(&self, group: &Group, deed: Deed) -> Result<Deed, Refusal> {
+        let Title::Discarding(dropped) = deed.title else { return Ok(deed) };
+        self.free_name_once(&deed.listing, dropped.at).await?;
+        let key = Deed::key(group, deed.listing.id);
+        let opened = self.archive.take_over(deed.listing.id, Some(deed.label())).await;
+        opened.iter().for_each(|history| history.close());
+        // From here on, whoever undoes the drop fences this out.
+        if key.get().await?.as_ref() == Some(&deed) {
+            let marked = match async { opened?.set_dropped(Some(dropped)).await }.await {
+                Err(Error::Damaged(_) | Error::Invalid(_) | Error::Superseded(_)) => {
+                    self.archive.mark_unopened(deed.listing.id, deed.label(), dropped).await
+                }
+                marked => marked,
+            };
+            marked.map_err(refusal::of)?;
+            key.swap(Some(&deed), Some(&deed.with(Title::Discarded(dropped)))).await?;
+        }
+        key.get().await?.ok_or(Refusal::NoDatabase)
+    }
+
+    async fn undrop(&self, requester: &Requester, deed: Deed) -> Result<(), Refusal> {
+        let name = &deed.listing.name;
+        match deed.title {
+            Title::Discarded(dropped) if dropped.until > Some(self.clock.wall()) => {}
+            Title::Vacant { .. } | Title::Held { .. } => return Ok(()),
+            _ => return Err(Refusal::Invalid(format!("it is too late to bring {name} back"))),
+        }
+        // This also frees the name from another database that is being dropped.
+        if self.look_up(name).await? != Some(deed.listing.id)
+            && !self.register(&deed.listing, requester).await??
+        {
+            return Err(Refusal::Invalid(format!(
+                "another database is named {name} now; --replace drops that one first, which can be undone too"
+            )));
+        }
+        let is_back = self.look_up(name).await? == Some(deed.listing.id);
+        is_back.then_some(()).ok_or(Refusal::Later(format!("{name} is being dropped")))
+    }
+
+    /// For a deed that the catalog leads to, though it says that the database is dropped: frees the name, or else
+    /// completes the undoing of the drop.
+    pub async fn reconcile(&self, group: &Group, deed: &Deed, dropped: Dropped) -> Result<(), Refusal> {
+        self.free_name_once(&deed.listing, dropped.at).await?;
+        if self.listed(&deed.listing.name).await? == Some(deed.listing.id) {
+            let vacant = deed.with(Title::Vacant { heir: None });
+            Deed::key(group, deed.listing.id).swap(Some(deed), Some(&vacant)).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes a dropped database for good.
+    async fn purge(&self, group: &Group, deed: &Deed) -> Result<(), Refusal> {
+        match deed.title {
+            Title::Discarding(_) | Title::Discarded(_) => {
+                if !Deed::key(group, deed.listing.id)
+                    .swap(Some(deed), Some(&deed.with(Title::Dropping)))
+                    .await?
+                {
+                    return Err(Refusal::Later("the drop is being completed or undone".into()));
+                }
+            }
+            Title::Dropping | Title::Dropped(_) => {}
+            _ => return Err(Refusal::Invalid(format!("{} is not dropped", deed.listing.name))),
+        }
+        self.finish_drop(&deed.listing).await
+    }
+
+    /// Does what is due for a dropped database. `now` must be a time that has certainly come.
+    pub async fn tidy_dropped(&self, group: &Group, deed: &Deed, now: Timestamp) -> Result<(), Refusal> {
+        match deed.title {
+            Title::Discarding(_) => self.settle_drop(group, deed.clone()).await.map(drop),
+            Title::Discarded(dropped) if dropped.until <= Some(now) => self.purge(group, deed).await,
+            _ => Ok(()),
+        }
+    }
+}

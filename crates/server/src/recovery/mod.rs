@@ -1,0 +1,248 @@
+//! A server's part in backups and recovery. The `pagefold-recovery` crate decides what to do; these steps make sure
+//! that whatever it asks, no database that the cluster has is harmed.
+
+mod backups;
+mod packs;
+mod watch;
+
+use pagefold_access::Grant;
+use pagefold_format::{DatabaseId, words};
+use pagefold_history::{Checkpoint, Folder, Standing};
+use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
+use pagefold_protocol::recovery::{Answer, Condition, Request, State};
+use pagefold_protocol::{Name, Refusal};
+
+use crate::groups::{self, Group};
+use crate::keys::Key;
+use crate::node::Node;
+use crate::ownership::{Deed, Title};
+use crate::refusal;
+
+/// The id under which a lost one comes back.
+fn successor(first: &Group, lost: DatabaseId) -> Key<'_, DatabaseId> {
+    Key::new(&first.records, format!("recovered/{lost}"))
+}
+
+impl Node {
+    pub async fn answer_for_recovery(&self, grant: &Grant, request: Request) -> Result<Answer, Refusal> {
+        self.upgrade.require("backup and recovery")?;
+        let store = self.archive.pack_store();
+        match request {
+            Request::Inventory { after } => {
+                let (databases, next) = self.inventory(after).await?;
+                return Ok(Answer::Databases(databases, next));
+            }
+            Request::ListPacks { folder, after } => return packs::list(store, &folder, &after).await,
+            Request::ListFolders => return store.folders().await.map(Answer::Folders).map_err(packs::later),
+            Request::ReadPack { name, range } => return packs::read(store, &name, range).await,
+            Request::Examine(database) => return self.examine(database).await.map(Answer::Condition),
+            Request::Reserve { name, created, lost } => {
+                let lost = Listing { name, id: lost, group: groups::number_of(lost), created };
+                return self.reserve_successor(lost).await.map(Answer::Reserved);
+            }
+            Request::Publish(database) => return self.publish(database).await.map(Answer::Published),
+            Request::Fence(database) => self.fence(database).await?,
+            Request::Announce => watch::announce(store).await?,
+            Request::Upload { name, part, is_last, content } => {
+                self.check_upload(&name).await?;
+                packs::upload(store, &name, (part, is_last), content).await?;
+            }
+            Request::Adopt { database, checkpoint, copied_to } => {
+                let checkpoint =
+                    Checkpoint::decode(&checkpoint).map_err(|it| Refusal::Invalid(it.to_string()))?;
+                self.adopt(grant, database, checkpoint, copied_to).await?;
+            }
+            Request::Release(database) => self.release_packs(database).await?,
+            Request::NoteBackup { destination, age } => self.note_backup(destination, age).await?,
+        }
+        Ok(Answer::Done)
+    }
+
+    /// Some of the databases that the groups have, and where to go on if there may be more.
+    pub async fn inventory(
+        &self,
+        after: Option<DatabaseId>,
+    ) -> Result<(Vec<(Listing, State)>, Option<DatabaseId>), Refusal> {
+        self.groups.refresh().await?;
+        let (after, mut databases) = (after.unwrap_or_default(), Vec::new());
+        for group in self.groups.all().iter().filter(|group| group.number >= groups::number_of(after)) {
+            let deeds = Deed::key(group, after).following(MAX_ENTRIES).await;
+            let deeds = deeds.map_err(|why| Refusal::Later(format!("group {}: {why}", group.number)))?;
+            let next = deeds.get(MAX_ENTRIES - 1).map(|deed| deed.listing.id);
+            databases.extend(deeds.into_iter().map(|deed| (deed.listing, deed.title.state())));
+            if next.is_some() || databases.len() >= MAX_ENTRIES {
+                let next = databases.last().map(|(listing, _)| listing.id);
+                return Ok((databases, next));
+            }
+        }
+        Ok((databases, None))
+    }
+
+    /// The deed of an id whose group this cluster may not have.
+    pub async fn deed(&self, database: DatabaseId) -> Result<Option<Deed>, Refusal> {
+        match self.groups.of(database).await {
+            Err(Refusal::NoDatabase) => Ok(None),
+            group => Deed::key(&*group?, database).get().await,
+        }
+    }
+
+    pub async fn examine(&self, database: DatabaseId) -> Result<Condition, Refusal> {
+        let state = self.deed(database).await?.map(|deed| deed.title.state());
+        if self.groups.known(database).is_none() {
+            return Ok(Condition::Lost);
+        }
+        Ok(match (state, self.archive.standing(database).await.map_err(refusal::of)?) {
+            (Some(State::Destroyed), _) | (_, Standing::Destroyed) => Condition::Destroyed,
+            (None, _) | (_, Standing::Stale) => Condition::Lost,
+            (Some(_), Standing::Current | Standing::Unused) => Condition::Present,
+        })
+    }
+
+    async fn fence(&self, database: DatabaseId) -> Result<(), Refusal> {
+        match self.examine(database).await? {
+            Condition::Present => Err(Refusal::Invalid(format!("the database {database} is not lost"))),
+            Condition::Destroyed => Ok(()),
+            Condition::Lost => {
+                Folder::fence(self.archive.pack_store(), database).await.map_err(refusal::of)?;
+                if let Some(group) = self.groups.known(database) {
+                    Deed::key(&group, database).set(None).await?;
+                }
+                // Other servers find out within seconds.
+                self.set_aside.remove(database);
+                self.evict(database);
+                Ok(())
+            }
+        }
+    }
+
+    /// All who ask get the same answer, so a recovery that is repeated goes on where the last one stopped.
+    async fn reserve_successor(&self, lost: Listing) -> Result<DatabaseId, Refusal> {
+        if self.examine(lost.id).await? == Condition::Present {
+            return Err(Refusal::Invalid(format!("{} is not lost", lost.name)));
+        }
+        let first = self.groups.first();
+        let key = successor(&first, lost.id);
+        let earlier = key.get().await?;
+        if let Some(earlier) = earlier
+            && self.examine(earlier).await? == Condition::Present
+        {
+            return Ok(earlier);
+        }
+        // Forks stay with the databases whose layers they share, as those were all in one group.
+        let all = self.groups.all();
+        let group = &all[usize::from(lost.group) % all.len()];
+        group.check_number().await?;
+        let id = group.database_id(fastrand::u64(..));
+        let deed = Deed { listing: Listing { id, group: group.number, ..lost }, title: Title::Recovering };
+        let is_new = Deed::key(group, id).swap(None, Some(&deed)).await?;
+        if is_new && key.swap(earlier.as_ref(), Some(&id)).await? {
+            return Ok(id);
+        }
+        Deed::key(group, id).swap(Some(&deed), None).await?;
+        Err(Refusal::Later("another recovery is at work on the same database".into()))
+    }
+
+    async fn check_upload(&self, name: &str) -> Result<(), Refusal> {
+        let is_open = match name.split_once('/').map(|(folder, _)| (folder, folder.parse())) {
+            Some((_, Ok(id))) => self.deed(id).await?.is_some_and(|deed| deed.title == Title::Recovering),
+            Some((folder, Err(_))) => folder == "actions",
+            None => false,
+        };
+        is_open.then_some(()).ok_or(Refusal::Invalid("that is in no folder that is being recovered".into()))
+    }
+
+    async fn adopt(
+        &self,
+        grant: &Grant,
+        database: DatabaseId,
+        checkpoint: Checkpoint,
+        copied_to: Option<DatabaseId>,
+    ) -> Result<(), Refusal> {
+        if successor(&self.groups.first(), checkpoint.id).get().await? != Some(database) {
+            return Err(Refusal::Invalid(format!("{database} was not reserved for {}", checkpoint.id)));
+        }
+        let deed = self.deed(database).await?.ok_or(Refusal::NoDatabase)?;
+        if deed.title != Title::Recovering {
+            return Ok(());
+        }
+        let (version, through) = (checkpoint.head().version, words::time(checkpoint.complete_through()));
+        let detail = format!("from id {}, up to version {version} at {through}", checkpoint.id);
+        let adopt = async { self.archive.adopt(database, checkpoint, copied_to).await.map_err(refusal::of) };
+        self.actions.record(grant, &deed.listing.name, "recover", detail, adopt).await
+    }
+
+    async fn publish(&self, database: DatabaseId) -> Result<Name, Refusal> {
+        let group = self.groups.of(database).await?;
+        let key = Deed::key(&group, database);
+        let deed = key.get().await?.ok_or(Refusal::NoDatabase)?;
+        let mut listing = deed.listing.clone();
+        let checkpoint =
+            self.archive.current_checkpoint(database, deed.label()).await.map_err(refusal::of)?;
+        if self.listed(&listing.name).await?.is_some_and(|named| checkpoint.ancestors().contains(&named)) {
+            self.take_from_lost(&listing.name, checkpoint.dropped().is_none().then_some(&listing)).await?;
+        }
+        match (&deed.title, checkpoint.dropped()) {
+            (Title::Recovering, Some(dropped)) => {
+                self.free_name_once(&listing, dropped.at).await?;
+                key.swap(Some(&deed), Some(&deed.with(Title::Discarded(dropped)))).await?;
+            }
+            (Title::Recovering, None) => {
+                if !self.take_name(&listing).await? {
+                    listing.name = spare_name(&listing);
+                    self.take_name(&listing).await?.then_some(()).ok_or_else(|| taken(&listing))?;
+                }
+                let published = Deed { listing: listing.clone(), title: Title::Vacant { heir: None } };
+                key.swap(Some(&deed), Some(&published)).await?;
+                self.archive.store_checkpoint(database, published.label()).await.map_err(refusal::of)?;
+            }
+            (title, _) if title.state() == State::Live => {
+                self.take_name(&listing).await?.then_some(()).ok_or_else(|| taken(&listing))?;
+            }
+            _ => {}
+        }
+        Ok(listing.name)
+    }
+
+    /// Registers a name, once any drop that it is waiting for has been completed.
+    async fn take_name(&self, listing: &Listing) -> Result<bool, Refusal> {
+        if self.register_again(listing).await? {
+            return Ok(true);
+        }
+        let Some(named) = self.listed(&listing.name).await? else {
+            return self.register_again(listing).await;
+        };
+        Ok(self.deed(named).await?.is_some()
+            && self.look_up(&listing.name).await?.is_none()
+            && self.register_again(listing).await?)
+    }
+
+    async fn release_packs(&self, database: DatabaseId) -> Result<(), Refusal> {
+        if self.examine(database).await? == Condition::Present || self.deed(database).await?.is_some() {
+            return Ok(());
+        }
+        let stores: Vec<_> = self.groups.all().iter().map(|group| group.store.clone()).collect();
+        self.archive.release(database, &stores).await.map_err(refusal::of)
+    }
+
+    /// What to tell a client that still has an id which the cluster has not.
+    pub async fn explain_absence(&self, database: DatabaseId) -> Refusal {
+        match successor(&self.groups.first(), database).get().await {
+            Ok(Some(_)) => Refusal::OutOfRange(
+                "the database was lost and has been recovered, so commits that this connection saw may be gone; \
+                 open it again"
+                    .into(),
+            ),
+            _ => Refusal::NoDatabase,
+        }
+    }
+}
+
+/// A name for a database whose own belongs to another by now.
+fn spare_name(Listing { name, id, .. }: &Listing) -> Name {
+    let start: String = name.as_str().chars().take(160).collect();
+    format!("{start}.recovered-{id}").parse().expect("a name with such an end is still a name")
+}
+
+fn taken(Listing { name, id, .. }: &Listing) -> Refusal {
+    Refusal::Invalid(format!("another database has the name {name}; drop that one to bring back {id}"))
+}

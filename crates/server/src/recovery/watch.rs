@@ -1,0 +1,130 @@
+//! What a server tells the pack store, and learns from it, apart from any one database.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, stream};
+use pagefold_history::{Error, Watermark};
+use pagefold_protocol::Refusal;
+use pagefold_store::PackStore;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::packs::later;
+use crate::groups::Group;
+use crate::node::Node;
+use crate::owner::Owner;
+use crate::ownership::LeaseId;
+use crate::refusal;
+
+/// How often the watermarks are raised. With the margin, it bounds how far back an idle database is recovered.
+const WATERMARK_EVERY: Duration = Duration::from_secs(15);
+/// How far behind a successor's clock may be, and no commit of its get a time that a watermark covers.
+const CLOCK_MARGIN: Duration = Duration::from_secs(5);
+const FORGET_EVERY: Duration = Duration::from_secs(24 * 3600);
+/// Each recovery leaves an object in this folder, so that a server need not look for each database's fence.
+const ANNOUNCEMENTS: &str = "recoveries";
+const LISTEN_EVERY: Duration = Duration::from_secs(5);
+const PARALLEL_DATABASES: usize = 16;
+/// How long a server that is leaving goes on folding.
+const LAST_FOLDS: Duration = Duration::from_secs(3);
+
+/// The object that a lease's watermarks are in, and what it says.
+type Stored = (String, Vec<Watermark>);
+
+pub async fn announce(store: &dyn PackStore) -> Result<(), Refusal> {
+    store.put(&format!("{ANNOUNCEMENTS}/{:016x}", fastrand::u64(..)), Bytes::new()).await.map_err(later)
+}
+
+impl Node {
+    /// Does so until it is cancelled. A lease that is lost leaves its last watermarks standing.
+    pub async fn keep_raising_watermarks(&self) {
+        let (mut stored, mut forgot) = (HashMap::<LeaseId, Stored>::new(), Instant::now());
+        loop {
+            sleep(WATERMARK_EVERY.mul_f64(0.75 + fastrand::f64() / 4.0)).await;
+            let mut current = HashMap::new();
+            for group in self.groups.all() {
+                let Some(lease) = group.leases.own().map(|lease| lease.id) else { continue };
+                let last = current.entry(lease).or_insert(stored.remove(&lease).unwrap_or_default());
+                if let Err(refusal) = self.raise_watermarks(&group, lease, last).await {
+                    tracing::debug!(%refusal, "could not store the watermarks");
+                }
+            }
+            stored = current;
+            if forgot.elapsed() > FORGET_EVERY
+                && let Some(now) = self.archive.witness().now()
+                && Watermark::forget_old(self.archive.pack_store(), now).await.is_ok()
+            {
+                forgot = Instant::now();
+            }
+        }
+    }
+
+    async fn raise_watermarks(
+        &self,
+        group: &Group,
+        lease: LeaseId,
+        last: &mut Stored,
+    ) -> Result<(), Refusal> {
+        let earlier: HashMap<_, _> = last.1.iter().map(|it| ((it.id, it.version), it.through)).collect();
+        let owners = self.owners().into_iter().filter(|owner| owner.lease().id == lease);
+        let mut watermarks: Vec<_> =
+            owners.filter_map(|owner| owner.history().watermark(CLOCK_MARGIN)).collect();
+        for watermark in &mut watermarks {
+            let earlier = earlier.get(&(watermark.id, watermark.version));
+            watermark.through = watermark.through.max(earlier.copied().unwrap_or_default());
+        }
+        if watermarks.is_empty() || watermarks == last.1 || group.leases.is_over(lease).await? {
+            return Ok(());
+        }
+        let store = self.archive.pack_store();
+        let name = Watermark::store(store, &watermarks).await.map_err(refusal::of)?;
+        match std::mem::replace(last, (name, watermarks)) {
+            (replaced, _) if replaced.is_empty() => Ok(()),
+            (replaced, _) => store.delete(&replaced).await.map_err(later),
+        }
+    }
+
+    /// Listens for recoveries until it is cancelled, and stops serving what they have taken over.
+    pub async fn keep_listening(&self) {
+        let mut heard = Vec::new();
+        loop {
+            sleep(LISTEN_EVERY).await;
+            let Ok(announcements) = self.archive.pack_store().list(ANNOUNCEMENTS).await else { continue };
+            if announcements != heard {
+                let check = |owner: Arc<Owner>| async move { owner.history().check_fence().await }.boxed();
+                let checks: Vec<_> = self.owners().into_iter().map(check).collect();
+                let outcomes: Vec<_> =
+                    stream::iter(checks).buffer_unordered(PARALLEL_DATABASES).collect().await;
+                if !outcomes.iter().any(|outcome| matches!(outcome, Err(Error::Unavailable(_)))) {
+                    heard = announcements;
+                }
+            }
+            for owner in self.superseded() {
+                // A recovery in this cluster takes the deed away.
+                if self.deed(owner.deed().listing.id).await == Ok(None) {
+                    owner.stop();
+                }
+            }
+        }
+    }
+
+    /// The owners here whose databases have been recovered elsewhere.
+    pub fn superseded(&self) -> Vec<Arc<Owner>> {
+        self.owners().into_iter().filter(|owner| owner.history().unless_superseded().is_err()).collect()
+    }
+
+    /// Folds for owners that have stopped. Their databases may be without one for minutes.
+    pub async fn fold_for(owners: Vec<Arc<Owner>>) {
+        let fold = |owner: Arc<Owner>| {
+            async move {
+                // This fails if there is a successor already, who will do it instead.
+                let _ = async { owner.history().fold().await.and(owner.history().checkpoint().await) }.await;
+            }
+            .boxed()
+        };
+        let folds: Vec<_> = owners.into_iter().map(fold).collect();
+        let _ = timeout(LAST_FOLDS, stream::iter(folds).buffer_unordered(PARALLEL_DATABASES).count()).await;
+    }
+}

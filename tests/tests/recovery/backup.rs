@@ -1,0 +1,177 @@
+//! Backups.
+
+use std::process::{Child, Stdio};
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use pagefold_tests::{Pagefold, Sql, binary, connect};
+
+use crate::record::Record;
+use crate::*;
+
+const BACKUP: [&str; 3] = ["backup", "--to", "backup"];
+
+/// A backup that runs again and again, until it is dropped and thereby killed.
+struct Running(Child);
+
+impl Running {
+    fn start(pagefold: &Pagefold) -> Self {
+        let mut command = pagefold.client(binary());
+        Self(command.args(BACKUP).args(["--every", "5ms"]).stdout(Stdio::null()).spawn().unwrap())
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// A new server, with all that is in another's backup.
+fn restored(source: &Pagefold) -> (Pagefold, std::collections::BTreeMap<String, String>) {
+    let new = Pagefold::serve();
+    let times = recover(&new, &["--from", text(&source.path("backup"))]);
+    (new, times)
+}
+
+#[test]
+fn one_that_succeeds_has_every_earlier_commit_under_traffic_and_collection() {
+    let mut source = Pagefold::serve();
+    let record = Record::new(&source, &["shop", "brief"]);
+    source.command(&["retention", "brief", "1s"]);
+    let began = record.under_load(&source.url.clone(), || {
+        let began = thread::scope(|scope| {
+            let collector = scope.spawn(|| source.command(&["gc", "brief"]));
+            let _rival = Running::start(&source);
+            loop {
+                let began = now();
+                source.command(&BACKUP);
+                if collector.is_finished() {
+                    break began;
+                }
+            }
+        });
+        record.progress();
+        lose_commit_store(&mut source);
+        began
+    });
+    let (new, times) = restored(&source);
+    assert!(times.values().all(|time| *time >= began));
+    record.check(&new, "shop", "", &times["shop"]);
+    let last = record.of("brief").into_iter().rfind(|commit| commit.time <= times["brief"]).unwrap();
+    assert_eq!(new.open("brief").number("SELECT max(number) FROM ledger"), last.number);
+    new.command(&["verify", "brief"]);
+}
+
+#[test]
+fn whenever_it_is_killed_the_backup_can_be_recovered() {
+    let source = Pagefold::serve();
+    let record = Record::new(&source, &["shop", "brief"]);
+    source.command(&["retention", "brief", "1s"]);
+    let began = now();
+    source.command(&BACKUP);
+    record.under_load(&source.url, || {
+        for millis in (0..120).step_by(10) {
+            let backup = Running::start(&source);
+            sleep(Duration::from_millis(millis));
+            drop(backup);
+            let (new, times) = restored(&source);
+            for name in ["shop", "brief"] {
+                assert!(times[name] >= began);
+                new.command(&["verify", name]);
+                let rows = new.open(name).number("SELECT count(*) FROM ledger");
+                record.progress();
+                let earlier = record.of(name).iter().filter(|commit| commit.time <= times[name]).count();
+                assert_eq!(rows, earlier as i64);
+            }
+            // A run that was killed while deleting would keep the next waiting for 20 s.
+            std::fs::remove_dir_all(source.path("backup/backup/locks")).ok();
+        }
+    });
+}
+
+#[test]
+fn it_copies_only_what_is_new_and_the_cluster_knows_its_age() {
+    let source = Pagefold::serve_with(&["--metrics=+1"]);
+    let db = source.open("shop");
+    db.run("CREATE TABLE t AS SELECT randomblob(20000000) AS x");
+    source.command(&["fork", "shop", "trial"]);
+    assert!(!source.monitor("/metrics").contains("backup_age"));
+    let report = source.command(&BACKUP);
+    assert!(report.contains("of which 20."), "{report}");
+    db.run("INSERT INTO t VALUES (1)");
+    let report = source.command(&BACKUP);
+    assert!(!report.contains("MB"), "{report}");
+    assert!(source.command(&BACKUP).contains(" 0 B was new"));
+    assert!(source.monitor("/metrics").contains("\npagefold_backup_age_seconds "));
+    assert!(source.command(&["status"]).contains(" s old, in backup"));
+    assert!(complaint(&source, &["backup", "--to", text(&packs_of(&source))]).contains("a place of its own"));
+    let (new, _) = restored(&source);
+    assert_eq!(new.open("trial").number("SELECT length(x) FROM t"), 20_000_000);
+}
+
+#[test]
+fn neither_a_drop_nor_a_shortened_window_reaches_it() {
+    let source = Pagefold::serve();
+    let record = Record::new(&source, &["shortened", "deleted"]);
+    record.under_load(&source.url, || record.progress());
+    source.command(&BACKUP);
+
+    source.command(&["drop", "deleted", "--forever", "--yes"]);
+    source.command(&["retention", "shortened", "1s"]);
+    let unseen = record.add(&source, "shortened");
+    let last = record.add(&source, "shortened");
+    sleep(Duration::from_secs(2));
+    source.command(&["gc", "shortened"]);
+    assert!(
+        complaint(&source, &["verify", "shortened", "--at", &record.of("shortened")[0].time])
+            .contains("expired")
+    );
+    source.command(&BACKUP);
+    source.command(&BACKUP);
+
+    let (new, times) = restored(&source);
+    assert_eq!(json(&new, &["info", "shortened"])["retention"], "30d");
+    for commit in record.of("shortened") {
+        let past = connect(&format!("{}&at={}", new.uri("shortened"), commit.time));
+        // The source collected this one before any backup could see it.
+        let expected = (commit.version != unseen.version).then_some(commit.number);
+        assert_eq!(past.ok().map(|past| past.number("SELECT max(number) FROM ledger")), expected);
+    }
+    assert!(times["shortened"] > last.time);
+    assert_eq!(names(&new, &["--dropped"]), ["deleted"]);
+    new.command(&["undrop", "deleted"]);
+    record.check(&new, "deleted", "", &times["deleted"]);
+
+    // The cluster that dropped it can have it back as well.
+    assert!(recover(&source, &["--from", "backup"]).keys().eq(["deleted"]));
+    source.command(&["undrop", "deleted"]);
+    source.command(&["verify", "deleted"]);
+}
+
+#[test]
+fn once_the_old_window_has_passed_it_lets_go_too() {
+    let source = Pagefold::serve();
+    source.open("shop").run("CREATE TABLE t(x)");
+    source.command(&["retention", "shop", "2s"]);
+    source.command(&BACKUP);
+    source.command(&["drop", "shop", "--forever", "--yes"]);
+    eventually("the backup was empty", || {
+        source.command(&BACKUP);
+        packs_in(&source.path("backup")).is_empty()
+    });
+    assert!(restored(&source).1.is_empty());
+}
+
+#[test]
+fn a_name_that_has_been_taken_meanwhile_is_not_overwritten() {
+    let (source, new) = (Pagefold::serve(), Pagefold::serve());
+    source.open("shop").run("CREATE TABLE t AS SELECT 'old' AS x");
+    source.command(&BACKUP);
+    new.open("shop").run("CREATE TABLE t AS SELECT 'new' AS x");
+    let Recovery { times, complaint } = try_to_recover(&new, &["--from", text(&source.path("backup"))]);
+    let spare = times.keys().next().unwrap();
+    assert!(complaint.unwrap().contains(&format!("shop is recovered as {spare}")));
+    assert_eq!([spare, "shop"].map(|name| new.open(name).text("SELECT x FROM t")), ["old", "new"]);
+}

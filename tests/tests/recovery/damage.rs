@@ -1,0 +1,108 @@
+//! A pack store or a backup in which something is damaged or missing.
+
+use std::fs;
+use std::path::Path;
+
+use pagefold_tests::Pagefold;
+
+use crate::record::Record;
+use crate::*;
+
+const NAMES: [&str; 7] = ["whole", "flipped", "missing", "cut", "emptied", "one-copy", "undescribed"];
+
+fn flip(file: &Path) {
+    let mut bytes = fs::read(file).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(file, bytes).unwrap();
+}
+
+/// A stopped server whose databases each have three layers, with a backup, and the databases' ids.
+fn three_layers() -> (Pagefold, Record, [String; 7]) {
+    let mut old = Pagefold::serve();
+    let record = Record::new(&old, &NAMES);
+    for name in [NAMES; 3].concat() {
+        record.add(&old, name);
+        old.command(&["gc", name]);
+    }
+    old.command(&["backup", "--to", "backup"]);
+    let ids = NAMES.map(|name| id_of(&old, name));
+    old.kill();
+    (old, record, ids)
+}
+
+/// Returns the packs that it has harmed, relative to the store.
+fn harm(
+    store: &Path,
+    [_, flipped, missing, cut, emptied, one_copy, undescribed]: &[String; 7],
+) -> Vec<String> {
+    let harmed = [(flipped, 1), (missing, 2), (cut, 1), (emptied, 0)]
+        .map(|(id, at)| packs_in(&store.join(id)).remove(at));
+    flip(&harmed[0]);
+    fs::remove_file(&harmed[1]).unwrap();
+    fs::File::options().write(true).open(&harmed[2]).unwrap().set_len(20).unwrap();
+    fs::remove_file(&harmed[3]).unwrap();
+    flip(&files(&store.join("checkpoints").join(one_copy))[0]);
+    fs::remove_dir_all(store.join("checkpoints").join(undescribed)).unwrap();
+    harmed.iter().map(|pack| text(pack.strip_prefix(store).unwrap()).into()).collect()
+}
+
+#[test]
+fn the_error_names_what_is_lost_and_the_rest_is_recovered() {
+    for is_backup in [false, true] {
+        let (old, record, ids) = three_layers();
+        let store = if is_backup { old.path("backup") } else { packs_of(&old) };
+        let harmed = harm(&store, &ids);
+        let new = if is_backup { Pagefold::serve() } else { serve_on(&store) };
+        let Recovery { times, complaint } = try_to_recover(&new, &["--from", text(&store)]);
+
+        let complaint = complaint.expect("the damage went unmentioned");
+        for (name, what) in NAMES[1..5].iter().zip(&harmed) {
+            assert!(complaint.lines().any(|line| line.contains(name) && line.contains(what)), "{complaint}");
+        }
+        assert!(complaint.contains(&format!("checkpoints/{}", ids[6])), "{complaint}");
+        assert_eq!(complaint.lines().count(), 6, "{complaint}");
+        assert!(times.keys().eq(["cut", "flipped", "missing", "one-copy", "whole"]));
+        for (name, commits) in [("whole", 3), ("flipped", 1), ("missing", 2), ("cut", 1), ("one-copy", 3)] {
+            assert_eq!(record.of(name).iter().filter(|commit| commit.time <= times[name]).count(), commits);
+            record.check(&new, name, "", &times[name]);
+        }
+    }
+}
+
+#[test]
+fn a_backup_makes_up_for_damage_in_the_pack_store() {
+    let (old, record, ids) = three_layers();
+    harm(&packs_of(&old), &ids);
+    let new = serve_on(&packs_of(&old));
+    let times = recover(&new, &["--from", text(&old.path("backup"))]);
+    for name in NAMES {
+        assert!(times[name] >= record.of(name).pop().unwrap().time);
+        record.check(&new, name, "", &times[name]);
+    }
+}
+
+#[test]
+fn a_damaged_checkpoint_is_named_and_the_one_before_it_is_used() {
+    let (old, record, ids) = three_layers();
+    let newest = files(&packs_of(&old).join("checkpoints").join(&ids[0])).pop().unwrap();
+    flip(&newest);
+    let new = serve_on(&packs_of(&old));
+    let Recovery { times, complaint } = try_to_recover(&new, &[]);
+    assert!(complaint.unwrap().contains(newest.file_name().unwrap().to_str().unwrap()));
+    assert_eq!(record.of("whole").iter().filter(|commit| commit.time <= times["whole"]).count(), 2);
+    record.check(&new, "whole", "", &times["whole"]);
+}
+
+#[test]
+fn a_backup_does_not_copy_damage_and_mends_its_own_missing_packs() {
+    let (mut old, _, ids) = three_layers();
+    old.start();
+    let [mended, spoiled] = [0, 1].map(|at| packs_in(&old.path("backup").join(&ids[at])).remove(0));
+    fs::remove_file(&mended).unwrap();
+    fs::remove_file(&spoiled).unwrap();
+    flip(&packs_in(&packs_of(&old).join(&ids[1]))[0]);
+    let complaint = complaint(&old, &["backup", "--to", "backup"]);
+    assert!(complaint.contains("flipped") && complaint.contains(&ids[1]), "{complaint}");
+    assert!(mended.exists() && !spoiled.exists());
+}

@@ -1,0 +1,106 @@
+//! Drops that can be undone, and holds.
+
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use pagefold_tests::{Pagefold, Sql, binary, connect};
+
+use crate::record::Record;
+use crate::*;
+
+#[test]
+fn a_drop_under_load_frees_the_name_and_is_undone_with_every_commit() {
+    let mut pagefold = Pagefold::serve();
+    let record = Record::new(&pagefold, &["shop"]);
+    record.under_load(&pagefold.url, || pagefold.command(&["drop", "shop"]));
+    assert!(names(&pagefold, &[]).is_empty());
+    pagefold.open("shop").run("CREATE TABLE other(x)");
+    pagefold.kill();
+    pagefold.start();
+
+    assert_eq!(names(&pagefold, &["--dropped"]), ["shop"]);
+    assert!(complaint(&pagefold, &["undrop", "shop"]).contains("--replace"));
+    pagefold.command(&["undrop", "shop", "--replace"]);
+    record.check(&pagefold, "shop", "", &now());
+    pagefold.command(&["undrop", "shop", "--replace"]);
+    pagefold.open("shop").run("SELECT * FROM other");
+
+    // The pack store knows which of the two is dropped.
+    pagefold.kill();
+    let new = serve_on(&packs_of(&pagefold));
+    recover(&new, &[]);
+    new.open("shop").run("SELECT * FROM other");
+    assert_eq!(names(&new, &["--dropped"]), ["shop"]);
+}
+
+#[test]
+fn drops_and_undrops_that_race_never_lose_the_database_or_its_name() {
+    let pagefold = Pagefold::serve();
+    pagefold.open("shop").run("CREATE TABLE t(x)");
+    thread::scope(|scope| {
+        for verb in ["drop", "undrop", "info", "drop", "undrop"] {
+            let pagefold = &pagefold;
+            scope.spawn(move || {
+                (0..25).for_each(|_| _ = pagefold.client(binary()).args([verb, "shop"]).output())
+            });
+        }
+    });
+    if names(&pagefold, &["--dropped"]) == ["shop"] {
+        pagefold.command(&["undrop", "shop"]);
+    }
+    assert_eq!((names(&pagefold, &[]), names(&pagefold, &["--dropped"])), (vec!["shop".into()], vec![]));
+    pagefold.open("shop").run("SELECT * FROM t");
+}
+
+#[test]
+fn forever_asks_first_and_a_drop_becomes_final_when_the_window_has_passed() {
+    let pagefold = Pagefold::serve();
+    for name in ["brief", "purged", "deleted"] {
+        pagefold.open(name).run("CREATE TABLE t(x)");
+    }
+    assert!(complaint(&pagefold, &["drop", "deleted", "--forever"]).contains("--yes"));
+    pagefold.command(&["retention", "brief", "1s"]);
+    for arguments in
+        [&["brief"][..], &["purged"], &["purged", "--forever", "--yes"], &["deleted", "--forever", "--yes"]]
+    {
+        pagefold.command(&[&["drop"], arguments].concat());
+    }
+    eventually("no pack was left", || packs_in(&packs_of(&pagefold)).is_empty());
+    assert!(names(&pagefold, &["--dropped"]).is_empty());
+    assert!(complaint(&pagefold, &["undrop", "brief"]).contains("list --dropped"));
+}
+
+#[test]
+fn under_a_hold_nothing_is_collected_or_dropped_and_it_cannot_be_shortened() {
+    let mut pagefold = Pagefold::serve();
+    let record = Record::new(&pagefold, &["shop"]);
+    let until = in_seconds(3600);
+    pagefold.command(&["hold", "shop", "--until", &until]);
+    pagefold.command(&["retention", "shop", "1s"]);
+    record.under_load(&pagefold.url, || sleep(Duration::from_secs(2)));
+    pagefold.command(&["gc", "shop"]);
+    pagefold.kill();
+    pagefold.start();
+
+    assert!(
+        complaint(&pagefold, &["hold", "shop", "--until", &in_seconds(60)]).contains("only be lengthened")
+    );
+    for more in [&[][..], &["--forever", "--yes"]] {
+        assert!(complaint(&pagefold, &[&["drop", "shop"], more].concat()).contains(&until));
+    }
+    record.check(&pagefold, "shop", "", &now());
+    assert_eq!(json(&pagefold, &["info", "shop"])["held_until"], until);
+    pagefold.command(&["fork", "shop", "trial"]);
+    pagefold.command(&["drop", "trial", "--forever", "--yes"]);
+    connect(&format!("{}&version=1", pagefold.uri("shop"))).unwrap().check();
+}
+
+#[test]
+fn a_hold_ends() {
+    let pagefold = Pagefold::serve();
+    pagefold.open("shop").run("CREATE TABLE t(x)");
+    assert!(complaint(&pagefold, &["hold", "shop", "--until", &now()]).contains("has passed"));
+    pagefold.command(&["hold", "shop", "--until", &in_seconds(5)]);
+    eventually("the hold ended", || pagefold.command(&["hold", "shop"]).contains("not held"));
+    pagefold.command(&["drop", "shop"]);
+}

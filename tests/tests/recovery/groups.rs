@@ -1,0 +1,108 @@
+//! One etcd group loses its three disks, in a cluster that goes on running.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use pagefold_tests::{Pagefold, Sql, binary, connect, output};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::record::Record;
+use crate::*;
+
+const NAMES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
+
+fn cluster(folder: &tempfile::TempDir) -> Pagefold {
+    Pagefold::cluster(&["--servers", "2", "--groups", "2", "--packs", text(folder.path())])
+}
+
+/// Kills a group's members, and has `change` do something to each one's disk before any can start again.
+fn change_disks(pagefold: &Pagefold, group: usize, change: impl Fn(&PathBuf)) {
+    let members: Vec<_> = pagefold.nodes().into_iter().filter(|node| node["role"] == "etcd").collect();
+    pagefold.signal(Signal::STOP);
+    for member in &members[3 * group..][..3] {
+        let _ = kill_process(Pid::from_raw(member["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL);
+        change(&PathBuf::from(member["data"].as_str().unwrap()));
+    }
+    pagefold.signal(Signal::CONT);
+}
+
+fn put_away(disk: &PathBuf) {
+    fs::rename(disk, disk.with_extension("away")).unwrap();
+}
+
+fn lose_a_group_under_load(group: usize) -> (tempfile::TempDir, Pagefold, Record, Vec<&'static str>) {
+    let folder = tempfile::tempdir().unwrap();
+    let pagefold = cluster(&folder);
+    let record = Record::new(&pagefold, &NAMES);
+    let (lost, spared): (Vec<_>, Vec<_>) =
+        NAMES.iter().partition(|it| json(&pagefold, &["info", it])["group"] == group);
+    assert!(!lost.is_empty() && !spared.is_empty());
+    let (times, folded) = record.under_load(&pagefold.url, || {
+        let folded = now();
+        record.progress();
+        NAMES.iter().for_each(|name| _ = pagefold.command(&["gc", name]));
+        record.progress();
+        change_disks(&pagefold, group, put_away);
+        (recover(&pagefold, &[]), folded)
+    });
+    assert!(times.keys().eq(&lost));
+    assert_eq!(names(&pagefold, &[]), NAMES);
+    for name in &lost {
+        assert!(times[*name] >= folded);
+        record.check(&pagefold, name, "", &times[*name]);
+    }
+    for name in spared {
+        record.check(&pagefold, name, "", &now());
+    }
+    eventually("all was well", || pagefold.client(binary()).arg("status").output().unwrap().status.success());
+    (folder, pagefold, record, lost)
+}
+
+#[test]
+fn the_group_with_the_catalog_is_recovered_and_the_others_lose_nothing() {
+    let (_folder, pagefold, ..) = lose_a_group_under_load(0);
+    pagefold.open("new").run("CREATE TABLE t(x)");
+}
+
+#[test]
+fn another_group_is_recovered_and_its_old_disks_are_not_believed_when_they_return() {
+    let (_folder, pagefold, record, lost) = lose_a_group_under_load(1);
+    NAMES.iter().for_each(|name| _ = pagefold.command(&["gc", name]));
+    change_disks(&pagefold, 1, |disk| {
+        fs::remove_dir_all(disk).unwrap();
+        fs::rename(disk.with_extension("away"), disk).unwrap();
+    });
+    let times = recover(&pagefold, &[]);
+    for name in lost {
+        assert!(times[name] >= record.of(name).pop().unwrap().time);
+        record.check(&pagefold, name, "", &times[name]);
+    }
+}
+
+#[test]
+fn a_commit_store_that_was_replaced_or_has_gone_back_serves_nothing_until_it_is_recovered() {
+    let mut pagefold = Pagefold::serve();
+    let record = Record::new(&pagefold, &["shop"]);
+    let (commits, copy) = (pagefold.data().join("commits"), pagefold.path("copy"));
+    record.add(&pagefold, "shop");
+    pagefold.stop();
+    output(Command::new("cp").arg("-a").args([&commits, &copy]));
+    pagefold.start();
+
+    // The second time, the copy is of a store that a recovery has replaced.
+    for reason in ["has gone back", "pagefold recover"] {
+        record.add(&pagefold, "shop");
+        pagefold.stop();
+        output(Command::new("rm").arg("-r").arg(&commits));
+        output(Command::new("cp").arg("-a").args([&copy, &commits]));
+        pagefold.start();
+        assert!(
+            connect(&pagefold.uri("shop")).and_then(|db| db.execute_batch("SELECT * FROM ledger")).is_err()
+        );
+        assert!(complaint(&pagefold, &["export", "shop", "file"]).contains(reason));
+        let times = recover(&pagefold, &[]);
+        assert!(times["shop"] >= record.of("shop").pop().unwrap().time);
+        record.check(&pagefold, "shop", "", &times["shop"]);
+    }
+}

@@ -1,0 +1,187 @@
+//! A new cluster on the pack store of an old one.
+
+use std::process::Stdio;
+use std::thread::sleep;
+use std::time::Duration;
+
+use pagefold_tests::{Pagefold, Sql, binary, connect};
+
+use crate::record::Record;
+use crate::*;
+
+#[test]
+fn the_pack_store_alone_brings_back_names_settings_forks_and_history() {
+    let mut old = Pagefold::serve();
+    let record = Record::new(&old, &["shop", "eu/orders", "held"]);
+    let until = in_seconds(3600);
+    let (forked, folded) = record.under_load(&old.url.clone(), || {
+        old.command(&["retention", "shop", "7d"]);
+        old.command(&["set", "shop", "validation", "pages"]);
+        old.command(&["hold", "held", "--until", &until]);
+        let forked = record.of("shop").pop().unwrap();
+        for fork in ["trial", "dropped", "gone"] {
+            old.command(&["fork", "shop", fork, "--version", &forked.version.to_string()]);
+        }
+        old.command(&["drop", "dropped"]);
+        old.command(&["drop", "gone", "--forever", "--yes"]);
+        let folded = now();
+        record.progress();
+        for name in ["shop", "eu/orders", "held"] {
+            old.command(&["gc", name]);
+        }
+        record.progress();
+        lose_commit_store(&mut old);
+        (forked, folded)
+    });
+
+    let new = serve_on(&packs_of(&old));
+    let before = packs_in(&packs_of(&old));
+    assert!(connect(&new.uri("shop")).is_err(), "an application made an empty database in its place");
+    let times = recover(&new, &["--from", text(&packs_of(&old))]);
+    assert_eq!(packs_in(&packs_of(&old)), before, "packs were copied");
+    assert_eq!(names(&new, &[]), ["eu/orders", "held", "shop", "trial"]);
+    assert_eq!(names(&new, &["--dropped"]), ["dropped"]);
+    for name in ["shop", "eu/orders", "held"] {
+        assert!(times[name] >= folded);
+        record.check(&new, name, "", &times[name]);
+    }
+    let info = json(&new, &["info", "shop"]);
+    assert_eq!([&info["retention"], &info["validation"]], ["7d", "pages"]);
+    assert!(complaint(&new, &["drop", "held"]).contains(&format!("held until {until}")));
+    new.command(&["undrop", "dropped"]);
+    for fork in ["trial", "dropped"] {
+        assert_eq!(new.open(fork).number("SELECT max(number) FROM ledger"), forked.number);
+    }
+    let log = json(&new, &["log", "shop", "--limit", "5"]);
+    assert_eq!(log.as_array().unwrap().len(), 5, "the log ends at the gap");
+    assert!(recover(&new, &[]).is_empty());
+}
+
+#[test]
+fn an_idle_database_is_recovered_up_to_well_after_its_last_commit() {
+    let mut old = Pagefold::serve();
+    let record = Record::new(&old, &["shop"]);
+    let last = record.add(&old, "shop");
+    old.command(&["gc", "shop"]);
+    let (later, watermarks) = (now(), packs_of(&old).join("watermarks"));
+    sleep(Duration::from_secs(6));
+    let before = files(&watermarks);
+    eventually("the watermark rose", || {
+        files(&watermarks)
+            .iter()
+            .any(|it| !before.contains(it) && it.extension().is_none() && !text(it).contains('#'))
+    });
+    old.kill();
+
+    let new = serve_on(&packs_of(&old));
+    assert!(recover(&new, &[])["shop"] > later);
+    let past = connect(&format!("{}&at={later}", new.uri("shop"))).unwrap();
+    assert_eq!(past.number("SELECT max(number) FROM ledger"), last.number);
+}
+
+#[test]
+fn a_connection_that_saw_a_lost_version_gets_an_error_and_a_new_one_gets_the_recovered_database() {
+    let mut pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    db.run("CREATE TABLE t(x, y); INSERT INTO t VALUES (1, zeroblob(100000))");
+    pagefold.command(&["gc", "shop"]);
+    db.run("UPDATE t SET x = 2, y = randomblob(100000)");
+    let lost = db.version();
+    let snapshot = connect(&format!("{}&version={lost}", pagefold.uri("shop"))).unwrap();
+    lose_commit_store(&mut pagefold);
+    recover(&pagefold, &[]);
+
+    let fresh = pagefold.open("shop");
+    assert_eq!(fresh.number("SELECT x FROM t WHERE y = zeroblob(100000)"), 1);
+    (0..3).for_each(|_| fresh.run("UPDATE t SET x = x + 10"));
+    for statement in ["SELECT * FROM t", "UPDATE t SET x = 3"] {
+        assert!(db.execute_batch(statement).is_err());
+        assert!(db.text("PRAGMA pagefold_error").contains("has been recovered"));
+    }
+    // What it has cached of its own version is still right.
+    let seen =
+        snapshot.query_row("SELECT x FROM t WHERE y != zeroblob(100000)", [], |row| row.get::<_, i64>(0));
+    assert!(!matches!(seen, Ok(1 | 3..) | Err(rusqlite::Error::QueryReturnedNoRows)), "{seen:?}");
+}
+
+#[test]
+fn an_old_cluster_that_is_alive_is_fenced_and_neither_deletes_what_the_other_needs() {
+    let old = Pagefold::serve();
+    let record = Record::new(&old, &["shop"]);
+    old.command(&["retention", "shop", "1s"]);
+    let new = serve_on(&packs_of(&old));
+    let (through, at_recovery) = record.under_load(&old.url, || {
+        old.command(&["gc", "shop"]);
+        old.command(&["fork", "shop", "trial"]);
+        record.progress();
+        let through = recover(&new, &[]).remove("shop").unwrap();
+        let at_recovery = packs_in(&packs_of(&old).join(id_of(&old, "shop")));
+        let export = || old.client(binary()).args(["export", "shop", &now()]).output().unwrap().stderr;
+        eventually("the old cluster noticed", || {
+            String::from_utf8_lossy(&export()).contains("recovered elsewhere")
+        });
+        (through, at_recovery)
+    });
+    assert!(connect(&old.uri("shop")).and_then(|db| db.execute_batch("SELECT * FROM ledger")).is_err());
+    complaint(&old, &["status"]);
+    assert!(complaint(&old, &["gc", "shop"]).contains("recovered elsewhere"));
+    old.command(&["drop", "trial", "--forever", "--yes"]);
+
+    // The new one rewrites all that it was given, and the old one's last commits can still be had.
+    let (last, kept) =
+        (record.of("shop").pop().unwrap(), new.open("shop").number("SELECT max(number) FROM ledger"));
+    assert_eq!(record.of("shop").iter().rfind(|commit| commit.time <= through).unwrap().number, kept);
+    for name in ["shop", "trial"] {
+        new.open(name).run("UPDATE ledger SET filling = randomblob(300)");
+    }
+    sleep(Duration::from_secs(2));
+    for name in ["shop", "trial"] {
+        new.command(&["gc", name]);
+        new.command(&["verify", name]);
+    }
+    assert!(at_recovery.iter().all(|pack| pack.exists()));
+    old.command(&["verify", "shop", "--version", &last.version.to_string()]);
+    old.command(&["export", "shop", "file", "--version", &last.version.to_string()]);
+
+    recover(&new, &["--release"]);
+    assert!(!at_recovery.iter().any(|pack| pack.exists()), "the old cluster's packs are never freed");
+    new.command(&["verify", "shop"]);
+    new.command(&["verify", "trial"]);
+}
+
+#[test]
+fn a_recovery_that_is_killed_is_completed_by_the_next_and_can_itself_be_recovered_from() {
+    let mut old = Pagefold::serve();
+    let all: Vec<_> = (0..40).map(|number| format!("shop{number:02}")).collect();
+    for (number, name) in all.iter().enumerate() {
+        match number % 4 {
+            0 => old.open(name).run("CREATE TABLE t AS SELECT randomblob(50000) AS x"),
+            _ => _ = old.command(&["fork", &all[number - 1], name]),
+        }
+    }
+    old.stop();
+    let size = |folder: &std::path::Path| {
+        packs_in(folder).iter().map(|it| it.metadata().unwrap().len()).sum::<u64>()
+    };
+
+    // Once with the packs in place, and once into another pack store.
+    let source = packs_of(&old);
+    for mut new in [serve_on(&source), Pagefold::serve()] {
+        for millis in (0..200).step_by(8) {
+            let mut command = new.client(binary());
+            let mut child =
+                command.args(["recover", "--from", text(&source)]).stdout(Stdio::null()).spawn().unwrap();
+            sleep(Duration::from_millis(millis));
+            child.kill().unwrap();
+            child.wait().unwrap();
+        }
+        recover(&new, &["--from", text(&source)]);
+        assert_eq!(names(&new, &[]), all);
+        for name in &all {
+            assert_eq!(new.open(name).number("SELECT length(x) FROM t"), 50000);
+            new.command(&["verify", name]);
+        }
+        assert!(size(&packs_of(&new)) < 2 * 10 * 50000, "forks no longer share their packs");
+        new.kill();
+    }
+}
