@@ -23,6 +23,8 @@ pub const MOST_COUNTERS: usize = 16;
 pub struct Terms {
     /// What is promised of AUTOINCREMENT's ids.
     pub ids: Ids,
+    /// For tests: whether to try rows even where they have lately been of no use.
+    pub is_forced: bool,
 }
 
 /// What a statement is about to use.

@@ -147,6 +147,11 @@ impl<T, C> Sequencer<T, C> {
         }
     }
 
+    /// Treats even a lone writer as one that has company, so that tests reach what only such writers do.
+    pub fn always_expect_company(&mut self) {
+        self.scheduler.always_expect_company();
+    }
+
     /// What has been ordered so far.
     pub fn ledger(&self) -> &Ledger {
         &self.ledger

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::groups::{CommitStores, Groups, Host};
 use crate::node::Node;
+use crate::owner::TurnSettings;
 use crate::pass::Security;
 use crate::{monitor, net};
 
@@ -37,6 +38,8 @@ pub struct Config {
     pub options: Options,
     /// How long a silent writer may keep others waiting.
     pub turn_lease: Duration,
+    /// For tests: whether even a lone writer is validated by rows, wherever it can be.
+    pub forces_rows: bool,
     /// What clients must prove.
     pub security: Security,
 }
@@ -69,8 +72,9 @@ impl Server {
             Groups::new(config.commits, Host::REAL).map_err(|error| StartError::Store(error.to_string()))?;
         let no_home = || StartError::Store(format!("there is no group {} to be its home", config.home));
         let home = groups.numbered(config.home).ok_or_else(no_home)?;
-        let Config { supervisor, packs, options, turn_lease, .. } = config;
-        let node = Node::new(address, supervisor, groups, home, packs, options, turn_lease);
+        let Config { supervisor, packs, options, turn_lease, forces_rows, .. } = config;
+        let turns = TurnSettings { lease: turn_lease, forces_rows };
+        let node = Node::new(address, supervisor, groups, home, packs, options, turns);
 
         let give_up = Instant::now() + START_PATIENCE;
         while let Err(refusal) = node.announce().await {

@@ -107,6 +107,7 @@ impl Rig {
             advertise: None,
             security: Default::default(),
             turn_lease: Duration::from_millis(50),
+            forces_rows: false,
             supervisor: None,
             commits: CommitStores::Given(vec![self.commits.clone()]),
             home: 0,

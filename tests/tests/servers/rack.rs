@@ -112,6 +112,7 @@ impl Rack {
             security: Default::default(),
             supervisor: None,
             turn_lease: Duration::from_millis(50),
+            forces_rows: false,
             listen: ([127, 0, 0, 1], 0).into(),
             advertise: None,
             commits: CommitStores::Given(vec![cable.clone()]),

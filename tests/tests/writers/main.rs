@@ -2,6 +2,7 @@
 
 mod dividing;
 mod progress;
+mod row_hazards;
 mod space;
 mod traffic;
 mod views;

@@ -54,6 +54,9 @@ pub struct Args {
     /// for one that needs the database to itself
     #[arg(long, value_name = "TIME", default_value = "50ms", value_parser = turn_lease)]
     turn_lease: Duration,
+    /// For tests: validate by rows wherever that can be done, even for a writer that has no company
+    #[arg(long, env = "PAGEFOLD_FORCE_ROWS", hide = true, value_parser = clap::builder::FalseyValueParser::new())]
+    force_rows: bool,
     /// Serve /metrics, /healthz and /readyz over HTTP here; +N means --listen's port plus N
     #[arg(long, env = "PAGEFOLD_METRICS", value_name = "ADDR|+N")]
     metrics: Option<String>,
@@ -139,6 +142,7 @@ impl Args {
             packs: Arc::new(packs),
             options,
             turn_lease: self.turn_lease,
+            forces_rows: self.force_rows,
         })
     }
 }

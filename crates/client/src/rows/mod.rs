@@ -365,7 +365,7 @@ impl RowTransaction {
     /// Teaches the process from a transaction that has run to its end, or has lost.
     pub fn learn(&self, connection: &Connection, is_saved: bool) {
         let (habits, database) = (&connection.process.row_habits, connection.remote.database());
-        if let Some(kind) = self.kind {
+        if let Some(kind) = self.kind.filter(|_| !self.terms.is_forced) {
             let needed_pages = self.is_paged || self.has_ordinary_reads && !is_saved;
             habits.with((database, kind), |habit| habit.learn_outcome(needed_pages));
         }

@@ -81,6 +81,7 @@ pub struct Scheduler {
     heat: Heat,
     trees: Trees,
     last_overlap: Option<Instant>,
+    is_always_contended: bool,
     /// Those that are `Saving`, and those that wait at `Place::Log`.
     at_log: Vec<WriterId>,
     /// The saved versions of one to two `RECENT` ago and of up to one ago, and when the second was taken.
@@ -104,6 +105,10 @@ impl Scheduler {
         self.last_overlap = Some(now);
     }
 
+    pub fn always_expect_company(&mut self) {
+        self.is_always_contended = true;
+    }
+
     /// Whether nobody is writing.
     pub fn is_idle(&self) -> bool {
         self.writers.is_empty()
@@ -120,7 +125,8 @@ impl Scheduler {
     /// What a writer that has passed the door should do, if it has company.
     pub fn advice(&self, id: WriterId, page_size: PageSize, now: Instant) -> Option<Advice> {
         let max_headroom = (MAX_HEADROOM_BYTES / page_size.bytes()).min(1 << 16) as u32;
-        let is_contended = self.last_overlap.is_some_and(|at| now < at + CONTENTION_MEMORY);
+        let is_contended =
+            self.is_always_contended || self.last_overlap.is_some_and(|at| now < at + CONTENTION_MEMORY);
         (is_contended && !self.is_sole(id)).then(|| Advice {
             // Enough for what a few thousand commits allocate while this writer waits.
             headroom: 256 + max_headroom.min((4096.0 * self.growth) as u32),

@@ -25,7 +25,7 @@ use crate::keys::Upgrade;
 use crate::members::{HEARTBEAT, Members, QUICK_BEAT};
 use crate::names::Recent;
 use crate::overload::{Backlog, Share};
-use crate::owner::Owner;
+use crate::owner::{Owner, TurnSettings};
 use crate::ownership::{SetAside, Standbys, Strain};
 use crate::tenant::Tenants;
 use crate::upgrade::Upgrader;
@@ -46,7 +46,7 @@ pub struct Node {
     pub clock: Arc<dyn Clock>,
     pub members: Members,
     pub recent: Recent,
-    pub turn_lease: Duration,
+    pub turns: TurnSettings,
     pub tenants: Tenants,
     pub set_aside: SetAside,
     pub standbys: Standbys,
@@ -105,7 +105,7 @@ impl Node {
         home: Arc<Group>,
         packs: Arc<dyn PackStore>,
         options: Options,
-        turn_lease: Duration,
+        turns: TurnSettings,
     ) -> Arc<Self> {
         let placed = groups.clone();
         let placement =
@@ -122,7 +122,7 @@ impl Node {
             members: Members::new(home, options.clock.clone()),
             recent: Recent::default(),
             archive: Archive::new(Arc::new(placement), packs, options),
-            turn_lease,
+            turns,
             tenants: Tenants::default(),
             set_aside: SetAside::default(),
             standbys: Standbys::default(),

@@ -55,6 +55,7 @@ pub struct Owner {
     lease: Arc<Lease>,
     log: Log,
     settings: SettingsCache,
+    forces_rows: bool,
     upgrade: Upgrade,
     state: Brief<Mutex<State>>,
     settled: Notify,
@@ -88,6 +89,15 @@ struct State {
     uploads: HashMap<Caller, stage::Upload>,
 }
 
+/// How all of a server's owners have their writers take turns.
+#[derive(Clone, Copy)]
+pub struct TurnSettings {
+    /// How long a silent writer may keep others waiting.
+    pub lease: Duration,
+    /// Whether even a lone writer is validated by rows.
+    pub forces_rows: bool,
+}
+
 impl Owner {
     pub fn new(
         deed: Deed,
@@ -96,11 +106,14 @@ impl Owner {
         lease: Arc<Lease>,
         log: Log,
         upgrade: Upgrade,
-        turn_lease: Duration,
+        turns: TurnSettings,
     ) -> Arc<Self> {
         let head = history.head();
         let mut sequencer =
-            Sequencer::new(Ledger::new(head.version, head.shape, free, head.checksum), turn_lease);
+            Sequencer::new(Ledger::new(head.version, head.shape, free, head.checksum), turns.lease);
+        if turns.forces_rows {
+            sequencer.always_expect_company();
+        }
         if head.version > Version(0) {
             // The last owner's writers arrive all at once. The first would take itself to be alone, and lose.
             sequencer.expect_company(now());
@@ -124,6 +137,7 @@ impl Owner {
             lease,
             log,
             settings,
+            forces_rows: turns.forces_rows,
             upgrade,
             state,
             settled: Notify::new(),

@@ -132,7 +132,8 @@ impl Owner {
     /// What writers are told about rows, unless they are to be validated by pages.
     pub(super) fn terms(&self) -> Option<Terms> {
         let DatabaseSettings { validation, ids } = self.settings();
-        (validation == Validation::Rows && self.upgrade.is_complete()).then_some(Terms { ids })
+        (validation == Validation::Rows && self.upgrade.is_complete())
+            .then_some(Terms { ids, is_forced: self.forces_rows })
     }
 
     /// Hands a request to the sequencer, unless its client has seen a version that this owner has not.

@@ -224,7 +224,7 @@ impl Node {
             lease,
             group.log(),
             self.upgrade.clone(),
-            self.turn_lease,
+            self.turns,
         );
         let confirm = async {
             if let Some(remembered) = remembered.filter(|remembered| head < *remembered) {

@@ -21,13 +21,14 @@ use crate::groups::{CommitStores, Groups, Host};
 use crate::log::Log;
 use crate::node::{Node, Visitor};
 use crate::overload::Door;
+use crate::owner::TurnSettings;
 use crate::ownership::Title;
 use crate::pass::Security;
 use crate::reply::Peer;
 
 /// Where the clocks start, in microseconds.
 const DAWN: u64 = 1_800_000_000_000_000;
-const TURN_LEASE: Duration = Duration::from_millis(50);
+const TURNS: TurnSettings = TurnSettings { lease: Duration::from_millis(50), forces_rows: false };
 
 /// What others can see of a machine.
 #[derive(Default)]
@@ -158,8 +159,7 @@ impl Machine {
             Cable { world: self.world.clone(), wiring: wiring.clone(), store: self.world.packs.clone() };
         let groups = groups.unwrap();
         let home = groups.numbered(self.number as u16 % 2).unwrap();
-        let node =
-            Node::new(self.number.to_string(), None, groups, home, Arc::new(packs), options, TURN_LEASE);
+        let node = Node::new(self.number.to_string(), None, groups, home, Arc::new(packs), options, TURNS);
         *wiring.process.lock() = Some((node.clone(), runtime.handle().clone()));
         let conditions = node.groups.conditions().clone();
         runtime.spawn(async move { conditions.lag.keep_sampling(async || ()).await });

@@ -61,6 +61,7 @@ fn config() -> Config {
         packs: Arc::new(Objects::memory()),
         options: Options::default(),
         turn_lease: Duration::from_millis(50),
+        forces_rows: false,
         security: Security::default(),
     }
 }
