@@ -202,6 +202,32 @@ none of them. The rounds above had 24 processes and about 400. So the short roun
 so are the tests that fail each request in turn. The FTS5 bug showed only on 3.40, which is why `scripts/fault-check` uses both releases.
 The damaged OSD of the outside check was not tried on 918622f.
 
+### What it found next
+
+These came after the first fixes of those bugs, or were old and unknown. The last column is as of c9bf902.
+
+| finding | then |
+| --- | --- |
+| After a lost `COMMIT`, a statement with `RETURNING` rolled back with a plain busy error. Its retry was saved alone. | fixed in bfdb13f |
+| If the lost transaction had changed the schema, the next statement rolled it back with no error. | fixed in bfdb13f |
+| One flipped bit in one etcd member's store was served as data, and folded into the packs. A script showed this, not a round. | fixed in c9bf902 |
+| In an outage, FTS5's flush as a `RETURNING` statement is reset rolls the transaction back unheard, and the rest is saved. SQLite 3.40. | open |
+| In an outage, a full-text flush at `COMMIT` rolls back with `SQLITE_BUSY_SNAPSHOT`, so Python's second `commit()` would succeed. | open |
+| After a lost `COMMIT`, a query of a virtual table rolls back with that code too, and the statement after it fails as well. | open |
+| In an outage, `PRAGMA integrity_check` calls a sound database damaged, and gives no error. | open |
+
+Each round below ran once, in a debug build on a crowded machine, on SQLite 3.55 and 3.40 in turn. Only seed 31 had Ceph.
+
+| commit | seeds | faults | transactions on lists | attempts in SQL | violations |
+| --- | --- | --- | --- | --- | --- |
+| b9e82ed | 31, 32 | 61 | 829,227 | 251,631 | 82, all of the second and third open findings |
+| c9bf902 | 33, 34 | 55 | 291,687 | 85,139 | 42, likewise |
+| 173a931 | 35, 36 | 42 | 138,609 | 46,445 | 617 |
+
+173a931 is the first commit that validates by rows. There 149 acknowledged commits on lists had lost an append. Some of the replay's
+objections there are only to ids in attempts that did not commit, which it does not allow for yet. No round with SQL clients runs with the
+other tests so far, since none passes.
+
 ### Where the wider check was wrong
 
 - It read the clock before it asked for the version. On a new connection that pragma fetches the newest version, so once a version
