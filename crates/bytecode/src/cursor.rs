@@ -258,8 +258,13 @@ impl<'a, P: Pages> Cursors<'a, P> {
         })
     }
 
-    /// All the values of an entry of an index or a sorter. `None` if a page is missing.
-    pub fn record(&mut self, id: CursorId) -> Result<Option<Values>, Unsupported> {
+    /// All the values of the cursor's row. `None` if a page is missing.
+    pub fn whole_row(&mut self, id: CursorId) -> Result<Option<Values>, Unsupported> {
+        self.look(id, false);
+        self.record(id)
+    }
+
+    fn record(&mut self, id: CursorId) -> Result<Option<Values>, Unsupported> {
         match self.all[id].row.clone() {
             Row::Written(row) => Ok(row.record),
             Row::Stored(entry) => match entry.record(self.pages).map_err(Stop::from) {

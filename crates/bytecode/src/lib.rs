@@ -14,6 +14,7 @@
 
 mod cursor;
 mod footprint;
+mod foreign_keys;
 mod machine;
 mod opcode;
 mod program;
@@ -25,7 +26,7 @@ use pagefold_format::tree::Pages;
 
 pub use self::footprint::{Assignment, Footprint, Read, Sequence, Write};
 use self::machine::{Choices, Machine};
-pub use self::program::{Listed, Program};
+pub use self::program::{Listed, Program, Unlisted};
 pub use self::value::Value;
 
 /// How much of a statement is worth following. One that needs more touches enough pages to be judged by those.

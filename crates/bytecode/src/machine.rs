@@ -7,6 +7,7 @@ use pagefold_format::PageNo;
 use pagefold_format::tree::{self, Collation, Direction, Pages};
 
 use crate::cursor::{CursorId, Cursors};
+use crate::foreign_keys::Violations;
 use crate::opcode::Opcode::{self, *};
 use crate::program::{Instruction, Operand};
 use crate::store::Values;
@@ -88,8 +89,7 @@ pub struct Machine<'a, E, P> {
     steps: u32,
     /// The result of the last comparison.
     comparison: Option<Ordering>,
-    /// Whether a foreign key may have been found broken.
-    may_have_violations: bool,
+    violations: Violations,
     /// For each register in which AUTOINCREMENT counts, its table's name.
     counters: Vec<(i32, bytes::Bytes)>,
     /// Each table in which a rowid has been picked, and whether that has been looked at.
@@ -100,6 +100,7 @@ pub struct Machine<'a, E, P> {
 #[derive(Default)]
 struct Frame {
     routine: usize,
+    trigger: Option<usize>,
     address: usize,
     registers: Vec<Register>,
     slots: Vec<Option<Slot>>,
@@ -157,7 +158,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             callers: Vec::new(),
             steps: 0,
             comparison: None,
-            may_have_violations: environment.has_violations(),
+            violations: Violations::new(environment.has_violations()),
             counters: Vec::new(),
             assignments: Vec::new(),
             environment,
@@ -190,7 +191,11 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
     }
 
     fn instruction(&self, address: usize) -> Outcome<&'a Instruction> {
-        self.program.routines[self.frame.routine].get(address).ok_or(MALFORMED)
+        self.program
+            .routines
+            .get(self.frame.routine)
+            .and_then(|routine| routine.get(address))
+            .ok_or(MALFORMED)
     }
 
     /// Whether a page has been missing, so that all that is left to do is to guess at the next keys.
@@ -220,14 +225,9 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 _ => Err(MALFORMED),
             },
             Noop | Explain | TableLock | CursorHint | ColumnsUsed | CursorLock | CursorUnlock
-            | ResetCount | Stale | Abortable | ReleaseReg | ClrSubtype | FilterAdd | Transaction | Close => {
-                Ok(Flow::Next)
-            }
-            // Short cuts that leave the result as it is. Without them we read more than SQLite, never less.
-            Filter | SeekScan => {
-                self.cursors.footprint.stops = None;
-                Ok(Flow::Next)
-            }
+            | ResetCount | Stale | Abortable | ReleaseReg | ClrSubtype | FilterAdd | Transaction | Close
+            | Trace => Ok(Flow::Next),
+            Filter | SeekScan => self.take_long_way(),
             Init | Goto => self.branch(Some(p2 != 0), p2),
             Gosub => self.set(p1, here).map(|_| Flow::Jump(p2)),
             Return => match self.get(p1) {
@@ -272,10 +272,17 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             }
             FkCheck => self.may_fail(),
             FkCounter => {
-                self.may_have_violations = true;
+                self.violations.add(p1 != 0, p2);
                 Ok(Flow::Next)
             }
-            FkIfZero => self.branch((!self.may_have_violations || self.is_guessing()).then_some(true), p2),
+            FkIfZero if self.is_guessing() => Ok(Flow::Jump(p2)),
+            FkIfZero => match self.violations.are_none(p1 != 0) {
+                Some(are_none) => self.branch(Some(are_none), p2),
+                None => {
+                    self.violations.lose_count();
+                    self.take_long_way()
+                }
+            },
             If | IfNot | IsNull | NotNull | IfPos | IfNotZero | DecrJumpZero | MustBeInt | Eq | Ne | Lt
             | Le | Gt | Ge | ElseEq | Compare | Jump => self.test(instruction),
             Function | PureFunc | AggStep | AggFinal | CollSeq => self.call(instruction),
@@ -286,9 +293,8 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             Rewind | Sort | SorterSort | Last | Next | SorterNext | Prev | IfEmpty | Count | SeekGE
             | SeekGT | SeekLE | SeekLT | IdxGE | IdxGT | IdxLE | IdxLT | SeekHit | IfNoHope | SeekRowid
             | NotExists | Found | NotFound | NoConflict | DeferredSeek | FinishSeek => self.seek(instruction),
-            Column | Rowid | IdxRowid | SorterData | NullRow | IfNullRow | Sequence | SequenceTest => {
-                self.read(instruction)
-            }
+            Column | Rowid | IdxRowid | SorterData | RowData | NullRow | IfNullRow | Sequence
+            | SequenceTest => self.read(instruction),
             NewRowid | Insert | IdxInsert | SorterInsert | Delete | IdxDelete | ResetSorter => {
                 self.write(instruction)
             }
@@ -302,17 +308,28 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         Ok(Flow::Next)
     }
 
+    /// Passes by a short cut that leaves the result as it is. We then read more than SQLite, never less.
+    fn take_long_way(&mut self) -> Outcome {
+        self.cursors.footprint.stops = None;
+        Ok(Flow::Next)
+    }
+
     fn enter(&mut self, routine: &Operand, is_not_recursive: bool) -> Outcome {
-        let &Operand::Routine(routine) = routine else { return Err(MALFORMED) };
-        if is_not_recursive && self.callers.iter().chain([&self.frame]).any(|frame| frame.routine == routine)
+        let &Operand::Routine { index: routine, trigger } = routine else { return Err(MALFORMED) };
+        let trigger = Some(trigger);
+        if is_not_recursive && self.callers.iter().chain([&self.frame]).any(|frame| frame.trigger == trigger)
         {
             return Ok(Flow::Next);
         }
         if self.callers.len() == limits::DEPTH {
             return if self.is_guessing() { Ok(Flow::End) } else { Err(crate::Unsupported::TooLong) };
         }
-        let frame =
-            Frame { routine, last_insert_rowid: self.frame.last_insert_rowid.clone(), ..Frame::default() };
+        let frame = Frame {
+            routine,
+            trigger,
+            last_insert_rowid: self.frame.last_insert_rowid.clone(),
+            ..Frame::default()
+        };
         self.callers.push(std::mem::replace(&mut self.frame, frame));
         Ok(Flow::Jump(0))
     }
@@ -756,8 +773,9 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 }
                 self.set(p2, rowid)
             }
-            SorterData => {
-                let record = self.cursors.record(open.id)?.ok_or(MALFORMED)?;
+            SorterData | RowData => {
+                let id = self.finish_seek(p1)?;
+                let record = self.cursors.whole_row(id)?.ok_or(MALFORMED)?;
                 self.put(p2, Register::Record(record.iter().cloned().map(Register::Value).collect()))
             }
             NullRow => {

@@ -17,7 +17,7 @@ macro_rules! opcodes {
 opcodes! {
     // These do nothing that matters here.
     Noop Explain TableLock CursorHint ColumnsUsed CursorLock CursorUnlock ResetCount Stale Abortable ReleaseReg
-    ClrSubtype FilterAdd Transaction CollSeq
+    ClrSubtype FilterAdd Transaction CollSeq Trace
     // Control.
     Init Goto Gosub Return InitCoroutine EndCoroutine Yield Halt HaltIfNull Once Program Param ResultRow
     If IfNot IsNull NotNull IfPos IfNotZero DecrJumpZero Eq Ne Lt Le Gt Ge ElseEq Compare Jump MustBeInt
@@ -32,6 +32,6 @@ opcodes! {
     Rewind Sort SorterSort Last Next SorterNext Prev IfEmpty Count
     SeekGE SeekGT SeekLE SeekLT IdxGE IdxGT IdxLE IdxLT SeekHit IfNoHope
     SeekRowid NotExists Found NotFound NoConflict DeferredSeek FinishSeek
-    Column Rowid IdxRowid SorterData NullRow IfNullRow Sequence SequenceTest
+    Column Rowid IdxRowid SorterData RowData NullRow IfNullRow Sequence SequenceTest
     NewRowid Insert IdxInsert SorterInsert Delete IdxDelete
 }

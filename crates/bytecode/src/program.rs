@@ -13,7 +13,7 @@ const ROOT_IN_REGISTER: u16 = 0x10;
 const HIGHEST_OPERAND: i32 = 1 << 14;
 
 /// One row of `EXPLAIN`.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Listed<'a> {
     /// Its `addr`. Each trigger's program follows the statement's own, and starts again from 0.
     pub address: i32,
@@ -25,6 +25,24 @@ pub struct Listed<'a> {
     pub p4: Option<&'a [u8]>,
     /// Its `p5`.
     pub p5: u16,
+    /// What its `p4` stands for, where the text does not tell.
+    pub unlisted: Unlisted,
+}
+
+/// What `EXPLAIN` leaves out of a row. Without it a value is unknown, and an instruction is not followed.
+#[derive(Clone, Debug)]
+pub enum Unlisted {
+    /// Nothing, or nothing that could be found out.
+    Nothing,
+    /// The exact value of a literal, or of a column's default.
+    Value(Value),
+    /// What a `Program` calls.
+    Routine {
+        /// Its place in the listing, where the statement's own is 0.
+        index: usize,
+        /// A number for its trigger, which has a routine for each way of resolving conflicts.
+        trigger: usize,
+    },
 }
 
 /// A statement's program, with those of its triggers and foreign keys' actions.
@@ -64,8 +82,11 @@ pub enum Operand {
     Order(Order),
     /// A place among [`Program::trees`].
     Tree(usize),
-    /// A place among [`Program::routines`].
-    Routine(usize),
+    /// A place among [`Program::routines`], and a number for its trigger.
+    Routine {
+        index: usize,
+        trigger: usize,
+    },
     Function {
         name: String,
         arguments: usize,
@@ -94,7 +115,9 @@ impl Program {
 
     /// Ends the listing.
     pub fn finish(mut self) -> Result<Self, Unsupported> {
-        self.link_routines()?;
+        if self.routines.is_empty() {
+            return Err(Unsupported::Malformed);
+        }
         self.find_sequence()?;
         Ok(self)
     }
@@ -143,9 +166,18 @@ impl Program {
         let ([p1, p2, p3], bytes) = (listed.operands, listed.p4.unwrap_or_default());
         let text = str::from_utf8(bytes).unwrap_or_default();
         let strange = || format!("a form of the opcode {} that is not understood", listed.opcode);
+        let exact = match &listed.unlisted {
+            Unlisted::Value(value) => value.clone(),
+            _ => Value::Unknown,
+        };
+        // The newest versions keep a number of 64 bits in two operands.
+        let bits = u64::from(p3 as u32) << 32 | u64::from(p1 as u32);
         let has_free_operands = matches!(
             opcode,
-            Init | Integer
+            Init | Trace
+                | Integer
+                | Int64
+                | Real
                 | Transaction
                 | TableLock
                 | OpenRead
@@ -182,14 +214,17 @@ impl Program {
             Eq | Ne | Lt | Le | Gt | Ge | CollSeq => {
                 Operand::Collation(parse_collation(text.rsplit_once('-').map_or(text, |(name, _)| name)))
             }
+            Int64 if listed.p4.is_none() => Operand::Value(Value::Integer(bits as i64)),
             Int64 => Operand::Value(Value::Integer(text.parse().map_err(|_| strange())?)),
-            // It is listed with 16 digits, and takes 17 to be sure of.
-            Real => {
-                Operand::Value(if matches!(text, "0" | "0.0") { Value::Real(0.0) } else { Value::Unknown })
-            }
+            Real if listed.p4.is_none() => Operand::Value(Value::Real(f64::from_bits(bits))),
+            Real | Blob => Operand::Value(exact),
+            Program => match listed.unlisted {
+                Unlisted::Routine { index, trigger } => Operand::Routine { index, trigger },
+                _ => return Err(strange()),
+            },
             String8 => Operand::Value(Value::Text(Bytes::copy_from_slice(bytes))),
-            // The value for a row that is older than its column. The listing does not say of which type it is.
-            Column => Operand::Value(if listed.p4.is_none() { Value::Null } else { Value::Unknown }),
+            // The value for a row that is older than its column.
+            Column => Operand::Value(if listed.p4.is_none() { Value::Null } else { exact }),
             Affinity | MakeRecord => Operand::Letters(Bytes::copy_from_slice(bytes)),
             Function | PureFunc | AggStep | AggFinal => {
                 let (name, count) =
@@ -220,19 +255,6 @@ impl Program {
             self.written.push(index);
         }
         (self.trees[index] == tree).then_some(index)
-    }
-
-    /// The listing does not say which routine a `Program` calls. But routines are listed in the order in which they
-    /// are first called, and that settles it if none is called from two places, or if there is only one.
-    fn link_routines(&mut self) -> Result<(), Unsupported> {
-        let count = self.routines.len().checked_sub(1).ok_or(Unsupported::Malformed)?;
-        let calls: Vec<_> =
-            self.routines.iter_mut().flatten().filter(|it| it.opcode == Opcode::Program).collect();
-        if calls.len() != count && count != 1 {
-            return Err(Unsupported::Feature("a trigger that is fired from several places".into()));
-        }
-        calls.into_iter().zip(1..).for_each(|(call, index)| call.p4 = Operand::Routine(index.min(count)));
-        Ok(())
     }
 
     /// AUTOINCREMENT reads `sqlite_sequence` in the prologue, where nothing else opens a table, and writes it back

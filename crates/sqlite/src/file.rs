@@ -110,6 +110,8 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
     // SAFETY: the caller passes an open file.
     let Some(cell) = (unsafe { as_database(file) }) else { return };
     let Ok(mut database) = cell.try_lock() else { return };
+    // A foreign key's action is announced just like the start of its statement.
+    let event = if event == Event::Start && statement.is_in_routine() { Event::NestedStart } else { event };
     let (recovery, Some(host)) = (database.hear(event, statement), database.host) else { return };
     let pragmas = database.take_pragmas();
     drop(database);

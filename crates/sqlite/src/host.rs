@@ -5,12 +5,13 @@ use std::iter;
 use std::marker::PhantomData;
 use std::ptr::{self, null_mut};
 
-use pagefold_bytecode::Value;
+use pagefold_bytecode::{Listed, Value};
 use pagefold_client::Statements;
 use pagefold_format::Key;
 
 use crate::api::{Api, optional};
 use crate::database::Database;
+use crate::instructions::Reader;
 use crate::layout::{Counters, Layout};
 use crate::query::{self, Calculator, Query};
 use crate::{exclusive, ffi, file, sql, trace, values};
@@ -19,9 +20,6 @@ use crate::{exclusive, ffi, file, sql, trace, values};
 const LONGEST_EXPANSION: usize = 8 << 10;
 /// Nor is one that takes more memory than this, which counts the values that SQLite has copied.
 const LARGEST_STATEMENT: c_int = 256 << 10;
-
-/// Opcodes change from one version to the next, now and then in what they mean. This is the last that has been checked.
-const NEWEST_UNDERSTOOD: c_int = 3_055_999;
 
 /// A file's connection. It is only used from inside the file's methods, where SQLite holds the
 /// connection's mutex, so no statement or schema can go away meanwhile.
@@ -75,8 +73,8 @@ impl Host {
 
     /// Whether this SQLite's statements can be given a dry run.
     pub fn is_understood(&self) -> bool {
-        // SAFETY: every version has this function.
-        Layout::of(self.api).has_bindings() && unsafe { self.api.libversion_number() } <= NEWEST_UNDERSTOOD
+        let layout = Layout::of(self.api);
+        layout.has_bindings() && layout.instructions().is_some()
     }
 
     /// Prepares a statement of our own. The file must not be in use, since this may come back to it.
@@ -85,17 +83,20 @@ impl Host {
         unsafe { Query::prepare(self.api, self.db(), sql) }
     }
 
-    /// The same for the `EXPLAIN` of a statement, with that one's values.
-    pub fn explain(&self, statement: Statement<'_>) -> Option<Query> {
-        let (mut query, layout) =
-            (self.query(&[b"EXPLAIN ", statement.sql()?].concat())?, Layout::of(self.api));
-        // SAFETY: the statement exists, and so do its values.
-        let is_bound = unsafe {
+    /// Shows `visit` each row of a statement's `EXPLAIN`, until that says to stop. The statement's own values are bound,
+    /// as a plan may rest on them. `None` if it can't be listed. This too may come back to the file.
+    pub fn explain(&self, statement: Statement<'_>, mut visit: impl FnMut(Listed<'_>) -> bool) -> Option<()> {
+        let layout = Layout::of(self.api);
+        let mut reader = Reader::new(self.api, layout.instructions()?);
+        let mut listing = self.query(&[b"EXPLAIN ", statement.sql()?].concat())?;
+        // SAFETY: the statement exists, and so do its values. The reader sees every row.
+        unsafe {
             let mut values =
                 (1..).map_while(|index| Some((index, layout.binding(self.api, statement.raw, index)?)));
-            values.all(|(index, value)| query.bind_copy(index, value))
-        };
-        is_bound.then_some(query)
+            values.all(|(index, value)| listing.bind_copy(index, value)).then_some(())?;
+            while listing.step()? && visit(reader.read(&listing)?) {}
+        }
+        Some(())
     }
 
     pub fn calculator(&self) -> Calculator {
@@ -351,6 +352,13 @@ impl<'a> Statement<'a> {
     pub fn is_running(self) -> bool {
         // SAFETY: the statement exists.
         unsafe { self.api.stmt_busy(self.raw) != 0 }
+    }
+
+    /// Whether it is known to be inside a trigger or a foreign key's action. That can only be asked while it is stepped.
+    pub fn is_in_routine(self) -> bool {
+        // SAFETY: the statement exists.
+        self.writes()
+            && Layout::of(self.api).instructions().is_some_and(|it| unsafe { it.is_in_routine(self.raw) })
     }
 
     /// Whether it has never run before. That can only be asked as it starts.

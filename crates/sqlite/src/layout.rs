@@ -1,8 +1,9 @@
-//! The two things that we need of SQLite's own memory, because no function gives them.
+//! What we need of SQLite's own memory, because no function gives them.
 //!
 //! - A connection's `changes` and `total_changes` have no setter, and a statement that is run again must count once.
 //! - A statement's bound values have no getter. `sqlite3_expanded_sql` rounds reals, cuts a text at a NUL, and takes
 //!   45 ms for each megabyte of a blob.
+//! - Part of a statement's program is not in its `EXPLAIN`. That is for `instructions`.
 //!
 //! No layout is assumed. Each place is searched for in a scratch connection of the same SQLite, and then proved through
 //! the public functions. If that fails, whatever needs it is done without. journal/failed-operations.md and
@@ -13,7 +14,7 @@ use std::ffi::{CStr, CString, c_int};
 use std::ptr::null_mut;
 
 use crate::api::Api;
-use crate::ffi;
+use crate::{ffi, instructions};
 
 /// `changes` and `total_changes`.
 type Pair = [i64; 2];
@@ -27,8 +28,11 @@ const COUNTED: Pair = [37, 83];
 /// With this many parameters, their values share one allocation with the statement's registers.
 const PARAMETERS: c_int = 64;
 const NEARBY: usize = 16 << 10;
-/// Every version's statement is longer than this, and has the pointer to its values within it.
-const STATEMENT_WORDS: usize = 24;
+/// Every version's statement is longer than this, and has the pointers to its values and its program within it.
+pub const STATEMENT_WORDS: usize = 24;
+
+/// Opcodes change from one version to the next, now and then in what they mean. This is the last that has been checked.
+const NEWEST_UNDERSTOOD: c_int = 3_055_999;
 
 thread_local! {
     /// The last SQLite that was probed.
@@ -42,6 +46,7 @@ pub struct Layout {
     counters: Option<usize>,
     /// The word of a statement that points to its values, and the bytes from one value to the next.
     bindings: Option<(usize, usize)>,
+    instructions: Option<instructions::Place>,
 }
 
 /// A connection's counters at some moment.
@@ -69,6 +74,11 @@ impl Layout {
         self.bindings.is_some()
     }
 
+    /// Where a statement's instructions are, if this is a version whose instructions are understood.
+    pub fn instructions(self) -> Option<instructions::Place> {
+        self.instructions
+    }
+
     /// One of a statement's bound values, counted from 1. It must not be changed, or used once another is bound.
     pub unsafe fn binding(
         self,
@@ -89,8 +99,12 @@ impl Layout {
         // SAFETY: the connection is ours alone.
         unsafe {
             let is_open = api.open(c":memory:".as_ptr(), &mut db) == ffi::OK;
-            let layout =
-                is_open.then(|| Self { counters: find_counters(api, db), bindings: find_bindings(api, db) });
+            let is_understood = api.libversion_number() <= NEWEST_UNDERSTOOD;
+            let layout = is_open.then(|| Self {
+                counters: find_counters(api, db),
+                bindings: find_bindings(api, db),
+                instructions: is_understood.then(|| instructions::Place::find(api, db)).flatten(),
+            });
             api.close(db);
             layout.unwrap_or_default()
         }

@@ -23,6 +23,8 @@ mod file;
 mod files;
 #[allow(unsafe_code)]
 mod host;
+#[allow(unsafe_code)]
+mod instructions;
 mod journal;
 #[allow(unsafe_code)]
 mod layout;

@@ -81,6 +81,9 @@ impl Programs {
 
 /// Lists a statement's program. This comes back to the file, which must not be in use.
 pub fn compile(host: &Host, statement: Statement<'_>) -> Result<Arc<Compiled>, Unsupported> {
+    if host.other_main_file().is_some() {
+        return Err(Unsupported::Feature("a temporary or attached database".into()));
+    }
     let text = statement.sql().filter(|text| text.len() <= LONGEST_TEXT).ok_or(Unsupported::TooLong)?;
     let mut program = Program::default();
     list(host, statement, |listed| program.push(listed))?;
@@ -94,26 +97,20 @@ pub fn compile(host: &Host, statement: Statement<'_>) -> Result<Arc<Compiled>, U
     Ok(Arc::new(Compiled { program, fingerprint: sql::fingerprint(text) }))
 }
 
-/// Shows `visit` each row of a statement's `EXPLAIN`, with the statement's own values bound, as a plan may rest on them.
+/// Shows `visit` each row of a statement's `EXPLAIN`.
 pub fn list(
     host: &Host,
     statement: Statement<'_>,
     mut visit: impl FnMut(Listed<'_>),
 ) -> Result<(), Unsupported> {
-    let mut query = host.explain(statement).ok_or(Unsupported::Malformed)?;
-    for _ in 0..MOST_INSTRUCTIONS {
-        if !query.step().ok_or(Unsupported::Malformed)? {
-            return Ok(());
-        }
-        visit(Listed {
-            address: query.integer(0) as i32,
-            opcode: query.text(1).and_then(|name| str::from_utf8(name).ok()).ok_or(Unsupported::Malformed)?,
-            operands: [2, 3, 4].map(|column| query.integer(column) as i32),
-            p4: query.text(5),
-            p5: query.integer(6) as u16,
-        });
-    }
-    Err(Unsupported::TooLong)
+    let mut count = 0;
+    let listed = host.explain(statement, |listed| {
+        visit(listed);
+        count += 1;
+        count <= MOST_INSTRUCTIONS
+    });
+    listed.ok_or(Unsupported::Malformed)?;
+    if count <= MOST_INSTRUCTIONS { Ok(()) } else { Err(Unsupported::TooLong) }
 }
 
 /// An application's function may do anything, even under the name of one of SQLite's own.

@@ -4,7 +4,7 @@ use std::ffi::c_int;
 use std::ptr::null_mut;
 use std::slice;
 
-use pagefold_bytecode::Value;
+use pagefold_bytecode::{Listed, Unlisted, Value};
 
 use crate::api::Api;
 use crate::ffi;
@@ -82,6 +82,22 @@ impl Query {
             (!text.is_null())
                 .then(|| slice::from_raw_parts(text.cast(), self.api.column_bytes(self.raw, column) as usize))
         }
+    }
+
+    /// The row of an `EXPLAIN`.
+    pub fn listed(&self) -> Option<Listed<'_>> {
+        Some(Listed {
+            address: self.integer(0) as i32,
+            opcode: str::from_utf8(self.text(1)?).ok()?,
+            operands: [2, 3, 4].map(|column| self.integer(column) as i32),
+            p4: self.text(5),
+            p5: self.integer(6) as u16,
+            unlisted: Unlisted::Nothing,
+        })
+    }
+
+    pub fn raw(&self) -> *mut ffi::Stmt {
+        self.raw
     }
 
     pub fn value(&self, column: c_int) -> Value {
