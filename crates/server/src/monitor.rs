@@ -137,6 +137,12 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
         "Requests and rounds of background work that failed because stored data is damaged",
         ConstCounter::new(refusal::damage_met() + node.archive.damage_met()),
     );
+    registry.register("promotions", "Takeovers as a standby", ConstCounter::new(node.standbys.promotions()));
+    registry.register(
+        "lag_seconds",
+        "How late its threads have lately run",
+        ConstGauge::new(node.groups.conditions().lag.worst().as_secs_f64()),
+    );
     registry.register("log_write_seconds", "Durable writes to the commit store", LOG_WRITES.clone());
     for (name, help, counter) in REPAIRS.iter() {
         registry.register(*name, *help, counter.clone());

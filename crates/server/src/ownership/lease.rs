@@ -54,8 +54,14 @@ const NEVER: u64 = u64::MAX;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LeaseId(u64);
 
+impl LeaseId {
+    pub fn key_name(self) -> String {
+        format!("lease/{:016x}", self.0)
+    }
+}
+
 fn key(records: &Records, id: LeaseId) -> Key<'_, Renewal> {
-    Key::new(records, format!("lease/{:016x}", id.0))
+    Key::new(records, id.key_name())
 }
 
 /// A lease, as its holder sees it. Times are microseconds of uptime.
@@ -79,10 +85,15 @@ impl Lease {
         if self.is_lost() {
             return Err(Refusal::NotOwner);
         }
-        if self.now() < self.valid_until.load(SeqCst) {
+        if self.is_in_term() {
             return Ok(());
         }
         self.fitness().and(Err(Refusal::Later("the owner is renewing its lease".into())))
+    }
+
+    /// Whether the term of its last renewal has yet to end.
+    pub fn is_in_term(&self) -> bool {
+        self.now() < self.valid_until.load(SeqCst)
     }
 
     /// Fails if clients should see whether another server can do better.

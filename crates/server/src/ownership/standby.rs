@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -86,6 +86,7 @@ pub struct Successor {
 pub struct Standbys {
     followed: Mutex<BTreeMap<DatabaseId, Arc<Followed>>>,
     moving: Mutex<BTreeSet<DatabaseId>>,
+    promotions: AtomicU64,
 }
 
 struct Followed {
@@ -104,12 +105,18 @@ impl Standbys {
     pub async fn promote(&self, database: DatabaseId) -> Option<Follower> {
         let followed = self.followed.lock().remove(&database)?;
         followed.promoted.notify_one();
+        self.promotions.fetch_add(1, Relaxed);
         followed.follower.lock().await.take()
     }
 
     /// How many databases this server follows.
     pub fn count(&self) -> usize {
         self.followed.lock().len()
+    }
+
+    /// How many it has taken over after following them.
+    pub fn promotions(&self) -> u64 {
+        self.promotions.load(Relaxed)
     }
 
     fn start_moving(&self, database: DatabaseId) -> Option<Moving<'_>> {

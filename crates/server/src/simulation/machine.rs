@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::FutureExt;
 use pagefold_access::Scope;
 use pagefold_format::Timestamp;
 use pagefold_history::{Clock, Options};
@@ -16,7 +17,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
 use super::stores::Cable;
-use super::{CLIENTS, NOW, World, millis, paused_runtime, step};
+use super::{CLIENTS, NOW, STEP, World, millis, paused_runtime, step};
 use crate::groups::{CommitStores, Groups, Host};
 use crate::log::Log;
 use crate::node::{Node, Visitor};
@@ -96,7 +97,8 @@ impl Machine {
             self.start();
         }
         // Its timers run up to a twentieth fast, as a real crystal never would.
-        let steps = if fastrand::usize(..40) < self.number { 2 } else { 1 };
+        let tick = NOW.get().div_duration_f64(STEP).round() as usize;
+        let steps = if tick % 40 < self.number { 2 } else { 1 };
         self.runtime.iter().for_each(|runtime| (0..steps).for_each(|_| step(runtime)));
         if self.draining.as_ref().is_some_and(JoinHandle::is_finished) {
             self.kill();
@@ -117,6 +119,22 @@ impl Machine {
             5 => wiring.skew.store(fastrand::u64(..3) * fastrand::u64(..300_000_000), Relaxed),
             6 => self.draining = Some(runtime.spawn(async move { node.drain().await })),
             _ => drop(runtime.spawn(hand_everything_over(node))),
+        }
+    }
+
+    /// Stands still for about as long as a short lease lasts, as a starved server does.
+    pub fn stumble(&mut self) {
+        self.still_until = self.still_until.max(NOW.get() + millis(0..700));
+    }
+
+    /// Asserts that no lease which it would serve a read under has been revoked.
+    pub fn check_leases(&self) {
+        let Some((node, _)) = self.wiring().process.lock().clone() else { return };
+        for (group, store) in node.groups.all().iter().zip(&self.world.groups) {
+            if let Some(lease) = group.leases.own().filter(|lease| lease.is_in_term()) {
+                let stored = store.get(lease.id.key_name().into()).now_or_never().unwrap().unwrap();
+                assert!(stored.is_some(), "one version: a lease was revoked before its term had ended");
+            }
         }
     }
 
@@ -172,7 +190,10 @@ impl Machine {
 
     fn kill(&mut self) {
         let process = self.wiring().process.lock().take();
-        process.inspect(|(node, _)| node.halt());
+        if let Some((node, _)) = process {
+            self.world.record.lock().promotions += node.standbys.promotions();
+            node.halt();
+        }
         (self.runtime, self.draining, self.still_until) = (None, None, NOW.get() + millis(0..3000));
     }
 }

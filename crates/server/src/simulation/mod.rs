@@ -47,6 +47,8 @@ struct World {
     wiring: [Arc<Wiring>; SERVERS],
     /// Whether faults are still being made.
     stormy: AtomicBool,
+    /// Until then the stores are slow enough to make terms grow, and afterwards these shrink again.
+    slow_until: Mutex<Duration>,
     /// Until then the servers keep to the previous release's records, as if one of its servers were among them.
     upgrade_from: Duration,
     record: Mutex<Record>,
@@ -65,6 +67,20 @@ impl World {
                 assert!(postcard::from_bytes::<u64>(value).is_err(), "{key:?} is still in the old format");
             }
         }
+    }
+
+    /// The stores answer nobody for a while, and then each server finds them again in its own time.
+    fn hold_election(&self) {
+        let ends = NOW.get() + millis(300..700);
+        for wiring in &self.wiring {
+            let mut cut = wiring.stores_cut.lock();
+            *cut = (ends + millis(0..200)).max(*cut);
+        }
+    }
+
+    /// How much longer a message to or from a store takes.
+    fn store_delay(&self) -> Duration {
+        if NOW.get() < *self.slow_until.lock() { millis(0..200) } else { Duration::ZERO }
     }
 
     /// How long a message takes: mostly a moment, and now and then longer than a lease.
@@ -99,6 +115,7 @@ fn simulate_upgrade(seed: u64, upgrade_from: Duration) -> Record {
         packs: Arc::new(Objects::memory()),
         wiring: Default::default(),
         stormy: AtomicBool::new(false),
+        slow_until: Mutex::default(),
         upgrade_from,
         record: Mutex::default(),
     });
@@ -110,12 +127,23 @@ fn simulate_upgrade(seed: u64, upgrade_from: Duration) -> Record {
             world.record.lock().faults += 1;
             fastrand::choice(&mut machines).unwrap().suffer();
         }
+        if world.strikes(1000) {
+            fastrand::choice(&mut machines).unwrap().stumble();
+        }
+        if world.strikes(2000) {
+            world.hold_election();
+        }
+        if world.strikes(3000) {
+            *world.slow_until.lock() = NOW.get() + millis(0..4000);
+        }
         NOW.set(NOW.get() + STEP);
         step(&runtime);
         machines.iter_mut().for_each(Machine::step);
+        machines.iter().for_each(Machine::check_leases);
     }
     runtime.block_on(clients).unwrap();
     runtime.block_on(world.check_old_servers_are_shut_out());
+    drop(machines);
     let record = std::mem::take(&mut *world.record.lock());
     record.check();
     record

@@ -16,6 +16,8 @@ pub struct Record {
     pub faults: u64,
     /// Commits whose answer was lost, and then found out.
     pub resolved: u64,
+    /// Takeovers by a standby.
+    pub promotions: u64,
 }
 
 #[derive(Default, PartialEq)]
@@ -102,6 +104,7 @@ impl Database {
 pub struct Totals {
     faults: u64,
     takeovers: u64,
+    promotions: u64,
     commits: u64,
     resolved: u64,
     unknown: usize,
@@ -113,6 +116,7 @@ pub struct Totals {
 impl Totals {
     pub fn add(&mut self, record: &Record) {
         self.faults += record.faults;
+        self.promotions += record.promotions;
         self.resolved += record.resolved;
         for database in &record.databases {
             self.takeovers += database.epochs - 1;

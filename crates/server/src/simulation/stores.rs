@@ -29,7 +29,13 @@ impl<S> Cable<S> {
     {
         let (call, world, wiring) = (call(self.store.clone()), self.world.clone(), self.wiring.clone());
         let journey = self.world.runtime.spawn(async move {
-            let travel = || sleep(wiring.stores_cut.lock().saturating_sub(NOW.get()) + world.latency());
+            let travel = || {
+                sleep(
+                    wiring.stores_cut.lock().saturating_sub(NOW.get())
+                        + world.latency()
+                        + world.store_delay(),
+                )
+            };
             travel().await;
             let answer = if world.strikes(200) { None } else { Some(call.await) };
             travel().await;
