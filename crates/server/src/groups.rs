@@ -12,6 +12,7 @@ use pagefold_protocol::Refusal;
 use pagefold_store::{Checksummed, CommitStore, Etcd, StoreError};
 use parking_lot::RwLock;
 use rustix::time::{ClockId, clock_gettime};
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 
 use crate::keys::{Key, Records, Stage, Upgrade};
@@ -54,12 +55,17 @@ impl Host {
         uptime: || clock_gettime(ClockId::Boottime).try_into().expect("uptime is not negative"),
         start_log: Log::on_own_thread,
         start_renewals: on_lease_thread,
-        is_refusing: |address| {
-            let is_refused = |error: io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
-            Box::pin(async move { TcpStream::connect(address).await.is_err_and(is_refused) })
-        },
+        is_refusing: |address| Box::pin(is_refusing(address)),
         standby_load: 200,
     };
+}
+
+async fn is_refusing(address: String) -> bool {
+    match TcpStream::connect(address).await {
+        // A proxy accepts a connection for a server that has died, and then closes it.
+        Ok(mut socket) => socket.read_u8().await.is_err(),
+        Err(error) => error.kind() == io::ErrorKind::ConnectionRefused,
+    }
 }
 
 /// What all of a server's groups have in common.

@@ -170,7 +170,12 @@ impl Link {
         lock(&self.state).probed.map_or(Duration::ZERO, |probed| probed.elapsed())
     }
 
-    /// The longest such silence that has ended in the last few seconds.
+    /// Whether the server has said anything since it was last probed, even if nobody has read that yet.
+    pub fn is_answering(&self) -> bool {
+        self.silence().is_zero() || !self.wire.is_empty()
+    }
+
+    /// The longest silence that has ended in the last few seconds.
     pub fn recent_silence(&self) -> Duration {
         lock(&self.state).recent_silence()
     }

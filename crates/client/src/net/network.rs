@@ -100,6 +100,17 @@ impl Network {
         request: &Request,
         deadline: &mut Deadline,
     ) -> Result<Response, String> {
+        self.ask_at_while(address, request, deadline, || ())
+    }
+
+    /// The same, and it calls `meanwhile` now and then as it waits.
+    pub(super) fn ask_at_while(
+        &self,
+        address: &str,
+        request: &Request,
+        deadline: &mut Deadline,
+        meanwhile: impl Fn(),
+    ) -> Result<Response, String> {
         let link = self.link(address).inspect_err(|_| self.hurry_if_unreached(deadline))?;
         if request.since() > ProtocolVersion::V2
             && request.since() > Call::version_of(&link).inspect_err(|_| self.suspect(address))?
@@ -127,7 +138,7 @@ impl Network {
                     break reason;
                 }
                 Progress::Waiting if deadline.passed() => break call.overdue(),
-                Progress::Waiting => {}
+                Progress::Waiting => meanwhile(),
             }
         };
         self.suspect(address);

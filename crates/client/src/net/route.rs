@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use pagefold_format::DatabaseId;
 use pagefold_protocol::admin::{self, Cluster, Destination};
-use pagefold_protocol::{Answer, Name, Request};
+use pagefold_protocol::{Answer, Name, Request, frame};
 
 use super::link::Link;
 use super::{Deadline, Network};
@@ -53,8 +53,13 @@ impl Route {
                 return Ok(link);
             }
             let step = lock(&self.step).clone();
-            let mut ask = |server: &str, chosen| self.ask(network, server, chosen, deadline);
+            let mut ask = |server: &str, chosen| self.ask(network, server, chosen, deadline, || ());
             let next = match step {
+                // A proxy accepts connections for a server that has died, and then closes them.
+                Step::Use(broken) if broken.version().is_none() => {
+                    network.suspect(&broken.address);
+                    Err(format!("{} closes connections without an answer", broken.address))
+                }
                 Step::Use(broken) => network.link(&broken.address).map(Step::Use),
                 Step::Follow(Destination::Owner(owner)) => network.link(&owner).map(Step::Use),
                 Step::Follow(Destination::Candidate(server)) => ask(&server, true)?.map(Step::Follow),
@@ -88,7 +93,13 @@ impl Route {
         if server == link.address {
             return false;
         }
-        match self.ask(network, &server, false, &mut network.deadline()) {
+        // An owner that hears from nobody is asked to resign. One that turns out to answer should not be.
+        let keep_in_touch = || {
+            if link.is_answering() {
+                link.send(frame::ONE_WAY, &<Request>::Probe(Some(self.id))).expect("a probe fits in a frame");
+            }
+        };
+        match self.ask(network, &server, false, &mut network.deadline(), keep_in_touch) {
             Ok(Ok(Destination::Owner(owner))) if owner == link.address => return false,
             Ok(Ok(destination)) => self.leave(link, Step::Follow(destination)),
             Ok(Err(_)) => return false,
@@ -112,9 +123,10 @@ impl Route {
         server: &str,
         chosen: bool,
         deadline: &mut Deadline,
+        meanwhile: impl Fn(),
     ) -> Result<Result<Destination, String>, Error> {
         let request = Cluster::Route { database: self.id, suspects: network.suspects(), chosen };
-        match network.ask_at(server, &Request::Cluster(request), deadline) {
+        match network.ask_at_while(server, &Request::Cluster(request), deadline, meanwhile) {
             Ok(Ok(Answer::Admin(admin::Answer::Routed(directions)))) => {
                 network.learn(directions.others);
                 Ok(Ok(directions.destination))

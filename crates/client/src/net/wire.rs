@@ -86,11 +86,14 @@ impl Wire {
     /// Stays awake until there is something to read, or for `limit`.
     pub fn watch(&self, limit: Duration) {
         let start = Instant::now();
-        let is_empty =
-            || recv(&self.socket, &mut [0; 1], RecvFlags::DONTWAIT | RecvFlags::PEEK) == Err(Errno::AGAIN);
-        while start.elapsed() < limit && is_empty() {
+        while start.elapsed() < limit && self.is_empty() {
             std::thread::yield_now();
         }
+    }
+
+    /// Whether there is nothing to read.
+    pub fn is_empty(&self) -> bool {
+        recv(&self.socket, &mut [0; 1], RecvFlags::DONTWAIT | RecvFlags::PEEK) == Err(Errno::AGAIN)
     }
 
     pub fn close(&self) {

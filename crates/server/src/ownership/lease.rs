@@ -40,6 +40,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const IDLE_AFTER: Duration = Duration::from_secs(10);
 /// After this long without a request the counter is odd.
 const UNUSED_AFTER: Duration = Duration::from_millis(100);
+/// Nor is it odd for this long after a late renewal. Clients were sent to other servers then, and may not be back.
+const EXCUSED_FOR: Duration = Duration::from_secs(1);
 /// A watcher pauses for this part of the holder's patience between two looks.
 const LOOKS: u32 = 40;
 /// However long a look takes, it uses up no more than this part of that patience.
@@ -232,7 +234,7 @@ struct Renewer {
 impl Renewer {
     async fn run(mut self) {
         let (mut delays, mut used_at) = (Delays::default(), Instant::now());
-        let mut due = used_at + self.last.terms.renew_every();
+        let (mut due, mut excused_until) = (used_at + self.last.terms.renew_every(), used_at);
         loop {
             sleep_until(due).await;
             let Some(lease) = self.lease.upgrade().filter(|lease| !lease.is_lost()) else { return };
@@ -247,7 +249,9 @@ impl Renewer {
                 due = Instant::now();
                 continue;
             }
-            let (terms, was_used) = (self.conditions.terms(&delays), started - used_at < UNUSED_AFTER);
+            let terms = self.conditions.terms(&delays);
+            let was_used = started < excused_until.max(used_at + UNUSED_AFTER);
+            let is_late_from = due + terms.term() / 2;
             due = if self.pulse.has_stopped() {
                 // Its clients are told that it is ailing, and another server can take its databases.
                 lease.trying_since.fetch_min(lease.now(), Relaxed);
@@ -256,10 +260,12 @@ impl Renewer {
                 delays.note(due.elapsed());
                 Instant::now().max(started + terms.renew_every())
             } else {
-                // Its clients have been sent elsewhere meanwhile, which must not make it look unreachable.
-                used_at = Instant::now();
-                used_at + RETRY_PAUSE
+                excused_until = Instant::now() + EXCUSED_FOR;
+                Instant::now() + RETRY_PAUSE
             };
+            if Instant::now() > is_late_from {
+                excused_until = Instant::now() + EXCUSED_FOR;
+            }
         }
     }
 }

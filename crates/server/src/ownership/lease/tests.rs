@@ -174,6 +174,16 @@ async fn a_holder_that_no_request_reaches_resigns() {
     assert!(revoke(&watcher, &lease, false).await < millis(600));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_holder_does_not_resign_because_an_election_has_sent_its_clients_elsewhere() {
+    let [(holder, its_cable), (watcher, cable)] = two_servers();
+    holder.conditions.allow_short_terms();
+    let lease = holder.take().await.unwrap();
+    its_cable.stall_for(millis(500));
+    cable.stall_for(millis(900));
+    assert_eq!(watcher.outlive(lease.id, async { false }).await, Ok(false));
+}
+
 #[test]
 fn a_lease_is_renewed_while_every_worker_is_busy_but_not_for_ever() {
     let records = Records::new(Arc::new(Memory::default()), Upgrade::default());
