@@ -45,37 +45,46 @@ fn a_commit_whose_answer_is_lost_is_saved_once_and_never_called_busy() {
     Ledger::run(&pagefold.uri("shop"), 3, |_| eventually("many were cut", || CUTS.load(SeqCst) >= 500));
 }
 
-/// Forwards bytes, or swallows them while `mute` is set.
-fn forward_unless(mute: &AtomicBool, mut from: TcpStream, mut to: TcpStream) {
+/// Forwards bytes. While `mute` is set it swallows them, and then closes the connection if it `hangs_up`.
+fn forward_unless(mute: &AtomicBool, hangs_up: bool, mut from: TcpStream, mut to: TcpStream) {
     let mut buffer = vec![0; 1 << 16];
     to.set_nodelay(true).unwrap();
     while let Ok(count @ 1..) = from.read(&mut buffer)
-        && (mute.load(SeqCst) || to.write_all(&buffer[..count]).is_ok())
+        && if mute.load(SeqCst) { !hangs_up } else { to.write_all(&buffer[..count]).is_ok() }
     {}
     let _ = to.shutdown(Shutdown::Both);
 }
 
 #[test]
 fn an_owner_that_reaches_the_store_but_none_of_its_clients_resigns() {
+    an_owner_is_replaced_when_its_relay_goes_mute(false);
+}
+
+#[test]
+fn an_owner_is_replaced_though_a_proxy_accepts_its_connections_and_then_closes_them() {
+    an_owner_is_replaced_when_its_relay_goes_mute(true);
+}
+
+fn an_owner_is_replaced_when_its_relay_goes_mute(hangs_up: bool) {
     const OFFSET: u16 = 80;
-    static MUTE: [AtomicBool; 2] = [AtomicBool::new(false), AtomicBool::new(false)];
+    let mutes: &[AtomicBool; 2] = Box::leak(Box::default());
     let cluster = Cluster::with(&["--servers", "2", "--advertise-offset", &OFFSET.to_string()]);
     let first = cluster.pagefold.port();
-    for (port, mute) in (first..).zip(&MUTE) {
+    for (port, mute) in (first..).zip(mutes) {
         let relay = TcpListener::bind(("127.0.0.1", port + OFFSET)).unwrap();
         // It ends at the first call after the test, and until then only keeps these ports from other tests.
         thread::spawn(move || {
             for client in relay.incoming().map_while(Result::ok) {
                 let Ok(server) = TcpStream::connect(("127.0.0.1", port)) else { return };
                 let back = (server.try_clone().unwrap(), client.try_clone().unwrap());
-                thread::spawn(|| forward_unless(mute, client, server));
-                thread::spawn(|| forward_unless(mute, back.0, back.1));
+                thread::spawn(move || forward_unless(mute, hangs_up, client, server));
+                thread::spawn(move || forward_unless(mute, hangs_up, back.0, back.1));
             }
         });
     }
     Ledger::run(&cluster.pagefold.uri("shop"), 2, |ledger| {
         let owner = cluster.owner("shop");
-        MUTE[usize::from(!owner.ends_with(&format!(":{}", first + OFFSET)))].store(true, SeqCst);
+        mutes[usize::from(!owner.ends_with(&format!(":{}", first + OFFSET)))].store(true, SeqCst);
         ledger.progress();
         assert_ne!(cluster.owner("shop"), owner);
     });

@@ -1,12 +1,19 @@
 //! `pagefold move`, and the standbys that make a move or a failover warm.
 
+use std::sync::Arc;
+
+use futures::executor::block_on;
+use pagefold_server::{DiskCache, Options};
+use pagefold_store::{Checksummed, CommitStore, Objects};
 use pagefold_tests::{Sql, connect};
 use rustix::process::Signal;
+use tempfile::TempDir;
 
 use crate::failover::Cluster;
 use crate::ledger::Ledger;
+use crate::overload::Jammable;
 use crate::rack::Rack;
-use crate::{admin, uri};
+use crate::{admin, eventually, uri};
 
 #[test]
 fn a_database_moves_from_server_to_server_with_no_failed_transaction() {
@@ -50,4 +57,53 @@ fn a_database_stays_where_it_is_if_the_other_server_is_unknown_or_does_not_answe
     cluster.signal(other, Signal::CONT);
     db.run("INSERT INTO t VALUES (1)");
     assert_eq!(admin.info("shop").unwrap().epoch, before.epoch);
+}
+
+/// Three servers with disks, and a database that is in packs. The test is given a way to read all of it.
+fn with_packs_that_jam(test: impl FnOnce(&mut Rack, &Jammable, &dyn Fn())) {
+    let (mut rack, disks) = (Rack::of(0), TempDir::new().unwrap());
+    let packs = Arc::new(Jammable { packs: Objects::memory(), jam: Default::default() });
+    rack.packs = packs.clone();
+    for server in 0..3 {
+        let disk = DiskCache::open(disks.path().join(server.to_string()), 1 << 30).unwrap();
+        rack.add_with(Options { disk: Some(disk), ..Options::default() });
+    }
+    let servers = [0, 1, 2].map(|server| rack.address(server)).join(",");
+    connect(&uri("shop", &servers))
+        .unwrap()
+        .run("CREATE TABLE cold AS SELECT randomblob(3000000) AS content");
+    admin(&servers).collect("shop").unwrap();
+    // Under another URL, so that the process's own cache cannot answer.
+    let reader = uri("shop", &format!("{servers},{servers}"));
+    let read_all =
+        || assert_eq!(connect(&reader).unwrap().number("SELECT length(hex(content)) FROM cold"), 6_000_000);
+    test(&mut rack, &packs, &read_all);
+}
+
+#[test]
+fn a_busy_database_fails_over_and_is_read_whole_while_the_pack_store_hangs() {
+    with_packs_that_jam(|rack, packs, read_all| {
+        let owner = rack.owner("shop");
+        Ledger::run(&uri("shop", rack.address((owner + 1) % 3)), 2, |ledger| {
+            let store = Checksummed::new(rack.store.clone(), || true);
+            eventually("a standby was warm", || {
+                let records = block_on(store.scan("standby/".into().."standby0".into(), 1)).unwrap();
+                records.first().is_some_and(|(_, record)| record.ends_with(&[u8::from(true)]))
+            });
+            let _jam = packs.jam.blocking_write();
+            rack.servers.remove(owner);
+            ledger.progress();
+            read_all();
+        });
+    });
+}
+
+#[test]
+fn a_database_that_was_moved_is_read_whole_while_the_pack_store_hangs() {
+    with_packs_that_jam(|rack, packs, read_all| {
+        let next = (rack.owner("shop") + 1) % 3;
+        admin(rack.address(0)).move_to("shop", rack.address(next)).unwrap();
+        let _jam = packs.jam.blocking_write();
+        read_all();
+    });
 }

@@ -20,9 +20,9 @@ use crate::rack::Rack;
 use crate::{admin, eventually, uri};
 
 /// A pack store whose reads wait while `jam` is held for writing.
-struct Jammable {
-    packs: Objects,
-    jam: RwLock<()>,
+pub struct Jammable {
+    pub packs: Objects,
+    pub jam: RwLock<()>,
 }
 
 #[async_trait]
@@ -32,6 +32,7 @@ impl PackStore for Jammable {
     }
 
     async fn get(&self, name: &str) -> Result<Bytes, PackError> {
+        drop(self.jam.read().await);
         self.packs.get(name).await
     }
 
@@ -41,6 +42,7 @@ impl PackStore for Jammable {
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
+        drop(self.jam.read().await);
         self.packs.list(folder).await
     }
 

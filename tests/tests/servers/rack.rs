@@ -107,6 +107,10 @@ impl Rack {
     }
 
     pub fn add(&mut self) {
+        self.add_with(Options::default());
+    }
+
+    pub fn add_with(&mut self, options: Options) {
         let cable = Arc::new(Cable { store: self.store.clone(), ..Cable::default() });
         let config = Config {
             security: Default::default(),
@@ -118,7 +122,7 @@ impl Rack {
             commits: CommitStores::Given(vec![cable.clone()]),
             home: 0,
             packs: self.packs.clone(),
-            options: Options { clock: self.clock.clone(), ..Options::default() },
+            options: Options { clock: self.clock.clone(), ..options },
         };
         self.servers.push((self.runtime.block_on(Server::start(config)).unwrap(), cable));
     }

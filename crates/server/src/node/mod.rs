@@ -324,17 +324,17 @@ impl Node {
     /// Gives up every database, so that others can take them at once.
     pub async fn drain(&self) {
         self.leaving.store(true, Relaxed);
-        let owners = self.owners();
         let leave = async {
             let _reporting = self.reporting.lock().await;
             self.members.leave(&self.address).await
         };
         let hand_over = async {
             self.hand_over_active().await;
+            let owners = self.owners();
             join_all(self.seats().iter().map(|seat| Self::retire(&seat.owner))).await;
-            join_all(self.groups.all().iter().map(|group| group.leases.surrender())).await
+            (owners, join_all(self.groups.all().iter().map(|group| group.leases.surrender())).await)
         };
-        let (left, surrendered) = tokio::join!(leave, hand_over);
+        let (left, (owners, surrendered)) = tokio::join!(leave, hand_over);
         if let Some(refusal) = surrendered.into_iter().chain([left]).find_map(Result::err) {
             tracing::warn!(%refusal, "left without saying so; others will wait for the lease to run out");
         }
