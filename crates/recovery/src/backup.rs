@@ -176,7 +176,7 @@ impl Pass<'_> {
 
     async fn copy(&self, checkpoint: Checkpoint) -> Result<(), Error> {
         let last = self.before.newest_of(checkpoint.id);
-        let wanted = checkpoint.for_backup(last, SystemClock.wall());
+        let wanted = checkpoint.clone().for_backup(last, SystemClock.wall());
         let mut turns = Vec::new();
         // In one order for all, so that none waits for ever.
         for home in wanted.layers().map(|layer| layer.home()).collect::<BTreeSet<_>>() {
@@ -184,10 +184,14 @@ impl Pass<'_> {
             turns.push(folder.lock_owned().await);
         }
         let copied = |bytes| self.progress.add_copied(bytes);
-        match wanted.copy(self.cluster, (self.to, &wanted), &copied).await? {
-            Some(damage) => Err(pagefold_history::Error::Damaged(damage.reason))?,
-            None => self.store(&wanted).await,
+        let lacks = async |it: &Checkpoint| it.copy(self.cluster, (self.to, it), &copied).await;
+        let Some(damage) = lacks(&wanted).await? else { return self.store(&wanted).await };
+        if wanted.is_damaged_only_beyond(&checkpoint, &damage) && lacks(&checkpoint).await?.is_none() {
+            // History that only the backup had must not keep it from taking new commits.
+            self.store(&wanted.without_older_history(&checkpoint)).await?;
+            return Err(Error::Refused(format!("the backup has lost older history: {}", damage.reason)));
         }
+        Err(pagefold_history::Error::Damaged(damage.reason))?
     }
 
     /// Starts or ends the wait of a database that the cluster has no more. One that is just missing is kept for good,

@@ -62,6 +62,8 @@ async fn conforms(store: &dyn PackStore) {
     a_pack_reads_back_whole_and_in_ranges(store).await;
     a_missing_pack_is_told_from_a_failure(store).await;
     a_listing_is_whole_and_sorted(store).await;
+    let folders = store.folders().await.unwrap();
+    assert!(folders.is_sorted() && folders.contains(&"db2".into()), "{folders:?}");
 }
 
 async fn a_pack_reads_back_whole_and_in_ranges(store: &dyn PackStore) {

@@ -106,3 +106,17 @@ fn a_backup_does_not_copy_damage_and_mends_its_own_missing_packs() {
     assert!(complaint.contains("flipped") && complaint.contains(&ids[1]), "{complaint}");
     assert!(mended.exists() && !spoiled.exists());
 }
+
+#[test]
+fn a_backup_that_has_lost_old_history_says_so_and_goes_on() {
+    let source = Pagefold::serve();
+    let record = Record::new(&source, &["shop"]);
+    source.command(&["backup", "--to", "backup"]);
+    source.command(&["retention", "shop", "1s"]);
+    record.add(&source, "shop");
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    source.command(&["gc", "shop"]);
+    fs::remove_file(&packs_in(&source.path("backup"))[0]).unwrap();
+    assert!(complaint(&source, &["backup", "--to", "backup"]).contains("lost older history"));
+    source.command(&["backup", "--to", "backup"]);
+}

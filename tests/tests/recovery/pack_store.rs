@@ -185,3 +185,35 @@ fn a_recovery_that_is_killed_is_completed_by_the_next_and_can_itself_be_recovere
         new.kill();
     }
 }
+
+#[test]
+fn commits_that_a_crashed_owner_left_reach_the_pack_store_though_nobody_asks_for_them() {
+    let mut pagefold = Pagefold::serve();
+    for number in 0..600 {
+        pagefold.open(&format!("shop{number}")).run("CREATE TABLE t(x)");
+    }
+    pagefold.kill();
+    pagefold.start();
+    // The patrol alone takes 32 at a time, at random.
+    eventually("each had a pack", || packs_in(&packs_of(&pagefold)).len() == 600);
+}
+
+#[test]
+fn digests_and_the_log_of_actions_go_on_through_a_recovery() {
+    let (source, new) = (Pagefold::serve(), Pagefold::serve());
+    let record = Record::new(&source, &["shop"]);
+    record.add(&source, "shop");
+    let digest =
+        |pagefold: &Pagefold| json(pagefold, &["log", "shop"])[0]["digest"].as_str().unwrap().to_owned();
+    source.command(&["retention", "shop", "9d"]);
+    let before = digest(&source);
+    eventually("the action was stored", || !files(&packs_of(&source).join("actions")).is_empty());
+    source.command(&["backup", "--to", "backup"]);
+
+    recover(&new, &["--from", text(&source.path("backup"))]);
+    record.add(&new, "shop");
+    new.command(&["verify", "shop", "--digest", &before]);
+    assert!(new.command(&["verify", "shop", "--digest", &digest(&new)]).contains("digests of versions 1 to"));
+    let actions = new.command(&["log", "--cluster"]);
+    assert!(actions.contains("9d") && actions.contains("recover"), "{actions}");
+}

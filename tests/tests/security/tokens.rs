@@ -129,3 +129,29 @@ fn a_server_does_not_face_the_network_unguarded_unless_told_to() {
     assert!(attempt(&mut serve).unwrap_err().contains("--insecure"));
     assert!(attempt(serve.arg(keys.option("--token-keys", "trusted"))).unwrap_err().contains("--insecure"));
 }
+
+#[test]
+fn only_an_admin_holds_and_undrops_and_only_one_of_the_whole_cluster_backs_up_and_recovers() {
+    let server = Guarded::start();
+    let [writer, admin, other, reader_of_all, operator] =
+        [("ours/*", "write"), ("ours/*", "admin"), ("theirs/*", "admin"), ("*", "read"), ("*", "admin")]
+            .map(|(scope, access)| server.keys.token(scope, access));
+    for token in [&writer, &admin, &reader_of_all] {
+        for command in ["backup --to backup", "recover"] {
+            assert!(server.command(token, command).unwrap_err().contains("token"));
+        }
+    }
+    server.command(&operator, "backup --to backup").unwrap();
+
+    server.command(&admin, "drop ours/shop").unwrap();
+    assert!(!server.command(&other, "list --dropped").unwrap().contains("ours/shop"));
+    for token in [&writer, &other] {
+        server.command(token, "undrop ours/shop").unwrap_err();
+        server.command(token, "drop ours/shop --forever --yes").unwrap_err();
+    }
+    server.command(&admin, "undrop ours/shop").unwrap();
+    let hold = "hold ours/shop --until 2200-01-01T00:00:00Z";
+    server.command(&writer, hold).unwrap_err();
+    server.command(&admin, hold).unwrap();
+    assert!(server.command(&operator, "drop ours/shop --forever --yes").unwrap_err().contains("held"));
+}

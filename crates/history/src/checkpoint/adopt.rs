@@ -39,6 +39,11 @@ impl Archive {
         })
     }
 
+    /// Whether a database has commits that only the commit store has.
+    pub async fn has_unfolded(&self, id: DatabaseId) -> Result<bool, Error> {
+        Ok(!(self.placement)(id).scan(Keys::of(id).log_from(Version(0)), 1).await?.is_empty())
+    }
+
     /// Lists a database's checkpoints for its new owner, and fails if they are ahead of the commit store. A database
     /// that is being created does not wait for that.
     pub(crate) async fn checkpoints_to_go_on_from(

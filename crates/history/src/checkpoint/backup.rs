@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Checkpoint;
 use crate::clock::micros;
 use crate::layer::Kind;
+use crate::manifest::Manifest;
 use crate::{Dropped, Gap};
 
 /// While a backup keeps what its source does not, nothing merges those layers. Past this many, it keeps the oldest.
@@ -66,6 +67,13 @@ impl Checkpoint {
         ended.manifest.sequence = sequence.max(self.sequence());
         ended.manifest.extras.dropped = Some(Dropped { at, until: Some(until) });
         if until <= now { ended.tombstone(now) } else { ended }
+    }
+
+    /// This backup's checkpoint with no more history than its `source` has.
+    pub fn without_older_history(mut self, source: &Self) -> Self {
+        let Manifest { floor, layers, extras, .. } = source.manifest.clone();
+        (self.manifest.floor, self.manifest.layers, self.manifest.extras.gaps) = (floor, layers, extras.gaps);
+        self
     }
 
     /// Puts the history that `last` has from before this floor underneath it.

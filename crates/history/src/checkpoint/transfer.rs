@@ -163,6 +163,11 @@ impl Checkpoint {
         Ok(Some(rest))
     }
 
+    /// Whether some damage is to a layer that `other` does not have.
+    pub fn is_damaged_only_beyond(&self, other: &Self, damage: &Damage) -> bool {
+        !other.layer_ids().any(|id| id == self.manifest.layers[damage.layer].id)
+    }
+
     /// Tells damage to a layer from a failure to read it.
     fn damage(&self, layer: usize, read: Result<(), Error>) -> Result<Option<Damage>, Error> {
         let Layer { first, last, .. } = &self.manifest.layers[layer];
