@@ -220,9 +220,7 @@ impl Connection {
         if is_enrolled {
             self.turn.note_request();
         }
-        if !standing.alone {
-            self.last_terms = terms;
-        }
+        self.last_terms = terms;
         // Our own pages need the padding, both to move and to have numbers for new ones.
         self.rows = terms.filter(|_| !self.view.is_exact()).map(|terms| RowTransaction::new(terms).into());
         self.opening = opening.map(|opening| Opening { grant, ..opening });

@@ -139,6 +139,20 @@ pub struct Acquire {
     pub losses: u8,
 }
 
+/// All that a statement is about to do, which is also all that its transaction will.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Guarantee {
+    /// The version that it reads.
+    pub snapshot: Version,
+    /// The pages that it has read as pages.
+    pub reads: PageSet,
+    /// What it will read as rows. This has no changes.
+    pub rows: Rows,
+    /// Where it may write, apart from raising a sequence.
+    #[serde(deserialize_with = "crate::bounded::list")]
+    pub writes: Vec<Need>,
+}
+
 /// What comes with a writer's locks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Grant {

@@ -9,7 +9,7 @@ use pagefold_format::{
 use serde::{Deserialize, Serialize};
 
 use crate::At;
-use crate::rows::{Acquire, Grant, Needs, Rows, Terms};
+use crate::rows::{Acquire, Grant, Guarantee, Needs, Rows, Terms};
 
 /// The most bytes of pages in one message. A commit of more is staged.
 pub const BATCH_BYTES: usize = 896 << 10;
@@ -108,6 +108,8 @@ pub enum Request {
     Acquire(Box<Acquire>),
     /// As [`Request::Commit`], for a transaction that has read or changed rows as such.
     CommitRows(Commit, Rows),
+    /// Validates a statement before it runs, and keeps it valid until it commits.
+    Guarantee(Box<Guarantee>),
 }
 
 impl Request {
@@ -126,6 +128,7 @@ impl Request {
                 | Resolve { .. }
                 | BeginWriting { .. }
                 | Acquire(_)
+                | Guarantee(_)
         )
     }
 }
@@ -417,6 +420,8 @@ pub enum Answer {
         /// The rest.
         grant: Grant,
     },
+    /// Its commit will meet no conflict, as long as this owner lasts and the writer is heard from.
+    Guaranteed,
 }
 
 /// What one table or index has cost its writers.

@@ -14,12 +14,12 @@ use foldhash::HashMap;
 use pagefold_format::btree::{Kind, Node, Tree};
 use pagefold_format::{Epoch, PageNo, PageSet, Version};
 use pagefold_protocol::rows::{
-    Floor, Grant, IdRequest, LockMode, MOST_COUNTERS, MOST_NEEDS, Needs, Ticket, TicketKind,
+    Floor, Grant, Guarantee, IdRequest, LockMode, MOST_COUNTERS, MOST_NEEDS, Needs, Rows, Ticket, TicketKind,
 };
 use pagefold_protocol::transaction::{Advice, Claim, Loss, Standing, TreeReport, Want};
 
 pub use self::scheduling::WriterId;
-use self::scheduling::{RangeLock, Scheduler};
+use self::scheduling::{Prospect, RangeLock, Reach, Scheduler};
 pub use self::validation::{
     Cut, Effects, Ledger, MOST_EDITED_BYTES, Past, Proposal, Rejection, Repairs, Rewrite, check_ranges,
 };
@@ -44,7 +44,9 @@ pub enum Request<C = ()> {
     },
     /// To run a statement whose keys are known.
     Acquire(Box<Acquisition>),
-    /// To finish one. The `C` comes back if it is to be saved.
+    /// To run a statement that must not meet a conflict.
+    Guarantee(Box<Guarantee>),
+    /// To finish a transaction. The `C` comes back if it is to be saved.
     Commit(Box<Proposal>, C),
 }
 
@@ -106,6 +108,8 @@ pub enum Answer<C = ()> {
         /// Its tickets, and whether it has waited.
         grant: Grant,
     },
+    /// Run it: it is valid, and will be kept so.
+    Guaranteed,
     /// Bring this page of the saved version into the [`Past`], and then submit the request again.
     Missing(PageNo, Request<C>),
     /// Make this durable, and then call [`Sequencer::saved`].
@@ -168,6 +172,7 @@ impl<T, C> Sequencer<T, C> {
             Request::Begin(standing) => self.scheduler.begin(id, *standing, now),
             Request::Commit(..) => self.scheduler.ask_to_commit(id, now),
             Request::Acquire(acquisition) => self.scheduler.enrol(id, acquisition.position.losses, now),
+            Request::Guarantee(_) => self.scheduler.enrol(id, 0, now),
             Request::Claim { claim, is_leaf } => match claim.want {
                 Want::Admission => self.scheduler.admit(id, claim.class, claim.losses, now),
                 // It would only keep others waiting.
@@ -247,6 +252,11 @@ impl<T, C> Sequencer<T, C> {
         self.scheduler.expect_company(now);
     }
 
+    /// Whether two writers have lately overlapped.
+    pub fn is_contended(&self, now: Instant) -> bool {
+        self.scheduler.is_contended(now) && !self.is_opaque
+    }
+
     /// Whether any request is waiting for its answer.
     pub fn has_waiters(&self) -> bool {
         !self.waiting.is_empty()
@@ -308,7 +318,9 @@ impl<T, C> Sequencer<T, C> {
                 self.ledger.lately_changed(route.page, saved)
                     && (*is_leaf || self.scheduler.is_shaken(route.page))
             }
-            Request::Claim { .. } | Request::Acquire(_) | Request::Commit(..) => false,
+            Request::Claim { .. } | Request::Acquire(_) | Request::Guarantee(_) | Request::Commit(..) => {
+                false
+            }
         }
     }
 
@@ -336,6 +348,10 @@ impl<T, C> Sequencer<T, C> {
                 self.snapshot_for(claim, *is_leaf, past).map(proceed).map_err(Rejection::Stale)
             }
             Request::Acquire(acquisition) => match self.acquire(id, acquisition, past, now).transpose() {
+                Some(outcome) => outcome,
+                None => return Err(request),
+            },
+            Request::Guarantee(terms) => match self.guarantee(id, terms, past, now).transpose() {
                 Some(outcome) => outcome,
                 None => return Err(request),
             },
@@ -414,6 +430,39 @@ impl<T, C> Sequencer<T, C> {
         Ok(Some(Answer::Acquired { newest: newest.unwrap_or(*snapshot), grant }))
     }
 
+    /// Validates a statement that is about to run, and keeps it valid. `None` if it has been made to wait.
+    fn guarantee(
+        &mut self,
+        id: WriterId,
+        terms: &Guarantee,
+        past: &impl Past,
+        now: Instant,
+    ) -> Result<Option<Answer<C>>, Rejection> {
+        let reach = Reach::of_statement(terms).ok_or(Rejection::Stale(PageNo::FIRST))?;
+        match self.scheduler.prospect_of_guarantee(id, &reach, now) {
+            Prospect::Clear => {}
+            Prospect::Waiting => return Ok(None),
+            Prospect::Refused => return Err(Rejection::Stale(PageNo::FIRST)),
+        }
+        if let Some(page) = self.ledger.stale(terms.snapshot, &terms.reads, past).first() {
+            return Err(Rejection::Stale(*page));
+        }
+        self.check_tickets(id, &terms.rows)?;
+        self.ledger.check_rows(&terms.rows, past)?;
+        self.scheduler.guarantee(id, reach, now);
+        Ok(Some(Answer::Guaranteed))
+    }
+
+    /// Refuses one who would take an id that is on another's ticket, and so make all who have one lose.
+    fn check_tickets(&self, id: WriterId, rows: &Rows) -> Result<(), Rejection> {
+        rows.floors.iter().try_for_each(|floor| match floor {
+            Floor::Exactly(counter, _) if self.scheduler.would_trespass(id, counter.table) => {
+                Err(Rejection::Stale(counter.table))
+            }
+            _ => Ok(()),
+        })
+    }
+
     /// Checks a commit's rows once it is its turn, and lists the keys that it changes. `None` if it has been made
     /// to wait.
     fn prepare_commit(
@@ -426,18 +475,18 @@ impl<T, C> Sequencer<T, C> {
         let changes = proposal.rows.changes.iter().take(MOST_NEEDS);
         let keys: Vec<_> =
             changes.filter_map(|it| RangeLock::new(&it.tree, it.key(), LockMode::Exclusive)).collect();
-        if !self.scheduler.may_exit(id, now) || !self.scheduler.may_commit_rows(id, &keys, now) {
+        let is_guaranteed = self.scheduler.is_guaranteed(id);
+        if !is_guaranteed {
+            if !self.scheduler.may_exit(id, now) || !self.scheduler.may_commit_rows(id, &keys, now) {
+                return Ok(None);
+            }
+            self.check_tickets(id, &proposal.rows)?;
+        }
+        if !self.scheduler.may_pass_guarantees(id, &proposal.rows, now) {
             return Ok(None);
         }
-        for floor in &proposal.rows.floors {
-            if let Floor::Exactly(counter, _) = floor
-                && self.scheduler.would_trespass(id, counter.table)
-            {
-                return Err(Rejection::Stale(counter.table));
-            }
-        }
-        let rows = self.ledger.check_rows(proposal, past)?;
-        Ok(self.scheduler.may_rewrite(id, rows.pages(), now).then_some((rows, keys)))
+        let rows = self.ledger.check_rows(&proposal.rows, past)?;
+        Ok((is_guaranteed || self.scheduler.may_rewrite(id, rows.pages(), now)).then_some((rows, keys)))
     }
 
     /// Returns the commit's effects, and whether many are queueing for one of its pages.

@@ -153,7 +153,7 @@ pub fn needed_to_transact(request: &transaction::Request) -> Access {
         Begin { .. } | Claim(..) | Stage(_) | Commit(_) | Resolve { .. } | Renew | GiveUp | End { .. } => {
             Access::Write
         }
-        BeginWriting { .. } | Acquire(_) | CommitRows(..) => Access::Write,
+        BeginWriting { .. } | Acquire(_) | CommitRows(..) | Guarantee(_) => Access::Write,
     }
 }
 

@@ -74,6 +74,8 @@ pub struct Database {
     cookie: CookieSkew,
     /// The statement that was heard to start last, until it is heard to end.
     stepping: Option<usize>,
+    /// Whether a second statement has started since the snapshot was taken.
+    is_shared: bool,
     /// Whether a write has just failed to get the database to itself, so that its next try should begin that way.
     wants_exclusive: bool,
     /// The process that began writing. After a `fork` two have the writes, and only one may commit them.
@@ -118,6 +120,7 @@ impl Database {
             abort: Abort::default(),
             cookie: CookieSkew::default(),
             stepping: None,
+            is_shared: false,
             wants_exclusive: false,
             writer: 0,
             counter: 0,
@@ -140,6 +143,7 @@ impl Database {
             Event::Start => {
                 self.tracker.note_start(statement, false, &mut self.connection);
                 self.stepping = Some(statement.id());
+                self.is_shared = true;
                 // With `:memory:` for a main database there is no file to hear of it from.
                 self.may_lack_journal |= self.is_unguarded && statement.is_pragma("journal_mode");
                 let (recovery, failure) = self.abort.recover(&host, statement)?;
@@ -186,7 +190,7 @@ impl Database {
         self.counter = 0;
         self.waiter.renew();
         let asked = Instant::now();
-        let begun = self.connection.begin(purpose, &mut self.waiter);
+        let begun = self.take_snapshot(purpose);
         if begun.is_err() {
             // SQLite tries again while its busy handler says so, and that counts only the time it has slept.
             self.waiter.allows(asked.elapsed());
@@ -194,8 +198,25 @@ impl Database {
         begun.map_err(|error| self.lock_failed(&error))?;
         self.mailbox.set_padded(self.connection.is_padded());
         self.rerun.begin(self.host.as_ref().filter(|_| purpose != Purpose::Read), asked);
+        self.needs_every_read |= self.connection.tracks_rows() && !self.hears_every_read;
+        self.is_shared = false;
+        Ok(())
+    }
+
+    /// A statement that must not meet a conflict asks for a guarantee if it can, and else for the whole database.
+    fn take_snapshot(&mut self, purpose: Purpose) -> Result<(), Error> {
+        if let Some(statement) = self.tracker.opening().filter(|_| purpose == Purpose::Exclusive) {
+            self.take_snapshot(Purpose::Write)?;
+            let is_guaranteed = self.connection.ask_for_guarantee(statement, &mut self.waiter);
+            if is_guaranteed == Ok(true) {
+                return Ok(());
+            }
+            self.connection.end();
+            self.tracker.forget_run();
+            is_guaranteed?;
+        }
+        self.connection.begin(purpose, &mut self.waiter)?;
         if let Some(host) = &self.host {
-            self.needs_every_read |= self.connection.tracks_rows() && !self.hears_every_read;
             self.tracker.note_snapshot(host, purpose, &mut self.connection, &mut self.waiter);
         }
         Ok(())
@@ -380,6 +401,10 @@ impl Database {
             return Err(Failure::new(ffi::ERROR, FORKED));
         }
         if let Some(host) = &self.host {
+            let answered = host.running().find(|it| it.answers_before_it_ends()).and_then(Statement::sql);
+            if let Some(text) = answered {
+                self.connection.learn_of_early_answer(sql::fingerprint(text), !self.is_shared);
+            }
             self.tracker.note_commit(host, self.stepping.is_some(), &mut self.connection);
         }
         self.heed_tracker();

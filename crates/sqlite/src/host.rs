@@ -391,6 +391,13 @@ impl<'a> Statement<'a> {
         }
     }
 
+    /// The values of all of its parameters.
+    pub fn parameters(self) -> impl Iterator<Item = Value> {
+        // SAFETY: the statement exists.
+        let count = unsafe { self.api.bind_parameter_count(self.raw) };
+        (1..=count as usize).map(move |index| self.parameter(index))
+    }
+
     /// Whether it is `COMMIT`, or a `RELEASE` that may be one.
     pub fn commits(self) -> bool {
         self.verb().is_some_and(|verb| sql::is_any(verb, &["commit", "end", "release"]))

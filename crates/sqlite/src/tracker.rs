@@ -20,6 +20,9 @@ use crate::{purpose, sql};
 /// How many opcodes `SAVEPOINT`, `RELEASE` and `ROLLBACK TO` have run if they have succeeded.
 const SAVEPOINT_STEPS: u32 = 4;
 
+/// The longest text of a statement that may be given a guarantee.
+const LONGEST_GUARANTEED: usize = 16 << 10;
+
 /// One file's watch over its connection's statements.
 #[derive(Default)]
 pub struct Tracker {
@@ -104,6 +107,9 @@ pub struct IdleFile<'a> {
 impl<'a> IdleFile<'a> {
     /// The application has started a statement.
     pub fn start(self, statement: Statement<'_>) -> Option<()> {
+        if self.enter()?.connection.is_guaranteed() && self.host.only_running().is_none() {
+            return self.start_beside_guarantee(statement);
+        }
         self.settle_last_run()?;
         let database = self.enter()?;
         let (is_open, connection) = (database.is_locked(), &database.connection);
@@ -117,7 +123,10 @@ impl<'a> IdleFile<'a> {
             && if is_open {
                 connection.tracks_rows()
             } else {
-                connection.may_write(purpose::guess(&self.host))
+                match purpose::guess(&self.host) {
+                    Purpose::Exclusive => may_be_guaranteed(statement, connection),
+                    purpose => connection.may_write(purpose),
+                }
             };
         drop(database);
         if !is_wanted || !self.host.is_understood() {
@@ -165,6 +174,17 @@ impl<'a> IdleFile<'a> {
         } else {
             drop(database);
             self.finish(run.statement, steps)?;
+        }
+        Some(())
+    }
+
+    /// A query that uses no page does no harm, and one that does is stopped then. A write may never come to the file.
+    fn start_beside_guarantee(self, statement: Statement<'_>) -> Option<()> {
+        if statement.writes() {
+            let mut database = self.enter()?;
+            let Database { tracker, connection, .. } = &mut *database;
+            tracker.spoil(connection);
+            self.host.interrupt();
         }
         Some(())
     }
@@ -295,6 +315,7 @@ impl Tracker {
             Some(Run { statement: own, kind: Kind::Write(at_first_row), .. }) if *own == statement.id() => {
                 at_first_row.get_or_insert_with(|| host.page_accesses());
             }
+            _ if connection.is_guaranteed() => {}
             _ => self.spoil(connection),
         }
     }
@@ -308,6 +329,14 @@ impl Tracker {
             self.spoil(connection);
         } else if let Kind::Query(Accesses(expected)) = &mut run.kind {
             *expected = expected.wrapping_add(1);
+        }
+    }
+
+    /// The fingerprint of the statement that is about to take a snapshot, if it may go as rows.
+    pub fn opening(&self) -> Option<u64> {
+        match &self.run {
+            Some(Run { kind: Kind::Opening(compiled), .. }) => Some(compiled.fingerprint),
+            _ => None,
         }
     }
 
@@ -367,6 +396,11 @@ impl Tracker {
     /// The transaction has stopped writing, or has ended.
     pub fn note_unlock(&mut self, connection: &mut Connection) {
         self.spoil(connection);
+    }
+
+    /// The transaction has ended before SQLite knew of it.
+    pub fn forget_run(&mut self) {
+        (self.run, self.fatal) = (None, None);
     }
 
     /// Why SQLite must be shown no more of this transaction, if that has just come about.
@@ -443,5 +477,15 @@ fn describe<'a>(compiled: &'a Compiled, host: &Host) -> pagefold_client::Stateme
         program: &compiled.program,
         fingerprint: compiled.fingerprint,
         is_autocommit: host.autocommit(),
+        answers_early: purpose::needs_exclusive(host),
     }
+}
+
+/// A long value could make its changes too many to go as rows.
+fn may_be_guaranteed(statement: Statement<'_>, connection: &Connection) -> bool {
+    connection.may_write(Purpose::Write)
+        && statement.sql().is_some_and(|text| {
+            connection.expects_guarantee(sql::fingerprint(text)) && text.len() <= LONGEST_GUARANTEED
+        })
+        && statement.parameters().all(|value| value != Value::Unknown)
 }

@@ -20,6 +20,9 @@ const LATER_STREAK: u16 = 64;
 /// Once a kind of transaction has gone as pages this often in a row, so many of them don't try rows at all.
 const FAILURES_TO_GIVE_UP: u8 = 3;
 const GIVE_UP_FOR: u16 = 48;
+/// A statement is trusted with a guarantee after this many plain runs in a row: at first, and after one that was not.
+const FIRST_PROOF: u16 = 2;
+const LATER_PROOF: u16 = 1024;
 
 /// A statement's database, and a hash of its text that ignores literals.
 pub type StatementKey = (DatabaseId, u64);
@@ -34,6 +37,9 @@ pub struct Habit {
     /// For a statement that begins transactions: how many in a row have gone as pages, and how many more should.
     failures: u8,
     skips: u16,
+    /// For one that answers before it commits: its plain runs in a row, and whether it has ever had another kind.
+    plain_runs: u16,
+    has_misbehaved: bool,
 }
 
 /// How a statement's reads of one tree have turned out.
@@ -86,6 +92,16 @@ impl Habit {
     pub fn should_try_rows(&mut self) -> bool {
         self.skips = self.skips.saturating_sub(1);
         self.skips == 0
+    }
+
+    /// Whether it can be counted on to stay within a guarantee.
+    pub fn is_proven(&self) -> bool {
+        self.plain_runs >= if self.has_misbehaved { LATER_PROOF } else { FIRST_PROOF }
+    }
+
+    pub fn learn_conduct(&mut self, was_plain: bool) {
+        self.plain_runs = if was_plain { self.plain_runs.saturating_add(1) } else { 0 };
+        self.has_misbehaved |= !was_plain;
     }
 
     pub fn learn_outcome(&mut self, needed_pages: bool) {

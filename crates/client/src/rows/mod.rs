@@ -10,6 +10,7 @@
 //! of those. After an ordinary write, the whole transaction goes as pages. So hearing of nothing is always safe.
 
 mod bracket;
+mod guarantee;
 mod habits;
 mod ids;
 mod planning;
@@ -41,6 +42,8 @@ pub struct RowTransaction {
     is_paged: bool,
     /// Whether a statement has been ordinary.
     has_ordinary_reads: bool,
+    /// Whether the owner has promised that its one statement will meet no conflict.
+    is_guaranteed: bool,
     /// The fingerprint of its first statement, by which transactions of its kind are known.
     kind: Option<u64>,
     base: BasePages,
@@ -106,6 +109,7 @@ impl RowTransaction {
             terms,
             is_paged: false,
             has_ordinary_reads: false,
+            is_guaranteed: false,
             kind: None,
             base: BasePages::default(),
             ranges: Vec::new(),
@@ -226,6 +230,9 @@ impl RowTransaction {
     pub fn abandon_statement(&mut self, connection: &mut Connection) -> Result<(), Setback> {
         let bracket = match self.running.take() {
             None => return Ok(()),
+            Some(Running::Statement(_)) if self.is_guaranteed => {
+                return Err(Setback::Fatal(self.break_guarantee(connection)));
+            }
             Some(Running::Statement(bracket)) => bracket,
             Some(Running::Undo(_)) if self.has_outlived_journal() => {
                 return Err(Setback::Fatal(cannot_go_on()));
@@ -277,6 +284,9 @@ impl RowTransaction {
             Node::new(number, &page, connection.highest_page()).kind(),
             Kind::Overflow | Kind::Uncertain
         ) {
+            if self.is_guaranteed {
+                return Err(self.break_guarantee(connection));
+            }
             connection.trail.add(number, &page);
         }
         Ok(Some(page))

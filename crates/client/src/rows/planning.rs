@@ -28,6 +28,8 @@ pub struct Statement<'a> {
     pub fingerprint: u64,
     /// Whether it is a transaction of its own.
     pub is_autocommit: bool,
+    /// Whether it is one that hands out rows before it commits, so that its ids may count on nobody.
+    pub answers_early: bool,
 }
 
 /// Plans one statement of a transaction.
@@ -160,7 +162,8 @@ impl Planner<'_> {
                 ids: self.rows.terms.ids,
                 habit: self.habit(|habit| *habit.ids(counter.table)),
                 is_last_statement: self.statement.is_autocommit,
-                needs_certainty: self.connection.turn.losses() >= LOSSES_BEFORE_CERTAINTY,
+                needs_certainty: self.statement.answers_early
+                    || self.connection.turn.losses() >= LOSSES_BEFORE_CERTAINTY,
             };
             needs.ids.extend(self.rows.ids.request(counter, assignment.count, own, wish));
         }

@@ -27,7 +27,7 @@ impl Scheduler {
     /// A running transaction has grown too large to be done twice. It gets the database if nobody else has it.
     pub fn protect(&mut self, id: WriterId, losses: u8, now: Instant) {
         self.writer(id, losses, now);
-        if !self.lease.is_zero() && self.allowance.permits(now) {
+        if !self.lease.is_zero() && self.guarantees.is_empty() && self.allowance.permits(now) {
             self.sole.get_or_insert(id);
         }
         self.wake(id, now);
@@ -53,7 +53,8 @@ impl Scheduler {
         while let (None, Some(&(id, alone))) = (self.sole, self.door.front()) {
             if alone && self.allowance.permits(now) {
                 let is_empty = self.writers.len() == self.door.len();
-                if !is_empty && self.writers.get(&id).is_some_and(|writer| now < writer.since + DRAIN) {
+                let is_patient = self.writers.get(&id).is_some_and(|writer| now < writer.since + DRAIN);
+                if !is_empty && is_patient || !self.guarantees.is_empty() {
                     break;
                 }
                 self.sole = Some(id);

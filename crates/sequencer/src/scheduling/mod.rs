@@ -10,6 +10,7 @@ mod allowance;
 mod claims;
 mod door;
 mod gates;
+mod guarantees;
 mod heat;
 mod intents;
 mod line;
@@ -30,6 +31,8 @@ use pagefold_protocol::transaction::{Advice, TreeReport};
 
 use self::allowance::Allowance;
 use self::gates::Gates;
+use self::guarantees::Guarantees;
+pub use self::guarantees::{Prospect, Reach};
 use self::heat::Heat;
 use self::intents::Intents;
 pub use self::range_locks::RangeLock;
@@ -75,6 +78,7 @@ pub struct Scheduler {
     intents: Intents,
     range_locks: RangeLocks,
     tickets: Tickets,
+    guarantees: Guarantees,
     gates: Gates,
     /// Interior pages in which a commit that is not yet durable has changed an entry.
     shaken: Vec<(Version, PageNo)>,
@@ -122,12 +126,14 @@ impl Scheduler {
         self.sole == Some(id)
     }
 
+    pub fn is_contended(&self, now: Instant) -> bool {
+        self.is_always_contended || self.last_overlap.is_some_and(|at| now < at + CONTENTION_MEMORY)
+    }
+
     /// What a writer that has passed the door should do, if it has company.
     pub fn advice(&self, id: WriterId, page_size: PageSize, now: Instant) -> Option<Advice> {
         let max_headroom = (MAX_HEADROOM_BYTES / page_size.bytes()).min(1 << 16) as u32;
-        let is_contended =
-            self.is_always_contended || self.last_overlap.is_some_and(|at| now < at + CONTENTION_MEMORY);
-        (is_contended && !self.is_sole(id)).then(|| Advice {
+        (self.is_contended(now) && !self.is_sole(id)).then(|| Advice {
             // Enough for what a few thousand commits allocate while this writer waits.
             headroom: 256 + max_headroom.min((4096.0 * self.growth) as u32),
             recent: self.marks[0],
@@ -243,6 +249,7 @@ impl Scheduler {
             leaves: Vec::new(),
             followers: Vec::new(),
             is_committing: false,
+            guaranteed: None,
             skips_next_lock: false,
         })
     }

@@ -56,6 +56,14 @@ impl RangeLock {
     pub fn root(&self) -> PageNo {
         self.tree.root
     }
+
+    /// Whether the two have a key in common.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.root() == other.root()
+            && self.ranks[0] <= other.ranks[1]
+            && other.ranks[0] <= self.ranks[1]
+            && self.tree.order.overlap(&self.range, &other.range)
+    }
 }
 
 impl Entry {

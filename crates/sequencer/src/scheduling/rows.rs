@@ -121,6 +121,7 @@ impl Scheduler {
         now: Instant,
     ) {
         self.range_locks.grant(id, keys);
+        self.end_guarantee(id, now);
         let counters = self.tickets.counters_of(id);
         self.tickets.release(id, Some(version), now);
         for counter in counters {
@@ -136,6 +137,7 @@ impl Scheduler {
     /// Passes on a writer's range locks and tickets.
     pub(super) fn release_rows(&mut self, id: WriterId, now: Instant) {
         self.range_locks.release(id);
+        self.end_guarantee(id, now);
         self.tickets.release(id, None, now);
         self.wake_followers(id, |_| true, now);
     }
@@ -172,7 +174,7 @@ impl Scheduler {
     }
 
     /// Has one writer wait behind another, unless that would be a deadlock.
-    fn follow(&mut self, id: WriterId, other: WriterId, wait: Wait, now: Instant) -> bool {
+    pub(super) fn follow(&mut self, id: WriterId, other: WriterId, wait: Wait, now: Instant) -> bool {
         let is_forced = |writer: &mut super::Writer| std::mem::take(&mut writer.skips_next_lock);
         if !matches!(wait, Wait::Ticket(_)) && self.writers.get_mut(&id).is_some_and(is_forced) {
             return false;
@@ -190,13 +192,19 @@ impl Scheduler {
             self.writers.entry(breakable).and_modify(|writer| writer.skips_next_lock = true);
             self.wake(breakable, now);
         }
-        let Some(leader) = self.writers.get_mut(&other) else { return false };
-        leader.followers.push(id);
-        self.wait(id, Place::Behind(other, wait), now);
-        true
+        let is_there = self.writers.contains_key(&other);
+        if is_there {
+            self.wait_behind(id, other, wait, now);
+        }
+        is_there
     }
 
-    fn wake_followers(&mut self, id: WriterId, is_meant: impl Fn(Wait) -> bool, now: Instant) {
+    pub(super) fn wait_behind(&mut self, id: WriterId, other: WriterId, wait: Wait, now: Instant) {
+        self.writers.entry(other).and_modify(|leader| leader.followers.push(id));
+        self.wait(id, Place::Behind(other, wait), now);
+    }
+
+    pub(super) fn wake_followers(&mut self, id: WriterId, is_meant: impl Fn(Wait) -> bool, now: Instant) {
         let Some(writer) = self.writers.get_mut(&id) else { return };
         let mut followers = std::mem::take(&mut writer.followers);
         followers.iter().for_each(|other| self.wake_if_behind(*other, id, &is_meant, now));

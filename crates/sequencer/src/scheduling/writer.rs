@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::{PageNo, Version};
 
-use super::WriterId;
+use super::{WriterId, guarantees};
 
 /// Each loss in a row doubles a writer's lease, so a slow application gets through too.
 const MOST_DOUBLINGS: u8 = 5;
@@ -30,6 +30,8 @@ pub struct Writer {
     /// Those who have been made to wait behind it, in order. Some may have stopped waiting since.
     pub followers: Vec<WriterId>,
     pub is_committing: bool,
+    /// Since when it has had a guarantee.
+    pub guaranteed: Option<Instant>,
     /// Whether it is to go on without the lock that it waits for, since that would be a deadlock.
     pub skips_next_lock: bool,
 }
@@ -68,6 +70,8 @@ pub enum Wait {
     Ticket(PageNo),
     /// An intent on a page that the other's changes would rewrite.
     Page,
+    /// A guarantee, or a commit that waits for one.
+    Guarantee,
 }
 
 impl Writer {
@@ -83,6 +87,8 @@ impl Writer {
         let lease = lease * (1 << self.losses.min(MOST_DOUBLINGS));
         if is_sole {
             now > heard + lease.max(SOLE_LEASE).max(heard - self.since)
+        } else if let Some(given) = self.guaranteed {
+            now > heard + lease.max(SOLE_LEASE) || now > given + guarantees::LONGEST
         } else {
             now > heard + lease || now > self.since + lease * MOST_LEASES
         }

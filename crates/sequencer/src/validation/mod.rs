@@ -34,7 +34,7 @@ use foldhash::HashMap;
 use pagefold_format::btree::Node;
 use pagefold_format::tree::{self, Edits, Pages};
 use pagefold_format::{Checksum, Page, PageNo, PageSet, Shape, Version};
-use pagefold_protocol::rows::{Counter, Floor};
+use pagefold_protocol::rows::{Counter, Floor, Rows};
 use pagefold_protocol::transaction::{Changes, Footprint, Patch};
 
 pub use self::divide::Cut;
@@ -181,11 +181,10 @@ impl Ledger {
     }
 
     /// Rules 7 to 10. Nothing may be committed between this and the commit that its result is for.
-    pub fn check_rows(&mut self, proposal: &Proposal, past: &impl Past) -> Result<CheckedRows, Rejection> {
+    pub fn check_rows(&mut self, rows: &Rows, past: &impl Past) -> Result<CheckedRows, Rejection> {
         let mut loose_ids = std::mem::take(&mut self.loose_ids);
         let (page_size, vacancies) = (self.space.page_size(), self.space.vacancies().map(PageNo));
-        let edits =
-            rows::check(&proposal.rows, &mut loose_ids, self.newest_pages(past), page_size, vacancies);
+        let edits = rows::check(rows, &mut loose_ids, self.newest_pages(past), page_size, vacancies);
         self.loose_ids = loose_ids;
         Ok(CheckedRows { head: self.head(), edits: edits? })
     }
@@ -197,7 +196,7 @@ impl Ledger {
         cut: Option<Cut>,
         past: &impl Past,
     ) -> Result<Effects, Rejection> {
-        let rows = self.check_rows(&proposal, past)?;
+        let rows = self.check_rows(&proposal.rows, past)?;
         self.commit_checked(proposal, rows, cut, past)
     }
 

@@ -171,7 +171,9 @@ impl Run {
                 Answer::Lost(_) => (None, writer.losses.saturating_add(1)),
                 Answer::Malformed(why) => panic!("{why}"),
                 Answer::TooLarge(limit) => panic!("the limit is {limit}"),
-                Answer::Acquired { .. } | Answer::Missing(..) => panic!("no writer here has rows"),
+                Answer::Acquired { .. } | Answer::Guaranteed | Answer::Missing(..) => {
+                    panic!("no writer here has rows")
+                }
             };
             assert!(snapshot <= Some(saved), "nobody reads a commit that is not durable");
             if writer.awaits.take_if(|awaited| *awaited == token).is_some() {

@@ -146,6 +146,7 @@ impl Arrival {
                 | Request::Claim(..)
                 | Request::BeginWriting { .. }
                 | Request::Acquire(_)
+                | Request::Guarantee(_)
         )
     }
 

@@ -49,6 +49,7 @@ impl Owner {
             Request::Acquire(acquire) => {
                 MOST_FOUND * self.page_bytes(acquire.snapshot) + listing(acquire.reads.len())
             }
+            Request::Guarantee(terms) => listing(terms.reads.len()),
             Request::Commit(commit) | Request::CommitRows(commit, _) => {
                 let edited =
                     if let Request::CommitRows(_, rows) = request { self.edited_size(rows) } else { 0 };

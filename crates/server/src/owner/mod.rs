@@ -192,11 +192,12 @@ impl Owner {
             Request::Commit(commit) => self.commit(caller, limits, commit, Rows::default(), reply),
             Request::CommitRows(commit, rows) => self.commit(caller, limits, commit, rows, reply),
             Request::BeginWriting { seen, standing, lookups, needs } => {
-                let statement = Some(Statement::First { needs, standing, advice: None });
+                let statement = Some(Statement::First { needs, standing, advice: None, terms: None });
                 let waiter = Waiter { lookups, statement, ..Waiter::new(caller, reply, Some(seen)) };
                 self.submit_unless_behind(pagefold_sequencer::Request::Begin(standing), seen, waiter);
             }
             Request::Acquire(acquire) => self.acquire(caller, acquire, reply),
+            Request::Guarantee(terms) => self.guarantee(caller, terms, reply),
             Request::Resolve { id, snapshot, epoch } => self.resolve(id, snapshot, epoch, reply),
             Request::Renew => self.state.lock().sequencer.renew(caller.into(), now()),
             Request::GiveUp => {

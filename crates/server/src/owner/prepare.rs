@@ -96,7 +96,7 @@ impl Owner {
 
     /// A tree in which a commit counts on terms that no longer hold: on rows being validated at all, or on a loose
     /// ticket from another owner, whose ids this one may have given out again.
-    fn first_lapsed(&self, rows: &Rows) -> Option<PageNo> {
+    pub(super) fn first_lapsed(&self, rows: &Rows) -> Option<PageNo> {
         let Some(terms) = self.terms() else {
             return rows
                 .ranges

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use pagefold_format::btree::{Kind, Node};
 use pagefold_format::{CommitId, Page, PageNo, PageSet, Version};
 use pagefold_history::{History, Staged};
-use pagefold_protocol::rows::{self, Acquire, Needs, Terms};
+use pagefold_protocol::rows::{self, Acquire, Guarantee, Needs, Terms};
 use pagefold_protocol::transaction::{Advice, Answer, Claim, Lookup, Loss, Snapshot, Standing, Want};
 use pagefold_protocol::{DatabaseSettings, Refusal, Validation};
 use pagefold_sequencer::{Acquisition, Answer as Decision, Past, Position, Request, WriterId};
@@ -41,11 +41,12 @@ pub struct Waiter {
 
 /// The statement for which a writer that is validated by rows is waiting.
 pub enum Statement {
-    /// It begins a transaction. The advice is known once it has passed the door.
+    /// It begins a transaction. The advice and the terms are known once it has passed the door.
     First {
         needs: Box<Needs>,
         standing: Standing,
         advice: Option<Advice>,
+        terms: Option<Terms>,
     },
     Later(Box<Acquire>),
 }
@@ -129,6 +130,15 @@ impl Owner {
         self.submit_unless_behind(request, seen.map_or(snapshot, |seen| seen.max(snapshot)), waiter);
     }
 
+    /// Has a statement wait until it can be promised that it will meet no conflict.
+    pub(super) fn guarantee(self: &Arc<Self>, caller: Caller, terms: Box<Guarantee>, reply: Reply) {
+        if self.terms().is_none() || self.first_lapsed(&terms.rows).is_some() {
+            return reply.answer(Answer::Lost(Loss::NoTurn));
+        }
+        let snapshot = terms.snapshot;
+        self.submit_unless_behind(Request::Guarantee(terms), snapshot, Waiter::new(caller, reply, None));
+    }
+
     /// What writers are told about rows, unless they are to be validated by pages.
     pub(super) fn terms(&self) -> Option<Terms> {
         let DatabaseSettings { validation, ids } = self.settings();
@@ -196,9 +206,12 @@ impl Owner {
                     continue;
                 }
                 Decision::Begin(given) => match &mut waiter.statement {
-                    Some(Statement::First { needs, standing, advice }) => {
-                        *advice = given;
-                        if advice.is_none() || self.terms().is_none() {
+                    Some(Statement::First { needs, standing, advice, terms }) => {
+                        // One who is alone can't use the terms, but learns from them how to begin next time.
+                        let has_company =
+                            given.is_some() || standing.alone && state.sequencer.is_contended(now);
+                        (*advice, *terms) = (given, self.terms().filter(|_| has_company));
+                        if advice.is_none() || terms.is_none() {
                             **needs = Needs::default();
                         }
                         if needs.ids.is_empty() && needs.keys.iter().all(|need| need.lock.is_none()) {
@@ -225,6 +238,7 @@ impl Owner {
                 Decision::Acquired { newest, grant } => {
                     Due::Acquired(Some(state.saved).filter(|saved| saved.version == newest), grant)
                 }
+                Decision::Guaranteed => Due::Verdict(Ok(Answer::Guaranteed)),
                 Decision::Missing(page, request) => Due::Missing(page, state.saved.version, request),
                 Decision::Proceed { want, from, to } => {
                     let to = (to > from).then_some(state.saved);
@@ -272,8 +286,8 @@ impl Owner {
             }),
             Due::Acquired(newest, grant) => {
                 self.promptly(waiter.reply, async move |owner| match waiter.statement {
-                    Some(Statement::First { needs, advice, .. }) => {
-                        owner.begun_writing(seen, advice, waiter.lookups, &needs, grant).await
+                    Some(Statement::First { needs, advice, terms, .. }) => {
+                        owner.begun_writing(seen, advice, terms, waiter.lookups, &needs, grant).await
                     }
                     Some(Statement::Later(acquire)) => {
                         Ok(owner.acquired(caller, &acquire, seen, newest, grant).await)
@@ -310,6 +324,7 @@ impl Owner {
         &self,
         seen: Option<Version>,
         advice: Option<Advice>,
+        terms: Option<Terms>,
         lookups: Vec<Lookup>,
         needs: &Needs,
         grant: rows::Grant,
@@ -329,7 +344,7 @@ impl Owner {
         );
         // The snapshot is already chosen, so a pause before this point cannot make it stale unnoticed.
         self.lease.check()?;
-        let (epoch, terms) = (self.history.epoch(), self.terms().filter(|_| advice.is_some()));
+        let epoch = self.history.epoch();
         Ok(Answer::BegunWriting { snapshot, epoch, changes, advice, terms, pages, grant })
     }
 
