@@ -164,6 +164,10 @@ impl RowTransaction {
         environment: &mut impl Environment,
         patience: &mut dyn Patience,
     ) -> Result<(), Setback> {
+        // The fence before this statement may have been the first sign that an ordinary one has written.
+        if self.is_paged {
+            return Err(Setback::Lost);
+        }
         let key = (connection.remote.database(), statement.fingerprint);
         let opening =
             connection.opening.take().filter(|opening| opening.fingerprint == statement.fingerprint);

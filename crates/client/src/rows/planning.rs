@@ -284,6 +284,7 @@ impl Planner<'_> {
         pages: Vec<(PageNo, Fetched)>,
         kept: &[PageNo],
     ) -> Result<(), Error> {
+        assert!(!self.rows.is_paged, "only pages that stand for the list of changes may be made anew");
         let (before, later_base) = (self.connection.snapshot, self.rows.base.keeping(kept));
         let base: BasePages = std::mem::replace(&mut self.rows.base, later_base);
         self.connection.snapshot = snapshot;
