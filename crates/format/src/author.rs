@@ -37,8 +37,7 @@ pub struct LongLabel(usize);
 impl Label {
     /// As much of `text` as fits.
     pub fn truncated(text: &str) -> Self {
-        let end = (0..=MAX_BYTES).rfind(|end| text.is_char_boundary(*end)).unwrap_or(0);
-        Self(text[..end].into())
+        Self(text[..text.floor_char_boundary(MAX_BYTES)].into())
     }
 
     /// The text.

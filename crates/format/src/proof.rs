@@ -130,6 +130,16 @@ mod tests {
         assert_ne!(hash(&[(1, "a"), (1, "a")]), hash(&[]), "a page does not cancel itself, as under XOR");
     }
 
+    /// People write digests down, so no release may compute another.
+    #[test]
+    fn digests_never_change() {
+        let pages = ContentHash::from_iter([(PageNo(1), [7; 512]), (PageNo(3), [8; 512])]);
+        let content = pages.digest(&Shape { page_count: 3, ..Shape::default() });
+        let author = Author { subject: Some(Label::truncated("ada")), note: None };
+        let digest = Proof { previous: ORIGIN, content }.digest(Version(1), Timestamp(2), &author);
+        assert_eq!(digest.to_string(), "780d3f4229a7b91e2db9f5eb6e8aadd9d25d81611b98bc5f412a46dce431a738");
+    }
+
     #[test]
     fn a_link_tells_a_subject_from_a_note() {
         let digest = |subject: Option<&str>, note: Option<&str>| {

@@ -234,7 +234,8 @@ impl Search {
             let node = Node::guess(number, &page);
             let (mut low, mut high) = (0, node.cell_count());
             while low < high {
-                let middle = low.midpoint(high);
+                // The last cell comes first, since a key that is yet to be appended is the commonest to be missed.
+                let middle = if high == node.cell_count() { high - 1 } else { low.midpoint(high) };
                 let row = node.row(middle).ok_or(Malformed(number))?;
                 match self.compare(&page, row, pages)? {
                     Ordering::Greater => low = middle + 1,

@@ -156,4 +156,14 @@ mod tests {
         check_samples::<Manifest>(2, "manifest");
         check_samples::<Vec<LayerId>>(2, "hold");
     }
+
+    #[test]
+    fn extensions_keep_their_bytes() {
+        fn check<E: Serialize + DeserializeOwned>(kind: &str) {
+            let encode = |((), extension): &((), Option<E>)| encode_extended(&(), extension.as_ref());
+            pagefold_samples::check(3, kind, encode, decode_extended);
+        }
+        check::<Vec<pagefold_format::Author>>("authors");
+        check::<crate::proof::Anchor>("anchor");
+    }
 }

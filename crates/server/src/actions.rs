@@ -34,6 +34,7 @@ const MAGIC: &[u8; 8] = b"PGFACTS1";
 const ARCHIVE_AFTER: Duration = Duration::from_secs(20);
 /// How many of one tenant's entries a server lets gather. It keeps them from filling the commit store.
 const MOST_GATHERED: u32 = 2000;
+const LONGEST_TEXT: usize = 400;
 const OBJECTS_IN_AN_ANSWER: usize = 256;
 const PARALLEL_REQUESTS: usize = 8;
 
@@ -68,7 +69,7 @@ impl Actions {
         action.outcome = match &result {
             Ok(_) => Outcome::Done,
             Err(Refusal::Invalid(why) | Refusal::Denied(why) | Refusal::OutOfRange(why)) => {
-                Outcome::Refused(why.clone())
+                Outcome::Refused(bounded(why))
             }
             // A write that timed out may have been made all the same.
             Err(_) => return result,
@@ -87,7 +88,7 @@ impl Actions {
         verb: &str,
         detail: String,
     ) -> Result<Option<Action>, Refusal> {
-        let subject = subject_of(grant);
+        let (subject, detail) = (subject_of(grant), bounded(&detail));
         tracing::info!(%database, ?subject, verb, detail, "an admin's request");
         if !self.groups.upgrade().is_complete() {
             return Ok(None);
@@ -204,6 +205,11 @@ impl Actions {
     fn key(&self, time: Timestamp, nonce: u64) -> Key<'_, Action> {
         Key::new(&self.records, format!("action/{:016x}-{nonce:016x}", time.0))
     }
+}
+
+/// A request's own words can be of any length, and an entry is kept for ever.
+fn bounded(text: &str) -> String {
+    text[..text.floor_char_boundary(LONGEST_TEXT)].into()
 }
 
 fn unavailable(error: PackError) -> Refusal {

@@ -88,7 +88,7 @@ async function thePageWorks(browser) {
   assert(page.url().includes("at=152") && !page.url().includes(auditor));
   await click("Next");
   await see("9007199254740993");
-  await page.locator(".sidebar a:last-child").click();
+  await page.locator(".sidebar a[title^=z]").click();
   await see("rows 1 to 1");
   assert.deepEqual([await texts("th:last-child"), await texts("td:last-child")], [[markup], [markup]]);
 

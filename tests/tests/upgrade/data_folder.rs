@@ -73,6 +73,28 @@ fn an_old_folder_keeps_its_history_through_writes_folds_and_a_restart() {
 }
 
 #[test]
+fn the_digests_of_an_old_folder_start_at_the_upgrade_and_earlier_files_are_compared_directly() {
+    let (pagefold, _) = serve_old_folder();
+    assert!(is_upgraded(&pagefold));
+    pagefold.open("shop").run("UPDATE notes SET body = 'new'");
+    let log = json(&pagefold, &["log", "shop"]);
+    let (new, old) = (&log[0], &log[log.len() - 3]);
+    assert!(old["digest"].is_null());
+    pagefold.command(&["export", "shop", "new"]);
+    pagefold.command(&["verify", "shop", "--file", "new", "--digest", new["digest"].as_str().unwrap()]);
+
+    let version = old["version"].to_string();
+    pagefold.command(&["export", "shop", "old", "--version", &version]);
+    let verify = ["verify", "shop", "--file", "old", "--version", &version];
+    assert!(pagefold.command(&verify).contains("every page was compared"));
+    let mut bytes = fs::read(pagefold.path("old")).unwrap();
+    bytes[500] ^= 1;
+    fs::write(pagefold.path("old"), bytes).unwrap();
+    assert!(!pagefold.client(pagefold_tests::binary()).args(verify).output().unwrap().status.success());
+    assert!(pagefold.command(&["diff", "shop", "--from", &version]).contains("Rows of notes"));
+}
+
+#[test]
 fn a_lone_server_is_upgraded_under_load_and_the_old_one_cannot_have_its_folder_back() {
     let Some(previous) = Release::previous() else { return };
     let mut pagefold = Pagefold::serve_release(&previous, &[]);

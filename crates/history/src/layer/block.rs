@@ -186,5 +186,7 @@ mod tests {
         check::<Root>(2, "root");
         check::<Directory>(2, "directory");
         check::<CommitBlock>(2, "commit-block");
+        let decode = |bytes: &[u8]| postcard::from_bytes::<Attestations>(bytes);
+        pagefold_samples::check(3, "attestations", |value| encode(value), decode);
     }
 }

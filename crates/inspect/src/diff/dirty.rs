@@ -234,8 +234,11 @@ impl<'a> Finder<'a> {
             let Some(writer) = writers.first().copied().filter(|writer| *writer > oldest) else { break };
             newest = newest.min(Version(writer.0 - 1));
             writers.remove(0);
-            let written = self.reader.inspector.changed(Version(writer.0 - 1), writer)?;
-            if (2..=LARGEST_WRITER).contains(&written.len())
+            let mut written = self.reader.inspector.changed(Version(writer.0 - 1), writer)?;
+            if written.len() > LARGEST_WRITER {
+                written = scattered(&written);
+            }
+            if (1..=LARGEST_WRITER).contains(&written.len())
                 && (self.learn_until_found(&written, wanted)? || self.follow_row(&written, writer, wanted)?)
             {
                 return Ok(true);
@@ -265,6 +268,13 @@ impl<'a> Finder<'a> {
         }
         Ok(self.parents.contains_key(&wanted))
     }
+}
+
+/// A large commit's pages, without its long runs. Those are new, and the search of neighbours covers them.
+fn scattered(pages: &PageSet) -> PageSet {
+    let mut pages = pages.iter();
+    let runs = std::iter::from_fn(|| pages.next_range());
+    runs.filter(|run| run.end() - run.start() < NEIGHBOURHOOD).flatten().collect()
 }
 
 /// Enough of a cell's first values to search any of these tables for it, and most indexes.

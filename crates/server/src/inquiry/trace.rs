@@ -16,6 +16,8 @@ use crate::refusal;
 /// One request stops when it has looked at this many bytes of page versions, or has this many to report.
 const WORK_BYTES: usize = 256 << 20;
 const ANSWER_BYTES: usize = 2 << 20;
+/// It lets other requests run after this much, which takes about a millisecond.
+const SLICE_BYTES: usize = 2 << 20;
 /// What a read of the packs, and a line of the answer, count as on top of their bytes.
 const READ_BYTES: usize = 64 << 10;
 const LINE_BYTES: usize = 128;
@@ -36,14 +38,18 @@ pub async fn follow(history: &History, trace: Trace) -> Result<Vec<(Version, Opt
     let search = Search { root, key, encoding };
     let mut past = Past { version: newest, reserved_bytes: reserved_bytes.into(), ..Past::default() };
     let (mut states, mut work, mut answer) = (Vec::<(Version, Option<Cell>)>::new(), 0, 0);
+    let mut next_yield = SLICE_BYTES;
     while states.is_empty() || (work < WORK_BYTES && answer < ANSWER_BYTES) {
+        if work >= next_yield {
+            next_yield = work + SLICE_BYTES;
+            tokio::task::yield_now().await;
+        }
         past.begin_search();
         let cell = match find(&search, table, &mut past) {
             Ok(cell) => cell,
             Err(Obstacle::Malformed(malformed)) => return Err(Refusal::Invalid(malformed.to_string())),
             Err(Obstacle::Unread(page)) => {
                 work += READ_BYTES + past.read(history, page).await?;
-                tokio::task::yield_now().await;
                 continue;
             }
         };
@@ -62,7 +68,6 @@ pub async fn follow(history: &History, trace: Trace) -> Result<Vec<(Version, Opt
         }
         past.version = Version(since.0 - 1);
         work += LINE_BYTES * past.path.len();
-        tokio::task::consume_budget().await;
     }
     Ok(states)
 }

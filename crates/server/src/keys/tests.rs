@@ -38,6 +38,7 @@ fn records_keep_their_bytes() {
     check_new::<Deed>("deed");
     check_new::<(String, Timestamp)>("backup");
     check_new::<Tally>("tally");
+    check_new::<pagefold_protocol::audit::Action>("action");
 }
 
 /// Two servers' views of one group.

@@ -103,7 +103,6 @@ fn moment(mut inspector: Inspector, at: &str) -> anyhow::Result<Value> {
         "head": info.head.version.max(version),
         "oldest": info.oldest,
         "retention": output::duration(info.retention),
-        "stored": info.stored_bytes,
     }))
 }
 

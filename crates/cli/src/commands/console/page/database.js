@@ -39,7 +39,7 @@ export async function databaseView(fields) {
   const marks = { at: microseconds(moment.commit.time), ...(from && { from: microseconds(from.commit.time) }) };
   const tab = ([name, [text]]) => h("a", { href: changed({ ...LOCAL, view: name }), "aria-current": name === view && "page" }, text);
   return [
-    title(database, quiet(`Versions ${count(moment.oldest)} to ${count(moment.head)} · kept for ${moment.retention} · ${size(moment.stored)} in packs`)),
+    title(database, quiet(`Versions ${count(moment.oldest)} to ${count(moment.head)} · kept for ${moment.retention}`)),
     card(timeline(bars, marks, fields.has("since")), momentBar(database, moment), facts(moment.commit)),
     h("nav.tabs", null, [...tabs].map(tab)),
     tabs.get(view)[1]({ database, version, moment, fields, number }),
@@ -89,7 +89,8 @@ function comparedCell({ differs, old: before, new: after }, change) {
 
 function tablesTab({ database, version, fields, number }) {
   const query = (sql) => run("query", { database, version, sql });
-  const listing = "SELECT name, type FROM sqlite_schema WHERE type IN ('table', 'view') ORDER BY name LIKE 'sqlite%', name";
+  const listing = `SELECT name FROM pragma_table_list WHERE name NOT IN ('sqlite_schema', 'sqlite_temp_schema')
+    ORDER BY type = 'shadow' OR name GLOB 'sqlite_*', name`;
   return later(query(listing).then(({ rows, has_more }) => {
     const names = rows.map(([[, name]]) => name);
     if (!names.length) return card(message("There were no tables at this version."));
