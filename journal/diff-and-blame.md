@@ -1,0 +1,56 @@
+# Rows from page versions: `diff` and `blame`
+
+The history could be opened at any moment, but "when did booking 123 change?" meant opening every version, and "what changed?"
+meant reading both versions whole. Pagefold stores pages and knows nothing of rows.
+
+We could have logged row changes with each commit. That would cost every writer something, would miss history from before the
+upgrade, and would have to take the client's word. Both commands instead read SQLite's b-trees out of the page versions that are
+stored anyway. That option was not built, so it has no figures.
+
+## `diff`: a page does not know its parent
+
+Dolt's trees are named by their hashes, so two versions are compared from the root, skipping equal subtrees. SQLite changes a leaf
+in place, and the root looks the same whatever has changed below it. The history does say which pages changed, so the work is to
+find the path to each.
+
+- A b-tree page is found by searching each table for its first key. That takes the tree's true order, so `format/search.rs` has
+  SQLite's three collations, descending columns, UTF-16 and keys that spill into overflow pages.
+- An overflow page has no key, and when a value keeps its length SQLite writes only the overflow page that differs. We look for
+  the page that links to it among its neighbours, then in the commits that wrote it, and last in ever larger parts of the file.
+
+With those paths known, subtrees that have none are skipped on both sides, and the other rows are matched by key. If over half the
+pages changed, the search is not worth making and both trees are read.
+
+SQLite parses the table definitions for us. Each is planted in the schema of an empty database in memory, which loads it without
+executing it and without needing the application's collations.
+
+## `blame`: skip to the last write on the path
+
+A search for a key reads a few pages, and ends the same way at every version since the last of them was written. So the next
+search is at the version before that. This follows the row through splits and merges with no special case, and proves its absence
+in the same way. The owner does it, because a round trip for each step would take minutes. One read of the packs yields all of a
+page's versions since its last image, so each version is built once. A request stops after a fixed amount of work, and the client
+asks for the rest in eight ranges at once.
+
+## Measurements
+
+`scripts/audit-costs`, release build, `pagefold serve` with its folder in memory, on a 32-core machine whose load average was
+50 to 85 from other work. A pack store across a network was not measured. The times are the whole command's, on a server that has
+just started and then again. The large database is 20.9 GB of rows that compress to 0.7 GB.
+
+@TABLE@
+
+## Wrong guesses
+
+- We took an overflow page's neighbours, or a small commit, to have its leaf nearly always. The first measurement hit the other
+  case: the first row of a large transaction, in a leaf 26,000 pages back. The search read 160 MB and took 0.71 s. It now also
+  looks at the scattered pages of a large commit, which are the ones that existed before it.
+- We guessed that a table's interior is a hundredth of it. With rows of 400 bytes in a `WITHOUT ROWID` table it is a ninth, and a
+  table with the application's own collation had it read for every changed page of any index. Indexes are now tried first.
+- The last row of an appended table first took 2.3 s. A quarter of that was the owner yielding its thread after each read.
+
+## How it is checked
+
+`tests/tests/auditors/random.rs` makes random histories over eight kinds of table, four page sizes and three encodings, with
+`VACUUM`, restores, triggers and schema changes. SQLite reads every row after every commit, and `diff`, its SQL and `blame` must
+agree with that. Four seeds run with the tests, and `SEEDS=4..24` passed too.
