@@ -35,10 +35,25 @@ asks for the rest in eight ranges at once.
 ## Measurements
 
 `scripts/audit-costs`, release build, `pagefold serve` with its folder in memory, on a 32-core machine whose load average was
-50 to 85 from other work. A pack store across a network was not measured. The times are the whole command's, on a server that has
+about 120 from other work. A pack store across a network was not measured. The times are the whole command's, on a server that has
 just started and then again. The large database is 20.9 GB of rows that compress to 0.7 GB.
 
-@TABLE@
+| | seconds, on a new server | again, twice |
+| --- | --- | --- |
+| **`diff` in 20.9 GB** | | |
+| one row | 0.024 | 0.013, 0.019 |
+| one row of a `WITHOUT ROWID` table | 0.026 | 0.013, 0.015 |
+| the last byte of a value of 100 kB | 0.027 | 0.015, 0.012 |
+| an added column | 0.033 | 0.009, 0.010 |
+| 1,000 scattered rows | 1.01 | 0.49, 0.43 |
+| **`blame` in a million commits** | | |
+| a row that changed 9 times | 0.052 | 0.009, 0.009 |
+| a row that changed 10,008 times | 1.07 | 1.32, 1.16 |
+| an early row of a table that every commit appends to | 0.16 | 0.022, 0.034 |
+| the last row of that table | 1.19 | 1.77, 2.20 |
+
+The targets were 1 s for one row and 2 s for `blame`. The last line is at that limit and once over it: it looks at a million page
+versions, and needs several idle cores. A row that itself changed a million times has not been measured, and will take longer.
 
 ## Wrong guesses
 
@@ -47,7 +62,8 @@ just started and then again. The large database is 20.9 GB of rows that compress
   looks at the scattered pages of a large commit, which are the ones that existed before it.
 - We guessed that a table's interior is a hundredth of it. With rows of 400 bytes in a `WITHOUT ROWID` table it is a ninth, and a
   table with the application's own collation had it read for every changed page of any index. Indexes are now tried first.
-- The last row of an appended table first took 2.3 s. A quarter of that was the owner yielding its thread after each read.
+- The last row of an appended table first took 2.3 s on a new server. A quarter of the owner's time went in switching threads,
+  because it yielded after each read.
 
 ## How it is checked
 

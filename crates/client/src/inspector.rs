@@ -128,7 +128,9 @@ impl Inspector {
 
     /// The commit that made a version.
     pub fn commit(&mut self, version: Version) -> Result<Attested, Error> {
-        self.commits(&[version])?.pop().ok_or_else(Error::unexpected_answer)
+        let is_new = self.remote.version() >= ProtocolVersion::V3;
+        let mut found = if is_new { self.commits(&[version]) } else { self.log(version, version) }?;
+        found.pop().ok_or_else(Error::unexpected_answer)
     }
 
     /// The same for many.

@@ -7,6 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use pagefold_tests::*;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::{each, json, run};
@@ -20,7 +21,23 @@ const COMMITS_BETWEEN_CRASHES: usize = 300;
 
 #[test]
 fn the_record_of_who_did_what_survives_crashes_under_load() {
-    let mut pagefold = Pagefold::serve();
+    check_through(Pagefold::serve(), |pagefold| {
+        pagefold.kill();
+        pagefold.start();
+    });
+}
+
+#[test]
+fn and_the_deaths_of_its_owners_in_a_cluster() {
+    let packs = tempfile::tempdir().unwrap();
+    check_through(Pagefold::cluster(&["--packs", packs.path().to_str().unwrap()]), |pagefold| {
+        let owner = json(pagefold, "info shop")["owner"].clone();
+        let node = pagefold.nodes().into_iter().find(|node| node["address"] == owner).unwrap();
+        kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
+    });
+}
+
+fn check_through(mut pagefold: Pagefold, crash_owner: impl Fn(&mut Pagefold)) {
     let uri = pagefold.uri("shop");
     pagefold.open("shop").run(&format!(
         "CREATE TABLE accounts(id INTEGER PRIMARY KEY, last, padding); CREATE TABLE entries(id INTEGER PRIMARY KEY, note);
@@ -57,8 +74,7 @@ fn the_record_of_who_did_what_survives_crashes_under_load() {
                 json(&pagefold, "log shop -n 50"),
                 json(&pagefold, &format!("blame shop accounts {WATCHED}")),
             ));
-            pagefold.kill();
-            pagefold.start();
+            crash_owner(&mut pagefold);
         }
     });
 

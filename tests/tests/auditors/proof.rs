@@ -11,7 +11,7 @@ use pagefold_format::{Checksum, PageNo};
 use pagefold_tests::*;
 use rusqlite::Connection;
 
-use crate::{assert_refused, json, run};
+use crate::{assert_refused, each, json, run};
 
 const FILL: &str = "CREATE TABLE t(id INTEGER PRIMARY KEY, price, padding);
     WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s LIMIT 600)
@@ -135,4 +135,28 @@ fn a_digest_that_was_written_down_shows_a_rewritten_history() {
     assert_refused(&pagefold, &format!("verify shop --digest {written_down}"), "has been rewritten");
     assert_refused(&pagefold, &format!("verify shop --digest {before} --version 4"), "not for version 4");
     run(&pagefold, &format!("verify shop --digest {before}"));
+}
+
+#[test]
+fn the_chain_the_authors_and_the_clusters_log_go_on_through_a_recovery() {
+    let (old, new) = (Pagefold::serve(), Pagefold::serve());
+    let db = old.open("shop");
+    db.run(&format!(
+        "PRAGMA pagefold_note = 'before'; {FILL}; UPDATE t SET padding = zeroblob(9000) WHERE id = 1"
+    ));
+    let (version, written_down) = (db.version(), digest(&old, "shop"));
+    let backup = old.path("backup");
+    run(&old, &format!("backup --to {}", backup.display()));
+    run(&new, &format!("recover --from {}", backup.display()));
+
+    new.open("shop").run("PRAGMA pagefold_note = 'after'; UPDATE t SET price = 7 WHERE id = 1");
+    run(&new, &format!("verify shop --digest {written_down}"));
+    run(&new, "export shop file");
+    assert!(
+        run(&new, &format!("verify shop --file file --digest {}", digest(&new, "shop")))
+            .contains("versions 1 to")
+    );
+    assert_eq!(each(&json(&new, "blame shop t 1"), "note"), ["after", "before", "before"]);
+    assert_eq!(each(&json(&new, &format!("diff shop --from {version}"))["rows"], "change"), ["update"]);
+    assert_eq!(json(&new, "log --cluster")[0]["action"], "recover");
 }

@@ -73,7 +73,7 @@ fn an_admin_who_destroys_a_history_is_still_in_the_clusters_log() {
         "set ours/shop ids loose",
         "retention ours/shop 1s",
         "gc ours/shop",
-        "drop ours/shop",
+        "drop ours/shop --forever --yes",
     ] {
         output(&mut command(&pagefold, &mallory, arguments));
     }

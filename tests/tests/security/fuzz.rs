@@ -8,10 +8,12 @@ use std::{env, fs, thread};
 
 use fastrand::Rng;
 use pagefold_format::row::Chain;
+use pagefold_format::search::Datum;
 use pagefold_format::{
-    CommitId, DatabaseId, Delta, Epoch, Page, PageNo, PageSet, PageSize, Timestamp, Version,
+    CommitId, DatabaseId, Delta, Epoch, Label, Page, PageNo, PageSet, PageSize, Timestamp, Version,
 };
 use pagefold_protocol::admin::{Cluster, Manage};
+use pagefold_protocol::audit::{Inquiry, Trace};
 use pagefold_protocol::transaction::{
     self, Batch, Claim, Commit, Footprint, Route, Snapshot, Standing, Want,
 };
@@ -253,6 +255,26 @@ impl Forger {
         }
     }
 
+    fn inquiry(&mut self) -> Inquiry {
+        let (newest, oldest) = (self.version(), self.version());
+        match self.rng.u8(..10) {
+            0 => Inquiry::Log { newest, oldest },
+            1 => Inquiry::Commits(vec![newest, oldest]),
+            2 => Inquiry::Timeline(vec![Timestamp(self.near(self.head.time.0))]),
+            3 => Inquiry::Changed { from: oldest, to: newest },
+            4 => Inquiry::Writers(self.page(), newest),
+            _ => Inquiry::Trace(Trace {
+                root: self.page(),
+                key: vec![(Datum::Integer(self.rng.i64(0..200)), Default::default()); self.rng.usize(..3)],
+                table: self.rng.bool().then(|| self.page()),
+                encoding: Default::default(),
+                reserved_bytes: self.near(0) as u8,
+                newest,
+                oldest: if self.rng.bool() { oldest } else { Version(1) },
+            }),
+        }
+    }
+
     fn request(&mut self) -> Request {
         let (database, handle) = (
             DatabaseId(self.near(self.database.0 >> 1) << 1 | self.database.0 & 1),
@@ -276,6 +298,8 @@ impl Forger {
                 Request::Manage(database, Manage::Retain(Duration::from_secs(self.near(60))))
             }
             28 if self.rarely() => Request::Manage(database, Manage::Collect(Timestamp(u64::MAX))),
+            29..70 => Request::Manage(database, Manage::Inquire(self.inquiry())),
+            70..100 => Request::Noted(database, handle, Label::truncated("a note"), self.step()),
             _ => Request::Transaction(database, handle, self.step()),
         }
     }

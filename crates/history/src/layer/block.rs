@@ -187,6 +187,6 @@ mod tests {
         check::<Directory>(2, "directory");
         check::<CommitBlock>(2, "commit-block");
         let decode = |bytes: &[u8]| postcard::from_bytes::<Attestations>(bytes);
-        pagefold_samples::check(3, "attestations", |value| encode(value), decode);
+        pagefold_samples::check(3, "attestations", encode, decode);
     }
 }
