@@ -6,9 +6,10 @@ use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use crate::cell::Cell;
 use crate::plan::{Machine, NodePlan, Plan, Role, VOTERS};
 use crate::secret::Secret;
 
@@ -34,25 +35,32 @@ struct Config {
     #[serde(default)]
     etcd: Vec<String>,
     packs: Option<String>,
-    #[serde(rename = "machine")]
+    #[serde(default, rename = "machine")]
     machines: Vec<MachineConfig>,
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct MachineConfig {
-    name: String,
-    host: Ipv4Addr,
-    port: Option<u16>,
-    data: Option<PathBuf>,
+pub struct MachineConfig {
+    pub name: String,
+    pub host: Ipv4Addr,
+    pub rack: Option<String>,
     #[serde(default)]
-    server: bool,
-    #[serde(default)]
-    groups: Vec<u8>,
-    #[serde(default)]
-    monitor: bool,
-    #[serde(default)]
-    osds: u8,
+    pub cell: u8,
+    pub port: Option<u16>,
+    pub data: Option<PathBuf>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub server: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub groups: Vec<u8>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub monitor: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub osds: u8,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 fn default_port() -> u16 {
@@ -84,6 +92,19 @@ impl Plan {
     }
 }
 
+/// The plan that a configuration describes, without its secret.
+pub fn parse(text: &str) -> Result<Plan> {
+    lay_out(toml::from_str(text)?)
+}
+
+/// The first numbers that a configuration has not used.
+pub fn next_cell_and_group(text: &str) -> Result<(usize, usize)> {
+    let Config { machines, .. } = toml::from_str(text)?;
+    let after = |highest: Option<&u8>| highest.map_or(0, |number| usize::from(*number) + 1);
+    let groups = machines.iter().flat_map(|machine| &machine.groups);
+    Ok((after(machines.iter().map(|machine| &machine.cell).max()), after(groups.max())))
+}
+
 fn lay_out(config: Config) -> Result<Plan> {
     let mut plan = Plan {
         id: Uuid::new_v5(&Uuid::NAMESPACE_OID, config.name.as_bytes()),
@@ -105,9 +126,14 @@ fn lay_out(config: Config) -> Result<Plan> {
 
 fn add_machine(plan: &mut Plan, machine: MachineConfig, port: u16, data: &Path) -> Result<()> {
     let name = machine.name;
-    let plain = name.starts_with(|c: char| c.is_ascii_alphabetic())
-        && name.chars().all(|c| c.is_ascii_alphanumeric() || c == '-');
+    let is_plain =
+        |word: &str| !word.is_empty() && word.chars().all(|c| c.is_ascii_alphanumeric() || c == '-');
+    let plain = name.starts_with(|c: char| c.is_ascii_alphabetic()) && is_plain(&name);
     ensure!(plain, "the machine name {name:?} must begin with a letter, and have only letters, digits and -");
+    ensure!(
+        machine.rack.as_deref().is_none_or(is_plain),
+        "the rack of {name} must have only letters, digits and -"
+    );
     ensure!(machine.osds <= MAX_OSDS, "{name} has more than {MAX_OSDS} OSDs");
     let port = machine.port.unwrap_or(port);
     ensure!((1..=64_000).contains(&port), "the port of {name} must be from 1 to 64000");
@@ -137,7 +163,8 @@ fn add_machine(plan: &mut Plan, machine: MachineConfig, port: u16, data: &Path) 
     for osd in 0..machine.osds {
         add(Role::Osd, osd.to_string(), FIRST_OSD + u16::from(osd) * Role::Osd.ports());
     }
-    plan.machines.push(Machine { name, host: machine.host.to_string(), port: port + SUPERVISOR, data });
+    let (host, rack, cell) = (machine.host.to_string(), machine.rack, machine.cell);
+    plan.machines.push(Machine { name, host, port: port + SUPERVISOR, data, rack, cell });
     Ok(())
 }
 
@@ -151,33 +178,52 @@ fn check(plan: &Plan) -> Result<()> {
             machine.name
         );
     }
-    let machines_with = |role| plan.with_role(role).map(|node| node.machine).collect::<HashSet<_>>().len();
-    let has_voters = |role| machines_with(role) == VOTERS && plan.with_role(role).count() == VOTERS;
-    ensure!(machines_with(Role::Server) > 0, "no machine has `server = true`");
-
-    let groups = plan.nodes.iter().filter_map(|node| match node.role {
-        Role::Etcd { group } => Some(group),
-        _ => None,
-    });
+    ensure!(plan.with_role(Role::Server).count() > 0, "no machine has `server = true`");
+    let runs_etcd = plan.nodes.iter().any(|node| matches!(node.role, Role::Etcd { .. }));
     if plan.own_etcd.is_empty() {
-        for group in 0..=groups.max().unwrap_or(0) {
-            ensure!(has_voters(Role::Etcd { group }), "exactly three machines must list {group} in `groups`");
+        for group in 0..plan.count_groups().max(1) {
+            let role = Role::Etcd { group };
+            ensure!(
+                has_voters(plan.cell_of(group), role) && plan.with_role(role).count() == VOTERS,
+                "exactly three machines must list {group} in `groups`, all in one cell"
+            );
         }
     } else {
-        ensure!(groups.count() == 0, "name your own `etcd` or give machines `groups`, not both");
+        ensure!(!runs_etcd, "name your own `etcd` or give machines `groups`, not both");
     }
+    ensure!(plan.cell_of(0).number == 0, "etcd group 0 must be in cell 0");
+    plan.cells().into_iter().try_for_each(check_cell)
+}
 
-    if plan.own_packs.is_none() {
+fn check_cell(cell: Cell) -> Result<()> {
+    let (plan, number) = (cell.plan, cell.number);
+    let machines = || cell.machines().map(|machine| &plan.machines[machine]);
+    if let Some(Machine { name, .. }) = machines().find(|machine| machine.rack.is_none()) {
         ensure!(
-            has_voters(Role::Mon),
-            "exactly three machines must have `monitor = true`, unless you name `packs`"
+            machines().all(|it| it.rack.is_none()),
+            "{name} names no `rack`, though others in its cell do"
         );
-        ensure!(machines_with(Role::Osd) >= VOTERS, "at least three machines must have `osds`");
-    } else {
-        let ceph = machines_with(Role::Mon) + machines_with(Role::Osd);
-        ensure!(ceph == 0, "name your own `packs` or give machines `monitor` and `osds`, not both");
     }
+    if plan.own_packs.is_some() {
+        let ceph = cell.machines_with(Role::Mon) + cell.machines_with(Role::Osd);
+        ensure!(ceph == 0, "name your own `packs` or give machines `monitor` and `osds`, not both");
+        return Ok(());
+    }
+    ensure!(
+        has_voters(cell, Role::Mon),
+        "exactly three machines of cell {number} must have `monitor = true`, unless you name `packs`"
+    );
+    ensure!(
+        cell.machines_with(Role::Osd) >= VOTERS,
+        "at least three machines of cell {number} must have `osds`"
+    );
+    ensure!(cell.machines_with(Role::Server) > 0, "no machine of cell {number} has `server = true`");
+    ensure!(!cell.groups().is_empty(), "cell {number} needs an etcd group of its own");
     Ok(())
+}
+
+fn has_voters(cell: Cell, role: Role) -> bool {
+    cell.machines_with(role) == VOTERS && cell.with_role(role).count() == VOTERS
 }
 
 #[cfg(test)]
@@ -185,10 +231,6 @@ mod tests {
     use super::*;
 
     const EXAMPLE: &str = include_str!("../../../deploy/cluster.toml");
-
-    fn parse(text: &str) -> Result<Plan> {
-        lay_out(toml::from_str(text)?)
-    }
 
     #[test]
     fn stores_are_open_to_the_network_only_if_that_is_asked_for() {
@@ -220,6 +262,8 @@ mod tests {
             ("monitor = true", "monitor = false", "must have `monitor = true`"),
             ("osds = 1", "osds = 0", "at least three machines"),
             ("10.0.0.1", "10.0.0.2", "of another machine"),
+            ("rack = \"r1\"", "", "others in its cell do"),
+            ("rack = \"r1\"", "cell = 1", "all in one cell"),
             ("osds = 1", "odss = 1", "unknown field"),
         ] {
             let error = parse(&EXAMPLE.replacen(from, to, 1)).unwrap_err().to_string();

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use uuid::Uuid;
 
 /// A machine that is off refuses nothing.
@@ -35,6 +35,11 @@ pub struct Encrypted {
     base64: String,
 }
 
+/// Why no connection could be made.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Unreachable(String);
+
 /// A question that has been received.
 pub struct Call {
     socket: TcpStream,
@@ -49,19 +54,37 @@ pub async fn ask<T: DeserializeOwned>(
     question: &impl Serialize,
     limit: Duration,
 ) -> Result<T> {
+    let began = Instant::now();
+    let answer = async {
+        let socket = connect(address, limit.min(CONNECT_LIMIT)).await?;
+        ask_over(socket, key, question, limit.saturating_sub(began.elapsed())).await
+    };
+    answer.await.with_context(|| format!("the supervisor at {address}"))
+}
+
+pub async fn connect(address: &str, limit: Duration) -> Result<TcpStream, Unreachable> {
+    let socket =
+        timeout(limit, TcpStream::connect(address)).await.map_err(|_| Unreachable("no answer".into()))?;
+    socket.map_err(|error| Unreachable(error.to_string()))
+}
+
+/// Like [`ask`], over a connection that has been made.
+pub async fn ask_over<T: DeserializeOwned>(
+    mut socket: TcpStream,
+    key: Option<Key>,
+    question: &impl Serialize,
+    limit: Duration,
+) -> Result<T> {
     let exchange = async {
         let body = serde_json::to_string(&(Uuid::new_v4(), question))?;
         let question = Line { seal: key.map(|key| seal(&key, &body, "").into()), body };
-        let mut socket =
-            timeout(CONNECT_LIMIT, TcpStream::connect(address)).await.ok().context("no answer")??;
         question.send(&mut socket).await?;
         let answer = Line::receive(&mut socket, ANSWER_BYTES).await?;
         let genuine = key.is_none_or(|key| answer.bears(seal(&key, &question.body, &answer.body)));
         ensure!(genuine, "it has another cluster's name or secret");
         serde_json::from_str::<Result<T, String>>(&answer.body)?.map_err(|why| anyhow!(why))
     };
-    let answer = timeout(limit, exchange).await.unwrap_or_else(|_| Err(anyhow!("no answer in time")));
-    answer.with_context(|| format!("the supervisor at {address}"))
+    timeout(limit, exchange).await.unwrap_or_else(|_| Err(anyhow!("no answer in time")))
 }
 
 impl Call {

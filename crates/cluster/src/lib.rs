@@ -2,16 +2,19 @@
 //!
 //! A [`Plan`] says which node runs where. Each machine has one [`Supervisor`], which keeps that
 //! machine's nodes running, each as a process of its own. `pagefold cluster up` is the case of a
-//! plan with a single machine.
+//! plan with a single machine. A large cluster is many small cells, each with stores of its own.
 //!
 //! A supervisor is more than a restarter: any replica that it starts may have an old or empty
 //! disk, and neither etcd nor Ceph is safe from that alone. The `rejoin` module has the rule.
 
+mod cell;
 mod ceph;
 mod config;
 mod etcd;
 mod exchange;
 mod files;
+mod layout;
+mod links;
 mod local;
 mod node;
 mod plan;
@@ -22,6 +25,7 @@ mod secret;
 mod server;
 mod supervisor;
 
+pub use layout::Layout;
 pub use local::Local;
 pub use plan::Plan;
 pub use report::{Health, refound, survey};

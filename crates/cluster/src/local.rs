@@ -65,8 +65,7 @@ impl Local {
     }
 
     fn found(&self) -> Result<Plan> {
-        let machine =
-            Machine { name: Self::MACHINE.into(), host: HOST.into(), port: 0, data: PathBuf::new() };
+        let machine = Machine { name: Self::MACHINE.into(), host: HOST.into(), ..Machine::default() };
         let mut plan = Plan {
             id: Uuid::new_v4(),
             machines: vec![machine],

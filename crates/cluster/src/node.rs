@@ -11,6 +11,8 @@ use tokio::process::{Child, Command};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::cell::Cell;
+use crate::links::Links;
 use crate::plan::{Machine, NodePlan, Plan, Role};
 use crate::rejoin::{self, Admission, Disk, Position, Standing};
 use crate::{ceph, etcd, files, process, report, server};
@@ -88,25 +90,30 @@ pub struct State {
 pub struct Node {
     pub plan: Arc<Plan>,
     pub me: NodePlan,
+    pub links: Arc<Links>,
     pub state: watch::Sender<State>,
     service: Box<dyn Service>,
 }
 
 impl Node {
-    pub fn new(plan: Arc<Plan>, me: NodePlan, pagefold: PathBuf) -> Self {
+    pub fn new(plan: Arc<Plan>, me: NodePlan, links: Arc<Links>, pagefold: PathBuf) -> Self {
         let service: Box<dyn Service> = match me.role {
             Role::Server => Box::new(server::Server::new(pagefold)),
             Role::Etcd { .. } => Box::new(etcd::Member),
             Role::Mon => Box::new(ceph::Monitor),
             Role::Mgr => Box::new(ceph::Manager),
             Role::Osd => Box::new(ceph::Osd::default()),
-            Role::Gateway => Box::new(ceph::Gateway),
+            Role::Gateway => Box::new(ceph::Gateway::default()),
         };
-        Self { plan, me, state: watch::Sender::default(), service }
+        Self { plan, me, links, state: watch::Sender::default(), service }
     }
 
     pub fn machine(&self) -> &Machine {
         &self.plan.machines[self.me.machine]
+    }
+
+    pub fn cell(&self) -> Cell<'_> {
+        self.plan.cell(self.me.machine)
     }
 
     /// The node's disk, which may come back old or empty.
@@ -126,9 +133,7 @@ impl Node {
             () = stop => {}
         }
         if let Some(child) = &mut child {
-            // A server hands over its databases first. The stores are built to be killed.
-            let grace = Duration::from_secs(if self.me.role == Role::Server { 15 } else { 2 });
-            process::stop(child, grace).await;
+            process::stop(child, self.grace()).await;
         }
         self.went_down();
     }
@@ -229,6 +234,7 @@ impl Node {
             let child = slot.insert(self.start(failures).await);
             let began = Instant::now();
             let is_on_probation = || !self.state.borrow().settled || began.elapsed() < PROBATION;
+            let mut grace = Duration::ZERO;
             let (ending, has_failed) = tokio::select! {
                 status = child.wait() => match status {
                     Ok(status) => (status.to_string(), process::gave_up(status) && is_on_probation()),
@@ -238,8 +244,12 @@ impl Node {
                 damage = self.service.find_damage(self) => (damage.into(), true),
                 reason = self.needs_restart() => (reason.into(), false),
                 () = self.needs_salvage() => ("it must copy the end of a damaged log".into(), false),
+                () = self.links.until_withdrawn(), if self.withdraws() => {
+                    grace = self.grace();
+                    ("its machine is poorly connected".into(), false)
+                }
             };
-            process::stop(child, Duration::ZERO).await;
+            process::stop(child, grace).await;
             failures = if has_failed { failures + 1 } else { 0 };
             self.state.send_modify(|state| state.failing = has_failed);
             self.went_down();
@@ -272,6 +282,9 @@ impl Node {
     }
 
     async fn try_start(&self, failures: u32) -> Result<Child> {
+        if let Some(fault) = self.links.reason_to_wait().filter(|_| self.withdraws()) {
+            bail!("machine {} {fault}", self.machine().name);
+        }
         files::create_folder(&self.folder())?;
         process::trim_log(&self.log());
         let mut command = self.service.prepare(self, failures).await?;
@@ -338,6 +351,16 @@ impl Node {
             }
         }
         Ok(false)
+    }
+
+    /// Voters stay when their machine withdraws. They cope with a broken link, and their groups have none to spare.
+    fn withdraws(&self) -> bool {
+        !self.me.role.votes()
+    }
+
+    /// A server hands over its databases before it stops. The stores are built to be killed.
+    fn grace(&self) -> Duration {
+        Duration::from_secs(if self.me.role == Role::Server { 15 } else { 2 })
     }
 
     fn is_paused(&self) -> bool {

@@ -1,5 +1,6 @@
 //! Which node runs where.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::unix::net::UnixListener;
 use std::path::PathBuf;
@@ -8,6 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use crate::cell::{Cell, LARGEST_CELL};
 use crate::ceph;
 use crate::secret::Secret;
 
@@ -16,6 +18,9 @@ pub const VOTERS: usize = 3;
 
 /// With fewer servers than this for each group, a dead one's databases would have too few heirs in its own.
 const SMALLEST_CREW: usize = 8;
+
+/// Any server leads to the rest, so applications are told of no more than this.
+const SERVERS_IN_URL: usize = 16;
 
 /// Every machine and node of one cluster. All supervisors work from the same plan.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,13 +46,18 @@ pub struct Plan {
     pub(crate) _claim: Option<Arc<UnixListener>>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Machine {
     pub name: String,
     pub host: String,
     /// Where its supervisor answers.
     pub port: u16,
     pub data: PathBuf,
+    /// Machines in one rack may be lost together.
+    #[serde(default)]
+    pub rack: Option<String>,
+    #[serde(default)]
+    pub cell: u8,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,7 +113,8 @@ impl Plan {
     /// The value of `PAGEFOLD_URL` that leads to this cluster.
     pub fn url(&self) -> String {
         let servers: Vec<_> = self.with_role(Role::Server).map(|node| self.advertised(node)).collect();
-        format!("pagefold://{}", servers.join(","))
+        let spread = servers.iter().step_by(servers.len().div_ceil(SERVERS_IN_URL).max(1));
+        format!("pagefold://{}", spread.cloned().collect::<Vec<_>>().join(","))
     }
 
     /// Where a machine's servers listen.
@@ -118,13 +129,17 @@ impl Plan {
         self.own_etcd.iter().cloned().chain(ours.take_while(|urls| !urls.is_empty())).collect()
     }
 
-    /// Where a machine's servers put packs, as [`pagefold_store::Objects::open`] takes it.
+    /// Where a machine's servers put packs, as [`pagefold_store::Cells::open`] takes it.
     pub fn packs(&self, machine: &str) -> Option<String> {
         let index = self.machines.iter().position(|it| it.name == machine)?;
         match &self.own_packs {
             Some(bucket) if bucket.contains("://") => Some(bucket.clone()),
             Some(folder) => Some(self.machines[index].data.join(folder).display().to_string()),
-            None => ceph::bucket_url(self, index),
+            None if self.cells().len() == 1 => ceph::bucket_url(self.cell(index), index),
+            None => {
+                let urls = (0..self.count_groups()).map(|group| ceph::bucket_url(self.cell_of(group), index));
+                Some(urls.collect::<Option<Vec<_>>>()?.join("\n"))
+            }
         }
     }
 
@@ -137,16 +152,57 @@ impl Plan {
         self.nodes.iter().filter(move |node| node.role == role)
     }
 
-    /// The group whose databases a server is given. In a small cluster, all have the first and share the rest.
-    pub(crate) fn home(&self, server: &NodePlan) -> usize {
-        let (servers, groups) = (self.with_role(Role::Server).count(), self.etcd_groups().len().max(1));
-        let place = self.with_role(Role::Server).take_while(|other| other.name != server.name).count();
-        if servers >= SMALLEST_CREW * groups { place % groups } else { 0 }
+    /// A machine's cell.
+    pub(crate) fn cell(&self, machine: usize) -> Cell<'_> {
+        Cell { plan: self, number: self.machines[machine].cell }
     }
 
-    /// The other nodes with the same role: for a voter, the rest of its group.
+    /// An etcd group's cell.
+    pub(crate) fn cell_of(&self, group: usize) -> Cell<'_> {
+        self.cell(self.with_role(Role::Etcd { group }).next().map_or(0, |member| member.machine))
+    }
+
+    pub(crate) fn cells(&self) -> Vec<Cell<'_>> {
+        let numbers: BTreeSet<_> = self.machines.iter().map(|machine| machine.cell).collect();
+        numbers.into_iter().map(|number| Cell { plan: self, number }).collect()
+    }
+
+    /// One more than the highest number of an etcd group.
+    pub(crate) fn count_groups(&self) -> usize {
+        let after = |node: &NodePlan| if let Role::Etcd { group } = node.role { group + 1 } else { 0 };
+        self.nodes.iter().map(after).fold(self.own_etcd.len(), usize::max)
+    }
+
+    /// The machines whose links to this one are watched: the rest of its cell, or of its part of an oversized one.
+    pub(crate) fn neighbours(&self, machine: usize) -> Vec<usize> {
+        let cell: Vec<_> = self.cell(machine).machines().collect();
+        let mut parts = cell.chunks(cell.len().div_ceil(cell.len().div_ceil(LARGEST_CELL)));
+        let part = parts.find(|part| part.contains(&machine)).expect("a machine is in its cell");
+        part.iter().copied().filter(|other| *other != machine).collect()
+    }
+
+    /// What is unwise in this plan, though it works.
+    pub fn warnings(&self) -> Vec<String> {
+        let mut warnings: Vec<_> = self.cells().into_iter().flat_map(Cell::warnings).collect();
+        let runs_stores = self.own_etcd.is_empty() || self.own_packs.is_none();
+        if runs_stores && self.machines.len() > 1 && self.machines.iter().any(|it| it.rack.is_none()) {
+            warnings.push("machines name no `rack`, so one rack may hold every copy of some data".into());
+        }
+        warnings
+    }
+
+    /// The group whose databases a server is given. In a small cell, all have its first and share the rest.
+    pub(crate) fn home(&self, server: &NodePlan) -> usize {
+        let cell = self.cell(server.machine);
+        let (servers, groups) = (cell.with_role(Role::Server).count(), cell.groups());
+        let place = cell.with_role(Role::Server).take_while(|other| other.name != server.name).count();
+        let shared = if servers >= SMALLEST_CREW * groups.len() { groups.len().max(1) } else { 1 };
+        groups.get(place % shared).copied().unwrap_or(0)
+    }
+
+    /// The other nodes of its cell with the same role: for a voter, the rest of its group.
     pub(crate) fn peers<'a>(&'a self, node: &'a NodePlan) -> impl Iterator<Item = &'a NodePlan> {
-        self.with_role(node.role).filter(|other| other.name != node.name)
+        self.cell(node.machine).with_role(node.role).filter(|other| other.name != node.name)
     }
 
     pub(crate) fn host(&self, node: &NodePlan) -> &str {

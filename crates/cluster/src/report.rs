@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use prost::Message;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -19,7 +21,8 @@ use tokio::time::{sleep, timeout};
 use crate::ceph::{Errand, Errands};
 use crate::etcd::generation;
 use crate::etcd::{self, Excerpt};
-use crate::exchange::{self, Call, Encrypted};
+use crate::exchange::{self, Call, Encrypted, Unreachable};
+use crate::links::{Links, View};
 use crate::node::Node;
 use crate::plan::{NodePlan, Plan, Role};
 use crate::rejoin::Standing;
@@ -30,12 +33,16 @@ const MAX_CALLERS: usize = 512;
 /// Anyone may ask for a survey, and each makes work for every machine.
 const MAX_SURVEYS: usize = 2;
 const SETTLED_LIMIT: Duration = Duration::from_secs(1);
+/// Long enough for a lost SYN to be sent again.
+const VIEW_LIMIT: Duration = Duration::from_millis(1500);
+/// How many of its neighbours are asked to pass a question on to a machine that cannot be reached.
+const RELAYS: usize = 4;
 const MACHINE_LIMIT: Duration = Duration::from_secs(10);
 const CLUSTER_LIMIT: Duration = Duration::from_secs(25);
 /// A change of the guard is several of Ceph's commands in a row, and may have to wait for another.
 const ERRAND_LIMIT: Duration = Duration::from_secs(60);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 enum Question {
     /// Whether a node has caught up since it started.
     Settled(String),
@@ -53,6 +60,10 @@ enum Question {
     Refound,
     /// One member's part in that: its name, the new generation, and whether it may start.
     RefoundMember(String, String, bool),
+    /// The supervisor's [`View`] of its neighbours, once it has one.
+    View,
+    /// A neighbour's answer, for one that cannot reach it.
+    Relay(String, Box<Question>),
 }
 
 /// How one node is doing.
@@ -60,17 +71,24 @@ enum Question {
 pub struct Health {
     /// The node's name.
     pub name: String,
-    /// `server`, `etcd`, `mon`, `mgr`, `osd` or `gateway`.
+    /// `server`, `etcd`, `mon`, `mgr`, `osd` or `gateway`; or `machine` or `configuration` for a remark on one.
     pub role: String,
     /// Its address.
     pub address: String,
     /// What is wrong, in words that follow its name. `None` if it is up and has caught up.
     pub trouble: Option<String>,
+    /// What is unwise, though it works.
+    #[serde(default)]
+    pub warning: Option<String>,
 }
 
 impl Health {
     fn new(plan: &Plan, node: &NodePlan, trouble: Option<String>) -> Self {
-        Self { name: node.name.clone(), role: node.role.name().into(), address: plan.address(node), trouble }
+        Self { address: plan.address(node), trouble, ..Self::of(&node.name, node.role.name()) }
+    }
+
+    fn of(name: &str, role: &str) -> Self {
+        Self { name: name.into(), role: role.into(), address: String::new(), trouble: None, warning: None }
     }
 }
 
@@ -97,7 +115,8 @@ pub async fn refound_member(
 
 /// Asks a voter's supervisor, which may be this one, about it.
 pub async fn standing(plan: &Plan, voter: &NodePlan) -> Result<Standing> {
-    let answer = ask(plan, voter.machine, Question::Standing(voter.name.clone()), MACHINE_LIMIT).await;
+    let answer =
+        ask_any_way(plan, voter.machine, Question::Standing(voter.name.clone()), MACHINE_LIMIT).await;
     answer.with_context(|| format!("there is no word of {}", voter.name))
 }
 
@@ -106,10 +125,16 @@ pub async fn is_settled(plan: &Plan, node: &NodePlan) -> Result<bool> {
     ask(plan, node.machine, Question::Settled(node.name.clone()), SETTLED_LIMIT).await
 }
 
+/// Fails only if a machine can't be reached. Its kernel connects even if its supervisor is busy or of an earlier release.
+pub async fn view(plan: &Plan, machine: usize) -> Result<Option<View>> {
+    let socket = exchange::connect(&plan.machines[machine].address(), VIEW_LIMIT).await?;
+    Ok(exchange::ask_over(socket, Some(plan.key(KEY)), &Question::View, VIEW_LIMIT).await.unwrap_or(None))
+}
+
 /// Asks an etcd member's supervisor for its log from an index on.
 pub async fn excerpt(plan: &Plan, member: &NodePlan, index: u64) -> Result<Excerpt> {
     let question = Question::Excerpt(member.name.clone(), index);
-    let answer: Encrypted = ask(plan, member.machine, question, ERRAND_LIMIT).await?;
+    let answer: Encrypted = ask_any_way(plan, member.machine, question, ERRAND_LIMIT).await?;
     Ok(Excerpt::decode(&*answer.decrypt(&plan.key(EXCERPT_KEY))?)?)
 }
 
@@ -118,6 +143,29 @@ pub async fn errand(plan: &Plan, monitor: &NodePlan, errand: Errand) -> Result<V
     // One that is paused would otherwise hold us up for the whole limit.
     is_settled(plan, monitor).await?;
     ask(plan, monitor.machine, Question::Errand(errand), ERRAND_LIMIT).await
+}
+
+/// Goes through a neighbour if the direct link is broken. Otherwise one such link could keep a whole group from starting.
+async fn ask_any_way<T: DeserializeOwned>(
+    plan: &Plan,
+    machine: usize,
+    question: Question,
+    limit: Duration,
+) -> Result<T> {
+    let why = match ask(plan, machine, question.clone(), limit).await {
+        Err(why) if why.is::<Unreachable>() => why,
+        answer => return answer,
+    };
+    let relayed = Question::Relay(plan.machines[machine].name.clone(), Box::new(question));
+    let relays = fastrand::choose_multiple(plan.neighbours(machine), RELAYS).into_iter();
+    let mut answers: FuturesUnordered<_> =
+        relays.map(|relay| ask(plan, relay, relayed.clone(), limit)).collect();
+    while let Some(answer) = answers.next().await {
+        if answer.is_ok() {
+            return answer;
+        }
+    }
+    Err(why)
 }
 
 async fn ask<T: DeserializeOwned>(
@@ -130,9 +178,9 @@ async fn ask<T: DeserializeOwned>(
 }
 
 /// Answers questions for ever.
-pub async fn answer_all(listener: TcpListener, plan: Arc<Plan>, nodes: Arc<[Node]>) {
-    let reporter =
-        Arc::new(Reporter { plan, nodes, surveys: Semaphore::new(MAX_SURVEYS), errands: Errands::default() });
+pub async fn answer_all(listener: TcpListener, plan: Arc<Plan>, nodes: Arc<[Node]>, links: Arc<Links>) {
+    let (surveys, errands) = (Semaphore::new(MAX_SURVEYS), Errands::default());
+    let reporter = Arc::new(Reporter { plan, nodes, links, surveys, errands });
     let mut callers = JoinSet::new();
     loop {
         let accepted = listener.accept().await;
@@ -150,6 +198,7 @@ pub async fn answer_all(listener: TcpListener, plan: Arc<Plan>, nodes: Arc<[Node
 struct Reporter {
     plan: Arc<Plan>,
     nodes: Arc<[Node]>,
+    links: Arc<Links>,
     surveys: Semaphore,
     errands: Errands,
 }
@@ -175,11 +224,9 @@ impl Reporter {
                 call.answer(refound.await).await
             }
             Question::Errand(errand) => call.answer(self.errand(errand).await).await,
-            Question::Machine => {
-                let checks =
-                    self.nodes.iter().map(async |it| Health::new(&self.plan, &it.me, it.trouble().await));
-                call.answer(Ok(join_all(checks).await)).await
-            }
+            Question::Machine => call.answer(Ok(self.own_health().await)).await,
+            Question::View => call.answer(Ok(self.links.view())).await,
+            Question::Relay(name, question) => call.answer(self.relay(&name, *question).await).await,
         }
     }
 
@@ -207,14 +254,35 @@ impl Reporter {
         self.errands.run(errand, monitor.context("its configuration has no monitor")?).await
     }
 
+    async fn own_health(&self) -> Vec<Health> {
+        let checks = self.nodes.iter().map(async |it| Health::new(&self.plan, &it.me, it.trouble().await));
+        let mut health = join_all(checks).await;
+        if let Some(fault) = self.links.fault() {
+            let machine = self.links.machine();
+            let (address, trouble) = (machine.address(), Some(fault.to_string()));
+            health.insert(0, Health { address, trouble, ..Health::of(&machine.name, "machine") });
+        }
+        health
+    }
+
+    async fn relay(&self, name: &str, question: Question) -> Result<Value> {
+        ensure!(!self.links.is_silent(name), "it is silent here too");
+        let machine = self.plan.machines.iter().position(|machine| machine.name == name);
+        ask(&self.plan, machine.context("no such machine")?, question, ERRAND_LIMIT).await
+    }
+
     async fn cluster_health(&self) -> Result<Vec<Health>> {
         let _turn = self.surveys.acquire().await?;
-        Ok(join_all((0..self.plan.machines.len()).map(|machine| self.machine_health(machine))).await.concat())
+        let machines = (0..self.plan.machines.len()).map(|machine| self.machine_health(machine));
+        let mut health = join_all(machines).await.concat();
+        let warn = |warning| Health { warning: Some(warning), ..Health::of("warning", "configuration") };
+        health.extend(self.plan.warnings().into_iter().map(warn));
+        Ok(health)
     }
 
     async fn machine_health(&self, machine: usize) -> Vec<Health> {
         let plan = &self.plan;
-        ask(plan, machine, Question::Machine, MACHINE_LIMIT).await.unwrap_or_else(|why| {
+        ask_any_way(plan, machine, Question::Machine, MACHINE_LIMIT).await.unwrap_or_else(|why| {
             let trouble =
                 format!("may be down: machine {} gives no report ({why:#})", plan.machines[machine].name);
             let nodes = plan.nodes.iter().filter(|node| node.machine == machine);

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
+use futures::future::select_ok;
 use pagefold_protocol::frame::GREETING;
 use pagefold_store::{CommitStore, Etcd};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -97,12 +98,15 @@ impl Service for Server {
     async fn prepare(&self, node: &Node, _failures: u32) -> Result<Command> {
         let plan = &node.plan;
         let groups = plan.etcd_groups();
-        let first = groups.first().context("the cluster has no etcd group")?;
         let credentials = plan.credentials(node.machine());
-        Etcd::with_credentials(first, &credentials)?
-            .get("probe".into())
-            .await
-            .context("it needs the first etcd group")?;
+        // It can start with any one group, so it asks only its home and the next.
+        let mut probes = Vec::new();
+        for group in groups.iter().cycle().skip(plan.home(&node.me)).take(groups.len().min(2)) {
+            let group = Etcd::with_credentials(group, &credentials)?;
+            probes.push(Box::pin(async move { group.get("probe".into()).await }));
+        }
+        ensure!(!probes.is_empty(), "the cluster has no etcd group");
+        select_ok(probes).await.context("it needs an etcd group")?;
 
         let mut command = process::command(&self.pagefold);
         command.arg("serve").arg("--data").arg(node.folder());

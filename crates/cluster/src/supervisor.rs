@@ -13,9 +13,10 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::links::Links;
 use crate::node::Node;
 use crate::plan::{Plan, Role};
-use crate::{ceph, files, process, report, secret, server};
+use crate::{cell, ceph, files, process, report, secret, server};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 /// After this, running servers are enough to call a machine ready, whatever else is missing.
@@ -53,18 +54,22 @@ impl Supervisor {
         files::create_folder(&machine.data)?;
         files::create_folder(&machine.data.join("logs"))?;
         let lock = files::lock(&machine.data)?;
+        cell::check_unmoved(machine)?;
         secret::issue(&plan, machine)?;
-        ceph::configure(&plan, machine)?;
+        ceph::configure(plan.cell(index), machine)?;
         let listener = files::once_released(|| std::net::TcpListener::bind(machine.address()))
             .with_context(|| format!("cannot listen on {}", machine.address()))?;
         listener.set_nonblocking(true)?;
         let listener = TcpListener::from_std(listener)?;
 
+        let links = Links::new(plan.clone(), index);
         let mine = plan.nodes.iter().filter(|node| node.machine == index);
         let nodes: Arc<[Node]> =
-            mine.map(|node| Node::new(plan.clone(), node.clone(), pagefold.into())).collect();
+            mine.map(|node| Node::new(plan.clone(), node.clone(), links.clone(), pagefold.into())).collect();
         let mut chores = JoinSet::new();
-        chores.spawn(report::answer_all(listener, plan.clone(), nodes.clone()));
+        chores.spawn(report::answer_all(listener, plan.clone(), nodes.clone(), links.clone()));
+        chores.spawn(links.keep_probing());
+        chores.spawn(keep_logging_waits(nodes.clone()));
         chores.spawn(keep_list(nodes.clone()));
         let (mut servers, mut stores) = (Stage::default(), Stage::default());
         for (index, node) in nodes.iter().enumerate() {
@@ -75,28 +80,12 @@ impl Supervisor {
         Ok(Self { nodes, servers, stores, chores, _lock: lock })
     }
 
-    /// Waits until the nodes are up and have caught up, and meanwhile logs what they wait for.
+    /// Waits until the nodes are up and have caught up.
     pub async fn ready(&self) {
-        let servers = self.nodes.iter().filter(|node| node.me.role == Role::Server);
-        let settled = async {
-            if timeout(STRAGGLER_LIMIT, all_well(&self.nodes)).await.is_err() {
-                all_settled(servers).await;
-            }
-        };
-        let progress = async {
-            loop {
-                sleep(PROGRESS_INTERVAL).await;
-                for node in self.nodes.iter() {
-                    if let Some(why) = &node.state.borrow().waiting {
-                        tracing::info!("{} is not ready: {why}", node.me.name);
-                    }
-                }
-            }
-        };
-        tokio::select! {
-            () = settled => write_list(&self.nodes),
-            () = progress => {}
+        if timeout(STRAGGLER_LIMIT, all_well(&self.nodes)).await.is_err() {
+            all_settled(self.nodes.iter().filter(|node| node.me.role == Role::Server)).await;
         }
+        write_list(&self.nodes);
     }
 
     /// Stops every node, and waits until they are gone.
@@ -120,6 +109,20 @@ async fn all_well(nodes: &[Node]) {
     all_settled(nodes.iter()).await;
     while join_all(nodes.iter().map(Node::trouble)).await.iter().any(Option::is_some) {
         sleep(Duration::from_millis(500)).await;
+    }
+}
+
+/// Says what each node that has not caught up is waiting for, also if the step that it is at never returns.
+async fn keep_logging_waits(nodes: Arc<[Node]>) {
+    loop {
+        sleep(PROGRESS_INTERVAL).await;
+        for node in nodes.iter() {
+            let state = node.state.borrow();
+            if !state.settled {
+                let why = state.waiting.as_deref().unwrap_or("it is starting");
+                tracing::info!("{} is not ready: {why}", node.me.name);
+            }
+        }
     }
 }
 

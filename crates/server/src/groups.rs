@@ -1,12 +1,12 @@
 //! The commit store's groups. Each stands alone: a database's commits, its deed and its owner's lease are
 //! all in one, so the loss of any other does not touch it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, select_ok};
 use pagefold_format::DatabaseId;
 use pagefold_protocol::Refusal;
 use pagefold_store::{Checksummed, CommitStore, Etcd, StoreError};
@@ -21,6 +21,12 @@ use crate::ownership::{Conditions, Leases, on_lease_thread};
 
 /// A database's id starts with the number of its group, so that finding it needs no catalog.
 const GROUP_SHIFT: u32 = 48;
+
+/// In the list of groups, this precedes the URLs of one whose packs are in a cell of its own. A server that has not
+/// been told where that is must not use the group, and one of the previous release cannot.
+const OWN_CELL: &str = "own cell ";
+/// How many groups a server tries, if it has to start without the first or its home.
+const GROUPS_TO_START_WITH: usize = 3;
 
 /// The number of a database's group.
 pub fn number_of(database: DatabaseId) -> u16 {
@@ -143,6 +149,8 @@ pub struct Groups {
     known: RwLock<BTreeMap<u16, Arc<Group>>>,
     /// Where the configured groups are, until the catalog has been told.
     unpublished: RwLock<Vec<String>>,
+    /// Those that the catalog lists, but whose packs this server could not find.
+    out_of_reach: RwLock<BTreeSet<u16>>,
     are_private: bool,
     common: Common,
 }
@@ -168,7 +176,35 @@ impl Groups {
             return Err(StoreError::Refused("no group was named".into()));
         }
         let known = RwLock::new(groups.into_iter().map(|group| (group.number, group)).collect());
-        Ok(Arc::new(Self { known, unpublished: RwLock::new(unpublished), are_private, common }))
+        Ok(Arc::new(Self {
+            known,
+            unpublished: RwLock::new(unpublished),
+            out_of_reach: RwLock::default(),
+            are_private,
+            common,
+        }))
+    }
+
+    /// Says, before the catalog is told of the groups, which have their packs in a cell of their own.
+    pub fn mark_cells(&self, has_own_cell: impl Fn(u16) -> bool) {
+        for (number, urls) in (0..).zip(self.unpublished.write().iter_mut()) {
+            if has_own_cell(number) {
+                urls.insert_str(0, OWN_CELL);
+            }
+        }
+    }
+
+    /// Learns how far the upgrade has come, from a group or from one of those after it.
+    pub async fn learn_stage_near(&self, group: &Group) -> Result<(), Refusal> {
+        let mut groups = self.all();
+        groups.sort_by_key(|other| other.number.wrapping_sub(group.number));
+        let ask = |group: Arc<Group>| {
+            Box::pin(async move {
+                group.check_number().await?;
+                group.records.learn_stage().await.map(drop)
+            })
+        };
+        select_ok(groups.into_iter().take(GROUPS_TO_START_WITH).map(ask)).await.map(drop)
     }
 
     /// Whether the stores are in this process, so that no other can be using them.
@@ -213,6 +249,12 @@ impl Groups {
         if self.known(database).is_none() {
             self.refresh().await?;
         }
+        if self.out_of_reach.read().contains(&number_of(database)) {
+            let advice = "restart it with the new configuration";
+            return Err(Refusal::Later(format!(
+                "the database's cell was added after this server started; {advice}"
+            )));
+        }
         self.known(database).ok_or(Refusal::NoDatabase)
     }
 
@@ -230,6 +272,10 @@ impl Groups {
         self.unpublished.write().clear();
         let last = self.known.read().keys().next_back().copied().unwrap_or(0);
         for (number, urls) in key(last).following(u16::MAX.into()).await? {
+            if urls.starts_with(OWN_CELL) {
+                self.out_of_reach.write().insert(number);
+                continue;
+            }
             let group = Group::etcd(number, &urls, &self.common)
                 .map_err(|error| Refusal::Later(error.to_string()))?;
             self.known.write().entry(number).or_insert(group);

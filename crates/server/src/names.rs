@@ -39,11 +39,26 @@ fn signpost<'a>(group: &'a Group, name: &Name) -> Option<Key<'a, DatabaseId>> {
     (group.number > 0).then(|| Key::new(&group.records, format!("sign/{name}")))
 }
 
+fn rank(name: &Name, group: &Group) -> u64 {
+    xxh3_64_with_seed(name.as_str().as_bytes(), group.number.into())
+}
+
 impl Node {
     /// The group that a name picks. A group that is added takes over only its own share of the names.
     pub fn group_for(&self, name: &Name) -> Arc<Group> {
-        let rank = |group: &Arc<Group>| xxh3_64_with_seed(name.as_str().as_bytes(), group.number.into());
-        self.groups.all().into_iter().max_by_key(rank).expect("there is a first group")
+        self.groups.all().into_iter().max_by_key(|group| rank(name, group)).expect("there is a first group")
+    }
+
+    /// Where a name's signpost is. If it picks the first group, a fork or a recovery may yet put its database in another.
+    fn signpost_group(&self, name: &Name) -> Arc<Group> {
+        let groups = self.groups.all().into_iter();
+        groups.max_by_key(|group| (group.number > 0, rank(name, group))).expect("there is a first group")
+    }
+
+    /// Where a name leads, if the catalog is down and the name picks its group.
+    async fn find_without_catalog(&self, name: &Name) -> Option<(DatabaseId, Destination)> {
+        let posted = signpost(&self.signpost_group(name), name)?.get().await.ok()?;
+        self.follow(posted).await.ok()?
     }
 
     /// Where a name led a moment ago, unless that was here: an owner is sure of it at no cost.
@@ -84,7 +99,10 @@ impl Node {
                 None => needs_signpost = true,
             }
         }
-        let listed = self.listed(name).await?;
+        let listed = match self.listed(name).await {
+            Err(refusal) if group.number == 0 => return self.find_without_catalog(name).await.ok_or(refusal),
+            listed => listed?,
+        };
         let mut found = self.follow(listed).await?;
         if listed.is_some() && found.is_none() {
             // It may be lost, or its drop may have been undone.
@@ -114,7 +132,11 @@ impl Node {
 
     /// Sets a name's signpost, which must repeat what the catalog has said, or removes it.
     pub async fn post(&self, name: &Name, database: Option<DatabaseId>) {
-        if let Some(key) = signpost(&self.group_for(name), name)
+        let is_in_first = |database| self.groups.known(database).is_some_and(|group| group.number == 0);
+        if self.group_for(name).number == 0 && database.is_some_and(is_in_first) {
+            return;
+        }
+        if let Some(key) = signpost(&self.signpost_group(name), name)
             && let Err(refusal) = key.set(database.as_ref()).await
         {
             tracing::debug!(%name, %refusal, "left a signpost for whoever opens the name next");

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagefold_history::Options;
+use pagefold_protocol::Refusal;
 use pagefold_store::PackStore;
 use tokio::net::{TcpListener, UnixListener};
 use tokio::task::JoinSet;
@@ -19,6 +20,9 @@ use crate::{monitor, net};
 
 /// Long enough for a commit store that was started at the same moment to elect a leader.
 const START_PATIENCE: Duration = Duration::from_secs(30);
+
+/// After this long without the first group or its home, a server starts with any group that answers.
+const START_WITHOUT_AFTER: Duration = Duration::from_secs(3);
 
 /// What a server needs to run.
 pub struct Config {
@@ -72,13 +76,21 @@ impl Server {
             Groups::new(config.commits, Host::REAL).map_err(|error| StartError::Store(error.to_string()))?;
         let no_home = || StartError::Store(format!("there is no group {} to be its home", config.home));
         let home = groups.numbered(config.home).ok_or_else(no_home)?;
+        groups.mark_cells(|number| !config.packs.is_in_first_cell(number));
         let Config { supervisor, packs, options, turn_lease, forces_rows, .. } = config;
         let turns = TurnSettings { lease: turn_lease, forces_rows };
         let node = Node::new(address, supervisor, groups, home, packs, options, turns);
 
-        let give_up = Instant::now() + START_PATIENCE;
+        let began = Instant::now();
         while let Err(refusal) = node.announce().await {
-            if Instant::now() > give_up {
+            if matches!(refusal, Refusal::Later(_))
+                && began.elapsed() > START_WITHOUT_AFTER
+                && node.groups.learn_stage_near(&node.members.home).await.is_ok()
+            {
+                tracing::warn!(%refusal, "started without one of the commit store's groups");
+                break;
+            }
+            if began.elapsed() > START_PATIENCE {
                 return Err(StartError::Store(refusal.to_string()));
             }
             sleep(Duration::from_millis(100)).await;

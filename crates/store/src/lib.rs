@@ -5,6 +5,7 @@
 //! | [`CommitStore`] | [`Embedded`] | [`Etcd`] | [`Memory`] |
 //! | [`PackStore`] | [`Objects::folder`] | [`Objects::open`] with `s3://` | [`Objects::memory`] |
 
+mod cells;
 mod checksummed;
 mod commit;
 mod embedded;
@@ -15,6 +16,7 @@ mod memory;
 mod objects;
 mod pack;
 
+pub use cells::{ANNOUNCEMENTS, Cells};
 pub use checksummed::Checksummed;
 pub use commit::{CommitStore, Entries, Guard, MAX_WRITE_BYTES, MAX_WRITE_OPS, Op, StoreError, Write};
 pub use embedded::Embedded;

@@ -65,4 +65,9 @@ pub trait PackStore: Send + Sync + 'static {
 
     /// Removes a pack, if it exists.
     async fn delete(&self, name: &str) -> Result<(), PackError>;
+
+    /// Whether a commit group's packs are where a server that has not been told of the group would look.
+    fn is_in_first_cell(&self, _group: u16) -> bool {
+        true
+    }
 }

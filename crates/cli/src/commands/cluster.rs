@@ -1,12 +1,13 @@
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
-use pagefold_cluster::{Local, Plan, Supervisor};
+use anyhow::{Context, Result};
+use pagefold_cluster::{Layout, Local, Plan, Supervisor};
 
 use super::serve::resolve;
 use crate::{daemon, output, security};
 
-/// Run a replicated cluster on this machine
+/// Run a replicated cluster on this machine, or plan one of many
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -17,6 +18,26 @@ pub struct Args {
 enum Action {
     /// Start every node, each as its own process, and keep them running until interrupted
     Up(Up),
+    /// Print the configuration for a list of machines, with cells and roles that suit their racks and sizes
+    Plan(PlanArgs),
+}
+
+#[derive(clap::Args)]
+struct PlanArgs {
+    /// A file with a line for each machine: NAME ADDRESS RACK CORES [DISKS]
+    machines: PathBuf,
+    /// The cluster's name, which cannot be changed later
+    #[arg(long, default_value = "production")]
+    name: String,
+    /// The folder for each machine's data
+    #[arg(long, value_name = "DIR", default_value = "/var/lib/pagefold")]
+    data: String,
+    /// Add the machines, as new cells, to this configuration
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["name", "data"])]
+    extend: Option<PathBuf>,
+    /// The fewest machines in a cell
+    #[arg(long, value_name = "COUNT", default_value_t = Layout::CELL_SIZE)]
+    cell_size: usize,
 }
 
 #[derive(clap::Args)]
@@ -46,7 +67,24 @@ struct Up {
     security: security::Options,
 }
 
-pub fn run(Args { action: Action::Up(up) }: Args) -> Result<()> {
+pub fn run(args: Args) -> Result<()> {
+    match args.action {
+        Action::Up(args) => up(args),
+        Action::Plan(args) => plan(args),
+    }
+}
+
+fn plan(PlanArgs { machines, name, data, extend, cell_size }: PlanArgs) -> Result<()> {
+    let read =
+        |path: &Path| fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
+    let configuration = match extend {
+        Some(path) => read(&path)?,
+        None => format!("name = {name:?}\nsecret = \"secret\"\ndata = {data:?}"),
+    };
+    output::print(Layout { cell_size }.extend(&configuration, &read(&machines)?)?.trim_end())
+}
+
+fn up(up: Up) -> Result<()> {
     daemon::prepare()?;
     let Up { data, port, servers, groups, etcd, packs, advertise_offset, security } = up;
     let local =

@@ -7,7 +7,7 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use pagefold_client::RENEW_AFTER;
 use pagefold_server::{CommitStores, Config, DiskCache, Options, Server};
-use pagefold_store::{Embedded, Objects};
+use pagefold_store::{Cells, Embedded, Objects};
 
 use crate::{daemon, output, security};
 
@@ -32,7 +32,7 @@ pub struct Args {
     /// The number of the etcd group whose databases this server is given first, counting from 0
     #[arg(long, value_name = "GROUP", default_value_t = 0)]
     home: u16,
-    /// Where to keep packs, which all servers must share [default: DIR/packs]
+    /// Where to keep packs, which all servers must share; or a line for each etcd group [default: DIR/packs]
     #[arg(long, value_name = "PATH|s3://BUCKET", env = "PAGEFOLD_PACKS", hide_env_values = true)]
     packs: Option<String>,
     /// The memory for pages
@@ -129,8 +129,8 @@ impl Args {
             CommitStores::Etcd(self.etcd)
         };
         let packs = match &self.packs {
-            Some(location) => Objects::open(location)?,
-            None => Objects::folder(&self.data.join("packs"))?,
+            Some(locations) => Cells::open(locations, self.home)?,
+            None => Arc::new(Objects::folder(&self.data.join("packs"))?),
         };
         Ok(Config {
             listen: self.listen,
@@ -139,7 +139,7 @@ impl Args {
             commits,
             home: self.home,
             security,
-            packs: Arc::new(packs),
+            packs,
             options,
             turn_lease: self.turn_lease,
             forces_rows: self.force_rows,

@@ -57,7 +57,7 @@ async fn supervised(supervisor: &str) -> Result<Vec<NodeStatus>> {
         name: node.name,
         role: node.role,
         healthy: node.trouble.is_none(),
-        detail: node.trouble.unwrap_or_else(|| format!("is up at {}", node.address)),
+        detail: node.trouble.or(node.warning).unwrap_or_else(|| format!("is up at {}", node.address)),
     });
     Ok(nodes.collect())
 }

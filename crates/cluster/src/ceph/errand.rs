@@ -45,7 +45,7 @@ impl Errand {
     /// Has the errand run, beginning after this call does.
     pub async fn request<T: DeserializeOwned>(self, node: &Node) -> Result<T> {
         let failures = FAILURES.load(Ordering::Relaxed);
-        let monitor = node.plan.with_role(Role::Mon).nth(failures % VOTERS).unwrap_or(&node.me);
+        let monitor = node.cell().with_role(Role::Mon).nth(failures % VOTERS).unwrap_or(&node.me);
         let outcome = report::errand(&node.plan, monitor, self).await.inspect_err(|_| {
             FAILURES.fetch_max(failures + 1, Ordering::Relaxed);
         });

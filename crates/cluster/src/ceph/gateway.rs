@@ -1,14 +1,20 @@
 //! Running Ceph's S3 gateway, and making the bucket that packs go in.
 
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use pagefold_store::{Objects, PackError, PackStore};
 use tokio::process::Command;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use url::form_urlencoded;
 
 use super::map::OsdMap;
-use super::{ASK_LIMIT, SETUP_LIMIT, daemon, program, tell};
+use super::{ASK_LIMIT, SETUP_LIMIT, ask, daemon, program, tell};
+use crate::cell::Cell;
 use crate::node::{Node, Service};
 use crate::plan::{NodePlan, Plan, Role};
 use crate::process;
@@ -22,21 +28,33 @@ const INDEX_POOL: &str = "default.rgw.buckets.index";
 const GROUPS_PER_OSD: usize = 16;
 /// How many other machines' gateways a server turns to when its own fails.
 const SPARES: usize = 2;
+/// The monitors keep the name of the gateway that makes the bucket under this key.
+const FOUNDER: &str = "pagefold/founder";
 
-pub struct Gateway;
-
-/// The bucket, as [`Objects::open`] takes it: through a machine's own gateway, or else the next ones in the plan.
-pub fn bucket_url(plan: &Plan, machine: usize) -> Option<String> {
-    let mut gateways: Vec<_> = plan.with_role(Role::Gateway).collect();
-    let own = gateways.iter().position(|gateway| gateway.machine == machine)?;
-    gateways.rotate_left(own);
-    gateways.truncate(1 + SPARES);
-    Some(url_through(plan, &gateways))
+#[derive(Default)]
+pub struct Gateway {
+    /// Whether it has taken on making the bucket.
+    is_founder: AtomicBool,
+    /// Since when it has left that to another, though it comes first itself.
+    deferring_since: OnceLock<Instant>,
 }
 
-/// For the machine of the first of these gateways.
-fn url_through(plan: &Plan, gateways: &[&NodePlan]) -> String {
-    let here = gateways[0].machine;
+/// A cell's bucket, as [`Objects::open`] takes it: through a machine's own gateway, or else some in other racks.
+pub fn bucket_url(cell: Cell, machine: usize) -> Option<String> {
+    let mut rest: Vec<_> = cell.with_role(Role::Gateway).collect();
+    let own = rest.iter().position(|gateway| gateway.machine == machine);
+    let first = own.or(machine.checked_rem(rest.len()))?;
+    rest.rotate_left(first);
+    let rack = |gateway: &NodePlan| &cell.plan.machines[gateway.machine].rack;
+    let mut chosen: Vec<&NodePlan> = Vec::new();
+    while chosen.len() <= SPARES && !rest.is_empty() {
+        let apart = rest.iter().position(|gateway| chosen.iter().all(|other| rack(other) != rack(gateway)));
+        chosen.push(rest.remove(apart.unwrap_or(0)));
+    }
+    Some(url_through(cell.plan, machine, &chosen))
+}
+
+fn url_through(plan: &Plan, here: usize, gateways: &[&NodePlan]) -> String {
     let endpoint = |gateway: &&NodePlan| match gateway.machine == here {
         true => format!("http://{}", plan.address(gateway)),
         false if plan.secret.is_some() => format!("https://{}", outer_address(plan, gateway)),
@@ -84,7 +102,7 @@ impl Service for Gateway {
         let map = OsdMap::fetch(node).await?;
         ensure!(map.count_up() >= 2, "it needs two OSDs");
         if !map.has_pool(INDEX_POOL) {
-            ensure!(is_founder(node), "the first server's gateway must make the bucket");
+            self.become_founder(node).await?;
             create_pool(node, &map).await?;
         }
         let mut command = daemon(node, "radosgw");
@@ -103,20 +121,44 @@ impl Service for Gateway {
     async fn settle(&self, node: &Node) -> Result<()> {
         // It listens only once it has made its pools, which `radosgw-admin` would race to make.
         tokio::net::TcpStream::connect(node.plan.address(&node.me)).await.context("it is starting")?;
-        if is_founder(node) && self.check(node).await.is_err() {
+        if self.check(node).await.is_err() && self.become_founder(node).await.is_ok() {
             create_bucket(node).await?;
         }
         self.check(node).await
     }
+
+    /// One has been seen to hang as it started, without a word. All that it has set up by then is kept.
+    fn patience(&self) -> Duration {
+        Duration::from_secs(60)
+    }
 }
 
-/// Gateways that find Ceph empty each set it up in their own way, so only one may.
-fn is_founder(node: &Node) -> bool {
-    node.plan.with_role(Role::Gateway).next().is_some_and(|first| first.name == node.me.name)
+impl Gateway {
+    /// Gateways that find Ceph empty each set it up in their own way, so only one may. It is the first whose machine is
+    /// present, unless another has begun.
+    async fn become_founder(&self, node: &Node) -> Result<()> {
+        if self.is_founder.load(Relaxed) {
+            return Ok(());
+        }
+        let machine = |gateway: &NodePlan| node.plan.machines[gateway.machine].name.as_str();
+        let present: Vec<_> =
+            node.cell().with_role(Role::Gateway).filter(|it| !node.links.is_absent(machine(it))).collect();
+        let first = present.first().map_or(&node.me.name, |first| &first.name);
+        ensure!(*first == node.me.name, "{first} must make the bucket");
+        let mut recorded: BTreeMap<String, String> = ask(node, &format!("config-key dump {FOUNDER}")).await?;
+        if let Some(other) = recorded.remove(FOUNDER).filter(|founder| *founder != node.me.name) {
+            let is_at_work = present.iter().any(|gateway| gateway.name == other);
+            let is_overdue = self.deferring_since.get_or_init(Instant::now).elapsed() > 2 * self.patience();
+            ensure!(!is_at_work || is_overdue, "{other} must make the bucket");
+        }
+        tell(node, &format!("config-key set {FOUNDER} {}", node.me.name)).await?;
+        self.is_founder.store(true, Relaxed);
+        Ok(())
+    }
 }
 
 async fn create_pool(node: &Node, map: &OsdMap) -> Result<()> {
-    let osds = node.plan.with_role(Role::Osd).count();
+    let osds = node.cell().with_role(Role::Osd).count();
     // Or the first few would have to take all placement groups, and then pass them on.
     ensure!(map.count_up() * 3 >= osds * 2, "a new cluster needs two thirds of its OSDs");
     if !map.has_pool(DATA_POOL) {
@@ -129,7 +171,7 @@ async fn create_pool(node: &Node, map: &OsdMap) -> Result<()> {
 
 /// The bucket, through this gateway alone.
 fn bucket(node: &Node) -> Result<Objects> {
-    Ok(Objects::open(&url_through(&node.plan, &[&node.me]))?)
+    Ok(Objects::open(&url_through(&node.plan, node.me.machine, &[&node.me]))?)
 }
 
 /// Each step is harmless if it has been taken before.

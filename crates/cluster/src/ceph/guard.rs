@@ -1,5 +1,5 @@
 //! The *guard*: while it is up, no placement group answers until all three of its OSDs have compared
-//! histories.
+//! histories. It covers one cell, and stays up only for the groups of its *suspects*, the OSDs that needed it to start.
 //!
 //! Taking it down is a command that Ceph cannot make conditional, and that may arrive long after the
 //! look which justified it. So that command is sent under a *permit*: a key of its own, made before
@@ -10,10 +10,11 @@ use futures::future::try_join_all;
 use serde::Deserialize;
 use uuid::Uuid;
 
-use super::map::{Group, OsdMap, Placement};
+use super::errand::Errand;
+use super::map::{Group, OsdEntry, OsdId, OsdMap, Placement};
 use super::{ASK_LIMIT, ask, program, tell};
 use crate::node::Node;
-use crate::plan::{Role, VOTERS};
+use crate::plan::{Machine, Role, VOTERS};
 use crate::process;
 
 pub const USUAL_COPIES: u8 = 2;
@@ -25,13 +26,50 @@ pub fn is_up(map: &OsdMap) -> bool {
     map.pools.iter().any(|pool| pool.min_size == GUARDED_COPIES)
 }
 
-/// Fails unless every group has answered under the guard since any OSD last went down.
-pub fn check_compared(map: &OsdMap, placement: &Placement) -> Result<()> {
-    let since = map.osds.iter().map(|osd| osd.down_at).fold(map.pools_changed_at()?, u64::max);
+/// Fails unless the guard has done its work.
+pub fn check_compared(here: &Machine, map: &OsdMap, placement: &Placement) -> Result<()> {
+    let suspects: Vec<_> = map.osds.iter().filter(|osd| osd.is_suspect() && osd.is_in()).collect();
+    // The previous release marks no suspects. Racks are named only once it is gone, and until then the guard is for all.
+    let is_compared = if suspects.is_empty() || here.rack.is_none() {
+        let since = map.osds.iter().map(|osd| osd.down_at).fold(map.pools_changed_at()?, u64::max);
+        placement.all_since(since, Group::is_active)
+    } else {
+        let since = suspects.iter().map(|osd| osd.up_from).fold(map.pools_changed_at()?, u64::max);
+        let is_in_question = |group: &Group| {
+            suspects.iter().any(|osd| group.up.contains(&osd.id) || group.acting.contains(&osd.id))
+        };
+        let is_cleared =
+            |group: &Group| !is_in_question(group) || group.is_active() || has_witness(map, group);
+        suspects.iter().all(|osd| osd.is_up()) && placement.all_since(since, is_cleared)
+    };
     ensure!(
-        placement.all_since(since, Group::is_active),
+        is_compared,
         "several OSDs were down, and any may have an old disk, so all copies must be compared"
     );
+    Ok(())
+}
+
+/// Whether a group has peered with an OSD that has been up ever since the group was whole. No write was acknowledged
+/// without that one, so the third copy can have nothing that it lacks.
+fn has_witness(map: &OsdMap, group: &Group) -> bool {
+    let whole_at = group.last_epoch_clean;
+    let is_witness = |osd: &OsdEntry| osd.is_up() && !osd.is_suspect() && osd.up_from <= whole_at;
+    // Otherwise it may have been given the group later.
+    let is_unmoved = map.osds.iter().all(|osd| osd.is_in() || osd.down_at <= whole_at);
+    group.has_history()
+        && is_unmoved
+        && map.osds.iter().any(|osd| group.acting.contains(&osd.id) && is_witness(osd))
+}
+
+/// Has the guard put up for an OSD that is marked down.
+pub async fn request(node: &Node, id: OsdId) -> Result<()> {
+    let is_marked =
+        async || anyhow::Ok(OsdMap::look(node).await?.osds.iter().any(|it| it.id == id && it.is_suspect()));
+    if !is_marked().await? {
+        tell(node, &format!("osd set-group noout osd.{id}")).await?;
+    }
+    Errand::RaiseGuard.request::<()>(node).await?;
+    ensure!(is_marked().await?, "an earlier outage has only just ended");
     Ok(())
 }
 
@@ -70,9 +108,14 @@ pub async fn lower(node: &Node) -> Result<()> {
     let lowered = async {
         let (map, placement) = tokio::try_join!(OsdMap::look(node), Placement::look(node))?;
         if is_up(&map) {
-            check_compared(&map, &placement)?;
+            check_compared(node.machine(), &map, &placement)?;
             tell_permitted("osd unset noout").await?;
             try_join_all(changes(&map, USUAL_COPIES).iter().map(|change| tell_permitted(change))).await?;
+        }
+        let cleared = map.osds.iter().filter(|osd| osd.is_suspect() && (osd.is_up() || !osd.is_in()));
+        let cleared: Vec<_> = cleared.map(|osd| format!("osd.{}", osd.id)).collect();
+        if !cleared.is_empty() {
+            tell_permitted(&format!("osd unset-group noout {}", cleared.join(" "))).await?;
         }
         Ok(())
     }
@@ -126,7 +169,7 @@ async fn revoke(node: &Node, permits: &[String]) -> Result<()> {
         quorum.len() == VOTERS,
         "the last outage's end may still be under way, so all monitors must be up"
     );
-    let sessions = try_join_all(node.plan.with_role(Role::Mon).map(async |monitor| {
+    let sessions = try_join_all(node.cell().with_role(Role::Mon).map(async |monitor| {
         ask::<Vec<Session>>(node, &format!("tell mon.{} sessions", monitor.name)).await
     }));
     ensure!(
@@ -137,4 +180,39 @@ async fn revoke(node: &Node, permits: &[String]) -> Result<()> {
         tell(node, &format!("auth rm {permit}")).await?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, from_value, json};
+
+    use super::*;
+
+    /// OSD 0 has started under the guard at epoch 20, 1 is down for good, and the rest came up at `others_up_from`.
+    fn is_compared(others_up_from: u64, groups: &[(&str, &[OsdId])]) -> bool {
+        let osd = |id: OsdId| {
+            let (up_from, state) = if id == 0 { (20, vec!["noout"]) } else { (others_up_from, vec![]) };
+            json!({"osd": id, "uuid": Uuid::nil(), "up": u8::from(id != 1), "in": 1, "up_from": up_from,
+                "down_at": 15, "state": state})
+        };
+        let group = |(state, osds): &(&str, &[OsdId])| json!({"state": state, "reported_epoch": 21, "last_epoch_clean": 10, "up": osds, "acting": osds});
+        let map =
+            json!({"epoch": 21, "osds": (0..4).map(osd).collect::<Value>(), "pools": [], "flags_set": []});
+        let placement = json!({"pg_ready": true, "pg_stats": groups.iter().map(group).collect::<Value>()});
+        let here = Machine { rack: Some("r1".into()), ..Machine::default() };
+        check_compared(&here, &from_value(map).unwrap(), &from_value(placement).unwrap()).is_ok()
+    }
+
+    #[test]
+    fn the_guard_waits_only_for_the_groups_of_its_suspects() {
+        assert!(is_compared(12, &[("active", &[0, 2, 3]), ("down", &[2, 3])]));
+        assert!(!is_compared(12, &[("peering", &[0, 2, 3]), ("active", &[2, 3])]));
+    }
+
+    #[test]
+    fn a_missing_third_copy_is_waited_for_unless_the_second_has_seen_every_write() {
+        assert!(is_compared(5, &[("undersized+peered", &[0, 2])]));
+        assert!(!is_compared(12, &[("undersized+peered", &[0, 2])]));
+        assert!(!is_compared(5, &[("undersized+peered", &[0])]));
+    }
 }

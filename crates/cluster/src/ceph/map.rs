@@ -36,6 +36,9 @@ pub struct OsdEntry {
     #[serde(default)]
     pub up_thru: u64,
     pub down_at: u64,
+    /// Its own flags, among other words.
+    #[serde(default)]
+    state: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,6 +46,8 @@ pub struct Pool {
     pub pool_name: String,
     /// How many copies a placement group needs before it answers.
     pub min_size: u8,
+    #[serde(default)]
+    pub crush_rule: i64,
     /// An epoch, as text.
     last_change: String,
 }
@@ -61,6 +66,9 @@ pub struct Group {
     /// Words joined by `+`.
     state: String,
     pub reported_epoch: u64,
+    /// An epoch at which it had all its copies.
+    #[serde(default)]
+    pub last_epoch_clean: u64,
     /// The OSDs that should hold it.
     pub up: Vec<OsdId>,
     /// The OSDs that take its writes now.
@@ -132,6 +140,11 @@ impl OsdEntry {
     pub fn is_in(&self) -> bool {
         self.holds_data == 1
     }
+
+    /// Whether it has been marked as one that the guard is up for.
+    pub fn is_suspect(&self) -> bool {
+        self.state.iter().any(|word| word == "noout")
+    }
 }
 
 impl Placement {
@@ -176,7 +189,7 @@ impl Group {
         self.has_history() && self.state.split('+').all(|word| harmless.contains(&word))
     }
 
-    fn is(&self, word: &str) -> bool {
+    pub fn is(&self, word: &str) -> bool {
         self.state.split('+').any(|it| it == word)
     }
 }

@@ -1,4 +1,4 @@
-//! Running Ceph, which is the pack store of a cluster, through its own command-line tools.
+//! Running Ceph, which is the pack store of a cell, through its own command-line tools.
 
 mod errand;
 mod gateway;
@@ -8,8 +8,8 @@ mod manager;
 mod map;
 mod monitor;
 mod osd;
+mod racks;
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -22,44 +22,60 @@ pub use self::gateway::{Gateway, bucket_url};
 pub use self::manager::Manager;
 pub use self::monitor::Monitor;
 pub use self::osd::Osd;
+use crate::cell::Cell;
 use crate::node::Node;
-use crate::plan::{Machine, Plan, Role};
+use crate::plan::{Machine, Role, VOTERS};
 use crate::{files, process};
 
 const ASK_LIMIT: Duration = Duration::from_secs(8);
 const SETUP_LIMIT: Duration = Duration::from_secs(120);
 
 /// Writes the `ceph.conf` that a machine's daemons and tools read, if it runs any.
-pub fn configure(plan: &Plan, machine: &Machine) -> Result<()> {
+pub fn configure(cell: Cell, machine: &Machine) -> Result<()> {
+    let plan = cell.plan;
     let monitors: Vec<_> =
-        plan.with_role(Role::Mon).map(|node| format!("v2:{}", plan.address(node))).collect();
+        cell.with_role(Role::Mon).map(|node| format!("v2:{}", plan.address(node))).collect();
     if monitors.is_empty() {
         return Ok(());
     }
-    let hosts = plan.with_role(Role::Osd).map(|node| node.machine).collect::<BTreeSet<_>>().len();
-    // Copies go on different machines, unless there is only one.
-    let (apart, level) = if hosts > 1 { (1, "host") } else { (0, "osd") };
+    let hosts = cell.machines_with(Role::Osd);
+    let rack = rack_bucket(machine).map(|rack| format!(" rack={rack}")).unwrap_or_default();
     let mode = if plan.secret.is_some() { "secure" } else { "crc" };
     let links = ["cluster", "service", "client", "mon_cluster", "mon_service", "mon_client"];
     let own = [
         links.map(|link| format!("ms_{link}_mode = {mode}")).join("\n"),
         format!("keyring = \"{}\"", keys::founding_keyring(machine).display()),
-        format!("fsid = {}", plan.id),
+        format!("fsid = {}", cell.id()),
         format!("mon_host = {}", monitors.join(",")),
         format!("run_dir = \"{}\"", machine.data.join("logs").display()),
         format!("crash_dir = \"{}\"", machine.data.join("logs").display()),
-        format!("crush_location = root=default host={}", machine.name),
-        format!("osd_crush_chooseleaf_type = {apart}"),
-        format!("mon_osd_reporter_subtree_level = {level}"),
+        format!("crush_location = root=default{rack} host={}", machine.name),
         format!("osd_pool_default_pg_num = {}", if hosts > 3 { 32 } else { 2 }),
         // Every put and delete of a pack also writes to the bucket's index. A shard is good for 100,000 packs.
         format!("rgw_override_bucket_index_max_shards = {}", (hosts * 2).max(10) | 1),
+        failure_domain(cell),
     ];
     keys::write_founding_keyring(plan, machine)?;
     files::replace(
         &settings(machine),
         format!("{}{}\n", include_str!("ceph.conf"), own.join("\n")).as_bytes(),
     )
+}
+
+/// The settings that keep copies in different racks, or else on different machines, unless there is only one.
+fn failure_domain(cell: Cell) -> String {
+    if cell.spans_racks() {
+        // With only three, a lost rack's copies have nowhere to go.
+        let never_given_up = if cell.racks_with(Role::Osd) > VOTERS { "root" } else { "rack" };
+        return format!("{}mon_osd_down_out_subtree_limit = {never_given_up}", include_str!("racks.conf"));
+    }
+    let (apart, level) = if cell.machines_with(Role::Osd) > 1 { (1, "host") } else { (0, "osd") };
+    format!("osd_crush_chooseleaf_type = {apart}\nmon_osd_reporter_subtree_level = {level}")
+}
+
+/// Ceph's name for a machine's rack, which must differ from that of any machine.
+fn rack_bucket(machine: &Machine) -> Option<String> {
+    machine.rack.as_ref().map(|rack| format!("rack.{rack}"))
 }
 
 fn settings(machine: &Machine) -> PathBuf {

@@ -15,7 +15,7 @@ use tokio::process::Command;
 use uuid::Uuid;
 
 use super::keys::restore_monitor_keyring;
-use super::{ASK_LIMIT, SETUP_LIMIT, ask, daemon, program, tell};
+use super::{ASK_LIMIT, SETUP_LIMIT, ask, daemon, program, racks, tell};
 use crate::node::{Node, Service};
 use crate::plan::Role;
 use crate::process::ToolFailure;
@@ -54,7 +54,8 @@ impl Service for Monitor {
 
     async fn settle(&self, node: &Node) -> Result<()> {
         self.check(node).await?;
-        node.mark_founded()
+        node.mark_founded()?;
+        if node.cell().spans_racks() { racks::spread(node).await } else { Ok(()) }
     }
 
     fn patience(&self) -> Duration {
@@ -124,8 +125,8 @@ async fn format_store(node: &Node) -> Result<()> {
     let scratch = tempfile::tempdir()?;
     let map = scratch.path().join("monmap");
     let mut list = program(node, "monmaptool");
-    list.args(["--create", "--fsid", &node.plan.id.to_string()]);
-    for monitor in node.plan.with_role(Role::Mon) {
+    list.args(["--create", "--fsid", &node.cell().id().to_string()]);
+    for monitor in node.cell().with_role(Role::Mon) {
         list.args(["--addv", &monitor.name, &format!("[v2:{}]", node.plan.address(monitor))]);
     }
     process::output(list.arg(&map), SETUP_LIMIT).await?;

@@ -17,9 +17,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
+use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::process::Command;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
 use super::errand::Errand;
@@ -28,12 +29,14 @@ use super::keys::daemon_keyring;
 use super::map::{Group, OsdEntry, OsdId, OsdMap, Placement};
 use super::{SETUP_LIMIT, ask, daemon, program, tell};
 use crate::node::{Node, Service};
-use crate::plan::Role;
+use crate::plan::{NodePlan, Plan, Role};
 use crate::{files, process};
 
 /// After this many failed starts in a row, its disk is given up if the others can spare it.
 const TRIES: u32 = 3;
 const SEVERAL_REPORTS: Duration = Duration::from_secs(5);
+/// How long it waits for the others to take over its share, before it asks for the guard instead.
+const TAKEOVER_LIMIT: Duration = Duration::from_secs(30);
 /// BlueStore needs this much for itself and a little data.
 const SMALLEST_BYTES: u64 = 5 << 30;
 
@@ -41,12 +44,19 @@ const SMALLEST_BYTES: u64 = 5 << 30;
 pub struct Osd {
     /// An epoch from just before its latest start.
     started_at: AtomicU64,
+    /// The epoch at which it had last been marked down, when we last looked.
+    seen_down_at: AtomicU64,
+    /// Since when it has been waiting for leave to start.
+    waiting_since: Mutex<Option<Instant>>,
 }
 
 impl Osd {
     /// Ceph's timers wait on the wall clock. After that is set back, an OSD can run on for as long
     /// without rejoining when it is marked down, and without reporting.
     async fn has_dropped_out(&self, node: &Node) -> Result<bool> {
+        if !node.links.are_calm() {
+            return Ok(false);
+        }
         let warnings: Vec<String> = Errand::Warnings.request(node).await?;
         if !warnings.iter().any(|name| name == "OSD_DOWN" || name.starts_with("PG_")) {
             return Ok(false);
@@ -54,7 +64,9 @@ impl Osd {
         let map = OsdMap::fetch(node).await?;
         let me = identity(node, &map).context("it has no id")?;
         if !me.is_up() {
-            return Ok(me.down_at > self.started_at.load(Ordering::Relaxed));
+            // One that keeps being marked down also keeps coming back, so the fault is somebody else's.
+            let is_stuck = self.seen_down_at.swap(me.down_at, Ordering::Relaxed) == me.down_at;
+            return Ok(is_stuck && me.down_at > self.started_at.load(Ordering::Relaxed));
         }
         let before: BTreeMap<OsdId, u64> = Errand::ReportCounts.request(node).await?;
         sleep(SEVERAL_REPORTS).await;
@@ -79,7 +91,8 @@ impl Service for Osd {
         }
         let id = match identity(node, &map) {
             Some(me) if failures < TRIES || !is_spare(node, me).await => {
-                admit(node, &map, me).await?;
+                let waited = self.waiting_since.lock().get_or_insert_with(Instant::now).elapsed();
+                admit(node, &map, me, waited).await?;
                 me.id
             }
             Some(_) => format_disk(node, &map).await?,
@@ -91,6 +104,7 @@ impl Service for Osd {
         for osd in identities(node, &map).filter(|osd| osd.is_in() != (osd.id == id)) {
             tell(node, &format!("osd {} {}", if osd.id == id { "in" } else { "out" }, osd.id)).await?;
         }
+        *self.waiting_since.lock() = None;
         self.started_at.store(map.epoch, Ordering::Relaxed);
         let mut command = daemon(node, "ceph-osd");
         command.args(["--id", &id.to_string(), "--osd-data"]).arg(node.folder());
@@ -112,7 +126,9 @@ impl Service for Osd {
         let me = joined(node, &map)?;
         let placement = Placement::fetch(node).await?;
         if guard::is_up(&map) {
-            guard::check_compared(&map, &placement)?;
+            guard::check_compared(node.machine(), &map, &placement)?;
+        }
+        if guard::is_up(&map) || me.is_suspect() {
             Errand::LowerGuard.request::<()>(node).await?;
         }
         check_copies(node, &map, &placement)?;
@@ -129,12 +145,12 @@ impl Service for Osd {
 
 /// The first half of the UUID of every disk that this node has had. The monitors can thus tell us
 /// the old ids of a node whose whole machine was replaced.
-fn family(node: &Node) -> u64 {
-    Uuid::new_v5(&node.plan.id, node.me.name.as_bytes()).as_u64_pair().0
+fn family(plan: &Plan, osd: &NodePlan) -> u64 {
+    Uuid::new_v5(&plan.id, osd.name.as_bytes()).as_u64_pair().0
 }
 
 fn identities<'a>(node: &Node, map: &'a OsdMap) -> impl Iterator<Item = &'a OsdEntry> {
-    let family = family(node);
+    let family = family(&node.plan, &node.me);
     map.osds.iter().filter(move |osd| osd.uuid.as_u64_pair().0 == family)
 }
 
@@ -151,8 +167,20 @@ fn joined<'a>(node: &Node, map: &'a OsdMap) -> Result<&'a OsdEntry> {
 
 fn check_copies(node: &Node, map: &OsdMap, placement: &Placement) -> Result<()> {
     let me = joined(node, map)?;
-    let current = |group: &Group| {
-        group.reported_epoch >= me.up_from && (group.is_clean() || !group.up.contains(&me.id))
+    // A copy that is missing because another node is down is reported there, and not by all who share with it.
+    let families: Vec<_> = node.cell().with_role(Role::Osd).map(|osd| family(&node.plan, osd)).collect();
+    let is_another_down = map
+        .osds
+        .iter()
+        .any(|osd| osd.is_in() && !osd.is_up() && families.contains(&osd.uuid.as_u64_pair().0));
+    let lacks_only_anothers = |group: &Group| {
+        let has_mine = group.is_active() && group.is_whole() && group.acting.contains(&me.id);
+        is_another_down && group.is("undersized") && has_mine
+    };
+    let current = |group: &Group| match (group.reported_epoch >= me.up_from, group.up.contains(&me.id)) {
+        (true, true) => group.is_clean() || lacks_only_anothers(group),
+        (true, false) => true,
+        (false, is_mine) => !is_mine && group.is("stale"),
     };
     let behind = placement.groups.iter().filter(|group| !current(group)).count();
     ensure!(behind == 0, "{behind} placement groups do not have their three copies yet");
@@ -160,7 +188,7 @@ fn check_copies(node: &Node, map: &OsdMap, placement: &Placement) -> Result<()> 
 }
 
 /// Returns once it is safe for a disk that may be old to start.
-async fn admit(node: &Node, map: &OsdMap, me: &OsdEntry) -> Result<()> {
+async fn admit(node: &Node, map: &OsdMap, me: &OsdEntry, waited: Duration) -> Result<()> {
     if me.up_from == 0 || map.pools.is_empty() || node.is_overridden() {
         return Ok(());
     }
@@ -174,9 +202,14 @@ async fn admit(node: &Node, map: &OsdMap, me: &OsdEntry) -> Result<()> {
             |group: &Group| group.acting.iter().filter(|id| map.is_up(**id)).count() >= USUAL_COPIES.into();
         let is_needed = map.osds.iter().any(|other| other.id != me.id && !other.is_up())
             && !placement.all_since(0, has_two);
-        ensure!(is_needed, "its disk may be old, so the other OSDs must first take over its share");
+        // A group that is stuck may have nothing to do with this OSD.
+        let is_overdue = node.machine().rack.is_some() && waited > TAKEOVER_LIMIT;
+        ensure!(
+            is_needed || is_overdue,
+            "its disk may be old, so the other OSDs must first take over its share"
+        );
     }
-    Errand::RaiseGuard.request::<()>(node).await?;
+    guard::request(node, me.id).await?;
     // The guard trusts that the third OSD will come, but that one's disk may be damaged.
     let is_known_elsewhere = all_groups_without(node, me, Group::has_history).await;
     ensure!(
@@ -257,7 +290,9 @@ async fn format_disk(node: &Node, map: &OsdMap) -> Result<OsdId> {
     }
     let size = share_of_disk(node)?;
     files::clear_folder(&node.folder())?;
-    let uuid = Uuid::from_u64_pair(family(node), fastrand::u64(..));
+    // The same until the disk has come up, so that a command which timed out and is repeated makes no second id.
+    let generation = identities(node, map).map(|osd| osd.up_from).max().unwrap_or(0);
+    let uuid = Uuid::from_u64_pair(family(&node.plan, &node.me), generation);
     let Created { osdid } = ask(node, &format!("osd new {uuid}")).await?;
     let mut format = program(node, "ceph-osd");
     format.args(["--mkfs", "--no-mon-config", "--id", &osdid.to_string(), "--osd-uuid", &uuid.to_string()]);
@@ -272,7 +307,7 @@ async fn format_disk(node: &Node, map: &OsdMap) -> Result<OsdId> {
 /// Nine tenths of the file system, divided among the OSDs that are on it.
 fn share_of_disk(node: &Node) -> Result<u64> {
     let device = fs::metadata(node.folder())?.dev();
-    let sharing = node.plan.with_role(Role::Osd).filter(|osd| {
+    let sharing = node.cell().with_role(Role::Osd).filter(|osd| {
         let folder = fs::metadata(node.machine().data.join(&osd.name));
         osd.machine == node.me.machine && folder.ok().is_none_or(|folder| folder.dev() == device)
     });

@@ -4,7 +4,7 @@
 //! | --- | --- | --- |
 //! | `name/<name>` | the first group | a database's listing |
 //! | `tally/<scope>` | the first group | how many databases a token's scope has |
-//! | `sign/<name>` | the group that the name picks | the database's id, again |
+//! | `sign/<name>` | the group, after the first, that the name picks | the database's id, again |
 //! | `member/<hash>` | the server's home group | a server's address and load |
 //! | `group/<number>` | the first group | where a group is |
 //! | `clock` | the first group | a time that has certainly come |

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use pagefold_history::{Error, Watermark};
 use pagefold_protocol::Refusal;
-use pagefold_store::PackStore;
+use pagefold_store::{ANNOUNCEMENTS, PackStore};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::packs::later;
@@ -23,8 +23,6 @@ const WATERMARK_EVERY: Duration = Duration::from_secs(15);
 /// How far behind a successor's clock may be, and no commit of its get a time that a watermark covers.
 const CLOCK_MARGIN: Duration = Duration::from_secs(5);
 const FORGET_EVERY: Duration = Duration::from_secs(24 * 3600);
-/// Each recovery leaves an object in this folder, so that a server need not look for each database's fence.
-const ANNOUNCEMENTS: &str = "recoveries";
 const LISTEN_EVERY: Duration = Duration::from_secs(5);
 const PARALLEL_DATABASES: usize = 16;
 /// How long a server that is leaving goes on folding.

@@ -1,0 +1,308 @@
+//! Finding out that this machine reaches only some of its neighbours, or keeps coming and going.
+//!
+//! Ceph can't work around either. An OSD that misses a peer reports *that one* as failed, and a placement group
+//! whose OSDs can't all reach each other never answers. So each supervisor compares what it reaches with what its
+//! neighbours do, and if the fault is its own it *withdraws*: it stops the nodes that need every link. Nobody ever acts
+//! on another machine, and no promise rests on the verdict.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use crate::plan::{Machine, Plan, VOTERS};
+use crate::report;
+
+const PROBE_EVERY: Duration = Duration::from_secs(2);
+/// Neighbours learn of a change within a round or two of each other, and until then their views differ.
+const CONFIRM_AFTER: Duration = Duration::from_secs(6);
+/// A machine that was half-connected rejoins once it has been well for this long.
+const MENDED_AFTER: Duration = Duration::from_secs(10);
+/// A machine flaps if it is lost this often within this time, and until it has stayed for a while.
+const FLAPS: usize = 3;
+const FLAP_WINDOW: Duration = Duration::from_secs(300);
+const STEADY_AFTER: Duration = Duration::from_secs(30);
+/// After a link has mended, Ceph needs some time to recover by itself.
+const CALM_AFTER: Duration = Duration::from_secs(30);
+
+/// What one machine sees of another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Link {
+    Up,
+    /// It is up now, but has often been lost of late.
+    Flapping,
+    Silent,
+}
+
+/// What one machine sees of its neighbours, by their names.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct View {
+    links: BTreeMap<String, Link>,
+    is_withdrawn: bool,
+}
+
+/// What is wrong with a machine's place in the network.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// It does not reach these, though others do.
+    HalfConnected(Vec<String>),
+    Flapping,
+}
+
+/// This machine's links to its neighbours.
+pub struct Links {
+    plan: Arc<Plan>,
+    machine: usize,
+    neighbours: Vec<usize>,
+    fault: watch::Sender<Option<Fault>>,
+    latest: Mutex<Option<Round>>,
+}
+
+/// The outcome of probing every neighbour.
+struct Round {
+    me: String,
+    mine: View,
+    /// Of those that answered.
+    theirs: BTreeMap<String, View>,
+    /// When neighbours last differed on who can be reached.
+    disputed: Option<Instant>,
+}
+
+/// When a neighbour has come and gone.
+#[derive(Default)]
+struct Record {
+    up_since: Option<Instant>,
+    losses: VecDeque<Instant>,
+}
+
+impl Links {
+    pub fn new(plan: Arc<Plan>, machine: usize) -> Arc<Self> {
+        let neighbours = plan.neighbours(machine);
+        Arc::new(Self {
+            plan,
+            machine,
+            neighbours,
+            fault: watch::Sender::default(),
+            latest: Mutex::default(),
+        })
+    }
+
+    pub fn machine(&self) -> &Machine {
+        &self.plan.machines[self.machine]
+    }
+
+    pub fn view(&self) -> Option<View> {
+        let is_withdrawn = self.withdrawal().is_some();
+        self.latest.lock().as_ref().map(|round| View { is_withdrawn, ..round.mine.clone() })
+    }
+
+    pub fn fault(&self) -> Option<Fault> {
+        self.fault.borrow().clone()
+    }
+
+    /// Why the machine must stand aside. With no machine to spare, one that flaps is better than none.
+    fn withdrawal(&self) -> Option<Fault> {
+        self.fault().filter(|fault| *fault != Fault::Flapping || self.neighbours.len() >= VOTERS)
+    }
+
+    /// Why nothing should start here now, which includes a fault that is yet to be confirmed.
+    pub fn reason_to_wait(&self) -> Option<Fault> {
+        let suspicion = || self.latest.lock().as_ref()?.verdict().filter(|fault| *fault != Fault::Flapping);
+        self.withdrawal().or_else(suspicion)
+    }
+
+    pub async fn until_withdrawn(&self) {
+        let mut faults = self.fault.subscribe();
+        while self.withdrawal().is_none() {
+            faults.changed().await.expect("the sender is our own");
+        }
+    }
+
+    /// Whether a neighbour was found to be off, or out of our reach.
+    pub fn is_silent(&self, machine: &str) -> bool {
+        self.latest.lock().as_ref().is_some_and(|round| round.mine.links.get(machine) == Some(&Link::Silent))
+    }
+
+    /// Whether a neighbour is known to be of no use.
+    pub fn is_absent(&self, machine: &str) -> bool {
+        let has_withdrawn = |round: &Round| round.theirs.get(machine).is_some_and(|view| view.is_withdrawn);
+        self.is_silent(machine) || self.latest.lock().as_ref().is_some_and(has_withdrawn)
+    }
+
+    /// Whether the network could not be the cause of a node's trouble.
+    pub fn are_calm(&self) -> bool {
+        let disputed = self.latest.lock().as_ref().and_then(|round| round.disputed);
+        disputed.is_none_or(|disputed| disputed.elapsed() > CALM_AFTER)
+    }
+
+    /// Does so for ever.
+    pub async fn keep_probing(self: Arc<Self>) {
+        let mut records = BTreeMap::new();
+        let (mut differs_since, me) = (None, &self.machine().name);
+        loop {
+            let round = self.probe(&mut records).await;
+            // A machine that hears from nobody learns nothing about itself.
+            let verdict = if round.theirs.is_empty() { self.fault() } else { round.verdict() };
+            *self.latest.lock() = Some(round);
+            let delay = match (self.fault(), &verdict) {
+                (None, Some(Fault::HalfConnected(_))) => CONFIRM_AFTER,
+                (Some(Fault::HalfConnected(_)), None) => MENDED_AFTER,
+                _ => Duration::ZERO,
+            };
+            if verdict == self.fault() {
+                differs_since = None;
+            } else if differs_since.get_or_insert_with(Instant::now).elapsed() >= delay {
+                match &verdict {
+                    Some(fault) => tracing::warn!("{me} {fault}"),
+                    None => tracing::info!("{me} is well connected again"),
+                }
+                self.fault.send_replace(verdict);
+                differs_since = None;
+            }
+            sleep(PROBE_EVERY).await;
+        }
+    }
+
+    async fn probe(&self, records: &mut BTreeMap<usize, Record>) -> Round {
+        let answers =
+            join_all(self.neighbours.iter().map(|machine| report::view(&self.plan, *machine))).await;
+        let reached = answers.iter().filter(|answer| answer.is_ok()).count();
+        let is_with_majority = 2 * (reached + 1) > self.neighbours.len() + 1;
+        let mut round = Round {
+            me: self.machine().name.clone(),
+            mine: View::default(),
+            theirs: BTreeMap::new(),
+            disputed: self.latest.lock().as_ref().and_then(|round| round.disputed),
+        };
+        for (machine, answer) in self.neighbours.iter().zip(answers) {
+            let name = &self.plan.machines[*machine].name;
+            let link =
+                records.entry(*machine).or_default().note(answer.is_ok(), is_with_majority, Instant::now());
+            round.mine.links.insert(name.clone(), link);
+            round.theirs.extend(answer.ok().flatten().map(|view| (name.clone(), view)));
+        }
+        if round.is_disputed() {
+            round.disputed = Some(Instant::now());
+        }
+        round
+    }
+}
+
+impl Record {
+    /// A loss counts only while we are with the majority. Otherwise it is we who were lost.
+    fn note(&mut self, is_reached: bool, is_with_majority: bool, now: Instant) -> Link {
+        self.losses.retain(|lost| now - *lost < FLAP_WINDOW);
+        if !is_reached {
+            if self.up_since.take().is_some() && is_with_majority {
+                self.losses.push_back(now);
+            }
+            return Link::Silent;
+        }
+        let is_steady = now - *self.up_since.get_or_insert(now) >= STEADY_AFTER;
+        if self.losses.len() >= FLAPS && !is_steady { Link::Flapping } else { Link::Up }
+    }
+}
+
+impl Round {
+    /// A broken link is blamed on the end that has more of them, or else on the later name.
+    fn verdict(&self) -> Option<Fault> {
+        if 2 * self.witnesses(&self.me, Link::Flapping) > self.theirs.len() {
+            return Some(Fault::Flapping);
+        }
+        let is_alive = |name: &str| self.witnesses(name, Link::Up) + self.witnesses(name, Link::Flapping) > 0;
+        let silent = self.mine.links.iter().filter(|(_, link)| **link == Link::Silent);
+        let missed: Vec<String> =
+            silent.map(|(name, _)| name.clone()).filter(|name| is_alive(name)).collect();
+        let is_worse_than = |other: &String| {
+            let broken_there = 1 + self.witnesses(other, Link::Silent);
+            (missed.len(), &self.me) > (broken_there, other)
+        };
+        missed.iter().any(is_worse_than).then_some(Fault::HalfConnected(missed))
+    }
+
+    /// Whether a machine that takes part is reached by some and not by others.
+    fn is_disputed(&self) -> bool {
+        let is_active = |name: &String| self.theirs.get(name).is_none_or(|view| !view.is_withdrawn);
+        let active = self.theirs.values().filter(|view| !view.is_withdrawn);
+        let mut links = active.flat_map(|view| &view.links).filter(|(name, _)| is_active(name));
+        links.any(|(name, link)| self.mine.links.get(name).is_some_and(|mine| mine != link))
+    }
+
+    fn witnesses(&self, machine: &str, link: Link) -> usize {
+        self.theirs.values().filter(|view| view.links.get(machine) == Some(&link)).count()
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::HalfConnected(missed) => {
+                write!(f, "reaches only some of its peers, and not {}", missed.join(", "))
+            }
+            Self::Flapping => write!(f, "keeps coming and going, and must first stay for {STEADY_AFTER:?}"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The machines, of those named `a` to `h`, that blame themselves when these links are broken.
+    fn blamed(is_broken: impl Fn(char, char) -> bool) -> String {
+        let reaches = |a, b| !is_broken(a, b) && !is_broken(b, a);
+        let others = |me| ('a'..='h').filter(move |other| *other != me);
+        let view = |me| {
+            let link = |other| if reaches(me, other) { Link::Up } else { Link::Silent };
+            View { links: others(me).map(|other| (other.into(), link(other))).collect(), is_withdrawn: false }
+        };
+        let is_blamed = |me: &char| {
+            let theirs = others(*me).filter(|it| reaches(*me, *it)).map(|it| (it.into(), view(it))).collect();
+            Round { me: me.to_string(), mine: view(*me), theirs, disputed: None }.verdict().is_some()
+        };
+        ('a'..='h').filter(is_blamed).collect()
+    }
+
+    #[test]
+    fn the_half_connected_blame_themselves_and_nobody_else_does() {
+        assert_eq!(blamed(|a, b| a == 'a' && b > 'e'), "a");
+        assert_eq!(blamed(|a, b| a < 'c' && b > 'e'), "ab");
+        assert_eq!(blamed(|a, b| (a, b) == ('c', 'f')), "f");
+        assert_eq!(blamed(|a, b| a == 'h' || (a == 'a' && b > 'd')), "a");
+    }
+
+    #[test]
+    fn nobody_is_blamed_for_machines_that_are_off_or_for_a_clean_partition() {
+        assert_eq!(blamed(|a, _| a < 'g'), "");
+        assert_eq!(blamed(|a, b| a < 'd' && b >= 'd'), "");
+    }
+
+    #[test]
+    fn every_broken_link_loses_an_end_however_they_lie() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..1000 {
+            let ends = |_| (random.char('a'..='h'), random.char('a'..='h'));
+            let broken: Vec<_> = (0..3).map(ends).filter(|(a, b)| a != b).collect();
+            let blamed = blamed(|a, b| broken.contains(&(a, b)));
+            assert!(broken.iter().all(|(a, b)| blamed.contains([*a, *b])), "{broken:?}: {blamed}");
+        }
+    }
+
+    #[test]
+    fn a_machine_flaps_from_its_third_return_until_it_has_stayed() {
+        let (mut record, now) = (Record::default(), Instant::now());
+        let mut bounce = |is_with_majority| {
+            record.note(false, is_with_majority, now);
+            record.note(true, true, now)
+        };
+        let links = [true, false, true, true, true].map(&mut bounce);
+        assert_eq!(links, [Link::Up, Link::Up, Link::Up, Link::Up, Link::Flapping]);
+        assert_eq!(record.note(true, true, now + STEADY_AFTER), Link::Up);
+    }
+}

@@ -1,0 +1,195 @@
+//! Several pack stores as one. Each is a *cell*, with machines and faults of its own.
+//!
+//! A database's id starts with the number of its commit group, and each group belongs to a cell. So whatever is
+//! in a folder named after a database is in that cell, and a call about it needs no other. Any other object is put
+//! in the caller's own cell, and looked for in all.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::{BoxFuture, try_join_all};
+
+use crate::objects::Objects;
+use crate::pack::{PackEntry, PackError, PackStore};
+
+/// Each recovery leaves an object in this folder, so that a server need not look for each database's fence. Every
+/// server lists it all the time, so each cell has all of it.
+pub const ANNOUNCEMENTS: &str = "recoveries";
+/// A database's folder is its id in hexadecimal, of which the first digits are its group.
+const ID_DIGITS: usize = 16;
+const GROUP_DIGITS: usize = 4;
+/// The first cell also has the packs of groups that it knows nothing of, as after a recovery from a larger cluster.
+const FIRST: usize = 0;
+
+/// The pack stores of a cluster of several cells.
+pub struct Cells {
+    cells: Vec<Cell>,
+    /// For each group, an index into `cells`.
+    groups: Vec<usize>,
+    own: usize,
+}
+
+/// Most servers never use most cells, so each is opened when it is first needed.
+struct Cell {
+    location: String,
+    store: OnceLock<Objects>,
+}
+
+impl Cell {
+    fn store(&self) -> Result<&Objects, PackError> {
+        if let Some(store) = self.store.get() {
+            return Ok(store);
+        }
+        let opened = Objects::open(&self.location)?;
+        Ok(self.store.get_or_init(|| opened))
+    }
+}
+
+impl Cells {
+    /// Opens one location, as [`Objects::open`] takes it, or a line with one for each group. The caller's own
+    /// cell is that of the group `home`.
+    pub fn open(locations: &str, home: u16) -> Result<Arc<dyn PackStore>, PackError> {
+        let (mut cells, mut groups) = (Vec::<Cell>::new(), Vec::new());
+        for location in locations.lines() {
+            let known = cells.iter().position(|cell| cell.location == location);
+            groups.push(known.unwrap_or(cells.len()));
+            if known.is_none() {
+                cells.push(Cell { location: location.into(), store: OnceLock::new() });
+            }
+        }
+        if cells.len() <= 1 {
+            return Ok(Arc::new(Objects::open(locations.lines().next().unwrap_or_default())?));
+        }
+        let own = groups.get(usize::from(home)).copied().unwrap_or(FIRST);
+        cells[own].store()?;
+        Ok(Arc::new(Self { cells, groups, own }))
+    }
+
+    fn cell_of_group(&self, group: u16) -> usize {
+        self.groups.get(usize::from(group)).copied().unwrap_or(FIRST)
+    }
+
+    /// The one cell that has all of a folder, if there is one.
+    fn cell_of(&self, folder: &str) -> Option<usize> {
+        let is_id = |part: &&str| part.len() == ID_DIGITS && part.bytes().all(|it| it.is_ascii_hexdigit());
+        let id = folder.split('/').find(is_id)?;
+        Some(self.cell_of_group(u16::from_str_radix(&id[..GROUP_DIGITS], 16).ok()?))
+    }
+
+    /// Reads from the likeliest cell first. An object is missing only if every cell that could have it says so.
+    async fn read<'a>(
+        &'a self,
+        name: &str,
+        read: impl Fn(&'a Objects) -> BoxFuture<'a, Result<Bytes, PackError>>,
+    ) -> Result<Bytes, PackError> {
+        let home = self.cell_of(folder_of(name));
+        let (likeliest, others) = match home {
+            Some(cell) => (cell, FIRST..FIRST + 1),
+            None => (self.own, 0..self.cells.len()),
+        };
+        let mut outcome = PackError::Missing(name.into());
+        for cell in [likeliest].into_iter().chain(others.filter(|cell| *cell != likeliest)) {
+            match read(self.cells[cell].store()?).await {
+                Err(PackError::Missing(_)) => {}
+                Err(error) if home.is_none() => outcome = error,
+                answer => return answer,
+            }
+        }
+        Err(outcome)
+    }
+
+    async fn in_all<'a, T>(
+        &'a self,
+        call: impl Fn(&'a Objects) -> BoxFuture<'a, Result<T, PackError>>,
+    ) -> Result<Vec<T>, PackError> {
+        let calls = self.cells.iter().map(|cell| Ok(call(cell.store()?)));
+        try_join_all(calls.collect::<Result<Vec<_>, PackError>>()?).await
+    }
+}
+
+fn folder_of(name: &str) -> &str {
+    name.rsplit_once('/').map_or("", |(folder, _)| folder)
+}
+
+#[async_trait]
+impl PackStore for Cells {
+    async fn put(&self, name: &str, content: Bytes) -> Result<(), PackError> {
+        if folder_of(name) == ANNOUNCEMENTS {
+            return self.in_all(|store| store.put(name, content.clone())).await.map(drop);
+        }
+        self.cells[self.cell_of(folder_of(name)).unwrap_or(self.own)].store()?.put(name, content).await
+    }
+
+    async fn get(&self, name: &str) -> Result<Bytes, PackError> {
+        self.read(name, |store| store.get(name)).await
+    }
+
+    async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, PackError> {
+        self.read(name, |store| store.get_range(name, range.clone())).await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
+        if let Some(cell) = self.cell_of(folder).or((folder == ANNOUNCEMENTS).then_some(self.own)) {
+            return self.cells[cell].store()?.list(folder).await;
+        }
+        let mut entries = self.in_all(|store| store.list(folder)).await?.concat();
+        entries.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+        entries.dedup_by(|a, b| a.name == b.name);
+        Ok(entries)
+    }
+
+    async fn folders(&self) -> Result<Vec<String>, PackError> {
+        let folders: BTreeSet<_> =
+            self.in_all(|store| store.folders()).await?.into_iter().flatten().collect();
+        Ok(folders.into_iter().collect())
+    }
+
+    async fn delete(&self, name: &str) -> Result<(), PackError> {
+        if let Some(cell) = self.cell_of(folder_of(name)) {
+            return self.cells[cell].store()?.delete(name).await;
+        }
+        // A server mostly deletes what it has put itself, and that must not cost a call to every cell.
+        let own = self.cells[self.own].store()?;
+        match own.get(name).await {
+            Ok(_) if folder_of(name) != ANNOUNCEMENTS => own.delete(name).await,
+            _ => self.in_all(|store| store.delete(name)).await.map(drop),
+        }
+    }
+
+    fn is_in_first_cell(&self, group: u16) -> bool {
+        self.cell_of_group(group) == FIRST
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PACK: &str = "0001000000000abc/1-1/0.pack";
+
+    #[tokio::test]
+    async fn a_database_needs_only_its_own_cell_and_everything_else_is_found_from_any() {
+        let folder = tempfile::tempdir().unwrap();
+        let [first, second] = ["first", "second"].map(|name| folder.path().join(name));
+        let locations = format!("{}\n{}", first.display(), second.display());
+        let [here, there] = [0, 1].map(|home| Cells::open(&locations, home).unwrap());
+        let names = [PACK, "0009000000000abc/1-1/0.pack", "notes/0000000000000001", "recoveries/1"];
+        for name in names {
+            there.put(name, name.into()).await.unwrap();
+            assert_eq!(here.get(name).await.unwrap(), name);
+        }
+        assert_eq!(names.map(|name| first.join(name).exists()), [false, true, false, true]);
+        assert_eq!(here.list("").await.unwrap().len(), names.len());
+        here.delete(names[2]).await.unwrap();
+        assert!(matches!(there.get(names[2]).await, Err(PackError::Missing(_))));
+
+        let without_first = Cells::open(&format!("s3://?\n{}", second.display()), 1).unwrap();
+        assert_eq!(without_first.get_range(PACK, 0..4).await.unwrap(), "0001");
+        assert_eq!(without_first.list("0001000000000abc").await.unwrap().len(), 1);
+        without_first.delete(PACK).await.unwrap();
+        assert!(matches!(without_first.list("notes").await, Err(PackError::Unavailable(_))));
+    }
+}

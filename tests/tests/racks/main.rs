@@ -1,0 +1,157 @@
+//! A fault stays local: lost racks and cells, and machines that are half-connected or keep coming and going.
+//!
+//! `PAGEFOLD_TEST_SCALE=3` gives the tests of one cell three times the machines.
+
+mod load;
+mod site;
+
+use std::time::Duration;
+use std::{env, fs, thread};
+
+use pagefold_tests::{Sql, connect};
+use serde_json::Value;
+
+use crate::load::{Load, uri};
+use crate::site::{Site, until};
+
+fn scaled(racks: &[usize]) -> Vec<usize> {
+    racks.repeat(env::var("PAGEFOLD_TEST_SCALE").map_or(1, |scale| scale.parse().unwrap()))
+}
+
+fn names(count: usize) -> Vec<String> {
+    (0..count).map(|n| format!("db{n}")).collect()
+}
+
+fn start_all(site: &mut Site) {
+    site.all().for_each(|machine| site.power_on(machine));
+    site.until_only_troubled(0, &[]);
+}
+
+fn until_copies_span(site: &Site, racks: &[usize]) {
+    let is_spread = |holders: &Vec<usize>| matches!(holders[..], [a, b, c] if racks[a] != racks[b] && racks[b] != racks[c] && racks[a] != racks[c]);
+    until(|| site.holders(0).into_iter().find(|holders| !is_spread(holders)).map_or(Ok(()), Err));
+}
+
+#[test]
+fn a_rack_that_is_lost_for_good_loses_nothing_and_blocks_no_restart() {
+    let racks = scaled(&[0, 1, 2, 0, 0]);
+    let Some(mut site) = Site::new(&racks, racks.len()) else { return };
+    start_all(&mut site);
+    let load = Load::start(&site, &names(8));
+    let lost: Vec<_> = site.all().filter(|machine| racks[*machine] == 0).collect();
+    let holders = site.holders(0);
+    assert!(holders.iter().all(|holders| holders.iter().filter(|it| lost.contains(it)).count() == 1));
+    lost.iter().for_each(|machine| site.power_off(*machine));
+    load.store(&site);
+    load.check(&site);
+
+    // This one shares its placement groups with OSDs that will never answer, and its disk may be old.
+    let survivor = site.all().rfind(|machine| racks[*machine] == 1).unwrap();
+    site.crash(survivor, "osd");
+    until(|| site.log(survivor).contains("osd0 stopped").then_some(()).ok_or("it lives"));
+    site.until_only_troubled(1, &lost);
+    for name in names(8) {
+        site.until_it_succeeds(&["verify", &name]);
+    }
+}
+
+#[test]
+fn half_connected_and_flapping_machines_are_named_and_restart_nobody_else() {
+    let racks = scaled(&[0, 1, 2, 3, 0, 1, 2, 3]);
+    let Some(mut site) = Site::new(&racks, racks.len()) else { return };
+    // The first has a monitor, and the gateway that would make the bucket.
+    let (bad, asked) = ([0, 7], 4);
+    let broken: Vec<_> = site.all().filter(|it| [1, 4, 5].contains(&(it % 8))).collect();
+    let set_links = |site: &Site, work| {
+        bad.iter().for_each(|from| broken.iter().for_each(|to| site.set_link(*from, *to, work)));
+    };
+    set_links(&site, false);
+    site.all().for_each(|machine| site.power_on(machine));
+    let status = site.until_only_troubled(asked, &bad);
+    for machine in bad {
+        assert!(status.contains(&format!("m{machine} reaches only some of its peers")), "{status}");
+    }
+    let load = Load::start(&site, &names(6));
+    set_links(&site, true);
+    site.until_only_troubled(asked, &[]);
+
+    // Now it breaks under load.
+    broken.iter().for_each(|to| site.set_link(7, *to, false));
+    until(|| site.log(7).contains("osd0 stopped (its machine is poorly").then_some(()).ok_or("it runs"));
+    site.until_only_troubled(asked, &[7]);
+    load.store(&site);
+    broken.iter().for_each(|to| site.set_link(7, *to, true));
+    site.until_only_troubled(asked, &[]);
+
+    until(|| {
+        for is_in in [false, true] {
+            site.plug(7, is_in);
+            thread::sleep(Duration::from_secs(6));
+        }
+        site.log(7).contains("keeps coming and going").then_some(()).ok_or("it is not named")
+    });
+    assert!(site.until_only_troubled(asked, &[7]).contains("m7 keeps coming and going"));
+    load.store(&site);
+    load.check(&site);
+    for machine in site.all().filter(|machine| !bad.contains(machine)) {
+        assert!(
+            !site.log(machine).contains(" stopped ("),
+            "{}{}",
+            site.log(machine),
+            site.complaints(machine)
+        );
+    }
+}
+
+#[test]
+fn with_the_first_cell_off_servers_start_and_the_other_cells_databases_work() {
+    let Some(mut site) = Site::new(&[0, 1, 2, 0, 1, 2], 3) else { return };
+    start_all(&mut site);
+    let is_in_first = |name: &String| {
+        until(|| connect(&uri(&site, name)));
+        let info: Value = serde_json::from_str(&site.until_it_succeeds(&["info", name, "--json"])).unwrap();
+        info["group"] == 0
+    };
+    let (first, second): (Vec<_>, Vec<_>) = names(8).into_iter().partition(is_in_first);
+    let loads = [Load::start(&site, &first), Load::start(&site, &second)];
+    // A fork stays in its parent's cell, though some of these names would pick the other.
+    let forks = ["a", "b", "c", "d", "e", "f"];
+    for fork in forks {
+        site.until_it_succeeds(&["fork", &second[0], fork]);
+    }
+
+    site.all().for_each(|machine| site.power_off(machine));
+    (3..6).for_each(|machine| site.power_on(machine));
+    site.until_only_troubled(3, &[0, 1, 2]);
+    let [in_first, in_second] = loads;
+    in_second.check(&site);
+    for fork in forks {
+        let db = until(|| connect(&uri(&site, fork)));
+        assert_eq!(db.number("SELECT length(filler) FROM t WHERE id = 0"), 200_000);
+    }
+
+    (0..3).for_each(|machine| site.power_on(machine));
+    site.until_only_troubled(3, &[]);
+    in_first.store(&site);
+    in_first.check(&site);
+}
+
+#[test]
+fn copies_move_apart_when_a_cluster_is_told_of_its_racks() {
+    let racks = scaled(&[0, 1, 2, 0]);
+    let Some(mut site) = Site::new(&racks, racks.len()) else { return };
+    let with_racks = site.forget_racks();
+    start_all(&mut site);
+    assert!(site.until_it_succeeds(&["status"]).contains("machines name no `rack`"));
+    let load = Load::start(&site, &names(2));
+
+    fs::write(site.path("cluster.toml"), with_racks).unwrap();
+    for machine in [3, 0] {
+        site.power_off(machine);
+        site.power_on(machine);
+        site.until_only_troubled(0, &[]);
+    }
+    until_copies_span(&site, &racks);
+    load.store(&site);
+    load.check(&site);
+}
