@@ -87,3 +87,5 @@ MEASURED
   disks. Supervisors now pass such questions on for each other.
 - We first had the monitors' supervisor spread the copies over racks at an OSD's request. It still had the old configuration, so it moved no machine
   and yet changed the rule, which left Ceph with nowhere to put anything. Now a supervisor does it only from its own configuration.
+- With all tests running at once, a healthy OSD failed three starts and was formatted. Its log was not kept, and five more foundings did not repeat it.
+  But 38 OSDs were running, each takes 2,048 of the kernel's 65,536 slots for asynchronous I/O, and so that is very likely why. They now take a quarter.
