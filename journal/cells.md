@@ -69,7 +69,17 @@ The previous release marks no suspects. It also can't read a configuration with 
 
 ## Measured
 
-MEASURED
+`cargo test -p pagefold-tests --test racks` gives each machine a network namespace. `PAGEFOLD_TEST_SCALE=3` triples the machines,
+and `PAGEFOLD_TEST_PREVIOUS=1` runs the previous release instead. These figures are from a debug build, on a machine with three to five times
+as many busy processes as cores.
+
+| | |
+| --- | --- |
+| a rack with three of five machines, a monitor and an etcd member is lost for good | nothing lost. The longest stall of any database in three runs was 4.5, 6.0 and 4.9 s. |
+| two of eight machines are half-connected from the start; later one breaks under load, and flaps | `status` names those alone. The longest stall was 0.3 s. |
+
+**So the aim of 5 s is not always met.** A database that is taken over cold reads its packs, and Ceph answers only once its monitors
+have a leader and have marked the rack's OSDs down. `racks.conf` shortens those timeouts as far as we dare on small machines.
 
 ## What is not solved
 
