@@ -193,7 +193,9 @@ impl Node {
                 }
                 let published = Deed { listing: listing.clone(), title: Title::Vacant { heir: None } };
                 key.swap(Some(&deed), Some(&published)).await?;
-                self.archive.store_checkpoint(database, published.label()).await.map_err(refusal::of)?;
+                if listing.name != deed.listing.name {
+                    self.archive.store_checkpoint(database, published.label()).await.map_err(refusal::of)?;
+                }
             }
             (title, _) if title.state() == State::Live => {
                 self.take_name(&listing).await?.then_some(()).ok_or_else(|| taken(&listing))?;
