@@ -53,3 +53,61 @@ fn metrics_count_commits_and_conflicts_and_a_working_server_is_ready() {
         assert!(pagefold.monitor(path).starts_with("HTTP/1.0 200"));
     }
 }
+
+#[test]
+fn hot_names_the_statements_that_fall_back_to_pages_without_their_values() {
+    let pagefold = Pagefold::serve_with(&["--force-rows", "--metrics=+1"]);
+    let (db, other) = (pagefold.open("shop"), pagefold.open("shop"));
+    db.run(
+        "CREATE TABLE guests(id INTEGER PRIMARY KEY, name);
+         WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 1000)
+         INSERT INTO guests SELECT i, 'Ann' FROM n",
+    );
+    let writer = pagefold.open("shop");
+    writer.run("BEGIN IMMEDIATE; UPDATE guests SET name = 'Bo' WHERE id = 1; COMMIT");
+    writer.run("UPDATE guests SET name = 'secret' WHERE name = 'Bo'");
+    writer.run("UPDATE guests SET name = 'hidden' WHERE name = 'secret'");
+    drop((db, writer));
+    // This follows their reports on the same socket, so those have arrived.
+    other.run("SELECT * FROM guests WHERE id = 1");
+
+    let shown = pagefold.command(&["hot", "shop"]);
+    let fallback =
+        "2 times, because it goes through too many rows:\n  UPDATE guests SET name = ? WHERE name = ?\n";
+    assert!(shown.contains(fallback) && !shown.contains("secret"), "{shown}");
+    let report: Value = pagefold.command(&["hot", "shop", "--statements", "--json"]).parse().unwrap();
+    assert_eq!((&report["row_statements"], &report["fallbacks"][0]["count"]), (&1.into(), &2.into()));
+    let metrics = pagefold.monitor("/metrics");
+    for line in [
+        r#"pagefold_row_commits_total{database="shop"} 1.0"#,
+        r#"pagefold_page_commits_total{database="shop"} 4.0"#,
+    ] {
+        assert!(metrics.lines().any(|found| found == line), "{line} is not in {metrics}");
+    }
+}
+
+#[test]
+fn hot_suggests_loose_ids_only_where_they_would_help() {
+    let pagefold = Pagefold::serve_with(&["--force-rows", "--turn-lease", "0"]);
+    let (one, other) = (pagefold.open("shop"), pagefold.open("shop"));
+    one.run("CREATE TABLE counted(id INTEGER PRIMARY KEY AUTOINCREMENT); CREATE TABLE plain(id INTEGER PRIMARY KEY)");
+    for table in ["counted", "plain"] {
+        let insert = format!("INSERT INTO {table} VALUES (NULL)");
+        other.run(&format!("{insert}; {insert}"));
+        one.run(&format!("BEGIN IMMEDIATE; {insert}"));
+        // It takes the id that the other has been promised.
+        other.run(&format!("INSERT INTO {table} VALUES (3)"));
+        assert!(is_busy(&one.execute_batch("COMMIT").unwrap_err()));
+        _ = one.execute_batch("ROLLBACK");
+        one.run("SELECT * FROM plain");
+    }
+    let suggested_for = || {
+        let trees: Vec<Value> = serde_json::from_str(&pagefold.command(&["hot", "shop", "--json"])).unwrap();
+        let suggests =
+            |tree: &&Value| tree["advice"].as_str().unwrap().contains("pagefold set shop ids loose");
+        trees.iter().filter(suggests).map(|tree| tree["tree"].clone()).collect::<Vec<_>>()
+    };
+    assert_eq!(suggested_for(), ["table counted"]);
+    pagefold.command(&["set", "shop", "ids", "loose"]);
+    assert!(suggested_for().is_empty());
+}

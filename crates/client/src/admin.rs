@@ -6,6 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_protocol::admin::{self, Cluster, MAX_ENTRIES, Manage};
+use pagefold_protocol::fallbacks::ValidationReport;
 use pagefold_protocol::{Answer, DatabaseSettings, Request, Setting};
 
 use crate::net::{Deadline, Network, Outcome, Remote};
@@ -95,13 +96,11 @@ impl Admin {
 
     /// A database's settings.
     pub fn settings(&self, name: &str) -> Result<DatabaseSettings, Error> {
-        let network = &self.client.process()?.network;
-        let has_old_owner = || Remote::open(network, &name.parse()?, false, |remote, _| Ok(remote.is_old()));
         match self.manage(name, Manage::Settings) {
             Ok(Answer::Admin(admin::Answer::Settings(settings))) => Ok(settings),
             Ok(_) => Err(Error::unexpected_answer()),
             // Nothing can be set while any server has the previous release.
-            Err(_) if has_old_owner()? => Ok(DatabaseSettings::default()),
+            Err(_) if self.has_old_owner(name)? => Ok(DatabaseSettings::default()),
             Err(error) => Err(error),
         }
     }
@@ -168,7 +167,22 @@ impl Admin {
         }
     }
 
-    /// The same for every database that has an owner, with its address. A server that is down adds none.
+    /// How one database's writers have been validated.
+    pub fn validation(&self, name: &str) -> Result<ValidationReport, Error> {
+        match self.manage(name, Manage::Validation) {
+            Ok(Answer::Admin(admin::Answer::Validation(report))) => Ok(report),
+            Ok(_) => Err(Error::unexpected_answer()),
+            // The previous release knows nothing of rows.
+            Err(_) if self.has_old_owner(name)? => Ok(ValidationReport::default()),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn has_old_owner(&self, name: &str) -> Result<bool, Error> {
+        Remote::open(&self.client.process()?.network, &name.parse()?, false, |remote, _| Ok(remote.is_old()))
+    }
+
+    /// The [`Admin::activity`] of every database that has an owner, with its address. A server that is down adds none.
     pub fn activities(&self) -> Result<Vec<(String, Activity)>, Error> {
         let network = &self.client.process()?.network;
         let admin::Answer::Status(_, servers) = network.ask_any(Cluster::Status)?? else {

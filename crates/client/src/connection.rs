@@ -11,6 +11,7 @@ use pagefold_protocol::transaction::{Request, Snapshot};
 use crate::ahead::Ahead;
 use crate::buffer::Buffer;
 use crate::client::Process;
+use crate::fallbacks::Fallbacks;
 use crate::foresight::Foresight;
 use crate::habits::Streak;
 use crate::net::Remote;
@@ -63,7 +64,7 @@ pub struct Connection {
     /// What the owner last told a writer of this connection about rows.
     pub(crate) last_terms: Option<Terms>,
     pub(crate) opening: Option<Opening>,
-    pub(crate) last_fallback: String,
+    pub(crate) fallbacks: Fallbacks,
     pub(crate) stranded: Option<Stranded>,
     /// Why this transaction can no longer commit.
     pub(crate) failure: Option<Error>,
@@ -127,7 +128,7 @@ impl Connection {
             rows: None,
             last_terms: None,
             opening: None,
-            last_fallback: String::new(),
+            fallbacks: Fallbacks::default(),
             stranded: None,
             failure: None,
             streak: Streak::default(),
@@ -172,6 +173,9 @@ impl Connection {
 impl Drop for Connection {
     fn drop(&mut self) {
         self.end();
+        if self.process.is_current() {
+            self.fallbacks.report(&mut self.remote);
+        }
         if self.fixed && self.process.is_current() {
             self.remote.hold(None);
             self.remote.tell(&Request::End { blamed: None });

@@ -74,6 +74,7 @@ impl Connection {
                 rows.learn(self, true);
             }
             self.remote.hold(self.fixed.then_some(self.snapshot.version));
+            self.fallbacks.report_if_due(&mut self.remote);
         }
         (self.rows, self.opening) = (None, None);
         self.rollback();

@@ -117,6 +117,8 @@ pub enum Manage {
         /// Whether to keep them.
         is_needed: bool,
     },
+    /// Reports on how its writers have been validated.
+    Validation,
 }
 
 /// What those requests return.
@@ -159,6 +161,8 @@ pub enum Answer {
     Finding(Finding),
     /// For the requests that have to do with drops, holds, backups and recovery.
     Recovery(recovery::Answer),
+    /// For `Validation`.
+    Validation(crate::fallbacks::ValidationReport),
 }
 
 /// Where a client should go.

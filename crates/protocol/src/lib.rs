@@ -6,6 +6,7 @@
 pub mod admin;
 pub mod audit;
 mod bounded;
+pub mod fallbacks;
 pub mod frame;
 mod message;
 mod name;

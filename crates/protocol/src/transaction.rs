@@ -110,6 +110,8 @@ pub enum Request {
     CommitRows(Commit, Rows),
     /// Validates a statement before it runs, and keeps it valid until it commits.
     Guarantee(Box<Guarantee>),
+    /// Says how the connection's statements have been validated since it last said so. It needs no answer.
+    Report(crate::fallbacks::StatementCounts),
 }
 
 impl Request {
@@ -129,6 +131,7 @@ impl Request {
                 | BeginWriting { .. }
                 | Acquire(_)
                 | Guarantee(_)
+                | Report(_)
         )
     }
 }

@@ -172,6 +172,7 @@ impl Node {
             Manage::Retain(window) => {
                 history.set_retention(window).await.map(|()| Answer::Done).map_err(refusal::of)?
             }
+            Manage::Validation => admin::Answer::Validation(owner.validation()).into(),
             Manage::Settings => admin::Answer::Settings(owner.settings()).into(),
             Manage::Set(setting) => {
                 self.upgrade.require("set")?;
@@ -284,6 +285,7 @@ fn action_of(request: &Manage, history: &History) -> Option<(&'static str, Strin
         | Manage::Verify(_)
         | Manage::Activity
         | Manage::Settings
+        | Manage::Validation
         | Manage::Hold(None)
         | Manage::Lend
         | Manage::RenewLoan { .. }

@@ -2,6 +2,7 @@
 //!
 //! They are gathered when they are asked for, from counts that the server keeps anyway.
 
+use std::fmt::Debug;
 use std::sync::{Arc, LazyLock};
 
 use axum::Router;
@@ -9,7 +10,9 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
+use pagefold_protocol::Name;
 use pagefold_protocol::admin::Activity;
+use pagefold_protocol::fallbacks::ValidationReport;
 use pagefold_sequencer::Repairs;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
@@ -22,6 +25,7 @@ use tokio::net::TcpListener;
 
 use crate::node::Node;
 use crate::overload::Work;
+use crate::owner::Owner;
 use crate::refusal;
 
 /// How long each write to the commit store took, in seconds.
@@ -53,9 +57,9 @@ pub fn count(Repairs { passed, displaced, merged, renumbered, divided, .. }: &Re
     }
 }
 
-type Figure = (&'static str, MetricType, &'static str, fn(&Activity) -> f64);
+type Figure<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
 
-const FOR_EACH_DATABASE: [Figure; 8] = [
+const ACTIVITY: [Figure<Activity>; 8] = [
     (
         "commits",
         MetricType::Counter,
@@ -70,6 +74,20 @@ const FOR_EACH_DATABASE: [Figure; 8] = [
     ("stored_bytes", MetricType::Gauge, "The size of the history's packs", |it| it.stored_bytes as f64),
     ("unfolded_commits", MetricType::Gauge, "Commits that are only in the log", |it| {
         it.unfolded_commits as f64
+    }),
+];
+
+const VALIDATION: [Figure<ValidationReport>; 4] = [
+    ("row_commits", MetricType::Counter, "Commits of rows, under this owner", |it| it.row_commits as f64),
+    ("page_commits", MetricType::Counter, "Commits of pages, under this owner", |it| it.page_commits as f64),
+    (
+        "row_statements",
+        MetricType::Counter,
+        "Statements that were validated by rows, as clients report",
+        |it| it.statements.by_rows as f64,
+    ),
+    ("fallbacks", MetricType::Counter, "Statements that fell back to pages, as clients report", |it| {
+        it.statements.by_pages as f64
     }),
 ];
 
@@ -99,7 +117,7 @@ async fn ready(State(node): State<Arc<Node>>) -> (StatusCode, String) {
 }
 
 async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
-    let databases: Vec<_> = node.owners().iter().map(|owner| owner.totals()).collect();
+    let databases = node.owners();
     let mut registry = Registry::with_prefix("pagefold");
     let gauges = [
         ("healthy", "Whether the server is fit to own databases", node.describe().is_ok().into()),
@@ -147,25 +165,37 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
     for (name, help, counter) in REPAIRS.iter() {
         registry.register(*name, *help, counter.clone());
     }
-    registry.register_collector(Box::new(Databases(databases)));
+    registry.register_collector(Box::new(Databases::of(&databases, &ACTIVITY, Owner::totals)));
+    registry.register_collector(Box::new(Databases::of(&databases, &VALIDATION, Owner::validation)));
     let mut body = String::new();
     text::encode(&mut body, &registry).expect("a String takes any text");
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], body)
 }
 
+/// Some figures of each database, by its name.
 #[derive(Debug)]
-struct Databases(Vec<Activity>);
+struct Databases<T: 'static> {
+    figures: &'static [Figure<T>],
+    reports: Vec<(Name, T)>,
+}
 
-impl Collector for Databases {
+impl<T> Databases<T> {
+    fn of(owners: &[Arc<Owner>], figures: &'static [Figure<T>], report: fn(&Owner) -> T) -> Self {
+        let reports = owners.iter().map(|owner| (owner.deed().listing.name.clone(), report(owner)));
+        Self { figures, reports: reports.collect() }
+    }
+}
+
+impl<T: Debug + Send + Sync> Collector for Databases<T> {
     fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
-        for (name, kind, help, value) in FOR_EACH_DATABASE {
+        for &(name, kind, help, value) in self.figures {
             let mut family = encoder.encode_descriptor(name, help, None, kind)?;
-            for database in &self.0 {
-                let labels = [("database", database.name.as_str())];
+            for (database, report) in &self.reports {
+                let labels = [("database", database.as_str())];
                 let metric = family.encode_family(&labels)?;
                 match kind {
-                    MetricType::Counter => ConstCounter::new(value(database)).encode(metric)?,
-                    _ => ConstGauge::new(value(database)).encode(metric)?,
+                    MetricType::Counter => ConstCounter::new(value(report)).encode(metric)?,
+                    _ => ConstGauge::new(value(report)).encode(metric)?,
                 }
             }
         }

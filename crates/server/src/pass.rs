@@ -153,7 +153,7 @@ pub fn needed_to_transact(request: &transaction::Request) -> Access {
         Begin { .. } | Claim(..) | Stage(_) | Commit(_) | Resolve { .. } | Renew | GiveUp | End { .. } => {
             Access::Write
         }
-        BeginWriting { .. } | Acquire(_) | CommitRows(..) | Guarantee(_) => Access::Write,
+        BeginWriting { .. } | Acquire(_) | CommitRows(..) | Guarantee(_) | Report(_) => Access::Write,
     }
 }
 
@@ -162,7 +162,7 @@ pub fn needed_to_manage(request: &Manage) -> Access {
     match request {
         Info | Log { .. } | Verify(_) | Activity | Inquire(_) | Hold(None) => Access::Read,
         Drop | Fork { .. } | Differences { .. } | Retain(_) | Collect(_) => Access::Admin,
-        Settings => Access::Read,
+        Settings | Validation => Access::Read,
         Set(_) | Move(_) | Discard | Hold(Some(_)) | Lend | RenewLoan { .. } => Access::Admin,
     }
 }

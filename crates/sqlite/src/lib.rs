@@ -29,6 +29,7 @@ mod journal;
 #[allow(unsafe_code)]
 mod layout;
 mod open;
+mod outline;
 mod patience;
 mod pragma;
 mod programs;

@@ -9,12 +9,12 @@ use foldhash::HashMap;
 use pagefold_bytecode::{Listed, Program, Unsupported};
 
 use crate::host::{Host, Statement};
-use crate::sql;
+use crate::{outline, sql};
 
 const MOST_PROGRAMS: usize = 1024;
 /// A longer program, or statement, is not worth listing.
 const MOST_INSTRUCTIONS: usize = 8192;
-const LONGEST_TEXT: usize = 256 << 10;
+pub const LONGEST_TEXT: usize = 256 << 10;
 /// A statement that has turned out to read too much is left alone for this many runs.
 const REST_AFTER_TOO_LONG: u32 = 32;
 
@@ -29,6 +29,8 @@ const COLLATIONS: &[u8] = "SELECT 'B' < 'a' AND 'a' <> 'A' AND 'z' < 'ä' AND 'a
 pub struct Compiled {
     pub program: Program,
     pub fingerprint: u64,
+    /// Its text without its values.
+    pub outline: Arc<str>,
 }
 
 /// By their statements' addresses.
@@ -94,7 +96,7 @@ pub fn compile(host: &Host, statement: Statement<'_>) -> Result<Arc<Compiled>, U
     if !is_standard {
         return Err(Unsupported::Feature("a collation that the application has replaced".into()));
     }
-    Ok(Arc::new(Compiled { program, fingerprint: sql::fingerprint(text) }))
+    Ok(Arc::new(Compiled { program, fingerprint: sql::fingerprint(text), outline: outline::of(text).into() }))
 }
 
 /// Shows `visit` each row of a statement's `EXPLAIN`.

@@ -13,9 +13,9 @@ use pagefold_client::{Connection, Error, Patience, Purpose, Setback};
 
 use crate::database::Database;
 use crate::host::{Host, Statement};
-use crate::programs::{self, Compiled, Programs};
+use crate::programs::{self, Compiled, LONGEST_TEXT, Programs};
 use crate::query::Calculator;
-use crate::{purpose, sql};
+use crate::{outline, purpose, sql};
 
 /// How many opcodes `SAVEPOINT`, `RELEASE` and `ROLLBACK TO` have run if they have succeeded.
 const SAVEPOINT_STEPS: u32 = 4;
@@ -31,6 +31,8 @@ pub struct Tracker {
     /// The memory that SQLite's caches took when it had only this transaction's page 1.
     empty_cache: Option<i32>,
     run: Option<Run>,
+    /// The outline of the statement that the client has begun, until that has been accounted for.
+    begun: Option<Arc<str>>,
     /// Whether the trace callback has been asked for each row.
     hears_rows: bool,
     /// Why SQLite must be shown no more of this transaction, until the file has taken that over.
@@ -129,8 +131,11 @@ impl<'a> IdleFile<'a> {
                 }
             };
         drop(database);
-        if !is_wanted || !self.host.is_understood() {
+        if !is_wanted {
             return None;
+        }
+        if !self.host.is_understood() {
+            return self.fall_back(statement, "this version or build of SQLite is not understood");
         }
         let compiled = self.compile(statement)?;
         if self.host.only_running().is_none() {
@@ -217,9 +222,10 @@ impl<'a> IdleFile<'a> {
         let is_fenced = self.fence();
         let mut database = self.enter()?;
         let Database { tracker, connection, .. } = &mut *database;
-        let ended =
-            if is_fenced { connection.end_statement(Some(steps)) } else { connection.abandon_statement() };
-        tracker.heed(statement, ended);
+        match is_fenced {
+            true => tracker.end(statement, Some(steps), connection),
+            false => tracker.abandon(connection),
+        }
         Some(())
     }
 
@@ -242,7 +248,8 @@ impl<'a> IdleFile<'a> {
     }
 
     fn fall_back(self, statement: Statement<'_>, reason: &str) -> Option<()> {
-        self.enter()?.connection.note_fallback(statement.sql().unwrap_or_default(), reason);
+        let text = statement.sql().unwrap_or_default();
+        self.enter()?.connection.note_fallback(&outline::of(&text[..text.len().min(LONGEST_TEXT)]), reason);
         None
     }
 
@@ -380,8 +387,10 @@ impl Tracker {
                     _ => false,
                 }
         });
-        let ended = if is_sound { connection.end_statement(None) } else { connection.abandon_statement() };
-        self.heed(run.as_ref().map_or(0, |run| run.statement), ended);
+        match run.as_ref().filter(|_| is_sound) {
+            Some(run) => self.end(run.statement, None, connection),
+            None => self.abandon(connection),
+        }
         // A cursor that stays open keeps SQLite's cache, which must then hold pages that have really been committed.
         if running.is_none() {
             connection.go_as_pages();
@@ -395,6 +404,8 @@ impl Tracker {
 
     /// The transaction has stopped writing, or has ended.
     pub fn note_unlock(&mut self, connection: &mut Connection) {
+        // Nothing will be committed, so it does not matter how a statement would have been validated.
+        self.begun = None;
         self.spoil(connection);
     }
 
@@ -432,7 +443,9 @@ impl Tracker {
     ) {
         let calculator = self.calculator.get_or_insert_with(|| host.calculator());
         let surroundings = &mut Surroundings { host, statement, calculator };
-        match connection.begin_statement(describe(compiled, host), surroundings, patience) {
+        let begun = connection.begin_statement(describe(compiled, host), surroundings, patience);
+        self.begun = begun.is_ok().then(|| compiled.outline.clone());
+        match begun {
             Ok(()) if statement.writes() => self.run = Some(Run::of(statement, Kind::Write(None))),
             Ok(()) => {
                 self.run = Some(Run::of(
@@ -444,7 +457,7 @@ impl Tracker {
             Err(Setback::Fatal(error)) if !matches!(error, Error::Unavailable(_)) => {}
             Err(setback) => {
                 if let Setback::Unsupported(reason) = &setback {
-                    connection.note_fallback(statement.sql().unwrap_or_default(), &reason.to_string());
+                    connection.note_fallback(&compiled.outline, &reason.to_string());
                 }
                 self.heed(statement.id(), Err(setback));
             }
@@ -457,7 +470,19 @@ impl Tracker {
         }
     }
 
+    fn end(&mut self, statement: usize, steps: Option<u32>, connection: &mut Connection) {
+        let ended = connection.end_statement(steps);
+        if let (Some(outline), Err(Setback::Unsupported(reason))) = (self.begun.take(), &ended) {
+            connection.note_fallback(&outline, &reason.to_string());
+        }
+        self.heed(statement, ended);
+    }
+
     fn abandon(&mut self, connection: &mut Connection) {
+        if let Some(outline) = self.begun.take() {
+            connection
+                .note_fallback(&outline, "the connection was used for something else before it had ended");
+        }
         self.heed(0, connection.abandon_statement());
     }
 

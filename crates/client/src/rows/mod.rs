@@ -487,11 +487,11 @@ impl Connection {
     /// Takes what that statement has done, once SQLite has written it all out. `steps` is its count of opcodes,
     /// unless it is committing.
     pub fn end_statement(&mut self, steps: Option<u32>) -> Result<(), Setback> {
+        let was_running = self.rows.as_deref().is_some_and(RowTransaction::is_in_statement);
         let ended = self.settle(|rows, connection| rows.end_statement(connection, steps));
-        match &ended {
-            Ok(()) => self.stats.row_statements += 1,
-            Err(Setback::Unsupported(reason)) => self.note_fallback(b"", &reason.to_string()),
-            Err(_) => {}
+        if ended.is_ok() && was_running {
+            self.stats.row_statements += 1;
+            self.fallbacks.note_success();
         }
         ended
     }
@@ -501,15 +501,16 @@ impl Connection {
         self.settle(RowTransaction::abandon_statement)
     }
 
-    /// Notes that a statement is validated by its pages, where it might have been by its rows.
-    pub fn note_fallback(&mut self, _sql: &[u8], reason: &str) {
+    /// Notes that a statement is validated by its pages, where it might have been by its rows. The owner is told
+    /// `statement`, which must have no values in it.
+    pub fn note_fallback(&mut self, statement: &str, reason: &str) {
         self.stats.page_statements += 1;
-        self.last_fallback = reason.into();
+        self.fallbacks.note(statement, reason);
     }
 
     /// Why that last happened.
     pub fn last_fallback(&self) -> &str {
-        &self.last_fallback
+        self.fallbacks.last_reason()
     }
 
     /// Has the transaction's writes go as pages.

@@ -218,10 +218,12 @@ fn needs_the_present(request: &Request) -> bool {
 
 /// Whether a request is over as soon as it has been read, and so can't pile up.
 fn is_immediate(request: &Request) -> bool {
-    use transaction::Request::{End, GiveUp, Renew};
+    use transaction::Request::{End, GiveUp, Renew, Report};
     matches!(
         request,
-        Request::Probe(_) | Request::Hold(..) | Request::Transaction(_, _, Renew | GiveUp | End { .. })
+        Request::Probe(_)
+            | Request::Hold(..)
+            | Request::Transaction(_, _, Renew | GiveUp | End { .. } | Report(_))
     )
 }
 

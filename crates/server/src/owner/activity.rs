@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 
 use pagefold_format::{PageNo, Version, schema};
 use pagefold_protocol::admin::Activity;
+use pagefold_protocol::fallbacks::ValidationReport;
+use pagefold_protocol::rows::{Floor, Rows};
 
 use super::Owner;
 
@@ -13,7 +15,42 @@ const MOST_TREES: usize = 16;
 /// After this many of a schema's pages, other requests get a turn.
 const PAGES_AT_ONCE: usize = 16;
 
+/// The most tables with AUTOINCREMENT that are remembered.
+const MOST_AUTOINCREMENT_TABLES: usize = 256;
+
+/// What is counted of a commit once it has been ordered.
+pub struct Form {
+    is_rows: bool,
+    autoincrement_tables: Vec<PageNo>,
+}
+
+impl Form {
+    pub fn of(rows: &Rows) -> Self {
+        let tables = rows.floors.iter().filter_map(|floor| match floor {
+            Floor::Exactly(counter, _) if counter.sequence.is_some() => Some(counter.table),
+            _ => None,
+        });
+        Self { is_rows: !rows.changes.is_empty(), autoincrement_tables: tables.collect() }
+    }
+
+    pub fn count_in(self, report: &mut ValidationReport) {
+        report.row_commits += u64::from(self.is_rows);
+        report.page_commits += u64::from(!self.is_rows);
+        let known = &mut report.autoincrement_tables;
+        for table in self.autoincrement_tables {
+            if known.len() < MOST_AUTOINCREMENT_TABLES && !known.contains(&table) {
+                known.push(table);
+            }
+        }
+    }
+}
+
 impl Owner {
+    /// How its writers have been validated.
+    pub fn validation(&self) -> ValidationReport {
+        self.state.lock().validation.clone()
+    }
+
     /// The counts alone, which takes no I/O.
     pub fn totals(&self) -> Activity {
         let (head, usage) = (self.history.head(), self.history.usage());

@@ -95,11 +95,12 @@ impl Owner {
         &self,
         state: &mut State,
         effects: Effects,
-        Cargo { id, staged }: Cargo,
+        Cargo { id, staged, form }: Cargo,
         waiter: Waiter,
     ) {
         let Effects { version, shape, checksum, writes, freed, repairs } = effects;
         monitor::count(&repairs);
+        form.count_in(&mut state.validation);
         let (mut changes, mut images) = (Vec::with_capacity(writes.len()), Vec::with_capacity(writes.len()));
         for Rewrite { number, before, after, delta } in writes {
             changes

@@ -59,7 +59,11 @@ impl Owner {
                 let listed = listing(reads.len() + allocated.len() + freed.len());
                 self.unpacked_size(commit) + edited + listed + empty / EMPTY_PAGES_IN_A_BYTE
             }
-            Request::Fetch { .. } | Request::Renew | Request::GiveUp | Request::End { .. } => 0,
+            Request::Fetch { .. }
+            | Request::Renew
+            | Request::GiveUp
+            | Request::End { .. }
+            | Request::Report(_) => 0,
         }
     }
 

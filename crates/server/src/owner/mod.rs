@@ -23,6 +23,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use pagefold_format::{CommitId, PageSet, Version};
 use pagefold_history::{Brief, Commit, History};
+use pagefold_protocol::fallbacks::ValidationReport;
 use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::{Request, Snapshot};
 use pagefold_protocol::{DatabaseSettings, Refusal, Setting};
@@ -86,6 +87,7 @@ struct State {
     /// Ids that were said not to be saved, and so must never be.
     barred: HashSet<CommitId>,
     pins: Pins,
+    validation: ValidationReport,
     uploads: HashMap<Caller, stage::Upload>,
 }
 
@@ -128,6 +130,7 @@ impl Owner {
             unsaved: Unsaved::default(),
             barred: HashSet::new(),
             pins: Pins::default(),
+            validation: ValidationReport::default(),
             uploads: HashMap::new(),
         }));
         let settings = SettingsCache::of(&history);
@@ -200,6 +203,7 @@ impl Owner {
             Request::Guarantee(terms) => self.guarantee(caller, terms, reply),
             Request::Resolve { id, snapshot, epoch } => self.resolve(id, snapshot, epoch, reply),
             Request::Renew => self.state.lock().sequencer.renew(caller.into(), now()),
+            Request::Report(counts) => self.state.lock().validation.statements.add(&counts),
             Request::GiveUp => {
                 let mut state = self.state.lock();
                 state.sequencer.give_up(caller.into(), now());

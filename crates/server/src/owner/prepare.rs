@@ -10,6 +10,7 @@ use pagefold_protocol::transaction::{Answer, BATCH_BYTES, BATCH_PAGES, Commit, L
 use pagefold_protocol::{Ids, Refusal};
 use pagefold_sequencer::{Proposal, Request, Rewrite};
 
+use super::activity::Form;
 use super::turns::{Cargo, InMemory, Waiter};
 use super::{Owner, behind};
 use crate::limits::Limits;
@@ -143,10 +144,11 @@ impl Owner {
     ) {
         let (id, seen) = (commit.id, commit.seen);
         let Context { bases, staged, rows } = context;
+        let form = Form::of(&rows);
         match proposal(commit, bases, staged.as_ref(), rows, limits.database_size) {
             Ok(proposal) => {
                 let waiter = Waiter::new(caller, reply, seen);
-                self.submit(Request::Commit(proposal.into(), Cargo { id, staged }), waiter);
+                self.submit(Request::Commit(proposal.into(), Cargo { id, staged, form }), waiter);
             }
             Err(complaint) => reply.refuse(Refusal::Invalid(format!("the commit is malformed: {complaint}"))),
         }

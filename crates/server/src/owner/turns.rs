@@ -14,6 +14,7 @@ use pagefold_protocol::{DatabaseSettings, Refusal, Validation};
 use pagefold_sequencer::{Acquisition, Answer as Decision, Past, Position, Request, WriterId};
 use parking_lot::MutexGuard;
 
+use super::activity::Form;
 use super::rows::Walk;
 use super::{Owner, Phase, State, behind, snapshot_of, start_here};
 use crate::limits::too_large;
@@ -61,6 +62,7 @@ impl Waiter {
 pub struct Cargo {
     pub id: CommitId,
     pub staged: Option<Staged>,
+    pub form: Form,
 }
 
 /// An answer that is decided, and not yet sent.

@@ -77,12 +77,8 @@ impl Question {
                 Sample::take(admin)?.rates_since(&before).into()
             }
             Self::Hot { database } => {
-                let trees = admin.activity(database.as_str())?.trees.into_iter().map(|(tree, report)| {
-                    let mut row = hot::counts(&tree, &report);
-                    row["advice"] = hot::advise(&tree, &report).into();
-                    row
-                });
-                trees.collect()
+                let validation = admin.validation(database.as_str())?;
+                hot::Trees::of(admin, &database, &validation)?.with_advice().into()
             }
         })
     }
