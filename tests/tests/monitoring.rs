@@ -63,8 +63,9 @@ fn hot_names_the_statements_that_fall_back_to_pages_without_their_values() {
          WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 1000)
          INSERT INTO guests SELECT i, 'Ann' FROM n",
     );
+    // Even a connection's first statement is validated by its rows, once its process knows that they are wanted.
     let writer = pagefold.open("shop");
-    writer.run("BEGIN IMMEDIATE; UPDATE guests SET name = 'Bo' WHERE id = 1; COMMIT");
+    writer.run("UPDATE guests SET name = 'Bo' WHERE id = 1");
     writer.run("UPDATE guests SET name = 'secret' WHERE name = 'Bo'");
     writer.run("UPDATE guests SET name = 'hidden' WHERE name = 'secret'");
     drop((db, writer));

@@ -10,7 +10,7 @@ use crate::cache::Cache;
 use crate::foresight::Lessons;
 use crate::habits::Habits;
 use crate::net::{Credentials, Network};
-use crate::rows::RowHabits;
+use crate::rows::{KnownTerms, RowHabits};
 use crate::{Error, Settings};
 
 /// How many different settings a process keeps clients for, beyond those that are in use.
@@ -33,6 +33,7 @@ pub(crate) struct Process {
     pub cache: Cache,
     pub habits: Habits,
     pub row_habits: RowHabits,
+    pub known_terms: KnownTerms,
     pub lessons: Lessons,
     /// How many prefetches are under way.
     pub prefetches: AtomicUsize,
@@ -94,6 +95,7 @@ impl Process {
             cache: Cache::new(settings.cache_bytes),
             habits: Habits::default(),
             row_habits: RowHabits::default(),
+            known_terms: KnownTerms::default(),
             lessons: Lessons::default(),
             prefetches: AtomicUsize::new(0),
             random: u128::from_le_bytes(random),

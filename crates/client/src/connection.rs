@@ -61,7 +61,7 @@ pub struct Connection {
     pub(crate) turn: Turn,
     /// Present if the open transaction may be validated by rows.
     pub(crate) rows: Option<Box<RowTransaction>>,
-    /// What the owner last told a writer of this connection about rows.
+    /// What the owner last told a writer of this connection, or at first of this process, about rows.
     pub(crate) last_terms: Option<Terms>,
     pub(crate) opening: Option<Opening>,
     pub(crate) fallbacks: Fallbacks,
@@ -106,7 +106,7 @@ impl Connection {
     }
 
     fn new(client: Client, process: Arc<Process>, remote: Remote, fixed: bool, read_only: bool) -> Self {
-        let snapshot = Snapshot::default();
+        let (snapshot, last_terms) = (Snapshot::default(), process.known_terms.get(remote.database()));
         Self {
             client,
             process,
@@ -126,7 +126,7 @@ impl Connection {
             buffer: Buffer::over(snapshot.shape),
             turn: Turn::default(),
             rows: None,
-            last_terms: None,
+            last_terms,
             opening: None,
             fallbacks: Fallbacks::default(),
             stranded: None,

@@ -221,7 +221,9 @@ impl Connection {
         if is_enrolled {
             self.turn.note_request();
         }
-        self.last_terms = terms;
+        if std::mem::replace(&mut self.last_terms, terms) != terms {
+            self.process.known_terms.set(database, terms);
+        }
         // Our own pages need the padding, both to move and to have numbers for new ones.
         self.rows = terms.filter(|_| !self.view.is_exact()).map(|terms| RowTransaction::new(terms).into());
         self.opening = opening.map(|opening| Opening { grant, ..opening });

@@ -19,7 +19,7 @@ pub const MOST_NEEDS: usize = 64;
 pub const MOST_COUNTERS: usize = 16;
 
 /// What an owner tells a writer that may have its transaction validated by rows.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
     /// What is promised of AUTOINCREMENT's ids.
     pub ids: Ids,

@@ -16,6 +16,7 @@ mod ids;
 mod planning;
 mod rendering;
 mod source;
+mod terms;
 
 use pagefold_bytecode::{Environment, Unsupported};
 use pagefold_format::btree::{Kind, Node};
@@ -33,6 +34,7 @@ use self::planning::Planner;
 pub use self::planning::Statement;
 use self::rendering::Rendering;
 use self::source::{BasePages, Layer, OnMiss, Source};
+pub use self::terms::KnownTerms;
 use crate::{Connection, Error, Patience, Purpose};
 
 /// The part of a transaction that is about rows.
