@@ -78,7 +78,10 @@ as many busy processes as cores.
 | a rack with three of five machines, a monitor and an etcd member is lost for good | nothing lost. The longest stall of any database in three runs was 4.5, 6.0 and 4.9 s. |
 | two of eight machines are half-connected from the start; later one breaks under load, and flaps | `status` names those alone. The longest stall was 0.3 s. |
 
-**So the aim of 5 s is not always met.** A database that is taken over cold reads its packs, and Ceph answers only once its monitors
+The previous release fails the first of these tests with placement groups that have several copies in one rack. In the second it is still not up after five
+minutes. [docs/fleet.md](../docs/fleet.md#losing-a-rack-and-broken-links) has both faults on 60 separate machines, where the longest write took 14 s.
+
+**So the aim of 5 s is not met.** We did not trace the slowest cases, but one cause is certain. A database that is taken over cold reads its packs, and Ceph answers only once its monitors
 have a leader and have marked the rack's OSDs down. `racks.conf` shortens those timeouts as far as we dare on small machines.
 
 ## What is not solved
@@ -87,8 +90,10 @@ have a leader and have marked the rack's OSDs down. `racks.conf` shortens those 
   cell's groups that lack a copy wait. After a power loss of a whole cell, groups wait for all three of their OSDs, as promise 7 demands.
 - Two machines that withdraw from one cell leave the groups that they share with one copy, and those wait some two minutes for new ones.
 - Links to other cells and to applications are not watched.
+- Servers do not know their racks, so a database's standby may be lost with its owner.
 - The catalog, and the log in which each admin's command is recorded, are in cell 0.
-- A new cluster's upgrade gate opens only once every group has answered.
+- A new cluster's upgrade gate opens only once every group has answered, and its first database is created only once every cell has said
+  that it has none to recover.
 - Packs that were recovered from a group which the cluster lacks go to cell 0. If that group is added later they are still read from there, but never deleted.
 
 ## What went wrong on the way
