@@ -5,7 +5,8 @@
 //! The dry run has shown that the statement looks at that row for nothing else.
 
 use pagefold_bytecode::{Assignment, Footprint, Unsupported};
-use pagefold_format::tree::{self, Action, BTree, Change, KeyRange, Pages, SequenceRow};
+use pagefold_format::row::Value;
+use pagefold_format::tree::{self, Action, BTree, Bound, Change, KeyRange, Pages, SequenceRow};
 use pagefold_format::{PageNo, record};
 use pagefold_protocol::Ids;
 use pagefold_protocol::rows::{Counter, Floor, IdRequest, MOST_COUNTERS, Sequence, Ticket, TicketKind};
@@ -70,6 +71,29 @@ impl IdState {
 
     pub fn has_gap(&self) -> bool {
         self.has_gap
+    }
+
+    /// A table in which others have by now taken its ids, or gone beyond them, if there is one.
+    pub fn overtaken(&self, pages: &mut impl Pages) -> Option<PageNo> {
+        self.floors.iter().find_map(|floor| match floor {
+            Floor::Exactly(counter, own) => {
+                Highest::of(counter, pages).is_ok_and(|now| now.floor() > *own).then_some(counter.table)
+            }
+            Floor::Loose(Counter { table, .. }, Ticket { floor, count, .. }) => {
+                let after = |id| Bound::new([Value::Integer(id)], true);
+                let ids = KeyRange {
+                    low: after(*floor),
+                    high: after(floor.saturating_add(count.unwrap_or(0).into())),
+                };
+                let mut is_taken = false;
+                let looked = BTree::table(*table).each_in(&ids, pages, |_, _| {
+                    is_taken = true;
+                    Ok(())
+                });
+                (looked.is_ok() && is_taken).then_some(*table)
+            }
+            Floor::AtLeast(..) => None,
+        })
     }
 
     /// For each table with a ticket, the floor that SQLite is to be shown.
@@ -221,12 +245,8 @@ impl Marks {
         if footprint.reads.iter().any(|read| read.tree == tree && tree.order.overlap(&read.range, &key)) {
             return Err(Refusal::SeesTheMark);
         }
-        let insert = Change {
-            tree,
-            action: Action::Insert,
-            rowid: floor,
-            record: record::encode([pagefold_format::row::Value::Null]),
-        };
+        let insert =
+            Change { tree, action: Action::Insert, rowid: floor, record: record::encode([Value::Null]) };
         self.after.push(Change { action: Action::Delete, ..insert.clone() });
         self.before.push(insert);
         Ok(())

@@ -288,13 +288,18 @@ impl Planner<'_> {
         let (before, later_base) = (self.connection.snapshot, self.rows.base.keeping(kept));
         let base: BasePages = std::mem::replace(&mut self.rows.base, later_base);
         self.connection.snapshot = snapshot;
-        let RowTransaction { rendering, base: new_base, changes, .. } = &mut *self.rows;
+        let RowTransaction { rendering, base: new_base, changes, ids, .. } = &mut *self.rows;
+        let mut overtaken = None;
         let is_rendered = (|| {
             for (number, fetched) in pages {
                 let written = fetched.written;
                 new_base.insert(number, written, self.connection.receive_page(number, fetched)?);
             }
-            rendering.redo(self.connection, new_base, changes)
+            // It must not be shown another's row under an id that it has been given, even one that it has undone.
+            let mut source = Source::new(self.connection, new_base, Layer::Snapshot, OnMiss::Fetch);
+            overtaken = ids.overtaken(&mut source);
+            source.check()?;
+            Ok(overtaken.is_none() && rendering.redo(self.connection, new_base, changes)?)
         })();
         if is_rendered == Ok(true) {
             self.connection.adopt(snapshot);
@@ -302,6 +307,9 @@ impl Planner<'_> {
         } else {
             self.connection.snapshot = before;
             self.rows.base = base;
+        }
+        if let Some(table) = overtaken {
+            self.lose(Loss::Stale(table));
         }
         is_rendered.map(drop)
     }
