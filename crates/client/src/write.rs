@@ -30,7 +30,7 @@ impl Connection {
     pub fn write(&mut self, mut bytes: &[u8], mut offset: u64) -> Result<(), Error> {
         self.begin_write()?;
         self.follow_fork()?;
-        if !self.rows.as_ref().is_some_and(|rows| rows.is_in_statement()) {
+        if !self.is_in_statement() {
             self.keep_turn();
         }
         let block_size = self.buffer.block_size.bytes();

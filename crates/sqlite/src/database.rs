@@ -326,6 +326,9 @@ impl Database {
     }
 
     fn heed_tracker(&mut self) {
+        if let Some(host) = &self.host {
+            self.tracker.note_use(host, false, &self.connection);
+        }
         if let Some(error) = self.tracker.take_fatal() {
             self.abort.defer(error);
         }
@@ -371,7 +374,10 @@ impl Database {
         // A rollback has put pages from the journal into SQLite's cache, where an open cursor would find them.
         let is_mixed = self.tracker.take_fatal().is_some() || self.connection.has_outlived_journal();
         match level {
-            ffi::LOCK_NONE => self.connection.end(),
+            ffi::LOCK_NONE => {
+                self.connection.end();
+                self.tracker.note_idle();
+            }
             _ => self.connection.rollback(),
         }
         self.write = Write::Nothing;
@@ -512,6 +518,9 @@ impl Database {
         if self.writer != process::id() {
             // Even a rollback would write to the temporary file that holds the parent's pages.
             self.abort.defer(Error::Invalid(FORKED.into()));
+        }
+        if let Some(host) = &self.host {
+            self.tracker.note_use(host, true, &self.connection);
         }
         if self.abort.reason().is_some() {
             return Ok(());

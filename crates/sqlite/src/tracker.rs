@@ -19,6 +19,9 @@ use crate::{outline, purpose, sql};
 
 /// How many opcodes `SAVEPOINT`, `RELEASE` and `ROLLBACK TO` have run if they have succeeded.
 const SAVEPOINT_STEPS: u32 = 4;
+const SAVEPOINT_VERBS: &[&str] = &["savepoint", "release", "rollback"];
+
+const CALLBACK_REPLACED: &str = "the trace callback was replaced in the middle of a transaction";
 
 /// The longest text of a statement that may be given a guarantee.
 const LONGEST_GUARANTEED: usize = 16 << 10;
@@ -33,6 +36,8 @@ pub struct Tracker {
     run: Option<Run>,
     /// The outline of the statement that the client has begun, until that has been accounted for.
     begun: Option<Arc<str>>,
+    /// The statements that have been heard to start, and not to end.
+    heard: Vec<usize>,
     /// Whether the trace callback has been asked for each row.
     hears_rows: bool,
     /// Why SQLite must be shown no more of this transaction, until the file has taken that over.
@@ -117,7 +122,7 @@ impl<'a> IdleFile<'a> {
         let (is_open, connection) = (database.is_locked(), &database.connection);
         let is_wanted = if is_open { connection.tracks_savepoints() } else { connection.expects_rows() };
         let verb = statement.verb().filter(|_| is_wanted)?;
-        if sql::is_any(verb, &["savepoint", "release", "rollback"]) {
+        if sql::is_any(verb, SAVEPOINT_VERBS) {
             drop(database);
             return is_open.then(|| self.start_savepoint(statement))?;
         }
@@ -161,7 +166,13 @@ impl<'a> IdleFile<'a> {
     pub fn end(self, statement: Statement<'_>) -> Option<()> {
         let mut database = self.enter()?;
         let Database { tracker, connection, .. } = &mut *database;
-        let run = tracker.run.take_if(|run| run.statement == statement.id())?;
+        tracker.heard.retain(|id| *id != statement.id());
+        let Some(run) = tracker.run.take_if(|run| run.statement == statement.id()) else {
+            // With nothing in its cache, SQLite can't play back its journal without coming to the file.
+            let must_be_watched = connection.has_outlived_journal();
+            drop(database);
+            return (must_be_watched && self.fence()).then_some(());
+        };
         let (steps, accesses) = (statement.steps().wrapping_sub(run.steps_before), self.host.page_accesses());
         let was_alone = match run.kind {
             Kind::Opening(_) | Kind::Reset { .. } => false,
@@ -311,8 +322,34 @@ impl Tracker {
             return;
         }
         self.programs.note_start(statement);
-        if is_nested {
-            self.spoil(connection);
+        if !self.heard.contains(&statement.id()) {
+            self.heard.push(statement.id());
+        }
+        if !is_nested {
+            return;
+        }
+        self.spoil(connection);
+        // Savepoints are not followed there, so none that is named later can be told from this one.
+        if connection.tracks_savepoints()
+            && statement.verb().is_some_and(|it| sql::is_any(it, SAVEPOINT_VERBS))
+        {
+            connection.begin_undo();
+            self.abandon(connection);
+        }
+    }
+
+    /// SQLite is about to use a page. If the application has taken the trace callback, that may be to roll back to a
+    /// savepoint, or just after it has, with a journal whose pages don't fit the rest.
+    pub fn note_use(&mut self, host: &Host, is_write: bool, connection: &Connection) {
+        let is_accounted_for = match self.run.as_ref().map(|run| &run.kind) {
+            None | Some(Kind::Write(None) | Kind::Savepoint(..)) => connection.is_in_statement(),
+            Some(Kind::Query(_)) => !is_write,
+            Some(_) => false,
+        };
+        let is_unheard = |it: Statement<'_>| it.sql().is_some() && !self.heard.contains(&it.id());
+        let is_at_risk = connection.has_outlived_journal() && !is_accounted_for && !host.autocommit();
+        if is_at_risk && host.running().any(is_unheard) {
+            self.fatal = Some(Error::Busy(CALLBACK_REPLACED.into()));
         }
     }
 
@@ -397,8 +434,7 @@ impl Tracker {
         }
         // If the application has taken the trace callback, it may have rolled back to a savepoint unheard.
         if !is_heard && run.is_none() && connection.has_outlived_journal() {
-            self.fatal =
-                Some(Error::Busy("the trace callback was replaced in the middle of a transaction".into()));
+            self.fatal = Some(Error::Busy(CALLBACK_REPLACED.into()));
         }
     }
 
@@ -407,6 +443,11 @@ impl Tracker {
         // Nothing will be committed, so it does not matter how a statement would have been validated.
         self.begun = None;
         self.spoil(connection);
+    }
+
+    /// No statement has the database open any more.
+    pub fn note_idle(&mut self) {
+        self.heard.clear();
     }
 
     /// The transaction has ended before SQLite knew of it.

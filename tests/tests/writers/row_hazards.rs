@@ -1,7 +1,8 @@
 //! Cases in which validation by rows could give a wrong answer. Most were found by the serial replay.
 
-use pagefold_tests::{Pagefold, Sql};
+use pagefold_tests::{Pagefold, Sql, is_busy};
 use rusqlite::Connection;
+use rusqlite::trace::{TraceEvent, TraceEventCodes};
 
 /// A server that validates every writer by rows and makes none wait, and two connections to a database there.
 fn two_writers(setup: &str) -> (Pagefold, Connection, Connection) {
@@ -20,4 +21,40 @@ fn rows_can_be_forced_on_a_lone_writer() {
     let (_pagefold, db, _) = two_writers("CREATE TABLE t(id INTEGER PRIMARY KEY, n)");
     db.run("INSERT INTO t VALUES (1, 0); BEGIN; UPDATE t SET n = 1 WHERE id = 1; COMMIT");
     assert_eq!(db.stat("row_commits"), 2);
+}
+
+/// Two rows with a counter, and a table for new ids.
+const COUNTERS: &str =
+    "CREATE TABLE t(id INTEGER PRIMARY KEY, n CHECK (n < 10)); INSERT INTO t VALUES (1, 0), (2, 0);
+                        CREATE TABLE u(id INTEGER PRIMARY KEY, n); INSERT INTO u VALUES (1, 0)";
+
+#[test]
+fn a_snapshot_does_not_move_to_where_another_has_taken_an_id_that_it_was_given() {
+    let (_pagefold, db, other) = two_writers(COUNTERS);
+    db.run("BEGIN IMMEDIATE; SAVEPOINT s; INSERT INTO t(n) VALUES (5); ROLLBACK TO s");
+    assert_eq!(db.last_insert_rowid(), 3);
+    other.run("INSERT INTO t VALUES (3, 7); UPDATE u SET n = 1");
+    // Asking for a ticket is a chance to move.
+    db.run("INSERT INTO u(n) VALUES (0)");
+    assert_eq!(db.number("SELECT count(*) FROM t WHERE id = 3"), 0);
+}
+
+#[test]
+fn a_rollback_to_a_savepoint_that_is_not_heard_of_never_brings_back_an_older_snapshot() {
+    for is_cache_warm in [false, true] {
+        let (_pagefold, mut db, other) = two_writers(COUNTERS);
+        db.run("BEGIN IMMEDIATE; SAVEPOINT s; UPDATE t SET n = 1 WHERE id = 1");
+        other.run("BEGIN; UPDATE t SET n = 7 WHERE id = 2; UPDATE u SET n = 7; COMMIT");
+        db.run("INSERT INTO u(n) VALUES (0)");
+        assert_eq!(db.stat("snapshot_moves"), 1);
+        if is_cache_warm {
+            let mut query = db.prepare("VALUES ((SELECT sum(n) FROM t), (SELECT sum(n) FROM u))").unwrap();
+            assert_eq!(query.query_map([], |_| Ok(())).unwrap().count(), 1);
+        }
+        db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
+        let seen = db.execute_batch("ROLLBACK TO s").and_then(|()| {
+            db.query_row("UPDATE t SET n = n WHERE id = 2 RETURNING n", [], |row| row.get::<_, i64>(0))
+        });
+        assert!(seen == Ok(7) || seen.as_ref().is_err_and(is_busy), "{seen:?}");
+    }
 }

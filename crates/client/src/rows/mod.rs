@@ -443,6 +443,11 @@ impl Connection {
         self.failure.is_none() && self.rows.as_ref().is_some_and(|rows| !rows.is_paged)
     }
 
+    /// Whether the pages that SQLite now uses are accounted for as rows.
+    pub fn is_in_statement(&self) -> bool {
+        self.rows.as_deref().is_some_and(RowTransaction::is_in_statement)
+    }
+
     /// Whether it needs to hear of its savepoints.
     pub fn tracks_savepoints(&self) -> bool {
         self.rows.as_ref().is_some_and(|rows| !rows.is_paged || rows.has_outlived_journal())
