@@ -6,7 +6,9 @@ use std::process::Command;
 use std::sync::LazyLock;
 
 /// Cargo builds neither for another package's tests, so this does, once for each test program.
-static FOLDER: LazyLock<PathBuf> = LazyLock::new(|| build(&[]));
+/// `PAGEFOLD_TEST_PROGRAMS` names a folder in which they have been built already.
+static FOLDER: LazyLock<PathBuf> =
+    LazyLock::new(|| env::var_os("PAGEFOLD_TEST_PROGRAMS").map_or_else(|| build(&[]), PathBuf::from));
 
 /// Builds in the profile of this test program, and returns that profile's folder.
 fn build(targets: &[&str]) -> PathBuf {

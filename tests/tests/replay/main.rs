@@ -3,12 +3,14 @@
 //! A *round* makes a database with a random schema, and lets a few connections make random attempts on it. Then
 //! it replays the commits in the order of their versions, and every other attempt at its snapshot.
 //!
-//! `SEEDS=0..500` chooses the rounds, and `JOBS=6` how many run at once. `scripts/replay` makes a long run.
+//! `SEEDS=0..500` chooses the rounds, and `JOBS=6` how many run at once. With `KEEP_GOING=1`, a round that
+//! fails does not stop the others. `scripts/replay` makes a long run.
 
 mod actor;
 mod pauses;
 mod record;
 mod round;
+mod rows;
 mod serial;
 mod workload;
 
@@ -50,37 +52,48 @@ fn threads_that_race_with_tiny_caches_match_a_serial_run() {
     play("0", Order::Free, 200..208).assert_some(&["commits"]);
 }
 
-/// Plays a round for each seed, until one fails.
 fn play(turn_lease: &str, order: Order, usual_seeds: Range<u64>) -> Counts {
     let pagefold = &Pagefold::serve_with(&["--turn-lease", turn_lease, "--metrics=+1"]);
+    let mut total = play_rounds(usual_seeds, |seed| round::play(pagefold, order, seed));
+    let metrics = pagefold.monitor("/metrics");
+    for name in REPAIRS {
+        let count = metrics.lines().find_map(|line| line.strip_prefix(&format!("pagefold_{name}_total ")));
+        total.add(name, count.unwrap().parse().unwrap());
+    }
+    println!("{}: {total}", thread::current().name().unwrap());
+    total
+}
+
+/// Plays a round for each seed, until one fails.
+fn play_rounds(usual_seeds: Range<u64>, play_round: impl Fn(u64) -> Counts + Sync) -> Counts {
     let seeds = env::var("SEEDS").map_or(usual_seeds, |text| {
         let (first, end) = text.split_once("..").expect("write SEEDS as 0..500");
         first.parse().unwrap()..end.parse().unwrap()
     });
     let jobs = env::var("JOBS").map_or(3, |text| text.parse().expect("write JOBS as a number"));
     let (seeds, total) = (Mutex::new(seeds), Mutex::new(Counts::default()));
+    let failed = Mutex::new(Vec::new());
     thread::scope(|scope| {
         for _ in 0..jobs {
             scope.spawn(|| {
                 while let Some(seed) = { seeds.lock().unwrap().next() } {
                     let outcome = thread::scope(|scope| {
                         let named = thread::Builder::new().name(format!("seed {seed}"));
-                        named.spawn_scoped(scope, || round::play(pagefold, order, seed)).unwrap().join()
+                        named.spawn_scoped(scope, || play_round(seed)).unwrap().join()
                     });
                     let Ok(counts) = outcome else {
-                        *seeds.lock().unwrap() = 0..0;
-                        panic!("a round failed; play it again with SEEDS={seed}..{}", seed + 1);
+                        failed.lock().unwrap().push(format!("SEEDS={seed}..{}", seed + 1));
+                        if env::var_os("KEEP_GOING").is_none() {
+                            *seeds.lock().unwrap() = 0..0;
+                        }
+                        continue;
                     };
                     total.lock().unwrap().absorb(counts);
                 }
             });
         }
     });
-    let (mut total, metrics) = (total.into_inner().unwrap(), pagefold.monitor("/metrics"));
-    for name in REPAIRS {
-        let count = metrics.lines().find_map(|line| line.strip_prefix(&format!("pagefold_{name}_total ")));
-        total.add(name, count.unwrap().parse().unwrap());
-    }
-    println!("{}: {total}", thread::current().name().unwrap());
+    let (total, failed) = (total.into_inner().unwrap(), failed.into_inner().unwrap());
+    assert!(failed.is_empty(), "rounds failed; play them again with {failed:?}. The others had {total}");
     total
 }

@@ -98,9 +98,13 @@ impl Counts {
         other.0.into_iter().for_each(|(what, count)| self.add(what, count));
     }
 
+    pub fn get(&self, what: &str) -> u64 {
+        self.0.get(what).copied().unwrap_or(0)
+    }
+
     pub fn assert_some(&self, events: &[&str]) {
         for what in events {
-            assert!(self.0.get(what) > Some(&0), "there were no {what}");
+            assert!(self.get(what) > 0, "there were no {what}");
         }
     }
 }

@@ -1,0 +1,313 @@
+//! One connection, making random attempts and recording them.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use fastrand::Rng;
+use pagefold_tests::{Sql, connect};
+use rusqlite::Rows;
+use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
+use rusqlite::trace::{TraceEvent, TraceEventCodes};
+
+use super::judge::{Attempt, Step, odd_sign};
+use super::schema::Kind;
+use super::session::{Answer, DEFER_KEYS, Operation, PURE, Query, Session};
+use super::statements::{Author, Verb};
+use super::{Ids, Stage};
+use crate::record::{Counts, Place};
+use crate::workload::pick;
+
+/// The connection's own counts, and what they are called here.
+const STATS: [(&str, &str); 6] = [
+    ("commits", "commits"),
+    ("row_commits", "commits as rows"),
+    ("conflicts", "conflicts"),
+    ("snapshot_moves", "snapshot moves"),
+    ("row_statements", "statements as rows"),
+    ("page_statements", "statements that fell back"),
+];
+
+pub struct Actor<'a> {
+    stage: &'a Stage,
+    number: usize,
+    rng: Rng,
+    /// The attempt that it is making.
+    steps: Vec<Step>,
+    /// How often its connection has committed.
+    commits: u64,
+    has_own_sign: bool,
+    has_temporary_table: bool,
+    /// Whether it has done something that sends its connection's statements to pages for good.
+    is_spoiled: bool,
+    pub attempts: Vec<Attempt>,
+    pub counts: Counts,
+}
+
+impl<'a> Actor<'a> {
+    pub fn new(stage: &'a Stage, number: usize, rng: Rng) -> Self {
+        let (steps, attempts, counts) = Default::default();
+        Self {
+            stage,
+            number,
+            rng,
+            steps,
+            commits: 0,
+            has_own_sign: false,
+            has_temporary_table: false,
+            is_spoiled: false,
+            attempts,
+            counts,
+        }
+    }
+
+    /// Makes so many attempts, on one connection after another.
+    pub fn act(&mut self, uri: &str, attempts: usize) {
+        while self.attempts.len() < attempts {
+            let mut session = self.open(uri);
+            while self.attempts.len() < attempts && !(self.is_spoiled && self.rng.u32(..4) == 0) {
+                self.attempt(&mut session);
+            }
+            STATS.into_iter().for_each(|(stat, what)| self.counts.add(what, session.db.stat(stat)));
+        }
+    }
+
+    fn open(&mut self, uri: &str) -> Session {
+        let (session, rng) = (Session::new(connect(uri).unwrap()), &mut self.rng);
+        (self.commits, self.has_own_sign, self.is_spoiled) = (0, false, false);
+        session.db.run(&format!(
+            "{}; PRAGMA secure_delete = {}; PRAGMA cache_size = {}; PRAGMA journal_mode = {}",
+            self.stage.schema.pragmas,
+            pick(rng, &["on", "off", "fast"]),
+            pick(rng, &[1, 20, 2000, 2000, 2000]),
+            pick(rng, &["delete", "delete", "truncate", "memory"]),
+        ));
+        self.has_temporary_table = rng.u32(..8) == 0;
+        if self.has_temporary_table {
+            session.db.run("CREATE TEMP TABLE scratch(x PRIMARY KEY) WITHOUT ROWID");
+        }
+        session.db.busy_timeout(Duration::from_millis(300)).unwrap();
+        session
+    }
+
+    fn attempt(&mut self, session: &mut Session) {
+        let last_insert_rowid = session.db.last_insert_rowid();
+        self.pause(1);
+        match self.rng.u32(..1000) {
+            0..3 => self.change_schema(session),
+            3..200 => {
+                let statement = self.statement(session);
+                self.run(session, statement)
+            }
+            _ => self.transaction(session),
+        };
+        session.end_attempt();
+        let (version, commits) = (session.db.version(), session.db.stat("commits"));
+        let is_saved = std::mem::replace(&mut self.commits, commits) < commits;
+        self.hear_of_late_failure(session, is_saved);
+        let place = if is_saved { Place::Made(version) } else { Place::Read(version) };
+        self.attempts.push(Attempt { steps: std::mem::take(&mut self.steps), place, last_insert_rowid });
+    }
+
+    /// A lone statement that is reset before its last row commits only then. If a crash or a stall makes that fail,
+    /// the connection's next use must.
+    fn hear_of_late_failure(&mut self, session: &Session, is_saved: bool) {
+        let [Step { operation: Operation::Run(query), answer, .. }] = &self.steps[..] else { return };
+        if !query.is_edit() || answer.rows.len() < query.most_rows {
+            return;
+        }
+        self.counts.add("commits at a reset", 1);
+        if !is_saved && session.run(&Query::plain("PRAGMA user_version")).error.is_some() {
+            self.counts.add("failures at a reset", 1);
+            self.steps.clear();
+        }
+    }
+
+    /// These may have the database to themselves, so they don't pause.
+    fn change_schema(&mut self, session: &Session) -> Option<()> {
+        if self.rng.u32(..12) == 0 {
+            return self.run(session, Query::plain("VACUUM"));
+        }
+        self.run(session, Query::plain("BEGIN"))?;
+        if self.rng.bool() {
+            let statement = self.statement(session);
+            self.run_inside(session, statement)?;
+        }
+        for sql in self.stage.schema.change(self.stage.ids == Ids::Exact, &mut self.rng) {
+            self.run(session, Query::plain(&sql))?;
+            self.steps.last().filter(|step| step.answer.error.is_none())?;
+        }
+        self.run(session, Query::plain("COMMIT"))
+    }
+
+    /// Like the methods that it calls, it gives `None` if the attempt has been cut short.
+    fn transaction(&mut self, session: &mut Session) -> Option<()> {
+        let begin = pick(&mut self.rng, &["BEGIN IMMEDIATE", "BEGIN IMMEDIATE", "BEGIN", "SAVEPOINT t"]);
+        self.run(session, kept(begin))?;
+        let uses_savepoints = self.rng.u32(..4) == 0;
+        let length = if self.rng.u32(..500) == 0 { 100 } else { pick(&mut self.rng, &[1, 1, 2, 2, 3, 4, 6]) };
+        for _ in 0..length * (1 + u32::from(uses_savepoints)) {
+            self.pause(2);
+            match self.rng.u32(..1000) {
+                0..6 => self.meddle(session),
+                6..18 => self.use_blob(session, true)?,
+                18..36 => self.under_cursor(session, None)?,
+                36..42 => self.run_inside(session, Query::plain(DEFER_KEYS))?,
+                42..52 => self.interrupt_a_query(session)?,
+                52..100 if self.has_temporary_table => {
+                    session.db.run("REPLACE INTO scratch VALUES (random() % 50)")
+                }
+                600.. if uses_savepoints => self.use_savepoint(session)?,
+                _ => {
+                    let statement = self.statement(session);
+                    self.run_inside(session, statement)?;
+                }
+            }
+        }
+        self.pause(1);
+        let end = match (self.rng.u32(..20), begin) {
+            (0, _) => "ROLLBACK",
+            (_, "SAVEPOINT t") => "RELEASE t",
+            _ => "COMMIT",
+        };
+        if self.rng.u32(..30) == 0 {
+            self.under_cursor(session, Some(end))
+        } else {
+            self.run(session, kept(end))
+        }
+    }
+
+    /// The name may be that of no savepoint, or of several.
+    fn use_savepoint(&mut self, session: &Session) -> Option<()> {
+        let verb = pick(&mut self.rng, &["SAVEPOINT", "SAVEPOINT", "ROLLBACK TO", "ROLLBACK TO", "RELEASE"]);
+        let names: &[_] = if verb == "ROLLBACK TO" { &["a", "A", "a", "b", "t"] } else { &["a", "a", "b"] };
+        let sql = format!("{verb} {}", pick(&mut self.rng, names));
+        self.run_inside(session, kept(&sql))
+    }
+
+    fn interrupt_a_query(&mut self, session: &mut Session) -> Option<()> {
+        let query = self.write(session, Verb::Select);
+        session.db.progress_handler(self.rng.i32(1..60), Some(|| true)).unwrap();
+        let outcome = self.run_inside(session, query);
+        session.db.progress_handler(0, None::<fn() -> bool>).unwrap();
+        outcome
+    }
+
+    /// Does what an application may do to its connection at any time.
+    fn meddle(&mut self, session: &mut Session) {
+        let (db, choice) = (&mut session.db, self.rng.u32(..10));
+        self.counts.add("changes to a connection", 1);
+        self.is_spoiled = true;
+        match choice {
+            0..4 => db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap(),
+            4 => db.authorizer(Some(|_: AuthContext<'_>| Authorization::Allow)).unwrap(),
+            5 => {
+                let refuse_pragmas = |context: AuthContext<'_>| match context.action {
+                    AuthAction::Pragma { pragma_name: "function_list", .. }
+                    | AuthAction::Pragma { pragma_name: "mmap_size", pragma_value: Some("1") } => {
+                        Authorization::Deny
+                    }
+                    _ => Authorization::Allow,
+                };
+                db.authorizer(Some(refuse_pragmas)).unwrap();
+            }
+            6 => {
+                db.create_scalar_function("sign", 1, PURE, odd_sign).unwrap();
+                self.has_own_sign = true;
+            }
+            7 => db.create_collation("backwards", |left, right| right.cmp(left)).unwrap(),
+            _ => db.run(pick(
+                &mut self.rng,
+                &["PRAGMA cache_spill = off", "PRAGMA mmap_size = 0", "PRAGMA shrink_memory"],
+            )),
+        }
+    }
+
+    /// Leaves a query open while it does something else, such as to end the transaction.
+    fn under_cursor(&mut self, session: &Session, end: Option<&str>) -> Option<()> {
+        let query = self.write(session, Verb::Select);
+        let meanwhile = |cursor: &mut Rows<'_>| {
+            self.counts.add("open cursors", 1);
+            self.note(Operation::Open(query.clone()), Answer::default());
+            let outcome = self.use_cursor(session, cursor, end);
+            self.note(Operation::Close, Answer::default());
+            outcome
+        };
+        session.with_cursor(&query, meanwhile)?
+    }
+
+    fn use_cursor(&mut self, session: &Session, cursor: &mut Rows<'_>, end: Option<&str>) -> Option<()> {
+        self.note(Operation::Fetch(1), session.fetch(cursor, 1))?;
+        let is_open = !self.steps.last()?.answer.rows.is_empty();
+        self.pause(2);
+        match (end, self.rng.u32(..5)) {
+            (Some(end), _) => self.run(session, kept(end))?,
+            (None, 0) => self.use_blob(session, false)?,
+            (None, 1) => self.use_savepoint(session)?,
+            (None, 2) => {}
+            (None, _) => {
+                let statement = self.statement(session);
+                self.run_inside(session, statement)?;
+            }
+        }
+        self.pause(2);
+        if end.is_some() && is_open && self.rng.bool() {
+            let query = self.write(session, Verb::Select);
+            self.run(session, query)?;
+        }
+        let count = pick(&mut self.rng, &[0, 1, 50]);
+        self.note(Operation::Fetch(count), session.fetch(cursor, count))
+    }
+
+    fn use_blob(&mut self, session: &Session, may_write: bool) -> Option<()> {
+        let with_rowids = self.stage.schema.tables.iter().filter(|table| table.kind != Kind::WithoutRowid);
+        let Some(table) = self.rng.choice(with_rowids.collect::<Vec<_>>()) else { return Some(()) };
+        let rowid = if self.rng.bool() { self.rng.i64(0..table.span) } else { table.newest.load(Relaxed) };
+        let byte = (may_write && self.rng.bool()).then(|| self.rng.u8(..));
+        let answer = session.use_blob(&table.name, rowid, byte);
+        self.note(Operation::Blob { table: table.name.clone(), rowid, byte }, answer)
+    }
+
+    fn statement(&mut self, session: &Session) -> Query {
+        let has_sequences = self.stage.schema.has_sequences();
+        let verb = match self.rng.u32(..300) {
+            0..6 if has_sequences => Verb::ReadSequence,
+            6 if has_sequences && self.stage.ids == Ids::Exact => Verb::WriteSequence,
+            _ => pick(&mut self.rng, self.stage.verbs),
+        };
+        self.write(session, verb)
+    }
+
+    fn write(&mut self, session: &Session, verb: Verb) -> Query {
+        let shape = self.rng.u64(self.stage.shapes.clone()).wrapping_mul(16) + verb as u64;
+        Author::new(&self.stage.schema, shape, &mut self.rng, session.db.last_insert_rowid()).write(verb)
+    }
+
+    fn run(&mut self, session: &Session, query: Query) -> Option<()> {
+        let answer = session.run(&query);
+        self.note(Operation::Run(query), answer)
+    }
+
+    /// For a statement inside a transaction, which a conflict clause may roll back.
+    fn run_inside(&mut self, session: &Session, query: Query) -> Option<()> {
+        self.run(session, query).filter(|()| !session.db.is_autocommit())
+    }
+
+    fn note(&mut self, operation: Operation, answer: Answer) -> Option<()> {
+        for edit in answer.edits.iter().filter(|edit| edit.is_insert) {
+            for table in self.stage.schema.tables.iter().filter(|table| table.name == edit.table) {
+                table.newest.fetch_max(edit.rowid, Relaxed);
+            }
+        }
+        let is_busy = answer.is_busy();
+        self.steps.push(Step { operation, answer, has_own_sign: self.has_own_sign });
+        (!is_busy).then_some(())
+    }
+
+    fn pause(&self, one_in: u32) {
+        self.stage.pauses.pause(self.number, one_in);
+    }
+}
+
+fn kept(sql: &str) -> Query {
+    Query { is_kept: true, ..Query::plain(sql) }
+}

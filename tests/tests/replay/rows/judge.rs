@@ -1,0 +1,267 @@
+//! The judge: plain SQLite, running one attempt at a time.
+//!
+//! It picks its own ids, except in two cases in which it *dictates* to SQLite those that the attempt was told: for an
+//! attempt that did not commit, which may have had them from a ticket, and for loose ids.
+
+use std::collections::{BTreeMap, HashSet};
+use std::slice;
+use std::sync::{Arc, Mutex};
+
+use pagefold_tests::Sql;
+use rusqlite::functions::{Context, FunctionFlags};
+use rusqlite::types::ValueRef;
+use rusqlite::{Connection, Rows};
+
+use super::Ids;
+use super::schema::{Kind, Schema};
+use super::session::{Answer, Edit, Operation, PURE, Query, Session};
+use crate::record::{Counts, Place};
+
+/// For a row that is not going to be inserted. No row has it, and it raises no sequence.
+const UNUSED_ID: i64 = -1 << 40;
+
+/// One transaction, committed or not.
+#[derive(Debug)]
+pub struct Attempt {
+    pub steps: Vec<Step>,
+    pub place: Place,
+    /// As it was before the first step.
+    pub last_insert_rowid: i64,
+}
+
+#[derive(Debug)]
+pub struct Step {
+    pub operation: Operation,
+    pub answer: Answer,
+    /// Whether the application had put [`odd_sign`] in the place of SQLite's `sign`.
+    pub has_own_sign: bool,
+}
+
+pub struct Judge<'a> {
+    session: Session,
+    schema: &'a Schema,
+    script: Arc<Mutex<Script>>,
+    /// The tables whose ids are loose.
+    loose: Vec<String>,
+    /// Every loose id that has been saved, and the highest that each sequence has been seen at.
+    saved_ids: HashSet<(String, i64)>,
+    sequences: BTreeMap<String, i64>,
+    pub counts: Counts,
+}
+
+/// What the judge's own functions answer during one step.
+#[derive(Default)]
+struct Script {
+    has_own_sign: bool,
+    /// The tables whose ids are dictated, and the inserts that the step was told of.
+    tables: Vec<String>,
+    inserts: Vec<Edit>,
+    calls: usize,
+    /// The ids that have been dictated in this attempt.
+    dictated: Vec<(String, i64)>,
+}
+
+impl<'a> Judge<'a> {
+    pub fn new(schema: &'a Schema, setup: &str, ids: Ids) -> Self {
+        let session = Session::new(Connection::open_in_memory().unwrap());
+        let script = Arc::new(Mutex::new(Script::default()));
+        let (for_ids, for_sign, hooks) = (script.clone(), script.clone(), session.hooks.clone());
+        let new_id = move |call: &mut Context<'_>| {
+            Ok(for_ids.lock().unwrap().new_id(call.get(0)?, call.get(1)?, &hooks.lock().unwrap().edits))
+        };
+        let plain = Connection::open_in_memory().unwrap();
+        let sign = move |call: &mut Context<'_>| match for_sign.lock().unwrap().has_own_sign {
+            true => odd_sign(call),
+            false => plain
+                .prepare_cached("SELECT sign(?)")?
+                .query_row([call.get::<rusqlite::types::Value>(0)?], |row| row.get(0)),
+        };
+        session.db.create_scalar_function("new_id", 2, FunctionFlags::SQLITE_INNOCUOUS, new_id).unwrap();
+        session.db.create_scalar_function("sign", 1, PURE, sign).unwrap();
+        session.db.run(&uncomment(setup));
+        session
+            .db
+            .run(&format!("{}; ATTACH ':memory:' AS judge; CREATE TABLE judge.last(x)", schema.pragmas));
+        let loose =
+            schema.tables.iter().filter(|table| ids == Ids::Loose && table.kind == Kind::Autoincrement);
+        let loose = loose.map(|table| table.name.clone()).collect();
+        let (saved_ids, sequences, counts) = Default::default();
+        Self { session, schema, script, loose, saved_ids, sequences, counts }
+    }
+
+    /// Replays an attempt, once every commit before it has been.
+    pub fn replay(&mut self, attempt: &Attempt) -> Result<(), String> {
+        if let Place::Made(_) = attempt.place {
+            return self.play(attempt, self.loose.clone()).and_then(|()| self.check_loose_ids(attempt));
+        }
+        let is_edit = |step: &Step| matches!(&step.operation, Operation::Run(query) if query.is_edit());
+        let all = self.schema.tables.iter().map(|table| table.name.clone());
+        self.play(
+            attempt,
+            if attempt.steps.iter().any(is_edit) { all.collect() } else { self.loose.clone() },
+        )?;
+        if let Some((table, id)) = self.script.lock().unwrap().dictated.first() {
+            let highest = self.session.db.number(&format!("SELECT coalesce(max(rowid), 0) FROM {table}"));
+            self.counts.add("failed attempts whose ids left a gap", u64::from(*id > highest + 1));
+        }
+        Ok(())
+    }
+
+    /// Whether a connection sees a sound file, which holds what the replay has come to.
+    pub fn compare(&mut self, other: &Session) -> Result<(), String> {
+        let tables = self.schema.tables.iter().map(|it| format!("SELECT {}, * FROM {}", it.rowid(), it.name));
+        let rest = ["PRAGMA integrity_check", "SELECT name FROM sqlite_schema", "PRAGMA user_version"];
+        let sequences =
+            (self.schema.has_sequences() && self.loose.is_empty()).then_some("SELECT * FROM sqlite_sequence");
+        for sql in tables.chain(rest.into_iter().chain(sequences).map(String::from)) {
+            let [found, expected] = [other, &self.session].map(|session| session.run(&Query::plain(&sql)));
+            if (&found.rows, found.error) != (&expected.rows, expected.error) {
+                return Err(format!("{sql}\n{}", difference(&found, &expected)));
+            }
+        }
+        for table in &self.loose {
+            let sql = format!("SELECT coalesce(max(seq), 0) FROM sqlite_sequence WHERE name = '{table}'");
+            let (found, least) = (other.db.number(&sql), self.sequences.entry(table.clone()).or_default());
+            *least = self.session.db.number(&sql).max(*least);
+            if found < std::mem::replace(least, found) {
+                return Err(format!("the sequence of {table} has fallen to {found}"));
+            }
+        }
+        Ok(())
+    }
+
+    fn play(&mut self, attempt: &Attempt, tables: Vec<String>) -> Result<(), String> {
+        let db = &self.session.db;
+        if db.last_insert_rowid() != attempt.last_insert_rowid {
+            let sql = "REPLACE INTO judge.last(rowid) VALUES (?)";
+            db.prepare_cached(sql).unwrap().execute([attempt.last_insert_rowid]).unwrap();
+        }
+        *self.session.hooks.lock().unwrap() = Default::default();
+        *self.script.lock().unwrap() = Script { tables, ..Script::default() };
+        let outcome = self.play_steps(&mut attempt.steps.iter(), None);
+        let is_open = !db.is_autocommit();
+        self.session.end_attempt();
+        match attempt.place {
+            Place::Made(_) if is_open => outcome.and(Err("it was saved, though it was not told so".into())),
+            _ => outcome,
+        }
+    }
+
+    /// Goes on to the end, or until the cursor is closed.
+    fn play_steps(
+        &self,
+        steps: &mut slice::Iter<'_, Step>,
+        mut cursor: Option<&mut Rows<'_>>,
+    ) -> Result<(), String> {
+        while let Some(step) = steps.next() {
+            let Step { operation, answer: found, .. } = step;
+            let is_dictating = self.script.lock().unwrap().cue(step);
+            // A read that was cut short must have given the first rows of the right answer.
+            let most_rows = |usual: usize| if found.is_cut_short() { found.rows.len() } else { usual };
+            let expected = match operation {
+                Operation::Open(query) => {
+                    let rest = self.session.with_cursor(query, |cursor| self.play_steps(steps, Some(cursor)));
+                    rest.ok_or("it could not be prepared")??;
+                    continue;
+                }
+                Operation::Close => break,
+                Operation::Fetch(count) => self.session.fetch(cursor.as_mut().unwrap(), most_rows(*count)),
+                Operation::Run(query)
+                    if found.is_cut_short() && (query.is_edit() || found.rows.is_empty()) =>
+                {
+                    continue;
+                }
+                Operation::Run(query) => {
+                    // A rowid in the text can make SQLite check a foreign key after the insert, and not before.
+                    let has_failed_early = found.error.is_some() && found.edits.is_empty();
+                    let sql = if is_dictating && !has_failed_early {
+                        uncomment(&query.sql)
+                    } else {
+                        with_triggers(&query.sql)
+                    };
+                    let expected = self.session.run(&Query {
+                        sql,
+                        most_rows: most_rows(query.most_rows),
+                        ..query.clone()
+                    });
+                    if is_dictating && query.sql.contains("sqlite_sequence") {
+                        continue;
+                    }
+                    expected
+                }
+                Operation::Blob { .. } if found.is_cut_short() => continue,
+                Operation::Blob { table, rowid, byte } => self.session.use_blob(table, *rowid, *byte),
+            };
+            if if found.is_cut_short() { found.rows != expected.rows } else { *found != expected } {
+                return Err(format!("{operation:?}\n{}", difference(found, &expected)));
+            }
+        }
+        Ok(())
+    }
+
+    /// No id that SQLite picks in a commit has been saved before.
+    fn check_loose_ids(&mut self, attempt: &Attempt) -> Result<(), String> {
+        let edits = attempt.steps.iter().flat_map(|step| &step.answer.edits);
+        let inserted: HashSet<_> = edits
+            .filter(|edit| edit.is_insert && self.loose.contains(&edit.table))
+            .map(|edit| (edit.table.clone(), edit.rowid))
+            .collect();
+        for id @ (table, rowid) in &inserted {
+            let is_saved =
+                self.session.db.number(&format!("SELECT count(*) FROM {table} WHERE id = {rowid}")) > 0;
+            let is_picked = self.script.lock().unwrap().dictated.contains(id);
+            self.counts.add("loose ids", u64::from(is_saved && is_picked));
+            if is_saved && !self.saved_ids.insert(id.clone()) && is_picked {
+                return Err(format!("{table} has had the id {rowid} before"));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Script {
+    /// Gets ready for a step, and says whether any ids are dictated.
+    fn cue(&mut self, step: &Step) -> bool {
+        self.inserts = step.answer.edits.iter().filter(|edit| edit.is_insert).cloned().collect();
+        (self.has_own_sign, self.calls) = (step.has_own_sign, 0);
+        !self.tables.is_empty()
+    }
+
+    /// The id for a table's next row, after the judge's own edits so far. `None` leaves it to SQLite.
+    fn new_id(&mut self, table: String, is_batch: bool, so_far: &[Edit]) -> Option<i64> {
+        self.tables.contains(&table).then_some(())?;
+        let is_here = |edit: &&Edit| edit.is_insert && edit.table == table;
+        let place = if is_batch { self.calls } else { so_far.iter().filter(is_here).count() };
+        self.calls += usize::from(is_batch);
+        let id = self
+            .inserts
+            .iter()
+            .filter(is_here)
+            .nth(place)
+            .map_or(UNUSED_ID - place as i64, |edit| edit.rowid);
+        self.dictated.push((table, id));
+        Some(id)
+    }
+}
+
+/// What an application puts in the place of SQLite's `sign`.
+pub fn odd_sign(call: &mut Context<'_>) -> rusqlite::Result<Option<i64>> {
+    Ok(Some(if let ValueRef::Integer(number) = call.get_raw(0) { number % 5 } else { 4 }))
+}
+
+fn uncomment(sql: &str) -> String {
+    sql.replace("/*[", "").replace("]*/", "")
+}
+
+/// The application's own text, except that a new trigger must be able to dictate ids later.
+fn with_triggers(sql: &str) -> String {
+    if sql.starts_with("CREATE TRIGGER") { uncomment(sql) } else { sql.into() }
+}
+
+fn difference(found: &Answer, expected: &Answer) -> String {
+    let only = |one: &Answer, other: &Answer| {
+        let rows = one.rows.iter().filter(|row| !other.rows.contains(row)).take(5).cloned().collect();
+        format!("{} rows, and {:?}", one.rows.len(), Answer { rows, ..one.clone() })
+    };
+    format!("  Pagefold gave {}\n  SQLite gives {}", only(found, expected), only(expected, found))
+}

@@ -1,0 +1,225 @@
+//! The same for validation by rows and for ids as tickets, with a far wider choice of statements.
+//!
+//! The server treats every writer as one that has company. journal/replay-of-rows.md says what this covers.
+
+mod actor;
+mod judge;
+mod schema;
+mod session;
+mod statements;
+
+use std::ops::Range;
+use std::sync::RwLock;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
+
+use fastrand::Rng;
+use pagefold_tests::{Pagefold, Sql, connect};
+
+use self::actor::Actor;
+use self::judge::{Attempt, Judge};
+use self::schema::Schema;
+use self::session::Session;
+use self::statements::Verb::{self, *};
+use crate::pauses::{Order, Pauses};
+use crate::play_rounds;
+use crate::record::{Counts, Place};
+use crate::workload::pick;
+
+/// About how many attempts a round has.
+const ATTEMPTS: usize = 1000;
+const MIXES: [&[Verb]; 4] = [
+    &[Select, Select, Select, Insert, Insert, Append, Update, Update, Delete],
+    &[Select, Insert, Insert, Update, Delete],
+    &[Select, Select, Update, Update, Update, Insert],
+    &[Select, Select, Append, Append, Append, Append, Insert, Update, Delete],
+];
+
+/// What a round's actors share.
+pub struct Stage {
+    schema: Schema,
+    ids: Ids,
+    verbs: &'static [Verb],
+    /// The seeds of the statements' texts. With few, habits form and ids are foretold.
+    shapes: Range<u64>,
+    pauses: Pauses,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ids {
+    Exact,
+    Loose,
+}
+
+/// What is done to the server while the rounds go on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Upheaval {
+    None,
+    /// It is killed again and again, and each database's `validation` is switched back and forth.
+    CrashesAndSwitches,
+}
+
+#[test]
+fn interleaved_rows_match_a_serial_run() {
+    let counts = play("0", Order::Seeded, Upheaval::None, 0..24);
+    counts.assert_some(&[
+        "conflicts",
+        "snapshot moves",
+        "open cursors",
+        "changes to a connection",
+        "loose ids",
+    ]);
+}
+
+#[test]
+fn rows_under_locks_and_tickets_match_a_serial_run() {
+    let counts = play("50ms", Order::Free, Upheaval::None, 100..109);
+    counts.assert_some(&["snapshot moves", "failed attempts whose ids left a gap"]);
+}
+
+#[test]
+fn rows_match_a_serial_run_through_crashes_and_switches_of_validation() {
+    play("50ms", Order::Free, Upheaval::CrashesAndSwitches, 200..206).assert_some(&["commits as rows"]);
+}
+
+fn play(turn_lease: &str, order: Order, upheaval: Upheaval, usual_seeds: Range<u64>) -> Counts {
+    let pagefold = &RwLock::new(Pagefold::serve_with(&["--force-rows", "--turn-lease", turn_lease]));
+    let crash = || {
+        let mut pagefold = pagefold.write().unwrap();
+        pagefold.kill();
+        pagefold.start();
+    };
+    let rounds = || play_rounds(usual_seeds, |seed| play_round(pagefold, order, upheaval, seed));
+    let counts = beside(upheaval, Duration::from_secs(4), crash, rounds);
+    println!("{} on SQLite {}: {counts}", thread::current().name().unwrap(), rusqlite::version());
+    if upheaval == Upheaval::None {
+        assert!(counts.get("commits as rows") * 2 > counts.get("commits"), "most commits went as pages");
+        assert!(counts.get("failures at a reset") <= 2 + counts.get("commits at a reset") / 100);
+    }
+    counts
+}
+
+/// Panics unless all that happened could have happened one transaction at a time.
+fn play_round(pagefold: &RwLock<Pagefold>, order: Order, upheaval: Upheaval, seed: u64) -> Counts {
+    let (mut rng, name) = (Rng::with_seed(seed), format!("round-{seed}"));
+    let (uri, actors) = (pagefold.read().unwrap().uri(&name), rng.usize(2..8));
+    let command = |arguments: &[&str]| pagefold.read().unwrap().command(arguments);
+    let schema = Schema::new(&mut rng);
+    let stage = Stage {
+        ids: if schema.has_sequences() && seed.is_multiple_of(3) { Ids::Loose } else { Ids::Exact },
+        schema,
+        verbs: pick(&mut rng, &MIXES),
+        shapes: seed << 16..(seed << 16) + pick(&mut rng, &[2, 6, 20, 60]),
+        pauses: Pauses::new(order, actors, rng.fork()),
+    };
+    let (session, setup) = (Session::new(connect(&uri).unwrap()), stage.schema.setup(&mut rng));
+    session.db.run(&setup);
+    if stage.ids == Ids::Loose {
+        command(&["set", &name, "ids", "loose"]);
+    }
+    let first = session.db.version();
+
+    let mut settings = ["pages", "rows", "rows"].into_iter().cycle();
+    let switch = || drop(command(&["set", &name, "validation", settings.next().unwrap()]));
+    let (attempts, mut counts) =
+        beside(upheaval, Duration::from_millis(150), switch, || act(&uri, &stage, actors, &mut rng));
+
+    let mut judge = Judge::new(&stage.schema, &setup, stage.ids);
+    if let Err(complaint) = review(&mut judge, &attempts, first, &uri, || rng.u32(..100) == 0) {
+        // The first version that is wrong says more than a later attempt that has noticed.
+        let mut judge = Judge::new(&stage.schema, &setup, stage.ids);
+        let complaint = review(&mut judge, &attempts, first, &uri, || true).err().unwrap_or(complaint);
+        panic!("{complaint}\nafter, with {:?} ids:\n{setup};\n{}", stage.ids, stage.schema.pragmas);
+    }
+    command(&["verify", &name]);
+    command(&["drop", &name]);
+    counts.absorb(judge.counts);
+    counts.add("rounds", 1);
+    counts.add("attempts", attempts.len() as u64);
+    counts
+}
+
+/// Runs the actors, and returns their attempts in the serial order.
+fn act(uri: &str, stage: &Stage, actors: usize, rng: &mut Rng) -> (Vec<Attempt>, Counts) {
+    let (mut attempts, mut counts) = (Vec::new(), Counts::default());
+    thread::scope(|scope| {
+        let start = |number| {
+            // Each spelling of the address gets a cache of its own, as another process would.
+            let (uri, rng) = (uri.to_owned() + &"/".repeat(rng.usize(..3)), rng.fork());
+            scope.spawn(move || {
+                let (_presence, mut actor) = (stage.pauses.enter(number), Actor::new(stage, number, rng));
+                actor.act(&uri, ATTEMPTS / actors);
+                actor
+            })
+        };
+        for thread in (0..actors).map(start).collect::<Vec<_>>() {
+            let actor = thread.join().expect("an actor failed");
+            attempts.extend(actor.attempts);
+            counts.absorb(actor.counts);
+        }
+    });
+    attempts.sort_by_key(|attempt| match attempt.place {
+        Place::Made(version) => (version, false),
+        Place::Read(version) => (version, true),
+    });
+    (attempts, counts)
+}
+
+/// Has the judge replay every attempt, and compare a few past versions and the last.
+fn review(
+    judge: &mut Judge<'_>,
+    attempts: &[Attempt],
+    first: u64,
+    uri: &str,
+    mut is_sampled: impl FnMut() -> bool,
+) -> Result<(), String> {
+    let mut version = first;
+    for attempt in attempts {
+        if let Place::Made(_) = attempt.place {
+            version += 1;
+        }
+        if ![Place::Made(version), Place::Read(version)].contains(&attempt.place) {
+            return Err(format!("{:?} does not follow version {version}", attempt.place));
+        }
+        let mut verdict = judge.replay(attempt);
+        if attempt.place == Place::Made(version) && is_sampled() {
+            let past = Session::new(connect(&format!("{uri}&version={version}")).unwrap());
+            verdict = verdict.and_then(|()| judge.compare(&past));
+        }
+        verdict.map_err(|complaint| format!("{complaint}\nin:\n{}", describe(attempt)))?;
+    }
+    let last = Session::new(connect(uri).unwrap());
+    judge.compare(&last)?;
+    if last.db.version() == version { Ok(()) } else { Err(format!("nobody made version {}", version + 1)) }
+}
+
+fn describe(attempt: &Attempt) -> String {
+    let steps = attempt
+        .steps
+        .iter()
+        .map(|step| format!("  {:?}\n    {:.400}\n", step.operation, format!("{:?}", step.answer)));
+    format!("{:?}\n{}", attempt.place, steps.collect::<String>())
+}
+
+/// Does some work, and if there is to be an upheaval, disturbs it at intervals.
+fn beside<T>(
+    upheaval: Upheaval,
+    interval: Duration,
+    mut disturb: impl FnMut() + Send,
+    work: impl FnOnce() -> T,
+) -> T {
+    let (working, is_done) = mpsc::channel::<()>();
+    thread::scope(move |scope| {
+        // It is dropped when the work ends, even by a panic.
+        let _working = working;
+        scope.spawn(move || {
+            while upheaval != Upheaval::None
+                && is_done.recv_timeout(interval) == Err(RecvTimeoutError::Timeout)
+            {
+                disturb();
+            }
+        });
+        work()
+    })
+}
