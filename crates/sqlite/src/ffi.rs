@@ -56,6 +56,7 @@ pub const STMTSTATUS_VM_STEP: c_int = 4;
 pub const STMTSTATUS_REPREPARE: c_int = 5;
 pub const STMTSTATUS_RUN: c_int = 6;
 pub const STMTSTATUS_MEMUSED: c_int = 99;
+pub const TXN_NONE: c_int = 0;
 pub const TXN_WRITE: c_int = 2;
 pub const TRACE_STMT: c_uint = 1;
 pub const TRACE_PROFILE: c_uint = 2;

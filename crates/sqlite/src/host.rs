@@ -222,6 +222,11 @@ impl Host {
         self.schemas().filter(|schema| !schema.is_this_file())
     }
 
+    /// How many those are, unless one of them is in a transaction.
+    pub fn idle_others(&self) -> Option<usize> {
+        self.others().try_fold(0, |count, other| other.is_idle().then_some(count + 1))
+    }
+
     /// Whether a statement may be halfway through changing another database, in a transaction that outlasts it.
     pub fn is_writing_elsewhere(&self) -> bool {
         !self.autocommit()
@@ -464,8 +469,16 @@ impl Schema<'_> {
 
     /// Whether it is in a write transaction, which need not have changed anything.
     pub fn is_writing(&self) -> bool {
+        self.transaction_state() == ffi::TXN_WRITE
+    }
+
+    fn is_idle(&self) -> bool {
+        self.transaction_state() == ffi::TXN_NONE
+    }
+
+    fn transaction_state(&self) -> c_int {
         // SAFETY: the connection is open.
-        unsafe { self.host.api.txn_state(self.host.db(), self.name.as_ptr()) == ffi::TXN_WRITE }
+        unsafe { self.host.api.txn_state(self.host.db(), self.name.as_ptr()) }
     }
 
     /// Whether its rollback journal is open. SQLite opens it on the first change.

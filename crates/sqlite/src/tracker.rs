@@ -31,8 +31,9 @@ const LONGEST_GUARANTEED: usize = 16 << 10;
 pub struct Tracker {
     programs: Programs,
     calculator: Option<Calculator>,
-    /// The memory that SQLite's caches took when it had only this transaction's page 1.
-    empty_cache: Option<i32>,
+    /// The memory that SQLite's caches took when it had only this transaction's page 1, and how many other databases
+    /// the connection had then.
+    empty_cache: Option<(i32, usize)>,
     run: Option<Run>,
     /// The outline of the statement that the client has begun, until that has been accounted for.
     begun: Option<Arc<str>>,
@@ -242,9 +243,13 @@ impl<'a> IdleFile<'a> {
 
     /// Whether SQLite has handed over all of its pages. It says nothing if it can't, as when a cursor holds one.
     fn fence(self) -> bool {
-        let Some(empty) = self.enter().and_then(|database| database.tracker.empty_cache) else {
+        let Some((empty, others)) = self.enter().and_then(|database| database.tracker.empty_cache) else {
             return false;
         };
+        // There is one figure for all of a connection's caches. If another has shrunk, that could hide a page of ours.
+        if self.host.idle_others() != Some(others) {
+            return false;
+        }
         self.host.cache_size() <= empty || self.host.empty_cache() && self.host.cache_size() <= empty
     }
 
@@ -406,7 +411,7 @@ impl Tracker {
         if host.others().next().is_some() {
             host.release_memory();
         }
-        self.empty_cache = Some(host.cache_size());
+        self.empty_cache = host.idle_others().map(|others| (host.cache_size(), others));
     }
 
     /// The transaction is committing. `is_heard` if the statement that does so was heard to start.

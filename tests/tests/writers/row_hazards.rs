@@ -58,3 +58,12 @@ fn a_rollback_to_a_savepoint_that_is_not_heard_of_never_brings_back_an_older_sna
         assert!(seen == Ok(7) || seen.as_ref().is_err_and(is_busy), "{seen:?}");
     }
 }
+
+#[test]
+fn pages_that_a_temporary_table_gives_up_hide_no_write() {
+    let (_pagefold, db, other) = two_writers(COUNTERS);
+    db.run("CREATE TEMP TABLE scratch(x); INSERT INTO scratch VALUES (zeroblob(50000))");
+    db.run("BEGIN IMMEDIATE; UPDATE t SET n = 1 WHERE id = 1; UPDATE t SET n = 2 WHERE id = 2");
+    db.run("INSERT INTO u VALUES (2, zeroblob(100000)); COMMIT");
+    assert_eq!(other.number("SELECT sum(n) FROM t"), 3);
+}
