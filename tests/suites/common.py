@@ -9,9 +9,9 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 REPOSITORY = HERE.parents[1]
-BUILT = REPOSITORY / "target/release"
-WORK = REPOSITORY / "target/suites"
-JOBS = min(8, os.cpu_count())
+BUILT = Path(os.environ.get("PAGEFOLD_BUILT", REPOSITORY / "target/release")).resolve()
+WORK = Path(os.environ.get("SUITES_FOLDER", REPOSITORY / "target/suites"))
+JOBS = int(os.environ.get("SUITES_JOBS", min(8, os.cpu_count())))
 
 
 def output(*command, **options):

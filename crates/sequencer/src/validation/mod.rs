@@ -231,6 +231,7 @@ impl Ledger {
                 .ok_or(Rejection::Stale(page))?;
         }
         if !proposal.rows.changes.is_empty() {
+            repairs.is_from_rows = true;
             proposal.add(rows.edits, self.space.page_size());
             page_count = page_count.max(proposal.footprint.allocated.max().unwrap_or(0));
         }
