@@ -4,6 +4,7 @@ import json
 import os
 import re
 import subprocess
+import sys
 from fnmatch import fnmatchcase
 from pathlib import Path
 
@@ -11,6 +12,7 @@ HERE = Path(__file__).resolve().parent
 REPOSITORY = HERE.parents[1]
 BUILT = Path(os.environ.get("PAGEFOLD_BUILT", REPOSITORY / "target/release")).resolve()
 WORK = Path(os.environ.get("SUITES_FOLDER", REPOSITORY / "target/suites"))
+FORCES_ROWS = "--rows" in sys.argv
 JOBS = int(os.environ.get("SUITES_JOBS", min(8, os.cpu_count())))
 
 
@@ -50,6 +52,8 @@ def sqlite_source():
 def are_explained(failures, differences, logs):
     """Checks failures against a file of patterns, in which comments give the reasons."""
     lines = (HERE / differences).read_text().splitlines()
+    if FORCES_ROWS and (more := HERE / f"rows_{differences}").exists():
+        lines += more.read_text().splitlines()
     patterns = [word for line in lines if not line.startswith("#") for word in line.split()]
     unexplained = [name for name in failures if not any(fnmatchcase(name, pattern) for pattern in patterns)]
     print(

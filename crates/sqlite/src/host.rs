@@ -74,7 +74,7 @@ impl Host {
     /// Whether this SQLite's statements can be given a dry run.
     pub fn is_understood(&self) -> bool {
         let layout = Layout::of(self.api);
-        layout.has_bindings() && layout.instructions().is_some()
+        layout.has_counters() && layout.has_bindings() && layout.instructions().is_some()
     }
 
     /// Prepares a statement of our own. The file must not be in use, since this may come back to it.
@@ -88,15 +88,20 @@ impl Host {
     pub fn explain(&self, statement: Statement<'_>, mut visit: impl FnMut(Listed<'_>) -> bool) -> Option<()> {
         let layout = Layout::of(self.api);
         let mut reader = Reader::new(self.api, layout.instructions()?);
+        let counters = self.counters();
         let mut listing = self.query(&[b"EXPLAIN ", statement.sql()?].concat())?;
         // SAFETY: the statement exists, and so do its values. The reader sees every row.
-        unsafe {
+        let listed = (|| unsafe {
             let mut values =
                 (1..).map_while(|index| Some((index, layout.binding(self.api, statement.raw, index)?)));
             values.all(|(index, value)| listing.bind_copy(index, value)).then_some(())?;
             while listing.step()? && visit(reader.read(&listing)?) {}
-        }
-        Some(())
+            Some(())
+        })();
+        // The listing of a write counts as a write that has changed no rows.
+        drop(listing);
+        self.restore_counters(counters);
+        listed
     }
 
     pub fn calculator(&self) -> Calculator {

@@ -67,3 +67,10 @@ fn pages_that_a_temporary_table_gives_up_hide_no_write() {
     db.run("INSERT INTO u VALUES (2, zeroblob(100000)); COMMIT");
     assert_eq!(other.number("SELECT sum(n) FROM t"), 3);
 }
+
+#[test]
+fn a_statement_sees_how_many_rows_the_one_before_it_changed() {
+    let (_pagefold, db, _) = two_writers("CREATE TABLE t(id INTEGER PRIMARY KEY, n)");
+    db.run("INSERT INTO t VALUES (1, 0), (2, 0); INSERT INTO t VALUES (3, changes())");
+    assert_eq!(db.number("SELECT n FROM t WHERE id = 3"), 2);
+}
