@@ -9,7 +9,7 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use pagefold_bytecode::{Environment, Unsupported, Value};
-use pagefold_client::{Connection, Error, Patience, Purpose, Setback};
+use pagefold_client::{Connection, Error, LONGEST_GUARANTEED, Patience, Purpose, Setback};
 
 use crate::database::Database;
 use crate::host::{Host, Statement};
@@ -22,9 +22,6 @@ const SAVEPOINT_STEPS: u32 = 4;
 const SAVEPOINT_VERBS: &[&str] = &["savepoint", "release", "rollback"];
 
 const CALLBACK_REPLACED: &str = "the trace callback was replaced in the middle of a transaction";
-
-/// The longest text of a statement that may be given a guarantee.
-const LONGEST_GUARANTEED: usize = 16 << 10;
 
 /// One file's watch over its connection's statements.
 #[derive(Default)]
@@ -554,9 +551,14 @@ fn describe<'a>(compiled: &'a Compiled, host: &Host) -> pagefold_client::Stateme
 
 /// A long value could make its changes too many to go as rows.
 fn may_be_guaranteed(statement: Statement<'_>, connection: &Connection) -> bool {
+    let length = |value| match value {
+        Value::Text(bytes) | Value::Blob(bytes) => bytes.len(),
+        Value::Unknown => LONGEST_GUARANTEED,
+        Value::Null | Value::Integer(_) | Value::Real(_) => 0,
+    };
     connection.may_write(Purpose::Write)
         && statement.sql().is_some_and(|text| {
-            connection.expects_guarantee(sql::fingerprint(text)) && text.len() <= LONGEST_GUARANTEED
+            connection.expects_guarantee(sql::fingerprint(text))
+                && text.len() + statement.parameters().map(length).sum::<usize>() <= LONGEST_GUARANTEED
         })
-        && statement.parameters().all(|value| value != Value::Unknown)
 }

@@ -17,6 +17,8 @@ pub struct Bracket {
     pub ranges: Vec<RangeRead>,
     pub written_trees: Vec<BTree>,
     pub sequence_root: Option<PageNo>,
+    /// Whether it may write values that are far longer than those that it is given or reads.
+    pub may_inflate: bool,
     /// What takes the marks that were made for its tickets out of the transaction's pages again.
     pub cleanup: Vec<Change>,
     pub pages: UsedPages,

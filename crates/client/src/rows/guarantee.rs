@@ -6,7 +6,7 @@
 
 use pagefold_bytecode::Write;
 use pagefold_format::tree::{self, Bound, KeyRange};
-use pagefold_protocol::rows::{Guarantee, Need, RangeRead, Rows};
+use pagefold_protocol::rows::{Guarantee, MOST_CHANGED_BYTES, Need, RangeRead, Rows};
 use pagefold_protocol::transaction::{Answer, Request};
 
 use super::source::{Layer, OnMiss, Source};
@@ -15,6 +15,16 @@ use crate::{Connection, Error, Patience};
 
 /// A statement that has written more pages than this might next time have too many changes to go as rows.
 const MOST_PAGES: u64 = 32;
+
+/// The most bytes that the text and the bound values of a guaranteed statement may have together.
+pub const LONGEST_GUARANTEED: usize = 8 << 10;
+
+/// Whether one of SQLite's functions can make a long value of short ones.
+pub(super) fn inflates(function: &str) -> bool {
+    ["zeroblob", "randomblob", "printf", "format", "replace", "group_concat", "string_agg"]
+        .contains(&function)
+        || function.contains("_group_")
+}
 
 impl Connection {
     /// Whether a statement with this fingerprint should ask for a guarantee, rather than for the whole database.
@@ -65,15 +75,19 @@ impl RowTransaction {
         let Some(Running::Statement(bracket)) = &self.running else { return Ok(None) };
         // Overflow pages are validated as pages, and are not known to have been read until they have.
         let mut source = Source::new(connection, &mut self.base, Layer::Snapshot, OnMiss::Fetch);
+        let mut longest = 0;
         let is_short = |RangeRead { tree, range, .. }: &RangeRead| {
             let check = |entry: &tree::Entry, _: &mut _| {
+                longest = longest.max(entry.body().len());
                 entry.row().overflow.map_or(Ok(()), |_| Err(tree::Error::TooLarge))
             };
             tree.each_in(range, &mut source, check).is_ok()
         };
         let are_all_short = bracket.ranges.iter().all(is_short);
         source.check()?;
-        if !are_all_short {
+        // Changes that are too long go as pages, which nothing has kept as they were.
+        let likely_bytes = bracket.footprint.writes.len() * (LONGEST_GUARANTEED + longest);
+        if !are_all_short || bracket.may_inflate || 2 * likely_bytes > MOST_CHANGED_BYTES {
             return Ok(None);
         }
         let as_need = |Write { tree, place }: &Write| {

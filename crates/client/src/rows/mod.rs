@@ -28,6 +28,7 @@ use pagefold_protocol::rows::{
 use pagefold_protocol::transaction::Loss;
 
 use self::bracket::Bracket;
+pub use self::guarantee::LONGEST_GUARANTEED;
 pub use self::habits::RowHabits;
 use self::ids::IdState;
 use self::planning::Planner;

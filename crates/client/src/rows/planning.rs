@@ -82,6 +82,7 @@ impl Planner<'_> {
             ranges,
             written_trees: program.written_trees().cloned().collect(),
             sequence_root: program.sequence_root(),
+            may_inflate: program.functions().any(super::guarantee::inflates),
             cleanup: marks.after,
             pages: UsedPages::default(),
         })
