@@ -81,6 +81,13 @@ pub struct Sequence {
     pub name: Bytes,
 }
 
+impl Sequence {
+    /// Whether its name is short enough for an owner to keep, as it must for a ticket or a guarantee.
+    pub fn is_short(&self) -> bool {
+        self.name.len() <= 256
+    }
+}
+
 /// A request for a [`Ticket`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IdRequest {

@@ -14,7 +14,8 @@ use foldhash::HashMap;
 use pagefold_format::btree::{Kind, Node, Tree};
 use pagefold_format::{Epoch, PageNo, PageSet, Version};
 use pagefold_protocol::rows::{
-    Floor, Grant, Guarantee, IdRequest, LockMode, MOST_COUNTERS, MOST_NEEDS, Needs, Rows, Ticket, TicketKind,
+    Floor, Grant, Guarantee, IdRequest, LockMode, MOST_COUNTERS, MOST_NEEDS, Needs, Rows, Sequence, Ticket,
+    TicketKind,
 };
 use pagefold_protocol::transaction::{Advice, Claim, Loss, Standing, TreeReport, Want};
 
@@ -82,7 +83,9 @@ impl Acquisition {
         let keys = needs.keys.iter().take(MOST_NEEDS);
         let locks =
             keys.filter_map(|need| RangeLock::new(&need.tree, need.range.clone(), need.lock?)).collect();
-        let ids = needs.ids.iter().take(MOST_COUNTERS).rev().cloned().collect();
+        let is_short =
+            |request: &&IdRequest| request.counter.sequence.as_ref().is_none_or(Sequence::is_short);
+        let ids = needs.ids.iter().take(MOST_COUNTERS).filter(is_short).rev().cloned().collect();
         Self { locks, ids, position, epoch, queued: None, tickets: Vec::new() }
     }
 }
@@ -171,6 +174,16 @@ impl<T, C> Sequencer<T, C> {
             }
             Request::Begin(standing) => self.scheduler.begin(id, *standing, now),
             Request::Commit(..) => self.scheduler.ask_to_commit(id, now),
+            // Others wait for a guarantee's holder whatever it waits for, so it must not wait at all.
+            Request::Claim { claim, .. } if self.scheduler.is_guaranteed(id) => {
+                let answer = Answer::Proceed { want: claim.want, from: claim.snapshot, to: claim.snapshot };
+                return self.decided.push_back((token, answer));
+            }
+            Request::Acquire(acquisition) if self.scheduler.is_guaranteed(id) => {
+                let answer =
+                    Answer::Acquired { newest: acquisition.position.snapshot, grant: Grant::default() };
+                return self.decided.push_back((token, answer));
+            }
             Request::Acquire(acquisition) => self.scheduler.enrol(id, acquisition.position.losses, now),
             Request::Guarantee(_) => self.scheduler.enrol(id, 0, now),
             Request::Claim { claim, is_leaf } => match claim.want {
@@ -191,7 +204,21 @@ impl<T, C> Sequencer<T, C> {
 
     /// The next answer that is due. Call it until there is none, after every other call.
     pub fn poll(&mut self, past: &impl Past, now: Instant) -> Option<(T, Answer<C>)> {
-        while let Some(id) = self.scheduler.next_ready() {
+        self.poll_while(past, now, || true)
+    }
+
+    /// The same, but it asks before it judges each request whether there is time for that. Thousands may be due at
+    /// once. If it stops early, [`Sequencer::is_behind`] says so.
+    pub fn poll_while(
+        &mut self,
+        past: &impl Past,
+        now: Instant,
+        mut has_time: impl FnMut() -> bool,
+    ) -> Option<(T, Answer<C>)> {
+        while self.scheduler.has_ready()
+            && has_time()
+            && let Some(id) = self.scheduler.next_ready()
+        {
             let Some((request, token)) = self.waiting.remove(&id) else { continue };
             match self.answer(id, request, past, now) {
                 Ok(answer) => return Some((token, answer)),
@@ -199,6 +226,16 @@ impl<T, C> Sequencer<T, C> {
             }
         }
         self.decided.pop_front()
+    }
+
+    /// Whether there are requests to judge, for which [`Sequencer::poll_while`] had no time.
+    pub fn is_behind(&self) -> bool {
+        self.scheduler.has_ready()
+    }
+
+    /// Whether a writer has been promised that its commit will meet no conflict.
+    pub fn is_guaranteed(&self, id: WriterId) -> bool {
+        self.scheduler.is_guaranteed(id)
     }
 
     /// Every version up to this one is durable, and in the [`Past`].

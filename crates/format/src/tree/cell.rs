@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 
 use bytes::Bytes;
 
+use super::meter::{PAGE, VALUE};
 use super::{BTree, Error, Order, Pages};
 use crate::btree::{Kind, LINK, Node, Tree};
 use crate::row::{Chain, Row, Value};
@@ -60,11 +61,22 @@ impl BTree {
         if number <= PageNo::FIRST {
             return Err(Error::Malformed);
         }
+        pages.spend(PAGE)?;
         let page = pages.page(number)?;
         match node(&page).kind() {
             Kind::Leaf(sort) | Kind::Interior(sort) if sort == self.sort() => Ok(page),
             _ => Err(Error::Malformed),
         }
+    }
+
+    /// As many of some values as make a key.
+    pub(super) fn key_from<'a>(
+        &self,
+        values: impl Iterator<Item = Value<'a>>,
+        pages: &mut impl Pages,
+    ) -> Result<Vec<Value<'a>>, Error> {
+        pages.spend(VALUE * self.order.key_length())?;
+        Ok(values.take(self.order.key_length()).collect())
     }
 
     pub(super) fn sort(&self) -> Tree {
@@ -99,6 +111,7 @@ pub(super) fn walk_chain(
     if row.size > LONGEST {
         return Err(Error::TooLarge);
     }
+    pages.spend(row.size as usize)?;
     let mut next = Some(first);
     for _ in 0..length {
         let number = next.filter(|number| *number > PageNo::FIRST).ok_or(Error::Malformed)?;
@@ -119,8 +132,12 @@ pub(super) fn place(
     if let (Some(rowid), [wanted, ..]) = (row.rowid, key) {
         return Ok(wanted.compare(&Value::Integer(rowid)));
     }
+    let columns = key.len().min(order.key_length());
+    // A collation may look at all of a text, on either side.
+    let length = |value: &Value<'_>| if let Value::Text(text) = value { text.len() } else { 0 };
+    pages.spend(VALUE * columns + key.iter().map(length).sum::<usize>() + row.record.len())?;
     let local = order.compare(key.iter().copied(), row.values());
-    if local.is_ne() || row.overflow.is_none() || row.values().count() >= key.len().min(order.key_length()) {
+    if local.is_ne() || row.overflow.is_none() || row.values().take(columns).count() == columns {
         return Ok(local);
     }
     let record = whole_record(row, pages, |_| {})?;

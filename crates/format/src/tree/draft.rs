@@ -87,4 +87,8 @@ impl<P: Pages, V> Pages for Draft<P, V> {
             None => self.base.page(number),
         }
     }
+
+    fn spend(&mut self, steps: usize) -> Result<(), Error> {
+        self.base.spend(steps)
+    }
 }

@@ -7,6 +7,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use super::cell::{node, place, walk_chain};
+use super::meter::VALUE;
 use super::scan::Step;
 use super::slotted::SlottedPage;
 use super::{Action, BTree, Change, DEEPEST, Draft, Error, Pages};
@@ -40,7 +41,7 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
         let Change { tree, action, rowid, record } = change;
         let key: Vec<_> = match tree.sort() {
             Tree::Table => vec![Value::Integer(*rowid)],
-            Tree::Index => record::values(record).take(tree.order.key_length()).collect(),
+            Tree::Index => tree.key_from(record::values(record), self)?,
         };
         if key.len() < tree.order.key_length() {
             return Err(Error::Malformed);
@@ -89,7 +90,7 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
     /// Whether a row of `sqlite_sequence` has a lower value than `record`. It must be of the same table.
     fn is_raised_by(&mut self, step: &Step, record: &[u8]) -> Result<bool, Error> {
         let old = super::Entry::new(step.number, &step.page, step.index)?.record(self)?;
-        let [old, new] = [&old[..], record].map(|record| record::values(record).collect::<Vec<_>>());
+        let [old, new] = [&old[..], record].map(|record| record::values(record).take(3).collect::<Vec<_>>());
         match (&old[..], &new[..]) {
             ([name, Value::Integer(old)], [same, Value::Integer(new)]) if name == same => Ok(old < new),
             _ => Err(Error::Mismatch),
@@ -149,7 +150,7 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
         self.replace_cell(tree, path, heir.body().to_vec())?;
 
         // For a moment the entry is there twice. The place before both is in the leaf, however pages have moved.
-        let key: Vec<_> = record::values(&record).take(tree.order.key_length()).collect();
+        let key = tree.key_from(record::values(&record), self)?;
         let path = tree.descend(&key, Ordering::Less, self, |_, _| Ok(false))?;
         match path.last().and_then(|leaf| node(&leaf.page).body(leaf.index)) {
             Some(body) if body == heir.body() => self.remove_cell(tree, path),
@@ -162,6 +163,8 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
         let is_append =
             splice.cells.is_empty() && path.iter().all(|step| step.index == node(&step.page).cell_count());
         while let Some(Step { number, page, .. }) = path.pop() {
+            // Copying a page whole is quicker than most steps.
+            self.spend(page.len() / 4)?;
             let shrinks = splice.bodies.len() < splice.cells.len();
             if let Some(edited) = in_place(&page, &splice)? {
                 let is_sparse = match path.is_empty() {
@@ -212,6 +215,7 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
     /// A root keeps its number, so the tree grows and shrinks below it.
     fn store_root(&mut self, tree: &BTree, contents: Contents<'_>, is_append: bool) -> Result<(), Error> {
         let size = self.page_size();
+        self.spend(2 * VALUE * contents.bodies.len())?;
         if let [only] = contents.children[..] {
             let page = tree.read(only, self)?;
             self.free(only)?;
@@ -234,6 +238,7 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
         is_append: bool,
     ) -> Result<Splice, Error> {
         let (size, mut parts) = (self.page_size(), Vec::new());
+        self.spend(2 * VALUE * contents.bodies.len())?;
         contents.divide(tree, 0..contents.bodies.len(), size, is_append, &mut parts)?;
         let mut splice = Splice { cells: 0..0, bodies: Vec::new(), children: Vec::new() };
         for (index, part) in parts.iter().enumerate() {

@@ -7,6 +7,7 @@ mod cell;
 mod diff;
 mod draft;
 mod edit;
+mod meter;
 mod order;
 mod scan;
 mod sequence;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use self::cell::Entry;
 pub use self::diff::{Difference, Versions};
 pub use self::draft::{Draft, Edits};
+pub use self::meter::Meter;
 pub use self::order::{Bound, Collation, Column, KeyRange, Order};
 pub use self::scan::{Digest, Direction, Scan};
 pub use self::sequence::SequenceRow;
@@ -30,6 +32,11 @@ const DEEPEST: usize = 20;
 pub trait Pages {
     /// A page's content.
     fn page(&mut self, number: PageNo) -> Result<Page, Error>;
+
+    /// Is told of work that is about to be done on the pages, and may forbid it. See [`Meter`].
+    fn spend(&mut self, _steps: usize) -> Result<(), Error> {
+        Ok(())
+    }
 }
 
 impl<F: FnMut(PageNo) -> Result<Page, Error>> Pages for F {

@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 
 use super::cell::{Entry, node, place, search};
+use super::meter::{ROW, VALUE};
 use super::{BTree, Bound, DEEPEST, Error, KeyRange, Pages};
 use crate::btree::Tree;
 use crate::row::Value;
@@ -71,7 +72,7 @@ impl BTree {
 
     /// Starts a walk.
     pub fn scan(&self, from: &Bound, direction: Direction, pages: &mut impl Pages) -> Result<Scan, Error> {
-        let key: Vec<_> = from.values().take(self.order.key_length()).collect();
+        let key = self.key_from(from.values(), pages)?;
         let path = self.descend(&key, from.side(), pages, |_, _| Ok(false))?;
         Ok(Scan { tree: self.clone(), direction, path, must_descend: false })
     }
@@ -98,7 +99,7 @@ impl BTree {
         pages: &mut P,
         mut visit: impl FnMut(&Entry, &mut P) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let end: Vec<_> = range.high.values().take(self.order.key_length()).collect();
+        let end = self.key_from(range.high.values(), pages)?;
         let mut scan = self.scan(&range.low, Direction::Forward, pages)?;
         if range.low == range.high {
             return Ok(());
@@ -127,8 +128,9 @@ impl BTree {
         pages: &mut impl Pages,
     ) -> Result<Digest, Error> {
         let mut hasher = blake3::Hasher::new();
-        self.each_in(range, pages, |entry, _| {
+        self.each_in(range, pages, |entry, pages| {
             *allowance = allowance.checked_sub(1).ok_or(Error::TooLarge)?;
+            pages.spend(VALUE * self.order.key_length() + entry.body().len())?;
             // Each of these says its own length.
             match entry.row() {
                 row if keys_only && (row.rowid.is_some() || row.overflow.is_none()) => {
@@ -152,6 +154,7 @@ impl Scan {
     pub fn next(&mut self, pages: &mut impl Pages) -> Result<Option<Entry>, Error> {
         let is_forward = self.direction == Direction::Forward;
         loop {
+            pages.spend(ROW)?;
             self.enter_child(pages)?;
             let Some(step) = self.path.last_mut() else { return Ok(None) };
             let node = node(&step.page);

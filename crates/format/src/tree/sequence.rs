@@ -26,6 +26,7 @@ impl SequenceRow {
             if row.overflow.is_some() {
                 return Err(Error::TooLarge);
             }
+            pages.spend(name.len())?;
             let mut values = row.values();
             match (values.next(), values.next() == Some(Value::Text(name)), values.next()) {
                 (_, false, _) => {}

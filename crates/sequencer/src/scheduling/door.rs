@@ -49,6 +49,12 @@ impl Scheduler {
         !is_barred
     }
 
+    /// Whether the door is shut for one who wants to be alone, and who has waited long enough for those inside.
+    pub(super) fn is_door_overdue(&self, now: Instant) -> bool {
+        let first = self.door.front().and_then(|(id, _)| self.writers.get(id));
+        first.is_some_and(|writer| now >= writer.since + DRAIN)
+    }
+
     pub(super) fn open_door(&mut self, now: Instant) {
         while let (None, Some(&(id, alone))) = (self.sole, self.door.front()) {
             if alone && self.allowance.permits(now) {

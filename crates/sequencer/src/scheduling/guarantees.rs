@@ -6,9 +6,10 @@
 
 use std::time::{Duration, Instant};
 
+use pagefold_format::PageNo;
 use pagefold_format::row::Value;
-use pagefold_format::tree::{Action, BTree, Bound, KeyRange};
-use pagefold_protocol::rows::{Floor, Guarantee, LockMode, MOST_NEEDS, Rows, Sequence};
+use pagefold_format::tree::{Action, BTree, Bound, Change, KeyRange};
+use pagefold_protocol::rows::{Floor, Guarantee, LockMode, MOST_COUNTERS, MOST_NEEDS, Rows, Sequence};
 
 use super::range_locks::RangeLock;
 use super::writer::Wait;
@@ -16,8 +17,9 @@ use super::{Scheduler, WriterId};
 
 /// A guarantee lasts no longer than this, however lively its holder. A change of schema may be waiting.
 pub const LONGEST: Duration = Duration::from_secs(10);
-/// Each commit is compared with all that are out.
+/// Each commit is compared with all that are out, and each new one with all commits that wait. These limit both.
 const MOST_AT_ONCE: usize = 512;
+const MOST_PARTS: usize = 8192;
 
 /// What a transaction relies on, and what it may change.
 #[derive(Clone, Debug, Default)]
@@ -40,7 +42,10 @@ pub struct Guarantees {
 impl Reach {
     /// That of a statement that is about to run, unless it is too wide to be guaranteed.
     pub fn of_statement(Guarantee { rows, writes, .. }: &Guarantee) -> Option<Self> {
-        if rows.ranges.len().max(rows.floors.len()).max(writes.len()) > MOST_NEEDS {
+        if rows.ranges.len().max(writes.len()) > MOST_NEEDS
+            || !are_few(&rows.floors)
+            || !rows.changes.is_empty()
+        {
             return None;
         }
         let reads = rows.ranges.iter().map(|it| RangeLock::new(&it.tree, it.range.clone(), LockMode::Shared));
@@ -55,13 +60,33 @@ impl Reach {
 
     /// That of a commit. One with no changes to rows writes pages.
     pub fn of_commit(rows: &Rows) -> Self {
-        let is_bounded = (1..=MOST_NEEDS).contains(&rows.changes.len()) && rows.floors.len() <= MOST_NEEDS;
+        let is_bounded = (1..=MOST_NEEDS).contains(&rows.changes.len()) && are_few(&rows.floors);
         let changes = rows.changes.iter().filter(|change| change.action != Action::Raise);
         let writes = changes.map(|it| RangeLock::new(&it.tree, it.key(), LockMode::Exclusive));
         match is_bounded.then(|| writes.collect()).flatten() {
             Some(writes) => Self { writes, floors: rows.floors.clone(), ..Self::default() },
-            None => Self { is_unbounded: true, ..Self::default() },
+            None => Self::unbounded(),
         }
+    }
+
+    fn unbounded() -> Self {
+        Self { is_unbounded: true, ..Self::default() }
+    }
+
+    /// How many things it has to compare.
+    fn parts(&self) -> usize {
+        self.reads.len() + self.floors.len() + self.writes.len()
+    }
+
+    /// Whether a commit does no more than this says, however many changes it has and however long their keys are.
+    fn includes(&self, rows: &Rows) -> bool {
+        let is_foretold = |change: &Change| {
+            let key = change.key();
+            self.writes.iter().any(|write| write.covers(&change.tree, &key))
+        };
+        !rows.changes.is_empty()
+            && rows.floors.iter().all(|floor| self.floors.contains(floor))
+            && rows.changes.iter().all(|change| change.action == Action::Raise || is_foretold(change))
     }
 
     /// Whether this transaction's commit might make the other's fail.
@@ -75,6 +100,11 @@ impl Reach {
         self.writes.iter().any(|write| write.overlaps(range))
     }
 
+    fn writes_between(&self, table: PageNo, low: Bound, high: Bound) -> bool {
+        let rows = RangeLock::new(&BTree::table(table), KeyRange { low, high }, LockMode::Shared);
+        rows.is_none_or(|rows| self.writes_in(&rows))
+    }
+
     fn may_move(&self, floor: &Floor) -> bool {
         let sequence = sequence_of(floor);
         if sequence.is_some_and(|it| self.writes.iter().any(|write| write.root() == it.root)) {
@@ -84,16 +114,32 @@ impl Reach {
             |table| self.floors.iter().any(|it| matches!(it, Floor::Loose(own, _) if own.table == table));
         let (table, lowest) = match floor {
             Floor::AtLeast(..) => return false,
-            Floor::Loose(counter, _) if is_loose_too(counter.table) => return false,
+            // Its own ticket has other ids, but the application may have given it one of these as well.
+            Floor::Loose(counter, ticket) if is_loose_too(counter.table) => {
+                let last = ticket.floor.saturating_add(ticket.count.unwrap_or(0).into());
+                return self.writes_between(counter.table, after(ticket.floor), after(last));
+            }
             Floor::Loose(counter, ticket) => (counter.table, ticket.floor),
             Floor::Exactly(counter, highest) => (counter.table, *highest),
         };
         // The floor of a table with no rows is 0, and a row below that would lower it.
         let low = if lowest > 0 { Bound::new([Value::Integer(lowest)], false) } else { Bound::START };
-        let top = RangeLock::new(&BTree::table(table), KeyRange { low, high: Bound::END }, LockMode::Shared);
-        top.is_none_or(|top| self.writes_in(&top))
+        self.writes_between(table, low, Bound::END)
             || sequence.is_some() && self.floors.iter().any(|own| sequence_of(own) == sequence)
     }
+}
+
+fn after(rowid: i64) -> Bound {
+    Bound::new([Value::Integer(rowid)], true)
+}
+
+/// Whether some floors are few and short enough to be kept.
+fn are_few(floors: &[Floor]) -> bool {
+    floors.len() <= MOST_COUNTERS && floors.iter().filter_map(sequence_of).all(Sequence::is_short)
+}
+
+fn parts_of(reaches: &[(WriterId, Reach)]) -> usize {
+    reaches.iter().map(|(_, reach)| reach.parts()).sum()
 }
 
 fn sequence_of(floor: &Floor) -> Option<&Sequence> {
@@ -131,7 +177,9 @@ impl Scheduler {
     /// Whether anyone stands in the way of a guarantee.
     pub fn prospect_of_guarantee(&mut self, id: WriterId, reach: &Reach, now: Instant) -> Prospect {
         let Guarantees { given, waiting } = &self.guarantees;
-        if self.sole.is_some() || given.len() >= MOST_AT_ONCE || self.guarantees.is_held_by(id) {
+        let is_full = given.len() >= MOST_AT_ONCE || parts_of(given) >= MOST_PARTS;
+        // Guarantees need not pass the door, so a stream of them could keep it shut.
+        if self.sole.is_some() || self.is_door_overdue(now) || is_full || self.guarantees.is_held_by(id) {
             return Prospect::Refused;
         }
         // A commit that waits goes first, or a stream of guarantees would keep it out for ever.
@@ -158,13 +206,18 @@ impl Scheduler {
         if self.guarantees.given.iter().all(|(holder, _)| *holder == id) {
             return true;
         }
+        // What it foretold has been compared with each of the others already.
+        if self.guarantees.given.iter().any(|(holder, own)| *holder == id && own.includes(rows)) {
+            return true;
+        }
         let reach = Reach::of_commit(rows);
         let holder =
             self.guarantees.given.iter().find(|(other, theirs)| *other != id && reach.disturbs(theirs));
         let Some(&(holder, _)) = holder else { return true };
         // One that has gone beyond its own guarantee gives that up, so that no holder ever waits.
         self.end_guarantee(id, now);
-        self.guarantees.waiting.push((id, reach));
+        let is_full = parts_of(&self.guarantees.waiting) >= MOST_PARTS;
+        self.guarantees.waiting.push((id, if is_full { Reach::unbounded() } else { reach }));
         self.wait_behind(id, holder, Wait::Guarantee, now);
         false
     }

@@ -105,6 +105,10 @@ impl Scheduler {
         self.ready.pop_front()
     }
 
+    pub fn has_ready(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
     pub fn expect_company(&mut self, now: Instant) {
         self.last_overlap = Some(now);
     }
@@ -182,7 +186,10 @@ impl Scheduler {
                 Place::Door => self.door.retain(|(other, _)| *other != id),
                 Place::Window(class) => self.windows.entry(class).or_default().line.leave(id),
                 Place::Intent { page, .. } => self.intents.leave(page, id),
-                Place::Exit | Place::Log | Place::Behind(..) | Place::Vacancy => {}
+                Place::Behind(leader, _) => {
+                    self.writers.entry(leader).and_modify(|it| it.followers.retain(|other| *other != id));
+                }
+                Place::Exit | Place::Log | Place::Vacancy => {}
             }
         }
         self.set_state(id, State::Running { heard: now });
@@ -207,7 +214,10 @@ impl Scheduler {
             self.end(sole, now);
         }
         for id in self.find(|id, writer| writer.has_lapsed(self.lease, self.is_sole(id), now)) {
-            self.end(id, now);
+            // One whose answer is due is not the one that is silent.
+            if !self.ready.contains(&id) {
+                self.end(id, now);
+            }
         }
         self.open_door(now);
         self.gates.expire(now);

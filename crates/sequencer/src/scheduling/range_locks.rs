@@ -9,10 +9,13 @@ use pagefold_protocol::rows::LockMode;
 
 use super::WriterId;
 
-/// Beyond these, a lock is granted without being recorded. A client chooses both.
+/// Beyond these, a lock is granted without being recorded. A client chooses them all.
 const MOST_IN_A_TREE: usize = 4096;
-const MOST_TREES: usize = 4096;
+const MOST_BYTES: usize = 8 << 20;
+const MOST_TREES_OF_A_WRITER: usize = 256;
+/// Each lock may have to be compared with all others of its tree.
 const LONGEST_KEY: usize = 512;
+const MOST_COLUMNS: usize = 16;
 
 /// A range that a writer wants to keep others from.
 #[derive(Clone, Debug)]
@@ -33,6 +36,8 @@ pub struct RangeLocks {
     trees: HashMap<PageNo, Vec<Entry>>,
     /// The trees in which each writer has an entry.
     writers: HashMap<WriterId, Vec<PageNo>>,
+    /// The memory that the entries take.
+    bytes: usize,
 }
 
 struct Entry {
@@ -46,10 +51,21 @@ struct Entry {
 impl RangeLock {
     /// The lock, unless its keys are too long to be worth comparing.
     pub fn new(tree: &BTree, range: KeyRange, mode: LockMode) -> Option<Self> {
-        let is_short =
-            range.low.weight().max(range.high.weight()).max(tree.order.key_length()) <= LONGEST_KEY;
+        if range.low.weight().max(range.high.weight()) > LONGEST_KEY || tree.order.key_length() > MOST_COLUMNS
+        {
+            return None;
+        }
         let ranks = [&range.low, &range.high].map(|bound| tree.order.rank(bound));
-        is_short.then(|| Self { tree: tree.clone(), range, mode, ranks })
+        Some(Self { tree: tree.clone(), range, mode, ranks })
+    }
+
+    /// Whether all of a range of a tree is in it.
+    pub fn covers(&self, tree: &BTree, range: &KeyRange) -> bool {
+        self.tree == *tree && tree.order.covers(&self.range, range)
+    }
+
+    fn bytes(&self) -> usize {
+        size_of::<Entry>() + size_of::<Self>() + self.range.low.weight() + self.range.high.weight()
     }
 
     /// The root of its tree.
@@ -124,7 +140,8 @@ impl RangeLocks {
     pub fn release(&mut self, writer: WriterId) {
         for root in self.writers.remove(&writer).unwrap_or_default() {
             let Some(entries) = self.trees.get_mut(&root) else { continue };
-            entries.retain(|entry| entry.writer != writer);
+            let own = entries.extract_if(.., |entry| entry.writer == writer);
+            self.bytes -= own.map(|entry| entry.lock.bytes()).sum::<usize>();
             if entries.is_empty() {
                 self.trees.remove(&root);
             }
@@ -132,7 +149,8 @@ impl RangeLocks {
     }
 
     fn add(&mut self, writer: WriterId, lock: &RangeLock, waiting: Option<Instant>) {
-        if self.trees.len() >= MOST_TREES && !self.trees.contains_key(&lock.root()) {
+        let has_many = self.writers.get(&writer).is_some_and(|roots| roots.len() >= MOST_TREES_OF_A_WRITER);
+        if self.bytes >= MOST_BYTES || has_many {
             return;
         }
         let entries = self.trees.entry(lock.root()).or_default();
@@ -143,6 +161,7 @@ impl RangeLocks {
                 && lock.tree.order.covers(&entry.lock.range, &lock.range)
         };
         if entries.len() < MOST_IN_A_TREE && !entries.iter().any(is_held) {
+            self.bytes += lock.bytes();
             entries.push(Entry { ranks: lock.ranks, writer, waiting, lock: Box::new(lock.clone()) });
             let roots = self.writers.entry(writer).or_default();
             if !roots.contains(&lock.root()) {

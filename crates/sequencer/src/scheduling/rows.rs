@@ -87,8 +87,7 @@ impl Scheduler {
         }
         // Going first would make the holder lose. One who has committed has nothing left to lose.
         let obstacle = self.range_locks.obstacle(id, keys, None, |other| !self.has_committed(other));
-        self.is_sole(id)
-            || !obstacle.is_some_and(|(other, root)| self.follow(id, other, Wait::Lock(root), now))
+        !obstacle.is_some_and(|(other, root)| self.follow(id, other, Wait::Lock(root), now))
     }
 
     /// The same for the pages that its changes have turned out to rewrite.
@@ -101,7 +100,7 @@ impl Scheduler {
         let holder = pages.find_map(|page| {
             self.intents.holder(page).filter(|other| *other != id && !self.has_committed(*other))
         });
-        self.is_sole(id) || !holder.is_some_and(|other| self.follow(id, other, Wait::Page, now))
+        !holder.is_some_and(|other| self.follow(id, other, Wait::Page, now))
     }
 
     /// Whether a writer that takes a table's next id would make everyone who has a ticket there lose.
@@ -175,6 +174,10 @@ impl Scheduler {
 
     /// Has one writer wait behind another, unless that would be a deadlock.
     pub(super) fn follow(&mut self, id: WriterId, other: WriterId, wait: Wait, now: Instant) -> bool {
+        // Whoever it waited for could not commit before it has.
+        if self.is_sole(id) {
+            return false;
+        }
         let is_forced = |writer: &mut super::Writer| std::mem::take(&mut writer.skips_next_lock);
         if !matches!(wait, Wait::Ticket(_)) && self.writers.get_mut(&id).is_some_and(is_forced) {
             return false;

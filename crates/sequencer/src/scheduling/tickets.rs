@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use pagefold_format::{PageNo, Version};
-use pagefold_protocol::rows::{Counter, IdRequest, TicketKind};
+use pagefold_protocol::rows::{Counter, IdRequest, MOST_COUNTERS, TicketKind};
 
 use super::WriterId;
 
@@ -74,8 +74,7 @@ impl Tickets {
             return None;
         }
         // Two writers who stood in two lines in different orders would wait for each other.
-        let mut ahead =
-            self.tables_of(writer).filter_map(|other| self.lines.get(&other)?.ahead_of(writer)?.writer());
+        let mut ahead = self.tables_of(writer).filter_map(|other| self.lines.get(&other)?.ahead_of(writer));
         let unlimited =
             self.lines.get(&table).and_then(|line| line.slots.back()).filter(|last| last.count.is_none());
         ahead.find(|other| !holds(*other)).or(unlimited.and_then(|last| last.holder.writer()))
@@ -91,16 +90,22 @@ impl Tickets {
         saved: Version,
     ) -> Result<Option<(i64, Option<u32>)>, Obstacle> {
         let (table, count) = (request.counter.table, request.count.map(|count| count.clamp(1, LONGEST_RUN)));
-        if self.lines.len().max(self.loose.len()) >= MOST_TABLES {
-            self.lines.retain(|_, line| !line.slots.is_empty());
-            return Ok(None);
-        }
         if request.kind == TicketKind::Loose {
+            if self.loose.len() >= MOST_TABLES && !self.loose.contains_key(&table) {
+                return Ok(None);
+            }
             let last = self.loose.entry(table).or_insert(floor);
             let (first, count) = (floor.max(*last), count.unwrap_or(1));
             let Some(end) = first.checked_add(count.into()) else { return Ok(None) };
             *last = end;
             return Ok(Some((first, Some(count))));
+        }
+        if self.lines.len() >= MOST_TABLES {
+            self.lines.retain(|_, line| !line.slots.is_empty());
+        }
+        let others = self.tables_of(writer).filter(|other| *other != table).count();
+        if others >= MOST_COUNTERS || self.lines.len() >= MOST_TABLES && !self.lines.contains_key(&table) {
+            return Ok(None);
         }
         self.settle(table, floor);
         let new_line = || Line {
@@ -117,7 +122,7 @@ impl Tickets {
         let tables = self.writers.entry(writer).or_default();
         if !tables.contains(&table) {
             tables.push(table);
-            self.nudged.extend(line.slots.get(place + 1).and_then(|behind| behind.holder.writer()));
+            self.nudged.extend(line.slots.range(place + 1..).find_map(|behind| behind.holder.writer()));
         }
         if line.slots[place].floor.is_none() {
             line.obstacle_at(place).map_or(Ok(()), Err)?;
@@ -214,12 +219,17 @@ impl Line {
         self.slots.iter().position(|slot| slot.holder == Holder::Writer(writer))
     }
 
-    fn ahead_of(&self, writer: WriterId) -> Option<Holder> {
-        Some(self.slots[self.place_of(writer)?.checked_sub(1)?].holder)
+    fn ahead_of(&self, writer: WriterId) -> Option<WriterId> {
+        self.last_before(self.place_of(writer)?)
+    }
+
+    /// This looks past vacancies, which would otherwise hide a deadlock.
+    fn last_before(&self, place: usize) -> Option<WriterId> {
+        self.slots.range(..place).rev().find_map(|slot| slot.holder.writer())
     }
 
     fn obstacle_at(&self, place: usize) -> Option<Obstacle> {
-        Some(self.slots[place.checked_sub(1)?].holder.writer().map_or(Obstacle::Vacancy, Obstacle::Writer))
+        (place > 0).then(|| self.last_before(place).map_or(Obstacle::Vacancy, Obstacle::Writer))
     }
 
     /// Gives a writer a ticket that was given back, or else one at the end.

@@ -20,6 +20,8 @@ const LARGE: usize = 4;
 /// From these sizes on a request is large. A commit's bytes go through the log, which is slower than a socket.
 const LARGE_READ_BYTES: usize = 256 << 10;
 const LARGE_COMMIT_BYTES: usize = 64 << 10;
+/// What it counts as to find a key in a tree, however short the key is.
+const BYTES_FOR_A_SEARCH: usize = 128;
 /// A large request keeps the database's next one waiting for as long as it takes, up to this, and then for
 /// [`REST`] times as long again. One that takes longer is waiting itself, perhaps for that next one.
 const LONGEST_TURN: Duration = Duration::from_millis(25);
@@ -164,7 +166,9 @@ impl Arrival {
             }
             Request::CommitRows(commit, rows) => {
                 let bytes: usize = commit.writes.iter().map(|(_, delta)| delta.as_bytes().len()).sum();
-                (Work::Commits, if bytes + rows.changed_bytes() < LARGE_COMMIT_BYTES { SMALL } else { LARGE })
+                let items = rows.ranges.len() + rows.floors.len() + rows.changes.len();
+                let bytes = bytes + rows.changed_bytes() + items * BYTES_FOR_A_SEARCH;
+                (Work::Commits, if bytes < LARGE_COMMIT_BYTES { SMALL } else { LARGE })
             }
             Request::Resolve { .. } | Request::Stage(_) => (Work::Commits, SMALL),
             _ => (Work::Reads, SMALL),

@@ -4,7 +4,7 @@
 use pagefold_format::Version;
 use pagefold_protocol::At;
 use pagefold_protocol::admin::Manage;
-use pagefold_protocol::rows::Rows;
+use pagefold_protocol::rows::{Needs, Rows};
 use pagefold_protocol::transaction::{BATCH_PAGES, Commit, Footprint, Lookup, PREFETCH_BYTES, Request};
 use pagefold_sequencer::MOST_EDITED_BYTES;
 
@@ -44,15 +44,25 @@ impl Owner {
             Request::Stage(batch) => STAGING_BYTES + batch.pages.len() * batch.page_size.bytes(),
             Request::BeginWriting { lookups, needs, .. } => {
                 let pages = if needs.keys.is_empty() && needs.ids.is_empty() { 0 } else { MOST_FOUND };
-                found_by(lookups, Version(u64::MAX)) + pages * self.page_bytes(Version(u64::MAX))
+                found_by(lookups, Version(u64::MAX))
+                    + pages * self.page_bytes(Version(u64::MAX))
+                    + size_of_needs(needs)
             }
             Request::Acquire(acquire) => {
-                MOST_FOUND * self.page_bytes(acquire.snapshot) + listing(acquire.reads.len())
+                let lists = size_of_needs(&acquire.needs)
+                    + size_of_val(&acquire.ranges[..])
+                    + size_of_val(&acquire.changed[..]);
+                MOST_FOUND * self.page_bytes(acquire.snapshot) + listing(acquire.reads.len()) + lists
             }
-            Request::Guarantee(terms) => listing(terms.reads.len()),
+            Request::Guarantee(terms) => {
+                listing(terms.reads.len()) + size_of_rows(&terms.rows) + size_of_val(&terms.writes[..])
+            }
             Request::Commit(commit) | Request::CommitRows(commit, _) => {
-                let edited =
-                    if let Request::CommitRows(_, rows) = request { self.edited_size(rows) } else { 0 };
+                let edited = if let Request::CommitRows(_, rows) = request {
+                    self.edited_size(rows) + size_of_rows(rows)
+                } else {
+                    0
+                };
                 let Footprint { reads, allocated, freed, .. } = &commit.footprint;
                 let empty =
                     self.history.head().shape.free_count as usize + self.growth(&commit.footprint) as usize;
@@ -102,4 +112,13 @@ impl Owner {
     fn page_bytes(&self, snapshot: Version) -> usize {
         self.history.page_size_at_most(snapshot).bytes()
     }
+}
+
+/// An item of one of these lists takes ten times as many bytes in memory as on the wire.
+fn size_of_needs(Needs { keys, ids, cached }: &Needs) -> usize {
+    size_of_val(&keys[..]) + size_of_val(&ids[..]) + size_of_val(&cached[..])
+}
+
+fn size_of_rows(Rows { ranges, floors, changes }: &Rows) -> usize {
+    size_of_val(&ranges[..]) + size_of_val(&floors[..]) + size_of_val(&changes[..])
 }

@@ -79,6 +79,8 @@ struct State {
     sequencer: Sequencer<Waiter, Cargo>,
     /// Whether a task is letting the sequencer's leases run out.
     is_ticking: bool,
+    /// Whether a task is due to go on with requests that there was no time to judge.
+    is_catching_up: bool,
     /// While writers wait, how far each link has said that its cache is right.
     seen_by: HashMap<PeerId, Version>,
     /// The last commit that the sequencer knows to be durable.
@@ -125,6 +127,7 @@ impl Owner {
             is_closing: false,
             sequencer,
             is_ticking: false,
+            is_catching_up: false,
             seen_by: HashMap::new(),
             saved: snapshot_of(&head),
             unsaved: Unsaved::default(),

@@ -51,7 +51,10 @@ impl Owner {
         if let Err(complaint) = check_size(&commit, &rows) {
             return reply.refuse(Refusal::Invalid(complaint.into()));
         }
-        if let Some(root) = self.first_lapsed(&rows) {
+        // A guarantee outlasts a change of the settings, since its holder could not report a loss.
+        if let Some(root) = self.first_lapsed(&rows)
+            && !self.state.lock().sequencer.is_guaranteed(caller.into())
+        {
             return reply.answer(Answer::Lost(Loss::Stale(root)));
         }
         if let Err(refusal) = limits.check_history(self.history.usage().pack_bytes) {
@@ -165,6 +168,9 @@ fn check_size(Commit { footprint, writes, batches, .. }: &Commit, rows: &Rows) -
         || rows.changed_bytes() > MOST_CHANGED_BYTES
     {
         Err("the commit is too large to be sent whole")
+    } else if *batches > 0 && !rows.changes.is_empty() {
+        // The log takes the pages that such a commit frees from its batches, and would miss those that its changes do.
+        Err("the commit has both staged pages and changes to rows")
     } else {
         Ok(())
     }

@@ -4,7 +4,7 @@
 //! versions: finding the pages that hold its keys, and moving its snapshot if they have changed.
 
 use pagefold_format::row::Value;
-use pagefold_format::tree::{self, BTree, Bound, Direction, KeyRange, Pages, SequenceRow};
+use pagefold_format::tree::{self, BTree, Bound, Direction, KeyRange, Meter, Pages, SequenceRow};
 use pagefold_format::{Page, PageNo, Version};
 use pagefold_history::{History, Stored};
 use pagefold_protocol::rows::{IdRequest, MOST_NEEDS, Need, Needs, RangeRead, Sequence};
@@ -29,11 +29,19 @@ pub struct Walk<'a> {
     visited: Vec<(PageNo, Stored)>,
     /// Whether pages that are used now are to be sent.
     is_collecting: bool,
+    meter: Meter,
 }
 
 impl<'a> Walk<'a> {
     pub fn new(history: &'a History, version: Version) -> Self {
-        Self { history, version, loaded: Vec::new(), visited: Vec::new(), is_collecting: true }
+        Self {
+            history,
+            version,
+            loaded: Vec::new(),
+            visited: Vec::new(),
+            is_collecting: true,
+            meter: Meter::TRANSACTION,
+        }
     }
 
     /// Finds the pages that a statement will use. One that can't be read is left for it to ask for.
@@ -55,7 +63,7 @@ impl<'a> Walk<'a> {
 
     /// The root of a tree in which one of a transaction's ranges does not hold what it read there, if there is one.
     pub async fn first_stale(&mut self, ranges: &[RangeRead]) -> Option<PageNo> {
-        self.is_collecting = false;
+        (self.is_collecting, self.meter) = (false, Meter::TRANSACTION);
         let stale = loop {
             match check_ranges(ranges, self) {
                 Ok(()) => break None,
@@ -102,9 +110,9 @@ impl<'a> Walk<'a> {
 
     fn cover(&mut self, Need { tree, range, leads_to, lock }: &Need) -> Result<(), tree::Error> {
         let (mut rowids, mut rows_left) = (Vec::new(), MOST_ROWS);
-        tree.each_in(range, self, |entry, _| {
-            if let (Some(_), Some(Value::Integer(rowid))) = (leads_to, entry.row().values().last()) {
-                rowids.push(rowid);
+        tree.each_in(range, self, |entry, walk| {
+            if leads_to.is_some() && rowids.len() < MOST_FOLLOWED {
+                rowids.extend(walk.rowid_in(entry)?);
             }
             rows_left = rows_left.checked_sub(1).ok_or(tree::Error::TooLarge)?;
             Ok(())
@@ -113,14 +121,17 @@ impl<'a> Walk<'a> {
         if is_open_ended(range, lock.is_some() || leads_to.is_some()) {
             let direction = if range.low == Bound::END { Direction::Backward } else { Direction::Forward };
             let nearest = tree.scan(&range.low, direction, self)?.next(self)?;
-            let last_value = nearest.as_ref().and_then(|entry| entry.row().values().last());
-            rowids.extend(
-                last_value
-                    .and_then(|value| if let Value::Integer(rowid) = value { Some(rowid) } else { None }),
-            );
+            rowids.extend(nearest.map(|entry| self.rowid_in(&entry)).transpose()?.flatten());
         }
         let Some(table) = leads_to.map(BTree::table) else { return Ok(()) };
         rowids.into_iter().take(MOST_FOLLOWED).try_for_each(|rowid| table.find(rowid, self).map(drop))
+    }
+
+    /// The rowid at the end of an index's entry.
+    fn rowid_in(&mut self, entry: &tree::Entry) -> Result<Option<i64>, tree::Error> {
+        // Each of its bytes may be a value.
+        self.spend(8 * entry.body().len())?;
+        Ok(if let Some(Value::Integer(rowid)) = entry.row().values().last() { Some(rowid) } else { None })
     }
 
     /// Does something again for as long as that finds a page missing which can be loaded.
@@ -160,5 +171,9 @@ impl Pages for Walk<'_> {
             self.visited.push((number, stored.clone()));
         }
         Ok(stored.page)
+    }
+
+    fn spend(&mut self, steps: usize) -> Result<(), tree::Error> {
+        self.meter.spend(steps)
     }
 }

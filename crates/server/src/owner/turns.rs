@@ -24,6 +24,9 @@ use crate::reply::{Caller, Reply};
 /// How often leases on turns are looked at, while anyone is waiting.
 const TICK: Duration = Duration::from_millis(10);
 
+/// After this long at judging requests, a thread lets go of the lock and turns to other work.
+const SLICE: Duration = Duration::from_millis(10);
+
 /// A request that needs more pages than this from packs loses. They will be in memory for its next attempt.
 const MOST_LOADS: u16 = 512;
 
@@ -196,7 +199,10 @@ impl Owner {
     /// Acts on all that the sequencer has decided. Every change to the sequencer is followed by this.
     pub(super) fn proceed(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
         let (now, mut due, mut urgency) = (now(), Vec::new(), Urgency::Low);
-        while let Some((mut waiter, decision)) = state.sequencer.poll(&InMemory(&self.history), now) {
+        let has_time = || self::now() < now + SLICE;
+        while let Some((mut waiter, decision)) =
+            state.sequencer.poll_while(&InMemory(&self.history), now, has_time)
+        {
             let answer = match decision {
                 Decision::Save { effects, is_awaited, cargo } => {
                     if is_awaited {
@@ -260,6 +266,9 @@ impl Owner {
             // all that it had missed, a long line would fill the network, and so grow longer.
             let seen = waiter.seen.max(waiter.seen.and(state.seen_by.get(&waiter.caller.peer).copied()));
             due.push((Waiter { seen, ..waiter }, answer));
+        }
+        if state.sequencer.is_behind() && !std::mem::replace(&mut state.is_catching_up, true) {
+            tokio::spawn(self.clone().catch_up());
         }
         if state.sequencer.has_waiters() {
             urgency = urgency.max(Urgency::Usual);
@@ -407,6 +416,14 @@ impl Owner {
         self.hand_over(caller, version, &mut found);
         companions.extend(found.into_iter().map(Into::into));
         Ok(Answer::Granted { moved, page, companions, gates })
+    }
+
+    /// Goes on with the requests that a slice of time was too short for.
+    async fn catch_up(self: Arc<Self>) {
+        tokio::task::yield_now().await;
+        let mut state = self.state.lock();
+        state.is_catching_up = false;
+        self.proceed(state);
     }
 
     /// Lets leases run out, until nobody is waiting.

@@ -1,0 +1,142 @@
+use pagefold_protocol::rows::TicketKind::{Certain, Loose};
+
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Writer 1 has a guarantee for the rows that are returned.
+fn guaranteed(writers: Writer) -> (Database, Rows) {
+    let mut db = Database::with(1..=writers);
+    let rows = db.increment(1);
+    assert_eq!(db.guarantee(1, &rows), Guaranteed);
+    (db, rows)
+}
+
+#[test]
+fn only_commits_that_might_change_what_was_guaranteed_wait() {
+    let (mut db, rows) = guaranteed(4);
+    assert_eq!([db.commit(2, db.increment(1)), db.commit_pages(3, 2)], [Waiting; 2]);
+    assert_eq!(db.commit(4, db.increment(3)), Committed);
+    assert_eq!(db.commit(1, rows), Committed);
+    assert_eq!([2, 3].map(|writer| db.outcome(writer)), [Lost; 2]);
+}
+
+#[test]
+fn what_has_changed_already_is_not_guaranteed() {
+    let mut db = Database::with(1..=2);
+    assert_eq!(db.commit(2, db.increment(1)), Committed);
+    assert_eq!(db.guarantee(1, &db.increment(1)), Lost);
+}
+
+#[test]
+fn guarantees_that_clash_are_given_one_at_a_time() {
+    let (mut db, rows) = guaranteed(3);
+    assert_eq!([db.guarantee(2, &rows), db.guarantee(3, &db.increment(2))], [Waiting, Guaranteed]);
+    db.roll_back(1);
+    assert_eq!(db.outcome(2), Guaranteed);
+}
+
+#[test]
+fn a_holder_commits_past_locks_and_intents() {
+    let (mut db, rows) = guaranteed(3);
+    assert_eq!([db.lock(2, 1..=1, LockMode::Exclusive), db.claim(3, COUNTS)], [Granted; 2]);
+    assert_eq!(db.commit(1, rows), Committed);
+}
+
+#[test]
+fn a_holder_cannot_make_itself_wait_for_one_who_waits_for_it() {
+    let (mut db, rows) = guaranteed(2);
+    assert_eq!([db.lock(2, 2..=2, LockMode::Exclusive), db.claim(2, ITEMS)], [Granted; 2]);
+    assert_eq!(db.ticket(2, ORDERS, Certain, None), After(0));
+    assert_eq!([db.lock(1, 2..=2, LockMode::Exclusive), db.claim(1, ITEMS)], [Granted; 2]);
+    assert_eq!(db.ticket(1, ORDERS, Certain, None), Granted);
+    assert_eq!(db.commit_pages(2, 1), Waiting);
+    assert_eq!(db.commit(1, rows), Committed);
+}
+
+#[test]
+fn a_holder_with_many_changes_in_a_range_that_it_foretold_does_not_wait() {
+    let (mut db, _) = guaranteed(3);
+    let mut rows = db.increment(2);
+    rows.changes.extend((1..=100).map(|rowid| change(ITEMS, Action::Insert, rowid, 0)));
+    let writes = vec![need(COUNTS, 2..=2), need(ITEMS, 1..=100)];
+    assert_eq!(db.guarantee_with(2, &rows, writes), Guaranteed);
+    assert_eq!(db.commit(3, db.increment(2)), Waiting);
+    assert_eq!(db.commit(2, rows), Committed);
+}
+
+#[test]
+fn a_holder_that_goes_beyond_its_guarantee_does_not_break_anothers() {
+    let (mut db, rows) = guaranteed(2);
+    assert_eq!(db.guarantee(2, &db.increment(2)), Guaranteed);
+    assert_eq!(db.commit(2, both(db.increment(2), db.increment(1))), Waiting);
+    assert_eq!(db.commit(1, rows), Committed);
+}
+
+#[test]
+fn a_guaranteed_id_is_taken_by_nobody_else() {
+    for (kind, rows) in [(Certain, insert(EVENTS, 0)), (Loose, insert_loose(EVENTS, 0))] {
+        let mut db = Database::with(1..=3);
+        assert_eq!(db.ticket(1, EVENTS, kind, Some(1)), After(0));
+        assert_eq!(db.guarantee(1, &rows), Guaranteed);
+        let given = Rows { floors: Vec::new(), ..insert(EVENTS, 0) };
+        assert_eq!(db.commit(2, given.clone()), Waiting);
+        // The same id, beside a row that has a loose ticket of its own.
+        let After(floor) = db.ticket(3, EVENTS, Loose, Some(1)) else { panic!() };
+        assert_eq!(db.commit(3, both(insert_loose(EVENTS, floor), given)), Waiting);
+        assert_eq!(db.commit(1, rows), Committed);
+    }
+}
+
+#[test]
+fn guaranteed_inserts_with_loose_ids_run_side_by_side() {
+    let mut db = Database::with(1..=2);
+    for (writer, floor) in [(1, 0), (2, 1)] {
+        assert_eq!(db.ticket(writer, EVENTS, Loose, Some(1)), After(floor));
+        assert_eq!(db.guarantee(writer, &insert_loose(EVENTS, floor)), Guaranteed);
+    }
+    assert_eq!(
+        [db.commit(2, insert_loose(EVENTS, 1)), db.commit(1, insert_loose(EVENTS, 0))],
+        [Committed; 2]
+    );
+}
+
+#[test]
+fn a_commit_of_pages_goes_before_guarantees_that_come_after_it() {
+    let (mut db, _) = guaranteed(3);
+    assert_eq!([db.commit_pages(2, 2), db.guarantee(3, &db.increment(3))], [Waiting; 2]);
+    db.roll_back(1);
+    assert_eq!([2, 3].map(|writer| db.outcome(writer)), [Committed, Guaranteed]);
+}
+
+#[test]
+fn one_who_wants_to_be_alone_waits_for_guarantees_but_not_for_a_stream_of_them() {
+    const ALONE: Writer = 100;
+    let (mut db, _) = guaranteed(1);
+    assert_eq!(db.begin(ALONE, true), Waiting);
+    // Each asks without beginning, and while the one before still has its own.
+    let mut holder = 1;
+    while db.guarantee(holder + 1, &db.increment(i64::from(holder % 2) + 1)) == Guaranteed {
+        db.roll_back(holder);
+        db.pass(SECOND / 4);
+        holder += 1;
+        assert!(holder < 20, "it is starved");
+    }
+    db.pass(4 * SECOND);
+    assert_eq!(db.outcome(ALONE), Waiting);
+    db.roll_back(holder);
+    assert_eq!(db.outcome(ALONE), Granted);
+}
+
+#[test]
+fn a_guarantee_lapses_in_silence_and_after_ten_seconds_in_any_case() {
+    for (is_silent, kept, lost) in [(true, SECOND / 4, SECOND / 2), (false, 9 * SECOND, 2 * SECOND)] {
+        let (mut db, rows) = guaranteed(2);
+        db.silent.extend(is_silent.then_some(1));
+        assert_eq!(db.commit_pages(2, 1), Waiting);
+        db.pass(kept);
+        assert_eq!(db.outcome(2), Waiting);
+        db.pass(lost);
+        assert_eq!([db.outcome(2), db.commit(1, rows)], [Committed, Lost]);
+    }
+}

@@ -1,0 +1,109 @@
+use pagefold_protocol::rows::LockMode::{Exclusive, Shared};
+
+use super::*;
+
+#[test]
+fn a_lock_keeps_out_only_those_whose_keys_and_mode_clash() {
+    let mut db = Database::with(1..=6);
+    assert_eq!(db.lock(1, 1..=2, Exclusive), Granted);
+    assert_eq!(db.lock(2, 3..=4, Shared), Granted);
+    assert_eq!(db.lock(3, 4..=5, Shared), Granted);
+    assert_eq!(db.lock(4, 2..=2, Shared), Waiting);
+    assert_eq!(db.lock(5, 5..=6, Exclusive), Waiting);
+    assert_eq!(db.lock(6, 7..=8, Exclusive), Granted);
+}
+
+#[test]
+fn a_lock_passes_on_only_once_its_holders_commit_is_durable() {
+    let mut db = Database::with(1..=3);
+    assert_eq!([1, 2, 3].map(|writer| db.lock(writer, 1..=1, Exclusive)), [Granted, Waiting, Waiting]);
+    assert_eq!(db.commit(1, db.increment(1)), Committed);
+    assert_eq!(db.outcome(2), Waiting);
+    db.flush();
+    assert_eq!([2, 3].map(|writer| db.outcome(writer)), [Granted, Waiting]);
+    db.roll_back(2);
+    assert_eq!(db.outcome(3), Granted);
+}
+
+#[test]
+fn a_commit_waits_rather_than_make_a_locks_holder_lose() {
+    let mut db = Database::with(1..=2);
+    assert_eq!(db.lock(1, 1..=1, Exclusive), Granted);
+    assert_eq!(db.commit(2, db.increment(1)), Waiting);
+    assert_eq!(db.commit(1, db.increment(1)), Committed);
+    assert_eq!(db.outcome(2), Lost);
+}
+
+#[test]
+fn a_wait_that_would_close_a_cycle_is_skipped_and_validation_decides() {
+    let mut db = Database::with(1..=3);
+    assert_eq!(
+        [1, 2, 3].map(|writer| db.lock(writer, writer.into()..=writer.into(), Exclusive)),
+        [Granted; 3]
+    );
+    assert_eq!([db.lock(1, 2..=2, Exclusive), db.lock(2, 3..=3, Exclusive)], [Waiting; 2]);
+    assert_eq!(db.lock(3, 1..=1, Exclusive), Granted);
+    let stale = db.increment(1);
+    assert_eq!(db.commit(3, both(db.increment(3), db.increment(1))), Committed);
+    db.flush();
+    assert_eq!(db.outcome(2), Granted);
+    db.roll_back(2);
+    assert_eq!(db.commit(1, stale), Lost);
+}
+
+#[test]
+fn shared_locks_pass_a_waiting_writer_only_for_a_while() {
+    let mut db = Database::with(1..=4);
+    assert_eq!([db.lock(1, 1..=1, Shared), db.lock(2, 1..=1, Exclusive)], [Granted, Waiting]);
+    assert_eq!(db.lock(3, 1..=1, Shared), Granted);
+    db.pass(LEASE);
+    assert_eq!(db.lock(4, 1..=1, Shared), Waiting);
+    db.roll_back(1);
+    db.roll_back(3);
+    assert_eq!([2, 4].map(|writer| db.outcome(writer)), [Granted, Waiting]);
+}
+
+#[test]
+fn a_silent_holder_loses_its_locks_soon_and_a_lively_one_in_the_end() {
+    for (is_silent, kept, lost) in [(true, LEASE / 2, LEASE), (false, 90 * LEASE, 20 * LEASE)] {
+        let mut db = Database::with(1..=2);
+        assert_eq!([1, 2].map(|writer| db.lock(writer, 1..=1, Exclusive)), [Granted, Waiting]);
+        db.silent.extend(is_silent.then_some(1));
+        db.pass(kept);
+        assert_eq!(db.outcome(2), Waiting);
+        db.pass(lost);
+        assert_eq!(db.outcome(2), Granted);
+    }
+}
+
+#[test]
+fn locks_beyond_a_databases_room_for_them_are_not_kept() {
+    let mut db = Database::with(1..=302);
+    let long = |root| Need {
+        tree: BTree::table(PageNo(root)),
+        range: KeyRange::prefix([Value::Blob(&[7; 500])]),
+        lock: Some(Exclusive),
+        leads_to: None,
+    };
+    for writer in 3..=302 {
+        let keys = (0..64).map(|tree| long(100 * writer + tree)).collect();
+        assert_eq!(db.acquire(writer, &Needs { keys, ..Needs::default() }), Granted);
+    }
+    assert_eq!([1, 2].map(|writer| db.lock(writer, 1..=1, Exclusive)), [Granted; 2]);
+    (3..=302).for_each(|writer| db.roll_back(writer));
+    assert_eq!([1, 2].map(|writer| db.lock(writer, 1..=1, Exclusive)), [Granted, Waiting]);
+}
+
+#[test]
+fn requests_that_there_was_no_time_for_are_answered_later_however_late() {
+    let mut db = Database::with(1..=3);
+    assert_eq!(
+        [db.lock(1, 1..=2, Exclusive), db.lock(2, 1..=1, Shared), db.lock(3, 2..=2, Shared)],
+        [Granted, Waiting, Waiting]
+    );
+    db.sequencer.end(id(1), None, db.now);
+    assert!(db.sequencer.poll_while(&db.past, db.now, || false).is_none() && db.sequencer.is_behind());
+    db.now += 1000 * LEASE;
+    db.pass(STEP);
+    assert_eq!([2, 3].map(|writer| db.outcome(writer)), [Granted; 2]);
+}

@@ -1,0 +1,269 @@
+//! Writers that are validated by rows, in virtual time, on a few small tables.
+
+mod guarantees;
+mod locks;
+mod random;
+mod tickets;
+
+use std::collections::{HashMap, HashSet};
+use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
+
+use pagefold_format::row::Value;
+use pagefold_format::tree::{self, Action, BTree, Bound, Change, KeyRange, Pages};
+use pagefold_format::{Epoch, Page, PageNo, PageSet, Version, record};
+use pagefold_protocol::rows::{
+    Counter, Floor, Guarantee, IdRequest, LockMode, Need, Needs, RangeRead, Rows, Ticket, TicketKind,
+};
+use pagefold_protocol::transaction::{Claim, Route, Standing, Want};
+use pagefold_sequencer::{Acquisition, Answer, Effects, Past, Position, Request, Sequencer, WriterId};
+
+use self::Outcome::*;
+use crate::world::Versions;
+
+const LEASE: Duration = Duration::from_millis(50);
+const STEP: Duration = Duration::from_millis(1);
+/// It starts with a 0 under each of [`KEYS`].
+const COUNTS: PageNo = PageNo(2);
+const KEYS: RangeInclusive<i64> = 1..=8;
+/// These start empty.
+const ORDERS: PageNo = PageNo(3);
+const ITEMS: PageNo = PageNo(4);
+const EVENTS: PageNo = PageNo(5);
+
+type Writer = u32;
+
+/// What has come of a writer's last request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Outcome {
+    Waiting,
+    /// It may go on, with no ticket.
+    Granted,
+    /// It may go on, with the ids after this.
+    After(i64),
+    Guaranteed,
+    Committed,
+    Lost,
+}
+
+struct Database {
+    sequencer: Sequencer<Writer>,
+    past: Versions,
+    now: Instant,
+    /// The commits that are not yet durable.
+    log: Vec<Effects>,
+    outcomes: HashMap<Writer, Outcome>,
+    /// Those who no longer renew their leases.
+    silent: HashSet<Writer>,
+}
+
+fn id(writer: Writer) -> WriterId {
+    WriterId { link: writer.into(), handle: 0 }
+}
+
+impl Database {
+    /// These writers have begun.
+    fn with(writers: RangeInclusive<Writer>) -> Self {
+        let mut empty = vec![0; 512];
+        (empty[0], empty[5]) = (13, 2);
+        let (past, ledger) = Versions::new(vec![Page::from(empty); 4], EVENTS.0);
+        let (log, outcomes, silent) = Default::default();
+        let mut this = Self {
+            sequencer: Sequencer::new(ledger, LEASE),
+            past,
+            now: Instant::now(),
+            log,
+            outcomes,
+            silent,
+        };
+        let changes = KEYS.map(|key| change(COUNTS, Action::Insert, key, 0)).collect();
+        assert_eq!(this.commit(0, Rows { changes, ..Rows::default() }), Committed);
+        this.flush();
+        writers.for_each(|writer| assert_eq!(this.begin(writer, false), Granted));
+        this
+    }
+
+    fn saved(&self) -> Version {
+        self.sequencer.ledger().saved()
+    }
+
+    fn outcome(&self, writer: Writer) -> Outcome {
+        self.outcomes[&writer]
+    }
+
+    fn ask(&mut self, writer: Writer, request: Request) -> Outcome {
+        self.outcomes.insert(writer, Waiting);
+        self.sequencer.submit(id(writer), request, writer, &self.past, self.now);
+        self.poll();
+        self.outcome(writer)
+    }
+
+    fn poll(&mut self) {
+        while let Some((writer, answer)) = self.sequencer.poll(&self.past, self.now) {
+            self.note(writer, answer);
+        }
+    }
+
+    fn note(&mut self, writer: Writer, answer: Answer) {
+        let outcome = match answer {
+            Answer::Begin(_) | Answer::Proceed { .. } => Granted,
+            Answer::Acquired { grant, .. } => grant.tickets.first().map_or(Granted, |it| After(it.floor)),
+            Answer::Guaranteed => Guaranteed,
+            Answer::Save { effects, .. } => {
+                self.log.push(effects);
+                Committed
+            }
+            Answer::Lost(_) => Lost,
+            other => panic!("{other:?}"),
+        };
+        assert_eq!(self.outcomes.insert(writer, outcome), Some(Waiting), "a request was answered twice");
+    }
+
+    /// Makes all commits so far durable.
+    fn flush(&mut self) {
+        for effects in std::mem::take(&mut self.log) {
+            self.past.append(&effects);
+            self.sequencer.saved(effects.version, self.now);
+        }
+        self.poll();
+    }
+
+    fn pass(&mut self, time: Duration) {
+        for _ in 0..time.as_millis() {
+            self.now += STEP;
+            for writer in self.outcomes.keys().filter(|writer| !self.silent.contains(writer)) {
+                self.sequencer.renew(id(*writer), self.now);
+            }
+            self.sequencer.tick(self.now);
+            self.poll();
+        }
+    }
+
+    fn begin(&mut self, writer: Writer, alone: bool) -> Outcome {
+        self.ask(writer, Request::Begin(Standing { alone, ..Standing::default() }))
+    }
+
+    fn roll_back(&mut self, writer: Writer) {
+        self.sequencer.end(id(writer), None, self.now);
+        self.poll();
+    }
+
+    fn acquire(&mut self, writer: Writer, needs: &Needs) -> Outcome {
+        let position =
+            Position { snapshot: self.saved(), reads: PageSet::new(), ceiling: u32::MAX, losses: 0 };
+        self.ask(writer, Request::Acquire(Acquisition::new(needs, position, Epoch(1)).into()))
+    }
+
+    fn lock(&mut self, writer: Writer, keys: RangeInclusive<i64>, mode: LockMode) -> Outcome {
+        self.acquire(
+            writer,
+            &Needs { keys: vec![Need { lock: Some(mode), ..need(COUNTS, keys) }], ..Needs::default() },
+        )
+    }
+
+    fn ticket(&mut self, writer: Writer, table: PageNo, kind: TicketKind, count: Option<u32>) -> Outcome {
+        let ids = vec![IdRequest { counter: Counter { table, sequence: None }, count, kind }];
+        self.acquire(writer, &Needs { ids, ..Needs::default() })
+    }
+
+    fn claim(&mut self, writer: Writer, page: PageNo) -> Outcome {
+        let want = Want::Page {
+            route: Route { page, tree: page, parent: None, is_last_child: false },
+            is_cached: true,
+        };
+        let (snapshot, reads) = (self.saved(), PageSet::new());
+        let claim = Claim { want, snapshot, reads, ceiling: u32::MAX, seen: None, class: page, losses: 0 };
+        self.ask(writer, Request::Claim { claim, is_leaf: true })
+    }
+
+    /// Asks for the guarantee that a commit of these rows needs.
+    fn guarantee(&mut self, writer: Writer, rows: &Rows) -> Outcome {
+        let writes = rows.changes.iter().map(|it| need(it.tree.root, it.rowid..=it.rowid)).collect();
+        self.guarantee_with(writer, rows, writes)
+    }
+
+    fn guarantee_with(&mut self, writer: Writer, rows: &Rows, writes: Vec<Need>) -> Outcome {
+        let rows = Rows { changes: Vec::new(), ..rows.clone() };
+        let terms = Guarantee { snapshot: self.saved(), reads: [1].into(), rows, writes };
+        self.ask(writer, Request::Guarantee(terms.into()))
+    }
+
+    fn commit(&mut self, writer: Writer, rows: Rows) -> Outcome {
+        let mut proposal = self.past.propose(self.saved(), &[], &[]);
+        proposal.rows = rows;
+        self.ask(writer, Request::Commit(proposal.into(), ()))
+    }
+
+    /// Adds one to a count, as a writer that is validated by pages does.
+    fn commit_pages(&mut self, writer: Writer, key: i64) -> Outcome {
+        let mut draft =
+            tree::Draft::new(self.pages(), self.sequencer.ledger().shape().page_size, std::iter::empty());
+        draft.apply(&self.increment(key).changes[0]).unwrap();
+        let writes: Vec<_> =
+            draft.finish().written.into_iter().map(|(number, (_, page))| (number.0, page)).collect();
+        self.ask(writer, Request::Commit(self.past.propose(self.saved(), &[], &writes).into(), ()))
+    }
+
+    fn pages(&self) -> impl Pages {
+        |number| self.past.page(number, self.saved()).ok_or(tree::Error::Malformed)
+    }
+
+    /// The durable rows of a table: each one's id and value.
+    fn rows(&self, table: PageNo) -> Vec<(i64, i64)> {
+        let mut rows = Vec::new();
+        let all = KeyRange { low: Bound::START, high: Bound::END };
+        let visit = |entry: &tree::Entry, _: &mut _| match entry.row().values().collect::<Vec<_>>()[..] {
+            [Value::Integer(id), Value::Integer(value)] => {
+                rows.push((id, value));
+                Ok(())
+            }
+            _ => Err(tree::Error::Malformed),
+        };
+        BTree::table(table).each_in(&all, &mut self.pages(), visit).unwrap();
+        rows
+    }
+
+    /// What it takes to read a durable count and add one to it.
+    fn increment(&self, key: i64) -> Rows {
+        let (tree, range) = (BTree::table(COUNTS), KeyRange::rowid(key));
+        let digest = tree.digest(&range, false, &mut 1, &mut self.pages()).unwrap();
+        let value = self.rows(COUNTS)[key as usize - 1].1;
+        Rows {
+            ranges: vec![RangeRead { tree, range, keys_only: false, digest }],
+            floors: Vec::new(),
+            changes: vec![change(COUNTS, Action::Update, key, value + 1)],
+        }
+    }
+}
+
+fn need(table: PageNo, keys: RangeInclusive<i64>) -> Need {
+    let range = KeyRange { low: KeyRange::rowid(*keys.start()).low, high: KeyRange::rowid(*keys.end()).high };
+    Need { tree: BTree::table(table), range, lock: None, leads_to: None }
+}
+
+fn change(table: PageNo, action: Action, rowid: i64, value: i64) -> Change {
+    Change { tree: BTree::table(table), action, rowid, record: record::encode([Value::Integer(value)]) }
+}
+
+/// What it takes to add a row with the exact id after `floor`.
+fn insert(table: PageNo, floor: i64) -> Rows {
+    Rows {
+        ranges: Vec::new(),
+        floors: vec![Floor::Exactly(Counter { table, sequence: None }, floor)],
+        changes: vec![change(table, Action::Insert, floor + 1, 0)],
+    }
+}
+
+/// The same with a loose id.
+fn insert_loose(table: PageNo, floor: i64) -> Rows {
+    let ticket = Ticket { table, floor, count: Some(1), loose: Some(Epoch(1)) };
+    Rows { floors: vec![Floor::Loose(Counter { table, sequence: None }, ticket)], ..insert(table, floor) }
+}
+
+/// Two sets of rows as one transaction's.
+fn both(mut one: Rows, other: Rows) -> Rows {
+    one.ranges.extend(other.ranges);
+    one.floors.extend(other.floors);
+    one.changes.extend(other.changes);
+    one
+}
