@@ -82,7 +82,6 @@ struct Place {
     owner: String,
     group: usize,
     version: u64,
-    epoch: u64,
 }
 
 struct Trial<'a> {
@@ -107,7 +106,7 @@ pub fn run(options: &Options) -> Result<()> {
     let listed: Value = serde_json::from_str(&trial.cluster.command(&["list", "--json"])?)?;
     trial.loaded = listed[0]["name"].as_str().context("the benchmark made no database")?.into();
 
-    println!("{:27}   stall  bystanders  their p99  a second  takeovers  unknown  wrong", "fault");
+    println!("{:27}   stall  bystanders  their p99  a second  leases lost  unknown  wrong", "fault");
     let faults = if options.only.is_empty() { Fault::value_variants() } else { &options.only };
     (0..options.rounds).flat_map(|_| faults).try_for_each(|fault| trial.measure(*fault))?;
     trial.cluster.stop()?;
@@ -131,7 +130,7 @@ impl Trial<'_> {
 
         let target = self.place(&self.loaded)?;
         let places = names.iter().map(|name| self.place(name)).collect::<Result<Vec<_>>>()?;
-        let done = AtomicBool::new(false);
+        let (done, lost_before) = (AtomicBool::new(false), self.leases_lost()?);
         let (output, writes) = thread::scope(|scope| {
             let writers: Vec<_> =
                 writers.into_iter().map(|db| scope.spawn(|| write_until(db, &done))).collect();
@@ -145,16 +144,13 @@ impl Trial<'_> {
         let mut latencies = latencies.concat();
         latencies.sort();
         let p99 = latencies.get(latencies.len() * 99 / 100).context("no bystander wrote anything")?;
-        let mut takeovers = self.place(&self.loaded)?.epoch - target.epoch;
-        for (name, before) in names.iter().zip(&places) {
-            takeovers += self.place(name)?.epoch - before.epoch;
-        }
+        let lost = self.leases_lost()? - lost_before;
 
         let report: Value =
             serde_json::from_slice(&output?.stdout).context("the benchmark gave no report")?;
         let figure = |name: &str| report[name].as_f64().or(report[0][name].as_f64()).unwrap_or(f64::NAN);
         println!(
-            "{:27} {:5.2} s {:9.2} s {:7.1} ms {:9.0} {takeovers:10} {:8} {:6}",
+            "{:27} {:5.2} s {:9.2} s {:7.1} ms {:9.0} {lost:12} {:8} {:6}",
             fault.to_possible_value().expect("none is hidden").get_name(),
             figure("write_stall_ms") / 1000.0,
             bystanders.as_secs_f64(),
@@ -228,6 +224,13 @@ impl Trial<'_> {
         isolation.heal()
     }
 
+    /// How often servers that were alive have lost their databases without handing them over.
+    fn leases_lost(&self) -> Result<usize> {
+        let count =
+            |log: Vec<u8>| String::from_utf8_lossy(&log).matches("its databases are given up").count();
+        fs::read_dir(self.cluster.data().join("logs"))?.map(|log| Ok(count(fs::read(log?.path())?))).sum()
+    }
+
     fn bench(&self) -> Command {
         let mut command = Command::new(self.options.build.join("pagefold"));
         command.args(["bench", "peak", "--json", "--on", self.cluster.url()]).args(&self.options.bench);
@@ -245,7 +248,7 @@ impl Trial<'_> {
         let info: Value = serde_json::from_str(&self.cluster.command(&["info", name, "--json"])?)?;
         let read = || {
             let (owner, group) = (info["owner"].as_str()?.into(), info["group"].as_u64()? as usize);
-            Some(Place { owner, group, version: info["version"].as_u64()?, epoch: info["epoch"].as_u64()? })
+            Some(Place { owner, group, version: info["version"].as_u64()? })
         };
         read().context("`pagefold info` gave an odd answer")
     }

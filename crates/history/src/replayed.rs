@@ -33,7 +33,10 @@ impl Replayed {
     ) -> Result<(), Error> {
         let stored = store.get(keys.manifest.clone()).await?;
         let stored = stored.ok_or_else(|| Error::Damaged("the database has no manifest".into()))?;
-        // A new manifest mostly comes of a fold, and then little of the log is left to read again.
+        if let Some(old) = slot.as_mut().filter(|old| old.stored != stored) {
+            old.replace_manifest(&stored)?;
+        }
+        // Any other new manifest mostly comes of a fold, and then little of the log is left to read again.
         if slot.as_ref().is_none_or(|old| old.stored != stored) {
             let mut new = Self::of_manifest(archive, stored).await?;
             if let Some(Self { state: old, .. }) = slot {
@@ -48,12 +51,26 @@ impl Replayed {
         log::replay(archive, store, keys, claims, state, Version(u64::MAX), log).await
     }
 
-    async fn of_manifest(archive: &Archive, stored: Bytes) -> Result<Self, Error> {
-        let (mut manifest, claims) = (Manifest::decode(&stored)?, Claims::default());
-        for layer in &mut manifest.layers {
-            layer.claim = claims.claim(layer);
+    /// Puts another manifest under the same tail, if it fits there and the tail has no layers of its own.
+    fn replace_manifest(&mut self, stored: &Bytes) -> Result<(), Error> {
+        let ((manifest, claims), old) = (decode_and_claim(stored)?, &self.state.manifest);
+        if manifest.folded == old.folded && self.state.layers().len() == old.layers.len() {
+            (self.stored, self.claims, self.state.manifest) = (stored.clone(), claims, Arc::new(manifest));
         }
+        Ok(())
+    }
+
+    async fn of_manifest(archive: &Archive, stored: Bytes) -> Result<Self, Error> {
+        let (manifest, claims) = decode_and_claim(&stored)?;
         let free = commits::free_in_layers(&archive.packs, &manifest, manifest.folded.version).await?;
         Ok(Self { stored, claims, state: State::new(Arc::new(manifest), free, archive.pages.new_shelf()) })
     }
+}
+
+fn decode_and_claim(stored: &[u8]) -> Result<(Manifest, Claims), Error> {
+    let (mut manifest, claims) = (Manifest::decode(stored)?, Claims::default());
+    for layer in &mut manifest.layers {
+        layer.claim = claims.claim(layer);
+    }
+    Ok((manifest, claims))
 }

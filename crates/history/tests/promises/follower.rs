@@ -8,7 +8,7 @@ use pagefold_format::PageNo;
 use pagefold_history::{Archive, DiskCache, Follower};
 use tempfile::TempDir;
 
-use crate::world::{Database, World};
+use crate::world::{DAY, Database, World};
 
 /// A server with a disk of its own.
 fn standby(world: &mut World, folder: &TempDir) -> Arc<Archive> {
@@ -44,7 +44,8 @@ async fn a_follower_that_stops_anywhere_takes_over_every_version_exactly() {
                 }
                 3..8 => db.history.fold().await.unwrap(),
                 8..10 => db.history.collect_now().await.unwrap(),
-                10..50 => {
+                10..14 => db.history.set_retention(DAY * rng.u32(1..100)).await.unwrap(),
+                14..50 => {
                     drop(tokio::time::timeout(Duration::from_millis(rng.u64(..60)), follower.step()).await)
                 }
                 _ => db.churn().await,

@@ -47,7 +47,7 @@ use crate::reply::{Caller, PeerId, Reply};
 /// How long an owner that is leaving waits for the writers under way.
 const LAST_CALL: Duration = Duration::from_millis(500);
 /// It stops waiting sooner if none of them commits for this long, since all the others stand still meanwhile.
-const LAST_CALL_GAP: Duration = Duration::from_millis(30);
+const LAST_CALL_GAP: Duration = Duration::from_millis(20);
 
 /// The owner of one database for one epoch.
 pub struct Owner {

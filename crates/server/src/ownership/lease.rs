@@ -46,6 +46,8 @@ const EXCUSED_FOR: Duration = Duration::from_secs(1);
 const LOOKS: u32 = 40;
 /// However long a look takes, it uses up no more than this part of that patience.
 const FEWEST_LOOKS: u32 = 8;
+/// How often a standby reads its owner's lease.
+const READS_IN_A_TERM: u32 = 6;
 /// A watcher gives up after this many looks in a row have failed.
 const MOST_FAILED_LOOKS: u32 = 3;
 /// The counter that asks a holder to resign. It can no longer renew, and spares others the wait if it can.
@@ -281,6 +283,7 @@ pub struct Leases {
     own: Mutex<Option<Arc<Lease>>>,
     taking: Flights<(), Result<Arc<Lease>, Refusal>>,
     watching: Flights<LeaseId, Result<bool, Refusal>>,
+    reading: Flights<LeaseId, Result<(), Refusal>>,
 }
 
 impl Leases {
@@ -300,6 +303,7 @@ impl Leases {
             own: Mutex::default(),
             taking: Flights::default(),
             watching: Flights::default(),
+            reading: Flights::default(),
         }
     }
 
@@ -372,6 +376,33 @@ impl Leases {
         self.watching.share(id, self.watch(id, seems_dead)).await
     }
 
+    /// Reads a lease until it is over, and revokes it if its term ends while it is in use and its holder
+    /// `seems_dead`. A large process that is killed takes so long to close its sockets that its clients ask late.
+    pub async fn revoke_when_dead<F>(&self, id: LeaseId, seems_dead: impl Fn() -> F) -> Result<(), Refusal>
+    where
+        F: Future<Output = bool>,
+    {
+        let key = key(&self.records, id);
+        let work = async {
+            let Some(mut watch) = key.get().await?.map(Watch::of) else { return Ok(()) };
+            loop {
+                let (began, term) = (Instant::now(), watch.seen.terms.term());
+                let next = began + term / READS_IN_A_TERM;
+                sleep_until(if began < watch.term_ends { next.min(watch.term_ends) } else { next }).await;
+                let Some(now) = key.get().await? else { return Ok(()) };
+                watch.note(now, began.elapsed());
+                if watch.has_run_out(true)
+                    && now.is_used()
+                    && timeout(term, seems_dead()).await == Ok(true)
+                    && key.swap(Some(&now), None).await?
+                {
+                    return Ok(());
+                }
+            }
+        };
+        self.reading.share(id, work).await
+    }
+
     async fn watch(&self, id: LeaseId, seems_dead: impl Future<Output = bool>) -> Result<bool, Refusal> {
         let (key, mut seems_dead) = (key(&self.records, id), pin!(maybe_done(seems_dead)));
         let Some(first) = key.get().await? else { return Ok(true) };
@@ -423,8 +454,7 @@ impl Watch {
 
     /// Whether `now` shows a holder that is alive, and that has had a request lately.
     fn shows_use(&self, now: Renewal) -> bool {
-        let is_used = |renewal: Renewal| renewal.count.is_multiple_of(2);
-        now != self.seen && now.count != RESIGN && (is_used(now) || is_used(self.seen))
+        now != self.seen && now.count != RESIGN && (now.is_used() || self.seen.is_used())
     }
 
     fn note(&mut self, now: Renewal, took: Duration) {

@@ -32,11 +32,15 @@ const REVIEW_EVERY: Duration = Duration::from_millis(500);
 const INVITATIONS_EVERY: Duration = Duration::from_millis(500);
 const INVITATIONS_AT_ONCE: usize = 64;
 const FOLLOW_EVERY: Duration = Duration::from_millis(200);
+/// A standby that has just become warm may be about to take over, so for a while it follows more closely.
+const FOLLOW_CLOSELY_EVERY: Duration = Duration::from_millis(15);
+const FOLLOW_CLOSELY_FOR: Duration = Duration::from_millis(700);
 const BEAT_EVERY: Duration = Duration::from_secs(1);
 /// A standby whose counter stands still for this long is given up.
 const SILENCE_LIMIT: Duration = Duration::from_secs(4);
 /// A standby whose owner has let go waits this long for a client to bring the database to it.
 const LINGER: Duration = Duration::from_secs(5);
+const SAME_OWNER_FOR: Duration = Duration::from_secs(30);
 const MOVE_POLL: Duration = Duration::from_millis(50);
 /// How long `pagefold move` lets the new owner warm up.
 const MOVE_PATIENCE: Duration = Duration::from_secs(300);
@@ -89,12 +93,32 @@ pub struct Standbys {
     promotions: AtomicU64,
 }
 
+#[derive(Default)]
 struct Followed {
     /// Locked while it is following.
     follower: tokio::sync::Mutex<Option<Follower>>,
+    /// Whether it has caught up since its last invitation.
+    is_warm: AtomicBool,
     promoted: Notify,
     /// Has the standby beat at once.
     news: Notify,
+}
+
+impl Followed {
+    async fn keep_following(&self, database: DatabaseId) {
+        let (mut follower, mut closely_until) = (self.follower.lock().await, Instant::now());
+        while let Some(follower) = follower.as_mut() {
+            match follower.step().await {
+                Ok(true) if !self.is_warm.swap(true, Relaxed) => {
+                    closely_until = Instant::now() + FOLLOW_CLOSELY_FOR;
+                    self.news.notify_one();
+                }
+                Ok(_) => {}
+                Err(error) => tracing::debug!(%database, %error, "a standby will try again to catch up"),
+            }
+            sleep(if Instant::now() < closely_until { FOLLOW_CLOSELY_EVERY } else { FOLLOW_EVERY }).await;
+        }
+    }
 }
 
 /// Marks a database as moving, until it is dropped.
@@ -371,10 +395,11 @@ impl Node {
             let mut all = self.standbys.followed.lock();
             let followed = all.entry(database).or_insert_with(|| {
                 let follower = Some(Follower::new(&self.archive, database)).into();
-                let followed = Arc::new(Followed { follower, promoted: Notify::new(), news: Notify::new() });
+                let followed = Arc::new(Followed { follower, ..Followed::default() });
                 tasks.spawn(self.clone().stand_by(group, database, followed.clone()));
                 followed
             });
+            followed.is_warm.store(false, Relaxed);
             followed.news.notify_one();
         }
         Ok(())
@@ -382,23 +407,12 @@ impl Node {
 
     /// Follows a database until this server is promoted or dismissed.
     async fn stand_by(self: Arc<Self>, group: Arc<Group>, database: DatabaseId, followed: Arc<Followed>) {
-        let (is_warm, mut last_record) = (AtomicBool::new(false), None);
-        let follow = async {
-            let mut follower = followed.follower.lock().await;
-            while let Some(follower) = follower.as_mut() {
-                match follower.step().await {
-                    Ok(true) if !is_warm.swap(true, Relaxed) => followed.news.notify_one(),
-                    Ok(_) => {}
-                    Err(error) => tracing::debug!(%database, %error, "a standby will try again to catch up"),
-                }
-                sleep(FOLLOW_EVERY).await;
-            }
-        };
+        let mut last_record = None;
         let beat = async {
             let mut needed_at = Instant::now();
             while needed_at.elapsed() < LINGER && self.accepting().is_ok() {
                 _ = timeout(BEAT_EVERY, followed.news.notified()).await;
-                let is_warm = is_warm.load(Relaxed);
+                let is_warm = followed.is_warm.load(Relaxed);
                 // While the store is away, a takeover is as likely as it will ever be.
                 if self.beat(&group, database, is_warm, &mut last_record).await != Ok(false) {
                     needed_at = Instant::now();
@@ -409,12 +423,30 @@ impl Node {
             biased;
             () = followed.promoted.notified() => {}
             () = beat => {}
-            () = follow => {}
+            () = followed.keep_following(database) => {}
+            () = self.keep_reading_lease(&group, database) => {}
         }
         self.standbys.followed.lock().retain(|_, other| !Arc::ptr_eq(other, &followed));
         if last_record.is_some() {
             // If it is left, the next owner to want a standby replaces it.
             _ = Standby::key(&group, database).swap(last_record.as_ref(), None).await;
+        }
+    }
+
+    /// Revokes the lease of a database's owner as soon as that is safe, if it dies.
+    async fn keep_reading_lease(&self, group: &Group, database: DatabaseId) {
+        loop {
+            if let Ok(Some(Deed { title: Title::Held { server, lease, .. }, .. })) =
+                Deed::key(group, database).get().await
+            {
+                let read =
+                    group.leases.revoke_when_dead(lease, || (self.groups.host().is_refusing)(server.clone()));
+                // The deed may pass to another owner while that lease goes on.
+                if timeout(SAME_OWNER_FOR, read).await.is_err() {
+                    continue;
+                }
+            }
+            sleep(FOLLOW_EVERY).await;
         }
     }
 

@@ -29,6 +29,12 @@ pub struct Renewal {
     pub terms: Terms,
 }
 
+impl Renewal {
+    pub fn is_used(self) -> bool {
+        self.count.is_multiple_of(2)
+    }
+}
+
 /// The times that a holder asks others to wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {

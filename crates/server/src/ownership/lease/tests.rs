@@ -184,6 +184,22 @@ async fn a_holder_does_not_resign_because_an_election_has_sent_its_clients_elsew
     assert_eq!(watcher.outlive(lease.id, async { false }).await, Ok(false));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_standby_revokes_a_lease_unasked_only_if_its_holder_has_both_stopped_and_seems_dead() {
+    for (has_stopped, seems_dead) in [(true, true), (true, false), (false, true)] {
+        let [(holder, cable), (standby, _)] = two_servers();
+        let lease = take_and_use(&holder).await;
+        let stop = async {
+            sleep(millis(500)).await;
+            cable.stall_for(millis(if has_stopped { 60_000 } else { 0 }));
+        };
+        let revoke = timeout(millis(850), standby.revoke_when_dead(lease.id, async || seems_dead));
+        let is_revoked = tokio::join!(revoke, stop).0.is_ok();
+        assert_eq!(is_revoked, has_stopped && seems_dead);
+        assert!(!(is_revoked && lease.is_in_term()));
+    }
+}
+
 #[test]
 fn a_lease_is_renewed_while_every_worker_is_busy_but_not_for_ever() {
     let records = Records::new(Arc::new(Memory::default()), Upgrade::default());
