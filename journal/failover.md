@@ -48,7 +48,7 @@ never see one, and are waited for as long as they expect. An old extension takes
 
 The log and the manifest are facts, whoever owns the database, so they can be read without a fence. A takeover is now the last
 step of following, and a cold one is the same code with nothing read yet. When the manifest changes, the follower reads the
-short log after it again instead of cutting its tail in two, and keeps its cached pages.
+short log after it again instead of cutting its tail in two, and keeps its cached pages. After a merge it keeps its tail too.
 
 A standby that only copied what the manifest names would lack the newest layer for a moment after each fold, and every read
 that misses the cache needs that layer's root. So the owner announces a layer first, and gives the standby a second to copy it.
@@ -56,3 +56,63 @@ It does not wait if fold is falling behind, or for the packs of a large commit.
 
 A planned move uses the same parts. The old owner appoints the new one as standby, serves until that is warm, lets the writers
 under way finish, and gives up the deed.
+
+## Measured
+
+`pagefold-audit stalls` gave each try a run of `pagefold bench peak`: 200 processes offer 5,900 transactions a second to a
+200 MB database, on four servers, two etcd groups and Ceph. Two such clusters ran side by side on an otherwise quiet machine
+of 32 cores. The figures are the longest times without an acknowledged write, in seconds, to the nearest 0.01 s. "Machine" pauses
+the owner, its group's etcd leader, an OSD, a monitor and the gateway that every server was using. The last column is the p99 of
+writes to small databases that did not share the victim. No try had an unknown outcome or a wrong answer.
+
+The first round was at "Test that a standby takes over while the pack store hangs". Its time ran out before ten tries each.
+
+| fault | tries | bystanders' p99 |
+| --- | --- | --- |
+| none | 0.05, 0.02 | 10 to 11 ms |
+| killed | 0.43, 0.43, 0.41, 0.44, 0.40, 0.44, 0.48 | 10 to 14 ms |
+| paused | 0.72, 0.70, 0.76, 0.77, 0.71, 0.75 | 9 to 13 ms |
+| cut off | 0.72, 0.76, 0.77, 0.73, 0.78, 0.76 | 10 to 12 ms |
+| machine | 1.01, 0.94, 0.82, 0.89, 0.78, 1.01, 0.76 | 9 to 14 ms |
+| moved | 0.07, 0.05, 0.07, 0.07, 0.07, 0.04, **0.13** | 10 to 12 ms |
+| SIGTERM | 0.07, 0.06, 0.05, 0.08, 0.10, 0.06, 0.06 | 9 to 12 ms |
+
+A kill should have cost the term and a takeover, 0.33 s, and did with a 20 MB database. My explanation is that the kernel frees a
+process's memory before it closes its sockets, so that a larger server's clients hear of its death later. I did not time that. The
+standby now reads its owner's lease six times in a term, and revokes it unasked if the term has ended and connections are refused.
+It does not do so for mere silence, which would leave a starved server less time than it has now. For the slow move I suspected
+a replay of the whole tail after a merge. That is now avoided, and a standby follows closely just before a move.
+
+**Under load.** On a machine with other work and a load average of 60 to 160, a development build went through fifteen tries of
+these faults and of a paused etcd leader, which moved nothing. Single requests to etcd took up to 2 s. I read the logs of the seven
+under the heaviest load, and only victims had lost a lease. But failovers were slower, as they are meant to be: up to 1.9 s for a
+kill, and 0.5 s for a move. An owner that
+reached etcd but none of its clients cost 1.02 s and 1.19 s there, and one that reached its clients but not etcd 0.72 s.
+
+**The simulation** now also has elections, slow stores, pauses about as long as a term, standbys and moves. Half of its
+connections to live servers seem refused. At every step it checks that no lease which is still trusted has been revoked.
+I broke one line at a time and ran 1,000 seeds.
+
+| broken | seeds that fail |
+| --- | --- |
+| a refused connection is taken as proof | 999 |
+| a successor waits 275 ms, whatever term was recorded | 961 |
+| the term is counted from after the renewal | 159 |
+| a follower keeps its cached pages across a gap in the log | 35 |
+| a shorter term is obeyed only once its write is confirmed | 1; a test of its own stages that |
+
+## What went wrong
+
+Reading the first version again showed a way for an election to cause a takeover after all. An owner that cannot renew sends its
+clients to another server. While they wait there, it hears no requests, and so looks like an owner that nobody can reach, which
+is asked to resign. A holder now does not call itself unused for a second after a late renewal, and a client keeps probing an
+owner that answers while it asks about it.
+
+## Left open
+
+- An hour at 80% of the processors has not been run, nor has any of this on separate machines.
+- A database without a standby, or one larger than half of the disk cache, still waits for Ceph when a machine is lost. So does one
+  whose last commit was a large one, for the moment until its packs are copied.
+- A standby keeps in memory only the pages that are written. Those that are only read come from its disk at first.
+- The hand-over from a server of the previous release is as cold as it was.
+- A standby is chosen by host name and load, and knows nothing of racks.

@@ -52,7 +52,8 @@ fault, so single requests also queued for seconds. No run had an error, an unkno
 | owner told to leave | 0.26 s, 0.29 s |
 | etcd's leader killed | 0.47 s, 0.21 s; no database moved |
 
-Nearly all of a failover is the lease. It cannot be much shorter, since it has to outlast an election in etcd.
+Nearly all of a failover was the lease. I thought that it could not be much shorter, since it had to outlast an election in etcd.
+[failover.md](failover.md) says how it became 0.25 s, and replaces the times on this page.
 [stalls.md](stalls.md) has later figures, with partitions.
 
 **Draining.** Twenty writers raised one counter while its owner was told to leave, eight times for each row.

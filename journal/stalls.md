@@ -1,5 +1,7 @@
 # What a fault costs
 
+This is the state at 918622f. [failover.md](failover.md) has what replaced its leases and its cold takeovers.
+
 ## The problem
 
 At `peak` load, writes may stall for 1 s when etcd's leader is killed, and for 4 s when an owner is killed, paused or
