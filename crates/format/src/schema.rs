@@ -4,6 +4,7 @@ use std::collections::{HashSet, VecDeque};
 use std::fmt;
 
 use crate::btree::{Node, read_varint};
+use crate::search::Encoding;
 use crate::{Page, PageNo};
 
 /// No more of a schema than this is searched.
@@ -21,9 +22,15 @@ pub struct Entry<'a> {
 
 impl fmt::Display for Entry<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        // The kind is a word in ASCII, so it shows the encoding where page 1 is not at hand.
+        let encoding = match self.kind {
+            [_, 0, ..] => Encoding::Utf16Le,
+            [0, ..] => Encoding::Utf16Be,
+            _ => Encoding::Utf8,
+        };
         let [kind, name] =
-            [self.kind, self.name].map(|text| String::from_utf8_lossy(&text[..text.len().min(LONGEST_NAME)]));
-        write!(f, "{kind} {name}")
+            [self.kind, self.name].map(|text| encoding.decode(&text[..text.len().min(LONGEST_NAME)]));
+        write!(f, "{} {}", String::from_utf8_lossy(&kind), String::from_utf8_lossy(&name))
     }
 }
 

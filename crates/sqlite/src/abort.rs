@@ -18,15 +18,16 @@ pub const CHECK_EVERY_READ: &str = "mmap_size = 1";
 const ABANDONED: &str =
     "a transaction that had failed was left open, and has now been rolled back; this statement has not run";
 
-/// How to end a sealed transaction that the application has left open. Either way the statement that is starting
-/// fails with one of the codes after which SQLite may have rolled back. A busy error would invite a retry of
-/// that statement alone, and so save the second half of a transaction.
+/// What to do to SQLite's transaction, from the trace callback.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Recovery {
-    /// The statement then gets its error from the file.
-    RollBack,
-    /// For a statement that may not come to the file.
+    /// Ends a sealed transaction that the application has left open. The statement that is starting fails with
+    /// one of the codes after which SQLite may have rolled back. A busy error would invite a retry of that
+    /// statement alone, and so save the second half of a transaction.
     RollBackAndInterrupt,
+    /// Opens an empty transaction in place of one that SQLite has rolled back, as the application is about to be told
+    /// no more than that one statement was busy.
+    Reopen,
 }
 
 /// Why the open transaction can't commit, and what has been done to SQLite about that.
@@ -35,10 +36,34 @@ pub struct Abort {
     reason: Option<Error>,
     /// A failure that the application may not have heard of. It outlasts the transaction.
     unreported: Option<Failure>,
-    /// Why `RELEASE` failed, for as long as the empty transaction that it left may be open.
-    failed_release: Option<Error>,
+    /// Why a transaction was rolled back, for as long as an empty one may be open in its place.
+    emptied: Option<Error>,
+    /// Why SQLite has rolled back a transaction inside the statement that is being stepped.
+    lost: Option<Error>,
+    interrupted: Option<Interrupted>,
     wanted: Seal,
     applied: Seal,
+}
+
+/// The statement before which a transaction was rolled back for the application.
+///
+/// SQLite forgets an interruption if it prepares the statement again, as after a change of schema, and tells of no
+/// second start. So the file fails too: for anybody until another statement starts, and then for that second run.
+struct Interrupted {
+    statement: usize,
+    reprepares: u32,
+    failure: Failure,
+    is_latest: bool,
+}
+
+impl Interrupted {
+    fn is_run_again(&self, statement: Statement<'_>) -> bool {
+        statement.id() == self.statement && statement.reprepares() > self.reprepares
+    }
+
+    fn is_due(&self, host: &Host) -> bool {
+        self.is_latest || host.running().any(|statement| self.is_run_again(statement))
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -67,14 +92,29 @@ impl Abort {
     /// After any error but a busy one from the outermost `RELEASE`, SQLite rolls back and yet stays out of
     /// autocommit mode. What followed would never be committed, and a second `RELEASE` would succeed.
     pub fn note_failed_release(&mut self, reason: Error) {
-        self.failed_release = Some(reason);
+        self.emptied = Some(reason);
+    }
+
+    /// SQLite is rolling back a transaction that has written, because it could not end a statement. It does so whatever
+    /// the code was, and a reset may tell nobody.
+    pub fn note_unasked_rollback(&mut self, can_reopen: bool) {
+        let Some(reason) = &self.reason else { return };
+        let message = format!("a transaction was rolled back as a statement ended or was reset: {reason}");
+        self.unreported.get_or_insert(Failure { message, ..abandoned(reason) });
+        self.lost = can_reopen.then(|| reason.clone());
+    }
+
+    /// [`Recovery::Reopen`] has been done, and the empty transaction takes over the telling.
+    pub fn note_reopened(&mut self) {
+        self.emptied = self.lost.take();
+        self.unreported = None;
     }
 
     /// Fails a statement that takes a snapshot in what may be that empty transaction, and so has SQLite end it.
     /// With the trace callback it has been ended before.
-    pub fn end_failed_release(&mut self, host: &Host) -> Result<(), Failure> {
-        match self.failed_release.take().filter(|_| !host.autocommit()) {
-            Some(reason) => Err(Failure::new(ffi::IOERR_LOCK, format!("{ABANDONED}: {reason}"))),
+    pub fn end_emptied(&mut self, host: &Host) -> Result<(), Failure> {
+        match self.emptied.take().filter(|_| !host.autocommit()) {
+            Some(reason) => Err(Failure { code: ffi::IOERR_LOCK, ..abandoned(&reason) }),
             None => Ok(()),
         }
     }
@@ -90,12 +130,16 @@ impl Abort {
         self.unreported = Some(failure);
     }
 
-    pub fn unreported(&self) -> Option<&Failure> {
-        self.unreported.as_ref()
+    /// What the statements that are running must fail with.
+    pub fn unreported(&self, host: Option<&Host>) -> Option<&Failure> {
+        let due = || self.interrupted.as_ref().filter(|it| host.is_some_and(|host| it.is_due(host)));
+        self.unreported.as_ref().or_else(|| Some(&due()?.failure))
     }
 
     pub fn mark_reported(&mut self) {
         self.unreported = None;
+        self.interrupted = None;
+        self.lost = None;
     }
 
     /// The pragmas that bring SQLite into line. They come back to the file, so it is for the caller to run
@@ -113,33 +157,49 @@ impl Abort {
         pragmas
     }
 
-    /// What to do about a statement that is starting, if it shows that the application is not going to roll back.
+    /// Says why, if a statement that is starting shows that the application is not going to roll back. The caller
+    /// must then do [`Recovery::RollBackAndInterrupt`].
     ///
     /// Beside an open cursor nothing is done, since an interruption would last until that is reset.
-    pub fn recover(&mut self, host: &Host, starting: Statement<'_>) -> Option<(Recovery, Failure)> {
-        self.failed_release.take_if(|_| host.autocommit());
-        let reason = self.reason.as_ref().filter(|_| self.wanted.reads).or(self.failed_release.as_ref())?;
+    pub fn note_start(&mut self, host: &Host, starting: Statement<'_>) -> Option<Failure> {
+        self.interrupted.take_if(|it| it.statement == starting.id() || starting.writes());
+        self.interrupted.iter_mut().for_each(|it| it.is_latest = false);
+        self.emptied.take_if(|_| host.autocommit());
+        let reason = self.reason.as_ref().filter(|_| self.wanted.reads).or(self.emptied.as_ref())?;
         // A module may write as the transaction commits, and the commit should then be busy and not read-only.
         self.wanted.writes &= !starting.commits();
         let is = |verbs| starting.verb().is_some_and(|verb| sql::is_any(verb, verbs));
         if host.autocommit()
             || host.only_running().is_none()
-            || is(&["rollback"])
-            || is(&["commit", "end", "release"]) && self.failed_release.is_none()
+            || starting.rolls_back()
+            || starting.commits() && self.emptied.is_none()
             || is(&["pragma"]) && !starting.writes()
         {
             return None;
         }
-        // A conflict is never an I/O error.
-        let is_conflict = matches!(reason, Error::Conflict { .. } | Error::Busy(_));
-        let code = if is_conflict { ffi::INTERRUPT } else { ffi::IOERR_LOCK };
-        let failure = Failure::new(code, format!("{ABANDONED}: {reason}"));
-        let misses_this_file = is(&["begin", "savepoint", "commit", "end", "release"]);
-        if !misses_this_file {
-            // An interruption alone is forgotten if the statement is prepared again, as after a change of schema.
-            self.report_later(failure.clone());
-        }
-        let may_miss_this_file = misses_this_file || host.others().next().is_some();
-        Some((if may_miss_this_file { Recovery::RollBackAndInterrupt } else { Recovery::RollBack }, failure))
+        let failure = abandoned(reason);
+        let may_read = !is(&["begin", "savepoint"]) && !starting.commits();
+        self.interrupted = may_read.then(|| Interrupted {
+            statement: starting.id(),
+            reprepares: starting.reprepares(),
+            failure: failure.clone(),
+            is_latest: true,
+        });
+        Some(failure)
     }
+
+    /// A statement has ended or is about to be reset. `was_stepping` unless it ran inside another.
+    pub fn note_end(&mut self, ending: Statement<'_>, was_stepping: bool) -> Option<Recovery> {
+        if let Some(unheard) = self.interrupted.take_if(|it| it.is_run_again(ending)) {
+            // It has been run again, and did not come to this file.
+            self.report_later(unheard.failure);
+        }
+        (was_stepping && ending.writes() && self.lost.is_some()).then_some(Recovery::Reopen)
+    }
+}
+
+fn abandoned(reason: &Error) -> Failure {
+    // A conflict is never an I/O error.
+    let is_conflict = matches!(reason, Error::Conflict { .. } | Error::Busy(_));
+    Failure::new(if is_conflict { ffi::INTERRUPT } else { ffi::IOERR_LOCK }, format!("{ABANDONED}: {reason}"))
 }

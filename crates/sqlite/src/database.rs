@@ -41,8 +41,8 @@ const NOT_SAVED: &str = "SQLite ended a commit that Pagefold did not recognize; 
 const ALREADY_SAVED: &str = "the last commit is saved, but SQLite has not ended its transaction: \
     either an attached file failed to commit with it, or locking_mode is EXCLUSIVE";
 
-/// `sqlite3_serialize` puts zeros for a page that it could not read, so it waits out an outage of this length.
-const SERIALIZE_TIMEOUT: Duration = Duration::from_secs(600);
+/// A read whose failure SQLite could not pass on waits out an outage of this length.
+const LONGEST_OUTAGE: Duration = Duration::from_secs(600);
 
 /// The header's bytes from the change counter on. SQLite reads them as each transaction begins, and
 /// keeps its cache if they are as it left them.
@@ -137,7 +137,10 @@ impl Database {
     pub fn hear(&mut self, event: Event, statement: Statement<'_>) -> Option<Recovery> {
         let host = self.host?;
         match event {
-            Event::End => _ = self.stepping.take_if(|id| *id == statement.id()),
+            Event::End => {
+                let was_stepping = self.stepping.take_if(|id| *id == statement.id()).is_some();
+                return self.abort.note_end(statement, was_stepping);
+            }
             Event::Row => self.tracker.note_row(&host, statement, &mut self.connection),
             Event::NestedStart => self.tracker.note_start(statement, true, &mut self.connection),
             Event::Start => {
@@ -146,12 +149,17 @@ impl Database {
                 self.is_shared = true;
                 // With `:memory:` for a main database there is no file to hear of it from.
                 self.may_lack_journal |= self.is_unguarded && statement.is_pragma("journal_mode");
-                let (recovery, failure) = self.abort.recover(&host, statement)?;
+                let failure = self.abort.note_start(&host, statement)?;
                 self.failed(failure);
-                return Some(recovery);
+                return Some(Recovery::RollBackAndInterrupt);
             }
         }
         None
+    }
+
+    /// [`Recovery::Reopen`] has been done.
+    pub fn note_reopened(&mut self) {
+        self.abort.note_reopened();
     }
 
     pub fn is_locked(&self) -> bool {
@@ -177,7 +185,7 @@ impl Database {
             if host.locks_exclusively() {
                 return Err(Failure::new(ffi::IOERR_LOCK, exclusive::REFUSED));
             }
-            self.abort.end_failed_release(&host)?;
+            self.abort.end_emptied(&host)?;
             self.listen_for_pragmas(&host);
             if !self.connection.is_read_only() {
                 let is_retry = std::mem::take(&mut self.wants_exclusive) && purpose::needs_exclusive(&host);
@@ -254,6 +262,28 @@ impl Database {
         failure
     }
 
+    /// Whether a read should be tried again, because SQLite would make a wrong answer or a silent loss of its failure.
+    ///
+    /// `sqlite3_serialize` puts zeros for the page, and an integrity check calls it damaged. A full-text index may
+    /// read as a statement with `RETURNING` is reset, and SQLite then rolls back the whole transaction.
+    fn must_wait_out(&self, error: &Error) -> bool {
+        let Some(host) = &self.host else { return false };
+        let is_resetting = || self.being_reset(host).any(|it| it.sql().is_some());
+        match error {
+            Error::Unavailable(_) => is_serializing(host) || host.is_checking_integrity() || is_resetting(),
+            Error::Busy(_) => is_serializing(host),
+            _ => false,
+        }
+    }
+
+    /// The statements that have given the application a result, and may now be ending where it does not listen.
+    fn being_reset<'a>(&self, host: &'a Host) -> impl Iterator<Item = Statement<'a>> + use<'a> {
+        let stepping = self.stepping;
+        host.running().filter(move |it| {
+            it.answers_before_it_ends() && it.may_be_at_a_row() && stepping != Some(it.id())
+        })
+    }
+
     /// Tells SQLite of a failed read, in a way that leaves nothing resting on it.
     fn read_failed(&mut self, error: &Error) -> Failure {
         let Some(host) = self.host else { return Failure::of(error, During::Open) };
@@ -261,6 +291,7 @@ impl Database {
             let message = format!("sqlite3_serialize left out a page: {error}");
             self.abort.report_later(Failure::new(ffi::IOERR_READ, message));
         }
+        stop_integrity_check(&host, error);
         let (is_hidden, has_written) = (host.may_hide_errors(), self.lock >= ffi::LOCK_RESERVED);
         if is_hidden {
             self.cookie.force_reload();
@@ -288,7 +319,7 @@ impl Database {
 
     /// Fails with what the application has yet to hear of, until that is sure to reach it.
     fn report_late(&mut self) -> Result<(), Failure> {
-        let Some(failure) = self.abort.unreported().cloned() else { return Ok(()) };
+        let Some(failure) = self.abort.unreported(self.host.as_ref()).cloned() else { return Ok(()) };
         // The application's statement takes the first lock itself, before any module's runs inside it.
         let is_hidden = |host: Host| host.running().nth(1).is_some() || is_serializing(&host);
         if self.lock != ffi::LOCK_NONE && self.host.is_some_and(is_hidden) {
@@ -342,6 +373,7 @@ impl Database {
             // The transaction stays as it is. It is for the application to roll back, or else `hear` does.
             self.abort.seal(reason.clone(), self.lock >= ffi::LOCK_RESERVED);
             self.cookie.force_reload();
+            self.host.inspect(|host| stop_integrity_check(host, &reason));
             return Err(self.nested_failure(&reason));
         }
         self.refuse_exclusive_mode(ffi::IOERR_READ)
@@ -370,6 +402,7 @@ impl Database {
             return;
         }
         self.cache_is_suspect |= matches!(self.write, Write::Buffered(_));
+        self.look_for_unasked_rollback();
         self.tracker.note_unlock(&mut self.connection);
         // A rollback has put pages from the journal into SQLite's cache, where an open cursor would find them.
         let is_mixed = self.tracker.take_fatal().is_some() || self.connection.has_outlived_journal();
@@ -389,6 +422,20 @@ impl Database {
         }
         self.mailbox.set_padded(level != ffi::LOCK_NONE && self.connection.is_padded());
         self.waiter.renew();
+    }
+
+    /// Sees to it that the application hears, if a failed transaction is ending at the end of one of its statements.
+    fn look_for_unasked_rollback(&mut self) {
+        let has_failed = self.lock >= ffi::LOCK_RESERVED && self.abort.reason().is_some();
+        let Some(host) = self.host.filter(|_| has_failed) else { return };
+        if host.running().any(Statement::rolls_back) {
+            return;
+        }
+        let is_in_transaction = !host.autocommit() && host.running().any(Statement::writes);
+        if is_in_transaction || self.being_reset(&host).next().is_some() {
+            let is_stepping = host.running().any(|it| self.stepping == Some(it.id()));
+            self.abort.note_unasked_rollback(is_in_transaction && is_stepping);
+        }
     }
 
     /// SQLite has written all that it has, for a commit or for a rollback.
@@ -448,8 +495,7 @@ impl Database {
             // A backup takes any other busy error to mean that it should repeat this very commit.
             return Failure { code: ffi::BUSY_SNAPSHOT, ..failure };
         }
-        let is_being_reset = |it: &Statement<'_>| it.may_be_at_a_row() && self.stepping != Some(it.id());
-        if host.running().filter(is_being_reset).any(Statement::answers_before_it_ends) {
+        if self.being_reset(&host).next().is_some() {
             let message = format!("a statement that had seemed to succeed failed as it was reset: {error}");
             self.abort.report_later(Failure::new(ffi::IOERR_LOCK, message));
         }
@@ -550,10 +596,7 @@ impl Contents for Database {
         let found = loop {
             match self.connection.read(buffer, offset, &mut self.waiter) {
                 Ok(found) => break found,
-                Err(Error::Unavailable(_) | Error::Busy(_))
-                    if self.host.as_ref().is_some_and(is_serializing)
-                        && began.elapsed() < SERIALIZE_TIMEOUT =>
-                {
+                Err(error) if began.elapsed() < LONGEST_OUTAGE && self.must_wait_out(&error) => {
                     std::thread::sleep(Duration::from_millis(20));
                 }
                 Err(error) => {
@@ -630,6 +673,13 @@ impl Contents for Database {
             pragmas.push(CHECK_EVERY_READ);
         }
         self.host.filter(|_| !pragmas.is_empty()).map(|host| (host, pragmas))
+    }
+}
+
+/// Fails an integrity check that is running, which would otherwise call a page damaged that it was only refused.
+fn stop_integrity_check(host: &Host, error: &Error) {
+    if !matches!(error, Error::Damaged(_)) && host.is_checking_integrity() {
+        host.interrupt();
     }
 }
 

@@ -118,15 +118,19 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
     pragmas.into_iter().flat_map(|(_, pragmas)| pragmas).for_each(|pragma| host.set_pragma(pragma));
     let file = IdleFile { database: cell, host };
     match (recovery, event) {
-        (Some(recovery), _) => {
-            host.roll_back();
-            if recovery == Recovery::RollBackAndInterrupt {
-                host.interrupt();
+        (Some(Recovery::RollBackAndInterrupt), _) => {
+            host.execute(c"ROLLBACK");
+            host.interrupt();
+        }
+        (Some(Recovery::Reopen), _) if host.autocommit() => {
+            host.execute(c"BEGIN");
+            if let (false, Ok(mut database)) = (host.autocommit(), cell.try_lock()) {
+                database.note_reopened();
             }
         }
         (None, Event::Start) => _ = file.start(statement),
         (None, Event::End) => _ = file.end(statement),
-        (None, Event::NestedStart | Event::Row) => {}
+        (Some(Recovery::Reopen), _) | (None, Event::NestedStart | Event::Row) => {}
     }
 }
 

@@ -163,9 +163,9 @@ impl Host {
     }
 
     /// Only for the trace callback, which may run statements.
-    pub fn roll_back(&self) {
+    pub fn execute(&self, sql: &CStr) {
         // SAFETY: the connection is open.
-        unsafe { self.api.exec(self.db(), c"ROLLBACK".as_ptr(), null_mut(), null_mut(), null_mut()) };
+        unsafe { self.api.exec(self.db(), sql.as_ptr(), null_mut(), null_mut(), null_mut()) };
     }
 
     /// Makes every statement fail, until none is running.
@@ -220,6 +220,11 @@ impl Host {
     pub fn serializer(&self) -> Option<Statement<'_>> {
         let is_its_text = |text: &[u8]| text.starts_with(b"PRAGMA \"") && text.ends_with(b"\".page_count");
         self.running().find(|statement| statement.sql().is_some_and(is_its_text))
+    }
+
+    /// Whether `PRAGMA integrity_check` or `quick_check` is running.
+    pub fn is_checking_integrity(&self) -> bool {
+        self.running().any(|it| it.is_pragma("integrity_check") || it.is_pragma("quick_check"))
     }
 
     /// The connection's open databases other than this file.
@@ -411,6 +416,11 @@ impl<'a> Statement<'a> {
     /// Whether it is `COMMIT`, or a `RELEASE` that may be one.
     pub fn commits(self) -> bool {
         self.verb().is_some_and(|verb| sql::is_any(verb, &["commit", "end", "release"]))
+    }
+
+    /// Whether it is `ROLLBACK`, perhaps only to a savepoint.
+    pub fn rolls_back(self) -> bool {
+        self.verb().is_some_and(|verb| sql::is_any(verb, &["rollback"]))
     }
 
     /// Its first word.

@@ -37,9 +37,14 @@ fn bundled_sqlite() -> PathBuf {
 }
 
 fn fail_every_request_of(scenario: &str) {
-    for library in [None, Some(&*NEWEST_SQLITE)] {
+    // Validation by rows makes other requests, and SQLite's cache is emptied between statements.
+    let ways =
+        [None, Some(&*NEWEST_SQLITE)].map(|library| [(library, None), (library, Some("--force-rows"))]);
+    for (library, option) in ways.into_iter().flatten() {
         let proxy = Ports::claim();
-        let pagefold = Pagefold::serve_with(&["--advertise", &format!("127.0.0.1:{}", proxy.first)]);
+        let address = format!("127.0.0.1:{}", proxy.first);
+        let pagefold = Pagefold::serve_with(&[&["--advertise", &address], option.as_slice()].concat());
+        println!("The server's option: {option:?}");
         let mut python = pagefold.client("/usr/bin/python3");
         python.arg("-B").arg(repository().join("tests/tests/failed_requests/trial.py")).arg(extension());
         python.args([proxy.first, pagefold.port()].map(|port| port.to_string())).arg(scenario);
@@ -66,6 +71,8 @@ scenarios! {
     modules_inside_triggers_stay_right: "triggers",
     a_blob_is_saved_or_the_application_hears: "blobs",
     a_returned_row_is_saved_or_the_application_hears: "returning",
+    a_full_text_index_that_flushes_as_a_statement_ends_loses_nothing_unheard: "flushes",
+    an_integrity_check_never_calls_a_sound_database_damaged: "integrity",
     a_backup_is_whole_or_fails: "backup_from",
     a_restore_is_all_or_nothing_and_ends: "backup_into",
     a_serialized_image_is_whole_or_refused: "serialize",

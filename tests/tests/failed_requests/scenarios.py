@@ -214,6 +214,38 @@ def returning():
     return with_orders([[commits_quietly(first_row)], [add], transaction(first_row)])
 
 
+def flushes():
+    """FTS5 writes out what it holds at `COMMIT` and, in SQLite 3.40, as a statement ends or is reset."""
+    add = "INSERT INTO orders(customer, note) VALUES (1, 'one'), (6, 'two')"
+
+    def first_row(db):
+        with closing(db.execute(f"{add} RETURNING id")) as cursor:
+            return cursor.fetchone()
+
+    first_row.retries = True
+    return with_orders(
+        schema="""
+            CREATE VIRTUAL TABLE notes USING fts5(note);
+            INSERT INTO notes(notes, rank) VALUES ('automerge', 2);
+            INSERT INTO notes(notes, rank) VALUES ('crisismerge', 2);
+            INSERT INTO notes(rowid, note) SELECT i + 1000, printf('%.20c', 'w') || i FROM numbers;
+            CREATE TRIGGER added AFTER INSERT ON orders BEGIN
+                INSERT INTO notes(rowid, note) VALUES (new.id, new.note);
+            END""",
+        work=[transaction(first_row), transaction(add), transaction("INSERT INTO notes VALUES ('one more')")],
+        questions=["SELECT rowid FROM notes('one') ORDER BY rowid"],
+        checks=["INSERT INTO notes(notes) VALUES ('integrity-check')"],
+    )
+
+
+def integrity():
+    def check(db):
+        return db.execute("PRAGMA integrity_check").fetchall()
+
+    check.retries = True
+    return with_orders([[check], transaction(check)], impossible=[Kind.GUARDED, Kind.ATTACHED])
+
+
 def copy(source, destination, pages=-1):
     """The loop that SQLite's documentation gives, which calls again for as long as it is told `SQLITE_BUSY`."""
     steps = iter(range(500))
@@ -283,6 +315,7 @@ SCENARIOS = {
     "fts5": lambda: full_text("fts5", "rank"),
     **{
         scenario.__name__: scenario
-        for scenario in (rtree, first_load, analyze, triggers, blobs, returning, backup_from, backup_into, serialize)
+        for scenario in (rtree, first_load, analyze, triggers, blobs, returning, flushes, integrity)
     },
+    **{scenario.__name__: scenario for scenario in (backup_from, backup_into, serialize)},
 }

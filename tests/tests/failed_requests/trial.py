@@ -91,6 +91,7 @@ class Trial:
         self.has_heard = self.was_in_doubt = False
         #: Whether the open transaction has read anything.
         self.has_snapshot = False
+        self.has_written = False
         #: Whether the rival has changed what the open transaction read. The mirror gets that change afterwards.
         self.is_overtaken = False
         #: Whether the open transaction's commit has failed.
@@ -191,6 +192,7 @@ class Trial:
         if self.steps_before_rival == -1:
             self.let_rival_commit()
         had_struck, changes = self.proxy.has_struck, self.db.total_changes
+        had_written = self.db.in_transaction and self.has_written
         version = self.latest_version() if self.may_end_in_doubt(step) else None
         try:
             answer = perform(self.db, step)
@@ -204,6 +206,9 @@ class Trial:
                 if self.db.in_transaction:
                     self.mirror.execute("BEGIN")
             self.is_doomed |= is_commit(step)
+            is_busy = code_of(error) & 0xFF == sqlite3.SQLITE_BUSY
+            if is_busy and had_written and not self.db.in_transaction:
+                self.check_unheard_rollback(step)
             if not self.db.in_transaction:
                 self.leave_transaction()
             return False
@@ -219,9 +224,22 @@ class Trial:
             raise Broken("a write succeeded in a transaction whose commit had failed")
         self.compare(step, answer)
         self.has_snapshot |= step in (FIRST_HALF, HALVES)
+        self.has_written |= step == FIRST_HALF
         if not self.mirror.in_transaction:
             self.leave_transaction()
         return True
+
+    def check_unheard_rollback(self, step):
+        """A busy error invites a retry of one step, and Python's `commit()` succeeds where there is no transaction."""
+        if self.kind is not Kind.TRACED or is_commit(step):
+            raise Broken("a busy error rolled the transaction back")
+        # Without its trace callback, Pagefold can only fail the connection's next use.
+        try:
+            self.db.execute(HALVES).fetchall()
+        except sqlite3.Error as error:
+            if code_of(error) & 0xFF != sqlite3.SQLITE_BUSY:
+                return
+        raise Broken("a busy error rolled the transaction back, and the next use did not say so")
 
     def may_end_in_doubt(self, step):
         may_commit = is_commit(step) or not self.db.in_transaction
@@ -253,7 +271,7 @@ class Trial:
         self.mirror.rollback()
         if self.is_overtaken:
             self.rival_commits(self.mirror)
-        self.has_snapshot = self.is_overtaken = self.is_doomed = False
+        self.has_snapshot = self.has_written = self.is_overtaken = self.is_doomed = False
 
     def let_rival_commit(self):
         if self.db.in_transaction and not self.has_snapshot:

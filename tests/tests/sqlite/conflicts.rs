@@ -145,3 +145,18 @@ fn of_two_first_transactions_only_one_is_saved() {
     db.run("ROLLBACK");
     assert_eq!(db.text("SELECT group_concat(name) FROM sqlite_schema"), "theirs");
 }
+
+#[test]
+fn a_conflict_names_its_table_in_every_encoding() {
+    let pagefold = pagefold_tests::Pagefold::serve();
+    for encoding in ["UTF-8", "UTF-16le", "UTF-16be"] {
+        let db = pagefold.open(encoding);
+        db.run(&format!(
+            "PRAGMA encoding = '{encoding}'; CREATE TABLE cafés(n); INSERT INTO cafés VALUES (0)"
+        ));
+        db.run("BEGIN; UPDATE cafés SET n = n + 1");
+        pagefold.open(encoding).run("UPDATE cafés SET n = n + 10");
+        assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_BUSY);
+        assert!(why(&db).contains("table cafés"), "{encoding}: {}", why(&db));
+    }
+}

@@ -34,6 +34,22 @@ fn a_connection_that_is_never_rolled_back_fails_once_and_then_works() {
 }
 
 #[test]
+fn a_query_of_a_virtual_table_after_a_lost_commit_is_interrupted_once_and_is_never_busy() {
+    let (_pagefold, db, other) = counter();
+    db.run(
+        "CREATE VIRTUAL TABLE zones USING rtree(id, low, high); CREATE VIRTUAL TABLE docs USING fts5(body)",
+    );
+    for next in ["SELECT * FROM zones WHERE low < 1", "SELECT * FROM docs('word')", "SELECT 1"] {
+        let query = || db.prepare_cached(next)?.exists([]);
+        query().unwrap();
+        lose_a_commit(&db, &other);
+        assert_eq!(code(query()), SQLITE_INTERRUPT, "{next}");
+        assert!(db.is_autocommit());
+        assert_eq!(count(&db), count(&other), "{next}");
+    }
+}
+
+#[test]
 fn nothing_succeeds_in_a_lost_transaction_even_if_the_application_has_taken_the_trace_callback() {
     let (_pagefold, mut db, other) = counter();
     db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
