@@ -181,8 +181,9 @@ SQLite ended unasked, does not know where its transactions begin. So the record 
 **A module's own tables are not compared.** When a full-text index flushes depends on statements that failed, so its layout may
 rightly differ. Its rows, its ranks and its own integrity check must agree.
 
-**An attempt that does not commit is held to its snapshot exactly, ids included.** If such an attempt is ever given an id that
-counts on commits still to come, `replay.rs` must learn to allow that and nothing else.
+**An attempt that does not commit is held to its snapshot exactly, but for a higher id.** A ticket may give it one that counts on
+commits still to come. The replay then runs that insert with the id written out, so all that follows from it must still agree.
+The same serves for loose ids, in commits too. A lower id, or a higher one in an exact commit, is a violation as before.
 
 ### It finds the known bugs
 
@@ -204,17 +205,17 @@ The damaged OSD of the outside check was not tried on 918622f.
 
 ### What it found next
 
-These came after the first fixes of those bugs, or were old and unknown. The last column is as of c9bf902.
+These came after the first fixes of those bugs, or were old and unknown. [failed-operations.md](failed-operations.md) has the cures.
 
-| finding | then |
+| finding | now |
 | --- | --- |
 | After a lost `COMMIT`, a statement with `RETURNING` rolled back with a plain busy error. Its retry was saved alone. | fixed in bfdb13f |
 | If the lost transaction had changed the schema, the next statement rolled it back with no error. | fixed in bfdb13f |
 | One flipped bit in one etcd member's store was served as data, and folded into the packs. A script showed this, not a round. | fixed in c9bf902 |
-| In an outage, FTS5's flush as a `RETURNING` statement is reset rolls the transaction back unheard, and the rest is saved. SQLite 3.40. | open |
-| In an outage, a full-text flush at `COMMIT` rolls back with `SQLITE_BUSY_SNAPSHOT`, so Python's second `commit()` would succeed. | open |
-| After a lost `COMMIT`, a query of a virtual table rolls back with that code too, and the statement after it fails as well. | open |
-| In an outage, `PRAGMA integrity_check` calls a sound database damaged, and gives no error. | open |
+| In an outage, FTS5's flush as a `RETURNING` statement is reset rolls the transaction back unheard, and the rest is saved. SQLite 3.40. | fixed |
+| In an outage, a full-text flush at `COMMIT` rolls back with `SQLITE_BUSY_SNAPSHOT`, so Python's second `commit()` would succeed. | fixed |
+| After a lost `COMMIT`, a query of a virtual table rolls back with that code too, and the statement after it fails as well. | fixed |
+| In an outage, `PRAGMA integrity_check` calls a sound database damaged, and gives no error. | fixed |
 
 Each round below ran once, in a debug build on a crowded machine, on SQLite 3.55 and 3.40 in turn. Only seed 31 had Ceph.
 

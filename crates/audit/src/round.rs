@@ -24,8 +24,8 @@ pub struct Setup {
     /// How many client processes run, each with three clients, spread over four databases of lists
     #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u16).range(8..))]
     pub clients: u16,
-    /// How many more run SQL with bad habits on rich schemas, in four more databases
-    #[arg(long, default_value_t = 12)]
+    /// How many more run SQL with bad habits on rich schemas, in six more databases
+    #[arg(long, default_value_t = 18)]
     pub sql_clients: u16,
     /// The folder with `pagefold` and `libpagefold.so`
     #[arg(long, default_value = "target/release")]
@@ -62,6 +62,9 @@ pub struct Options {
     /// Leave out the faults that need root: partitions, wrong clocks and full disks
     #[arg(long)]
     pub unprivileged: bool,
+    /// Have the servers validate by rows wherever they can, even a writer that has no company
+    #[arg(long)]
+    pub force_rows: bool,
     /// The clients, and where their record goes.
     #[command(flatten)]
     pub setup: Setup,
@@ -77,7 +80,8 @@ pub fn run(options: &Options) -> Result<()> {
     let setup = &options.setup;
     let (folder, mut recorder) = setup.begin_record()?;
     let isolation = if options.unprivileged { None } else { Some(Isolation::prepare(&folder)?) };
-    let preload = isolation.as_ref().map(Isolation::environment).unwrap_or_default();
+    let mut preload = isolation.as_ref().map(Isolation::environment).unwrap_or_default();
+    preload.extend(options.force_rows.then(|| ("PAGEFOLD_FORCE_ROWS", "1".into())));
     let mut cluster = Cluster::new(&setup.build.canonicalize()?, &folder, options.cluster.clone(), preload);
     cluster.start()?;
     let mut clients = Pool::new(&cluster, &folder.join("record"), setup.seed);
@@ -174,6 +178,9 @@ pub(crate) fn prepare(
     let sql_workers = usize::from(setup.sql_clients);
     let sql = Vec::from_iter((0..sql::client::DATABASES.len().min(sql_workers)).map(Subject::Sql));
     clients.create(&sql)?;
+    for database in sql::client::DATABASES[..sql.len()].iter().filter(|database| database.has_loose_ids) {
+        cluster.command(&["set", &cluster.name(database.name), "ids", "loose"])?;
+    }
     clients.start_workers(&sql, sql_workers)
 }
 

@@ -13,15 +13,18 @@ use tempfile::TempDir;
 
 const SCHEMA: &str = "
     CREATE TABLE t(id INTEGER PRIMARY KEY, n CHECK (n >= 0)); INSERT INTO t VALUES (1, 0), (2, 0);
+    CREATE TABLE bills(id INTEGER PRIMARY KEY AUTOINCREMENT, n);
     CREATE VIRTUAL TABLE text4 USING fts4(body); INSERT INTO text4 VALUES ('one'), ('two');
     CREATE VIRTUAL TABLE text5 USING fts5(body); INSERT INTO text5 VALUES ('one'), ('two');
     CREATE VIRTUAL TABLE zones USING rtree(id, west, east); INSERT INTO zones VALUES (1, 0, 1);";
 const ONE: &str = "UPDATE t SET n = n + 1 WHERE id = 1";
 const TWO: &str = "UPDATE t SET n = n + 1 WHERE id = 2";
 const ADD: &str = "INSERT INTO t(n) VALUES (7) RETURNING id";
+const BILL: &str = "INSERT INTO bills(n) VALUES (7) RETURNING id";
 const SUM: &str = "SELECT sum(n) FROM t";
 const REPLAY: &str = "serial replay";
 const SILENT_LOSS: &str = "no silent loss";
+const IDS: &str = "ids";
 const ERRORS: &str = "honest errors in SQL";
 
 /// Writes the record of a database that begins at version 1, one call at a time.
@@ -92,9 +95,28 @@ impl Story {
         self.call(Kind::Write, sql, Output { changes: 1, ..Output::default() })
     }
 
-    fn add(&mut self, id: i64) -> &mut Self {
+    fn insert(&mut self, sql: &str, id: i64) -> &mut Self {
         let output = Output { rows: vec![id.to_string()], changes: 1, id: Some(id), ..Output::default() };
-        self.call(Kind::Insert, ADD, output)
+        self.call(Kind::Insert, sql, output)
+    }
+
+    fn add(&mut self, id: i64) -> &mut Self {
+        self.insert(ADD, id)
+    }
+
+    fn bill(&mut self, id: i64) -> &mut Self {
+        self.insert(BILL, id)
+    }
+
+    fn loose(&mut self) -> &mut Self {
+        self.record.has_loose_ids = true;
+        self
+    }
+
+    /// Adds a copy in which the bills have these ids.
+    fn holds_bills(&mut self, version: u64, ids: &[i64], then: &str) -> &mut Self {
+        let inserts = Vec::from_iter(ids.iter().map(|id| format!("INSERT INTO bills VALUES ({id}, 7)")));
+        self.holds(version, &[&inserts.join(";"), then])
     }
 
     fn sum(&mut self, sum: u64) -> &mut Self {
@@ -187,7 +209,7 @@ fn a_commit_on_stale_reads_is_caught_though_its_writes_are_right() {
 #[test]
 fn a_wrong_answer_is_caught_in_an_attempt_that_fails() {
     Story::new().begin().write(ONE).sum(0).lose_commit().roll_back().breaks(&[REPLAY]);
-    Story::new().begin().add(4).roll_back().breaks(&[REPLAY]);
+    Story::new().begin().add(2).roll_back().breaks(&[REPLAY]);
     Story::new().begin().write("DELETE FROM t").roll_back().breaks(&[REPLAY]);
     Story::new().write(ONE).fails(SQLITE_CONSTRAINT_CHECK).breaks(&[REPLAY]);
     Story::new().sum(5).amend(|reply| reply.output.error = error(SQLITE_BUSY)).breaks(&[REPLAY]);
@@ -338,4 +360,52 @@ fn errors_that_are_not_the_documented_ones_are_caught() {
     Story::new().sum(0).times_out(SQLITE_IOERR_FSYNC).breaks(&[ERRORS]);
     Story::new().write(ONE).fails(SQLITE_IOERR_FSYNC).during_fault().breaks(&[ERRORS]);
     Story::new().sum(0).amend(|reply| reply.version = None).breaks(&[ERRORS]);
+}
+
+#[test]
+fn only_an_attempt_that_does_not_commit_may_count_on_ids_to_come() {
+    Story::new().begin().add(5).add(6).sum(14).lose_commit().roll_back().breaks(&[]);
+    Story::new().begin().bill(5).roll_back().breaks(&[]);
+    Story::new().begin().add(5).sum(14).roll_back().breaks(&[REPLAY]);
+    Story::new().begin().add(5).add(4).roll_back().breaks(&[REPLAY]);
+    Story::new().begin().add(5).amend(|reply| reply.output.id = Some(6)).roll_back().breaks(&[REPLAY]);
+    let saved = ["INSERT INTO t VALUES (5, 7)"];
+    Story::new().begin().add(5).commit().at(2).holds(2, &saved).breaks(&[REPLAY]);
+    Story::new().begin().add(5).commit().is_killed().holds(2, &saved).breaks(&[REPLAY]);
+    Story::new().loose().add(5).at(2).holds(2, &saved).breaks(&[REPLAY]);
+}
+
+#[test]
+fn exact_ids_are_never_skipped_or_out_of_order_and_loose_ones_may_be() {
+    let billed = |[first, second]: [i64; 2]| {
+        let mut story = Story::new();
+        story.bill(first).at(2).bill(second).at(3).holds_bills(3, &[first, second], "");
+        story
+    };
+    billed([1, 2]).breaks(&[]);
+    for ids in [[2, 3], [1, 3], [2, 1]] {
+        billed(ids).breaks(&[REPLAY, IDS]);
+        billed(ids).loose().breaks(&[]);
+    }
+}
+
+#[test]
+fn an_id_is_never_given_twice_even_after_its_row_has_gone() {
+    let mut story = Story::new();
+    story.loose().bill(4).at(2).write("DELETE FROM bills").at(3).bill(4).at(4);
+    story.holds_bills(4, &[4], "").breaks(&[IDS]);
+}
+
+#[test]
+fn the_loose_id_that_was_seen_is_the_one_saved() {
+    Story::new().loose().bill(4).at(2).holds_bills(2, &[5], "").breaks(&[REPLAY]);
+    Story::new().loose().begin().bill(4).commit().is_killed().holds_bills(2, &[5], "").breaks(&[REPLAY]);
+    Story::new().loose().bill(4).is_killed().holds_bills(2, &[5], "").breaks(&[]);
+}
+
+#[test]
+fn a_sequence_that_falls_is_caught() {
+    let mut story = Story::new();
+    story.loose().bill(4).at(2).bill(2).at(3);
+    story.holds_bills(3, &[4, 2], "UPDATE sqlite_sequence SET seq = 2").breaks(&[REPLAY, IDS]);
 }

@@ -165,6 +165,21 @@ impl Call {
         self.writes() || self.kind == Kind::Read
     }
 
+    /// The table in which SQLite picks the new row's id, if this is an insert that names its columns and leaves that out.
+    pub fn assigns_id_in(&self) -> Option<&str> {
+        let (table, rest) = self.sql.strip_prefix("INSERT INTO ")?.split_once('(')?;
+        let (columns, _) = rest.split_once(") VALUES (")?;
+        let names_id = columns.split(", ").any(|column| ["id", "rowid"].contains(&column));
+        (self.kind == Kind::Insert && !names_id).then_some(table)
+    }
+
+    /// Such an insert, with its id given.
+    pub fn with_id(&self, id: i64) -> Self {
+        let sql =
+            self.sql.replacen('(', "(rowid, ", 1).replacen(") VALUES (", &format!(") VALUES ({id}, "), 1);
+        Self { sql, ..self.clone() }
+    }
+
     /// Makes the call.
     pub fn run(&self, db: &Connection) -> Output {
         let mut output = Output::default();

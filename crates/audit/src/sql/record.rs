@@ -74,6 +74,14 @@ impl Exchange {
             .is_some_and(|output| output.changes > 0 || (self.call.writes() && output.ignored.is_some()))
     }
 
+    /// The id that an insert told the application of, be it only in a row that came before an error.
+    pub fn id(&self) -> Option<i64> {
+        let output = self.output()?;
+        output
+            .id
+            .or_else(|| output.rows.first().filter(|_| self.call.sql.ends_with("RETURNING id"))?.parse().ok())
+    }
+
     /// Whether a transaction was open after it.
     pub fn left_open(&self) -> bool {
         self.reply.as_ref().is_some_and(|reply| reply.in_transaction)
@@ -101,6 +109,8 @@ pub struct Session {
 pub struct Record {
     /// The database's name.
     pub database: String,
+    /// Whether it was set to `ids loose`.
+    pub has_loose_ids: bool,
     /// All connections to it.
     pub sessions: Vec<Session>,
     /// Copies by version. The first was made before any session began, and the last after all had ended.
@@ -113,6 +123,11 @@ impl Record {
         folder.join(format!("{version}.sqlite"))
     }
 
+    /// The file whose presence says that a database has loose ids.
+    pub fn loose_ids_path(folder: &Path) -> PathBuf {
+        folder.join("ids-loose")
+    }
+
     /// Reads the folder of each database that a round's record has one for.
     pub fn load_all(folder: &Path) -> Result<Vec<Self>> {
         files_in(folder)?.iter().filter(|path| path.is_dir()).map(|path| Self::load(path)).collect()
@@ -121,7 +136,8 @@ impl Record {
     /// Reads one database's folder.
     pub fn load(folder: &Path) -> Result<Self> {
         let stem = |path: &Path| path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
-        let mut record = Self { database: stem(folder), ..Self::default() };
+        let has_loose_ids = Self::loose_ids_path(folder).exists();
+        let mut record = Self { database: stem(folder), has_loose_ids, ..Self::default() };
         for path in files_in(folder)? {
             match path.extension().and_then(|extension| extension.to_str()) {
                 Some("jsonl") => read_events(&path, |event| record.add(event))?,

@@ -2,6 +2,7 @@
 
 mod errors;
 mod freshness;
+mod ids;
 mod plain;
 mod replay;
 mod silent_loss;
@@ -13,8 +14,14 @@ use super::record::Record;
 use crate::check::Verdict;
 use crate::record::Mark;
 
-const PROMISES: [&str; 5] =
-    ["serial replay", "sound files", "no silent loss", "fresh snapshots in SQL", "honest errors in SQL"];
+const PROMISES: [&str; 6] = [
+    "serial replay",
+    "sound files",
+    "no silent loss",
+    "fresh snapshots in SQL",
+    "honest errors in SQL",
+    "ids",
+];
 
 /// Holds each database's record against every promise. `marks` are the round's faults.
 pub fn check(records: &[Record], marks: &[Mark]) -> Vec<Verdict> {
@@ -34,10 +41,11 @@ pub fn check(records: &[Record], marks: &[Mark]) -> Vec<Verdict> {
 fn check_database(record: &Record, marks: &[Mark]) -> [Vec<String>; PROMISES.len()] {
     let attempts = Attempt::all(record);
     [
-        replay::check(&attempts, &record.copies),
+        replay::check(record, &attempts),
         plain::check_copies(&record.copies),
         silent_loss::check(record, &attempts, marks),
         freshness::check(&attempts),
         errors::check(&attempts, marks),
+        ids::check(record, &attempts),
     ]
 }

@@ -24,6 +24,13 @@ impl Contents {
         let rows: Vec<_> = self.0.difference(&other.0).collect();
         format!("{} rows, such as {:?}", rows.len(), &rows[..rows.len().min(4)])
     }
+
+    /// The highest rowid among the rows of a table that only these contents have.
+    pub fn new_rowid(&self, other: &Self, table: &str) -> Option<i64> {
+        let rowid =
+            |row: &String| row.strip_prefix(table)?.strip_prefix(": ")?.split('|').next()?.parse().ok();
+        self.0.difference(&other.0).filter_map(rowid).max()
+    }
 }
 
 pub struct Plain {
@@ -59,6 +66,24 @@ impl Plain {
 
     fn names(&self, sql: &str) -> Result<Vec<String>> {
         Ok(self.db.prepare_cached(sql)?.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?)
+    }
+
+    pub fn autoincrement_tables(&self) -> Result<Vec<String>> {
+        self.names("SELECT name FROM sqlite_schema WHERE type = 'table' AND sql LIKE '% AUTOINCREMENT%'")
+    }
+
+    /// A table's value in `sqlite_sequence`, or 0 if it has none yet.
+    pub fn sequence(&self, table: &str) -> Result<i64> {
+        let sql = "SELECT coalesce(max(seq), 0) FROM sqlite_sequence WHERE name = ?";
+        Ok(self.db.query_row(sql, [table], |row| row.get(0))?)
+    }
+
+    /// The id that SQLite would give a table's next row.
+    pub fn next_id(&self, table: &str) -> Result<i64> {
+        let sql = format!("SELECT coalesce(max(rowid), 0) FROM {table}");
+        let highest: i64 = self.db.query_row(&sql, [], |row| row.get(0))?;
+        let has_sequence = self.autoincrement_tables()?.iter().any(|name| name == table);
+        Ok(highest.max(if has_sequence { self.sequence(table)? } else { 0 }) + 1)
     }
 
     pub fn contents(&self) -> Result<Contents> {

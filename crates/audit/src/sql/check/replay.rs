@@ -3,17 +3,21 @@
 //! A commit runs in the place of its version, and any other attempt at its snapshot. The tables must equal each
 //! copy that was made of a version. A version that nobody was told of making must be the whole work of one attempt
 //! whose outcome is unknown, or change no row. After a commit that differs, the replay resumes from the next copy.
+//!
+//! Two things about ids may differ from one SQLite, and the replay then gives the insert the id that it was told of.
+//! An attempt that does not commit may get a higher id, which counts on commits still to come. And with loose ids, an
+//! `AUTOINCREMENT` table may give any id that is free.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use rusqlite::ffi::SQLITE_CONSTRAINT;
 
 use super::plain::{Contents, Plain};
 use crate::sql::attempt::{Attempt, Outcome};
-use crate::sql::call::Output;
-use crate::sql::record::Exchange;
+use crate::sql::call::{Call, Output};
+use crate::sql::record::{Exchange, Record};
 
 /// The attempts that have their place at one version.
 #[derive(Default)]
@@ -22,7 +26,30 @@ struct Place<'a> {
     readers: Vec<Attempt<'a>>,
 }
 
-pub fn check(attempts: &[Attempt], copies: &BTreeMap<u64, PathBuf>) -> Vec<String> {
+/// Which ids an attempt may have been given, besides those of one SQLite.
+#[derive(Clone, Copy)]
+struct Leeway<'a> {
+    has_loose_ids: bool,
+    may_be_ahead: bool,
+    /// The contents after and before a version that nobody was told of, which show the id that it took.
+    change: Option<(&'a Contents, &'a Contents)>,
+}
+
+impl Leeway<'_> {
+    /// The call with which plain SQLite does what a step did.
+    fn call_for(self, plain: &Plain, step: &Exchange) -> Result<Call> {
+        let Some(table) = step.call.assigns_id_in() else { return Ok(step.call.clone()) };
+        let is_loose = self.has_loose_ids && plain.autoincrement_tables()?.iter().any(|name| name == table);
+        let saved_id = || self.change.and_then(|(after, before)| after.new_rowid(before, table));
+        Ok(match step.id().or_else(saved_id) {
+            Some(id) if is_loose || self.may_be_ahead && id > plain.next_id(table)? => step.call.with_id(id),
+            _ => step.call.clone(),
+        })
+    }
+}
+
+pub fn check(record: &Record, attempts: &[Attempt]) -> Vec<String> {
+    let copies = &record.copies;
     let (Some(&first), Some(&last)) = (copies.keys().next(), copies.keys().next_back()) else {
         return vec!["no version could be copied".into()];
     };
@@ -35,10 +62,11 @@ pub fn check(attempts: &[Attempt], copies: &BTreeMap<u64, PathBuf>) -> Vec<Strin
         }
     }
     let in_doubt = attempts.iter().copied().filter(|attempt| attempt.outcome() == Outcome::Unknown).collect();
-    let mut replay = Replay { plain: None, in_doubt, violations: Vec::new() };
+    let leeway = Leeway { has_loose_ids: record.has_loose_ids, may_be_ahead: false, change: None };
+    let mut replay = Replay { plain: None, leeway, in_doubt, violations: Vec::new() };
     for version in first..=last {
         let place = places.remove(&version).unwrap_or_default();
-        replay.reach(version, &place.makers, copies.get(&version).map(PathBuf::as_path));
+        replay.reach(version, &place.makers, copies.get(&version).map(AsRef::as_ref));
         replay.read(version, &place.readers);
     }
     if let Some(version) = places.keys().next() {
@@ -53,6 +81,8 @@ pub fn check(attempts: &[Attempt], copies: &BTreeMap<u64, PathBuf>) -> Vec<Strin
 struct Replay<'a> {
     /// The database at the version reached, unless the replay has lost its way.
     plain: Option<Plain>,
+    /// That of an attempt that commits.
+    leeway: Leeway<'a>,
     /// The attempts of unknown outcome that no version has been put down to, in the order that they began.
     in_doubt: Vec<Attempt<'a>>,
     violations: Vec<String>,
@@ -82,7 +112,7 @@ impl Replay<'_> {
         match (makers, &saved) {
             ([one, other, ..], _) => bail!("{one} and {other} were both told that they made it"),
             ([maker], _) => {
-                run(plain, maker)?;
+                run(plain, maker, self.leeway)?;
                 plain.query("COMMIT")?;
             }
             ([], Some(saved)) => self.find_maker(plain, version, saved)?,
@@ -102,14 +132,16 @@ impl Replay<'_> {
 
     /// Commits the attempt of unknown outcome that leads to these contents, if one is needed and one does.
     fn find_maker(&mut self, plain: &Plain, version: u64, saved: &Contents) -> Result<()> {
-        if plain.contents()? == *saved {
+        let before = plain.contents()?;
+        if before == *saved {
             return Ok(());
         }
         for (position, attempt) in self.in_doubt.iter().enumerate().rev() {
             if attempt.snapshot().is_some_and(|snapshot| snapshot >= version) {
                 continue;
             }
-            if run(plain, attempt).is_ok() && plain.contents()? == *saved {
+            let change = (!attempt.is_transaction()).then_some((saved, &before));
+            if run(plain, attempt, Leeway { change, ..self.leeway }).is_ok() && plain.contents()? == *saved {
                 self.in_doubt.remove(position);
                 return plain.query("COMMIT").map(drop);
             }
@@ -121,17 +153,19 @@ impl Replay<'_> {
     fn read(&mut self, version: u64, readers: &[Attempt]) {
         let Some(plain) = &self.plain else { return };
         for reader in readers {
-            if let Err(difference) = run_and_undo(plain, reader) {
+            let may_be_ahead = matches!(reader.outcome(), Outcome::NotSaved | Outcome::Unknown);
+            if let Err(difference) = run_and_undo(plain, reader, Leeway { may_be_ahead, ..self.leeway }) {
                 self.violations.push(format!("at version {version}: {difference:#}"));
             }
         }
     }
 }
 
-fn run_and_undo(plain: &Plain, attempt: &Attempt) -> Result<()> {
+fn run_and_undo(plain: &Plain, attempt: &Attempt, leeway: Leeway) -> Result<()> {
     let must_change_nothing =
         attempt.outcome() == Outcome::Unchanged && attempt.steps().any(Exchange::seemed_to_write);
-    let left = run(plain, attempt).and_then(|()| must_change_nothing.then(|| plain.contents()).transpose());
+    let left =
+        run(plain, attempt, leeway).and_then(|()| must_change_nothing.then(|| plain.contents()).transpose());
     plain.query("ROLLBACK")?;
     if let Some(left) = left? {
         let before = plain.contents()?;
@@ -145,19 +179,20 @@ fn run_and_undo(plain: &Plain, attempt: &Attempt) -> Result<()> {
 }
 
 /// Runs an attempt in a transaction, which it leaves open. Fails at the first call that gives something else.
-fn run(plain: &Plain, attempt: &Attempt) -> Result<()> {
+fn run(plain: &Plain, attempt: &Attempt, leeway: Leeway) -> Result<()> {
     plain.query("BEGIN")?;
     for step in attempt.steps() {
-        run_step(plain, attempt, step).with_context(|| format!("{attempt} ran {}", step.call))?;
+        let call = leeway.call_for(plain, step)?;
+        run_step(plain, attempt, step, &call).with_context(|| format!("{attempt} ran {}", step.call))?;
     }
     Ok(())
 }
 
-fn run_step(plain: &Plain, attempt: &Attempt, step: &Exchange) -> Result<()> {
+fn run_step(plain: &Plain, attempt: &Attempt, step: &Exchange, call: &Call) -> Result<()> {
     let may_have_committed = !attempt.is_transaction() && attempt.outcome() == Outcome::Unknown;
     let Some(got) = step.output() else {
         if may_have_committed {
-            plain.run(&step.call);
+            plain.run(call);
         }
         return Ok(());
     };
@@ -166,13 +201,13 @@ fn run_step(plain: &Plain, attempt: &Attempt, step: &Exchange) -> Result<()> {
     // no effect, and the rows that it gave until then must be the first of the right ones.
     let was_refused = got.failure().is_some_and(|error| !error.is(SQLITE_CONSTRAINT));
     if !was_refused {
-        let expected = plain.run(&step.call);
+        let expected = plain.run(call);
         let is_same = (&got.rows, got.changes, got.id, code(got))
             == (&expected.rows, expected.changes, expected.id, code(&expected));
         ensure!(is_same, "it got {got:?}, where one SQLite gives {expected:?}");
     } else if may_have_committed || !got.rows.is_empty() {
         plain.query("SAVEPOINT refused")?;
-        let expected = plain.run(&step.call);
+        let expected = plain.run(call);
         if !may_have_committed {
             plain.query("ROLLBACK TO refused")?;
         }

@@ -40,6 +40,9 @@ pub struct Site {
 impl Site {
     pub fn create(&self) -> Result<()> {
         fs::create_dir_all(&self.folder)?;
+        if self.database.has_loose_ids {
+            fs::write(Record::loose_ids_path(&self.folder), "")?;
+        }
         let db = Connection::open(&self.uri)?;
         db.pragma_update(None, "page_size", self.database.page_size)?;
         db.pragma_update(None, "encoding", self.database.encoding)?;

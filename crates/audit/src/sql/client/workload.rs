@@ -12,6 +12,8 @@ enum Topic {
     Keyed,
     /// Triggers, foreign keys, and ids that SQLite assigns.
     Orders,
+    /// Single inserts that ask for their ids, with `AUTOINCREMENT` and without.
+    Ids,
     /// FTS3, FTS4 and FTS5.
     Text,
     /// An R-tree.
@@ -28,35 +30,37 @@ pub struct Database {
     pub name: &'static str,
     pub page_size: u32,
     pub encoding: &'static str,
+    /// Whether it is set to `ids loose`. Its topics must then take no id that the client isn't told of.
+    pub has_loose_ids: bool,
     /// A topic is drawn as often as it is listed.
     topics: &'static [Topic],
     /// How many transactions in a thousand change the schema, the statistics or a module's layout.
     upkeep: u32,
 }
 
+const USUAL: Database =
+    Database { name: "", page_size: 512, encoding: "UTF-8", has_loose_ids: false, topics: &[], upkeep: 0 };
+
 /// The databases of the SQL clients. All have the same schema.
-pub const DATABASES: [Database; 4] = [
-    Database { name: "keyed", page_size: 4096, encoding: "UTF-8", topics: &[Keyed], upkeep: 0 },
+pub const DATABASES: [Database; 6] = [
+    Database { name: "keyed", page_size: 4096, topics: &[Keyed], ..USUAL },
+    Database { name: "shop", encoding: "UTF-16le", topics: &[Keyed, Orders, Orders], upkeep: 30, ..USUAL },
+    Database { name: "search", page_size: 1024, topics: &[Text, Text, Text, Keyed], upkeep: 20, ..USUAL },
+    Database { name: "maps", topics: &[Zones, Zones, Files, Keyed], upkeep: 10, ..USUAL },
     Database {
-        name: "shop",
-        page_size: 512,
-        encoding: "UTF-16le",
-        topics: &[Keyed, Orders, Orders],
-        upkeep: 30,
-    },
-    Database {
-        name: "search",
+        name: "exact",
         page_size: 1024,
-        encoding: "UTF-8",
-        topics: &[Text, Text, Text, Keyed],
-        upkeep: 20,
+        topics: &[Ids, Ids, Orders, Orders, Keyed],
+        upkeep: 5,
+        ..USUAL
     },
     Database {
-        name: "maps",
-        page_size: 512,
-        encoding: "UTF-8",
-        topics: &[Zones, Zones, Files, Keyed],
-        upkeep: 10,
+        name: "loose",
+        page_size: 1024,
+        has_loose_ids: true,
+        topics: &[Ids, Orders],
+        upkeep: 5,
+        ..USUAL
     },
 ];
 
@@ -77,6 +81,8 @@ const TEXT_UPKEEP: [&str; 6] = [
     "INSERT INTO text5(text5) VALUES ('integrity-check')",
     "INSERT INTO article_index(article_index, rank) VALUES ('integrity-check', 1)",
 ];
+
+const ORDER: &str = "INSERT INTO orders(customer, stamp) VALUES (?, ?)";
 
 /// As a parameter, stands for the id that the transaction's last insert was given.
 pub const LAST_ID: Parameter = Parameter::Integer(i64::MIN);
@@ -152,6 +158,8 @@ impl Workload {
                 _ => vec![self.jobs()],
             },
             Orders => self.orders(),
+            Ids if self.rng.u8(..3) == 0 => vec![self.jobs()],
+            Ids => vec![call!(Insert, format!("{ORDER} RETURNING id"), self.key(30), self.stamp())],
             Text => vec![self.text()],
             Zones => self.zones(),
             Files => vec![self.files()],
@@ -279,7 +287,7 @@ impl Workload {
     fn new_order(&mut self, customer: i64) -> Vec<Call> {
         const ITEM: &str = "INSERT INTO items VALUES (?, ?, ?, (SELECT id FROM slots WHERE id = ?), ?)";
         let returning = self.pick(&["", " RETURNING id"]);
-        let order = format!("INSERT INTO orders(customer, stamp) VALUES (?, ?){returning}");
+        let order = format!("{ORDER}{returning}");
         let mut calls = vec![call!(Insert, order, customer, self.stamp())];
         for line in 0..self.rng.i64(0..4) {
             calls.push(call!(Write, ITEM, LAST_ID, line, self.rng.i64(1..90), self.key(300), self.stamp()));

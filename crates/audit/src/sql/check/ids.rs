@@ -1,0 +1,96 @@
+//! `AUTOINCREMENT` never gives an id twice, and `sqlite_sequence` never falls. Exact ids also rise in the order of
+//! their commits, and skip none.
+//!
+//! This reads only what the clients were told, so it holds where the replay has lost its way. That the id seen is the
+//! id saved is the replay's to show, and so is every id of a table without `AUTOINCREMENT`, which may rightly repeat.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+
+use super::plain::Plain;
+use crate::sql::attempt::{Attempt, Outcome};
+use crate::sql::call::Kind;
+use crate::sql::record::Record;
+
+pub fn check(record: &Record, attempts: &[Attempt]) -> Vec<String> {
+    let makers = attempts.iter().filter_map(|attempt| match attempt.outcome() {
+        Outcome::Made(version) => Some((version, attempt)),
+        _ => None,
+    });
+    walk(record, &makers.collect()).unwrap_or_else(|error| vec![format!("a copy can't be read: {error:#}")])
+}
+
+fn walk(record: &Record, makers: &BTreeMap<u64, &Attempt>) -> Result<Vec<String>> {
+    let mut violations = Vec::new();
+    let (Some((&first, copy)), Some(&last)) =
+        (record.copies.first_key_value(), record.copies.keys().next_back())
+    else {
+        return Ok(violations);
+    };
+    let tables = Plain::open(copy)?.autoincrement_tables()?;
+    let mut sequences =
+        Vec::from_iter(tables.into_iter().map(|table| Sequence { table, ..Sequence::default() }));
+    for version in first..=last {
+        let copy = record.copies.get(&version).map(|copy| Plain::open(copy)).transpose()?;
+        for sequence in &mut sequences {
+            match makers.get(&version) {
+                Some(maker) => violations.extend(sequence.take_ids(maker, record.has_loose_ids)),
+                None => sequence.is_known = false,
+            }
+            if let Some(copy) = &copy {
+                violations.extend(sequence.compare(copy.sequence(&sequence.table)?, version));
+            }
+        }
+    }
+    Ok(violations)
+}
+
+/// What is known of one table's ids, up to some version.
+#[derive(Default)]
+struct Sequence {
+    table: String,
+    /// Each id that was committed, and by whom.
+    given: BTreeMap<i64, String>,
+    highest: i64,
+    /// False from a version that nobody was told of making, until it is seen what that took.
+    is_known: bool,
+}
+
+impl Sequence {
+    fn take_ids(&mut self, maker: &Attempt, has_loose_ids: bool) -> Vec<String> {
+        let mut violations = Vec::new();
+        for id in kept_ids(maker, &self.table) {
+            let what = format!("{maker} was given id {id} in {}", self.table);
+            if let Some(other) = self.given.insert(id, maker.to_string()) {
+                violations.push(format!("{what}, and so was {other}"));
+            } else if !has_loose_ids && (id <= self.highest || self.is_known && id > self.highest + 1) {
+                violations.push(format!("{what}, after {}", self.highest));
+            }
+            (self.highest, self.is_known) = (self.highest.max(id), true);
+        }
+        violations
+    }
+
+    fn compare(&mut self, stored: i64, version: u64) -> Option<String> {
+        let (table, highest) = (&self.table, std::mem::replace(&mut self.highest, stored));
+        self.is_known = true;
+        (stored < highest)
+            .then(|| format!("version {version} has {stored} for {table}'s sequence, after {highest}"))
+    }
+}
+
+/// The ids that an attempt was given in a table, except those that it undid. Savepoints are not nested.
+fn kept_ids(attempt: &Attempt, table: &str) -> Vec<i64> {
+    let (mut ids, mut at_savepoint) = (Vec::new(), 0);
+    for step in attempt.steps().filter(|step| step.output().is_some_and(|output| output.failure().is_none()))
+    {
+        match step.call.kind {
+            Kind::Savepoint if step.call.sql.starts_with("SAVEPOINT") => at_savepoint = ids.len(),
+            Kind::Savepoint if step.call.sql.starts_with("ROLLBACK") => ids.truncate(at_savepoint),
+            _ if step.call.assigns_id_in() == Some(table) => ids.extend(step.id()),
+            _ => {}
+        }
+    }
+    ids
+}
