@@ -67,6 +67,7 @@ impl Connection {
             && !has_changes
         {
             // It changed nothing, so it is as good as a reader of its snapshot.
+            self.rows.as_ref().map_or(Ok(()), |rows| rows.check_as_reader())?;
             self.release_turn();
             self.carry_on(plan);
             return Ok(());

@@ -20,6 +20,8 @@ pub struct IdState {
     floors: Vec<Floor>,
     /// Whether it has an id that is right only if others commit first.
     has_gap: bool,
+    /// Whether that id is an exact one.
+    counts_on_others: bool,
 }
 
 struct Table {
@@ -67,6 +69,10 @@ pub fn counter_of(assignment: &Assignment, sequence_root: Option<PageNo>) -> Cou
 impl IdState {
     pub fn floors(&self) -> &[Floor] {
         &self.floors
+    }
+
+    pub fn counts_on_others(&self) -> bool {
+        self.counts_on_others
     }
 
     pub fn has_gap(&self) -> bool {
@@ -189,6 +195,7 @@ impl IdState {
             marks.add(&counter, own, floor, footprint)?;
         }
         self.has_gap |= floor > stored.floor();
+        self.counts_on_others |= floor > stored.floor() && ticket.is_some_and(|it| it.loose.is_none());
         self.rest_on(match ticket {
             Some(ticket) if ticket.loose.is_some() => Floor::Loose(counter, ticket),
             _ => Floor::Exactly(counter, floor),

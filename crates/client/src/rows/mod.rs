@@ -150,6 +150,12 @@ impl RowTransaction {
         self.base = BasePages::default();
     }
 
+    /// Fails if it has changed nothing, and yet is not as good as a reader of its snapshot. That is so if it was given
+    /// an exact id that counts on commits still to come, even one that it has undone.
+    pub fn check_as_reader(&self) -> Result<(), Error> {
+        if self.ids.counts_on_others() { Err(cannot_go_on()) } else { Ok(()) }
+    }
+
     /// What its commit carries.
     pub fn to_commit(&self) -> Rows {
         Rows {
