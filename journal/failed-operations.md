@@ -48,8 +48,29 @@ makes it call `xFetch` for every page that a query reads. Both are undone at the
 If the application starts another statement instead of rolling back, the trace callback rolls back for it and fails that
 one statement. The code matters. A program may answer a busy `COMMIT` by inserting more and committing later, as it
 can on a local file. If that insert were merely busy, it would retry it, and the second half of its transaction would be
-saved. So the code is one after which SQLite is documented to roll back: an I/O error after an outage, and
-`SQLITE_INTERRUPT` after a conflict. An application that has its own trace callback stays sealed until it rolls back.
+saved. So the code is one after which SQLite is documented to roll back: `SQLITE_INTERRUPT`, or after an outage perhaps an
+I/O error. An application that has its own trace callback stays sealed until it rolls back.
+
+At first only the file failed that statement. But a query of a virtual table comes to the file from inside the module, where
+the code had to be a busy one. Now the statement is always interrupted, before any module has run. The file still fails it
+if SQLite prepares it again, which makes SQLite forget the interruption.
+
+## A module that reads as a statement ends
+
+A full-text index holds its changes in memory, and reads when it writes them out. If that fails at `COMMIT`, SQLite keeps the
+transaction open only for a plain `SQLITE_BUSY`, so that is the code there. In 3.40, FTS5 also writes them out as a statement's
+savepoint is released, and SQLite then rolls back the whole transaction whatever the code. The application is told that one
+statement was busy or, if it was resetting a statement with `RETURNING`, nothing at all.
+
+| option | what came of it |
+| --- | --- |
+| Fail the connection's next use. | Done whenever a failed transaction ends in that way. Alone it is weak: Python's `commit()` finds no transaction, and succeeds. |
+| Open an empty transaction in its place. | Done when the statement was being stepped. The trace callback hears of a reset only beforehand, so it can't help there. |
+| Wait out the outage. | Done for a reset, for up to ten minutes. Nothing public tells the end of a stepped statement from its middle, where the timeout must hold. |
+| Write another code into the statement's memory. | Not tried. It would close the last gap, for applications with their own trace callback on 3.40, which get only the first row of this table. |
+
+`PRAGMA integrity_check` swallows a failed read too, and reports the page as damage. It waits as `sqlite3_serialize` does, and is
+interrupted if the read fails all the same. Sealing would come too late, since the complaint is its very next row.
 
 ## A commit that nobody listens to
 
@@ -84,7 +105,8 @@ never padded. That costs it more conflicts beside other writers.
 ## Failing every request
 
 The tests in `tests/tests/failed_requests` were written apart from the cure, to break it. A proxy fails the k-th request
-of twelve scenarios, for every k, in four ways, or else a rival commits before the k-th step. The application then shows one
+of fourteen scenarios, for every k, in four ways, or else a rival commits before the k-th step. All of it runs a second time
+with validation by rows forced on. The application then shows one
 of six habits, on one of five kinds of connection. Each step that succeeds is repeated on a local database and must give the
 same answer, then and in later transactions, and a new process must find the same data at the end.
 

@@ -268,10 +268,11 @@ impl Database {
     /// read as a statement with `RETURNING` is reset, and SQLite then rolls back the whole transaction.
     fn must_wait_out(&self, error: &Error) -> bool {
         let Some(host) = &self.host else { return false };
-        let is_resetting = || self.being_reset(host).any(|it| it.sql().is_some());
+        let is_resetting = || !host.autocommit() && self.being_reset(host).any(|it| it.sql().is_some());
+        let is_inspecting = || is_serializing(host) || host.is_checking_integrity();
         match error {
-            Error::Unavailable(_) => is_serializing(host) || host.is_checking_integrity() || is_resetting(),
-            Error::Busy(_) => is_serializing(host),
+            Error::Unavailable(_) => is_inspecting() || is_resetting(),
+            Error::Busy(_) => is_inspecting(),
             _ => false,
         }
     }
@@ -342,9 +343,14 @@ impl Database {
         Ok(())
     }
 
-    /// `PRAGMA page_count` is being prepared, perhaps by `sqlite3_serialize`, which can still be stopped.
+    /// `PRAGMA page_count` is being prepared, perhaps by `sqlite3_serialize`.
     pub fn before_page_count(&mut self) -> Result<(), Failure> {
         self.has_new_page_size = false;
+        self.before_inspection()
+    }
+
+    /// Something is being prepared that would swallow a failed read, and can still be stopped.
+    pub fn before_inspection(&mut self) -> Result<(), Failure> {
         if self.lock == ffi::LOCK_NONE { Ok(()) } else { self.check_read() }
     }
 

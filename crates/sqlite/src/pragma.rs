@@ -13,8 +13,10 @@ pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<O
     if name == "mmap_size" && value.is_some() {
         database.hears_every_read = value == Some("1");
     }
-    if name == "page_count" {
-        database.before_page_count()?;
+    match name {
+        "page_count" => database.before_page_count()?,
+        "integrity_check" | "quick_check" => database.before_inspection()?,
+        _ => {}
     }
     let connection = &mut database.connection;
     if matches!(name, "pagefold_version" | "pagefold_time") {
