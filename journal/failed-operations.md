@@ -67,7 +67,7 @@ statement was busy or, if it was resetting a statement with `RETURNING`, nothing
 | Fail the connection's next use. | Done whenever a failed transaction ends in that way. Alone it is weak: Python's `commit()` finds no transaction, and succeeds. |
 | Open an empty transaction in its place. | Done when the statement was being stepped. The trace callback hears of a reset only beforehand, so it can't help there. |
 | Wait out the outage. | Done for a reset, for up to ten minutes. Nothing public tells the end of a stepped statement from its middle, where the timeout must hold. |
-| Write another code into the statement's memory. | Not tried. It would close the last gap, for applications with their own trace callback on 3.40, which get only the first row of this table. |
+| Write another code into the statement's memory. | Not tried. It would close the last gap, for applications on 3.40 with their own trace callback or an open cursor, which get only the first row of this table. |
 
 `PRAGMA integrity_check` swallows a failed read too, and reports the page as damage. It waits as `sqlite3_serialize` does, and is
 interrupted if the read fails all the same. Sealing would come too late, since the complaint is its very next row.

@@ -189,12 +189,17 @@ impl Abort {
     }
 
     /// A statement has ended or is about to be reset. `was_stepping` unless it ran inside another.
-    pub fn note_end(&mut self, ending: Statement<'_>, was_stepping: bool) -> Option<Recovery> {
+    pub fn note_end(&mut self, host: &Host, ending: Statement<'_>, was_stepping: bool) -> Option<Recovery> {
         if let Some(unheard) = self.interrupted.take_if(|it| it.is_run_again(ending)) {
             // It has been run again, and did not come to this file.
             self.report_later(unheard.failure);
         }
-        (was_stepping && ending.writes() && self.lost.is_some()).then_some(Recovery::Reopen)
+        if self.lost.is_none() || !was_stepping || !ending.writes() {
+            return None;
+        }
+        // Beside an open cursor the empty transaction could not be ended, and its `COMMIT` would succeed.
+        self.lost.take_if(|_| host.running().next().is_some());
+        self.lost.as_ref().map(|_| Recovery::Reopen)
     }
 }
 

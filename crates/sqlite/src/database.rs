@@ -139,7 +139,7 @@ impl Database {
         match event {
             Event::End => {
                 let was_stepping = self.stepping.take_if(|id| *id == statement.id()).is_some();
-                return self.abort.note_end(statement, was_stepping);
+                return self.abort.note_end(&host, statement, was_stepping);
             }
             Event::Row => self.tracker.note_row(&host, statement, &mut self.connection),
             Event::NestedStart => self.tracker.note_start(statement, true, &mut self.connection),

@@ -231,9 +231,9 @@ class Trial:
 
     def check_unheard_rollback(self, step):
         """A busy error invites a retry of one step, and Python's `commit()` succeeds where there is no transaction."""
-        if self.kind is not Kind.TRACED or is_commit(step):
+        if self.kind not in (Kind.TRACED, Kind.READING) or is_commit(step):
             raise Broken("a busy error rolled the transaction back")
-        # Without its trace callback, Pagefold can only fail the connection's next use.
+        # Without its trace callback, or beside an open cursor, Pagefold can only fail the connection's next use.
         try:
             self.db.execute(HALVES).fetchall()
         except sqlite3.Error as error:

@@ -17,6 +17,23 @@ fn two_writers(setup: &str) -> (Pagefold, Connection, Connection) {
 }
 
 #[test]
+fn an_id_that_counts_on_another_is_not_confirmed_by_a_commit_that_has_undone_it() {
+    const ADD: &str = "BEGIN IMMEDIATE; SAVEPOINT s; INSERT INTO t(n) VALUES (0)";
+    let pagefold = Pagefold::serve_with(&["--force-rows", "--turn-lease", "60s"]);
+    let (db, other) = (pagefold.open("db"), pagefold.open("db"));
+    db.run("CREATE TABLE t(id INTEGER PRIMARY KEY, n)");
+    // The process learns how many ids such a transaction takes.
+    for writer in [&db, &other].repeat(5) {
+        writer.run(&format!("{ADD}; COMMIT"));
+    }
+    other.run(ADD);
+    db.run(ADD);
+    assert_eq!(db.last_insert_rowid(), 12);
+    other.run("ROLLBACK");
+    assert!(db.execute_batch("ROLLBACK TO s; COMMIT").is_err_and(|error| pagefold_tests::is_busy(&error)));
+}
+
+#[test]
 fn rows_can_be_forced_on_a_lone_writer() {
     let (_pagefold, db, _) = two_writers("CREATE TABLE t(id INTEGER PRIMARY KEY, n)");
     db.run("INSERT INTO t VALUES (1, 0); BEGIN; UPDATE t SET n = 1 WHERE id = 1; COMMIT");
