@@ -119,7 +119,7 @@ The first cure passed its own tests and the reproductions, and these still found
 
 | what happened | why | now |
 | --- | --- | --- |
-| An R-tree with an auxiliary column lost writes for the rest of the connection's life. | It reads `sqlite_stat1` while the application's statement is being prepared, so its statement runs alone and has a text. It then overwrites the error, and keeps null statements. | A query of `sqlite_stat1` counts as one whose errors may be hidden. |
+| An R-tree with an auxiliary column lost writes for the rest of the connection's life. | It reads `sqlite_stat1` while the application's statement is being prepared, so its statement runs alone and has a text. It then overwrites the error, and keeps null statements. | A statement that names its database in single quotes, as modules do, counts as one whose errors may be hidden. |
 | After a lost `COMMIT` that had changed the schema, the next statement was rolled back for, and succeeded. | SQLite forgets an interruption when it prepares a statement again. | The file fails the statement too. |
 | Half of an FTS statement could be read after an overloaded server refused a page. | A busy error undoes nothing. | A writer is sealed after any busy read. |
 | Writes succeeded and were never saved after a `RELEASE` whose outcome was unknown. | SQLite rolls back, and then turns autocommit off again. | That empty transaction is ended like a sealed one. Without the trace callback, an I/O error at its first lock ends it. |

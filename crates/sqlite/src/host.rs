@@ -203,11 +203,14 @@ impl Host {
 
     /// Whether an error from the file might not reach the application, because it would go to a statement that
     /// one of SQLite's modules runs inside another, or to one that loads the schema. Those have no text.
-    /// R-tree ignores an error from the statistics too, which it reads alone, as a statement is being prepared.
+    /// A module's statements run alone as it is connected, while another is being prepared. R-tree ignores an error from
+    /// the statistics there, and SQLite may forget any error by preparing again.
     pub fn may_hide_errors(&self) -> bool {
         let mut running = self.running();
         running.next().is_some_and(|first| {
-            first.sql().is_none() || first.reads_statistics() || running.next().is_some()
+            // `run_pragma` drops its error, which would have ended a transaction that the application has begun.
+            let is_ours = || !self.autocommit() && first.is_pragma("schema_version");
+            first.sql().is_none() || is_ours() || first.looks_like_a_modules() || running.next().is_some()
         })
     }
 
@@ -428,9 +431,10 @@ impl<'a> Statement<'a> {
         sql::tokens(self.sql()?).next()
     }
 
-    pub fn reads_statistics(self) -> bool {
-        let mut tokens = sql::tokens(self.sql().unwrap_or_default());
-        !self.writes() && tokens.any(|token| sql::is_any(token, &["sqlite_stat1"]))
+    /// Whether it names a database in single quotes, as SQLite's modules do and hardly any application.
+    fn looks_like_a_modules(self) -> bool {
+        let pieces = || sql::pieces(self.sql().unwrap_or_default());
+        pieces().zip(pieces().skip(1)).any(|pair| matches!(pair, ([b'\'', ..], [b'.'])))
     }
 
     /// Whether it is the pragma of this name.

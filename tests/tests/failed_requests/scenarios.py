@@ -243,7 +243,10 @@ def integrity():
         return db.execute("PRAGMA integrity_check").fetchall()
 
     check.retries = True
-    return with_orders([[check], transaction(check)], impossible=[Kind.GUARDED, Kind.ATTACHED])
+    # A new connection's first check connects each module, which runs statements of its own as the check is prepared.
+    modules = "".join(f"CREATE VIRTUAL TABLE {it}_table USING {it}(a, b, c);" for it in ("fts4", "fts5", "rtree"))
+    work = [["BEGIN", check, FIRST_HALF, check, SECOND_HALF, "COMMIT"], [check]]
+    return with_orders(work, modules, impossible=[Kind.GUARDED, Kind.ATTACHED])
 
 
 def copy(source, destination, pages=-1):

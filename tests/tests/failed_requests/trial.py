@@ -233,12 +233,14 @@ class Trial:
         """A busy error invites a retry of one step, and Python's `commit()` succeeds where there is no transaction."""
         if self.kind not in (Kind.TRACED, Kind.READING) or is_commit(step):
             raise Broken("a busy error rolled the transaction back")
-        # Without its trace callback, or beside an open cursor, Pagefold can only fail the connection's next use.
-        try:
-            self.db.execute(HALVES).fetchall()
-        except sqlite3.Error as error:
-            if code_of(error) & 0xFF != sqlite3.SQLITE_BUSY:
-                return
+        # Without its trace callback, or beside an open cursor, Pagefold can only fail the connection's next uses.
+        for _ in range(ATTEMPTS):
+            try:
+                self.db.execute(HALVES).fetchall()
+                break
+            except sqlite3.Error as error:
+                if code_of(error) & 0xFF != sqlite3.SQLITE_BUSY:
+                    return
         raise Broken("a busy error rolled the transaction back, and the next use did not say so")
 
     def may_end_in_doubt(self, step):
