@@ -72,6 +72,11 @@ statement was busy or, if it was resetting a statement with `RETURNING`, nothing
 `PRAGMA integrity_check` swallows a failed read too, and reports the page as damage. It waits as `sqlite3_serialize` does, and is
 interrupted if the read fails all the same. Sealing would come too late, since the complaint is its very next row.
 
+A round of the fault check then saw that pragma answer "ok", and end its transaction. As it is prepared it connects each module,
+whose statements run alone, and so got an I/O error that rolled back. The schema was stale too, so SQLite prepared the pragma
+again and forgot the error. Such statements are now known by their text, and count as nested. No transaction is rolled back for
+the application as one of them starts.
+
 ## A commit that nobody listens to
 
 `RETURNING` has given its first row before the file hears anything of a commit, and nothing can veto a row. So a conflict

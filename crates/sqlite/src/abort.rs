@@ -162,6 +162,11 @@ impl Abort {
     ///
     /// Beside an open cursor nothing is done, since an interruption would last until that is reset.
     pub fn note_start(&mut self, host: &Host, starting: Statement<'_>) -> Option<Failure> {
+        // A module's statement runs alone while it is being connected, and the module may ignore what becomes of it.
+        let has_failed = self.reason.is_some() || self.emptied.is_some() || self.interrupted.is_some();
+        if !has_failed || starting.looks_like_a_modules() {
+            return None;
+        }
         self.interrupted.take_if(|it| it.statement == starting.id() || starting.writes());
         self.interrupted.iter_mut().for_each(|it| it.is_latest = false);
         self.emptied.take_if(|_| host.autocommit());

@@ -322,8 +322,10 @@ impl Database {
     fn report_late(&mut self) -> Result<(), Failure> {
         let Some(failure) = self.abort.unreported(self.host.as_ref()).cloned() else { return Ok(()) };
         // The application's statement takes the first lock itself, before any module's runs inside it.
-        let is_hidden = |host: Host| host.running().nth(1).is_some() || is_serializing(&host);
-        if self.lock != ffi::LOCK_NONE && self.host.is_some_and(is_hidden) {
+        let is_nested = |host: Host| host.running().nth(1).is_some() || is_serializing(&host);
+        let is_connecting = |host: Host| host.only_running().is_some_and(Statement::looks_like_a_modules);
+        if self.host.is_some_and(|host| self.lock != ffi::LOCK_NONE && is_nested(host) || is_connecting(host))
+        {
             self.cookie.force_reload();
             return Err(Failure { code: ffi::BUSY_SNAPSHOT, ..failure });
         }

@@ -432,7 +432,7 @@ impl<'a> Statement<'a> {
     }
 
     /// Whether it names a database in single quotes, as SQLite's modules do and hardly any application.
-    fn looks_like_a_modules(self) -> bool {
+    pub fn looks_like_a_modules(self) -> bool {
         let pieces = || sql::pieces(self.sql().unwrap_or_default());
         pieces().zip(pieces().skip(1)).any(|pair| matches!(pair, ([b'\'', ..], [b'.'])))
     }

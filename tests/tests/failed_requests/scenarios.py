@@ -244,8 +244,10 @@ def integrity():
 
     check.retries = True
     # A new connection's first check connects each module, which runs statements of its own as the check is prepared.
-    modules = "".join(f"CREATE VIRTUAL TABLE {it}_table USING {it}(a, b, c);" for it in ("fts4", "fts5", "rtree"))
-    work = [["BEGIN", check, FIRST_HALF, check, SECOND_HALF, "COMMIT"], [check]]
+    kinds = enumerate(["fts4", "fts5", "rtree", "rtree"])
+    modules = "".join(f"CREATE VIRTUAL TABLE module{n} USING {kind}(a, b, c);" for n, kind in kinds) + "ANALYZE"
+    # With a stale schema SQLite then prepares it again, and forgets their errors.
+    work = [[HALVES, "PRAGMA schema_version = 1000"], ["BEGIN", check, FIRST_HALF, check, SECOND_HALF, "COMMIT"], [check]]
     return with_orders(work, modules, impossible=[Kind.GUARDED, Kind.ATTACHED])
 
 
