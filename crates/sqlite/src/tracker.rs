@@ -36,6 +36,8 @@ pub struct Tracker {
     begun: Option<Arc<str>>,
     /// The statements that have been heard to start, and not to end.
     heard: Vec<usize>,
+    /// The last one that was heard to be reset, with its count of opcodes. A module may use pages as it then ends.
+    being_reset: Option<(usize, u32)>,
     /// Whether the trace callback has been asked for each row.
     hears_rows: bool,
     /// Why SQLite must be shown no more of this transaction, until the file has taken that over.
@@ -165,6 +167,9 @@ impl<'a> IdleFile<'a> {
         let mut database = self.enter()?;
         let Database { tracker, connection, .. } = &mut *database;
         tracker.heard.retain(|id| *id != statement.id());
+        if statement.is_running() && statement.answers_before_it_ends() {
+            tracker.being_reset = Some((statement.id(), statement.steps()));
+        }
         let Some(run) = tracker.run.take_if(|run| run.statement == statement.id()) else {
             // With nothing in its cache, SQLite can't play back its journal without coming to the file.
             let must_be_watched = connection.has_outlived_journal();
@@ -348,7 +353,11 @@ impl Tracker {
             Some(Kind::Query(_)) => !is_write,
             Some(_) => false,
         };
-        let is_unheard = |it: Statement<'_>| it.sql().is_some() && !self.heard.contains(&it.id());
+        let is_unheard = |it: Statement<'_>| {
+            it.sql().is_some()
+                && !self.heard.contains(&it.id())
+                && self.being_reset != Some((it.id(), it.steps()))
+        };
         let is_at_risk = connection.has_outlived_journal() && !is_accounted_for && !host.autocommit();
         if is_at_risk && host.running().any(is_unheard) {
             self.fatal = Some(Error::Busy(CALLBACK_REPLACED.into()));

@@ -30,6 +30,13 @@ class Kind(enum.Enum):
 
 
 @dataclasses.dataclass
+class Elsewhere:
+    """In place of a unit of work, another client runs this."""
+
+    sql: str
+
+
+@dataclasses.dataclass
 class Scenario:
     schema: str
     #: Units of work, each a list of steps. A step is SQL, or a function of a connection.
@@ -247,7 +254,12 @@ def integrity():
     kinds = enumerate(["fts4", "fts5", "rtree", "rtree"])
     modules = "".join(f"CREATE VIRTUAL TABLE module{n} USING {kind}(a, b, c);" for n, kind in kinds) + "ANALYZE"
     # With a stale schema SQLite then prepares it again, and forgets their errors.
-    work = [[HALVES, "PRAGMA schema_version = 1000"], ["BEGIN", check, FIRST_HALF, check, SECOND_HALF, "COMMIT"], [check]]
+    work = [
+        [HALVES],
+        Elsewhere("CREATE TABLE late(a)"),
+        ["BEGIN", check, FIRST_HALF, check, SECOND_HALF, "COMMIT"],
+        [check],
+    ]
     return with_orders(work, modules, impossible=[Kind.GUARDED, Kind.ATTACHED])
 
 

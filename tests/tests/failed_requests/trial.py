@@ -19,7 +19,7 @@ import sys
 from contextlib import closing
 
 from proxy import VICTIM, Fault, Proxy
-from scenarios import FIRST_HALF, HALVES, SCENARIOS, Kind, Stuck, copy, transaction
+from scenarios import FIRST_HALF, HALVES, SCENARIOS, Elsewhere, Kind, Stuck, copy, transaction
 
 #: In place of a failed request, another client really commits before the k-th step.
 RIVAL = "RIVAL"
@@ -145,7 +145,10 @@ class Trial:
         raise Broken("the database does not open")
 
     def work(self, unit):
-        if self.habit is Habit.NEVER_ROLLS_BACK:
+        if isinstance(unit, Elsewhere):
+            for db in () if self.db.in_transaction else (self.other, self.mirror):
+                db.execute(unit.sql)
+        elif self.habit is Habit.NEVER_ROLLS_BACK:
             all(self.attempt(step) for step in unit)
         elif self.habit in (Habit.RETRIES, Habit.CLOSES):
             self.insist(unit)

@@ -91,3 +91,29 @@ fn a_statement_sees_how_many_rows_the_one_before_it_changed() {
     db.run("INSERT INTO t VALUES (1, 0), (2, 0); INSERT INTO t VALUES (3, changes())");
     assert_eq!(db.number("SELECT n FROM t WHERE id = 3"), 2);
 }
+
+#[test]
+fn a_module_that_writes_as_its_statement_is_reset_is_not_taken_for_a_lost_callback() {
+    const PROGRAM: &str = r#"
+import sqlite3, sys
+loader = sqlite3.connect(":memory:")
+loader.enable_load_extension(True)
+loader.load_extension(sys.argv[1])
+db, other = (sqlite3.connect("file:db?vfs=pagefold", uri=True, isolation_level=None) for _ in range(2))
+db.executescript("SELECT * FROM sqlite_schema; BEGIN IMMEDIATE; ROLLBACK")
+db.executescript("BEGIN IMMEDIATE; UPDATE t SET n = 1 WHERE id = 1")
+other.executescript("BEGIN; UPDATE t SET n = 7 WHERE id = 2; UPDATE u SET n = 7; COMMIT")
+db.execute("INSERT INTO u(n) VALUES (0)")
+assert '"snapshot_moves":1' in db.execute("PRAGMA pagefold_stats").fetchone()[0]
+db.execute("INSERT INTO notes VALUES ('one'), ('two') RETURNING rowid").close()
+assert db.in_transaction
+"#;
+    // FTS5 does that in SQLite 3.40, which is Python's.
+    let (pagefold, _, _) = two_writers(&format!(
+        "{COUNTERS}; CREATE TABLE notes(body); CREATE VIRTUAL TABLE words USING fts5(body);
+         CREATE TRIGGER added AFTER INSERT ON notes BEGIN INSERT INTO words VALUES (new.body); END"
+    ));
+    pagefold_tests::output(
+        pagefold.client("/usr/bin/python3").args(["-c", PROGRAM]).arg(pagefold_tests::extension()),
+    );
+}
