@@ -18,7 +18,7 @@ hit them twice in the same way.
 and two groups. A seed gives 30 s of kills, pauses, partitions, drains, hand-overs and wrong clocks, over stores that
 delay, drop and leave calls unanswered, with a window of 4 s so that collection runs throughout. A test checks that a
 seed replays exactly. That took one change to the product: history does its heavy work inline on a runtime of one
-thread.
+thread. Each simulated page is a table with one row, and half of the commits go as rows, so that one checker judges both.
 
 ## Results
 

@@ -1,14 +1,22 @@
 //! Simulated clients. The real one blocks, so these speak the protocol themselves.
 //!
-//! Each page holds the id of the commit that wrote it. A transaction reads two pages and writes one.
+//! Each page is a table with one row, which holds the id of the commit that wrote it. A transaction reads two and
+//! writes one, as pages or as rows.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
-use pagefold_format::{CommitId, DatabaseId, Delta, Epoch, Page, PageNo, PageSize, Timestamp, Version};
+use pagefold_format::btree::{self, Tree};
+use pagefold_format::row::Value;
+use pagefold_format::tree::{Action, BTree, Change, KeyRange};
+use pagefold_format::{
+    CommitId, DatabaseId, Delta, Epoch, Page, PageNo, PageSize, Timestamp, Version, record,
+};
 use pagefold_protocol::admin::{self, Cluster, Destination, Manage};
+use pagefold_protocol::rows::{RangeRead, Rows};
 use pagefold_protocol::transaction::{self, Commit, Footprint, Standing};
 use pagefold_protocol::{Answer, At, Handle, Refusal, Request, Response, frame};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
@@ -21,8 +29,8 @@ use crate::reply::Peer;
 
 const PAGES: u32 = 6;
 const PAGE_SIZE: usize = 512;
-/// Where in a page its writer's id is: past anything that could make it look like a b-tree's.
-const STAMP: std::ops::Range<usize> = 200..216;
+/// Where in a page its writer's id is.
+const STAMP: std::ops::RangeFrom<usize> = PAGE_SIZE - size_of::<CommitId>()..;
 
 /// Makes the databases, runs the clients through the faults, and reads everything back.
 pub async fn run_all(world: Arc<World>) {
@@ -170,8 +178,9 @@ impl Client {
         writes: Vec<PageNo>,
     ) -> Option<Epoch> {
         let (id, sent) = (CommitId(fastrand::u128(..)), NOW.get());
-        let mut content = [0; PAGE_SIZE];
-        content[STAMP].copy_from_slice(&id.0.to_le_bytes());
+        let row = record::encode([Value::Blob(&id.0.to_le_bytes())]);
+        let cell = [&[row.len() as u8, 1], &row[..]].concat();
+        let content = btree::leaf_page(Tree::Table, &[&cell], PAGE_SIZE).unwrap();
         let delta = |page: &PageNo| match reads.iter().find(|(number, _)| number == page) {
             Some((_, base)) => (*page, Delta::between(base, &content)),
             None => (*page, Delta::image(&content)),
@@ -194,7 +203,9 @@ impl Client {
             writes: writes.iter().map(delta).collect(),
             batches: 0,
         };
-        let answer = match self.send(self.request(transaction::Request::Commit(commit))).await {
+        let is_rows = !reads.is_empty() && id.0 % 2 == 0;
+        let step = if is_rows { as_rows(commit, reads, row) } else { transaction::Request::Commit(commit) };
+        let answer = match self.send(self.request(step)).await {
             Some(Ok(Answer::Transaction(answer))) => Some(answer),
             None | Some(Err(Refusal::Abandoned)) => {
                 let answer = self.step(transaction::Request::Resolve { id, snapshot, epoch }).await;
@@ -216,6 +227,7 @@ impl Client {
             return Some(epoch);
         }
         if let Some(transaction::Answer::Saved { snapshot, .. }) = answer {
+            self.world.record.lock().row_commits += u64::from(is_rows);
             let reads = reads.iter().map(|(page, content)| (*page, writer(content))).collect();
             self.note(|record| {
                 record.save(snapshot.version, Saved { id, sent, time: snapshot.time, reads, writes })
@@ -309,6 +321,28 @@ impl Client {
         decoder.filled(frame.len());
         decoder.frame().unwrap().map(|frame| frame.message)
     }
+}
+
+/// The same commit, but with ranges in place of the pages that it read, and a new row for each that it wrote.
+fn as_rows(commit: Commit, reads: &[(PageNo, Page)], row: Bytes) -> transaction::Request {
+    let read = |(root, page): &(PageNo, Page)| {
+        let (tree, range) = (BTree::table(*root), KeyRange::rowid(1));
+        let digest = tree.digest(&range, false, &mut 1, &mut |_| Ok(page.clone())).unwrap();
+        RangeRead { tree, range, keys_only: false, digest }
+    };
+    let change = |(root, _): &(PageNo, Delta)| Change {
+        tree: BTree::table(*root),
+        action: Action::Update,
+        rowid: 1,
+        record: row.clone(),
+    };
+    let rows = Rows {
+        ranges: reads.iter().map(read).collect(),
+        floors: Vec::new(),
+        changes: commit.writes.iter().map(change).collect(),
+    };
+    let footprint = Footprint { reads: [1].into(), exact: false, ..commit.footprint };
+    transaction::Request::CommitRows(Commit { footprint, writes: Vec::new(), ..commit }, rows)
 }
 
 fn writer(page: &[u8]) -> CommitId {

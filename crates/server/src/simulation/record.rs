@@ -16,6 +16,8 @@ pub struct Record {
     pub faults: u64,
     /// Commits whose answer was lost, and then found out.
     pub resolved: u64,
+    /// Commits that were saved as rows.
+    pub row_commits: u64,
     /// Takeovers by a standby.
     pub promotions: u64,
 }
@@ -106,6 +108,7 @@ pub struct Totals {
     takeovers: u64,
     promotions: u64,
     commits: u64,
+    row_commits: u64,
     resolved: u64,
     unknown: usize,
     reads: usize,
@@ -117,6 +120,7 @@ impl Totals {
     pub fn add(&mut self, record: &Record) {
         self.faults += record.faults;
         self.promotions += record.promotions;
+        self.row_commits += record.row_commits;
         self.resolved += record.resolved;
         for database in &record.databases {
             self.takeovers += database.epochs - 1;
