@@ -74,3 +74,34 @@ Our first fixes left these holes, which this and a second reading found:
 What remains is that a database's lock is held while its commit is judged. With the largest and densest commit that is
 allowed, and other requests sent to block on that lock, a neighbour's slowest commit took 209 ms. Finding links and
 checksums before taking the lock would shorten that.
+
+## Rows
+
+Validation by rows has the owner search and edit a tenant's trees, and keep its locks. We went through the four new requests
+in the same way, and wrote a random scheduler that checks that every wait ends without anyone giving up.
+
+**Work is counted in bytes, and not in pages.** The first limit was 65,536 page reads for a commit. But pages that the commit
+had itself written were free, so one key of 400 KB followed by a thousand short ones was put together and compared a thousand
+times. A limit on the length of keys would have sent honest long keys to pages, and would not have covered texts full of
+trailing spaces or records of a million NULLs. So each piece of work on a tree says what it is about to cost (`tree::Meter`).
+The weights are estimates from the code, and not measurements. We did not use a clock, because the sequencer has none, and
+because a commit must not lose for being on a crowded machine.
+
+**A limit for each request is not enough.** Requests can be parked behind one lock and then released together. So an owner
+judges and answers for 10 ms at a time. That does use a clock, but only to decide when to go on, and never what to answer.
+
+**Changes can't come with staged pages.** A staged commit's record takes its freed pages from its batches. One with an empty
+batch and a change that frees overflow pages would have left the log and the ledger disagreeing about which pages are free.
+
+**Two deadlocks needed no hostile client.** A writer behind a vacant ticket counted as waiting for nobody, which hid any cycle
+through the holder before that vacancy. The random scheduler met that with its first seed. With seed 812 a writer that had the
+database to itself waited for the ticket of one who was waiting for it to finish.
+
+**Guarantees had gaps**, which we found by reading. A holder could ask for a lock and so wait, and a waiting writer never
+lapses. A stream of guarantees could keep out one who wanted to be alone. A holder with over 64 changes or a long key was taken
+to have gone beyond its guarantee, and could lose. So could one whose loose id another gave explicitly, one that was open while
+`ids` was set, and one whose `zeroblob(?)` was suddenly too long to go as rows. Statements that call such functions now take the
+whole database, as they did before there were guarantees.
+
+What is left: a request that needs pages from packs is judged again for each, up to 512 times, and the memory of locks and
+tickets is bounded for each database but is not charged to the tenant.

@@ -7,6 +7,7 @@ use pagefold_format::btree::{Interior, Tree};
 use pagefold_format::row::Value;
 use pagefold_format::{CommitId, DatabaseId, Delta, Epoch, PageNo, PageSize, Timestamp, Version};
 use pagefold_protocol::admin::{Cluster, Manage};
+use pagefold_protocol::rows::{Acquire, Guarantee, Needs, Rows};
 use pagefold_protocol::transaction::{
     Answer as Reply, Batch, Commit, Footprint, Lookup, Request as Step, Standing,
 };
@@ -41,7 +42,20 @@ fn reading(database: DatabaseId) -> Vec<Request> {
 fn changing(database: DatabaseId) -> Vec<Request> {
     let (id, epoch, standing) =
         (CommitId(1), Epoch(1), Some(Standing { losses: 0, alone: true, tentative: false }));
-    let footprint = Footprint::default();
+    let commit =
+        Commit { id, epoch, seen: None, footprint: Footprint::default(), writes: Vec::new(), batches: 0 };
+    let guarantee =
+        Guarantee { snapshot: SNAPSHOT, reads: [1].into(), rows: Rows::default(), writes: Vec::new() };
+    let acquire = Acquire {
+        needs: Needs::default(),
+        snapshot: SNAPSHOT,
+        seen: None,
+        reads: [1].into(),
+        ranges: Vec::new(),
+        changed: Vec::new(),
+        ceiling: 2,
+        losses: 0,
+    };
     let steps = [
         Step::Begin { at: At::Latest, seen: None, standing, lookups: Vec::new() },
         Step::Stage(Batch {
@@ -51,7 +65,16 @@ fn changing(database: DatabaseId) -> Vec<Request> {
             page_size: PageSize::default(),
             pages: Vec::new(),
         }),
-        Step::Commit(Commit { id, epoch, seen: None, footprint, writes: Vec::new(), batches: 0 }),
+        Step::Commit(commit.clone()),
+        Step::BeginWriting {
+            seen: SNAPSHOT,
+            standing: Standing::default(),
+            lookups: Vec::new(),
+            needs: Box::default(),
+        },
+        Step::Acquire(acquire.into()),
+        Step::Guarantee(guarantee.into()),
+        Step::CommitRows(commit, Rows::default()),
         Step::Resolve { id, snapshot: SNAPSHOT, epoch },
         Step::Renew,
     ];

@@ -5,6 +5,7 @@ mod guarded;
 mod hostile;
 mod limits;
 mod raw;
+mod rows;
 mod tenants;
 mod tls;
 mod tokens;

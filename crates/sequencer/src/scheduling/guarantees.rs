@@ -41,7 +41,11 @@ pub struct Guarantees {
 
 impl Reach {
     /// That of a statement that is about to run, unless it is too wide to be guaranteed.
-    pub fn of_statement(Guarantee { rows, writes, .. }: &Guarantee) -> Option<Self> {
+    pub fn of_statement(Guarantee { rows, writes, reads, .. }: &Guarantee) -> Option<Self> {
+        // Changes to rows are let by whatever pages they rewrite. Page 1 is the only one that they never do.
+        if reads.max() > Some(PageNo::FIRST.0) {
+            return None;
+        }
         if rows.ranges.len().max(writes.len()) > MOST_NEEDS
             || !are_few(&rows.floors)
             || !rows.changes.is_empty()

@@ -60,6 +60,8 @@ pub struct Owner {
     upgrade: Upgrade,
     state: Brief<Mutex<State>>,
     settled: Notify,
+    /// Requests that have waited for a page are judged again one at a time, so that other databases get a turn between.
+    resubmitting: tokio::sync::Mutex<()>,
     /// Whether the phase is `Serving`. Every request asks, so this takes no lock.
     is_serving: AtomicBool,
 }
@@ -147,6 +149,7 @@ impl Owner {
             upgrade,
             state,
             settled: Notify::new(),
+            resubmitting: Default::default(),
             is_serving: true.into(),
         })
     }

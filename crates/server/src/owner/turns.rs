@@ -285,7 +285,22 @@ impl Owner {
         if needs_hurrying {
             self.log.hurry(urgency);
         }
-        due.into_iter().for_each(|(waiter, answer)| self.deliver(waiter, answer));
+        let mut due = due.into_iter();
+        while due.len() == 1 || has_time() {
+            let Some((waiter, answer)) = due.next() else { return };
+            self.deliver(waiter, answer);
+        }
+        if due.len() > 0 {
+            tokio::spawn(self.clone().deliver_in_turns(due));
+        }
+    }
+
+    /// An answer can take long to put together, and one release can make thousands due.
+    async fn deliver_in_turns(self: Arc<Self>, due: impl Iterator<Item = (Waiter, Due)>) {
+        for (waiter, answer) in due {
+            self.deliver(waiter, answer);
+            tokio::task::yield_now().await;
+        }
     }
 
     fn deliver(self: &Arc<Self>, waiter: Waiter, answer: Due) {
@@ -323,7 +338,9 @@ impl Owner {
     ) {
         match self.history.read(page, version).await {
             Ok(_) if waiter.loads < MOST_LOADS => {
-                self.submit(request, Waiter { loads: waiter.loads + 1, ..waiter })
+                let _turn = self.resubmitting.lock().await;
+                self.submit(request, Waiter { loads: waiter.loads + 1, ..waiter });
+                tokio::task::yield_now().await;
             }
             Ok(_) => waiter.reply.answer(Answer::Lost(Loss::Stale(page))),
             Err(error) => waiter.reply.refuse(self.failed(error)),

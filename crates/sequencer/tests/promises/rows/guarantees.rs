@@ -140,3 +140,15 @@ fn a_guarantee_lapses_in_silence_and_after_ten_seconds_in_any_case() {
         assert_eq!([db.outcome(2), db.commit(1, rows)], [Committed, Lost]);
     }
 }
+
+#[test]
+fn what_was_read_as_pages_is_not_guaranteed() {
+    let mut db = Database::with(1..=1);
+    let terms = Guarantee {
+        snapshot: db.saved(),
+        reads: [1, COUNTS.0].into(),
+        rows: Rows::default(),
+        writes: Vec::new(),
+    };
+    assert_eq!(db.ask(1, Request::Guarantee(terms.into())), Lost);
+}

@@ -1,6 +1,8 @@
 //! Random input for a running server and for `import`. `FUZZ_SCALE=100` makes a run a hundred times as
 //! long, and `FUZZ_SEED` makes it another.
 
+mod rows;
+
 use std::io::Write;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -17,7 +19,7 @@ use pagefold_protocol::audit::{Inquiry, Trace};
 use pagefold_protocol::transaction::{
     self, Batch, Claim, Commit, Footprint, Route, Snapshot, Standing, Want,
 };
-use pagefold_protocol::{Answer, At, Handle, Request, frame};
+use pagefold_protocol::{Answer, At, Handle, Refusal, Request, frame};
 use pagefold_tests::*;
 use rusqlite::Connection;
 
@@ -28,6 +30,7 @@ const THREADS: u64 = 6;
 /// Interior pages, overflow chains, an index and a free list, in a few small pages.
 const SAMPLE: &str = "PRAGMA page_size = 512; BEGIN; CREATE TABLE t(id INTEGER PRIMARY KEY, a, b);
     CREATE INDEX by_a ON t(a); CREATE TABLE w(k PRIMARY KEY, v) WITHOUT ROWID; INSERT INTO w VALUES (1, 2);
+    CREATE TABLE s(id INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO s DEFAULT VALUES;
     WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 120)
     INSERT INTO t SELECT i, i * 7919 % 1000, printf('%.*c', i * i % 700, 'x') FROM n;
     DELETE FROM t WHERE id BETWEEN 40 AND 60; COMMIT";
@@ -63,6 +66,8 @@ struct Forger {
     database: DatabaseId,
     epoch: Epoch,
     head: Snapshot,
+    /// Out of 256 steps, how many are about rows. The others soon leave no tree whole.
+    row_steps: u16,
 }
 
 impl Forger {
@@ -204,6 +209,9 @@ impl Forger {
 
     fn step(&mut self) -> transaction::Request {
         use transaction::Request::*;
+        if self.rng.u16(..256) < self.row_steps {
+            return self.row_step();
+        }
         let snapshot = self.version();
         match self.rng.u8(..32) {
             0..4 => {
@@ -348,12 +356,15 @@ fn no_request_harms_the_server_or_another_tenant() {
     let (ours, all) = (server.keys.token("ours/*", "admin"), server.keys.token("*", "admin"));
     let commits = AtomicU64::new(0);
     on_threads(|thread, mut rng| {
-        for round in 0..2 * setting("FUZZ_SCALE") {
+        for round in 0..4 * setting("FUZZ_SCALE") {
             let name = format!("ours/{thread}-{round}");
             server.open(&name, &ours).unwrap().run(SAMPLE);
+            server.command(&ours, &format!("set {name} ids loose")).unwrap();
             let mut client = Raw::connect(&server.pagefold, Some(&ours));
             let database = client.id_of(&name);
-            let mut forger = Forger { rng: rng.fork(), database, epoch: Epoch(0), head: Snapshot::default() };
+            let row_steps = [0, 256, 64, 250][round as usize % 4];
+            let mut forger =
+                Forger { rng: rng.fork(), database, epoch: Epoch(0), head: Snapshot::default(), row_steps };
             for _ in 0..BURSTS {
                 let burst: Vec<u8> = (0..BURST).flat_map(|_| forger.frame()).collect();
                 if let Err(error) =
@@ -363,6 +374,9 @@ fn no_request_harms_the_server_or_another_tenant() {
                     client = Raw::connect(&server.pagefold, Some(&ours));
                 }
             }
+            // Whatever has become of its rows, the owner's account of its pages must be right.
+            let verdict = client.ask(&Request::Manage(database, Manage::Verify(At::Latest)));
+            assert!(!matches!(verdict, Err(Refusal::Damaged(_))), "{name}: {verdict:?}");
             commits.fetch_add(forger.head.version.0, Relaxed);
             let _ = server.command(&ours, &format!("drop {name}"));
         }
@@ -374,7 +388,7 @@ fn no_request_harms_the_server_or_another_tenant() {
     theirs.run("INSERT INTO t VALUES (2)");
     println!(
         "{} requests, of which {commits:?} committed",
-        THREADS * 2 * setting("FUZZ_SCALE") * BURSTS * BURST
+        THREADS * 4 * setting("FUZZ_SCALE") * BURSTS * BURST
     );
 }
 
