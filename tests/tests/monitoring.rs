@@ -80,8 +80,8 @@ fn hot_names_the_statements_that_fall_back_to_pages_without_their_values() {
     assert_eq!((&report["row_statements"], &report["fallbacks"][0]["count"]), (&1.into(), &2.into()));
     let metrics = pagefold.monitor("/metrics");
     for line in [
-        r#"pagefold_row_commits_total{database="shop"} 1.0"#,
-        r#"pagefold_page_commits_total{database="shop"} 4.0"#,
+        r#"pagefold_commits_as_rows_total{database="shop"} 1.0"#,
+        r#"pagefold_commits_as_pages_total{database="shop"} 4.0"#,
     ] {
         assert!(metrics.lines().any(|found| found == line), "{line} is not in {metrics}");
     }

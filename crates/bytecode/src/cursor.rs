@@ -2,11 +2,14 @@
 
 use std::cmp::Ordering;
 
-use pagefold_format::tree::{self, BTree, Bound, Direction, Entry, KeyRange, Order, Pages, Scan};
+use bytes::Bytes;
+use pagefold_format::tree::{self, BTree, Bound, Direction, Entry, KeyRange, Pages, Scan};
 use pagefold_format::{PageNo, record};
 
+use crate::footprint::BlindCheck;
+use crate::sorting::Sorting;
 use crate::store::{Store, Stored, Values};
-use crate::{Footprint, Program, Read, Unsupported, Value, Write, limits};
+use crate::{Footprint, LONGEST_VALUE, Program, Read, Unsupported, Value, Write, limits};
 
 /// A place among a [`Cursors`]' cursors.
 pub type CursorId = usize;
@@ -20,6 +23,18 @@ pub struct Cursors<'a, P> {
     stores: Vec<Store>,
     all: Vec<Cursor>,
     rows_left: u32,
+    /// Present if columns that lie on overflow pages are read.
+    overflow: Option<Overflow>,
+    /// The keys that have been taken to be new without a look: in which of the program's trees, and how long.
+    blind_checks: Vec<(usize, usize)>,
+    /// How many rows have been set in each of the program's trees.
+    rows_set: Vec<usize>,
+}
+
+struct Overflow {
+    bytes_left: usize,
+    /// The last row that was put together, and its record.
+    last: Option<(Entry, Bytes)>,
 }
 
 struct Cursor {
@@ -78,9 +93,23 @@ impl From<Unsupported> for Stop {
 pub type Found = Result<Option<bool>, Unsupported>;
 
 impl<'a, P: Pages> Cursors<'a, P> {
-    pub fn new(program: &'a Program, pages: &'a mut P, footprint: &'a mut Footprint) -> Self {
-        let stores = program.trees.iter().map(|tree| Store::new(tree.order.clone())).collect();
-        Self { program, pages, footprint, stores, all: Vec::new(), rows_left: limits::ROWS }
+    pub fn new(
+        program: &'a Program,
+        reads_overflow: bool,
+        pages: &'a mut P,
+        footprint: &'a mut Footprint,
+    ) -> Self {
+        Self {
+            program,
+            pages,
+            footprint,
+            stores: program.trees.iter().map(|tree| Store::new((&tree.order).into())).collect(),
+            all: Vec::new(),
+            rows_left: limits::ROWS,
+            overflow: reads_overflow.then_some(Overflow { bytes_left: limits::OVERFLOW_BYTES, last: None }),
+            blind_checks: Vec::new(),
+            rows_set: vec![0; program.trees.len()],
+        }
     }
 
     /// Opens one of the program's trees.
@@ -89,13 +118,27 @@ impl<'a, P: Pages> Cursors<'a, P> {
         self.all.len() - 1
     }
 
-    pub fn open_temporary(&mut self, order: &Order) -> CursorId {
-        self.stores.push(Store::new(order.clone()));
+    pub fn open_temporary(&mut self, sorting: &Sorting) -> CursorId {
+        self.stores.push(Store::new(sorting.clone()));
         self.open(self.stores.len() - 1)
+    }
+
+    /// Opens a second cursor on the same rows.
+    pub fn duplicate(&mut self, id: CursorId) -> CursorId {
+        self.open(self.all[id].store)
     }
 
     /// Notes what the cursors have passed over since their last seeks.
     pub fn close_all(mut self) -> Result<(), Unsupported> {
+        for check @ &(store, columns) in &self.blind_checks {
+            let checked = self.blind_checks.iter().filter(|other| *other == check).count();
+            let (tree, rows) = (&self.program.trees[store], checked.max(self.rows_set[store]));
+            let known = &mut self.footprint.blind_checks;
+            match known.iter_mut().find(|other| other.tree == *tree && other.columns == columns) {
+                Some(other) => other.rows = other.rows.max(rows),
+                None => known.push(BlindCheck { tree: tree.clone(), columns, rows }),
+            }
+        }
         (0..self.all.len()).try_for_each(|id| self.end_passage(id))
     }
 
@@ -104,8 +147,8 @@ impl<'a, P: Pages> Cursors<'a, P> {
         Some(self.all[id].store).filter(|store| *store < self.program.trees.len())
     }
 
-    pub fn order(&self, id: CursorId) -> &Order {
-        &self.store(id).order
+    pub fn order(&self, id: CursorId) -> &Sorting {
+        &self.store(id).sorting
     }
 
     pub fn clear(&mut self, id: CursorId) {
@@ -134,7 +177,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
         let found = match (self.tree(id), prefix) {
             (Some(tree), [Value::Integer(rowid)]) if tree.order.is_rowid() => self.attempt(id, |this| {
                 this.begin_passage(id, prefix, false, Direction::Forward)?;
-                this.count_row()?;
+                this.count_row(id)?;
                 this.all[id].row = match this.store(id).get(prefix)? {
                     Some(written) if written.record.is_some() => Row::Written(written.clone()),
                     Some(_) => Row::None,
@@ -153,9 +196,16 @@ impl<'a, P: Pages> Cursors<'a, P> {
         Ok(found)
     }
 
+    /// Takes a unique key of so many columns to be new, though it is not known. [`Footprint::late_reads`] will check.
+    pub fn assume_new(&mut self, id: CursorId, columns: usize) -> Result<(), Unsupported> {
+        self.tracked_tree(id).ok_or(Unsupported::UnknownKey)?;
+        self.blind_checks.push((self.all[id].store, columns));
+        self.park(id)
+    }
+
     /// Whether a tree has no rows. Programs ask that only as a short cut, so any other answer is not noted as a read.
     pub fn is_empty(&mut self, id: CursorId) -> Found {
-        let probe = self.open(self.all[id].store);
+        let probe = self.duplicate(id);
         let found = self.seek(probe, &[], false, Direction::Forward)?;
         if found == Some(true) {
             self.all[probe].passage = None;
@@ -238,10 +288,43 @@ impl<'a, P: Pages> Cursors<'a, P> {
                 match row.values().nth(column + usize::from(is_table)) {
                     Some(value) => Value::stored(value, |bytes| entry.share(bytes)),
                     None if row.column_count().is_some_and(|count| count <= column) => default.clone(),
-                    None => Value::Unknown,
+                    None => self.overflowed_column(&entry, column, default)?,
                 }
             }
             Row::Written(_) | Row::Unknown => Value::Unknown,
+        })
+    }
+
+    /// A column that does not end within its row's cell. SQLite reads the same overflow pages for it, and those are
+    /// validated as pages.
+    fn overflowed_column(
+        &mut self,
+        entry: &Entry,
+        column: usize,
+        default: &Value,
+    ) -> Result<Value, Unsupported> {
+        let Some(Overflow { bytes_left, last }) = &mut self.overflow else {
+            self.footprint.lacks_overflow = true;
+            return Ok(Value::Unknown);
+        };
+        let whole = match last.as_ref().filter(|(known, _)| std::ptr::eq(known.body(), entry.body())) {
+            Some((_, whole)) => whole.clone(),
+            None => match entry.record(self.pages) {
+                Ok(whole) => {
+                    *bytes_left = bytes_left.checked_sub(whole.len()).ok_or(Unsupported::TooLong)?;
+                    last.insert((entry.clone(), whole)).1.clone()
+                }
+                Err(error) => {
+                    self.footprint.lacks_overflow = true;
+                    return self.give_up(error.into()).map(|()| Value::Unknown);
+                }
+            },
+        };
+        let value =
+            record::values(&whole).nth(column).map(|it| Value::stored(it, |bytes| whole.slice_ref(bytes)));
+        Ok(match value {
+            Some(Value::Text(bytes) | Value::Blob(bytes)) if bytes.len() > LONGEST_VALUE => Value::Unknown,
+            value => value.unwrap_or_else(|| default.clone()),
         })
     }
 
@@ -301,7 +384,8 @@ impl<'a, P: Pages> Cursors<'a, P> {
     pub fn depend_on(&mut self, id: CursorId, key: &[Value]) -> Result<(), Unsupported> {
         let Some(tree) = self.tracked_tree(id) else { return Ok(()) };
         let (Some(low), Some(high)) = (bound(key, false), bound(key, true)) else {
-            return self.give_up(Unsupported::UnknownKey.into());
+            let is_checked = self.blind_checks.contains(&(self.all[id].store, key.len()));
+            return if is_checked { Ok(()) } else { self.give_up(Unsupported::UnknownKey.into()) };
         };
         let is_empty = matches!(&self.all[id], Cursor { passage: Some(Passage { limit: Some(_), .. }), .. });
         let range = KeyRange { low, high };
@@ -326,6 +410,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
             }
             let place = if known.len() == key.len() { KeyRange::prefix(known) } else { KeyRange::at(after) };
             self.footprint.writes.push(Write { tree: tree.clone(), place });
+            self.rows_set[self.all[id].store] += usize::from(record.is_some());
         }
         // SQLite's cursor moves to what it writes. No program reads on from there, unless it was there already.
         let stays =
@@ -334,7 +419,11 @@ impl<'a, P: Pages> Cursors<'a, P> {
             self.end_passage(id)?;
             self.all[id].row = Row::Unknown;
         }
-        self.stores[self.all[id].store].put(Stored { key, record });
+        let (is_temporary, store) = (self.tree(id).is_none(), &mut self.stores[self.all[id].store]);
+        match record {
+            None if is_temporary => store.remove(&key),
+            record => store.put(Stored { key, record }),
+        }
         Ok(())
     }
 
@@ -399,7 +488,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
     ) -> Result<bool, Stop> {
         let is_forward = direction == Direction::Forward;
         loop {
-            self.count_row()?;
+            self.count_row(id)?;
             let stored = match &mut self.all[id].scan {
                 Some((scan, ahead @ None)) => {
                     *ahead = scan.next(self.pages)?;
@@ -433,8 +522,10 @@ impl<'a, P: Pages> Cursors<'a, P> {
         }
     }
 
-    fn count_row(&mut self) -> Result<(), Unsupported> {
-        self.rows_left = self.rows_left.checked_sub(1).ok_or(Unsupported::TooLong)?;
+    /// Only rows that the owner will have to go through count. The limit on steps bounds the rest.
+    fn count_row(&mut self, id: CursorId) -> Result<(), Unsupported> {
+        let cost = self.tracked_tree(id).is_some().into();
+        self.rows_left = self.rows_left.checked_sub(cost).ok_or(Unsupported::TooLong)?;
         Ok(())
     }
 

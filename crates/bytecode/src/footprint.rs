@@ -1,15 +1,17 @@
 //! What a dry run finds out.
 
 use bytes::Bytes;
-use pagefold_format::PageNo;
-use pagefold_format::tree::{BTree, Change, KeyRange};
+use pagefold_format::tree::{Action, BTree, Change, KeyRange};
+use pagefold_format::{PageNo, record, row};
 
 /// All that a statement may read and write, on any of its paths.
 #[derive(Clone, Debug)]
 pub struct Footprint {
     /// Whether every page was at hand. If not, all of this is only a guide to what to fetch.
     pub is_complete: bool,
-    /// What its result depends on, apart from new rowids and `sqlite_sequence`.
+    /// Whether an overflow page is among those that were missing. No key leads to one, so it must be fetched by number.
+    pub lacks_overflow: bool,
+    /// What its result depends on, apart from [`Footprint::late_reads`], new rowids and `sqlite_sequence`.
     pub reads: Vec<Read>,
     /// Where it writes.
     pub writes: Vec<Write>,
@@ -17,6 +19,7 @@ pub struct Footprint {
     pub assignments: Vec<Assignment>,
     /// The rows of `sqlite_sequence` that AUTOINCREMENT reads for it.
     pub sequences: Vec<Sequence>,
+    pub(crate) blind_checks: Vec<BlindCheck>,
     /// The counts of opcodes after which it can end or be reset, unless SQLite takes short cuts that we don't.
     pub(crate) stops: Option<Vec<u32>>,
 }
@@ -34,6 +37,16 @@ pub struct Read {
     pub is_empty: bool,
     /// For an index whose page was missing: the table in which its entries' rows will be looked up.
     pub leads_to: Option<PageNo>,
+}
+
+/// A unique key that can't be known beforehand, such as a random one, and fails the statement if it is taken.
+#[derive(Clone, Debug)]
+pub(crate) struct BlindCheck {
+    pub tree: BTree,
+    /// How many of the tree's columns must be unique.
+    pub columns: usize,
+    /// The most rows that a path checks so, or adds to the tree.
+    pub rows: usize,
 }
 
 /// A row or an entry that is added, changed or removed.
@@ -69,6 +82,8 @@ impl Footprint {
     pub(crate) fn new() -> Self {
         Self {
             is_complete: true,
+            lacks_overflow: false,
+            blind_checks: Vec::new(),
             reads: Vec::new(),
             writes: Vec::new(),
             assignments: Vec::new(),
@@ -92,6 +107,35 @@ impl Footprint {
         self.writes.iter().any(|write| write.tree == change.tree && is_there(write))
     }
 
+    /// Whether some of its reads are known only once it has run.
+    pub fn has_late_reads(&self) -> bool {
+        !self.blind_checks.is_empty()
+    }
+
+    /// Those reads, given its changes. SQLite has checked each new key for being unique, and has then added it. `None`
+    /// if it has not added them all, since nothing then tells what it looked for.
+    pub fn late_reads(&self, changes: &[Change]) -> Option<Vec<Read>> {
+        let mut reads = Vec::new();
+        for BlindCheck { tree, columns, rows } in &self.blind_checks {
+            let added: Vec<_> =
+                changes.iter().filter(|it| it.tree == *tree && it.action == Action::Insert).collect();
+            if added.len() < *rows {
+                return None;
+            }
+            for change in added {
+                let key: Vec<_> = match tree.order.is_rowid() {
+                    true => vec![row::Value::Integer(change.rowid)],
+                    false => record::values(&change.record).take(*columns).collect(),
+                };
+                // A key with a NULL in it is equal to no other.
+                if !key.contains(&row::Value::Null) {
+                    reads.push(Read::absence(tree.clone(), KeyRange::prefix(key)));
+                }
+            }
+        }
+        Some(reads)
+    }
+
     /// Whether the statement writes inside a range that it reads.
     pub fn writes_in(&self, read: &Read) -> bool {
         let is_inside =
@@ -113,6 +157,10 @@ impl Footprint {
 }
 
 impl Read {
+    fn absence(tree: BTree, range: KeyRange) -> Self {
+        Self { tree, range, keys_only: true, is_empty: true, leads_to: None }
+    }
+
     /// Whether validating this one validates the other too.
     pub fn includes(&self, other: &Self) -> bool {
         self.tree.root == other.tree.root

@@ -15,9 +15,12 @@
 mod cursor;
 mod footprint;
 mod foreign_keys;
+mod function;
 mod machine;
 mod opcode;
+mod paths;
 mod program;
+mod sorting;
 mod store;
 mod value;
 
@@ -25,8 +28,10 @@ use pagefold_format::PageNo;
 use pagefold_format::tree::Pages;
 
 pub use self::footprint::{Assignment, Footprint, Read, Sequence, Write};
-use self::machine::{Choices, Machine};
-pub use self::program::{Listed, Program, Unlisted};
+pub use self::function::Origin;
+use self::machine::{Machine, Setup};
+use self::paths::Paths;
+pub use self::program::{Listed, Program, StrictColumn, Unlisted};
 pub use self::value::Value;
 
 /// How much of a statement is worth following. One that needs more touches enough pages to be judged by those.
@@ -35,11 +40,16 @@ mod limits {
     pub const STEPS: u32 = 30_000;
     /// Rows that the cursors of one path pass over.
     pub const ROWS: u32 = 400;
+    /// Bytes of rows that one path puts together from their overflow pages.
+    pub const OVERFLOW_BYTES: usize = 4 << 20;
     /// Ways through the branches that can't be decided.
     pub const PATHS: usize = 16;
     /// Triggers within triggers.
     pub const DEPTH: usize = 32;
 }
+
+/// A longer text or blob is no key, and counts as unknown.
+pub const LONGEST_VALUE: usize = 4096;
 
 /// What a statement runs with, besides the database.
 pub trait Environment {
@@ -47,6 +57,8 @@ pub trait Environment {
     fn parameter(&self, index: usize) -> Value;
     /// The result of one of SQLite's own functions that depends on its arguments alone.
     fn call(&mut self, function: &str, arguments: &[Value]) -> Value;
+    /// The real that SQLite makes of a decimal number. Its last bit depends on the version.
+    fn parse_real(&mut self, text: &Value) -> Value;
     /// What `last_insert_rowid()` gives as the statement starts.
     fn last_insert_rowid(&self) -> i64;
     /// Whether the transaction has broken a foreign key and not yet mended it.
@@ -86,13 +98,33 @@ pub fn dry_run(
     floors: &[(PageNo, i64)],
     pages: &mut impl Pages,
 ) -> Result<Footprint, Unsupported> {
-    let (mut footprint, mut choices, mut steps_left) = (Footprint::new(), Choices::default(), limits::STEPS);
+    let setup = Setup { program, floors, reads_overflow: false };
+    let mut footprint = Footprint::new();
+    let mut outcome = follow_every_path(setup, environment, pages, &mut footprint);
+    // Most statements only pass a long row's later columns on, so those are first taken for unknown.
+    if footprint.lacks_overflow && matches!(outcome, Err(Unsupported::UnknownKey | Unsupported::TooManyPaths))
+    {
+        footprint = Footprint::new();
+        outcome =
+            follow_every_path(Setup { reads_overflow: true, ..setup }, environment, pages, &mut footprint);
+    } else {
+        footprint.lacks_overflow = false;
+    }
+    outcome.map(|()| footprint)
+}
+
+fn follow_every_path(
+    setup: Setup<'_>,
+    environment: &mut impl Environment,
+    pages: &mut impl Pages,
+    footprint: &mut Footprint,
+) -> Result<(), Unsupported> {
+    let (mut paths, mut steps_left) = (Paths::default(), limits::STEPS);
     for _ in 0..limits::PATHS {
-        let machine = Machine::new(program, environment, floors, pages, &mut choices, &mut footprint);
-        machine.run(&mut steps_left)?;
-        if !footprint.is_complete || !choices.next_path() {
+        Machine::new(setup, environment, pages, &mut paths, footprint).run(&mut steps_left)?;
+        if !footprint.is_complete || !paths.advance() {
             footprint.simplify();
-            return Ok(footprint);
+            return Ok(());
         }
     }
     Err(Unsupported::TooManyPaths)

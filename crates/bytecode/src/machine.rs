@@ -4,14 +4,16 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use pagefold_format::PageNo;
-use pagefold_format::tree::{self, Collation, Direction, Pages};
+use pagefold_format::tree::{Collation, Direction, Pages};
 
 use crate::cursor::{CursorId, Cursors};
 use crate::foreign_keys::Violations;
+use crate::function::Origin;
 use crate::opcode::Opcode::{self, *};
+use crate::paths::Paths;
 use crate::program::{Instruction, Operand};
 use crate::store::Values;
-use crate::value::Register;
+use crate::value::{NUMERIC, REAL, Register, TEXT};
 use crate::{Assignment, Environment, Footprint, Value, limits};
 
 type Outcome<T = Flow> = Result<T, crate::Unsupported>;
@@ -20,6 +22,7 @@ const UNKNOWN_KEY: crate::Unsupported = crate::Unsupported::UnknownKey;
 
 /// Flags, by the names that SQLite's source gives them.
 const OPFLAG_NCHANGE: u16 = 0x01;
+const OPFLAG_PERMUTE: u16 = 0x01;
 const OPFLAG_SEEKEQ: u16 = 0x02;
 const OPFLAG_LASTROWID: u16 = 0x20;
 const OPFLAG_ISNOOP: u16 = 0x40;
@@ -28,52 +31,14 @@ const SQLITE_NULLEQ: u16 = 0x80;
 const SQLITE_AFF_MASK: u16 = 0x47;
 const OE_IGNORE: i32 = 4;
 
-/// SQLite's own functions that depend on their arguments alone. Any other has an unknown result.
-const PURE_FUNCTIONS: &[&str] = &[
-    "->>",
-    "abs",
-    "glob",
-    "hex",
-    "instr",
-    "length",
-    "like",
-    "lower",
-    "ltrim",
-    "nullif",
-    "replace",
-    "round",
-    "rtrim",
-    "sign",
-    "substr",
-    "substring",
-    "trim",
-    "typeof",
-    "unicode",
-    "upper",
-];
-
-/// How the branches that can't be decided are taken on this path, so that every path gets its turn.
-#[derive(Default)]
-pub struct Choices {
-    jumps: Vec<bool>,
-    used: usize,
-}
-
-impl Choices {
-    fn next(&mut self) -> bool {
-        if self.used == self.jumps.len() {
-            self.jumps.push(false);
-        }
-        self.used += 1;
-        self.jumps[self.used - 1]
-    }
-
-    /// Prepares the next path, if there is one.
-    pub fn next_path(&mut self) -> bool {
-        self.used = 0;
-        while self.jumps.pop_if(|jumps| *jumps).is_some() {}
-        self.jumps.last_mut().map(|last| *last = true).is_some()
-    }
+/// What all paths of a dry run have in common.
+#[derive(Clone, Copy)]
+pub struct Setup<'a> {
+    pub program: &'a crate::Program,
+    /// For some tables, the rowid above which new ones start.
+    pub floors: &'a [(PageNo, i64)],
+    /// Whether columns that lie on overflow pages are read, or are taken for unknown.
+    pub reads_overflow: bool,
 }
 
 /// The state of a dry run.
@@ -81,7 +46,7 @@ pub struct Machine<'a, E, P> {
     program: &'a crate::Program,
     environment: &'a mut E,
     floors: &'a [(PageNo, i64)],
-    choices: &'a mut Choices,
+    paths: &'a mut Paths,
     cursors: Cursors<'a, P>,
     frame: Frame,
     /// The frames that wait for a trigger to end, outermost first.
@@ -117,6 +82,10 @@ enum Slot {
     Pseudo {
         register: i32,
     },
+    /// No cursor, but the news of whether the subquery that has its number is the missing side of an outer join.
+    Subquery {
+        is_missing: bool,
+    },
 }
 
 #[derive(Clone, Copy, Default)]
@@ -139,18 +108,17 @@ enum Flow {
 
 impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
     pub fn new(
-        program: &'a crate::Program,
+        Setup { program, floors, reads_overflow }: Setup<'a>,
         environment: &'a mut E,
-        floors: &'a [(PageNo, i64)],
         pages: &'a mut P,
-        choices: &'a mut Choices,
+        paths: &'a mut Paths,
         footprint: &'a mut Footprint,
     ) -> Self {
         Self {
             program,
             floors,
-            choices,
-            cursors: Cursors::new(program, pages, footprint),
+            paths,
+            cursors: Cursors::new(program, reads_overflow, pages, footprint),
             frame: Frame {
                 last_insert_rowid: Value::Integer(environment.last_insert_rowid()),
                 ..Frame::default()
@@ -212,7 +180,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
 
     /// Jumps if a condition holds. If that is not known, this path goes one way and another will go the other.
     fn branch(&mut self, condition: Option<bool>, to: i32) -> Outcome {
-        let jumps = condition.unwrap_or_else(|| !self.is_guessing() && self.choices.next());
+        let jumps = condition.unwrap_or_else(|| !self.is_guessing() && self.paths.jumps());
         Ok(if jumps { Flow::Jump(to) } else { Flow::Next })
     }
 
@@ -226,7 +194,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             },
             Noop | Explain | TableLock | CursorHint | ColumnsUsed | CursorLock | CursorUnlock
             | ResetCount | Stale | Abortable | ReleaseReg | ClrSubtype | FilterAdd | Transaction | Close
-            | Trace => Ok(Flow::Next),
+            | Trace | SetSubtype | Permutation => Ok(Flow::Next),
             Filter | SeekScan => self.take_long_way(),
             Init | Goto => self.branch(Some(p2 != 0), p2),
             Gosub => self.set(p1, here).map(|_| Flow::Jump(p2)),
@@ -261,10 +229,10 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 self.put(p2, register)
             }
             Halt => self.halt(p1, p2),
-            HaltIfNull => match self.raw(p3) {
-                Register::Value(Value::Null) => self.halt(p1, p2),
-                Register::Value(Value::Unknown) => self.may_fail(),
-                _ => Ok(Flow::Next),
+            HaltIfNull => match self.raw(p3).is_null() {
+                Some(true) => self.halt(p1, p2),
+                Some(false) => Ok(Flow::Next),
+                None => self.may_fail(),
             },
             ResultRow => {
                 self.values(p1..p1 + p2);
@@ -285,15 +253,16 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             },
             If | IfNot | IsNull | NotNull | IfPos | IfNotZero | DecrJumpZero | MustBeInt | Eq | Ne | Lt
             | Le | Gt | Ge | ElseEq | Compare | Jump => self.test(instruction),
-            Function | PureFunc | AggStep | AggFinal | CollSeq => self.call(instruction),
+            Function | PureFunc | AggStep | AggInverse | AggValue | AggFinal => self.call(instruction),
+            CollSeq if p1 != 0 => self.set(p1, Value::Integer(0)),
+            CollSeq => Ok(Flow::Next),
             RowSetAdd | RowSetRead | RowSetTest => self.use_row_set(instruction),
-            OpenRead | OpenWrite | ReopenIdx | OpenEphemeral | OpenAutoindex | SorterOpen | OpenPseudo => {
-                self.open(instruction)
-            }
+            OpenRead | OpenWrite | ReopenIdx | OpenEphemeral | OpenAutoindex | SorterOpen | OpenPseudo
+            | OpenDup => self.open(instruction),
             Rewind | Sort | SorterSort | Last | Next | SorterNext | Prev | IfEmpty | Count | SeekGE
             | SeekGT | SeekLE | SeekLT | IdxGE | IdxGT | IdxLE | IdxLT | SeekHit | IfNoHope | SeekRowid
             | NotExists | Found | NotFound | NoConflict | DeferredSeek | FinishSeek => self.seek(instruction),
-            Column | Rowid | IdxRowid | SorterData | RowData | NullRow | IfNullRow | Sequence
+            Column | Rowid | IdxRowid | SorterData | RowData | NullRow | IfNullRow | IfNotOpen | Sequence
             | SequenceTest => self.read(instruction),
             NewRowid | Insert | IdxInsert | SorterInsert | Delete | IdxDelete | ResetSorter => {
                 self.write(instruction)
@@ -349,11 +318,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         let condition = match opcode {
             If => self.get(p1).truth(p3 != 0),
             IfNot => self.get(p1).truth(p3 == 0).map(|truth| !truth),
-            IsNull | NotNull => match self.raw(p1) {
-                Register::Value(value) => value.is_null(),
-                _ => Some(false),
-            }
-            .map(|is_null| is_null == (opcode == IsNull)),
+            IsNull | NotNull => self.raw(p1).is_null().map(|is_null| is_null == (opcode == IsNull)),
             IfPos | IfNotZero | DecrJumpZero => {
                 let count = self.get(p1).integer();
                 let less = count.map(|count| match opcode {
@@ -370,7 +335,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 })
             }
             MustBeInt => {
-                let value = self.get(p1).with_affinity(b'C');
+                let value = self.get_as(p1, NUMERIC);
                 let fails = value.known().map(|_| value.integer().is_none());
                 self.set(p1, value)?;
                 match (p2, fails) {
@@ -381,11 +346,17 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             }
             ElseEq => self.comparison.map(Ordering::is_eq),
             Compare => {
-                let (Operand::Order(order), 0) = (p4, p5) else { return Err(MALFORMED) };
-                let (a, b) = (self.values(p1..p1 + p3), self.values(p2..p2 + p3));
-                let mut orders = (0..a.len()).map(|at| a[at].compare(&b[at], order.column(at)));
-                self.comparison =
-                    orders.find(|order| *order != Some(Ordering::Equal)).unwrap_or(Some(Ordering::Equal));
+                let Operand::Sorting(sorting) = p4 else { return Err(MALFORMED) };
+                let offsets: Vec<i32> = match &self.instruction(self.frame.address.wrapping_sub(1))?.p4 {
+                    _ if p5 & OPFLAG_PERMUTE == 0 => (0..p3).collect(),
+                    Operand::Columns(places) => {
+                        places.iter().take(p3 as usize).map(|at| *at as i32).collect()
+                    }
+                    _ => return Err(MALFORMED),
+                };
+                let [a, b] =
+                    [p1, p2].map(|first| offsets.iter().map(|at| self.get(first + at)).collect::<Values>());
+                self.comparison = sorting.compare(&a, &b);
                 Some(false)
             }
             Jump => {
@@ -407,7 +378,9 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         collation: &Operand,
         flags: u16,
     ) -> Option<bool> {
-        let (left, right) = (self.get(left), self.get(right));
+        let affinity = (flags & SQLITE_AFF_MASK) as u8;
+        let is_cleared = matches!(self.raw(left), Register::ClearedNull);
+        let (left, right) = (self.get_number(left, affinity), self.get_number(right, affinity));
         let collation = if let Operand::Collation(collation) = collation { *collation } else { None };
         let has_null = left == Value::Null || right == Value::Null;
         if has_null && flags & SQLITE_NULLEQ == 0 {
@@ -415,8 +388,9 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             return Some(flags & SQLITE_JUMPIFNULL != 0);
         }
         self.comparison = match has_null {
-            true => left.compare(&right, tree::Column::default()),
-            false => left.compare_as(&right, (flags & SQLITE_AFF_MASK) as u8, collation),
+            true if is_cleared => Some(Ordering::Less),
+            true => left.compare(&right, None),
+            false => left.compare_as(&right, affinity, collation),
         };
         self.comparison.map(|order| match opcode {
             Eq => order.is_eq(),
@@ -441,11 +415,15 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 (_, text) => self.set(p2, text),
             },
             Variable => self.set(p2, self.environment.parameter(p1 as usize)),
+            GetSubtype => self.set(p2, Value::Unknown),
             SoftNull => self.set(p1, Value::Null),
             Null | BeginSubrtn => {
-                // A "cleared" NULL is equal to no other, even where NULLs are.
-                let null = if p1 == 0 || opcode == BeginSubrtn { Value::Null } else { Value::Unknown };
-                (p2..=p2.max(p3)).try_fold(Flow::Next, |_, register| self.set(register, null.clone()))
+                let null = if p1 == 0 || opcode == BeginSubrtn {
+                    Register::Value(Value::Null)
+                } else {
+                    Register::ClearedNull
+                };
+                (p2..=p2.max(p3)).try_fold(Flow::Next, |_, register| self.put(register, null.clone()))
             }
             Move | Copy | SCopy | IntCopy => {
                 let count = match opcode {
@@ -457,7 +435,9 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             }
             Add | Subtract | Multiply | Divide | Remainder | BitAnd | BitOr | ShiftLeft | ShiftRight
             | Concat | And | Or => {
-                let result = self.get(p2).operate(opcode, &self.get(p1));
+                let affinity =
+                    if matches!(opcode, Add | Subtract | Multiply | Divide) { NUMERIC } else { TEXT };
+                let result = self.get_number(p2, affinity).operate(opcode, &self.get_number(p1, affinity));
                 self.set(p3, result)
             }
             AddImm => self
@@ -493,65 +473,74 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 Value::Integer(number) => Some(Value::Real(number as f64)),
                 other => Some(other),
             }),
+            // Unlike the rest of `CAST`, these two treat a decimal text as a column would.
+            Cast if matches!(p2 as u8, NUMERIC | REAL) && self.get(p1).is_decimal() => {
+                self.apply(p1, &[p2 as u8])
+            }
             Cast => self.update(p1, p1, |value| Some(value.cast(p2 as u8))),
-            Affinity | MakeRecord => {
-                for (register, letter) in (p1..).zip(letters) {
-                    if let Register::Value(value) = self.raw(register) {
-                        self.set(register, value.with_affinity(*letter))?;
-                    } else if matches!(letter, b'B' | b'E') {
-                        self.update(register, register, |value| Some(value.with_affinity(*letter)))?;
-                    }
-                }
-                if opcode == Affinity {
-                    return Ok(Flow::Next);
-                }
+            Affinity => self.apply(p1, letters),
+            TypeCheck if letters.is_empty() => Err(MALFORMED),
+            TypeCheck => self.apply(p1, letters).and_then(|_| self.may_fail()),
+            MakeRecord => {
+                self.apply(p1, letters)?;
                 self.put(p3, Register::Record((p1..p1 + p2).map(|register| self.raw(register)).collect()))
             }
             _ => Err(MALFORMED),
         }
     }
 
+    /// Gives each of some registers an affinity.
+    fn apply(&mut self, first: i32, affinities: &[u8]) -> Outcome {
+        for (register, &affinity) in (first..).zip(affinities) {
+            // No other affinity changes a new rowid, which is then still not looked at.
+            if matches!(self.raw(register), Register::Value(_)) || matches!(affinity, TEXT | REAL) {
+                let value = self.get_as(register, affinity);
+                self.set(register, value)?;
+            }
+        }
+        Ok(Flow::Next)
+    }
+
     /// Functions and aggregates.
     fn call(&mut self, &Instruction { opcode, p1, p2, p3, ref p4, p5 }: &Instruction) -> Outcome {
-        let Operand::Function { name, arguments } = p4 else {
-            return if opcode == CollSeq && p1 != 0 {
-                self.set(p1, Value::Integer(0))
-            } else {
-                Ok(Flow::Next)
-            };
-        };
+        let Operand::Function(function) = p4 else { return Err(MALFORMED) };
+        // It might open a blob. While a query runs, every use of a page is heard of, but not while a write does.
+        if function.origin == Origin::Arbitrary && self.program.written_trees().next().is_some() {
+            return Err(crate::Unsupported::Feature(format!("the application's function {}", function.name)));
+        }
         // A function that compares is told its collation by the instruction before it.
         let (collation, skip_flag) = match self.instruction(self.frame.address.wrapping_sub(1))? {
             Instruction { opcode: CollSeq, p1, p4: Operand::Collation(collation), .. } => (*collation, *p1),
             _ => (Some(Collation::Binary), 0),
         };
+        self.may_stop();
         match opcode {
-            AggFinal if name == "count" && self.get(p1) == Value::Null => self.set(p1, Value::Integer(0)),
-            AggFinal if matches!(&**name, "count" | "sum" | "min" | "max") => self.may_fail(),
-            AggFinal => self.set(p1, Value::Unknown),
-            AggStep => {
+            AggFinal => self.update(p1, p1, |state| Some(function.result(state))),
+            AggValue => self.update(p1, p3, |state| Some(function.result(state))),
+            AggStep | AggInverse => {
                 let (arguments, so_far) = (self.values(p2..p2 + i32::from(p5)), self.get(p3));
-                let (result, is_skipped) = aggregate(name, so_far, arguments.first(), collation);
+                let (state, is_skipped) = match opcode {
+                    AggStep => function.step(so_far, arguments.first(), collation),
+                    _ => (Value::Unknown, None),
+                };
                 if skip_flag != 0 {
                     self.set(skip_flag, is_skipped.map_or(Value::Unknown, Value::boolean))?;
                 }
-                self.set(p3, result)
+                self.set(p3, state)
+            }
+            _ if function.builtin() == Some("last_insert_rowid") => {
+                self.set(p3, self.frame.last_insert_rowid.clone())
             }
             _ => {
-                let result = if name == "last_insert_rowid" {
-                    self.frame.last_insert_rowid.clone()
-                } else if *arguments <= 3
-                    && collation == Some(Collation::Binary)
-                    && PURE_FUNCTIONS.contains(&&**name)
-                {
-                    let arguments = self.values(p2..p2 + *arguments as i32);
-                    self.environment.call(name, &arguments)
-                } else {
-                    // Its arguments are not known for sure, and a new rowid may be among them.
-                    self.assignments.iter_mut().for_each(|(.., is_used)| *is_used |= *arguments != 0);
-                    Value::Unknown
+                let Some(count) = function.arguments else {
+                    // Any new rowid may be among its arguments.
+                    self.assignments.iter_mut().for_each(|(.., is_used)| *is_used = true);
+                    return self.set(p3, Value::Unknown);
                 };
-                self.may_stop();
+                let arguments = self.values(p2..p2 + i32::from(count));
+                let is_known = collation == Some(Collation::Binary) && function.is_repeatable(&arguments);
+                let result =
+                    if is_known { self.environment.call(&function.name, &arguments) } else { Value::Unknown };
                 self.set(p3, result)
             }
         }
@@ -587,15 +576,23 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 let open = open.unwrap_or_else(|| Open { id: self.cursors.open(*tree), ..Open::default() });
                 Slot::Open(Open { seeks_equal: p5 & OPFLAG_SEEKEQ != 0, ..open })
             }
-            Operand::Order(order) => {
+            Operand::Sorting(sorting) => {
                 if p3 > 0 && opcode != SorterOpen {
                     self.put(p3, Register::Record([].into()))?;
                 }
-                Slot::Open(Open { id: self.cursors.open_temporary(order), ..Open::default() })
+                Slot::Open(Open { id: self.cursors.open_temporary(sorting), ..Open::default() })
+            }
+            _ if opcode == OpenDup => {
+                let original = self.slot(p2)?.id;
+                Slot::Open(Open { id: self.cursors.duplicate(original), ..Open::default() })
             }
             _ => Slot::Pseudo { register: p2 },
         };
-        let at = usize::try_from(p1).ok().filter(|at| *at < 1 << 14).ok_or(MALFORMED)?;
+        self.fill_slot(p1, slot)
+    }
+
+    fn fill_slot(&mut self, cursor: i32, slot: Slot) -> Outcome {
+        let at = usize::try_from(cursor).ok().filter(|at| *at < 1 << 14).ok_or(MALFORMED)?;
         if self.frame.slots.len() <= at {
             self.frame.slots.resize(at + 1, None);
         }
@@ -651,7 +648,11 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 Some(false)
             }
             IfNoHope if seek_hit >= count => Some(false),
-            SeekRowid | NotExists => match self.get(p3).with_affinity(b'C') {
+            NotExists | NoConflict if self.is_blind_check(p3..p3 + count.max(1))? => {
+                self.cursors.assume_new(id, count.max(1) as usize)?;
+                Some(true)
+            }
+            SeekRowid | NotExists => match self.get_as(p3, NUMERIC) {
                 key @ (Value::Integer(_) | Value::Unknown) => {
                     self.cursors.find(id, &[key])?.map(|found| !found)
                 }
@@ -661,7 +662,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 let key = if count > 0 { self.values(p3..p3 + count) } else { self.record(p3)? };
                 let is_null = opcode == NoConflict && key.contains(&Value::Null);
                 let found = if is_null { Some(false) } else { self.cursors.find(id, &key)? };
-                if opcode == IfNoHope && found == Some(false) {
+                if opcode == IfNoHope && found == Some(true) {
                     self.slot(p1)?.seek_hit = count;
                 }
                 found.map(|found| found == (opcode == Found))
@@ -680,11 +681,19 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         self.branch(jumps, p2)
     }
 
+    /// Whether this instruction looks for a key that is not known, only to fail the statement if it is there.
+    fn is_blind_check(&self, key: Range<i32>) -> Outcome<bool> {
+        let next = self.instruction(self.frame.address + 1)?;
+        let nulls = || key.clone().map(|register| self.raw(register).is_null());
+        let is_unknown = || nulls().any(|it| it.is_none()) && nulls().all(|it| it != Some(true));
+        Ok(next.opcode == Halt && next.p1 != 0 && !self.is_guessing() && is_unknown())
+    }
+
     fn seek_range(&mut self, opcode: Opcode, cursor: i32, otherwise: i32, registers: Range<i32>) -> Outcome {
         let Open { id, seeks_equal, .. } = *self.slot(cursor)?;
         let is_table = self.cursors.order(id).is_rowid();
         let key = match is_table {
-            true => [self.get(registers.start).with_affinity(b'C')].into(),
+            true => [self.get_as(registers.start, NUMERIC)].into(),
             false => self.values(registers),
         };
         if is_table && key[0] == Value::Null {
@@ -746,7 +755,18 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 let value = self.record(register)?.get(p2 as usize).unwrap_or(default).clone();
                 return self.set(p3, value);
             }
-            (None, IfNullRow) => return Ok(Flow::Next),
+            (None | Some(Slot::Subquery { .. }), NullRow) => {
+                return self.fill_slot(p1, Slot::Subquery { is_missing: p2 == 0 });
+            }
+            (Some(Slot::Subquery { is_missing: true }), Column) => return self.set(p3, Value::Null),
+            (Some(Slot::Subquery { is_missing: true }), Rowid) => return self.set(p2, Value::Null),
+            (Some(Slot::Subquery { is_missing: true }), IfNullRow) => {
+                return self.set(p3, Value::Null).map(|_| Flow::Jump(p2));
+            }
+            (None | Some(Slot::Subquery { .. }), IfNullRow) => return Ok(Flow::Next),
+            // Versions differ in whether this empties the row.
+            (Some(Slot::Pseudo { register }), NullRow) => return self.set(register, Value::Unknown),
+            (None, IfNotOpen) => return Ok(Flow::Jump(p2)),
             _ => return Err(MALFORMED),
         };
         match opcode {
@@ -778,6 +798,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 let record = self.cursors.whole_row(id)?.ok_or(MALFORMED)?;
                 self.put(p2, Register::Record(record.iter().cloned().map(Register::Value).collect()))
             }
+            NullRow if p2 != 0 => Err(MALFORMED),
             NullRow => {
                 self.slot(p1)?.deferred = None;
                 self.cursors.park(open.id).map(|()| Flow::Next)
@@ -786,6 +807,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 self.set(p3, Value::Null).map(|_| Flow::Jump(p2))
             }
             IfNullRow => Ok(Flow::Next),
+            IfNotOpen => self.branch(Some(self.cursors.is_on_no_row(open.id)), p2),
             _ => {
                 self.slot(p1)?.sequence += 1;
                 match opcode {
@@ -811,7 +833,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
     }
 
     /// The opcodes that change a tree.
-    fn write(&mut self, &Instruction { opcode, p1, p2, p3, p5, .. }: &Instruction) -> Outcome {
+    fn write(&mut self, &Instruction { opcode, p1, p2, p3, ref p4, p5 }: &Instruction) -> Outcome {
         let flags = if opcode == Delete { p2 as u16 } else { p5 };
         if matches!(opcode, Insert | Delete) && flags & OPFLAG_ISNOOP != 0 {
             return Ok(Flow::Next);
@@ -841,16 +863,21 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                     // A sorter keeps equal keys, in the order in which they came.
                     key.push(Value::Integer(self.cursors.written_count(id) as i64));
                 } else if tree.is_none() {
-                    key = record.to_vec();
+                    // It replaces an entry that is the same in so many columns, or else in all.
+                    let length = if let Operand::Count(count @ 1..) = p4 { *count } else { record.len() };
+                    key = record.get(..length).ok_or(MALFORMED)?.to_vec();
                 } else if flags & OPFLAG_NCHANGE != 0 {
                     // It is a row of a table WITHOUT ROWID, which REPLACE may overwrite without a look.
                     self.cursors.depend_on(id, &key)?;
                 }
                 self.cursors.write(id, key.into(), Some(record))?;
             }
-            IdxDelete if tree.is_some() => {
+            IdxDelete => {
                 let key = self.values(p2..p2 + key_length as i32);
                 self.cursors.write(id, key, None)?;
+                if let Operand::Count(_) = p4 {
+                    return self.take_long_way();
+                }
             }
             Delete => self.cursors.delete(id)?,
             _ => return Err(MALFORMED),
@@ -921,6 +948,17 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         self.reveal(&self.raw(register))
     }
 
+    /// The same, with an affinity.
+    fn get_as(&mut self, register: i32, affinity: u8) -> Value {
+        self.get_number(register, affinity).with_affinity(affinity)
+    }
+
+    /// The same, but all that a numeric affinity does is to make a real of a decimal text. Only SQLite can do that.
+    fn get_number(&mut self, register: i32, affinity: u8) -> Value {
+        let value = self.get(register);
+        if affinity >= NUMERIC && value.is_decimal() { self.environment.parse_real(&value) } else { value }
+    }
+
     fn reveal(&mut self, register: &Register) -> Value {
         match register {
             Register::Value(value) => value.clone(),
@@ -928,6 +966,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 self.assignments.iter_mut().for_each(|(own, _, is_used)| *is_used |= own == tree);
                 id.clone()
             }
+            Register::ClearedNull => Value::Null,
             Register::Record(_) | Register::RowSet(_) => Value::Unknown,
         }
     }
@@ -962,37 +1001,5 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
     fn update(&mut self, from: i32, to: i32, change: impl FnOnce(Value) -> Option<Value>) -> Outcome {
         let value = change(self.get(from)).unwrap_or_default();
         self.set(to, value)
-    }
-}
-
-/// One step of an aggregate. Also says whether `min` or `max` has passed over this row.
-fn aggregate(
-    name: &str,
-    so_far: Value,
-    argument: Option<&Value>,
-    collation: Option<Collation>,
-) -> (Value, Option<bool>) {
-    let one_more = |count: &Value| {
-        if *count == Value::Null { Value::Integer(1) } else { count.operate(Add, &Value::Integer(1)) }
-    };
-    match (name, argument) {
-        (_, Some(Value::Unknown)) => (Value::Unknown, None),
-        ("count" | "sum" | "min" | "max", Some(Value::Null)) => {
-            (so_far.clone(), so_far.is_null().map(|it| !it))
-        }
-        ("count", _) => (one_more(&so_far), None),
-        ("sum", Some(first @ Value::Integer(_))) | ("min" | "max", Some(first)) if so_far == Value::Null => {
-            (first.clone(), Some(false))
-        }
-        ("sum", Some(next @ Value::Integer(_))) => (so_far.operate(Add, next), None),
-        ("min" | "max", Some(next)) => {
-            let better = if name == "min" { Ordering::Less } else { Ordering::Greater };
-            match next.compare_as(&so_far, b'A', collation) {
-                Some(order) if order == better => (next.clone(), Some(false)),
-                Some(_) => (so_far, Some(true)),
-                None => (Value::Unknown, None),
-            }
-        }
-        _ => (Value::Unknown, None),
     }
 }

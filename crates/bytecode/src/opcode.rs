@@ -17,7 +17,7 @@ macro_rules! opcodes {
 opcodes! {
     // These do nothing that matters here.
     Noop Explain TableLock CursorHint ColumnsUsed CursorLock CursorUnlock ResetCount Stale Abortable ReleaseReg
-    ClrSubtype FilterAdd Transaction CollSeq Trace
+    ClrSubtype SetSubtype Permutation FilterAdd Transaction CollSeq Trace
     // Control.
     Init Goto Gosub Return InitCoroutine EndCoroutine Yield Halt HaltIfNull Once Program Param ResultRow
     If IfNot IsNull NotNull IfPos IfNotZero DecrJumpZero Eq Ne Lt Le Gt Ge ElseEq Compare Jump MustBeInt
@@ -25,13 +25,13 @@ opcodes! {
     // Values.
     Integer Int64 Real String8 Blob Null SoftNull BeginSubrtn Variable Move Copy SCopy IntCopy
     Add Subtract Multiply Divide Remainder BitAnd BitOr ShiftLeft ShiftRight BitNot Concat AddImm
-    And Or Not IsTrue ZeroOrNull OffsetLimit MemMax Affinity RealAffinity Cast MakeRecord
-    Function PureFunc AggStep AggFinal RowSetAdd RowSetRead RowSetTest
+    And Or Not IsTrue ZeroOrNull OffsetLimit MemMax Affinity RealAffinity Cast MakeRecord TypeCheck GetSubtype
+    Function PureFunc AggStep AggInverse AggValue AggFinal RowSetAdd RowSetRead RowSetTest
     // Cursors.
-    OpenRead OpenWrite ReopenIdx OpenEphemeral OpenAutoindex SorterOpen OpenPseudo Close ResetSorter
+    OpenRead OpenWrite ReopenIdx OpenEphemeral OpenAutoindex SorterOpen OpenPseudo OpenDup Close ResetSorter
     Rewind Sort SorterSort Last Next SorterNext Prev IfEmpty Count
     SeekGE SeekGT SeekLE SeekLT IdxGE IdxGT IdxLE IdxLT SeekHit IfNoHope
     SeekRowid NotExists Found NotFound NoConflict DeferredSeek FinishSeek
-    Column Rowid IdxRowid SorterData RowData NullRow IfNullRow Sequence SequenceTest
+    Column Rowid IdxRowid SorterData RowData NullRow IfNullRow IfNotOpen Sequence SequenceTest
     NewRowid Insert IdxInsert SorterInsert Delete IdxDelete
 }

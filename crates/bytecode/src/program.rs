@@ -2,9 +2,12 @@
 
 use bytes::Bytes;
 use pagefold_format::PageNo;
-use pagefold_format::tree::{BTree, Collation, Column, Order};
+use pagefold_format::tree::{BTree, Collation};
 
+use crate::function::{Function, Origin};
 use crate::opcode::Opcode;
+use crate::sorting::{Sorting, parse_collation};
+use crate::value::{BLOB, INTEGER, REAL, TEXT};
 use crate::{Unsupported, Value};
 
 /// A flag of `OpenRead` and `OpenWrite`: the root is in a register, as it is while a table is being created.
@@ -45,6 +48,15 @@ pub enum Unlisted {
     },
 }
 
+/// A column of a STRICT table, as `PRAGMA table_xinfo` has it.
+#[derive(Clone, Debug)]
+pub struct StrictColumn {
+    /// Its `type`.
+    pub declared_type: String,
+    /// Its `hidden`: 2 for a virtual generated column, and 3 for a stored one.
+    pub hidden: i32,
+}
+
 /// A statement's program, with those of its triggers and foreign keys' actions.
 #[derive(Debug, Default)]
 pub struct Program {
@@ -79,7 +91,9 @@ pub enum Operand {
     Letters(Bytes),
     /// `None` for one that the application has defined.
     Collation(Option<Collation>),
-    Order(Order),
+    Sorting(Sorting),
+    /// The name of a STRICT table, until [`Program::describe_tables`] has been told its types.
+    Table(String),
     /// A place among [`Program::trees`].
     Tree(usize),
     /// A place among [`Program::routines`], and a number for its trigger.
@@ -87,11 +101,8 @@ pub enum Operand {
         index: usize,
         trigger: usize,
     },
-    Function {
-        name: String,
-        arguments: usize,
-    },
-    /// For each column of a table, 1 more than its place in an index, or else 0.
+    Function(Function),
+    /// For each column of a table, 1 more than its place in an index, or else 0. Or the order in which to compare.
     Columns(Vec<usize>),
     /// What to tell the user of an instruction that is not followed.
     Feature(String),
@@ -137,24 +148,40 @@ impl Program {
         self.sequence.map(|index| self.trees[index].root)
     }
 
-    /// The functions that it calls, in lower case. They must be SQLite's own for a dry run to mean anything.
+    /// The functions that it calls, in lower case. It must be told of any that is not SQLite's own.
     pub fn functions(&self) -> impl Iterator<Item = &str> {
         self.instructions().filter_map(|instruction| match &instruction.p4 {
-            Operand::Function { name, .. } => Some(name.as_str()),
+            Operand::Function(function) => Some(function.name.as_str()),
             _ => None,
         })
     }
 
-    /// Whether it may compare texts by anything but their bytes.
-    pub fn uses_collations(&self) -> bool {
-        let is_special =
-            |order: &Order| (0..order.key_length()).any(|at| order.column(at).collation != Collation::Binary);
-        self.trees.iter().any(|tree| is_special(&tree.order))
-            || self.instructions().any(|instruction| match &instruction.p4 {
-                Operand::Collation(collation) => *collation != Some(Collation::Binary),
-                Operand::Order(order) => is_special(order),
-                _ => false,
-            })
+    /// Whether any of them is the application's.
+    pub fn calls_application(&self) -> bool {
+        self.instructions()
+            .any(|it| matches!(&it.p4, Operand::Function(function) if function.builtin().is_none()))
+    }
+
+    /// Tells of a function that the application has defined, with any number of arguments.
+    pub fn define(&mut self, name: &[u8], origin: Origin) {
+        for instruction in self.routines.iter_mut().flatten() {
+            if let Operand::Function(function) = &mut instruction.p4
+                && function.name.as_bytes().eq_ignore_ascii_case(name)
+            {
+                function.origin = function.origin.max(origin);
+            }
+        }
+    }
+
+    /// Asks for the columns of each STRICT table that it writes. The listing has only their names.
+    pub fn describe_tables(&mut self, mut columns_of: impl FnMut(&str) -> Option<Vec<StrictColumn>>) {
+        for Instruction { p2, p3, p4, .. } in self.routines.iter_mut().flatten() {
+            if let Operand::Table(name) = p4
+                && let Some(letters) = columns_of(name).and_then(|columns| affinities(&columns, *p2, *p3))
+            {
+                *p4 = Operand::Letters(letters);
+            }
+        }
     }
 
     fn instructions(&self) -> impl Iterator<Item = &Instruction> {
@@ -165,6 +192,9 @@ impl Program {
         use Opcode::*;
         let ([p1, p2, p3], bytes) = (listed.operands, listed.p4.unwrap_or_default());
         let text = str::from_utf8(bytes).unwrap_or_default();
+        if text.starts_with("k(0") && opcode != String8 {
+            return Err("a key of no columns".into());
+        }
         let strange = || format!("a form of the opcode {} that is not understood", listed.opcode);
         let exact = match &listed.unlisted {
             Unlisted::Value(value) => value.clone(),
@@ -202,15 +232,16 @@ impl Program {
                 if p3 != 0 || p2 <= 1 || listed.p5 & ROOT_IN_REGISTER != 0 {
                     return Err("the schema's own table".into());
                 }
-                let order = if text.starts_with("k(") { parse_order(text)? } else { Order::ROWID };
+                let order = Sorting::parse(text)
+                    .to_order()
+                    .ok_or("an index with a collation of the application's")?;
                 Operand::Tree(
                     self.open(BTree { root: PageNo(p2 as u32), order }, opcode == OpenWrite)
                         .ok_or_else(strange)?,
                 )
             }
-            OpenEphemeral | OpenAutoindex | SorterOpen | Compare => {
-                Operand::Order(if text.starts_with("k(") { parse_order(text)? } else { Order::ROWID })
-            }
+            OpenEphemeral | OpenAutoindex | SorterOpen | Compare => Operand::Sorting(Sorting::parse(text)),
+            TypeCheck => Operand::Table(text.into()),
             Eq | Ne | Lt | Le | Gt | Ge | CollSeq => {
                 Operand::Collation(parse_collation(text.rsplit_once('-').map_or(text, |(name, _)| name)))
             }
@@ -226,19 +257,17 @@ impl Program {
             // The value for a row that is older than its column.
             Column => Operand::Value(if listed.p4.is_none() { Value::Null } else { exact }),
             Affinity | MakeRecord => Operand::Letters(Bytes::copy_from_slice(bytes)),
-            Function | PureFunc | AggStep | AggFinal => {
-                let (name, count) =
-                    text.strip_suffix(')').and_then(|text| text.rsplit_once('(')).ok_or_else(strange)?;
-                // For a function that takes any number of arguments, the listing does not say how many it is given.
-                let arguments = count.parse().unwrap_or(usize::MAX);
-                Operand::Function { name: name.to_ascii_lowercase(), arguments }
+            Function | PureFunc | AggStep | AggInverse | AggValue | AggFinal => {
+                Operand::Function(self::Function::parse(text).ok_or_else(strange)?)
             }
-            DeferredSeek => {
+            // The newest versions name the index, and leave an entry alone if the one in this register is the same.
+            IdxDelete if listed.p4.is_some() && p3 != 0 => Operand::Count(p3 as usize),
+            DeferredSeek | Permutation => {
                 let places = text.trim_matches(['[', ']']).split(',').filter(|place| !place.is_empty());
                 Operand::Columns(places.map(str::parse).collect::<Result<_, _>>().map_err(|_| strange())?)
             }
             SeekGE | SeekGT | SeekLE | SeekLT | IdxGE | IdxGT | IdxLE | IdxLT | Found | NotFound
-            | NoConflict | IfNoHope | RowSetTest | IsTrue => {
+            | NoConflict | IfNoHope | RowSetTest | IsTrue | IdxInsert => {
                 Operand::Count(text.parse().unwrap_or(if text.is_empty() { 0 } else { usize::MAX }))
             }
             _ => Operand::None,
@@ -277,22 +306,27 @@ impl Program {
     }
 }
 
-/// Reads a key's description, such as `k(3,-NOCASE,B,)`.
-fn parse_order(text: &str) -> Result<Order, String> {
-    let columns = text.trim_end_matches(')').split(',').skip(1).map(|column| {
-        let name = column.strip_prefix('-').unwrap_or(column);
-        let collation = parse_collation(name).ok_or_else(|| format!("the sort order {name}"))?;
-        Ok(Column { collation, is_descending: column.starts_with('-') })
-    });
-    let order: Order = columns.collect::<Result<_, String>>()?;
-    if order.is_rowid() { Err("a key of no columns".into()) } else { Ok(order) }
-}
-
-fn parse_collation(name: &str) -> Option<Collation> {
-    match name.to_ascii_uppercase().as_str() {
-        "" | "B" | "BINARY" => Some(Collation::Binary),
-        "NOCASE" => Some(Collation::NoCase),
-        "RTRIM" => Some(Collation::RTrim),
+/// The affinities that a `TypeCheck` with these operands applies to its registers.
+fn affinities(columns: &[StrictColumn], count: i32, p3: i32) -> Option<Bytes> {
+    const VIRTUAL: i32 = 2;
+    let letter = |column: &StrictColumn| match column.declared_type.to_ascii_uppercase().as_str() {
+        "INT" | "INTEGER" => Some(INTEGER),
+        "REAL" => Some(REAL),
+        "TEXT" => Some(TEXT),
+        "BLOB" | "ANY" => Some(BLOB),
+        _ => None,
+    };
+    let stored = columns.iter().filter(|column| column.hidden != VIRTUAL);
+    let is_whole_row = stored.clone().count() == count as usize;
+    match p3 {
+        0 if is_whole_row => stored.map(letter).collect(),
+        // New versions name one column so. In old ones, all that counts is whether `p3` is 0.
+        2.. if count == 1 && !is_whole_row => Some(vec![letter(columns.get(p3 as usize - 2)?)?].into()),
+        2.. if count == 1 && columns.len() > 1 => None,
+        // The generated columns are left as they are.
+        1.. if is_whole_row => {
+            stored.map(|it| if it.hidden == 0 { letter(it) } else { Some(BLOB) }).collect()
+        }
         _ => None,
     }
 }

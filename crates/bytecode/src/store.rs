@@ -3,8 +3,9 @@
 use std::cmp::Ordering;
 use std::rc::Rc;
 
-use pagefold_format::tree::{Direction, Order};
+use pagefold_format::tree::Direction;
 
+use crate::sorting::Sorting;
 use crate::{Unsupported, Value};
 
 /// Some values: a key, the start of one, or a record.
@@ -12,7 +13,7 @@ pub type Values = Rc<[Value]>;
 
 /// Rows in the order of their keys.
 pub struct Store {
-    pub order: Order,
+    pub sorting: Sorting,
     rows: Vec<Stored>,
     /// Whether it has a row whose place is not known.
     is_unsure: bool,
@@ -26,8 +27,8 @@ pub struct Stored {
 }
 
 impl Store {
-    pub fn new(order: Order) -> Self {
-        Self { order, rows: Vec::new(), is_unsure: false }
+    pub fn new(sorting: Sorting) -> Self {
+        Self { sorting, rows: Vec::new(), is_unsure: false }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -49,20 +50,23 @@ impl Store {
 
     /// Compares two keys, as far as both go.
     pub fn compare(&self, a: &[Value], b: &[Value]) -> Result<Ordering, Unsupported> {
-        for (index, (a, b)) in a.iter().zip(b).enumerate() {
-            let order = a.compare(b, self.order.column(index)).ok_or(Unsupported::UnknownKey)?;
-            if order.is_ne() {
-                return Ok(order);
-            }
-        }
-        Ok(Ordering::Equal)
+        self.sorting.compare(a, b).ok_or(Unsupported::UnknownKey)
     }
 
     /// Sets or deletes a row. If its place can't be known, that is a problem only for whoever reads here later.
     pub fn put(&mut self, row: Stored) {
-        match self.count_before(&row.key, false).and_then(|at| Ok((at, self.count_before(&row.key, true)?))) {
-            Ok((at, end)) => drop(self.rows.splice(at..end, [row])),
-            Err(_) => self.is_unsure = true,
+        self.replace(&row.key.clone(), Some(row));
+    }
+
+    /// Takes a row out, and leaves no news of that.
+    pub fn remove(&mut self, key: &[Value]) {
+        self.replace(key, None);
+    }
+
+    fn replace(&mut self, key: &[Value], row: Option<Stored>) {
+        match (self.count_before(key, false), self.count_before(key, true)) {
+            (Ok(start), Ok(end)) => drop(self.rows.splice(start..end, row)),
+            _ => self.is_unsure = true,
         }
     }
 

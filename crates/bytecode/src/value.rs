@@ -5,15 +5,16 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use pagefold_format::row;
-use pagefold_format::tree::{Collation, Column};
+use pagefold_format::tree::Collation;
 
 use crate::opcode::Opcode;
 
 /// SQLite's letters for affinities.
-const TEXT: u8 = b'B';
-const NUMERIC: u8 = b'C';
-const INTEGER: u8 = b'D';
-const REAL: u8 = b'E';
+pub const BLOB: u8 = b'A';
+pub const TEXT: u8 = b'B';
+pub const NUMERIC: u8 = b'C';
+pub const INTEGER: u8 = b'D';
+pub const REAL: u8 = b'E';
 
 /// Below this, every version of SQLite turns integers into reals and back in the same way.
 const SURELY_EXACT: i64 = 1 << 46;
@@ -46,6 +47,8 @@ pub enum Register {
         id: Value,
         tree: usize,
     },
+    /// A NULL that differs even from another NULL. `DISTINCT` starts with one for the row before the first.
+    ClearedNull,
     Record(Rc<[Register]>),
     RowSet(Vec<i64>),
 }
@@ -53,6 +56,16 @@ pub enum Register {
 impl Default for Register {
     fn default() -> Self {
         Self::Value(Value::Unknown)
+    }
+}
+
+impl Register {
+    /// This does not look at a new rowid.
+    pub fn is_null(&self) -> Option<bool> {
+        match self {
+            Self::Value(value) => value.is_null(),
+            other => Some(matches!(other, Self::ClearedNull)),
+        }
     }
 }
 
@@ -106,9 +119,19 @@ impl Value {
         }
     }
 
-    /// The order of two values of a key.
-    pub(crate) fn compare(&self, other: &Self, column: Column) -> Option<Ordering> {
-        Some(column.compare(&self.known()?, &other.known()?))
+    /// The order of two values as they are. The collation is `None` if it is the application's.
+    pub(crate) fn compare(&self, other: &Self, collation: Option<Collation>) -> Option<Ordering> {
+        let collation =
+            if let (Self::Text(_), Self::Text(_)) = (self, other) { collation? } else { Collation::Binary };
+        Some(collation.compare(&self.known()?, &other.known()?))
+    }
+
+    /// Whether it is a text such as `-1.50`, which any version of SQLite reads as a real.
+    pub(crate) fn is_decimal(&self) -> bool {
+        let Self::Text(text) = self else { return false };
+        let mut parts = text.strip_prefix(b"-").unwrap_or(text).split(|byte| *byte == b'.');
+        parts.clone().count() == 2
+            && parts.all(|part| !part.is_empty() && part.iter().all(u8::is_ascii_digit))
     }
 
     /// The order of two operands of `<` and its kin, neither of which is NULL.
@@ -126,9 +149,7 @@ impl Value {
             TEXT => value.clone().with_affinity(TEXT),
             _ => value.clone(),
         };
-        let (a, b) = (convert(self), convert(other));
-        let collation = if is_text(&a) && is_text(&b) { collation? } else { Collation::Binary };
-        a.compare(&b, Column { collation, is_descending: false })
+        convert(self).compare(&convert(other), collation)
     }
 
     /// What a column of this affinity makes of it.
@@ -158,12 +179,15 @@ impl Value {
     pub(crate) fn cast(self, affinity: u8) -> Self {
         match (affinity, self) {
             (_, Self::Null) => Self::Null,
+            (NUMERIC, real @ Self::Real(_)) => real,
             (TEXT, value @ (Self::Text(_) | Self::Integer(_))) => value.with_affinity(TEXT),
             (NUMERIC | INTEGER | REAL, value @ Self::Integer(_)) | (REAL, value @ Self::Real(_)) => {
                 value.with_affinity(affinity)
             }
             (INTEGER, Self::Real(number)) => Self::Integer(number as i64),
-            (NUMERIC | INTEGER, Self::Text(text)) => number_in(&text).unwrap_or(Self::Unknown),
+            (NUMERIC | INTEGER | REAL, Self::Text(text)) => {
+                number_in(&text).unwrap_or_default().with_affinity(affinity)
+            }
             _ => Self::Unknown,
         }
     }

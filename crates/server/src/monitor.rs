@@ -80,8 +80,10 @@ const ACTIVITY: [Figure<Activity>; 8] = [
 ];
 
 const VALIDATION: [Figure<ValidationReport>; 4] = [
-    ("row_commits", MetricType::Counter, "Commits of rows, under this owner", |it| it.row_commits as f64),
-    ("page_commits", MetricType::Counter, "Commits of pages, under this owner", |it| it.page_commits as f64),
+    ("commits_as_rows", MetricType::Counter, "Commits of rows, under this owner", |it| it.row_commits as f64),
+    ("commits_as_pages", MetricType::Counter, "Commits of pages, under this owner", |it| {
+        it.page_commits as f64
+    }),
     (
         "row_statements",
         MetricType::Counter,

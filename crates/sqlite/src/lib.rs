@@ -12,6 +12,8 @@ mod api;
 mod attached;
 mod cookie;
 mod database;
+#[cfg(test)]
+mod differential;
 #[allow(unsafe_code)]
 mod entry;
 #[allow(unsafe_code)]

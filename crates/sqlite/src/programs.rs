@@ -6,9 +6,10 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use pagefold_bytecode::{Listed, Program, Unsupported};
+use pagefold_bytecode::{Environment, Listed, Origin, Program, StrictColumn, Unsupported, Value};
 
 use crate::host::{Host, Statement};
+use crate::query::Calculator;
 use crate::{outline, sql};
 
 const MOST_PROGRAMS: usize = 1024;
@@ -31,6 +32,35 @@ pub struct Compiled {
     pub fingerprint: u64,
     /// Its text without its values.
     pub outline: Arc<str>,
+}
+
+/// A statement's view of its connection.
+pub struct Surroundings<'a> {
+    pub host: &'a Host,
+    pub statement: Statement<'a>,
+    pub calculator: &'a mut Calculator,
+}
+
+impl Environment for Surroundings<'_> {
+    fn parameter(&self, index: usize) -> Value {
+        self.statement.parameter(index)
+    }
+
+    fn call(&mut self, function: &str, arguments: &[Value]) -> Value {
+        self.calculator.call(function, arguments)
+    }
+
+    fn parse_real(&mut self, text: &Value) -> Value {
+        self.calculator.parse_real(text)
+    }
+
+    fn last_insert_rowid(&self) -> i64 {
+        self.host.counters().last_insert_rowid()
+    }
+
+    fn has_violations(&self) -> bool {
+        self.host.has_violations()
+    }
 }
 
 /// By their statements' addresses.
@@ -89,11 +119,13 @@ pub fn compile(host: &Host, statement: Statement<'_>) -> Result<Arc<Compiled>, U
     let text = statement.sql().filter(|text| text.len() <= LONGEST_TEXT).ok_or(Unsupported::TooLong)?;
     let mut program = Program::default();
     list(host, statement, |listed| program.push(listed))?;
-    let program = program.finish()?;
-    check_functions(host, &program)?;
-    let is_standard =
-        host.query(COLLATIONS).is_some_and(|mut query| query.step() == Some(true) && query.integer(0) == 1);
-    if !is_standard {
+    let mut program = program.finish()?;
+    program.describe_tables(|table| strict_columns(host, table));
+    // A build may leave out the pragmas that tell.
+    if program.functions().next().is_some() && define_functions(host, &mut program).is_none() {
+        return Err(Unsupported::Feature("a function".into()));
+    }
+    if has_plain_collations(host) != Some(true) {
         return Err(Unsupported::Feature("a collation that the application has replaced".into()));
     }
     Ok(Arc::new(Compiled { program, fingerprint: sql::fingerprint(text), outline: outline::of(text).into() }))
@@ -115,22 +147,53 @@ pub fn list(
     if count <= MOST_INSTRUCTIONS { Ok(()) } else { Err(Unsupported::TooLong) }
 }
 
-/// An application's function may do anything, even under the name of one of SQLite's own.
-fn check_functions(host: &Host, program: &Program) -> Result<(), Unsupported> {
-    if program.functions().next().is_none() {
-        return Ok(());
-    }
-    let mut query = host.query(b"PRAGMA function_list").ok_or(Unsupported::Malformed)?;
-    let mut has_any = false;
-    while query.step().ok_or(Unsupported::Malformed)? {
+fn define_functions(host: &Host, program: &mut Program) -> Option<()> {
+    const SQLITE_DETERMINISTIC: i64 = 0x800;
+    let (mut query, mut has_any) = (host.query(b"PRAGMA function_list")?, false);
+    while query.step()? {
         has_any = true;
-        let (name, is_builtin) = (query.text(0).unwrap_or_default(), query.integer(1) != 0);
-        if let Some(name) =
-            program.functions().find(|own| !is_builtin && own.as_bytes().eq_ignore_ascii_case(name))
-        {
-            return Err(Unsupported::Feature(format!("the application's function {name}")));
+        let (is_builtin, flags) = (query.integer(1) != 0, query.integer(5));
+        if !is_builtin {
+            let origin =
+                if flags & SQLITE_DETERMINISTIC != 0 { Origin::Deterministic } else { Origin::Arbitrary };
+            program.define(query.text(0)?, origin);
         }
     }
-    // A build may leave that pragma out.
-    if has_any { Ok(()) } else { Err(Unsupported::Feature("a function".into())) }
+    has_any.then_some(())
+}
+
+/// Whether each collation that a listing seems to name is SQLite's own. It writes `B` for `BINARY`, puts `-` and `N.`
+/// before names, and commas between them.
+fn has_plain_collations(host: &Host) -> Option<bool> {
+    let mut names = host.query(b"PRAGMA collation_list")?;
+    while names.step()? {
+        let name = names.text(1)?;
+        let is_misleading = matches!(name, [] | b"B" | b"b" | [b'-', ..] | [b'N', b'.', ..] | [.., b')']);
+        if is_misleading || name.contains(&b',') {
+            return Some(false);
+        }
+    }
+    let mut probe = host.query(COLLATIONS)?;
+    Some(probe.step()? && probe.integer(0) == 1)
+}
+
+/// To run this pragma would begin a transaction. But its program has the whole answer in it, as constants.
+fn strict_columns(host: &Host, table: &str) -> Option<Vec<StrictColumn>> {
+    const TYPE_REGISTER: i32 = 3;
+    const HIDDEN_REGISTER: i32 = 7;
+    let sql = format!("EXPLAIN PRAGMA main.table_xinfo(\"{}\")", table.replace('"', "\"\""));
+    let (mut listing, mut columns) = (host.query(sql.as_bytes())?, Vec::new());
+    let (mut declared_type, mut hidden) = (None, None);
+    while listing.step()? {
+        let Listed { opcode, operands: [p1, p2, _], p4, .. } = listing.listed()?;
+        match (opcode, p2) {
+            ("String8", TYPE_REGISTER) => declared_type = Some(String::from_utf8_lossy(p4?).into_owned()),
+            ("Integer", HIDDEN_REGISTER) => hidden = Some(p1),
+            ("ResultRow", _) => {
+                columns.push(StrictColumn { declared_type: declared_type.take()?, hidden: hidden.take()? })
+            }
+            _ => {}
+        }
+    }
+    Some(columns)
 }

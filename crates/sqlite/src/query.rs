@@ -4,13 +4,10 @@ use std::ffi::c_int;
 use std::ptr::null_mut;
 use std::slice;
 
-use pagefold_bytecode::{Listed, Unlisted, Value};
+use pagefold_bytecode::{LONGEST_VALUE, Listed, Unlisted, Value};
 
 use crate::api::Api;
 use crate::ffi;
-
-/// A longer text or blob is no key, and is not worth a copy.
-const LONGEST_VALUE: usize = 4096;
 
 /// A prepared statement, which is finalized when this is dropped.
 pub struct Query {
@@ -146,7 +143,7 @@ pub unsafe fn copy_of(api: Api, value: *mut ffi::Value) -> Value {
 pub struct Calculator {
     api: Api,
     db: *mut ffi::Db,
-    /// By name and number of arguments.
+    /// By name and number of arguments. The conversion to a real has no name.
     calls: Vec<(String, usize, Option<Query>)>,
 }
 
@@ -166,11 +163,18 @@ impl Calculator {
         result
     }
 
+    pub fn parse_real(&mut self, text: &Value) -> Value {
+        self.call("", slice::from_ref(text))
+    }
+
     fn query(&mut self, function: &str, count: usize) -> Option<&mut Query> {
         let known =
             self.calls.iter().position(|(name, own_count, _)| name == function && *own_count == count);
         let at = known.unwrap_or_else(|| {
-            let sql = format!("SELECT \"{function}\"({})", vec!["?"; count].join(","));
+            let sql = match function {
+                "" => "SELECT CAST(? AS REAL)".into(),
+                _ => format!("SELECT \"{function}\"({})", vec!["?"; count].join(",")),
+            };
             // SAFETY: the connection is closed only after its statements have been dropped.
             let query = unsafe {
                 let is_open =

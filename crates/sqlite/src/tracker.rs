@@ -8,12 +8,12 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use pagefold_bytecode::{Environment, Unsupported, Value};
+use pagefold_bytecode::{Unsupported, Value};
 use pagefold_client::{Connection, Error, LONGEST_GUARANTEED, Patience, Purpose, Setback};
 
 use crate::database::Database;
 use crate::host::{Host, Statement};
-use crate::programs::{self, Compiled, LONGEST_TEXT, Programs};
+use crate::programs::{self, Compiled, LONGEST_TEXT, Programs, Surroundings};
 use crate::query::Calculator;
 use crate::{outline, purpose, sql};
 
@@ -78,31 +78,6 @@ enum Savepoint {
 /// Between a query's rows the application can open a blob, which no trace tells of if it misses its row. But SQLite
 /// counts every use of a page, and calls `xFetch` for each of a query's.
 struct Accesses(u32);
-
-/// A statement's view of its connection.
-struct Surroundings<'a> {
-    host: &'a Host,
-    statement: Statement<'a>,
-    calculator: &'a mut Calculator,
-}
-
-impl Environment for Surroundings<'_> {
-    fn parameter(&self, index: usize) -> Value {
-        self.statement.parameter(index)
-    }
-
-    fn call(&mut self, function: &str, arguments: &[Value]) -> Value {
-        self.calculator.call(function, arguments)
-    }
-
-    fn last_insert_rowid(&self) -> i64 {
-        self.host.counters().last_insert_rowid()
-    }
-
-    fn has_violations(&self) -> bool {
-        self.host.has_violations()
-    }
-}
 
 /// A file that is not in use, so that SQLite can be asked to do things that come back to it.
 #[derive(Clone, Copy)]

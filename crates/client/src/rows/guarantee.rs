@@ -87,7 +87,11 @@ impl RowTransaction {
         source.check()?;
         // Changes that are too long go as pages, which nothing has kept as they were.
         let likely_bytes = bracket.footprint.writes.len() * (LONGEST_GUARANTEED + longest);
-        if !are_all_short || bracket.may_inflate || 2 * likely_bytes > MOST_CHANGED_BYTES {
+        if !are_all_short
+            || bracket.footprint.has_late_reads()
+            || bracket.may_inflate
+            || 2 * likely_bytes > MOST_CHANGED_BYTES
+        {
             return Ok(None);
         }
         let as_need = |Write { tree, place }: &Write| {

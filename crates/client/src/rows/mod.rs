@@ -18,7 +18,7 @@ mod rendering;
 mod source;
 mod terms;
 
-use pagefold_bytecode::{Environment, Unsupported};
+use pagefold_bytecode::{Environment, Read, Unsupported};
 use pagefold_format::btree::{Kind, Node};
 use pagefold_format::tree::{Action, Change};
 use pagefold_format::{Page, PageNo};
@@ -204,7 +204,9 @@ impl RowTransaction {
         let Some(Running::Statement(bracket)) = &self.running else { return Ok(()) };
         let is_as_foretold = steps.is_none_or(|steps| bracket.footprint.allows_steps(steps));
         let effect = bracket.effect(&connection.buffer.blocks, &self.base, connection.highest_page());
-        let Some(effect) = effect.filter(|_| is_as_foretold) else {
+        let late_reads = effect.as_ref().and_then(|effect| bracket.footprint.late_reads(&effect.changes));
+        let late_ranges = late_reads.and_then(|reads| self.digest(connection, reads));
+        let Some((effect, late_ranges)) = effect.filter(|_| is_as_foretold).zip(late_ranges) else {
             self.abandon_statement(connection)?;
             return Err(Unsupported::Mismatch.into());
         };
@@ -212,7 +214,7 @@ impl RowTransaction {
             unreachable!("it has just matched")
         };
         let Bracket { fingerprint, ranges, mut cleanup, pages, .. } = *bracket;
-        self.ranges.extend(ranges.into_iter().map(|range| (fingerprint, range)));
+        self.ranges.extend(ranges.into_iter().chain(late_ranges).map(|range| (fingerprint, range)));
         if pages.has_writes() {
             let stored = pages.all().iter().copied().filter(|number| self.base.get(*number).is_some());
             self.rendering.extend(stored, effect.has_freed);
@@ -237,6 +239,20 @@ impl RowTransaction {
             self.go_as_pages(connection);
         }
         Ok(())
+    }
+
+    /// What the snapshot holds in ranges that SQLite has just read. `None` if that is too much, or can't be had.
+    fn digest(&mut self, connection: &mut Connection, reads: Vec<Read>) -> Option<Vec<RangeRead>> {
+        let Some(Running::Statement(bracket)) = &self.running else { return None };
+        if !reads.is_empty() && self.ranges.len() + bracket.ranges.len() + reads.len() > MOST_RANGES {
+            return None;
+        }
+        let mut source = Source::new(connection, &mut self.base, Layer::Snapshot, OnMiss::Fetch);
+        let digest = |Read { tree, range, keys_only, .. }| {
+            let digest = tree.digest(&range, keys_only, &mut self.rows_left, &mut source).ok()?;
+            Some(RangeRead { tree, range, keys_only, digest })
+        };
+        reads.into_iter().map(digest).collect()
     }
 
     /// Counts all that the running statement has done so far as an ordinary use of pages.

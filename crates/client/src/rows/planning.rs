@@ -56,8 +56,11 @@ impl Planner<'_> {
         let mut requests = 0;
         let footprint = loop {
             let may_ask = requests < MOST_REQUESTS && self.connection.failure.is_none();
-            let footprint =
+            let mut footprint =
                 self.dry_run(environment, if may_ask { OnMiss::Report } else { OnMiss::Fetch })?;
+            if footprint.lacks_overflow {
+                footprint = self.dry_run(environment, OnMiss::Fetch)?;
+            }
             let (needs, is_urgent) = self.needs(&footprint);
             if !may_ask || footprint.is_complete && !is_urgent {
                 break footprint;
@@ -82,7 +85,7 @@ impl Planner<'_> {
             ranges,
             written_trees: program.written_trees().cloned().collect(),
             sequence_root: program.sequence_root(),
-            may_inflate: program.functions().any(super::guarantee::inflates),
+            may_inflate: program.calls_application() || program.functions().any(super::guarantee::inflates),
             cleanup: marks.after,
             pages: UsedPages::default(),
         })

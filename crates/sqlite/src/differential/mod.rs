@@ -1,0 +1,192 @@
+//! Holds `pagefold-bytecode` against real SQLite. The tests are here because listing a program takes this crate.
+//!
+//! A dry run promises that a statement does the same in any database that has the same rows in the foretold ranges.
+//! So each trial gives a random statement a dry run, runs it, changes all that it can outside those ranges, and runs it
+//! again. `SEEDS=FIRST..END` picks the databases, and `scripts/dry-runs` does that with many versions of SQLite.
+
+#[allow(unsafe_code)]
+mod database;
+mod grammar;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use fastrand::Rng;
+use pagefold_bytecode::{Footprint, Read, Unsupported};
+use pagefold_format::PageNo;
+use pagefold_format::tree::{self, BTree, Pages};
+use rusqlite::functions::FunctionFlags;
+
+use self::database::{Database, Image};
+use self::grammar::{INSERTS, SMALL_WRITES, STATEMENTS, Sql};
+
+const TRIALS_FOR_EACH_SEED: usize = 100;
+const WRITES_IN_BETWEEN: usize = 60;
+
+fn seeds() -> Range<u64> {
+    let Ok(text) = std::env::var("SEEDS") else { return 0..20 };
+    let (first, end) = text.split_once("..").expect("SEEDS is FIRST..END");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+/// A database with some rows, in a transaction. Some have statistics, or treat triggers or foreign keys differently.
+fn filled(rng: &mut Rng) -> Database {
+    let db = Database::new();
+    for _ in 0..rng.usize(20..400) {
+        db.try_to(&Sql::random(INSERTS, rng));
+    }
+    db.script("BEGIN");
+    for variation in [
+        "ANALYZE",
+        "PRAGMA recursive_triggers = ON",
+        "PRAGMA defer_foreign_keys = ON",
+        "PRAGMA case_sensitive_like = ON",
+        "PRAGMA reverse_unordered_selects = ON",
+        "INSERT INTO child(id, c) VALUES (-1, 15)",
+    ] {
+        if rng.u8(..5) == 0 {
+            db.script(variation);
+        }
+    }
+    db
+}
+
+/// All that the owner compares before it lets a statement commit.
+fn validated(reads: &[Read], footprint: &Footprint, image: &mut Image) -> impl PartialEq + use<> {
+    let ranges: Vec<_> =
+        reads.iter().map(|read| image.rows(&read.tree, &read.range, read.keys_only)).collect();
+    let floors: Vec<_> =
+        footprint.assignments.iter().map(|it| BTree::table(it.table).last_rowid(image)).collect();
+    let sequences: Vec<_> =
+        footprint.sequences.iter().map(|it| image.all_rows(&BTree::table(it.root))).collect();
+    (ranges, floors, sequences)
+}
+
+/// Panics if the dry run has missed anything. Otherwise says whether the statement qualifies.
+fn trial(db: &Database, sql: &Sql, rng: &mut Rng) -> Result<(), Unsupported> {
+    let mut image = db.image();
+    let (compiled, footprint) = db.dry_run(sql, &mut image)?;
+    let (outcome, steps) = db.try_out(sql, &compiled.program);
+    let late_reads = footprint.late_reads(&outcome.changes).ok_or(Unsupported::Mismatch)?;
+    assert!(footprint.is_complete);
+    assert!(footprint.allows_steps(steps), "{sql:?} took {steps} steps: {footprint:?}\n{outcome:?}");
+    for change in &outcome.changes {
+        assert!(footprint.allows_change(change), "{sql:?} made {change:?}: {footprint:?}");
+    }
+
+    let reads = [&footprint.reads[..], &late_reads].concat();
+    let (expected, violations) = (validated(&reads, &footprint, &mut image), db.violations());
+    let mut writes = Vec::new();
+    db.script("SAVEPOINT others");
+    for write in (0..WRITES_IN_BETWEEN).map(|_| Sql::random(SMALL_WRITES, rng)) {
+        db.script("SAVEPOINT one");
+        let is_outside = db.try_to(&write)
+            && db.violations() == violations
+            && validated(&reads, &footprint, &mut db.image()) == expected;
+        db.script(if is_outside { "RELEASE one" } else { "ROLLBACK TO one; RELEASE one" });
+        writes.extend(is_outside.then_some(write));
+    }
+    let (later, _) = db.try_out(sql, &compiled.program);
+    db.script("ROLLBACK TO others; RELEASE others");
+    assert_eq!(outcome, later, "{sql:?} depends on one of {writes:?}: {footprint:?}");
+    Ok(())
+}
+
+#[test]
+fn no_change_outside_the_foretold_ranges_changes_what_a_statement_does() {
+    let (mut qualified, mut fallbacks) = (0, BTreeMap::<_, usize>::new());
+    for seed in seeds() {
+        println!("seed {seed}");
+        let rng = &mut Rng::with_seed(seed);
+        let db = filled(rng);
+        for _ in 0..TRIALS_FOR_EACH_SEED {
+            let sql = Sql::random(STATEMENTS, rng);
+            match trial(&db, &sql, rng) {
+                Ok(()) => qualified += 1,
+                Err(Unsupported::Malformed) => panic!("{sql:?} was not understood"),
+                Err(reason) => *fallbacks.entry(reason.to_string()).or_default() += 1,
+            }
+        }
+    }
+    println!(
+        "SQLite {}: {qualified} statements qualified, and these did not: {fallbacks:?}",
+        rusqlite::version()
+    );
+    assert!(qualified > 4 * fallbacks.values().sum::<usize>(), "too few statements were put to the test");
+}
+
+#[test]
+fn a_missing_page_never_makes_a_footprint_smaller_without_a_word() {
+    let rng = &mut Rng::with_seed(1);
+    let db = filled(rng);
+    let mut image = db.image();
+    for sql in (0..1000).map(|_| Sql::random(STATEMENTS, rng)) {
+        let Ok((_, whole)) = db.dry_run(&sql, &mut image) else { continue };
+        for missing in 0..3 {
+            let mut some_pages = |number: PageNo| match number.0 % 3 == missing {
+                true => Err(tree::Error::Missing(number)),
+                false => image.page(number),
+            };
+            if let Ok((_, footprint @ Footprint { is_complete: true, .. })) =
+                db.dry_run(&sql, &mut some_pages)
+            {
+                assert_eq!(format!("{footprint:?}"), format!("{whole:?}"), "{sql:?}");
+            }
+        }
+    }
+}
+
+/// A database with a few rows in every table, and the verdict on a statement there.
+fn verdict(setup: impl FnOnce(&Database), text: &str) -> Result<(), Unsupported> {
+    let db = Database::new();
+    for table in ["plain", "counted", "keyed", "typed", "child", "fired"] {
+        db.script(&format!(
+            "INSERT INTO {table}(id, a, b) VALUES (11, 11, 'x'), (12, 11 + ('{table}' = 'counted'), 'y')"
+        ));
+    }
+    setup(&db);
+    db.script("BEGIN");
+    trial(&db, &Sql { text: text.into(), values: Vec::new() }, &mut Rng::with_seed(0))
+}
+
+#[test]
+fn what_ordinary_applications_do_qualifies() {
+    for text in [
+        "DELETE FROM plain WHERE id = 11",
+        "UPDATE plain SET id = 13 WHERE id = 11",
+        "INSERT INTO fired(a, b) VALUES (11, 'z') RETURNING id",
+        "INSERT INTO fired(a, b) VALUES (11, 'x') ON CONFLICT DO UPDATE SET c = 1",
+        "DELETE FROM fired WHERE id = 11",
+        "INSERT INTO typed(id, a, b, c) VALUES ('13', '1', 2, 3)",
+        "UPDATE counted SET b = 'Z', d = 'Q' WHERE b = 'X'",
+        "SELECT * FROM counted WHERE a > 3 AND c = '19.90'",
+        "SELECT * FROM plain WHERE b = 'x' AND c < 0.1 AND d <> x'00' AND a < 4294967296",
+        "SELECT plain.b FROM wide JOIN plain ON plain.id = wide.c WHERE wide.id = 2 AND wide.d = 2.5",
+        "UPDATE wide SET a = a + 1 WHERE id IN (2, 3)",
+        "SELECT DISTINCT a FROM plain WHERE a > 0 ORDER BY a LIMIT 5",
+        "SELECT * FROM joined WHERE c IS NULL ORDER BY b NULLS LAST LIMIT 1",
+        "SELECT a, b FROM plain WHERE a = 11 UNION SELECT a, b FROM child WHERE a = 11 ORDER BY b",
+        "SELECT rank() OVER (ORDER BY b) FROM plain WHERE a = 11",
+        "UPDATE plain SET d = opaque(d) WHERE id = 11",
+        "SELECT arbitrary(b) FROM plain WHERE id = 11",
+        "INSERT INTO keyed(id, a, b) VALUES (opaque(1), 1, opaque('new'))",
+    ] {
+        assert_eq!(verdict(|_| {}, text), Ok(()), "{text}");
+    }
+}
+
+#[test]
+fn what_the_application_has_defined_is_never_taken_for_sqlites_own() {
+    let own_abs = |db: &Database| {
+        db.connection()
+            .create_scalar_function("ABS", 1, FunctionFlags::SQLITE_DETERMINISTIC, |_| Ok(12))
+            .unwrap();
+    };
+    assert_eq!(verdict(own_abs, "SELECT * FROM plain WHERE id = abs(11)"), Err(Unsupported::UnknownKey));
+    assert_eq!(verdict(own_abs, "SELECT abs(a) FROM plain WHERE id = 11"), Ok(()));
+    assert!(verdict(|_| {}, "UPDATE plain SET d = arbitrary(d) WHERE id = 11").is_err());
+    for name in ["NOCASE", "B"] {
+        let own_collation = |db: &Database| db.connection().create_collation(name, |a, b| b.cmp(a)).unwrap();
+        assert!(verdict(own_collation, &format!("SELECT * FROM plain ORDER BY b COLLATE {name}")).is_err());
+    }
+}
