@@ -210,9 +210,17 @@ impl<'a> Judge<'a> {
             let is_saved =
                 self.session.db.number(&format!("SELECT count(*) FROM {table} WHERE id = {rowid}")) > 0;
             let is_picked = self.script.lock().unwrap().dictated.contains(id);
+            // `OR FAIL` keeps rows without raising the sequence, so SQLite itself gives their ids out again once they
+            // have been deleted. They must still be new when they are picked.
+            let is_uncounted = attempt.steps.iter().filter(|step| step.answer.error.is_none()).all(|step| {
+                !step.answer.edits.iter().any(|it| it.is_insert && (&it.table, it.rowid) == (table, *rowid))
+            });
             self.counts.add("loose ids", u64::from(is_saved && is_picked));
             if is_saved && !self.saved_ids.insert(id.clone()) && is_picked {
                 return Err(format!("{table} has had the id {rowid} before"));
+            }
+            if is_saved && is_picked && is_uncounted {
+                self.saved_ids.remove(id);
             }
         }
         Ok(())
