@@ -75,7 +75,8 @@ interrupted if the read fails all the same. Sealing would come too late, since t
 A round of the fault check then saw that pragma answer "ok", and end its transaction. As it is prepared it connects each module,
 whose statements run alone, and so got an I/O error that rolled back. The schema was stale too, so SQLite prepared the pragma
 again and forgot the error. Such statements are now known by their text, and count as nested. No transaction is rolled back for
-the application as one of them starts.
+the application as one of them starts. The test that was written for this found one more, with no fault in it: beside an open cursor
+the check could be given a writer's padded view, and said that pages were never used. It now always begins as a reader.
 
 ## A commit that nobody listens to
 

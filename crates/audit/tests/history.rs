@@ -24,3 +24,18 @@ fn every_promise_is_kept_while_servers_clients_and_etcd_members_are_killed_and_p
     let faults = "Server:Kill,Server:Pause,Clients:Kill,Clients:Pause,Leader:Kill,Leader:Pause,Follower:Kill";
     play(&["--seconds=45", "--sql-clients=0", "--only", faults]);
 }
+
+#[test]
+fn careless_clients_of_rich_schemas_lose_nothing_through_outages_and_damaged_disks() {
+    let faults = [
+        "AllServers:Outage(700)",
+        "AllServers:Outage(1200)",
+        "AllServers:Outage(1500)",
+        "AllEtcd:Outage(3500)",
+        "Server:Kill",
+        "Clients:Kill",
+        "Server:DamagedDisk",
+        "Leader:DamagedInCrash",
+    ];
+    play(&["--seconds=55", "--sql-clients=24", "--only", &faults.join(",")]);
+}

@@ -71,6 +71,8 @@ pub struct Database {
     lock: c_int,
     write: Write,
     abort: Abort,
+    /// Whether all that has failed in the transaction is a query, so that its pages are still whole.
+    has_only_failed_to_read: bool,
     cookie: CookieSkew,
     /// The statement that was heard to start last, until it is heard to end.
     stepping: Option<usize>,
@@ -118,6 +120,7 @@ impl Database {
             lock: ffi::LOCK_NONE,
             write: Write::Nothing,
             abort: Abort::default(),
+            has_only_failed_to_read: false,
             cookie: CookieSkew::default(),
             stepping: None,
             is_shared: false,
@@ -300,6 +303,8 @@ impl Database {
         // A reader that is told busy can still read other pages. A writer is left with half of a statement.
         let must_seal = if matches!(error, Error::Busy(_)) { has_written } else { is_hidden };
         if must_seal {
+            let is_query = !host.running().any(|it| it.writes() || it.commits());
+            self.has_only_failed_to_read = is_query && self.abort.reason().is_none();
             self.abort.seal(error.clone(), has_written);
             return self.nested_failure(error);
         }
@@ -369,6 +374,7 @@ impl Database {
             self.tracker.note_use(host, false, &self.connection);
         }
         if let Some(error) = self.tracker.take_fatal() {
+            self.has_only_failed_to_read = false;
             self.abort.defer(error);
         }
     }
@@ -377,7 +383,11 @@ impl Database {
     fn check_read(&mut self) -> Result<(), Failure> {
         self.report_late()?;
         self.heed_tracker();
-        if let Some(reason) = self.abort.reason().cloned() {
+        // A module may have ignored a failure as the check was prepared. Only an interruption could stop it now, and
+        // beside an open cursor that would last.
+        let is_excused =
+            self.has_only_failed_to_read && self.host.is_some_and(|it| it.is_checking_integrity());
+        if let Some(reason) = self.abort.reason().filter(|_| !is_excused).cloned() {
             // The transaction stays as it is. It is for the application to roll back, or else `hear` does.
             self.abort.seal(reason.clone(), self.lock >= ffi::LOCK_RESERVED);
             self.cookie.force_reload();
@@ -425,6 +435,7 @@ impl Database {
         self.held_exclusively &= level != ffi::LOCK_NONE;
         self.lock = level;
         self.abort.clear();
+        self.has_only_failed_to_read = false;
         if is_mixed && level != ffi::LOCK_NONE {
             self.abort.defer(Error::Busy(OUTLIVED.into()));
         }
@@ -569,6 +580,7 @@ impl Database {
             Write::Saved => return Err(Failure::new(ffi::IOERR_WRITE, ALREADY_SAVED)),
         };
         self.write = Write::Buffered(header.unwrap_or(before));
+        self.has_only_failed_to_read = false;
         if self.writer != process::id() {
             // Even a rollback would write to the temporary file that holds the parent's pages.
             self.abort.defer(Error::Invalid(FORKED.into()));

@@ -20,8 +20,15 @@ pub fn guess(host: &Host) -> Purpose {
     let unsure = || Purpose::Unsure { statement: sql::fingerprint(text) };
     if !statement.writes() {
         // `PRAGMA integrity_check` needs a reader's exact view, even if writes usually follow it.
-        let is_pragma = || sql::tokens(text).next().is_some_and(|verb| sql::is_any(verb, &["pragma"]));
-        return if host.autocommit() || is_pragma() { Purpose::Read } else { unsure() };
+        // It may run beside an open cursor, or have a module connected as it is prepared.
+        let may_be_a_check = |it: Statement<'_>| {
+            it.verb().is_some_and(|verb| sql::is_any(verb, &["pragma"])) || it.looks_like_a_modules()
+        };
+        return if host.autocommit() || host.running().any(may_be_a_check) {
+            Purpose::Read
+        } else {
+            unsure()
+        };
     }
     match of_writer(text) {
         Some(purpose) => purpose,
