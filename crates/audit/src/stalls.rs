@@ -226,9 +226,16 @@ impl Trial<'_> {
 
     /// How often servers that were alive have lost their databases without handing them over.
     fn leases_lost(&self) -> Result<usize> {
-        let count =
-            |log: Vec<u8>| String::from_utf8_lossy(&log).matches("its databases are given up").count();
-        fs::read_dir(self.cluster.data().join("logs"))?.map(|log| Ok(count(fs::read(log?.path())?))).sum()
+        let mut count = 0;
+        for entry in fs::read_dir(self.cluster.data().join("logs"))? {
+            let path = entry?.path();
+            // Ceph keeps sockets there too.
+            if path.is_file() {
+                count +=
+                    String::from_utf8_lossy(&fs::read(path)?).matches("its databases are given up").count();
+            }
+        }
+        Ok(count)
     }
 
     fn bench(&self) -> Command {
