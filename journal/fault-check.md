@@ -228,11 +228,12 @@ Each round below ran once, in a debug build on a crowded machine, on SQLite 3.55
 173a931 is the first commit that validates by rows. There 149 acknowledged commits on lists had lost an append. Some of the replay's
 objections there were only to ids in attempts that did not commit, which it now allows for.
 
-With those fixed, and with two more databases for ids, four short rounds found these. Each now has a test of its own.
+With those fixed, and with two more databases for ids, short rounds found these. Each now has a test of its own.
 
 | finding | cure |
 | --- | --- |
 | A transaction undid an insert whose id counted on others, changed nothing else, and committed without being validated. | That commit is busy. |
+| The same, where the id had been right, but the snapshot then moved to a version without the highest row. | That one too. |
 | A snapshot moved to a version in which others had taken an id that the transaction had been given. The replay without faults found it too. | It loses instead. |
 | `PRAGMA integrity_check` said "ok" and had ended its transaction, so that the rest was saved statement by statement. | See [failed-operations.md](failed-operations.md). |
 | With no fault, FTS5's writes during a reset were taken for a sign that the trace callback had gone, and SQLite 3.40 rolled back. | The statement that is being reset counts as heard. |

@@ -30,7 +30,7 @@ fn an_id_that_counts_on_another_is_not_confirmed_by_a_commit_that_has_undone_it(
     db.run(ADD);
     assert_eq!(db.last_insert_rowid(), 12);
     other.run("ROLLBACK");
-    assert!(db.execute_batch("ROLLBACK TO s; COMMIT").is_err_and(|error| pagefold_tests::is_busy(&error)));
+    assert!(db.execute_batch("ROLLBACK TO s; COMMIT").is_err_and(|error| is_busy(&error)));
 }
 
 #[test]
@@ -54,6 +54,16 @@ fn a_snapshot_does_not_move_to_where_another_has_taken_an_id_that_it_was_given()
     // Asking for a ticket is a chance to move.
     db.run("INSERT INTO u(n) VALUES (0)");
     assert_eq!(db.number("SELECT count(*) FROM t WHERE id = 3"), 0);
+}
+
+#[test]
+fn an_undone_id_is_not_confirmed_at_a_snapshot_from_which_the_highest_row_has_gone() {
+    let (_pagefold, db, other) = two_writers(COUNTERS);
+    db.run("BEGIN IMMEDIATE; SAVEPOINT s; INSERT INTO t(n) VALUES (5); ROLLBACK TO s");
+    other.run("DELETE FROM t WHERE id = 2; UPDATE u SET n = 1");
+    db.run("INSERT INTO u(n) VALUES (0); ROLLBACK TO s");
+    assert_eq!(db.stat("snapshot_moves"), 1);
+    assert!(db.execute_batch("COMMIT").is_err_and(|error| is_busy(&error)));
 }
 
 #[test]

@@ -102,6 +102,14 @@ impl IdState {
         })
     }
 
+    /// The snapshot is moving to these pages. If a highest row has gone from them, its ids now count on others too.
+    pub fn note_move(&mut self, pages: &mut impl Pages) {
+        self.counts_on_others |= self.floors.iter().any(|floor| match floor {
+            Floor::Exactly(counter, own) => !Highest::of(counter, pages).is_ok_and(|now| now.floor() >= *own),
+            Floor::AtLeast(..) | Floor::Loose(..) => false,
+        });
+    }
+
     /// For each table with a ticket, the floor that SQLite is to be shown.
     pub fn ticket_floors(&self) -> Vec<(PageNo, i64)> {
         self.tables.iter().filter_map(|table| Some((table.root, table.ticket?.floor))).collect()

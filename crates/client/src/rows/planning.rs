@@ -302,6 +302,7 @@ impl Planner<'_> {
             // It must not be shown another's row under an id that it has been given, even one that it has undone.
             let mut source = Source::new(self.connection, new_base, Layer::Snapshot, OnMiss::Fetch);
             overtaken = ids.overtaken(&mut source);
+            ids.note_move(&mut source);
             source.check()?;
             Ok(overtaken.is_none() && rendering.redo(self.connection, new_base, changes)?)
         })();
