@@ -10,16 +10,25 @@
 //! on such a value is followed both ways, and anything else that needs one ends the run with [`Unsupported`], as does
 //! any opcode that is not known here. The statement is then validated by its pages.
 //!
-//! This crate does no I/O and never calls SQLite. journal/rows.md says why it reads bytecode and not SQL.
+//! To read it, start with `program`, which turns a listing into instructions. `machine` follows one of the `paths`
+//! through them, with a `frame` for each routine, and `value` and `function` say what can be known of their results.
+//! `cursor` moves over the stored rows and those in a `store` of the run's own, and fills in the `footprint`.
+//! `foreign_keys` and `rowids` each keep one piece of SQLite's state. The tests against real SQLite are in
+//! crates/sqlite/src/differential.
+//!
+//! This crate does no I/O and never calls SQLite. journal/rows.md says why it reads bytecode and not SQL, and
+//! journal/generality.md how much of real applications it follows.
 
 mod cursor;
 mod footprint;
 mod foreign_keys;
+mod frame;
 mod function;
 mod machine;
 mod opcode;
 mod paths;
 mod program;
+mod rowids;
 mod sorting;
 mod store;
 mod value;

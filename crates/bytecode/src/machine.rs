@@ -8,10 +8,12 @@ use pagefold_format::tree::{Collation, Direction, Pages};
 
 use crate::cursor::{CursorId, Cursors};
 use crate::foreign_keys::Violations;
+use crate::frame::{Frame, Open, Slot};
 use crate::function::Origin;
 use crate::opcode::Opcode::{self, *};
 use crate::paths::Paths;
 use crate::program::{Instruction, Operand};
+use crate::rowids::NewRowids;
 use crate::store::Values;
 use crate::value::{NUMERIC, REAL, Register, TEXT};
 use crate::{Assignment, Environment, Footprint, Value, limits};
@@ -55,49 +57,7 @@ pub struct Machine<'a, E, P> {
     /// The result of the last comparison.
     comparison: Option<Ordering>,
     violations: Violations,
-    /// For each register in which AUTOINCREMENT counts, its table's name.
-    counters: Vec<(i32, bytes::Bytes)>,
-    /// Each table in which a rowid has been picked, and whether that has been looked at.
-    assignments: Vec<(usize, Assignment, bool)>,
-}
-
-/// The statement's own routine at work, or a trigger's.
-#[derive(Default)]
-struct Frame {
-    routine: usize,
-    trigger: Option<usize>,
-    address: usize,
-    registers: Vec<Register>,
-    slots: Vec<Option<Slot>>,
-    /// The addresses of the `Once` instructions that have been passed.
-    passed: Vec<usize>,
-    last_insert_rowid: Value,
-}
-
-/// What a program knows by a cursor's number.
-#[derive(Clone, Copy)]
-enum Slot {
-    Open(Open),
-    /// One row, which is in a register.
-    Pseudo {
-        register: i32,
-    },
-    /// No cursor, but the news of whether the subquery that has its number is the missing side of an outer join.
-    Subquery {
-        is_missing: bool,
-    },
-}
-
-#[derive(Clone, Copy, Default)]
-struct Open {
-    id: CursorId,
-    /// Whether its seeks are for equal keys only.
-    seeks_equal: bool,
-    /// The index whose entry names the row to go to, once that is needed, and the address that said so.
-    deferred: Option<(CursorId, Option<i64>, usize)>,
-    /// How many columns of a key have been found, for leaving an `IN` early.
-    seek_hit: i32,
-    sequence: i64,
+    rowids: NewRowids,
 }
 
 enum Flow {
@@ -119,16 +79,12 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             floors,
             paths,
             cursors: Cursors::new(program, reads_overflow, pages, footprint),
-            frame: Frame {
-                last_insert_rowid: Value::Integer(environment.last_insert_rowid()),
-                ..Frame::default()
-            },
+            frame: Frame::new(0, None, Value::Integer(environment.last_insert_rowid())),
             callers: Vec::new(),
             steps: 0,
             comparison: None,
             violations: Violations::new(environment.has_violations()),
-            counters: Vec::new(),
-            assignments: Vec::new(),
+            rowids: NewRowids::default(),
             environment,
         }
     }
@@ -148,13 +104,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             }
         }
         self.may_stop();
-        let known = &mut self.cursors.footprint.assignments;
-        for (_, assignment, _) in self.assignments.into_iter().filter(|(.., is_used)| *is_used) {
-            match known.iter_mut().find(|other| other.table == assignment.table) {
-                Some(other) => other.count = other.count.max(assignment.count),
-                None => known.push(Assignment { count: assignment.count.max(1), ..assignment }),
-            }
-        }
+        self.rowids.add_to(&mut self.cursors.footprint.assignments);
         self.cursors.close_all()
     }
 
@@ -217,15 +167,14 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 Ok(Flow::Jump(self.instruction(caller as usize)?.p2))
             }
             Once => {
-                let is_passed = self.frame.passed.contains(&self.frame.address);
-                self.frame.passed.extend((!is_passed).then_some(self.frame.address));
+                let is_passed = self.frame.has_passed();
                 self.branch(Some(is_passed), p2)
             }
             Program => self.enter(p4, p5 != 0),
             Param => {
                 let caller = self.callers.last().ok_or(MALFORMED)?;
                 let first = self.program.routines[caller.routine][caller.address].p1;
-                let register = caller.registers.get((first + p1) as usize).cloned().unwrap_or_default();
+                let register = caller.register(first + p1);
                 self.put(p2, register)
             }
             Halt => self.halt(p1, p2),
@@ -293,12 +242,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         if self.callers.len() == limits::DEPTH {
             return if self.is_guessing() { Ok(Flow::End) } else { Err(crate::Unsupported::TooLong) };
         }
-        let frame = Frame {
-            routine,
-            trigger,
-            last_insert_rowid: self.frame.last_insert_rowid.clone(),
-            ..Frame::default()
-        };
+        let frame = Frame::new(routine, trigger, self.frame.last_insert_rowid.clone());
         self.callers.push(std::mem::replace(&mut self.frame, frame));
         Ok(Flow::Jump(0))
     }
@@ -534,7 +478,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             _ => {
                 let Some(count) = function.arguments else {
                     // Any new rowid may be among its arguments.
-                    self.assignments.iter_mut().for_each(|(.., is_used)| *is_used = true);
+                    self.rowids.note_look(None);
                     return self.set(p3, Value::Unknown);
                 };
                 let arguments = self.values(p2..p2 + i32::from(count));
@@ -570,7 +514,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
     fn open(&mut self, &Instruction { opcode, p1, p2, p3, ref p4, p5 }: &Instruction) -> Outcome {
         let slot = match p4 {
             Operand::Tree(tree) => {
-                let open = self.slot(p1).ok().copied();
+                let open = self.frame.cursor(p1).ok().copied();
                 let open = open
                     .filter(|open| opcode == ReopenIdx && self.cursors.tree_index(open.id) == Some(*tree));
                 let open = open.unwrap_or_else(|| Open { id: self.cursors.open(*tree), ..Open::default() });
@@ -583,21 +527,12 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 Slot::Open(Open { id: self.cursors.open_temporary(sorting), ..Open::default() })
             }
             _ if opcode == OpenDup => {
-                let original = self.slot(p2)?.id;
+                let original = self.frame.cursor(p2)?.id;
                 Slot::Open(Open { id: self.cursors.duplicate(original), ..Open::default() })
             }
             _ => Slot::Pseudo { register: p2 },
         };
-        self.fill_slot(p1, slot)
-    }
-
-    fn fill_slot(&mut self, cursor: i32, slot: Slot) -> Outcome {
-        let at = usize::try_from(cursor).ok().filter(|at| *at < 1 << 14).ok_or(MALFORMED)?;
-        if self.frame.slots.len() <= at {
-            self.frame.slots.resize(at + 1, None);
-        }
-        self.frame.slots[at] = Some(slot);
-        Ok(Flow::Next)
+        self.frame.fill_slot(p1, slot).map(|()| Flow::Next)
     }
 
     /// The opcodes that move a cursor.
@@ -605,9 +540,9 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         use Direction::{Backward, Forward};
         let count =
             if let Operand::Count(count) = p4 { i32::try_from(*count).map_err(|_| MALFORMED)? } else { 0 };
-        let Open { id, seek_hit, .. } = *self.slot(p1)?;
+        let Open { id, seek_hit, .. } = *self.frame.cursor(p1)?;
         if !matches!(opcode, DeferredSeek | FinishSeek | SeekHit) {
-            self.slot(p1)?.deferred = None;
+            self.frame.cursor(p1)?.deferred = None;
         }
         let jumps = match opcode {
             Rewind | Sort | SorterSort => {
@@ -644,7 +579,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 is_beyond
             }
             SeekHit => {
-                self.slot(p1)?.seek_hit = seek_hit.min(p3).max(p2);
+                self.frame.cursor(p1)?.seek_hit = seek_hit.min(p3).max(p2);
                 Some(false)
             }
             IfNoHope if seek_hit >= count => Some(false),
@@ -663,14 +598,14 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 let is_null = opcode == NoConflict && key.contains(&Value::Null);
                 let found = if is_null { Some(false) } else { self.cursors.find(id, &key)? };
                 if opcode == IfNoHope && found == Some(true) {
-                    self.slot(p1)?.seek_hit = count;
+                    self.frame.cursor(p1)?.seek_hit = count;
                 }
                 found.map(|found| found == (opcode == Found))
             }
             DeferredSeek if self.cursors.is_on_no_row(id) => Some(false),
             DeferredSeek => {
                 let deferred = (id, self.cursors.rowid(id)?.integer(), self.frame.address);
-                let table = self.slot(p3)?;
+                let table = self.frame.cursor(p3)?;
                 table.deferred = Some(deferred);
                 let table = table.id;
                 self.cursors.leads_to(id, table);
@@ -690,7 +625,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
     }
 
     fn seek_range(&mut self, opcode: Opcode, cursor: i32, otherwise: i32, registers: Range<i32>) -> Outcome {
-        let Open { id, seeks_equal, .. } = *self.slot(cursor)?;
+        let Open { id, seeks_equal, .. } = *self.frame.cursor(cursor)?;
         let is_table = self.cursors.order(id).is_rowid();
         let key = match is_table {
             true => [self.get_as(registers.start, NUMERIC)].into(),
@@ -729,14 +664,14 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             IdxLT | IdxLE if p1 == cursor => (opcode == IdxLE, Direction::Backward),
             _ => return Ok(()),
         };
-        let (id, key) = (self.slot(cursor)?.id, self.values(p3..p3 + count as i32));
+        let (id, key) = (self.frame.cursor(cursor)?.id, self.values(p3..p3 + count as i32));
         self.cursors.limit(id, &key, is_after, direction);
         Ok(())
     }
 
     /// Takes a table's cursor to the row that an index has named.
     fn finish_seek(&mut self, cursor: i32) -> Outcome<CursorId> {
-        let open = self.slot(cursor)?;
+        let open = self.frame.cursor(cursor)?;
         let (id, deferred) = (open.id, open.deferred.take());
         if let Some((_, rowid, _)) = deferred
             && self.cursors.find(id, &[rowid.map_or(Value::Unknown, Value::Integer)])? == Some(false)
@@ -749,14 +684,14 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
     /// The opcodes that look at a cursor's row.
     fn read(&mut self, &Instruction { opcode, p1, p2, p3, ref p4, .. }: &Instruction) -> Outcome {
         let default = if let Operand::Value(default) = p4 { default } else { &Value::Unknown };
-        let open = match (self.frame.slots.get(p1 as usize).copied().flatten(), opcode) {
+        let open = match (self.frame.slot(p1), opcode) {
             (Some(Slot::Open(open)), _) => open,
             (Some(Slot::Pseudo { register }), Column) => {
                 let value = self.record(register)?.get(p2 as usize).unwrap_or(default).clone();
                 return self.set(p3, value);
             }
             (None | Some(Slot::Subquery { .. }), NullRow) => {
-                return self.fill_slot(p1, Slot::Subquery { is_missing: p2 == 0 });
+                return self.frame.fill_slot(p1, Slot::Subquery { is_missing: p2 == 0 }).map(|()| Flow::Next);
             }
             (Some(Slot::Subquery { is_missing: true }), Column) => return self.set(p3, Value::Null),
             (Some(Slot::Subquery { is_missing: true }), Rowid) => return self.set(p2, Value::Null),
@@ -800,7 +735,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             }
             NullRow if p2 != 0 => Err(MALFORMED),
             NullRow => {
-                self.slot(p1)?.deferred = None;
+                self.frame.cursor(p1)?.deferred = None;
                 self.cursors.park(open.id).map(|()| Flow::Next)
             }
             IfNullRow if open.deferred.is_none() && self.cursors.is_on_no_row(open.id) => {
@@ -809,7 +744,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             IfNullRow => Ok(Flow::Next),
             IfNotOpen => self.branch(Some(self.cursors.is_on_no_row(open.id)), p2),
             _ => {
-                self.slot(p1)?.sequence += 1;
+                self.frame.cursor(p1)?.sequence += 1;
                 match opcode {
                     Sequence => self.set(p2, Value::Integer(open.sequence)),
                     _ => self.branch(Some(open.sequence == 0), p2),
@@ -823,7 +758,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         let (Value::Text(name), Some(root)) = (self.get(register - 2), self.program.sequence_root()) else {
             return Err(MALFORMED);
         };
-        self.counters.push((register - 1, name.clone()));
+        self.rowids.note_counter(register - 1, name.clone());
         let sequences = &mut self.cursors.footprint.sequences;
         let sequence = crate::Sequence { root, name };
         if !sequences.contains(&sequence) {
@@ -850,9 +785,8 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 if flags & OPFLAG_LASTROWID != 0 {
                     self.frame.last_insert_rowid = key[0].clone();
                 }
-                match self.assignments.iter_mut().find(|(own, ..)| is_new && Some(*own) == tree) {
-                    Some((_, assignment, _)) => assignment.count += 1,
-                    None => self.cursors.depend_on(id, &key)?,
+                if !(is_new && tree.is_some_and(|tree| self.rowids.note_insert(tree))) {
+                    self.cursors.depend_on(id, &key)?;
                 }
                 self.cursors.write(id, key, Some(record))?;
             }
@@ -890,7 +824,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         let Some(tree) = self.cursors.tree_index(cursor) else {
             return self.set(register, floor.map_or(Value::Unknown, |floor| Value::Integer(floor + 1)));
         };
-        let sequence = self.counters.iter().find(|(own, _)| *own == counter).map(|(_, name)| name.clone());
+        let sequence = self.rowids.counted_in(counter);
         if (self.program.sequence == Some(tree) || counter != 0 && sequence.is_none()) && !self.is_guessing()
         {
             return Err(crate::Unsupported::Feature("AUTOINCREMENT for a table's first row".into()));
@@ -907,8 +841,8 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         if id.is_none() && !self.is_guessing() {
             return Err(UNKNOWN_KEY);
         }
-        if self.assignments.iter().all(|(own, ..)| *own != tree) && self.program.sequence != Some(tree) {
-            self.assignments.push((tree, Assignment { table, count: 0, sequence }, counter != 0));
+        if self.program.sequence != Some(tree) {
+            self.rowids.note_pick(tree, Assignment { table, count: 0, sequence });
         }
         if counter != 0 {
             self.set_counter(counter, id)?;
@@ -918,7 +852,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
 
     /// AUTOINCREMENT counts in a register of the statement's own frame, even from a trigger.
     fn counter(&self, register: i32) -> Option<i64> {
-        match self.callers.first().unwrap_or(&self.frame).registers.get(register as usize)? {
+        match self.callers.first().unwrap_or(&self.frame).register(register) {
             Register::Value(value) => value.integer(),
             _ => None,
         }
@@ -926,21 +860,14 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
 
     fn set_counter(&mut self, register: i32, count: Option<i64>) -> Outcome {
         let frame = self.callers.first_mut().unwrap_or(&mut self.frame);
-        let place = frame.registers.get_mut(register as usize).ok_or(MALFORMED)?;
-        *place = Register::Value(count.map_or(Value::Unknown, Value::Integer));
-        Ok(Flow::Next)
-    }
-
-    fn slot(&mut self, cursor: i32) -> Outcome<&mut Open> {
-        match self.frame.slots.get_mut(cursor as usize) {
-            Some(Some(Slot::Open(open))) => Ok(open),
-            _ => Err(MALFORMED),
-        }
+        frame
+            .put(register, Register::Value(count.map_or(Value::Unknown, Value::Integer)))
+            .map(|()| Flow::Next)
     }
 
     /// A register, for copying.
     fn raw(&self, register: i32) -> Register {
-        self.frame.registers.get(register as usize).cloned().unwrap_or_default()
+        self.frame.register(register)
     }
 
     /// A register's value, for a use that may make a difference.
@@ -963,7 +890,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         match register {
             Register::Value(value) => value.clone(),
             Register::NewRowid { id, tree } => {
-                self.assignments.iter_mut().for_each(|(own, _, is_used)| *is_used |= own == tree);
+                self.rowids.note_look(Some(*tree));
                 id.clone()
             }
             Register::ClearedNull => Value::Null,
@@ -985,12 +912,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
     }
 
     fn put(&mut self, register: i32, content: Register) -> Outcome {
-        let at = usize::try_from(register).ok().filter(|at| *at < 1 << 16).ok_or(MALFORMED)?;
-        if self.frame.registers.len() <= at {
-            self.frame.registers.resize(at + 16, Register::default());
-        }
-        self.frame.registers[at] = content;
-        Ok(Flow::Next)
+        self.frame.put(register, content).map(|()| Flow::Next)
     }
 
     fn set(&mut self, register: i32, value: Value) -> Outcome {

@@ -223,7 +223,7 @@ impl Database {
                 return Ok(());
             }
             self.connection.end();
-            self.tracker.forget_run();
+            self.tracker.forget_run(&mut self.connection);
             is_guaranteed?;
         }
         self.connection.begin(purpose, &mut self.waiter)?;

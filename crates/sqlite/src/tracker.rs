@@ -23,6 +23,8 @@ const SAVEPOINT_VERBS: &[&str] = &["savepoint", "release", "rollback"];
 
 const CALLBACK_REPLACED: &str = "the trace callback was replaced in the middle of a transaction";
 
+const NO_GUARANTEE: &str = "it has RETURNING outside a transaction, and took the whole database";
+
 /// One file's watch over its connection's statements.
 #[derive(Default)]
 pub struct Tracker {
@@ -106,7 +108,11 @@ impl<'a> IdleFile<'a> {
                 connection.tracks_rows()
             } else {
                 match purpose::guess(&self.host) {
-                    Purpose::Exclusive => may_be_guaranteed(statement, connection),
+                    Purpose::Exclusive if may_be_guaranteed(statement, connection) => true,
+                    Purpose::Exclusive => {
+                        drop(database);
+                        return self.fall_back(statement, NO_GUARANTEE);
+                    }
                     purpose => connection.may_write(purpose),
                 }
             };
@@ -437,7 +443,10 @@ impl Tracker {
     }
 
     /// The transaction has ended before SQLite knew of it.
-    pub fn forget_run(&mut self) {
+    pub fn forget_run(&mut self, connection: &mut Connection) {
+        if let Some(outline) = self.begun.take() {
+            connection.note_fallback(&outline, NO_GUARANTEE);
+        }
         (self.run, self.fatal) = (None, None);
     }
 

@@ -5,7 +5,7 @@ use rusqlite::Connection;
 use rusqlite::trace::{TraceEvent, TraceEventCodes};
 
 /// A server that validates every writer by rows and makes none wait, and two connections to a database there.
-fn two_writers(setup: &str) -> (Pagefold, Connection, Connection) {
+pub fn two_writers(setup: &str) -> (Pagefold, Connection, Connection) {
     let pagefold = Pagefold::serve_with(&["--force-rows", "--turn-lease", "0"]);
     let (one, other) = (pagefold.open("db"), pagefold.open("db"));
     one.run(setup);

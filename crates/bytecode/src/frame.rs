@@ -1,0 +1,97 @@
+//! One routine at work: the statement's own, or a trigger's. Each has its own registers and cursors.
+
+use crate::cursor::CursorId;
+use crate::value::Register;
+use crate::{Unsupported, Value};
+
+/// No program of a short statement has more.
+const MOST_REGISTERS: usize = 1 << 16;
+const MOST_CURSORS: usize = 1 << 14;
+
+#[derive(Default)]
+pub struct Frame {
+    pub routine: usize,
+    /// A number for its trigger, unless it is the statement's own.
+    pub trigger: Option<usize>,
+    pub address: usize,
+    pub last_insert_rowid: Value,
+    registers: Vec<Register>,
+    slots: Vec<Option<Slot>>,
+    /// The addresses of the `Once` instructions that have been passed.
+    passed: Vec<usize>,
+}
+
+/// What a routine knows by a cursor's number.
+#[derive(Clone, Copy)]
+pub enum Slot {
+    Open(Open),
+    /// One row, which is in a register.
+    Pseudo {
+        register: i32,
+    },
+    /// No cursor, but the news of whether the subquery that has its number is the missing side of an outer join.
+    Subquery {
+        is_missing: bool,
+    },
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Open {
+    pub id: CursorId,
+    /// Whether its seeks are for equal keys only.
+    pub seeks_equal: bool,
+    /// The index whose entry names the row to go to, once that is needed, and the address that said so.
+    pub deferred: Option<(CursorId, Option<i64>, usize)>,
+    /// How many columns of a key have been found, for leaving an `IN` early.
+    pub seek_hit: i32,
+    pub sequence: i64,
+}
+
+impl Frame {
+    pub fn new(routine: usize, trigger: Option<usize>, last_insert_rowid: Value) -> Self {
+        Self { routine, trigger, last_insert_rowid, ..Self::default() }
+    }
+
+    /// What a register holds. One that has never been set is unknown.
+    pub fn register(&self, register: i32) -> Register {
+        self.registers.get(register as usize).cloned().unwrap_or_default()
+    }
+
+    pub fn put(&mut self, register: i32, content: Register) -> Result<(), Unsupported> {
+        place(&mut self.registers, register, MOST_REGISTERS).map(|place| *place = content)
+    }
+
+    pub fn slot(&self, cursor: i32) -> Option<Slot> {
+        self.slots.get(cursor as usize).copied().flatten()
+    }
+
+    pub fn fill_slot(&mut self, cursor: i32, slot: Slot) -> Result<(), Unsupported> {
+        place(&mut self.slots, cursor, MOST_CURSORS).map(|place| *place = Some(slot))
+    }
+
+    /// A cursor that must be open.
+    pub fn cursor(&mut self, cursor: i32) -> Result<&mut Open, Unsupported> {
+        match self.slots.get_mut(cursor as usize) {
+            Some(Some(Slot::Open(open))) => Ok(open),
+            _ => Err(Unsupported::Malformed),
+        }
+    }
+
+    /// Whether it has been at this address before, as far as it has asked there.
+    pub fn has_passed(&mut self) -> bool {
+        let has_passed = self.passed.contains(&self.address);
+        if !has_passed {
+            self.passed.push(self.address);
+        }
+        has_passed
+    }
+}
+
+/// A place in a list that grows as needed.
+fn place<T: Clone + Default>(list: &mut Vec<T>, index: i32, most: usize) -> Result<&mut T, Unsupported> {
+    let index = usize::try_from(index).ok().filter(|index| *index < most).ok_or(Unsupported::Malformed)?;
+    if list.len() <= index {
+        list.resize(index + 16, T::default());
+    }
+    Ok(&mut list[index])
+}
