@@ -104,6 +104,14 @@ impl Host {
         listed
     }
 
+    /// Whether `BINARY`, `NOCASE` and `RTRIM` are known to be SQLite's own.
+    pub fn has_own_collations(&self) -> bool {
+        // SAFETY: the connection is open.
+        Layout::of(self.api)
+            .instructions()
+            .is_some_and(|it| unsafe { it.has_own_collations(self.api, self.db()) })
+    }
+
     pub fn calculator(&self) -> Calculator {
         Calculator::new(self.api)
     }

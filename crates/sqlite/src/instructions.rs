@@ -1,8 +1,8 @@
 //! What `EXPLAIN` leaves out of a program, read from SQLite's own array of instructions.
 //!
 //! The listing does not say which trigger an instruction calls. It rounds reals, cuts blobs at a NUL, and gives a
-//! column's default without its type. An instruction has had the same fields since long before 3.40, and so has a
-//! trigger's program. Where a statement keeps its array, and how long an instruction is, depend on the build, and are
+//! column's default without its type. An instruction has had the same fields since long before 3.40, and so have a
+//! trigger's program and a collation. Where a statement keeps its array, and how long an instruction is, depend on the build, and are
 //! searched for as in `layout`. Each instruction is then held against its listed row before it is believed.
 
 use std::ffi::{c_int, c_void};
@@ -44,6 +44,15 @@ struct SubProgram {
     trigger: *const c_void,
 }
 
+/// The start of SQLite's `CollSeq`.
+#[repr(C)]
+struct Collation {
+    _name: *const u8,
+    _encoding: u8,
+    _context: *const c_void,
+    compare: *const c_void,
+}
+
 /// Where one SQLite keeps a statement's instructions.
 #[derive(Clone, Copy)]
 pub struct Place {
@@ -53,6 +62,8 @@ pub struct Place {
     stride: usize,
     /// The type of a `p4` that is a value.
     value_type: i8,
+    /// The addresses of the functions behind SQLite's own collations.
+    collations: [usize; 3],
 }
 
 /// Follows a listing through the instructions that it is made from.
@@ -75,14 +86,19 @@ impl Place {
             probe.step()?;
             let registers = api.column_value(probe.raw(), 0).addr();
             let strides = (size_of::<Instruction>()..=LONGEST_INSTRUCTION).step_by(align_of::<Instruction>());
-            let mut candidates = (0..STATEMENT_WORDS)
-                .flat_map(|word| strides.clone().map(move |stride| Self { word, stride, value_type: 0 }));
+            let mut candidates = (0..STATEMENT_WORDS).flat_map(|word| {
+                strides.clone().map(move |stride| Self { word, stride, value_type: 0, collations: [0; 3] })
+            });
             let place = candidates.find(|place| {
                 let first = place.first(probe.raw());
                 let is_near = (3 * place.stride..NEARBY).contains(&registers.wrapping_sub(first.addr()));
                 is_near && first.is_aligned() && [1, 2].map(|at| place.read(first, at).operands[0]) == PROBED
             })?;
-            Some(Self { value_type: place.find_value_type(api, db)?, ..place })
+            Some(Self {
+                value_type: place.find_value_type(api, db)?,
+                collations: place.find_collations(api, db)?,
+                ..place
+            })
         }
     }
 
@@ -99,6 +115,29 @@ impl Place {
             }
             None
         }
+    }
+
+    /// Whether an open connection has SQLite's own `BINARY`, `NOCASE` and `RTRIM`. An application can replace them.
+    pub unsafe fn has_own_collations(self, api: Api, db: *mut ffi::Db) -> bool {
+        // SAFETY: the caller's promise.
+        unsafe { self.find_collations(api, db) == Some(self.collations) }
+    }
+
+    unsafe fn find_collations(self, api: Api, db: *mut ffi::Db) -> Option<[usize; 3]> {
+        let sql = b"EXPLAIN SELECT ? < ? COLLATE BINARY, ? < ? COLLATE NOCASE, ? < ? COLLATE RTRIM";
+        let mut found = Vec::new();
+        // SAFETY: the place has been proved, and a comparison that is listed with a `p4` has a collation there.
+        unsafe {
+            let mut listing = Query::prepare(api, db, sql)?;
+            while listing.step()? {
+                if let Listed { opcode: "Lt", p4: Some(_), address, .. } = listing.listed()? {
+                    let collation =
+                        self.read(self.first(listing.raw()), address as usize).p4.cast::<Collation>();
+                    found.push((*collation).compare.addr());
+                }
+            }
+        }
+        found.try_into().ok()
     }
 
     /// Whether a statement that is being stepped is inside a trigger or a foreign key's action.

@@ -19,13 +19,6 @@ pub const LONGEST_TEXT: usize = 256 << 10;
 /// A statement that has turned out to read too much is left alone for this many runs.
 const REST_AFTER_TOO_LONG: u32 = 32;
 
-/// What SQLite's own collations say, and what one that an application has put in their place is unlikely to.
-const COLLATIONS: &[u8] = "SELECT 'B' < 'a' AND 'a' <> 'A' AND 'z' < 'ä' AND 'a' <> 'a ' AND '10' < '9' \
-    AND 'a' = 'A' COLLATE NOCASE AND 'ä' <> 'Ä' COLLATE NOCASE AND 'z' < 'ä' COLLATE NOCASE \
-    AND '_' < 'A' COLLATE NOCASE AND '10' < '9' COLLATE NOCASE \
-    AND 'a' = 'a ' COLLATE RTRIM AND 'a' <> 'A' COLLATE RTRIM"
-    .as_bytes();
-
 /// A statement that can be given a dry run.
 pub struct Compiled {
     pub program: Program,
@@ -173,8 +166,7 @@ fn has_plain_collations(host: &Host) -> Option<bool> {
             return Some(false);
         }
     }
-    let mut probe = host.query(COLLATIONS)?;
-    Some(probe.step()? && probe.integer(0) == 1)
+    Some(host.has_own_collations())
 }
 
 /// To run this pragma would begin a transaction. But its program has the whole answer in it, as constants.

@@ -185,8 +185,8 @@ fn what_the_application_has_defined_is_never_taken_for_sqlites_own() {
     assert_eq!(verdict(own_abs, "SELECT * FROM plain WHERE id = abs(11)"), Err(Unsupported::UnknownKey));
     assert_eq!(verdict(own_abs, "SELECT abs(a) FROM plain WHERE id = 11"), Ok(()));
     assert!(verdict(|_| {}, "UPDATE plain SET d = arbitrary(d) WHERE id = 11").is_err());
-    for name in ["NOCASE", "B"] {
-        let own_collation = |db: &Database| db.connection().create_collation(name, |a, b| b.cmp(a)).unwrap();
+    for name in ["NOCASE", "RTRIM", "BINARY", "B"] {
+        let own_collation = |db: &Database| db.connection().create_collation(name, |a, b| a.cmp(b)).unwrap();
         assert!(verdict(own_collation, &format!("SELECT * FROM plain ORDER BY b COLLATE {name}")).is_err());
     }
 }
