@@ -90,7 +90,7 @@ impl Inspector {
 
     /// Some of the commits between two versions, from the newest on. There are none only if none is kept.
     fn log(&mut self, newest: Version, oldest: Version) -> Result<Vec<Attested>, Error> {
-        if self.remote.version() >= ProtocolVersion::V3 {
+        if !self.has_old_owner()? {
             return self.attested(Inquiry::Log { newest, oldest });
         }
         let request =
@@ -128,8 +128,8 @@ impl Inspector {
 
     /// The commit that made a version.
     pub fn commit(&mut self, version: Version) -> Result<Attested, Error> {
-        let is_new = self.remote.version() >= ProtocolVersion::V3;
-        let mut found = if is_new { self.commits(&[version]) } else { self.log(version, version) }?;
+        let is_old = self.has_old_owner()?;
+        let mut found = if is_old { self.log(version, version) } else { self.commits(&[version]) }?;
         found.pop().ok_or_else(Error::unexpected_answer)
     }
 
@@ -166,6 +166,14 @@ impl Inspector {
             Finding::Trace(states) if !states.is_empty() => Ok(states),
             _ => Err(Error::unexpected_answer()),
         }
+    }
+
+    /// Whether the owner runs the release that had no authors and no digests. A broken link is no sign of that.
+    fn has_old_owner(&mut self) -> Result<bool, Error> {
+        if self.remote.version() < ProtocolVersion::V3 && !self.remote.is_old() {
+            ask(&self.network, &mut self.remote, Manage::Info)?;
+        }
+        Ok(self.remote.is_old())
     }
 
     fn attested(&mut self, inquiry: Inquiry) -> Result<Vec<Attested>, Error> {

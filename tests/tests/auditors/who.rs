@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
+use pagefold_client::{Admin, Client, Settings};
 use pagefold_tests::*;
 use serde_json::{Value, json};
 
@@ -108,4 +109,19 @@ fn an_admin_who_destroys_a_history_is_still_in_the_clusters_log() {
     }
     pagefold.start();
     assert_eq!(ask(&pagefold, &auditor, "log --cluster"), log);
+}
+
+#[test]
+fn a_reader_of_the_log_whose_link_breaks_still_gets_authors_and_digests() {
+    let mut pagefold = Pagefold::serve();
+    pagefold.open("shop").run("PRAGMA pagefold_note = 'mine'; CREATE TABLE t(x)");
+    let admin = Admin::new(Client::new(Settings::new(&pagefold.url)).unwrap());
+    let mut inspector = admin.inspect("shop").unwrap();
+    let head = inspector.info().head.version;
+    let before = inspector.commit(head).unwrap();
+    assert!(before.digest().is_some());
+    pagefold.kill();
+    pagefold.start();
+    let after = inspector.history(head, head).next().unwrap().unwrap();
+    assert_eq!((after.digest(), after.author), (before.digest(), before.author));
 }
