@@ -2,13 +2,14 @@
 //!
 //! All hashing is done here, so a server that lies can make a check fail but cannot make a digest match.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufReader, Read};
 
-use pagefold_client::{Attested, Inspector};
+use pagefold_client::{Attested, Inspector, LogEntry};
 use pagefold_format::header::{self, Header};
 use pagefold_format::proof::{ContentHash, Digest};
-use pagefold_format::{PageNo, Shape, Version, free_list};
+use pagefold_format::{Page, PageNo, PageSet, Shape, Version, free_list, row};
 
 use crate::Error;
 use crate::reader::Reader;
@@ -81,6 +82,7 @@ pub struct Chain {
     pub oldest: Version,
     /// How many commits between the two have no digest, because packs were damaged at the time.
     pub unproved: u64,
+    digest: Digest,
     /// The digest that the version which was asked about had in the chain.
     asked: Option<Digest>,
 }
@@ -119,7 +121,7 @@ pub fn check_chain(
         match &mut chain {
             Some(chain) => (chain.oldest, chain.unproved) = (version, chain.unproved + skipped),
             None if own == digest => {
-                chain = Some(Chain { version, oldest: version, unproved: 0, asked: None })
+                chain = Some(Chain { version, oldest: version, unproved: 0, digest, asked: None })
             }
             None => {}
         }
@@ -133,4 +135,91 @@ pub fn check_chain(
             inspector.info().oldest.max(Version(1))
         ))
     })
+}
+
+/// Succeeds only if the pages of every version that a chain covers match its digest, and returns how many there are.
+/// `progress` is told the number done.
+///
+/// It reads the chain's version whole, and goes back from there by the pages that differ.
+pub fn check_pages(inspector: Inspector, chain: &Chain, mut progress: impl FnMut(u64)) -> Result<u64, Error> {
+    let mut log = inspector.duplicate();
+    log.hold(chain.oldest);
+    let (mut content, mut expected, mut count) = (Content::new(inspector), chain.digest, 0);
+    for commit in log.history(chain.version, chain.oldest) {
+        let commit = commit?;
+        let Some(proof) = commit.proof else { continue };
+        let LogEntry { version, shape, .. } = commit.entry;
+        if commit.digest() != Some(expected) || content.go_back_to(version, shape)? != proof.content {
+            return Err(Error::Disproved(format!(
+                "the history has been rewritten: version {version} does not match its digest"
+            )));
+        }
+        (expected, count) = (proof.previous, count + 1);
+        progress(count);
+    }
+    match content.version {
+        Some((last, _)) if last == chain.oldest => Ok(count),
+        _ => Err(Error::Unanswerable(format!("version {} expired meanwhile; try again", chain.oldest))),
+    }
+}
+
+/// The hash of the pages that the cluster serves for one version.
+struct Content {
+    inspector: Inspector,
+    /// `None` until the first has been read.
+    version: Option<(Version, Shape)>,
+    hash: ContentHash,
+    /// Each page in the hash, by the version that wrote it. This finds a change that the commit does not own up to.
+    written: BTreeSet<(Version, PageNo)>,
+}
+
+impl Content {
+    fn new(inspector: Inspector) -> Self {
+        Self { inspector, version: None, hash: ContentHash::default(), written: BTreeSet::new() }
+    }
+
+    /// Returns that version's content digest.
+    fn go_back_to(&mut self, version: Version, shape: Shape) -> Result<Digest, Error> {
+        let mut pages = PageSet::new();
+        if let Some((later, later_shape)) = self.version.replace((version, shape)) {
+            pages = self.inspector.changed(version, later)?;
+            pages.extend(self.written.range((version.next(), PageNo(0))..).map(|(_, page)| page.0));
+            read_pages(&mut self.inspector, &pages, (later, later_shape), |number, written, page| {
+                self.hash.remove(&ContentHash::of_page(number, page));
+                self.written.remove(&(written, number));
+            })?;
+        } else {
+            pages.insert_range(1..=shape.page_count);
+            pages -= self.inspector.free_pages(version)?;
+        }
+        read_pages(&mut self.inspector, &pages, (version, shape), |number, written, page| {
+            self.hash.add(&ContentHash::of_page(number, page));
+            self.written.insert((written, number));
+        })?;
+        Ok(self.hash.digest(&shape))
+    }
+}
+
+/// Hands `take` those of some pages that a version has, each with the version that wrote it.
+fn read_pages(
+    inspector: &mut Inspector,
+    pages: &PageSet,
+    (version, shape): (Version, Shape),
+    mut take: impl FnMut(PageNo, Version, &Page),
+) -> Result<(), Error> {
+    let pages: Vec<_> = pages.range(1..=shape.page_count.max(1)).map(PageNo).collect();
+    for batch in pages.chunks(BUFFER_BYTES / shape.page_size.bytes()) {
+        let mut fetched =
+            inspector.prefetch(batch.iter().copied().map(row::Chain::single).collect(), version)?;
+        for number in batch.iter().copied() {
+            let stored = match fetched.remove(&number) {
+                None => inspector.page(number, version)?,
+                stored => stored,
+            };
+            if let Some((written, page)) = stored {
+                take(number, written, &page);
+            }
+        }
+    }
+    Ok(())
 }

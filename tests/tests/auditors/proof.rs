@@ -1,6 +1,8 @@
 //! Digests, and what `verify` makes of them.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
@@ -100,14 +102,15 @@ fn the_chain_goes_on_through_restarts_forks_restores_and_collection() {
         run(&pagefold, &format!("verify {name} --digest {early}"));
         let latest = digest(&pagefold, name);
         assert!(
-            run(&pagefold, &format!("verify {name} --digest {latest} --version 2")).contains("versions 1 to")
+            run(&pagefold, &format!("verify {name} --digest {latest} --version 2 --all"))
+                .contains("versions 1 to")
         );
         run(&pagefold, &format!("retention {name} 1s"));
         thread::sleep(Duration::from_millis(1100));
         run(&pagefold, &format!("gc {name}"));
         run(&pagefold, &format!("retention {name} 1d"));
         pagefold.open(name).run("UPDATE t SET price = 3 WHERE id = 2");
-        run(&pagefold, &format!("verify {name} --digest {latest}"));
+        run(&pagefold, &format!("verify {name} --digest {latest} --all"));
         run(&pagefold, &format!("export {name} {name}.db"));
         run(&pagefold, &format!("verify {name} --file {name}.db"));
     }
@@ -137,6 +140,41 @@ fn a_digest_that_was_written_down_shows_a_rewritten_history() {
     run(&pagefold, &format!("verify shop --digest {before}"));
 }
 
+/// Passes bytes on, with every honest price made a false one.
+fn falsify(mut from: TcpStream, mut to: TcpStream) {
+    let mut buffer = vec![0; 1 << 20];
+    while let Ok(count @ 1..) = from.read(&mut buffer) {
+        while let Some(at) = buffer[..count].windows(6).position(|bytes| bytes == b"honest") {
+            buffer[at..][..6].copy_from_slice(b"forged");
+        }
+        let _ = to.write_all(&buffer[..count]);
+    }
+}
+
+#[test]
+fn a_digest_shows_a_false_page_in_a_version_that_nobody_named() {
+    let ports = Ports::claim();
+    let relay = TcpListener::bind(("127.0.0.1", ports.first)).unwrap();
+    let pagefold = Pagefold::serve_with(&["--advertise", &relay.local_addr().unwrap().to_string()]);
+    let port = pagefold.port();
+    thread::spawn(move || {
+        for mut client in relay.incoming().map_while(Result::ok) {
+            let Ok(mut server) = TcpStream::connect(("127.0.0.1", port)) else { return };
+            let back = (server.try_clone().unwrap(), client.try_clone().unwrap());
+            thread::spawn(move || std::io::copy(&mut client, &mut server));
+            thread::spawn(|| falsify(back.0, back.1));
+        }
+    });
+    let db = pagefold.open("shop");
+    db.run("CREATE TABLE t(id INTEGER PRIMARY KEY, price); INSERT INTO t VALUES (1, 'honest')");
+    db.run("UPDATE t SET price = 'latest'; INSERT INTO t VALUES (2, 'other')");
+    assert!(run(&pagefold, "blame shop t 1").contains("forged"));
+
+    let verify = format!("verify shop --digest {}", digest(&pagefold, "shop"));
+    assert!(run(&pagefold, &verify).contains("were not read"));
+    assert_refused(&pagefold, &format!("{verify} --all"), "version 2 does not match its digest");
+}
+
 #[test]
 fn the_chain_the_authors_and_the_clusters_log_go_on_through_a_recovery() {
     let (old, new) = (Pagefold::serve(), Pagefold::serve());
@@ -153,7 +191,7 @@ fn the_chain_the_authors_and_the_clusters_log_go_on_through_a_recovery() {
     run(&new, &format!("verify shop --digest {written_down}"));
     run(&new, "export shop file");
     assert!(
-        run(&new, &format!("verify shop --file file --digest {}", digest(&new, "shop")))
+        run(&new, &format!("verify shop --all --file file --digest {}", digest(&new, "shop")))
             .contains("versions 1 to")
     );
     assert_eq!(each(&json(&new, "blame shop t 1"), "note"), ["after", "before", "before"]);

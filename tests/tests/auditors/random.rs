@@ -111,6 +111,8 @@ impl<'a> History<'a> {
         }
         let keys: BTreeSet<_> = self.versions.values().flat_map(Rows::keys).cloned().collect();
         self.rng.choose_multiple(keys, 60).iter().for_each(|key| self.check_blame(key));
+        let digest = json(self.pagefold, &format!("log {} -n 1", self.name))[0]["digest"].clone();
+        self.pagefold.command(&["verify", &self.name, "--all", "--digest", digest.as_str().unwrap()]);
     }
 
     fn check_diff(&self, from: u64, to: u64) {

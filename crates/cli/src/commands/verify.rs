@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use pagefold_client::{At, Attested, Inspector, Name};
 use pagefold_format::proof::Digest;
-use pagefold_inspect::proof::{Chain, check_chain, check_file};
+use pagefold_inspect::proof::{Chain, check_chain, check_file, check_pages};
 
 use crate::options::{When, admin};
 use crate::output::{self, print};
@@ -22,11 +22,14 @@ pub struct Args {
     /// digest's, unless you name an earlier one
     #[arg(long)]
     digest: Option<Digest>,
+    /// Also check the pages of every version that the digest covers, which reads the whole history
+    #[arg(long, requires = "digest")]
+    all: bool,
     #[command(flatten)]
     when: When,
 }
 
-pub fn run(Args { name, file, digest, when }: Args) -> anyhow::Result<()> {
+pub fn run(Args { name, file, digest, all, when }: Args) -> anyhow::Result<()> {
     let admin = admin()?;
     let mut inspector = admin.inspect(name.as_str())?;
     let verifying = output::spinner("verifying");
@@ -43,6 +46,13 @@ pub fn run(Args { name, file, digest, when }: Args) -> anyhow::Result<()> {
             chain.version
         );
     }
+    let versions_read = match chain.as_ref().filter(|_| all) {
+        Some(chain) => {
+            let progress = |count| verifying.set_message(format!("verified {count} versions"));
+            Some(check_pages(inspector.duplicate(), chain, progress)?)
+        }
+        None => None,
+    };
     let (size, checksum) = (output::size(commit.entry.shape.file_size()), commit.entry.checksum);
     if let Some(file) = &file {
         drop(verifying);
@@ -61,6 +71,10 @@ pub fn run(Args { name, file, digest, when }: Args) -> anyhow::Result<()> {
     }
     let Some(Chain { version, oldest, unproved, .. }) = chain else { return Ok(()) };
     print(format!("The digests of versions {oldest} to {version} lead to the one that you gave."))?;
+    match versions_read {
+        Some(count) => print(format!("The pages of all {count} match their digests."))?,
+        None => print("The pages of the other versions were not read; --all checks those too.")?,
+    }
     ensure!(unproved == 0, "{unproved} commits among those have no digest, because packs were damaged then");
     Ok(())
 }
