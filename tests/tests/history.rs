@@ -195,6 +195,9 @@ fn a_fork_copies_nothing_goes_its_own_way_and_outlives_its_parent() {
     pagefold.command(&["verify", "trial"]);
     pagefold.command(&["drop", "trial", "--forever", "--yes"]);
     assert_eq!(pack_bytes(&pagefold), 0);
+    let left = pagefold_tests::files_in(&pagefold.data().join("packs"));
+    let bytes: u64 = left.iter().flat_map(fs::metadata).map(|file| file.len()).sum();
+    assert!(bytes < 2000, "more than names and times is left: {left:?}");
 }
 
 #[test]

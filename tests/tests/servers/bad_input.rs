@@ -100,10 +100,15 @@ fn a_cluster_whose_log_is_on_a_full_disk_carries_on() {
 
 #[test]
 fn a_name_that_is_dropped_and_made_again_serves_no_old_page() {
+    drop_and_make_again(&["drop", "shop"]);
+    drop_and_make_again(&["drop", "shop", "--forever", "--yes"]);
+}
+
+fn drop_and_make_again(drop: &[&str]) {
     let pagefold = Pagefold::serve();
     let old = pagefold.open("shop");
     old.run("CREATE TABLE t(x); INSERT INTO t VALUES ('old')");
-    pagefold.command(&["drop", "shop", "--forever", "--yes"]);
+    pagefold.command(drop);
     let elsewhere = connect(&uri("shop", &format!("{}/", pagefold.url))).unwrap();
     elsewhere.run("CREATE TABLE t(x); INSERT INTO t VALUES ('new')");
     assert_eq!(pagefold.open("shop").text("SELECT x FROM t"), "new");

@@ -61,11 +61,13 @@ fn a_conflict_names_the_table_or_index() {
     let pagefold = bank("0");
     let (db, other) = (pagefold.open("db"), pagefold.open("db"));
     db.run("CREATE INDEX by_balance ON accounts(balance)");
-    pagefold.command(&["set", "db", "validation", "pages"]);
-    for (mine, theirs, culprit) in [
-        ("SET note = 'a' WHERE id = 150", "SET note = 'b' WHERE id = 150", "table accounts"),
-        ("SET balance = 1 WHERE id = 1", "SET balance = 1 WHERE id = 200", "index by_balance"),
+    for (validation, mine, theirs, culprit) in [
+        ("rows", "SET note = 'c' WHERE id = 150", "SET note = 'd' WHERE id = 150", "table accounts"),
+        ("rows", "SET note = 'c' WHERE balance = -7", "SET balance = -7 WHERE id = 200", "index by_balance"),
+        ("pages", "SET note = 'a' WHERE id = 150", "SET note = 'b' WHERE id = 150", "table accounts"),
+        ("pages", "SET balance = 1 WHERE id = 1", "SET balance = 1 WHERE id = 200", "index by_balance"),
     ] {
+        pagefold.command(&["set", "db", "validation", validation]);
         db.run(&format!("BEGIN IMMEDIATE; INSERT INTO letters(body) VALUES (''); UPDATE accounts {mine}"));
         other.run(&format!("UPDATE accounts {theirs}"));
         assert!(is_busy(&db.execute_batch("COMMIT").unwrap_err()));
