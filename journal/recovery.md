@@ -29,10 +29,17 @@ is nearly five times as many requests to the pack store for a database that is w
 transaction's path.
 
 A checkpoint cannot say how long it stayed current, and an idle database must cost nothing. So each server stores one
-*watermark* object every 15 s for each group in which it owns databases. This is the one place where a clock matters.
-If a successor's clock is over 5 s behind, and it commits within that difference, and the disaster comes before its next
-fold, then a few seconds of the lost interval are answered with the older commit. Closing that hole takes a write to
-etcd for each idle database. A backup does pay that write, so its times are exact.
+*watermark* object every 15 s for each group in which it owns databases.
+It goes to that group's cell, since a
+cell's bucket that spoke of another's databases made `recover --from` report them as damaged.
+
+This is the one place where a clock matters. At first a watermark only stayed 5 s behind its server's clock. If a
+successor's clock was further behind, and the disaster came before its next fold, the times of its lost commits were
+answered with an older commit. Now each server first raises one key of the group, `marked`, to the time that its
+watermarks will claim. A new owner reads that key, which adds one read to a takeover. If its own clock is behind the key,
+it retracts all earlier watermarks in a checkpoint before it serves, and only then does a failover wait for the pack
+store. Giving its commits later times would have been less code. But the wrong clock may be the other one, and one
+machine that is a year ahead would then move every database of its group a year ahead.
 
 ## Why a recovered database gets a new id
 

@@ -23,6 +23,8 @@ pub(crate) struct Extras {
     pub ancestors: Vec<DatabaseId>,
     /// Oldest first.
     pub gaps: Vec<Gap>,
+    /// Watermarks from before this sequence number are retracted.
+    pub watermarks_from: u64,
 }
 
 /// When a database was dropped.
@@ -78,7 +80,7 @@ impl Extras {
     /// What a fork at `version` starts with.
     pub fn for_fork(&self, version: Version) -> Self {
         let gaps = self.gaps.iter().copied().filter(|gap| gap.resumes <= version).collect();
-        Self { gaps, hold: None, dropped: None, ancestors: Vec::new(), ..self.clone() }
+        Self { gaps, hold: None, dropped: None, ancestors: Vec::new(), watermarks_from: 0, ..self.clone() }
     }
 }
 

@@ -224,6 +224,7 @@ async fn prune(to: &dyn PackStore, lock: &Lock<'_>) -> Result<Vec<String>, Error
         name: it.label.name.clone(),
         version: it.head().version,
         through: Timestamp(0),
+        sequence: it.sequence(),
     };
     // They let a recovery name a database whose checkpoints are all gone.
     let watermarks: Vec<_> = survey.newest().filter(|it| !it.is_tombstone()).map(watermark).collect();

@@ -108,7 +108,7 @@ pub async fn recover(
     }
     recovery.restore_names(&named).await;
     recovery.bring_back(&databases, options).await?;
-    recovery.note_unreadable(other.unwrap_or(own).survey, &databases, &named);
+    recovery.note_unreadable(other.unwrap_or(own).survey, &databases, &named).await?;
     if let Some(from) = from {
         copy_shared(from, cluster).await?;
     }
@@ -289,19 +289,24 @@ impl Recovery<'_> {
         Ok(())
     }
 
-    fn note_unreadable(
+    async fn note_unreadable(
         &self,
         survey: &Survey,
-        databases: &BTreeMap<DatabaseId, Tips>,
+        databases: &BTreeMap<DatabaseId, Tips<'_>>,
         named: &BTreeMap<DatabaseId, Name>,
-    ) {
+    ) -> Result<(), Error> {
         let mut lost: BTreeMap<_, _> = survey.unreadable().collect();
         lost.extend(named.iter().map(|(id, name)| (*id, name.to_string())));
         let known: BTreeSet<_> =
             databases.values().flat_map(ids).chain(self.inventory.keys().copied()).collect();
         for (id, name) in lost.into_iter().filter(|(id, _)| !known.contains(id)) {
+            // It may have been created since the inventory, and even dropped again.
+            if named.contains_key(&id) && self.examine(id).await? != Condition::Lost {
+                continue;
+            }
             self.note(format!("{name} is not recovered: all in checkpoints/{id} is missing or damaged"));
         }
+        Ok(())
     }
 
     async fn release(&self, own: &Survey, databases: &BTreeMap<DatabaseId, Tips<'_>>) -> Result<(), Error> {

@@ -111,6 +111,7 @@ impl<'a> Rescue<'a> {
         for (source, tip, found) in &self.sources {
             let same = found.checkpoints.iter().filter(|it| (it.id, it.head().version) == (id, version));
             let marks = source.survey.watermarks(id).iter().filter(|mark| mark.version == version);
+            let marks = marks.filter(|mark| !found.checkpoints.iter().any(|it| it.retracts(mark)));
             let times = same.map(|it| it.through).chain(marks.map(|mark| mark.through));
             checkpoint.through = times.fold(checkpoint.through, Timestamp::max);
             losses.extend(found.damaged.iter().map(|name| format!("the checkpoint {name} is damaged")));

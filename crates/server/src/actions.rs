@@ -150,6 +150,11 @@ impl Actions {
         }
     }
 
+    /// Makes sure that a folder which is about to be copied has every entry so far, if it is the log's.
+    pub async fn complete(&self, folder: &str) -> Result<(), Refusal> {
+        if folder == FOLDER { self.archive().await } else { Ok(()) }
+    }
+
     async fn archive(&self) -> Result<(), Refusal> {
         loop {
             let actions = self.key(Timestamp(0), 0).following(MAX_ENTRIES).await?;

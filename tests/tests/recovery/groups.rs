@@ -4,6 +4,9 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
+use pagefold_format::DatabaseId;
+use pagefold_history::Watermark;
+use pagefold_store::Cells;
 use pagefold_tests::{Pagefold, Sql, binary, connect, output};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -105,4 +108,16 @@ fn a_commit_store_that_was_replaced_or_has_gone_back_serves_nothing_until_it_is_
         assert!(times["shop"] >= record.of("shop").pop().unwrap().time);
         record.check(&pagefold, "shop", "", &times["shop"]);
     }
+}
+
+#[tokio::test]
+async fn a_cells_bucket_has_the_watermarks_of_its_own_databases_whichever_server_owns_them() {
+    let folder = tempfile::tempdir().unwrap();
+    let cells = ["first", "second"].map(|name| folder.path().join(name));
+    let from_first = Cells::open(&cells.each_ref().map(|cell| text(cell)).join("\n"), 0).unwrap();
+    let (id, version, through) = (DatabaseId(1 << 48 | 7), Default::default(), Default::default());
+    let watermark = Watermark { id, name: "shop".into(), version, through, sequence: 1 };
+    Watermark::store(&*from_first, &[watermark]).await.unwrap();
+    assert!(Watermark::read_all(&*from_first).await.unwrap().contains_key(&id));
+    assert_eq!(cells.map(|cell| files(&cell).len()), [0, 1]);
 }

@@ -207,7 +207,6 @@ fn digests_and_the_log_of_actions_go_on_through_a_recovery() {
         |pagefold: &Pagefold| json(pagefold, &["log", "shop"])[0]["digest"].as_str().unwrap().to_owned();
     source.command(&["retention", "shop", "9d"]);
     let before = digest(&source);
-    eventually("the action was stored", || !files(&packs_of(&source).join("actions")).is_empty());
     source.command(&["backup", "--to", "backup"]);
 
     recover(&new, &["--from", text(&source.path("backup"))]);
@@ -216,4 +215,32 @@ fn digests_and_the_log_of_actions_go_on_through_a_recovery() {
     assert!(new.command(&["verify", "shop", "--digest", &digest(&new)]).contains("digests of versions 1 to"));
     let actions = new.command(&["log", "--cluster"]);
     assert!(actions.contains("9d") && actions.contains("recover"), "{actions}");
+}
+
+#[test]
+fn a_recovery_reports_no_loss_in_a_sound_cluster_where_databases_are_being_created() {
+    let pagefold = Pagefold::serve();
+    std::thread::scope(|scope| {
+        let creator =
+            scope.spawn(|| (0..300).for_each(|number| drop(pagefold.open(&format!("shop{number}")))));
+        while !creator.is_finished() {
+            assert!(recover(&pagefold, &[]).is_empty());
+        }
+    });
+}
+
+#[test]
+fn a_long_blame_goes_on_across_the_lost_versions() {
+    const COMMITS: usize = 5000;
+    let mut pagefold = Pagefold::serve();
+    let count = |pagefold: &Pagefold| pagefold.open("shop").run(&"UPDATE t SET n = n + 1;".repeat(COMMITS));
+    pagefold.open("shop").run("CREATE TABLE t(n); INSERT INTO t VALUES (0)");
+    count(&pagefold);
+    pagefold.command(&["gc", "shop"]);
+    lose_commit_store(&mut pagefold);
+    recover(&pagefold, &[]);
+    count(&pagefold);
+    let blame = json(&pagefold, &["blame", "shop", "t", "1"]);
+    let values = blame.as_array().unwrap().iter().map(|change| change["row"]["n"].as_u64().unwrap() as usize);
+    assert!(values.eq((0..=2 * COMMITS).rev()));
 }

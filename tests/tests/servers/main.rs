@@ -1,6 +1,7 @@
 //! Many page servers: what clients see while they fail, leave and join.
 
 mod bad_input;
+mod clocks;
 mod cut_off;
 mod failover;
 mod growth;

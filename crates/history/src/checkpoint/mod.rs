@@ -116,6 +116,11 @@ impl Checkpoint {
         unfolded.map_or(self.through, |gap| gap.through)
     }
 
+    /// Whether it says that a watermark of its database is not to be believed.
+    pub fn retracts(&self, watermark: &Watermark) -> bool {
+        watermark.sequence < self.manifest.extras.watermarks_from
+    }
+
     /// How long its history is kept.
     pub fn retention(&self) -> Duration {
         self.manifest.retention

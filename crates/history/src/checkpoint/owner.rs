@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use pagefold_format::{DatabaseId, Timestamp, Version};
+use pagefold_format::{DatabaseId, Epoch, Timestamp, Version};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Checkpoint, DatabaseLabel, Folder, Watermark};
-use crate::clock::micros;
 use crate::layer::LayerId;
 use crate::manifest::Manifest;
 use crate::{Error, History};
@@ -150,12 +149,11 @@ impl History {
     }
 
     /// How long the checkpoint's newest commit has stayed the newest. It holds only if nobody had taken over by
-    /// some moment after the call, and if no successor's clock is behind by more than `margin`.
-    pub fn watermark(&self, margin: Duration) -> Option<Watermark> {
+    /// some moment after the call, and if every successor is given `now` or later in [`Self::go_on_after`].
+    pub fn watermark(&self, now: Timestamp) -> Option<Watermark> {
         let checkpointer = self.checkpointer.as_ref().filter(|it| it.stored.lock().is_some())?;
         let (time, version) = *checkpointer.covered.lock();
-        let now = Timestamp(self.archive.options.clock.wall().0.saturating_sub(micros(margin)));
-        let stamped = self.spend(now);
+        let (stamped, sequence) = (self.spend(now), self.manifest().sequence);
         let state = self.state.read();
         let next = state.tail.commits(version, state.head.version).next();
         let through = match next.filter(|_| state.tail.covers(version)) {
@@ -163,7 +161,21 @@ impl History {
             None if stamped == version => now.max(time),
             None => time,
         };
-        Some(Watermark { id: self.id, name: checkpointer.label.name.clone(), version, through })
+        Some(Watermark { id: self.id, name: checkpointer.label.name.clone(), version, through, sequence })
+    }
+
+    /// Keeps an earlier owner's watermark, which may reach up to `marked`, from covering a commit of this one's.
+    ///
+    /// If that time is still to come, one of the two clocks is wrong, and it may well be the other. So the commit
+    /// times do not follow it.
+    pub async fn go_on_after(&self, marked: Timestamp) -> Result<(), Error> {
+        if marked <= self.archive.options.clock.wall() {
+            self.spend(marked);
+        } else if self.epoch > Epoch(1) && self.unless_superseded().is_ok() {
+            self.publish(|manifest| manifest.extras.watermarks_from = manifest.sequence + 1).await?;
+            self.checkpoint().await?;
+        }
+        Ok(())
     }
 
     /// A checkpoint with every commit so far. Its packs are kept for a while: see [`Self::renew_loan`].

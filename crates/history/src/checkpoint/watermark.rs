@@ -2,6 +2,9 @@
 //!
 //! A checkpoint is stored only when something has changed. Without more, a database whose last commit is a week old
 //! could not be told from one that has lost a week. So one small object speaks for all that a server owns.
+//!
+//! A later owner whose clock is behind could give a commit a time that a watermark covers. It first *retracts* all
+//! earlier watermarks, by saying so in a checkpoint.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
@@ -19,6 +22,8 @@ const ROOT: &str = "watermarks";
 /// How long the last word of a server that has stopped is kept.
 const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 const PARALLEL_READS: usize = 16;
+/// The part of an id that names its group, and so its cell.
+const GROUP_BITS: u64 = 0xffff << 48;
 
 /// Says that a version, which is in a checkpoint, was a database's newest up to some time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,13 +36,16 @@ pub struct Watermark {
     pub version: Version,
     /// The time.
     pub through: Timestamp,
+    /// The manifest's sequence number when this was said.
+    pub sequence: u64,
 }
 
 impl Watermark {
-    /// Stores some as one object, and returns its name.
+    /// Stores some as one object, and returns its name. It goes to the cell that has the first one's checkpoints.
     pub async fn store(store: &dyn PackStore, watermarks: &[Self]) -> Result<String, Error> {
         let bytes = keys::encode(&watermarks);
-        let name = format!("{ROOT}/{:016x}", xxh3_64(&bytes));
+        let group = DatabaseId(watermarks.first().map_or(0, |it| it.id.0 & GROUP_BITS));
+        let name = format!("{ROOT}/{group}/{:016x}", xxh3_64(&bytes));
         store.put(&name, bytes).await?;
         Ok(name)
     }
@@ -69,7 +77,7 @@ impl Watermark {
     /// All that can be read, by database. One that is damaged or gone only makes a recovery claim less.
     pub async fn read_all(store: &dyn PackStore) -> Result<BTreeMap<DatabaseId, Vec<Self>>, Error> {
         let read = async |PackEntry { name, size, .. }| match store.get_range(&name, 0..size).await {
-            Ok(bytes) if name == format!("{ROOT}/{:016x}", xxh3_64(&bytes)) => {
+            Ok(bytes) if name.ends_with(&format!("/{:016x}", xxh3_64(&bytes))) => {
                 Ok(keys::decode::<Vec<Self>>(&bytes).unwrap_or_default())
             }
             Ok(_) | Err(PackError::Missing(_)) => Ok(Vec::new()),

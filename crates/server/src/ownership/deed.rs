@@ -22,6 +22,7 @@ use crate::keys::Key;
 use crate::node::Node;
 use crate::owner::Owner;
 use crate::pass::{allow, needed_to_manage};
+use crate::recovery::go_on_after_watermarks;
 use crate::refusal;
 
 /// How often to look at a deed again after losing a race for it.
@@ -239,6 +240,7 @@ impl Node {
             if key.get().await?.as_ref() != Some(&deed) {
                 return Ok(false);
             }
+            go_on_after_watermarks(group, owner.history()).await?;
             if owner.history().is_dropped() {
                 // The drop has been undone.
                 owner.history().set_dropped(None).await.map_err(refusal::of)?;

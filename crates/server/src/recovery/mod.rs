@@ -12,6 +12,7 @@ use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
 use pagefold_protocol::recovery::{Answer, Condition, Request, State};
 use pagefold_protocol::{Name, Refusal};
 
+pub use self::watch::go_on_after_watermarks;
 use crate::groups::{self, Group};
 use crate::keys::Key;
 use crate::node::Node;
@@ -32,7 +33,10 @@ impl Node {
                 let (databases, next) = self.inventory(after).await?;
                 return Ok(Answer::Databases(databases, next));
             }
-            Request::ListPacks { folder, after } => return packs::list(store, &folder, &after).await,
+            Request::ListPacks { folder, after } => {
+                self.actions.complete(&folder).await?;
+                return packs::list(store, &folder, &after).await;
+            }
             Request::ListFolders => return store.folders().await.map(Answer::Folders).map_err(packs::later),
             Request::ReadPack { name, range } => return packs::read(store, &name, range).await,
             Request::Examine(database) => return self.examine(database).await.map(Answer::Condition),

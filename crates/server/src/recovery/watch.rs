@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
-use pagefold_history::{Error, Watermark};
+use pagefold_format::Timestamp;
+use pagefold_history::{Error, History, Watermark};
 use pagefold_protocol::Refusal;
 use pagefold_store::{ANNOUNCEMENTS, PackStore};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::packs::later;
 use crate::groups::Group;
+use crate::keys::Key;
 use crate::node::Node;
 use crate::owner::Owner;
 use crate::ownership::LeaseId;
@@ -20,8 +22,10 @@ use crate::refusal;
 
 /// How often the watermarks are raised. With the margin, it bounds how far back an idle database is recovered.
 const WATERMARK_EVERY: Duration = Duration::from_secs(15);
-/// How far behind a successor's clock may be, and no commit of its get a time that a watermark covers.
-const CLOCK_MARGIN: Duration = Duration::from_secs(5);
+/// How far behind a successor's clock may be before it has to retract the watermarks, and so wait for the pack store.
+const CLOCK_MARGIN_MICROS: u64 = 5_000_000;
+/// A cell that is down holds up the watermarks of the others for no longer than this.
+const TO_STORE: Duration = Duration::from_secs(10);
 const FORGET_EVERY: Duration = Duration::from_secs(24 * 3600);
 const LISTEN_EVERY: Duration = Duration::from_secs(5);
 const PARALLEL_DATABASES: usize = 16;
@@ -30,6 +34,26 @@ const LAST_FOLDS: Duration = Duration::from_secs(3);
 
 /// The object that a lease's watermarks are in, and what it says.
 type Stored = (String, Vec<Watermark>);
+
+/// A time that no watermark of the group's databases goes beyond, except by their own commits.
+fn marked(group: &Group) -> Key<'_, Timestamp> {
+    Key::new(&group.records, "marked".into())
+}
+
+/// Makes sure that no watermark covers a new owner's commits. It must have the deed already.
+pub async fn go_on_after_watermarks(group: &Group, history: &History) -> Result<(), Refusal> {
+    history.go_on_after(marked(group).get().await?.unwrap_or_default()).await.map_err(refusal::of)
+}
+
+async fn raise_marked(group: &Group, time: Timestamp) -> Result<(), Refusal> {
+    let key = marked(group);
+    loop {
+        let stored = key.get().await?;
+        if stored >= Some(time) || key.swap(stored.as_ref(), Some(&time)).await? {
+            return Ok(());
+        }
+    }
+}
 
 pub async fn announce(store: &dyn PackStore) -> Result<(), Refusal> {
     store.put(&format!("{ANNOUNCEMENTS}/{:016x}", fastrand::u64(..)), Bytes::new()).await.map_err(later)
@@ -45,7 +69,8 @@ impl Node {
             for group in self.groups.all() {
                 let Some(lease) = group.leases.own().map(|lease| lease.id) else { continue };
                 let last = current.entry(lease).or_insert(stored.remove(&lease).unwrap_or_default());
-                if let Err(refusal) = self.raise_watermarks(&group, lease, last).await {
+                if let Ok(Err(refusal)) = timeout(TO_STORE, self.raise_watermarks(&group, lease, last)).await
+                {
                     tracing::debug!(%refusal, "could not store the watermarks");
                 }
             }
@@ -65,12 +90,18 @@ impl Node {
         lease: LeaseId,
         last: &mut Stored,
     ) -> Result<(), Refusal> {
-        let earlier: HashMap<_, _> = last.1.iter().map(|it| ((it.id, it.version), it.through)).collect();
-        let owners = self.owners().into_iter().filter(|owner| owner.lease().id == lease);
-        let mut watermarks: Vec<_> =
-            owners.filter_map(|owner| owner.history().watermark(CLOCK_MARGIN)).collect();
+        let owners = || self.owners().into_iter().filter(|owner| owner.lease().id == lease);
+        if !self.upgrade.is_complete() || owners().next().is_none() {
+            return Ok(());
+        }
+        // First, so that whoever succeeds an owner that is still here afterwards finds it.
+        let now = Timestamp(self.clock.wall().0.saturating_sub(CLOCK_MARGIN_MICROS));
+        raise_marked(group, now).await?;
+        let subject = |it: &Watermark| (it.id, it.version, it.sequence);
+        let earlier: HashMap<_, _> = last.1.iter().map(|it| (subject(it), it.through)).collect();
+        let mut watermarks: Vec<_> = owners().filter_map(|owner| owner.history().watermark(now)).collect();
         for watermark in &mut watermarks {
-            let earlier = earlier.get(&(watermark.id, watermark.version));
+            let earlier = earlier.get(&subject(watermark));
             watermark.through = watermark.through.max(earlier.copied().unwrap_or_default());
         }
         if watermarks.is_empty() || watermarks == last.1 || group.leases.is_over(lease).await? {
