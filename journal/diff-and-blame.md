@@ -54,6 +54,12 @@ just started and then again. The large database is 20.9 GB of rows that compress
 
 The targets were 1 s for one row and 2 s for `blame`. The last line is at that limit and once over it: it looks at a million page
 versions, and needs several idle cores. A row that itself changed a million times has not been measured, and will take longer.
+With one insert in each of 749,000 commits and a load average of 70, the last row took 0.20 to 0.51 s, and after a recovery 0.38
+to 0.99 s. Dividing the work separately on each side of the recovery's gap made no difference, and was not kept.
+
+`verify --all` goes back through the history in the command, with about three round trips for each commit. It checked 50,000 small
+commits in 23 s, built at `opt-level` 1. It follows the version that wrote each page as well as each commit's list of pages, since
+whoever can alter a pack can alter that list.
 
 ## Wrong guesses
 
