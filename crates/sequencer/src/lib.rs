@@ -22,7 +22,7 @@ use pagefold_protocol::transaction::{Advice, Claim, Loss, Standing, TreeReport, 
 pub use self::scheduling::WriterId;
 use self::scheduling::{Prospect, RangeLock, Reach, Scheduler};
 pub use self::validation::{
-    Cut, Effects, Ledger, MOST_EDITED_BYTES, Past, Proposal, Rejection, Repairs, Rewrite, check_ranges,
+    Cut, Effects, Ledger, MOST_EDITED_BYTES, Past, Precheck, Proposal, Rejection, Repairs, Rewrite, check_ranges,
 };
 
 use self::validation::CheckedRows;
@@ -485,7 +485,7 @@ impl<T, C> Sequencer<T, C> {
             return Err(Rejection::Stale(*page));
         }
         self.check_tickets(id, &terms.rows)?;
-        self.ledger.check_rows(&terms.rows, past)?;
+        self.ledger.check_rows(&terms.rows, &mut Precheck::default(), past)?;
         self.scheduler.guarantee(id, reach, now);
         Ok(Some(Answer::Guaranteed))
     }
@@ -505,7 +505,7 @@ impl<T, C> Sequencer<T, C> {
     fn prepare_commit(
         &mut self,
         id: WriterId,
-        proposal: &Proposal,
+        proposal: &mut Proposal,
         past: &impl Past,
         now: Instant,
     ) -> Result<Option<(CheckedRows, Vec<RangeLock>)>, Rejection> {
@@ -522,7 +522,7 @@ impl<T, C> Sequencer<T, C> {
         if !self.scheduler.may_pass_guarantees(id, &proposal.rows, now) {
             return Ok(None);
         }
-        let rows = self.ledger.check_rows(&proposal.rows, past)?;
+        let rows = self.ledger.check_rows(&proposal.rows, &mut proposal.precheck, past)?;
         Ok((is_guaranteed || self.scheduler.may_rewrite(id, rows.pages(), now)).then_some((rows, keys)))
     }
 

@@ -23,6 +23,7 @@
 mod divide;
 mod form;
 mod interior;
+mod precheck;
 mod proposal;
 mod recent;
 mod reconcile;
@@ -32,15 +33,16 @@ mod space;
 
 use foldhash::HashMap;
 use pagefold_format::btree::Node;
-use pagefold_format::tree::{self, Edits, Pages};
+use pagefold_format::tree::{self, Pages};
 use pagefold_format::{Checksum, Page, PageNo, PageSet, Shape, Version};
 use pagefold_protocol::rows::{Counter, Floor, Rows};
 use pagefold_protocol::transaction::{Changes, Footprint, Patch};
 
 pub use self::divide::Cut;
+pub use self::precheck::Precheck;
 pub use self::proposal::{Effects, Proposal, Rejection, Repairs, Rewrite};
 use self::recent::Recent;
-use self::rows::LooseIds;
+use self::rows::{LooseIds, RowEdits};
 pub use self::rows::{MOST_EDITED_BYTES, check_ranges};
 use self::space::Space;
 
@@ -80,13 +82,13 @@ pub struct Ledger {
 /// A proposal's rows, found to be valid in the newest version, and the pages that its changes make of that.
 pub struct CheckedRows {
     head: Version,
-    edits: Edits,
+    edits: RowEdits,
 }
 
 impl CheckedRows {
     /// The pages that the changes rewrite or free.
     pub fn pages(&self) -> impl Iterator<Item = PageNo> {
-        self.edits.written.keys().chain(self.edits.freed.keys()).copied()
+        self.edits.pages()
     }
 }
 
@@ -181,10 +183,12 @@ impl Ledger {
     }
 
     /// Rules 7 to 10. Nothing may be committed between this and the commit that its result is for.
-    pub fn check_rows(&mut self, rows: &Rows, past: &impl Past) -> Result<CheckedRows, Rejection> {
+    pub fn check_rows(&mut self, rows: &Rows, precheck: &mut Precheck, past: &impl Past) -> Result<CheckedRows, Rejection> {
+        let since = precheck.version();
+        precheck.keep_unchanged(|page| since < self.recent.horizon() || self.recent.changed_after(page, since));
         let mut loose_ids = std::mem::take(&mut self.loose_ids);
         let (page_size, vacancies) = (self.space.page_size(), self.space.vacancies().map(PageNo));
-        let edits = rows::check(rows, &mut loose_ids, self.newest_pages(past), page_size, vacancies);
+        let edits = rows::check(rows, precheck, &mut loose_ids, self.newest_pages(past), page_size, vacancies);
         self.loose_ids = loose_ids;
         Ok(CheckedRows { head: self.head(), edits: edits? })
     }
@@ -192,11 +196,11 @@ impl Ledger {
     /// Gives the proposal the next version, or leaves everything as it was. It makes the `cut` too if it can.
     pub fn commit(
         &mut self,
-        proposal: Proposal,
+        mut proposal: Proposal,
         cut: Option<Cut>,
         past: &impl Past,
     ) -> Result<Effects, Rejection> {
-        let rows = self.check_rows(&proposal.rows, past)?;
+        let rows = self.check_rows(&proposal.rows, &mut proposal.precheck, past)?;
         self.commit_checked(proposal, rows, cut, past)
     }
 

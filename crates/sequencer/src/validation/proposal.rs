@@ -1,9 +1,11 @@
 //! What goes into validation, and what comes out.
 
-use pagefold_format::tree::Edits;
 use pagefold_format::{Checksum, Delta, Page, PageNo, PageSet, PageSize, Shape, Version};
 use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::Footprint;
+
+use super::Precheck;
+use super::rows::RowEdits;
 
 /// A transaction that asks to commit.
 #[derive(Clone, Debug)]
@@ -18,20 +20,18 @@ pub struct Proposal {
     pub checksum_change: Checksum,
     /// What it read and changed as rows.
     pub rows: Rows,
+    /// The work on those that has been done already.
+    pub precheck: Precheck,
     /// The most bytes to which it may grow the file.
     pub size_limit: u64,
 }
 
 impl Proposal {
     /// Takes the pages that its changes have made as its own writes.
-    pub(super) fn add(&mut self, Edits { written, freed }: Edits, page_size: PageSize) {
+    pub(super) fn add(&mut self, RowEdits { writes, freed }: RowEdits, page_size: PageSize) {
         self.footprint.page_size = page_size;
-        for (number, (before, after)) in written {
-            if before.is_none() {
-                self.footprint.allocated.insert(number.0);
-            }
-            self.writes.push(Rewrite::new(number, before, after));
-        }
+        self.footprint.allocated.extend(writes.iter().filter(|it| it.before.is_none()).map(|it| it.number.0));
+        self.writes.extend(writes);
         for (number, before) in freed {
             self.footprint.freed.insert(number.0);
             self.checksum_change.toggle(number, &before);

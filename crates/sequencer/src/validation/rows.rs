@@ -4,10 +4,10 @@ use std::ops::RangeInclusive;
 
 use foldhash::HashMap;
 use pagefold_format::tree::{self, BTree, Draft, Edits, Pages, SequenceRow};
-use pagefold_format::{PageNo, PageSize};
+use pagefold_format::{Page, PageNo, PageSet, PageSize};
 use pagefold_protocol::rows::{Counter, Floor, MOST_ROWS, RangeRead, Rows, Sequence};
 
-use super::Rejection;
+use super::{Precheck, Rejection, Rewrite};
 
 /// The most bytes of pages that one commit's changes may write and free.
 pub const MOST_EDITED_BYTES: usize = 8 << 20;
@@ -17,33 +17,70 @@ const MOST_PAGE_READS: usize = 64 * 1024;
 const MOST_RUNS: usize = 64;
 const MOST_TABLES: usize = 4096;
 
-/// Rules 7, 8 and 10. `newest` is the version that the commit is to follow.
+/// The pages that some changes to rows write and free.
+#[derive(Clone, Debug, Default)]
+pub struct RowEdits {
+    pub writes: Vec<Rewrite>,
+    /// Each with what it had held.
+    pub freed: Vec<(PageNo, Page)>,
+}
+
+impl From<Edits> for RowEdits {
+    fn from(Edits { written, freed }: Edits) -> Self {
+        let writes = written.into_iter().map(|(number, (before, after))| Rewrite::new(number, before, after));
+        Self { writes: writes.collect(), freed: freed.into_iter().collect() }
+    }
+}
+
+impl RowEdits {
+    pub fn pages(&self) -> impl Iterator<Item = PageNo> {
+        self.writes.iter().map(|write| write.number).chain(self.freed.iter().map(|(number, _)| *number))
+    }
+}
+
+/// Rules 7, 8 and 10. `newest` is the version that the commit is to follow, and all of `precheck` holds there.
 pub fn check(
     rows: &Rows,
+    precheck: &Precheck,
     loose_ids: &mut LooseIds,
     mut newest: impl Pages,
     page_size: PageSize,
     vacancies: impl Iterator<Item = PageNo>,
-) -> Result<Edits, Rejection> {
+) -> Result<RowEdits, Rejection> {
     let mut reads_left = MOST_PAGE_READS;
     let mut pages = |number| {
         reads_left = reads_left.checked_sub(1).ok_or(tree::Error::TooLarge)?;
         newest.page(number)
     };
-    check_ranges(&rows.ranges, &mut pages)?;
+    let unchecked = rows.ranges.iter().enumerate().filter(|(place, _)| !precheck.has_range(*place));
+    check_ranges(unchecked.map(|(_, range)| range), &mut pages)?;
     rows.floors.iter().try_for_each(|floor| check_floor(floor, loose_ids, &mut pages))?;
+
+    let ready = precheck.trees();
+    let weight: usize = ready.iter().map(|tree| tree.edits.pages().count()).sum();
     let mut draft = Draft::new(pages, page_size, vacancies);
-    for change in &rows.changes {
+    for change in rows.changes.iter().filter(|change| ready.iter().all(|it| it.root != change.tree.root)) {
         draft.apply(change).map_err(blame(change.tree.root))?;
-        if draft.weight() * page_size.bytes() > MOST_EDITED_BYTES {
+        if (weight + draft.weight()) * page_size.bytes() > MOST_EDITED_BYTES {
             return Err(Rejection::Stale(change.tree.root));
         }
     }
-    Ok(draft.finish())
+    let mut edits = RowEdits::from(draft.finish());
+    for tree in ready {
+        edits.writes.extend_from_slice(&tree.edits.writes);
+        edits.freed.extend_from_slice(&tree.edits.freed);
+    }
+    edits.writes.sort_unstable_by_key(|write| write.number);
+    // Trees share a page if one has been dropped, and its root is now inside the other.
+    let distinct: PageSet = edits.pages().map(|page| page.0).collect();
+    if distinct.len() < edits.pages().count() as u64 {
+        return Err(Rejection::Stale(PageNo::FIRST));
+    }
+    Ok(edits)
 }
 
 /// Rule 7: each range holds the rows that it held for the transaction.
-pub fn check_ranges(ranges: &[RangeRead], pages: &mut impl Pages) -> Result<(), Rejection> {
+pub fn check_ranges<'a>(ranges: impl IntoIterator<Item = &'a RangeRead>, pages: &mut impl Pages) -> Result<(), Rejection> {
     let mut rows_left = MOST_ROWS;
     for RangeRead { tree, range, keys_only, digest } in ranges {
         if tree.digest(range, *keys_only, &mut rows_left, pages).map_err(blame(tree.root))? != *digest {

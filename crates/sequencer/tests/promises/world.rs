@@ -51,6 +51,7 @@ impl Versions {
             ..Footprint::default()
         };
         Proposal {
+            precheck: Default::default(),
             rows: Default::default(),
             footprint,
             writes,

@@ -8,7 +8,7 @@ use pagefold_history::{Pressure, Staged, Stored, offload};
 use pagefold_protocol::rows::{Floor, MOST_CHANGED_BYTES, MOST_RANGES, Rows, Ticket};
 use pagefold_protocol::transaction::{Answer, BATCH_BYTES, BATCH_PAGES, Commit, Loss};
 use pagefold_protocol::{Ids, Refusal};
-use pagefold_sequencer::{Proposal, Request, Rewrite};
+use pagefold_sequencer::{Precheck, Proposal, Request, Rewrite};
 
 use super::activity::Form;
 use super::turns::{Cargo, InMemory, Waiter};
@@ -149,7 +149,9 @@ impl Owner {
         let Context { bases, staged, rows } = context;
         let form = Form::of(&rows);
         match proposal(commit, bases, staged.as_ref(), rows, limits.database_size) {
-            Ok(proposal) => {
+            Ok(mut proposal) => {
+                let head = self.history.head();
+                proposal.precheck = Precheck::new(&proposal.rows, head.version, head.shape.page_size, &InMemory(&self.history));
                 let waiter = Waiter::new(caller, reply, seen);
                 self.submit(Request::Commit(proposal.into(), Cargo { id, staged, form }), waiter);
             }
@@ -211,12 +213,12 @@ fn proposal(
         for page in &footprint.freed {
             checksum_change.toggle(PageNo(page), &next_base()?);
         }
-        return Ok(Proposal { footprint, writes, staged: PageSet::new(), checksum_change, rows, size_limit });
+        return Ok(Proposal { footprint, writes, staged: PageSet::new(), checksum_change, rows, precheck: Precheck::default(), size_limit });
     };
     // Pages that are cut off the end are not staged as freed. The new length says so.
     if !staged.freed().iter().eq(footprint.freed.range(..=footprint.page_count)) {
         return Err("it frees other pages than it has staged");
     }
     let (checksum_change, staged) = (staged.checksum_change(), staged.pages() - staged.freed());
-    Ok(Proposal { footprint, writes, staged, checksum_change, rows, size_limit })
+    Ok(Proposal { footprint, writes, staged, checksum_change, rows, precheck: Precheck::default(), size_limit })
 }
