@@ -22,7 +22,8 @@ use pagefold_protocol::transaction::{Advice, Claim, Loss, Standing, TreeReport, 
 pub use self::scheduling::WriterId;
 use self::scheduling::{Prospect, RangeLock, Reach, Scheduler};
 pub use self::validation::{
-    Cut, Effects, Ledger, MOST_EDITED_BYTES, Past, Precheck, Proposal, Rejection, Repairs, Rewrite, check_ranges,
+    Cut, Effects, Ledger, MOST_EDITED_BYTES, Past, Precheck, Proposal, Rejection, Repairs, Rewrite,
+    check_ranges,
 };
 
 use self::validation::CheckedRows;

@@ -10,8 +10,10 @@ use pagefold_protocol::transaction::Standing;
 use super::writer::Place;
 use super::{Scheduler, WriterId};
 
-/// How long one who wants to be alone waits for those inside to finish.
+/// How long one who wants to be alone waits for the next of those inside to commit, and for all of them. Whoever is
+/// still inside after that is likely to lose.
 const DRAIN: Duration = Duration::from_millis(500);
+const LONGEST_DRAIN: Duration = Duration::from_secs(3);
 
 impl Scheduler {
     /// A transaction that means to write is beginning.
@@ -59,7 +61,10 @@ impl Scheduler {
         while let (None, Some(&(id, alone))) = (self.sole, self.door.front()) {
             if alone && self.allowance.permits(now) {
                 let is_empty = self.writers.len() == self.door.len();
-                let is_patient = self.writers.get(&id).is_some_and(|writer| now < writer.since + DRAIN);
+                let is_patient = self.writers.get(&id).is_some_and(|writer| {
+                    let progress = self.last_commit.map_or(writer.since, |last| last.max(writer.since));
+                    now < (progress + DRAIN).min(writer.since + LONGEST_DRAIN)
+                });
                 if !is_empty && is_patient || !self.guarantees.is_empty() {
                     break;
                 }

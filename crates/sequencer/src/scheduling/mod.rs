@@ -85,6 +85,7 @@ pub struct Scheduler {
     heat: Heat,
     trees: Trees,
     last_overlap: Option<Instant>,
+    last_commit: Option<Instant>,
     is_always_contended: bool,
     /// Those that are `Saving`, and those that wait at `Place::Log`.
     at_log: Vec<WriterId>,

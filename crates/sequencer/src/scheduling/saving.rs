@@ -20,6 +20,7 @@ impl Scheduler {
         new_pages: u64,
         now: Instant,
     ) {
+        self.last_commit = Some(now);
         self.growth += (new_pages as f32 - self.growth) / 256.0;
         let Some(writer) = self.writers.get_mut(&id) else { return };
         for page in &writer.intents {

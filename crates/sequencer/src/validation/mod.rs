@@ -183,12 +183,19 @@ impl Ledger {
     }
 
     /// Rules 7 to 10. Nothing may be committed between this and the commit that its result is for.
-    pub fn check_rows(&mut self, rows: &Rows, precheck: &mut Precheck, past: &impl Past) -> Result<CheckedRows, Rejection> {
+    pub fn check_rows(
+        &mut self,
+        rows: &Rows,
+        precheck: &mut Precheck,
+        past: &impl Past,
+    ) -> Result<CheckedRows, Rejection> {
         let since = precheck.version();
-        precheck.keep_unchanged(|page| since < self.recent.horizon() || self.recent.changed_after(page, since));
+        precheck
+            .keep_unchanged(|page| since < self.recent.horizon() || self.recent.changed_after(page, since));
         let mut loose_ids = std::mem::take(&mut self.loose_ids);
         let (page_size, vacancies) = (self.space.page_size(), self.space.vacancies().map(PageNo));
-        let edits = rows::check(rows, precheck, &mut loose_ids, self.newest_pages(past), page_size, vacancies);
+        let edits =
+            rows::check(rows, precheck, &mut loose_ids, self.newest_pages(past), page_size, vacancies);
         self.loose_ids = loose_ids;
         Ok(CheckedRows { head: self.head(), edits: edits? })
     }

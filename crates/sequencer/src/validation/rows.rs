@@ -80,7 +80,10 @@ pub fn check(
 }
 
 /// Rule 7: each range holds the rows that it held for the transaction.
-pub fn check_ranges<'a>(ranges: impl IntoIterator<Item = &'a RangeRead>, pages: &mut impl Pages) -> Result<(), Rejection> {
+pub fn check_ranges<'a>(
+    ranges: impl IntoIterator<Item = &'a RangeRead>,
+    pages: &mut impl Pages,
+) -> Result<(), Rejection> {
     let mut rows_left = MOST_ROWS;
     for RangeRead { tree, range, keys_only, digest } in ranges {
         if tree.digest(range, *keys_only, &mut rows_left, pages).map_err(blame(tree.root))? != *digest {

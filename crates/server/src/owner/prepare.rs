@@ -151,7 +151,12 @@ impl Owner {
         match proposal(commit, bases, staged.as_ref(), rows, limits.database_size) {
             Ok(mut proposal) => {
                 let head = self.history.head();
-                proposal.precheck = Precheck::new(&proposal.rows, head.version, head.shape.page_size, &InMemory(&self.history));
+                proposal.precheck = Precheck::new(
+                    &proposal.rows,
+                    head.version,
+                    head.shape.page_size,
+                    &InMemory(&self.history),
+                );
                 let waiter = Waiter::new(caller, reply, seen);
                 self.submit(Request::Commit(proposal.into(), Cargo { id, staged, form }), waiter);
             }
@@ -213,12 +218,28 @@ fn proposal(
         for page in &footprint.freed {
             checksum_change.toggle(PageNo(page), &next_base()?);
         }
-        return Ok(Proposal { footprint, writes, staged: PageSet::new(), checksum_change, rows, precheck: Precheck::default(), size_limit });
+        return Ok(Proposal {
+            footprint,
+            writes,
+            staged: PageSet::new(),
+            checksum_change,
+            rows,
+            precheck: Precheck::default(),
+            size_limit,
+        });
     };
     // Pages that are cut off the end are not staged as freed. The new length says so.
     if !staged.freed().iter().eq(footprint.freed.range(..=footprint.page_count)) {
         return Err("it frees other pages than it has staged");
     }
     let (checksum_change, staged) = (staged.checksum_change(), staged.pages() - staged.freed());
-    Ok(Proposal { footprint, writes, staged, checksum_change, rows, precheck: Precheck::default(), size_limit })
+    Ok(Proposal {
+        footprint,
+        writes,
+        staged,
+        checksum_change,
+        rows,
+        precheck: Precheck::default(),
+        size_limit,
+    })
 }
