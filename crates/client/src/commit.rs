@@ -7,7 +7,7 @@ use pagefold_format::btree::Node;
 use pagefold_format::{CommitId, Delta, PageNo, PageSet};
 use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::{
-    Answer, BATCH_BYTES, BATCH_PAGES, Batch, Changes, Commit, Fetched, Loss, Request,
+    Answer, BATCH_BYTES, BATCH_PAGES, Batch, Changes, Commit, Fetched, Request,
 };
 
 use crate::buffer::Buffer;
@@ -42,10 +42,8 @@ impl Connection {
             None => self.follow_fork().and_then(|()| self.plan()).and_then(|plan| self.save(plan, patience)),
         };
         result.inspect_err(|error| {
-            if let (Error::Conflict { page, .. }, Some(rows), false) = (error, &self.rows, self.turn.has_lost)
-            {
-                rows.learn_from_loss(self, Loss::Stale(*page));
-                rows.learn(self, false);
+            if let Error::Conflict { page, .. } = error {
+                self.with_rows(|rows, connection| rows.learn_from_loss(connection, *page));
             }
             if let (Error::Conflict { .. } | Error::Busy(_), Some(purpose)) = (error, self.purpose)
                 && !std::mem::replace(&mut self.turn.has_lost, true)
@@ -235,7 +233,7 @@ impl Connection {
     fn carry_on(&mut self, plan: Plan) -> Buffer {
         self.study();
         if let Some(rows) = self.rows.take() {
-            rows.learn(self, true);
+            rows.learn(self);
         }
         self.finish_turn();
         self.streak.end();

@@ -32,6 +32,9 @@ use self::validation::CheckedRows;
 const BUSY_MEMORY: usize = 128 * 1024;
 const IDLE_MEMORY: usize = 512;
 
+/// A writer that asks for protection with no more reads than this does so for a change of the schema.
+const FEW_READS: u64 = 64;
+
 /// Something that a writer may have to wait for.
 #[derive(Debug)]
 pub enum Request<C = ()> {
@@ -197,6 +200,9 @@ impl<T, C> Sequencer<T, C> {
                 Want::Page { route, .. } => {
                     self.scheduler.claim(id, claim.class, claim.losses, route, *is_leaf, now)
                 }
+                Want::Protection if self.can_afford_to_wait(claim) => {
+                    self.scheduler.protect_after_drain(id, claim.losses, now)
+                }
                 Want::Protection => self.scheduler.protect(id, claim.losses, now),
             },
         }
@@ -347,11 +353,19 @@ impl<T, C> Sequencer<T, C> {
             .chain(self.decided.drain(..).map(|(token, _)| token))
     }
 
+    /// Whether a transaction is likely to be able to move its snapshot past those that are under way.
+    fn can_afford_to_wait(&self, Claim { reads, ceiling, .. }: &Claim) -> bool {
+        let is_quiet = |page| !self.ledger.lately_changed(PageNo(page), self.scheduler.recent());
+        *ceiling > 0 && reads.len() <= FEW_READS && reads.iter().skip_while(|page| *page == 1).all(is_quiet)
+    }
+
     /// Nobody reads a commit that isn't durable, so one who needs it has to wait.
     fn needs_log(&self, id: WriterId, request: &Request<C>) -> bool {
         let saved = self.ledger.saved();
         match request {
-            Request::Begin(_) => self.scheduler.is_sole(id) && saved < self.ledger.head(),
+            Request::Begin(_) | Request::Claim { claim: Claim { want: Want::Protection, .. }, .. } => {
+                self.scheduler.is_sole(id) && saved < self.ledger.head()
+            }
             Request::Claim { claim: Claim { want: Want::Page { route, .. }, .. }, is_leaf } => {
                 self.ledger.lately_changed(route.page, saved)
                     && (*is_leaf || self.scheduler.is_shaken(route.page))

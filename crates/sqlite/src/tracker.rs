@@ -40,6 +40,8 @@ pub struct Tracker {
     heard: Vec<usize>,
     /// The last one that was heard to be reset, with its count of opcodes. A module may use pages as it then ends.
     being_reset: Option<(usize, u32)>,
+    /// The statement that is about to find that the schema has changed.
+    stale: Option<usize>,
     /// Whether the trace callback has been asked for each row.
     hears_rows: bool,
     /// Why SQLite must be shown no more of this transaction, until the file has taken that over.
@@ -127,6 +129,25 @@ impl<'a> IdleFile<'a> {
         if self.host.only_running().is_none() {
             return self.fall_back(statement, "another statement is running");
         }
+        self.plan(statement, compiled, is_open)
+    }
+
+    /// SQLite is about to prepare a statement again for a new schema, and will not say that it starts it.
+    fn start_again(self, statement: Statement<'_>) -> Option<()> {
+        let database = self.enter()?;
+        let is_open = database.is_locked();
+        let is_wanted = !is_open || database.connection.tracks_rows();
+        drop(database);
+        if !is_wanted || self.host.running().next().is_some() {
+            return None;
+        }
+        // Listing it loads the new schema, so this is the program that SQLite will make.
+        self.plan(statement, programs::compile(&self.host, statement).ok()?, is_open);
+        self.enter()?.tracker.run.as_mut()?.reprepares += 1;
+        Some(())
+    }
+
+    fn plan(self, statement: Statement<'_>, compiled: Arc<Compiled>, is_open: bool) -> Option<()> {
         if is_open && !self.fence() {
             return self.fall_back(statement, "SQLite would not empty its cache");
         }
@@ -147,6 +168,10 @@ impl<'a> IdleFile<'a> {
     pub fn end(self, statement: Statement<'_>) -> Option<()> {
         let mut database = self.enter()?;
         let Database { tracker, connection, .. } = &mut *database;
+        if tracker.stale.take() == Some(statement.id()) {
+            drop(database);
+            return self.start_again(statement);
+        }
         tracker.heard.retain(|id| *id != statement.id());
         if statement.is_running() && statement.answers_before_it_ends() {
             tracker.being_reset = Some((statement.id(), statement.steps()));
@@ -310,6 +335,7 @@ impl Tracker {
             return;
         }
         self.programs.note_start(statement);
+        self.stale.take_if(|_| !is_nested);
         if !self.heard.contains(&statement.id()) {
             self.heard.push(statement.id());
         }
@@ -491,6 +517,7 @@ impl Tracker {
             }
             // Nothing has been changed. SQLite's own read will meet the same error, without a long wait.
             Err(Setback::Fatal(error)) if !matches!(error, Error::Unavailable(_)) => {}
+            Err(Setback::Stale) => self.stale = Some(statement.id()),
             Err(setback) => {
                 if let Setback::Unsupported(reason) = &setback {
                     connection.note_fallback(&compiled.outline, &reason.to_string());

@@ -44,11 +44,7 @@ impl Connection {
     pub fn ask_for_guarantee(&mut self, statement: u64, patience: &mut dyn Patience) -> Result<bool, Error> {
         let terms = self.with_rows(RowTransaction::outline).transpose()?.flatten();
         let Some(terms) = terms else {
-            if self.rows.is_some() && self.failure.is_none() {
-                self.process
-                    .row_habits
-                    .with((self.remote.database(), statement), |it| it.learn_conduct(false));
-            }
+            self.process.row_habits.with((self.remote.database(), statement), |it| it.doubt());
             return Ok(false);
         };
         self.turn.note_request();

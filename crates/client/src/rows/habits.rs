@@ -99,6 +99,11 @@ impl Habit {
         self.plain_runs >= if self.has_misbehaved { LATER_PROOF } else { FIRST_PROOF }
     }
 
+    /// It could not be outlined for a guarantee, which may have been a passing matter.
+    pub fn doubt(&mut self) {
+        self.plain_runs = 0;
+    }
+
     pub fn learn_conduct(&mut self, was_plain: bool) {
         self.plain_runs = if was_plain { self.plain_runs.saturating_add(1) } else { 0 };
         self.has_misbehaved |= !was_plain;

@@ -25,7 +25,6 @@ use pagefold_format::{Page, PageNo};
 use pagefold_protocol::rows::{
     Grant, MOST_CHANGED_BYTES, MOST_RANGES, MOST_ROWS, Need, Needs, RangeRead, Rows, Terms,
 };
-use pagefold_protocol::transaction::Loss;
 
 use self::bracket::Bracket;
 pub use self::guarantee::LONGEST_GUARANTEED;
@@ -45,6 +44,8 @@ pub struct RowTransaction {
     is_paged: bool,
     /// Whether a statement has been ordinary.
     has_ordinary_reads: bool,
+    /// Whether the process has learned from its loss. What it does after that says nothing of its kind.
+    has_taught: bool,
     /// Whether the owner has promised that its one statement will meet no conflict.
     is_guaranteed: bool,
     /// The fingerprint of its first statement, by which transactions of its kind are known.
@@ -112,6 +113,7 @@ impl RowTransaction {
             terms,
             is_paged: false,
             has_ordinary_reads: false,
+            has_taught: false,
             is_guaranteed: false,
             kind: None,
             base: BasePages::default(),
@@ -401,15 +403,11 @@ impl RowTransaction {
         if is_right { Ok(()) } else { Err(Setback::Fatal(cannot_go_on())) }
     }
 
-    /// Teaches the process from a transaction that has run to its end, or has lost.
-    pub fn learn(&self, connection: &Connection, is_saved: bool) {
+    /// Teaches the process from a transaction that has run to its end.
+    pub fn learn(&self, connection: &Connection) {
         let (habits, database) = (&connection.process.row_habits, connection.remote.database());
         if let Some(kind) = self.kind.filter(|_| !self.terms.is_forced) {
-            let needed_pages = self.is_paged || self.has_ordinary_reads && !is_saved;
-            habits.with((database, kind), |habit| habit.learn_outcome(needed_pages));
-        }
-        if !is_saved {
-            return;
+            habits.with((database, kind), |habit| habit.learn_outcome(self.is_paged));
         }
         let keys: Vec<_> = self.changes.iter().map(|change| (change.tree.root, change.key())).collect();
         for run in self.ranges.chunk_by(|(a, one), (b, other)| (a, one.tree.root) == (b, other.tree.root)) {
@@ -433,8 +431,20 @@ impl RowTransaction {
         }
     }
 
-    pub fn learn_from_loss(&self, connection: &Connection, loss: Loss) {
-        let Loss::Stale(root) = loss else { return };
+    /// Teaches it from one that has lost on this page, or in the tree whose root that is.
+    pub fn learn_from_loss(&mut self, connection: &Connection, root: PageNo) {
+        // A change of the schema makes every kind of transaction lose.
+        if std::mem::replace(&mut self.has_taught, true) || root == PageNo::FIRST {
+            return;
+        }
+        if let Some(kind) = self.kind {
+            let needed_pages = self.is_paged
+                || self.has_ordinary_reads && self.ranges.iter().all(|(_, it)| it.tree.root != root);
+            connection
+                .process
+                .row_habits
+                .with((connection.remote.database(), kind), |it| it.learn_outcome(needed_pages));
+        }
         for (statement, _) in self.ranges.iter().filter(|(_, range)| range.tree.root == root) {
             connection
                 .process

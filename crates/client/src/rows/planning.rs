@@ -71,6 +71,7 @@ impl Planner<'_> {
         if self.connection.failure.is_some() {
             return Err(Setback::Lost);
         }
+        self.widen_locks(&footprint);
         let ranges = self.digests(&footprint)?;
         let marks = self.assign_ids(&footprint)?;
         if !marks.before.is_empty()
@@ -194,6 +195,8 @@ impl Planner<'_> {
             habit.leads_to_write().unwrap_or(is_writer)
         };
         let mode = match footprint.writes_in(read) || is_likely_written() {
+            // A scan whose first page is missing has not passed any key yet.
+            _ if read.range.low == read.range.high => return None,
             // Two writers seldom add the same new key.
             _ if read.is_empty && !has_lost => return None,
             true => LockMode::Exclusive,
@@ -204,7 +207,7 @@ impl Planner<'_> {
         let is_held = |held: &Need| {
             held.tree == read.tree
                 && held.lock >= Some(mode)
-                && read.tree.order.touch(&held.range, &read.range)
+                && read.tree.order.overlap(&held.range, &read.range)
         };
         let is_own_row = |change: &tree::Change| {
             change.action == Action::Insert
@@ -212,6 +215,17 @@ impl Planner<'_> {
                 && read.tree.order.covers(&change.key(), &read.range)
         };
         (!self.rows.locks.iter().any(is_held) && !self.rows.changes.iter().any(is_own_row)).then_some(mode)
+    }
+
+    /// Takes a range that has shifted during a wait for locked, so that a later statement does not ask for its row.
+    fn widen_locks(&mut self, footprint: &Footprint) {
+        for held in &mut self.rows.locks {
+            let is_wider =
+                |read: &&Read| read.tree == held.tree && read.tree.order.covers(&read.range, &held.range);
+            if let Some(read) = footprint.reads.iter().find(is_wider) {
+                held.range = read.range.clone();
+            }
+        }
     }
 
     /// Rows in a leaf that nobody has written for a while are unlikely to be written in the next moment.
@@ -320,7 +334,9 @@ impl Planner<'_> {
     }
 
     fn lose(&mut self, loss: Loss) {
-        self.rows.learn_from_loss(self.connection, loss);
+        if let Loss::Stale(root) = loss {
+            self.rows.learn_from_loss(self.connection, root);
+        }
         self.connection.failure = Some(self.connection.lose(loss));
     }
 

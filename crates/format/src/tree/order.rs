@@ -145,11 +145,6 @@ impl Order {
         self.compare_bounds(&a.low, &b.high).is_lt() && self.compare_bounds(&b.low, &a.high).is_lt()
     }
 
-    /// The same, or else whether one ends where the other starts.
-    pub fn touch(&self, a: &KeyRange, b: &KeyRange) -> bool {
-        self.compare_bounds(&a.low, &b.high).is_le() && self.compare_bounds(&b.low, &a.high).is_le()
-    }
-
     /// Whether all of `inner` is in `outer`.
     pub fn covers(&self, outer: &KeyRange, inner: &KeyRange) -> bool {
         self.compare_bounds(&outer.low, &inner.low).is_le()

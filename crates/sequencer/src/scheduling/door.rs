@@ -35,6 +35,18 @@ impl Scheduler {
         self.wake(id, now);
     }
 
+    /// The same for one that has done little so far, and is about to change the schema. All who are inside would
+    /// lose, so it lets them finish first, as if it had only just come.
+    pub fn protect_after_drain(&mut self, id: WriterId, losses: u8, now: Instant) {
+        if self.sole.is_some() || self.lease.is_zero() {
+            return self.protect(id, losses, now);
+        }
+        self.writer(id, losses, now).since = now;
+        self.wait(id, Place::Door, now);
+        self.door.push_front((id, true));
+        self.open_door(now);
+    }
+
     /// A writer wants to commit.
     pub fn ask_to_commit(&mut self, id: WriterId, now: Instant) {
         self.writer(id, 0, now).is_committing = true;

@@ -38,6 +38,11 @@ impl Scheduler {
         self.unseat(id, false, now);
     }
 
+    /// The version after which a page counts as lately written.
+    pub fn recent(&self) -> Version {
+        self.marks[0]
+    }
+
     /// Notes that a commit which is not yet durable has changed an entry in an interior page.
     pub fn shake(&mut self, page: PageNo, version: Version) {
         self.shaken.push((version, page));
