@@ -22,8 +22,7 @@ use pagefold_protocol::transaction::{Advice, Claim, Loss, Standing, TreeReport, 
 pub use self::scheduling::WriterId;
 use self::scheduling::{Prospect, RangeLock, Reach, Scheduler};
 pub use self::validation::{
-    Cut, Effects, Ledger, MOST_EDITED_BYTES, Past, Precheck, Proposal, Rejection, Repairs, Rewrite,
-    check_ranges,
+    Effects, Ledger, MOST_EDITED_BYTES, Past, Precheck, Proposal, Rejection, Repairs, Rewrite, check_ranges,
 };
 
 use self::validation::CheckedRows;
@@ -554,11 +553,7 @@ impl<T, C> Sequencer<T, C> {
         self.is_opaque = proposal.footprint.opaque;
         // One large commit says nothing of how fast the file grows while writers wait for each other.
         let is_typical = proposal.staged.is_empty();
-        let cut = proposal.writes.iter().find_map(|Rewrite { number, before, after, .. }| {
-            let (root, at) = self.scheduler.suggest_cut(id, *number, before.as_ref()?, after)?;
-            Some(Cut { leaf: *number, root, at })
-        });
-        let effects = self.ledger.commit_checked(proposal, rows, cut, past)?;
+        let effects = self.ledger.commit_checked(proposal, rows, past)?;
         let new_pages =
             effects.writes.iter().filter(|write| is_typical && write.before.is_none()).count() as u64;
         for write in effects.writes.iter().filter(|write| changes_an_entry(write)) {

@@ -37,21 +37,20 @@ pub static HELD_AT_DOOR: LazyLock<Counter> = LazyLock::new(Counter::default);
 pub static REFUSED: LazyLock<Counter> = LazyLock::new(Counter::default);
 
 /// The ways in which validation spares a commit a conflict, and how often each has applied.
-static REPAIRS: LazyLock<[(&str, &str, Counter); 6]> = LazyLock::new(|| {
+static REPAIRS: LazyLock<[(&str, &str, Counter); 5]> = LazyLock::new(|| {
     [
         ("passed_pages", "Interior pages that had changed under a commit, in slots that it did not use"),
         ("displaced_pages", "Passed pages whose index entries were found again in their children"),
         ("merged_pages", "Passed pages that the commit had rewritten too"),
         ("renumbered_pages", "New pages that were given another number"),
-        ("divided_pages", "Leaves that were divided because writers queued for different rows of them"),
-        ("row_commits", "Commits that came as rows, and whose pages the owner made"),
+        ("applied_row_commits", "Commits that came as rows, and whose pages the owner made"),
     ]
     .map(|(name, help)| (name, help, Counter::default()))
 });
 
 /// Adds one commit to [`REPAIRS`].
-pub fn count(Repairs { passed, displaced, merged, renumbered, divided, is_from_rows, .. }: &Repairs) {
-    let counts = [*passed, *displaced, *merged, *renumbered, *divided, u64::from(*is_from_rows)];
+pub fn count(Repairs { passed, displaced, merged, renumbered, is_from_rows, .. }: &Repairs) {
+    let counts = [*passed, *displaced, *merged, *renumbered, u64::from(*is_from_rows)];
     for ((.., counter), count) in REPAIRS.iter().zip(counts) {
         if count > 0 {
             counter.inc_by(count);

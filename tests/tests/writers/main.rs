@@ -1,6 +1,5 @@
 //! How writers behave toward each other, and what they do to the file.
 
-mod dividing;
 mod generality;
 mod guarantees;
 mod progress;

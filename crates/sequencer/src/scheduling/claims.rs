@@ -83,23 +83,6 @@ impl Scheduler {
             .is_some_and(|writer| writer.intents.iter().any(|page| self.intents.is_bottleneck(*page)))
     }
 
-    /// Looks at a page that a writer is about to commit. If it is a leaf that would be better as two, says
-    /// which tree it is in, and where to cut it.
-    pub fn suggest_cut(
-        &mut self,
-        id: WriterId,
-        page: PageNo,
-        before: &[u8],
-        after: &[u8],
-    ) -> Option<(PageNo, usize)> {
-        if !self.intents.is_bottleneck(page) {
-            self.heat.calm(page);
-            return None;
-        }
-        let (_, tree) = self.writers.get(&id)?.leaves.iter().find(|(leaf, _)| *leaf == page)?;
-        Some((*tree, self.heat.contended(page, before, after)?))
-    }
-
     pub(super) fn pass_on(&mut self, page: PageNo, now: Instant) {
         let Some(id) = self.intents.pass_on(page) else { return };
         self.wake(id, now);

@@ -11,7 +11,6 @@ mod claims;
 mod door;
 mod gates;
 mod guarantees;
-mod heat;
 mod intents;
 mod line;
 mod range_locks;
@@ -33,7 +32,6 @@ use self::allowance::Allowance;
 use self::gates::Gates;
 use self::guarantees::Guarantees;
 pub use self::guarantees::{Prospect, Reach};
-use self::heat::Heat;
 use self::intents::Intents;
 pub use self::range_locks::RangeLock;
 use self::range_locks::RangeLocks;
@@ -82,7 +80,6 @@ pub struct Scheduler {
     gates: Gates,
     /// Interior pages in which a commit that is not yet durable has changed an entry.
     shaken: Vec<(Version, PageNo)>,
-    heat: Heat,
     trees: Trees,
     last_overlap: Option<Instant>,
     last_commit: Option<Instant>,

@@ -20,7 +20,6 @@
 //!
 //! Whatever can't be parsed, isn't at hand, or is too much to compare, is a conflict.
 
-mod divide;
 mod form;
 mod interior;
 mod precheck;
@@ -38,7 +37,6 @@ use pagefold_format::{Checksum, Page, PageNo, PageSet, Shape, Version};
 use pagefold_protocol::rows::{Counter, Floor, Rows};
 use pagefold_protocol::transaction::{Changes, Footprint, Patch};
 
-pub use self::divide::Cut;
 pub use self::precheck::Precheck;
 pub use self::proposal::{Effects, Proposal, Rejection, Repairs, Rewrite};
 use self::recent::Recent;
@@ -200,15 +198,10 @@ impl Ledger {
         Ok(CheckedRows { head: self.head(), edits: edits? })
     }
 
-    /// Gives the proposal the next version, or leaves everything as it was. It makes the `cut` too if it can.
-    pub fn commit(
-        &mut self,
-        mut proposal: Proposal,
-        cut: Option<Cut>,
-        past: &impl Past,
-    ) -> Result<Effects, Rejection> {
+    /// Gives the proposal the next version, or leaves everything as it was.
+    pub fn commit(&mut self, mut proposal: Proposal, past: &impl Past) -> Result<Effects, Rejection> {
         let rows = self.check_rows(&proposal.rows, &mut proposal.precheck, past)?;
-        self.commit_checked(proposal, rows, cut, past)
+        self.commit_checked(proposal, rows, past)
     }
 
     /// The same, for a proposal whose rows have just been checked.
@@ -216,7 +209,6 @@ impl Ledger {
         &mut self,
         mut proposal: Proposal,
         rows: CheckedRows,
-        cut: Option<Cut>,
         past: &impl Past,
     ) -> Result<Effects, Rejection> {
         assert_eq!(rows.head, self.head(), "rows were checked against another version");
@@ -260,10 +252,6 @@ impl Ledger {
                 return Err(Rejection::Stale(PageNo::FIRST));
             }
             self.last_gap = self.head().next();
-        }
-        if let Some(cut) = cut.filter(|_| self.allows_length(&proposal, page_count.saturating_add(2))) {
-            self.make_cut(cut, &mut proposal, &mut repairs, past);
-            page_count = page_count.max(proposal.footprint.allocated.max().unwrap_or(0));
         }
         let floors = std::mem::take(&mut proposal.rows.floors);
         let effects = self.apply(proposal, page_count, repairs);

@@ -91,8 +91,6 @@ pub struct Repairs {
     pub merged: u64,
     /// How many of its new pages moved.
     pub renumbered: u64,
-    /// How many of its leaves were divided, which is for the sake of later commits.
-    pub divided: u64,
     /// Whether its pages were made here, from changes to rows.
     pub is_from_rows: bool,
 }

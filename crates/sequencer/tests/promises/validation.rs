@@ -33,7 +33,7 @@ impl World {
     }
 
     fn commit(&mut self, proposal: Proposal) -> Result<Effects, Rejection> {
-        let effects = self.ledger.commit(proposal, None, &self.past)?;
+        let effects = self.ledger.commit(proposal, &self.past)?;
         self.past.append(&effects);
         self.ledger.mark_saved(effects.version);
         Ok(effects)
@@ -101,7 +101,7 @@ fn an_unchanged_child_that_has_left_its_slot_is_a_conflict() {
 fn a_commit_is_judged_against_those_that_are_not_saved_yet() {
     let mut world = World::new();
     let append = world.early(&[], &[(ROOT, interior("3 d 4 h 5 m 6 q 100")), (NEW, leaf("r"))]);
-    world.ledger.commit(append, None, &world.past).unwrap();
+    world.ledger.commit(append, &world.past).unwrap();
     world.assert_loses(world.early_reader_of(&[ROOT, 6]), ROOT);
 }
 
