@@ -19,7 +19,8 @@ use pagefold_protocol::rows::{
 };
 use pagefold_protocol::transaction::{Advice, Claim, Loss, Standing, TreeReport, Want};
 
-pub use self::scheduling::WriterId;
+use self::scheduling::tuning::exclusive::FEW_READS;
+pub use self::scheduling::{Gauges, WriterId};
 use self::scheduling::{Prospect, RangeLock, Reach, Scheduler};
 pub use self::validation::{
     Effects, Ledger, MOST_EDITED_BYTES, Past, Precheck, Proposal, Rejection, Repairs, Rewrite, check_ranges,
@@ -30,9 +31,6 @@ use self::validation::CheckedRows;
 /// How many changed pages the ledger remembers while there are writers, and how many in between.
 const BUSY_MEMORY: usize = 128 * 1024;
 const IDLE_MEMORY: usize = 512;
-
-/// A writer that asks for protection with no more reads than this does so for a change of the schema.
-const FEW_READS: u64 = 64;
 
 /// Something that a writer may have to wait for.
 #[derive(Debug)]
@@ -343,6 +341,11 @@ impl<T, C> Sequencer<T, C> {
         self.scheduler.report()
     }
 
+    /// What the scheduler is doing now.
+    pub fn gauges(&self) -> Gauges {
+        self.scheduler.gauges()
+    }
+
     /// Every request that still waits, for an owner that is stopping.
     pub fn abandon(&mut self) -> impl Iterator<Item = T> {
         self.scheduler = Scheduler::default();
@@ -553,12 +556,17 @@ impl<T, C> Sequencer<T, C> {
         self.is_opaque = proposal.footprint.opaque;
         // One large commit says nothing of how fast the file grows while writers wait for each other.
         let is_typical = proposal.staged.is_empty();
+        let is_of_pages = proposal.rows.changes.is_empty();
         let effects = self.ledger.commit_checked(proposal, rows, past)?;
         let new_pages =
             effects.writes.iter().filter(|write| is_typical && write.before.is_none()).count() as u64;
         for write in effects.writes.iter().filter(|write| changes_an_entry(write)) {
             self.scheduler.shake(write.number, effects.version);
         }
+        let is_interior =
+            |write: &&Rewrite| is_of_pages && Node::guess(write.number, &write.after).is_interior();
+        let interior: Vec<_> = effects.writes.iter().filter(is_interior).map(|write| write.number).collect();
+        self.scheduler.note_churn(&interior);
         let wrote: Vec<PageNo> = effects.writes.iter().map(|write| write.number).collect();
         let is_awaited = self.scheduler.is_awaited(id);
         self.scheduler.sequenced(id, effects.version, &wrote, new_pages, now);

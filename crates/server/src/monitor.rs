@@ -13,7 +13,7 @@ use axum::routing::get;
 use pagefold_protocol::Name;
 use pagefold_protocol::admin::Activity;
 use pagefold_protocol::fallbacks::ValidationReport;
-use pagefold_sequencer::Repairs;
+use pagefold_sequencer::{Gauges, Repairs};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
 use prometheus_client::metrics::MetricType;
@@ -94,6 +94,19 @@ const VALIDATION: [Figure<ValidationReport>; 4] = [
     }),
 ];
 
+const SCHEDULER: [Figure<Gauges>; 6] = [
+    ("writers", MetricType::Gauge, "Transactions under way that may write", |it| it.writers as f64),
+    ("waiting_writers", MetricType::Gauge, "Those that wait for another", |it| it.waiting as f64),
+    ("range_lockers", MetricType::Gauge, "Those that hold or await a range lock", |it| it.lockers as f64),
+    ("ticket_holders", MetricType::Gauge, "Those that have a ticket for exact ids", |it| {
+        it.ticket_holders as f64
+    }),
+    ("gates", MetricType::Gauge, "Interior pages that writers queue for", |it| it.gates as f64),
+    ("narrowest_window", MetricType::Gauge, "The lowest limit on a class that is waited at", |it| {
+        it.narrowest_window as f64
+    }),
+];
+
 /// Answers until it is cancelled.
 pub async fn serve(listener: TcpListener, node: Arc<Node>) {
     let routes = Router::new()
@@ -170,6 +183,7 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
     }
     registry.register_collector(Box::new(Databases::of(&databases, &ACTIVITY, Owner::totals)));
     registry.register_collector(Box::new(Databases::of(&databases, &VALIDATION, Owner::validation)));
+    registry.register_collector(Box::new(Databases::of(&databases, &SCHEDULER, Owner::gauges)));
     let mut body = String::new();
     text::encode(&mut body, &registry).expect("a String takes any text");
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], body)

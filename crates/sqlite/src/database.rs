@@ -150,6 +150,9 @@ impl Database {
                 self.tracker.note_start(statement, false, &mut self.connection);
                 self.stepping = Some(statement.id());
                 self.is_shared = true;
+                if self.lock >= ffi::LOCK_RESERVED && statement.writes() {
+                    self.look_for_bulk();
+                }
                 // With `:memory:` for a main database there is no file to hear of it from.
                 self.may_lack_journal |= self.is_unguarded && statement.is_pragma("journal_mode");
                 let failure = self.abort.note_start(&host, statement)?;

@@ -44,7 +44,6 @@ impl Scheduler {
         let Some(class) = self.writers.get_mut(&id).and_then(|writer| writer.seat.take()) else { return };
         let window = self.windows.entry(class).or_default();
         window.learn(has_lost, &mut self.losses);
-        self.gates.attempted(class, has_lost, window.is_shut());
         window.exit();
         self.fill_window(class, now);
     }

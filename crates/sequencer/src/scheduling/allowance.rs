@@ -7,12 +7,7 @@
 
 use std::time::{Duration, Instant};
 
-/// A turn that is shorter than this costs nothing. Writers pass the door in order, so each gets its own soon.
-const FREE: Duration = Duration::from_millis(100);
-const LEAST: Duration = Duration::from_secs(5 * 60);
-/// About three times what `VACUUM` has taken on a busy cluster.
-const FOR_EACH_GIB: Duration = Duration::from_secs(2 * 60);
-const MOST: Duration = Duration::from_secs(3600);
+use super::tuning::exclusive::{ALLOWANCE_FOR_EACH_GIB, FREE, LEAST_ALLOWANCE, MOST_ALLOWANCE};
 
 #[derive(Default)]
 pub struct Allowance {
@@ -57,7 +52,8 @@ impl Allowance {
     /// Whether the one who is alone, in a database of this many bytes, must now make way.
     pub fn runs_out(&mut self, size: u64, now: Instant) -> bool {
         self.settle(now);
-        self.is_suspended |= self.spent > MOST.min(LEAST + FOR_EACH_GIB * (size >> 30) as u32);
+        self.is_suspended |=
+            self.spent > MOST_ALLOWANCE.min(LEAST_ALLOWANCE + ALLOWANCE_FOR_EACH_GIB * (size >> 30) as u32);
         self.is_suspended
     }
 

@@ -3,17 +3,13 @@
 //! Writers pass the door in order. One that wants to be alone waits there for those inside to finish, and then
 //! nobody else enters or commits until it is done. Readers never come here.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use pagefold_protocol::transaction::Standing;
 
+use super::tuning::exclusive::{DRAIN, LONGEST_DRAIN};
 use super::writer::Place;
 use super::{Scheduler, WriterId};
-
-/// How long one who wants to be alone waits for the next of those inside to commit, and for all of them. Whoever is
-/// still inside after that is likely to lose.
-const DRAIN: Duration = Duration::from_millis(500);
-const LONGEST_DRAIN: Duration = Duration::from_secs(3);
 
 impl Scheduler {
     /// A transaction that means to write is beginning.

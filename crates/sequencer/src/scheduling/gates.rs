@@ -6,51 +6,37 @@
 //! Appends all queue for a tree's last leaf, and its parent changes whenever it fills. So when most who pass
 //! through a page are bound for its last child, it becomes a gate. They would have gone one at a time anyway.
 //!
-//! And a page that keeps costing attempts although few writers are let in at once is one that nearly every
-//! transaction changes, as in a full-text index. It becomes a gate for a while, and is then tried without.
+//! And some pages are changed by a large share of all commits, as in a full-text index. One that has cost attempts
+//! is a gate for as long as that goes on. A root that seldom changes never is, however many lose when it does.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use foldhash::HashMap;
 use pagefold_format::PageNo;
 
-use super::window::LossRate;
+use super::tuning::gates::{
+    APPEND_MEMORY, APPEND_SHARE, CHURN_MEMORY, CHURN_SHARE, CULPRIT_LOSSES, FIRST_APPEND_SHARE, LIFETIME,
+    SENTENCE,
+};
 
-/// A gate lifts once nobody has had to wait there for this long.
-const LIFETIME: Duration = Duration::from_secs(1);
 /// A client says which page is a leaf's parent, and every gate is named in every grant.
 const MOST_PARENTS: usize = 1024;
-const MEMORY: f32 = 16.0;
-const FIRST_SHARE: f32 = 0.5;
-const GATE_SHARE: f32 = 0.65;
-/// This many losses within one `LIFETIME` make a page a gate, for `SENTENCE`.
-const CULPRIT_LOSSES: u32 = 4;
-const SENTENCE: Duration = Duration::from_secs(60);
-/// If the database still loses this share of attempts with one of a class at a time, windows can't help.
-const LOSSES_WHEN_BEATEN: f32 = 0.07;
-/// That is judged over this many attempts, in which the class must lose twice that share, so that a passing
-/// burst is not taken for it.
-const TRIAL: u32 = 128;
+/// Each commit goes through all of these.
+const MOST_CULPRITS: usize = 64;
 
 /// The pages that are gates, or may become so.
 #[derive(Default)]
 pub struct Gates {
     /// The parents of last leaves that writers have lately waited for.
     parents: HashMap<PageNo, Parent>,
+    /// The pages that have lately cost attempts.
     culprits: HashMap<PageNo, Culprit>,
-    /// For the classes whose windows are shut.
-    trials: HashMap<PageNo, Trial>,
-}
-
-#[derive(Default)]
-struct Trial {
-    attempts: u32,
-    losses: u32,
-    failed_last: bool,
 }
 
 struct Culprit {
     losses: u32,
+    /// The share of the last commits that have rewritten it as an interior page.
+    churn: f32,
     until: Instant,
 }
 
@@ -64,61 +50,118 @@ impl Gates {
     /// Notes that a writer went through `parent` to a leaf.
     pub fn passed(&mut self, parent: PageNo, to_last_child: bool) {
         if let Some(parent) = self.parents.get_mut(&parent) {
-            parent.share += (f32::from(to_last_child) - parent.share) / MEMORY;
+            parent.share += (f32::from(to_last_child) - parent.share) / APPEND_MEMORY;
         }
     }
 
     /// Notes that a writer had to wait for the last child of `parent`, or for its gate.
     pub fn waited(&mut self, parent: PageNo, now: Instant) {
         if self.parents.len() < MOST_PARENTS || self.parents.contains_key(&parent) {
-            self.parents.entry(parent).or_insert(Parent { share: FIRST_SHARE, last_wait: now }).last_wait =
-                now;
+            let first = Parent { share: FIRST_APPEND_SHARE, last_wait: now };
+            self.parents.entry(parent).or_insert(first).last_wait = now;
         }
     }
 
-    /// Notes how an attempt of a class ended, and whether that left its window shut.
-    pub fn attempted(&mut self, class: PageNo, lost: bool, is_shut: bool) {
-        if !is_shut {
-            self.trials.remove(&class);
-            return;
+    /// Notes that a page cost an attempt.
+    pub fn blamed(&mut self, page: PageNo, now: Instant) {
+        if self.culprits.len() == MOST_CULPRITS && !self.culprits.contains_key(&page) {
+            self.culprits.retain(|_, culprit| culprit.churn > CHURN_SHARE);
         }
-        let trial = self.trials.entry(class).or_default();
-        trial.attempts += 1;
-        trial.losses += u32::from(lost);
-        if trial.attempts == TRIAL {
-            let failed_last = trial.losses as f32 > 2.0 * LOSSES_WHEN_BEATEN * TRIAL as f32;
-            *trial = Trial { failed_last, ..Trial::default() };
+        if self.culprits.len() < MOST_CULPRITS || self.culprits.contains_key(&page) {
+            self.culprits
+                .entry(page)
+                .or_insert(Culprit { losses: 0, churn: 0.0, until: now + SENTENCE })
+                .losses += 1;
         }
     }
 
-    /// Notes that a page cost an attempt. It counts only if a smaller window would not have saved that.
-    pub fn blamed(&mut self, page: PageNo, class: PageNo, overall: &LossRate, now: Instant) {
-        if overall.0 <= LOSSES_WHEN_BEATEN || !self.trials.get(&class).is_some_and(|trial| trial.failed_last)
-        {
-            return;
-        }
-        let culprit = self.culprits.entry(page).or_insert(Culprit { losses: 0, until: now + LIFETIME });
-        culprit.losses += 1;
-        if culprit.losses == CULPRIT_LOSSES {
-            culprit.until = now + SENTENCE;
+    /// Notes which interior pages a commit has rewritten.
+    pub fn committed(&mut self, interior_pages: &[PageNo]) {
+        for (page, culprit) in &mut self.culprits {
+            culprit.churn += (f32::from(interior_pages.contains(page)) - culprit.churn) / CHURN_MEMORY;
         }
     }
 
     pub fn contains(&self, page: PageNo) -> bool {
-        self.is_for_appends(page)
-            || self.culprits.get(&page).is_some_and(|culprit| culprit.losses >= CULPRIT_LOSSES)
+        let is_guilty = |culprit: &Culprit| culprit.losses >= CULPRIT_LOSSES && culprit.churn > CHURN_SHARE;
+        self.is_for_appends(page) || self.culprits.get(&page).is_some_and(is_guilty)
     }
 
     pub fn is_for_appends(&self, page: PageNo) -> bool {
-        self.parents.get(&page).is_some_and(|parent| parent.share > GATE_SHARE)
+        self.parents.get(&page).is_some_and(|parent| parent.share > APPEND_SHARE)
     }
 
     pub fn pages(&self) -> impl Iterator<Item = PageNo> {
-        self.parents.keys().chain(self.culprits.keys()).copied().filter(|page| self.contains(*page))
+        let others = self.culprits.keys().filter(|page| !self.parents.contains_key(page));
+        self.parents.keys().chain(others).copied().filter(|page| self.contains(*page))
     }
 
     pub fn expire(&mut self, now: Instant) {
         self.parents.retain(|_, parent| now < parent.last_wait + LIFETIME);
+        for culprit in self.culprits.values_mut().filter(|it| it.until <= now && it.churn > CHURN_SHARE) {
+            culprit.until = now + SENTENCE;
+            culprit.losses = 0;
+        }
         self.culprits.retain(|_, culprit| now < culprit.until);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PAGE: PageNo = PageNo(7);
+
+    /// A hundred commits, one in `period` of which rewrites the page.
+    fn commit(gates: &mut Gates, period: usize) {
+        for number in 1..=100 {
+            gates.committed(if number % period == 0 { &[PAGE] } else { &[] });
+        }
+    }
+
+    fn blame(gates: &mut Gates, now: Instant) {
+        (0..CULPRIT_LOSSES).for_each(|_| gates.blamed(PAGE, now));
+    }
+
+    #[test]
+    fn a_page_that_seldom_changes_is_no_gate_however_many_lose_on_it() {
+        let (mut gates, now) = (Gates::default(), Instant::now());
+        (0..100).for_each(|_| blame(&mut gates, now));
+        commit(&mut gates, 50);
+        assert!(!gates.contains(PAGE));
+    }
+
+    #[test]
+    fn a_page_that_costs_attempts_is_a_gate_only_while_many_commits_change_it() {
+        let (mut gates, now) = (Gates::default(), Instant::now());
+        blame(&mut gates, now);
+        commit(&mut gates, 2);
+        assert!(gates.pages().eq([PAGE]));
+        commit(&mut gates, 1000);
+        assert!(!gates.contains(PAGE));
+    }
+
+    #[test]
+    fn a_gate_is_tried_without_now_and_then_and_closes_again_at_once() {
+        let (mut gates, now) = (Gates::default(), Instant::now());
+        blame(&mut gates, now);
+        commit(&mut gates, 1);
+        gates.expire(now + SENTENCE);
+        assert!(!gates.contains(PAGE));
+        blame(&mut gates, now + SENTENCE);
+        assert!(gates.contains(PAGE));
+    }
+
+    #[test]
+    fn a_parent_is_a_gate_while_writers_wait_to_append_under_it() {
+        let (mut gates, now) = (Gates::default(), Instant::now());
+        gates.waited(PAGE, now);
+        (0..16).for_each(|_| gates.passed(PAGE, true));
+        assert!(gates.is_for_appends(PAGE));
+        (0..16).for_each(|_| gates.passed(PAGE, false));
+        assert!(!gates.contains(PAGE), "most now go elsewhere");
+        (0..32).for_each(|_| gates.passed(PAGE, true));
+        gates.expire(now + LIFETIME);
+        assert!(!gates.contains(PAGE), "nobody has waited");
     }
 }

@@ -4,7 +4,7 @@
 //! change them waits. Unlike a range lock, a guarantee is never passed over to end a deadlock, and it can't cause one,
 //! since its holder waits for nobody.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use pagefold_format::PageNo;
 use pagefold_format::row::Value;
@@ -15,8 +15,6 @@ use super::range_locks::RangeLock;
 use super::writer::Wait;
 use super::{Scheduler, WriterId};
 
-/// A guarantee lasts no longer than this, however lively its holder. A change of schema may be waiting.
-pub const LONGEST: Duration = Duration::from_secs(10);
 /// Each commit is compared with all that are out, and each new one with all commits that wait. These limit both.
 const MOST_AT_ONCE: usize = 512;
 const MOST_PARTS: usize = 8192;

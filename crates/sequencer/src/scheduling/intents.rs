@@ -7,10 +7,7 @@ use pagefold_format::PageNo;
 
 use super::WriterId;
 use super::line::Line;
-
-const MOST_COMPANIONS: usize = 6;
-/// A longer commit says little about the next.
-const MOST_WRITES: usize = 32;
+use super::tuning::intents::{MOST_COMPANIONS, MOST_WRITES};
 
 /// The pages that are held.
 #[derive(Default)]

@@ -1,9 +1,10 @@
 //! Whose turn it is. All of this is advice: it avoids work that would be wasted, and decides nothing.
 //! Losing all of it costs only conflicts.
 //!
-//! A writer can wait at three places. At the *door*, while another has the database to itself. At its class's
-//! *window*, before it has read anything that can go stale. And for an *intent*, the exclusive use of a leaf,
-//! which passes on when the holder's commit is durable. Whoever falls silent for a lease loses all three.
+//! Any writer can wait at the *door*, while another has the database to itself. One that is validated by rows waits
+//! for a *range lock*, and for the holders of earlier *tickets* for ids. One that is validated by pages waits at its
+//! class's *window*, before it has read anything that can go stale, and for an *intent*, the exclusive use of a leaf.
+//! Locks and intents pass on when the holder's commit is durable. Whoever falls silent for a lease loses all that it has.
 
 mod admission;
 mod allowance;
@@ -18,6 +19,7 @@ mod rows;
 mod saving;
 mod tickets;
 mod trees;
+pub mod tuning;
 mod window;
 mod writer;
 
@@ -37,15 +39,9 @@ pub use self::range_locks::RangeLock;
 use self::range_locks::RangeLocks;
 use self::tickets::Tickets;
 use self::trees::Trees;
+use self::tuning::{CONTENTION_MEMORY, HEAD_START, headroom};
 use self::window::{LossRate, Window};
 use self::writer::{Place, State, Wait, Writer};
-
-/// The database counts as contended for this long after two writers overlap.
-const CONTENTION_MEMORY: Duration = Duration::from_secs(2);
-/// The head start in a line for each loss, and for holding a page that others may be waiting for.
-const HEAD_START: Duration = Duration::from_millis(100);
-/// The most that a view is padded by. A new page that can't be moved leaves the padding behind it as holes.
-const MAX_HEADROOM_BYTES: usize = 256 << 20;
 
 /// A client chooses its handles, and some of the work for each writer grows with their number.
 const MOST_WRITERS: usize = 8192;
@@ -57,6 +53,23 @@ pub struct WriterId {
     pub link: u64,
     /// The client's number for the connection.
     pub handle: u32,
+}
+
+/// What a scheduler is doing at one moment.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Gauges {
+    /// The transactions that may write and are under way.
+    pub writers: usize,
+    /// Those of them that are waiting.
+    pub waiting: usize,
+    /// Those that have range locks, or wait for one.
+    pub lockers: usize,
+    /// Those that have a ticket for exact ids.
+    pub ticket_holders: usize,
+    /// The interior pages that are claimed as if they were leaves.
+    pub gates: usize,
+    /// The lowest limit of a window at which writers are waiting. 0 if none are.
+    pub narrowest_window: usize,
 }
 
 /// The turns of one database's writers.
@@ -134,10 +147,9 @@ impl Scheduler {
 
     /// What a writer that has passed the door should do, if it has company.
     pub fn advice(&self, id: WriterId, page_size: PageSize, now: Instant) -> Option<Advice> {
-        let max_headroom = (MAX_HEADROOM_BYTES / page_size.bytes()).min(1 << 16) as u32;
+        let max_headroom = (headroom::MOST_BYTES / page_size.bytes()).min(headroom::MOST_PAGES) as u32;
         (self.is_contended(now) && !self.is_sole(id)).then(|| Advice {
-            // Enough for what a few thousand commits allocate while this writer waits.
-            headroom: 256 + max_headroom.min((4096.0 * self.growth) as u32),
+            headroom: headroom::LEAST_PAGES + max_headroom.min((headroom::COMMITS * self.growth) as u32),
             recent: self.marks[0],
             crowded: self
                 .windows
@@ -165,8 +177,8 @@ impl Scheduler {
     pub fn lose(&mut self, id: WriterId, page: PageNo, now: Instant) {
         // Fewer writers at a time would not have helped against a change of schema.
         let counts = page != PageNo::FIRST;
-        if let Some(class) = self.writers.get(&id).and_then(|writer| writer.seat).filter(|_| counts) {
-            self.gates.blamed(page, class, &self.losses, now);
+        if counts {
+            self.gates.blamed(page, now);
         }
         self.forget(id, counts, now);
     }
@@ -236,6 +248,18 @@ impl Scheduler {
     /// The waits and conflicts of each tree so far.
     pub fn report(&self) -> Vec<TreeReport> {
         self.trees.report()
+    }
+
+    pub fn gauges(&self) -> Gauges {
+        let awaited = self.windows.values().filter(|window| !window.line.is_empty());
+        Gauges {
+            writers: self.writers.len(),
+            waiting: self.find(|_, writer| matches!(writer.state, State::Waiting { .. })).len(),
+            lockers: self.range_locks.writer_count(),
+            ticket_holders: self.tickets.holder_count(),
+            gates: self.gates.pages().count(),
+            narrowest_window: awaited.map(Window::limit).min().unwrap_or(0),
+        }
     }
 
     /// Counts a writer in, if it is new.

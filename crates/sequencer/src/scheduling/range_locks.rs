@@ -137,6 +137,10 @@ impl RangeLocks {
         locks.iter().for_each(|lock| self.add(writer, lock, None));
     }
 
+    pub fn writer_count(&self) -> usize {
+        self.writers.len()
+    }
+
     pub fn release(&mut self, writer: WriterId) {
         for root in self.writers.remove(&writer).unwrap_or_default() {
             let Some(entries) = self.trees.get_mut(&root) else { continue };

@@ -3,19 +3,16 @@
 //! A writer waits behind one other at a time, and asks again when that one has moved on. Following those links shows
 //! a deadlock as it is about to form. It is then left to validation which of them loses.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use pagefold_format::{PageNo, Version};
 use pagefold_protocol::rows::{Counter, IdRequest};
 
 use super::range_locks::RangeLock;
 use super::tickets::Obstacle;
+use super::tuning::rows::SENIORITY;
 use super::writer::{Place, State, Wait};
 use super::{Scheduler, WriterId};
-
-/// A writer may take a lock that another is waiting for, until that one has waited this long. Strict order would
-/// make everyone who overlaps the waiter wait for what the waiter waits for.
-const SENIORITY: Duration = Duration::from_millis(15);
 
 impl Scheduler {
     /// Whether a writer has been given its locks. If not, it has been made to wait, and `queued` says since when and

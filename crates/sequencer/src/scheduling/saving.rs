@@ -1,14 +1,12 @@
 //! The time between a commit's place in the order and its being durable, in which nobody may read it.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use pagefold_format::{PageNo, Version};
 
+use super::tuning::{RECENT, headroom};
 use super::writer::{Place, State};
 use super::{Scheduler, WriterId};
-
-/// A leaf that has not been written for this long is unlikely to be written in the next moment.
-const RECENT: Duration = Duration::from_millis(500);
 
 impl Scheduler {
     /// A writer's commit has a version. It keeps its intents until that is durable.
@@ -21,7 +19,7 @@ impl Scheduler {
         now: Instant,
     ) {
         self.last_commit = Some(now);
-        self.growth += (new_pages as f32 - self.growth) / 256.0;
+        self.growth += (new_pages as f32 - self.growth) / headroom::MEMORY;
         let Some(writer) = self.writers.get_mut(&id) else { return };
         for page in &writer.intents {
             self.intents.wrote(*page, wrote);
@@ -36,6 +34,11 @@ impl Scheduler {
         self.set_state(id, State::Saving(version));
         self.at_log.push(id);
         self.unseat(id, false, now);
+    }
+
+    /// Notes which interior pages a commit of pages has rewritten.
+    pub fn note_churn(&mut self, interior_pages: &[PageNo]) {
+        self.gates.committed(interior_pages);
     }
 
     /// The version after which a page counts as lately written.

@@ -6,16 +6,15 @@
 //! picked. If not, validation refuses the commit, so a wrong ticket costs an attempt and nothing else.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use foldhash::HashMap;
 use pagefold_format::{PageNo, Version};
 use pagefold_protocol::rows::{Counter, IdRequest, MOST_COUNTERS, TicketKind};
 
 use super::WriterId;
+use super::tuning::rows::{CASUALTY_GROWTH, VACANCY_TIMEOUT};
 
-/// How long a ticket that has been given back may wait for a new holder, before those behind it begin to lose.
-const VACANCY_TIMEOUT: Duration = Duration::from_millis(5);
 /// A client chooses these.
 const MOST_TABLES: usize = 4096;
 const LONGEST_RUN: u32 = 1 << 16;
@@ -197,11 +196,15 @@ impl Tickets {
             let waiting = line.slots.pop_back_if(|last| last.floor.is_none());
             let kept = line.slots.len().saturating_sub(line.casualties);
             self.nudged.extend(line.slots.drain(kept..).filter_map(|slot| slot.holder.writer()));
-            line.casualties = line.casualties.saturating_mul(4);
+            line.casualties = line.casualties.saturating_mul(CASUALTY_GROWTH);
             line.trim();
             self.nudged.extend(waiting.as_ref().and_then(|slot| slot.holder.writer()));
             line.slots.extend(waiting);
         }
+    }
+
+    pub fn holder_count(&self) -> usize {
+        self.writers.len()
     }
 
     /// The writers whose place in a line has changed since the last call.

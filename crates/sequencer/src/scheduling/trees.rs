@@ -6,9 +6,8 @@ use foldhash::HashMap;
 use pagefold_format::PageNo;
 use pagefold_protocol::transaction::TreeReport;
 
-/// Below this share of claimed leaves written, a tree is one that writers only look things up in.
-const WRITTEN_SHARE: f32 = 0.05;
-const MEMORY: f32 = 64.0;
+use super::tuning::intents::{WRITTEN_MEMORY, WRITTEN_SHARE};
+
 const MOST_TREES: usize = 4096;
 
 /// Trees, by their roots.
@@ -28,7 +27,7 @@ impl Trees {
 
     pub fn claimed(&mut self, root: PageNo, was_written: bool) {
         self.update(root, |seen| {
-            seen.written_share += (f32::from(was_written) - seen.written_share) / MEMORY
+            seen.written_share += (f32::from(was_written) - seen.written_share) / WRITTEN_MEMORY
         });
     }
 

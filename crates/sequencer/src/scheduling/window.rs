@@ -6,29 +6,15 @@
 
 use super::WriterId;
 use super::line::Line;
-
-const FIRST_LIMIT: f32 = 8.0;
-const HIGHEST_LIMIT: f32 = 4096.0;
-/// A class may have this many waiting for pages, or a quarter of those inside if that is more.
-const BLOCKED_ALLOWED: usize = 12;
-/// While the whole database loses fewer attempts than this, one class may lose `SHARE_WHEN_WELL` of its own.
-const LOSSES_ALLOWED: f32 = 0.035;
-const SHARE_WHEN_WELL: f32 = 0.07;
-const SHARE_OTHERWISE: f32 = 0.025;
-const LOSSES_NEGLIGIBLE: f32 = 0.005;
-/// Long, and the steps small, because losses come in bursts, as when a whole line had read one page.
-const MEMORY: f32 = 1024.0;
-const STEP: f32 = 0.0012;
-/// After this many attempts without a loss, a window that holds writers back for no reason opens quickly.
-const CALM: u32 = 128;
+use super::tuning::window::*;
 
 /// The share of recent attempts that were lost.
 #[derive(Default)]
-pub struct LossRate(pub f32);
+pub struct LossRate(f32);
 
 impl LossRate {
     fn note(&mut self, lost: bool) {
-        self.0 += (f32::from(lost) - self.0) / MEMORY;
+        self.0 += (f32::from(lost) - self.0) / LOSS_MEMORY;
     }
 }
 
@@ -72,9 +58,8 @@ impl Window {
         could_flood || !self.line.is_empty() || 2 * self.inside >= self.limit as usize
     }
 
-    /// Whether it lets in only one at a time.
-    pub fn is_shut(&self) -> bool {
-        self.limit < 2.0
+    pub fn limit(&self) -> usize {
+        self.limit as usize
     }
 
     pub fn enter(&mut self) {
@@ -104,10 +89,48 @@ impl Window {
         } else if self.line.is_empty() {
             // The limit isn't what holds anyone back.
         } else if self.blocked == 0 && self.streak >= CALM {
-            self.limit += 0.25;
+            self.limit += QUICK_STEP;
         } else {
             self.limit *= 1.0 + STEP;
         }
         self.limit = self.limit.clamp(1.0, HIGHEST_LIMIT);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use super::*;
+
+    /// A window at which somebody is always waiting.
+    fn crowded() -> (Window, LossRate) {
+        let mut window = Window::default();
+        window.line.join(WriterId { link: 0, handle: 0 }, Instant::now(), Duration::ZERO);
+        (window, LossRate::default())
+    }
+
+    #[test]
+    fn a_window_shuts_under_losses_and_opens_within_a_few_hundred_attempts_of_their_end() {
+        let (mut window, mut overall) = crowded();
+        (0..1000).for_each(|attempt| window.learn(attempt % 4 == 0, &mut overall));
+        assert_eq!(window.limit(), 1);
+        (0..3 * CALM).for_each(|_| window.learn(false, &mut overall));
+        assert!(window.limit() > 50, "{}", window.limit());
+    }
+
+    #[test]
+    fn a_window_narrows_while_those_inside_only_queue_for_pages() {
+        let (mut window, mut overall) = crowded();
+        window.blocked = 2 * BLOCKED_ALLOWED;
+        (0..200).for_each(|_| window.learn(false, &mut overall));
+        assert!(window.limit() < FIRST_LIMIT as usize);
+    }
+
+    #[test]
+    fn a_window_that_holds_nobody_back_stays_as_it_is() {
+        let mut window = Window::default();
+        (0..1000).for_each(|_| window.learn(false, &mut LossRate::default()));
+        assert_eq!(window.limit(), FIRST_LIMIT as usize);
     }
 }

@@ -4,15 +4,9 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::{PageNo, Version};
 
-use super::{WriterId, guarantees};
-
-/// Each loss in a row doubles a writer's lease, so a slow application gets through too.
-const MOST_DOUBLINGS: u8 = 5;
-/// The least for one that is alone. It grows with the work done, which a lapse would waste.
-const SOLE_LEASE: Duration = Duration::from_millis(500);
-/// However lively, a writer keeps nothing for longer than this many leases. One that is alone has the
-/// database's allowance instead.
-const MOST_LEASES: u32 = 100;
+use super::WriterId;
+use super::tuning::rows::LONGEST_GUARANTEE;
+use super::tuning::silence::{MOST_DOUBLINGS, MOST_LEASES, WHEN_EXCLUSIVE};
 
 /// The leaves that are remembered of one writer. They are only a sample, and it can ask for any number.
 const MOST_LEAVES: usize = 1024;
@@ -86,9 +80,9 @@ impl Writer {
         let State::Running { heard } = self.state else { return false };
         let lease = lease * (1 << self.losses.min(MOST_DOUBLINGS));
         if is_sole {
-            now > heard + lease.max(SOLE_LEASE).max(heard - self.since)
+            now > heard + lease.max(WHEN_EXCLUSIVE).max(heard - self.since)
         } else if let Some(given) = self.guaranteed {
-            now > heard + lease.max(SOLE_LEASE) || now > given + guarantees::LONGEST
+            now > heard + lease.max(WHEN_EXCLUSIVE) || now > given + LONGEST_GUARANTEE
         } else {
             now > heard + lease || now > self.since + lease * MOST_LEASES
         }

@@ -241,9 +241,9 @@ fn a_snapshot_moves_only_past_no_changed_byte_and_within_its_ceiling() {
 fn only_one_commit_that_leaves_a_gap_is_on_its_way_to_the_log_at_a_time() {
     let (mut versions, mut ledger) = Versions::new([], 1);
     let root_at = |page, versions: &Versions| versions.propose(Version(0), &[], &[(page, leaf("a"))]);
-    let first = ledger.commit(root_at(500, &versions), None, &versions).unwrap();
-    assert!(matches!(ledger.commit(root_at(900, &versions), None, &versions), Err(Rejection::Stale(_))));
+    let first = ledger.commit(root_at(500, &versions), &versions).unwrap();
+    assert!(matches!(ledger.commit(root_at(900, &versions), &versions), Err(Rejection::Stale(_))));
     versions.append(&first);
     ledger.mark_saved(first.version);
-    ledger.commit(root_at(900, &versions), None, &versions).unwrap();
+    ledger.commit(root_at(900, &versions), &versions).unwrap();
 }

@@ -51,6 +51,10 @@ impl Owner {
         self.state.lock().validation.clone()
     }
 
+    pub fn gauges(&self) -> pagefold_sequencer::Gauges {
+        self.state.lock().sequencer.gauges()
+    }
+
     /// The counts alone, which takes no I/O.
     pub fn totals(&self) -> Activity {
         let (head, usage) = (self.history.head(), self.history.usage());

@@ -1,0 +1,117 @@
+//! Every setting of the scheduler. None of them can make a commit wrong: a bad value costs waits or attempts.
+//!
+//! The limits on what a hostile client can make the scheduler remember are not here, but beside what they bound.
+//! journal/scheduling.md and journal/rows.md say where the values come from.
+
+use std::time::Duration;
+
+/// The database counts as contended for this long after two writers overlap.
+pub const CONTENTION_MEMORY: Duration = Duration::from_secs(2);
+/// A page that has not been written for this long is unlikely to be written in the next moment.
+pub const RECENT: Duration = Duration::from_millis(500);
+/// The head start in a line for each loss, and for holding a page that others may be waiting for.
+pub const HEAD_START: Duration = Duration::from_millis(100);
+
+/// How far a view is padded beyond the end of the file, so that its snapshot can move.
+pub mod headroom {
+    pub const LEAST_PAGES: u32 = 256;
+    /// It has room for what this many commits allocate, by the average of the last `MEMORY`.
+    pub const COMMITS: f32 = 4096.0;
+    pub const MEMORY: f32 = 256.0;
+    /// A new page that can't be moved leaves the padding behind it as holes.
+    pub const MOST_BYTES: usize = 256 << 20;
+    pub const MOST_PAGES: usize = 1 << 16;
+}
+
+/// How long a writer may be silent. The usual time is the server's `--turn-lease`.
+pub mod silence {
+    use super::Duration;
+
+    /// Each loss in a row doubles it, so a slow application gets through too.
+    pub const MOST_DOUBLINGS: u8 = 5;
+    /// The least for one that is alone or has a guarantee. For the first it grows with the work done.
+    pub const WHEN_EXCLUSIVE: Duration = Duration::from_millis(500);
+    /// However lively, any other writer keeps nothing for longer than this many of those times.
+    pub const MOST_LEASES: u32 = 100;
+}
+
+/// Range locks, tickets and guarantees.
+pub mod rows {
+    use super::Duration;
+
+    /// A writer may take a lock that another is waiting for, until that one has waited this long. Strict order would
+    /// make everyone who overlaps the waiter wait for what the waiter waits for.
+    pub const SENIORITY: Duration = Duration::from_millis(15);
+    /// How long a ticket that has been given back may wait for a new holder, before those behind it begin to lose.
+    pub const VACANCY_TIMEOUT: Duration = Duration::from_millis(5);
+    /// Each time that it stays vacant, this many times more of them do.
+    pub const CASUALTY_GROWTH: usize = 4;
+    /// A guarantee lasts no longer than this, however lively its holder. A change of schema may be waiting.
+    pub const LONGEST_GUARANTEE: Duration = Duration::from_secs(10);
+}
+
+/// Having the database to oneself.
+pub mod exclusive {
+    use super::Duration;
+
+    /// How long one who wants it waits for the next of those inside to commit, and for all of them. Whoever is still
+    /// inside after that is likely to lose.
+    pub const DRAIN: Duration = Duration::from_millis(500);
+    pub const LONGEST_DRAIN: Duration = Duration::from_secs(3);
+    /// A running transaction that asks for it with no more reads than this does so for a change of the schema.
+    pub const FEW_READS: u64 = 64;
+    /// A turn that is shorter than this costs none of the allowance. Writers enter in order, so each gets its own soon.
+    pub const FREE: Duration = Duration::from_millis(100);
+    pub const LEAST_ALLOWANCE: Duration = Duration::from_secs(5 * 60);
+    /// About three times what `VACUUM` has taken on a busy cluster.
+    pub const ALLOWANCE_FOR_EACH_GIB: Duration = Duration::from_secs(2 * 60);
+    pub const MOST_ALLOWANCE: Duration = Duration::from_secs(3600);
+}
+
+/// Intents on pages.
+pub mod intents {
+    /// Below this share of claimed leaves written, a tree is one that writers only look things up in.
+    pub const WRITTEN_SHARE: f32 = 0.05;
+    pub const WRITTEN_MEMORY: f32 = 64.0;
+    /// The most pages that are handed over along with one that is claimed.
+    pub const MOST_COMPANIONS: usize = 6;
+    /// A commit of more pages than this says little about the next.
+    pub const MOST_WRITES: usize = 32;
+}
+
+/// The limit on how many transactions of one class, validated by pages, may be under way.
+pub mod window {
+    pub const FIRST_LIMIT: f32 = 8.0;
+    pub const HIGHEST_LIMIT: f32 = 4096.0;
+    /// A class may have this many waiting for pages, or a quarter of those inside if that is more.
+    pub const BLOCKED_ALLOWED: usize = 12;
+    /// While the whole database loses fewer attempts than this, one class may lose `SHARE_WHEN_WELL` of its own.
+    pub const LOSSES_ALLOWED: f32 = 0.035;
+    pub const SHARE_WHEN_WELL: f32 = 0.07;
+    pub const SHARE_OTHERWISE: f32 = 0.025;
+    pub const LOSSES_NEGLIGIBLE: f32 = 0.005;
+    /// Long, and the steps small, because losses come in bursts, as when a whole line had read one page.
+    pub const LOSS_MEMORY: f32 = 1024.0;
+    pub const STEP: f32 = 0.0012;
+    /// After this many attempts without a loss, a window that holds writers back for no reason opens quickly.
+    pub const CALM: u32 = 128;
+    pub const QUICK_STEP: f32 = 0.25;
+}
+
+/// Interior pages that are claimed as if they were leaves.
+pub mod gates {
+    use super::Duration;
+
+    /// A gate for appends lifts once nobody has had to wait there for this long.
+    pub const LIFETIME: Duration = Duration::from_secs(1);
+    /// A page is one if this share of its last visitors went to its last child.
+    pub const APPEND_SHARE: f32 = 0.65;
+    pub const FIRST_APPEND_SHARE: f32 = 0.5;
+    pub const APPEND_MEMORY: f32 = 16.0;
+    /// A page that has cost this many attempts is one while this share of the last commits have rewritten it.
+    pub const CULPRIT_LOSSES: u32 = 4;
+    pub const CHURN_SHARE: f32 = 0.1;
+    pub const CHURN_MEMORY: f32 = 32.0;
+    /// Its losses are forgotten after this long, so that it is tried without.
+    pub const SENTENCE: Duration = Duration::from_secs(5);
+}
