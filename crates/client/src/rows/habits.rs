@@ -14,7 +14,8 @@ const OFTEN_WRITTEN: f32 = 0.2;
 const WRITE_MEMORY: f32 = 8.0;
 /// For this many transactions after a wait, or a loss, its cause is taken to be still there.
 const CONTENTION_MEMORY: u16 = 256;
-/// A number of ids is foretold once it has come up this often in a row: at first, and after it has once varied.
+/// A transaction is first thought to take only its first statement's ids. Once that has proved wrong, a number is
+/// foretold when it has come up this often in a row: at first, and after it has varied.
 const FIRST_STREAK: u16 = 3;
 const LATER_STREAK: u16 = 64;
 /// Once a kind of transaction has gone as pages this often in a row, so many of them don't try rows at all.
@@ -51,13 +52,15 @@ pub struct TreeHabit {
 }
 
 /// How many ids a transaction takes in one table, from this statement on.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct IdHabit {
     last: u32,
     most: u32,
     /// How many more times in a row it must be the same before it is foretold.
     doubt: u16,
     needs_certainty_for: u16,
+    /// For how many more runs it counts as one that may well take no id, as an upsert may.
+    may_skip_for: u16,
 }
 
 impl RowHabits {
@@ -80,11 +83,14 @@ impl Habit {
     }
 
     pub fn ids(&mut self, table: PageNo) -> &mut IdHabit {
-        entry(
-            &mut self.counters,
-            table,
-            IdHabit { last: 0, most: 0, doubt: FIRST_STREAK, needs_certainty_for: 0 },
-        )
+        entry(&mut self.counters, table, IdHabit::default())
+    }
+
+    /// Notes the tables in which the statement is about to take ids.
+    pub fn learn_assignments(&mut self, is_assigned: impl Fn(PageNo) -> bool) {
+        for (_, habit) in self.counters.iter_mut().filter(|(table, _)| !is_assigned(*table)) {
+            habit.may_skip_for = CONTENTION_MEMORY;
+        }
     }
 
     /// Whether a transaction that begins with this statement should try rows. One that turns to pages halfway has
@@ -160,9 +166,20 @@ impl TreeHabit {
 }
 
 impl IdHabit {
-    /// How many ids it will take, if that can be foretold.
-    pub fn count(&self) -> Option<u32> {
-        (self.doubt == 0).then_some(self.last)
+    /// How many ids it will take, if that can be foretold, given that the statement itself takes `own`.
+    pub fn count(&self, own: u32) -> Option<u32> {
+        (self.doubt == 0).then_some(if self.most == 0 { own } else { self.last })
+    }
+
+    /// Whether it is sure enough to take an id to ask for one before its pages have shown that it will. A ticket
+    /// that is not used holds up all that are behind it.
+    pub fn always_takes(&self) -> bool {
+        self.most > 0 && self.may_skip_for == 0
+    }
+
+    /// It has taken more than it was foretold.
+    pub fn fell_short(&mut self) {
+        self.doubt = if self.most == 0 { FIRST_STREAK } else { LATER_STREAK };
     }
 
     /// The most that it has taken.
@@ -179,6 +196,7 @@ impl IdHabit {
         let is_first = self.most == 0;
         self.doubt = if count == self.last || is_first { self.doubt.saturating_sub(1) } else { LATER_STREAK };
         self.last = count;
+        self.may_skip_for = self.may_skip_for.saturating_sub(1);
         self.most = self.most.max(count);
         self.needs_certainty_for = self.needs_certainty_for.saturating_sub(1);
     }

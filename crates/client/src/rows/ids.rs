@@ -123,6 +123,17 @@ impl IdState {
             .map(|table| (table.statement, table.root, table.taken))
     }
 
+    pub fn is_loose(&self, root: PageNo) -> bool {
+        self.tables
+            .iter()
+            .any(|table| table.root == root && table.ticket.is_some_and(|it| it.loose.is_some()))
+    }
+
+    /// The first statement that took an id in a table, and how many have been taken there in all.
+    pub fn usage_of(&self, root: PageNo) -> Option<(u64, u32)> {
+        self.usage().find(|(_, table, _)| *table == root).map(|(statement, _, count)| (statement, count))
+    }
+
     /// What to ask for, unless the transaction has all the ids that a statement takes. `own` is what it now sees.
     pub fn request(
         &self,
@@ -148,7 +159,7 @@ impl IdState {
                 Some(if wish.is_last_statement { count } else { count.max(wish.habit.most()) }),
             )
         } else {
-            let foretold = wish.habit.count().filter(|total| known.is_none() && *total >= count);
+            let foretold = wish.habit.count(count).filter(|total| known.is_none() && *total >= count);
             let kind = if wish.needs_certainty || wish.habit.needs_certainty() {
                 TicketKind::Certain
             } else {

@@ -422,6 +422,17 @@ impl RowTransaction {
         self.learn_ids(connection);
     }
 
+    fn learn_shortfall(&self, connection: &Connection, table: PageNo) {
+        let Some((statement, count)) = self.ids.usage_of(table) else { return };
+        connection.process.row_habits.with((connection.remote.database(), statement), |habit| {
+            // Loose tickets are for the most that it has been seen to take.
+            match self.ids.is_loose(table) {
+                true => habit.ids(table).took(2 * count),
+                false => habit.ids(table).fell_short(),
+            }
+        });
+    }
+
     fn learn_ids(&self, connection: &Connection) {
         for (statement, table, count) in self.ids.usage() {
             connection

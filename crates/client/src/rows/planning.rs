@@ -3,6 +3,7 @@
 use pagefold_bytecode::{Environment, Footprint, Program, Read, Unsupported, dry_run};
 use pagefold_format::tree::{self, Action, Direction, SequenceRow};
 use pagefold_format::{PageNo, header};
+use pagefold_protocol::Ids;
 use pagefold_protocol::rows::{
     Acquire, Floor, Grant, LockMode, MOST_NEEDS, MOST_RANGES, Need, Needs, RangeRead, Sequence,
 };
@@ -72,6 +73,9 @@ impl Planner<'_> {
             return Err(Setback::Lost);
         }
         self.widen_locks(&footprint);
+        self.habit(|it| {
+            it.learn_assignments(|table| footprint.assignments.iter().any(|it| it.table == table))
+        });
         let ranges = self.digests(&footprint)?;
         let marks = self.assign_ids(&footprint)?;
         if !marks.before.is_empty()
@@ -170,6 +174,10 @@ impl Planner<'_> {
                 needs_certainty: self.statement.answers_early
                     || self.connection.turn.losses() >= LOSSES_BEFORE_CERTAINTY,
             };
+            let is_harmless = wish.ids == Ids::Loose && counter.sequence.is_some();
+            if !footprint.is_complete && !wish.habit.always_takes() && !is_harmless {
+                continue;
+            }
             needs.ids.extend(self.rows.ids.request(counter, assignment.count, own, wish));
         }
         is_urgent |= !needs.ids.is_empty();
@@ -383,7 +391,7 @@ impl Planner<'_> {
                 Ok(()) => continue,
                 Err(Refusal::Unsupported(reason)) => return Err(reason.into()),
                 Err(Refusal::SeesTheMark) => self.habit(|habit| habit.ids(table).saw_the_gap()),
-                Err(Refusal::TooFew) => self.rows.learn_ids(self.connection),
+                Err(Refusal::TooFew) => self.rows.learn_shortfall(self.connection, table),
             }
             self.lose(Loss::Stale(table));
             return Err(Setback::Lost);

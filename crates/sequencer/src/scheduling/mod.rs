@@ -96,6 +96,8 @@ pub struct Scheduler {
     trees: Trees,
     last_overlap: Option<Instant>,
     last_commit: Option<Instant>,
+    /// How long a transaction takes until it is durable, apart from its waits for others.
+    usual_duration: Duration,
     is_always_contended: bool,
     /// Those that are `Saving`, and those that wait at `Place::Log`.
     at_log: Vec<WriterId>,

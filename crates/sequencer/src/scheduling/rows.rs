@@ -3,14 +3,14 @@
 //! A writer waits behind one other at a time, and asks again when that one has moved on. Following those links shows
 //! a deadlock as it is about to form. It is then left to validation which of them loses.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pagefold_format::{PageNo, Version};
 use pagefold_protocol::rows::{Counter, IdRequest};
 
 use super::range_locks::RangeLock;
 use super::tickets::Obstacle;
-use super::tuning::rows::SENIORITY;
+use super::tuning::rows::{LEAST_SENIORITY, MOST_SENIORITY, SENIORITY};
 use super::writer::{Place, State, Wait};
 use super::{Scheduler, WriterId};
 
@@ -29,7 +29,7 @@ impl Scheduler {
             return true;
         }
         let seniority =
-            now.checked_sub(SENIORITY).map(|senior| since.map_or(senior, |since| since.min(senior)));
+            now.checked_sub(self.seniority()).map(|senior| since.map_or(senior, |since| since.min(senior)));
         if let Some((other, root)) = self.range_locks.obstacle(id, locks, seniority, |_| true)
             && self.follow(id, other, Wait::Lock(root), now)
         {
@@ -148,6 +148,10 @@ impl Scheduler {
         }
     }
 
+    fn seniority(&self) -> Duration {
+        (self.usual_duration * SENIORITY).clamp(LEAST_SENIORITY, MOST_SENIORITY)
+    }
+
     fn state_of(&self, id: WriterId) -> Option<State> {
         self.writers.get(&id).map(|writer| writer.state)
     }
@@ -173,6 +177,13 @@ impl Scheduler {
     pub(super) fn follow(&mut self, id: WriterId, other: WriterId, wait: Wait, now: Instant) -> bool {
         // Whoever it waited for could not commit before it has.
         if self.is_sole(id) {
+            return false;
+        }
+        // All who are behind a ticket wait with its holder, so it waits only for a lock that will soon be free.
+        if matches!(wait, Wait::Lock(_) | Wait::Page)
+            && self.tickets.is_ahead_of_any(id)
+            && self.is_blocked(other)
+        {
             return false;
         }
         let is_forced = |writer: &mut super::Writer| std::mem::take(&mut writer.skips_next_lock);
@@ -202,6 +213,25 @@ impl Scheduler {
     pub(super) fn wait_behind(&mut self, id: WriterId, other: WriterId, wait: Wait, now: Instant) {
         self.writers.entry(other).and_modify(|leader| leader.followers.push(id));
         self.wait(id, Place::Behind(other, wait), now);
+        if matches!(wait, Wait::Lock(_)) {
+            let followers = self.writers.get(&id).map(|writer| writer.followers.clone()).unwrap_or_default();
+            for follower in followers {
+                if self.tickets.is_ahead_of_any(follower) {
+                    self.wake_if_behind(follower, id, |wait| matches!(wait, Wait::Lock(_) | Wait::Page), now);
+                }
+            }
+        }
+    }
+
+    /// Whether a writer is itself in line for a lock, a page or a seat.
+    fn is_blocked(&self, id: WriterId) -> bool {
+        matches!(
+            self.state_of(id),
+            Some(State::Waiting {
+                at: Place::Behind(_, Wait::Lock(_)) | Place::Intent { .. } | Place::Window(_),
+                ..
+            })
+        )
     }
 
     pub(super) fn wake_followers(&mut self, id: WriterId, is_meant: impl Fn(Wait) -> bool, now: Instant) {

@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use pagefold_format::{PageNo, Version};
 
+use super::tuning::rows::DURATION_MEMORY;
 use super::tuning::{RECENT, headroom};
 use super::writer::{Place, State};
 use super::{Scheduler, WriterId};
@@ -70,7 +71,12 @@ impl Scheduler {
         self.shaken.retain(|(version, _)| *version > saved);
         for id in std::mem::take(&mut self.at_log) {
             match self.writers.get(&id).map(|writer| writer.state) {
-                Some(State::Saving(version)) if version <= saved => self.end(id, now),
+                Some(State::Saving(version)) if version <= saved => {
+                    let took = now.saturating_duration_since(self.writers[&id].since);
+                    self.usual_duration =
+                        (self.usual_duration * (DURATION_MEMORY - 1) + took) / DURATION_MEMORY;
+                    self.end(id, now);
+                }
                 Some(State::Saving(_)) => self.at_log.push(id),
                 Some(State::Waiting { at: Place::Log, .. }) => self.wake(id, now),
                 _ => {}

@@ -203,6 +203,12 @@ impl Tickets {
         }
     }
 
+    /// Whether another's ticket counts on one of this writer's.
+    pub fn is_ahead_of_any(&self, writer: WriterId) -> bool {
+        let is_ahead = |line: &Line| line.place_of(writer).is_some_and(|place| place + 1 < line.slots.len());
+        self.tables_of(writer).any(|table| self.lines.get(&table).is_some_and(is_ahead))
+    }
+
     pub fn holder_count(&self) -> usize {
         self.writers.len()
     }

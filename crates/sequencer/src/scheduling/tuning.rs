@@ -39,9 +39,13 @@ pub mod silence {
 pub mod rows {
     use super::Duration;
 
-    /// A writer may take a lock that another is waiting for, until that one has waited this long. Strict order would
-    /// make everyone who overlaps the waiter wait for what the waiter waits for.
-    pub const SENIORITY: Duration = Duration::from_millis(15);
+    /// A writer may take a lock that another is waiting for, until that one has waited for as long as this many
+    /// transactions take. Strict order would make everyone who overlaps the waiter wait for what the waiter waits for.
+    pub const SENIORITY: u32 = 4;
+    pub const LEAST_SENIORITY: Duration = Duration::from_millis(15);
+    pub const MOST_SENIORITY: Duration = Duration::from_millis(250);
+    /// How long a transaction takes, apart from its waits, is the average of about this many.
+    pub const DURATION_MEMORY: u32 = 64;
     /// How long a ticket that has been given back may wait for a new holder, before those behind it begin to lose.
     pub const VACANCY_TIMEOUT: Duration = Duration::from_millis(5);
     /// Each time that it stays vacant, this many times more of them do.
