@@ -61,6 +61,9 @@ pub enum LockMode {
     Shared,
     /// Those who would lock it at all, too.
     Exclusive,
+    /// The same if others have lately changed the tree, and otherwise nobody. It is for a read of which the client
+    /// does not yet know whether a write will follow.
+    Speculative,
 }
 
 /// Where SQLite finds the number after which a table's next rowid comes. We call that number the *floor*.

@@ -207,6 +207,9 @@ impl Planner<'_> {
             _ if read.range.low == read.range.high => return None,
             // Two writers seldom add the same new key.
             _ if read.is_empty && !has_lost => return None,
+            true if habit.leads_to_write().is_none() && !has_lost && !footprint.writes_in(read) => {
+                LockMode::Speculative
+            }
             true => LockMode::Exclusive,
             false if has_lost => LockMode::Shared,
             false => return None,

@@ -76,11 +76,13 @@ impl Scheduler {
         self.intents.companions(page)
     }
 
-    /// Whether a writer holds the page that is holding the database back.
+    /// Whether a writer holds the page or the rows that are holding the database back.
     pub fn is_awaited(&self, id: WriterId) -> bool {
-        self.writers
-            .get(&id)
-            .is_some_and(|writer| writer.intents.iter().any(|page| self.intents.is_bottleneck(*page)))
+        self.has_line_for_lock(id)
+            || self
+                .writers
+                .get(&id)
+                .is_some_and(|writer| writer.intents.iter().any(|page| self.intents.is_bottleneck(*page)))
     }
 
     pub(super) fn pass_on(&mut self, page: PageNo, now: Instant) {

@@ -73,6 +73,10 @@ impl RangeLock {
         self.tree.root
     }
 
+    pub fn is_speculative(&self) -> bool {
+        self.mode == LockMode::Speculative
+    }
+
     /// Whether the two have a key in common.
     pub fn overlaps(&self, other: &Self) -> bool {
         self.root() == other.root()
@@ -89,7 +93,7 @@ impl Entry {
 
     fn excludes(&self, lock: &RangeLock) -> bool {
         self.is_near(lock)
-            && self.lock.mode.max(lock.mode) == LockMode::Exclusive
+            && self.lock.mode.max(lock.mode) > LockMode::Shared
             && lock.tree.order.overlap(&self.lock.range, &lock.range)
     }
 }
@@ -161,7 +165,7 @@ impl RangeLocks {
         let is_held = |entry: &Entry| {
             entry.writer == writer
                 && entry.is_near(lock)
-                && entry.lock.mode >= lock.mode
+                && (entry.lock.mode > LockMode::Shared || lock.mode == LockMode::Shared)
                 && lock.tree.order.covers(&entry.lock.range, &lock.range)
         };
         if entries.len() < MOST_IN_A_TREE && !entries.iter().any(is_held) {

@@ -20,13 +20,16 @@ impl Scheduler {
     pub fn lock_ranges(
         &mut self,
         id: WriterId,
-        locks: &[RangeLock],
+        locks: &mut Vec<RangeLock>,
         queued: &mut Option<(Instant, PageNo)>,
         now: Instant,
     ) -> bool {
         let since = queued.map(|(since, _)| since);
         if self.lease.is_zero() || self.is_sole(id) {
             return true;
+        }
+        if since.is_none() {
+            locks.retain(|lock| !lock.is_speculative() || self.trees.has_lately_changed(lock.root(), now));
         }
         let seniority =
             now.checked_sub(self.seniority()).map(|senior| since.map_or(senior, |since| since.min(senior)));
@@ -117,6 +120,7 @@ impl Scheduler {
         now: Instant,
     ) {
         self.range_locks.grant(id, keys);
+        keys.iter().for_each(|key| self.trees.changed(key.root(), now));
         self.end_guarantee(id, now);
         let counters = self.tickets.counters_of(id);
         self.tickets.release(id, Some(version), now);
@@ -146,6 +150,17 @@ impl Scheduler {
                 self.wake(id, now);
             }
         }
+    }
+
+    /// Whether a line has formed for one of a writer's range locks, which is to say more than one other.
+    pub(super) fn has_line_for_lock(&self, id: WriterId) -> bool {
+        let next = |leader: WriterId| {
+            let followers = self.writers.get(&leader).into_iter().flat_map(|writer| &writer.followers);
+            followers.copied().filter(move |it| {
+                matches!(self.state_of(*it), Some(State::Waiting { at: Place::Behind(other, Wait::Lock(_)), .. }) if other == leader)
+            })
+        };
+        next(id).flat_map(|first| std::iter::once(first).chain(next(first))).nth(1).is_some()
     }
 
     fn seniority(&self) -> Duration {

@@ -1,11 +1,12 @@
 //! What has been seen of each table and index.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use pagefold_format::PageNo;
 use pagefold_protocol::transaction::TreeReport;
 
+use super::tuning::CONTENTION_MEMORY;
 use super::tuning::intents::{WRITTEN_MEMORY, WRITTEN_SHARE};
 
 const MOST_TREES: usize = 4096;
@@ -16,6 +17,8 @@ pub struct Trees(HashMap<PageNo, Seen>);
 
 struct Seen {
     written_share: f32,
+    /// When a commit last changed its rows.
+    changed: Option<Instant>,
     report: TreeReport,
 }
 
@@ -23,6 +26,14 @@ impl Trees {
     /// Whether a writer that reads one of the tree's leaves may well write it. If not, it can share the leaf.
     pub fn is_written(&self, root: PageNo) -> bool {
         self.0.get(&root).is_none_or(|seen| seen.written_share > WRITTEN_SHARE)
+    }
+
+    pub fn has_lately_changed(&self, root: PageNo, now: Instant) -> bool {
+        self.0.get(&root).and_then(|seen| seen.changed).is_some_and(|then| now < then + CONTENTION_MEMORY)
+    }
+
+    pub fn changed(&mut self, root: PageNo, now: Instant) {
+        self.update(root, |seen| seen.changed = Some(now));
     }
 
     pub fn claimed(&mut self, root: PageNo, was_written: bool) {
@@ -51,7 +62,7 @@ impl Trees {
         if self.0.len() < MOST_TREES || self.0.contains_key(&root) {
             let report =
                 TreeReport { root, waits: 0, waits_to_append: 0, waited: Duration::ZERO, conflicts: 0 };
-            change(self.0.entry(root).or_insert(Seen { written_share: 0.5, report }));
+            change(self.0.entry(root).or_insert(Seen { written_share: 0.5, changed: None, report }));
         }
     }
 }
