@@ -52,14 +52,22 @@ impl Connection {
                 return begun;
             }
         }
+        let was_new = seen.is_none() || self.is_unproven;
         match self.take_snapshot(At::Latest, purpose, standing, patience) {
             Err(Error::NotFound(_)) if self.is_unproven => {
                 self.remote.find_or_create()?;
                 self.is_unproven = false;
-                self.take_snapshot(At::Latest, purpose, standing, patience)
+                self.take_snapshot(At::Latest, purpose, standing, patience)?;
             }
-            result => result.inspect(|()| self.is_unproven = false),
+            result => result?,
         }
+        self.is_unproven = false;
+        // A connection's first request can't ask for rows. Among other writers, those are worth a second one.
+        if was_new && self.turn.recent().is_some() && self.server_version() >= ProtocolVersion::V3 {
+            self.purpose = None;
+            return self.begin(purpose, patience);
+        }
+        Ok(())
     }
 
     /// Drops the buffered writes and the snapshot.
