@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use pagefold_format::btree::{Kind, Node, Tree};
+use pagefold_format::tree::Action;
 use pagefold_format::{Epoch, PageNo, PageSet, Version};
 use pagefold_protocol::rows::{
     Floor, Grant, Guarantee, IdRequest, LockMode, MOST_COUNTERS, MOST_NEEDS, Needs, Rows, Sequence, Ticket,
@@ -526,7 +527,7 @@ impl<T, C> Sequencer<T, C> {
         past: &impl Past,
         now: Instant,
     ) -> Result<Option<(CheckedRows, Vec<RangeLock>)>, Rejection> {
-        let changes = proposal.rows.changes.iter().take(MOST_NEEDS);
+        let changes = proposal.rows.changes.iter().filter(|it| it.action != Action::Raise).take(MOST_NEEDS);
         let keys: Vec<_> =
             changes.filter_map(|it| RangeLock::new(&it.tree, it.key(), LockMode::Exclusive)).collect();
         let is_guaranteed = self.scheduler.is_guaranteed(id);

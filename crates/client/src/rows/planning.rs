@@ -203,6 +203,8 @@ impl Planner<'_> {
             habit.leads_to_write().unwrap_or(is_writer)
         };
         let mode = match footprint.writes_in(read) || is_likely_written() {
+            // Only when its page is missing does AUTOINCREMENT's own look count as a read. Tickets see to that row.
+            _ if Some(read.tree.root) == self.statement.program.sequence_root() => return None,
             // A scan whose first page is missing has not passed any key yet.
             _ if read.range.low == read.range.high => return None,
             // Two writers seldom add the same new key.
