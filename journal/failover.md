@@ -83,6 +83,19 @@ standby now reads its owner's lease six times in a term, and revokes it unasked 
 It does not do so for mere silence, which would leave a starved server less time than it has now. For the slow move I suspected
 a replay of the whole tail after a merge. That is now avoided, and a standby follows closely just before a move.
 
+The second round has those changes, and faults that lasted 1 s instead of up to 2 s. Its virtual machine waited ten times as much
+for its host's processors, and it has no run without a fault to hold the bystanders against. In four tries of kills, moves and lost machines their
+p99 was over twice the first round's usual value, and this round does not show whether the fault was the cause.
+
+| fault | tries | bystanders' p99 |
+| --- | --- | --- |
+| killed | 0.34, 0.30, 0.34, 0.34, 0.34, 0.28, 0.35, 0.30, 0.32, 0.32 | 10 to 36 ms |
+| machine | 0.81, 0.95 | 14 and 26 ms |
+| moved | 0.09, 0.07, 0.05, 0.05, 0.06, 0.05, 0.05, 0.04, 0.04, 0.07 | 10 to 24 ms |
+| SIGTERM | 0.04, 0.08, 0.08 | 8 to 20 ms |
+| etcd's leader paused | 0.55, and no lease was lost | 30 ms |
+| four busy loops for each core, for 1 s | 0.10, and no lease was lost | 30 ms |
+
 **Under load.** On a machine with other work and a load average of 60 to 160, a development build went through fifteen tries of
 these faults and of a paused etcd leader, which moved nothing. Single requests to etcd took up to 2 s. I read the logs of the seven
 under the heaviest load, and only victims had lost a lease. But failovers were slower, as they are meant to be: up to 1.9 s for a
