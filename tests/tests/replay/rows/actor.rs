@@ -1,13 +1,14 @@
 //! One connection, making random attempts and recording them.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use fastrand::Rng;
 use pagefold_tests::{Sql, connect};
-use rusqlite::Rows;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::trace::{TraceEvent, TraceEventCodes};
+use rusqlite::{Rows, ffi};
 
 use super::judge::{Attempt, Step, odd_sign};
 use super::schema::Kind;
@@ -95,7 +96,9 @@ impl<'a> Actor<'a> {
         match self.rng.u32(..1000) {
             0..3 => self.change_schema(session),
             3..200 => {
-                let statement = self.statement(session);
+                let is_append = self.stage.is_regular && self.rng.bool();
+                let statement =
+                    if is_append { self.write(session, Verb::Append) } else { self.statement(session) };
                 self.run(session, statement)
             }
             _ => self.transaction(session),
@@ -145,8 +148,15 @@ impl<'a> Actor<'a> {
         self.run(session, kept(begin))?;
         let uses_savepoints = self.rng.u32(..4) == 0;
         let length = if self.rng.u32(..500) == 0 { 100 } else { pick(&mut self.rng, &[1, 1, 2, 2, 3, 4, 6]) };
-        for _ in 0..length * (1 + u32::from(uses_savepoints)) {
+        let length = length * (1 + u32::from(uses_savepoints));
+        let appends_at = self.stage.is_regular.then(|| self.rng.u32(..length));
+        for place in 0..length {
             self.pause(2);
+            if appends_at == Some(place) {
+                let statement = self.write(session, Verb::Append);
+                self.run_inside(session, statement)?;
+                continue;
+            }
             match self.rng.u32(..1000) {
                 0..6 => self.meddle(session),
                 6..18 => self.use_blob(session, true)?,
@@ -187,9 +197,13 @@ impl<'a> Actor<'a> {
     fn interrupt_a_query(&mut self, session: &mut Session) -> Option<()> {
         let query = self.write(session, Verb::Select);
         session.db.progress_handler(self.rng.i32(1..60), Some(|| true)).unwrap();
-        let outcome = self.run_inside(session, query);
+        let mut answer = session.run(&query);
         session.db.progress_handler(0, None::<fn() -> bool>).unwrap();
-        outcome
+        // That may be all that SQLite says if it is interrupted as it prepares the query.
+        if answer.error == Some(ffi::SQLITE_ERROR) {
+            answer.error = Some(ffi::SQLITE_INTERRUPT);
+        }
+        self.note(Operation::Run(query), answer)
     }
 
     /// Does what an application may do to its connection at any time.
@@ -278,7 +292,9 @@ impl<'a> Actor<'a> {
     }
 
     fn write(&mut self, session: &Session, verb: Verb) -> Query {
-        let shape = self.rng.u64(self.stage.shapes.clone()).wrapping_mul(16) + verb as u64;
+        let Range { start, end } = self.stage.shapes;
+        let end = if self.stage.is_regular && matches!(verb, Verb::Append) { start + 2 } else { end };
+        let shape = self.rng.u64(start..end).wrapping_mul(16) + verb as u64;
         Author::new(&self.stage.schema, shape, &mut self.rng, session.db.last_insert_rowid()).write(verb)
     }
 

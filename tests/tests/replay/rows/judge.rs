@@ -53,12 +53,25 @@ pub struct Judge<'a> {
 #[derive(Default)]
 struct Script {
     has_own_sign: bool,
-    /// The tables whose ids are dictated, and the inserts that the step was told of.
+    /// The tables whose ids are dictated, and the edits that the step was told of.
     tables: Vec<String>,
-    inserts: Vec<Edit>,
+    edits: Vec<Edit>,
     calls: usize,
     /// The ids that have been dictated in this attempt.
     dictated: Vec<(String, i64)>,
+}
+
+impl Attempt {
+    /// For one that made no version: whether it tried to write, and has not been told that it committed.
+    fn may_have_other_ids(&self) -> bool {
+        let has = |test: fn(&Query, &Answer) -> bool| {
+            self.steps
+                .iter()
+                .any(|step| matches!(&step.operation, Operation::Run(query) if test(query, &step.answer)))
+        };
+        has(|query, _| query.is_edit())
+            && !has(|query, answer| ["COMMIT", "RELEASE t"].contains(&&*query.sql) && answer.error.is_none())
+    }
 }
 
 impl<'a> Judge<'a> {
@@ -94,12 +107,8 @@ impl<'a> Judge<'a> {
         if let Place::Made(_) = attempt.place {
             return self.play(attempt, self.loose.clone()).and_then(|()| self.check_loose_ids(attempt));
         }
-        let is_edit = |step: &Step| matches!(&step.operation, Operation::Run(query) if query.is_edit());
         let all = self.schema.tables.iter().map(|table| table.name.clone());
-        self.play(
-            attempt,
-            if attempt.steps.iter().any(is_edit) { all.collect() } else { self.loose.clone() },
-        )?;
+        self.play(attempt, if attempt.may_have_other_ids() { all.collect() } else { self.loose.clone() })?;
         if let Some((table, id)) = self.script.lock().unwrap().dictated.first() {
             let highest = self.session.db.number(&format!("SELECT coalesce(max(rowid), 0) FROM {table}"));
             self.counts.add("failed attempts whose ids left a gap", u64::from(*id > highest + 1));
@@ -199,9 +208,11 @@ impl<'a> Judge<'a> {
         Ok(())
     }
 
-    /// No id that SQLite picks in a commit has been saved before.
+    /// No id that SQLite picks in a commit has been picked and saved before.
     fn check_loose_ids(&mut self, attempt: &Attempt) -> Result<(), String> {
-        let edits = attempt.steps.iter().flat_map(|step| &step.answer.edits);
+        // SQLite does not raise the sequence for the rows that a statement has left behind as it failed.
+        let answers = attempt.steps.iter().map(|step| &step.answer).filter(|answer| answer.error.is_none());
+        let edits = answers.flat_map(|answer| &answer.edits);
         let inserted: HashSet<_> = edits
             .filter(|edit| edit.is_insert && self.loose.contains(&edit.table))
             .map(|edit| (edit.table.clone(), edit.rowid))
@@ -216,7 +227,7 @@ impl<'a> Judge<'a> {
                 !step.answer.edits.iter().any(|it| it.is_insert && (&it.table, it.rowid) == (table, *rowid))
             });
             self.counts.add("loose ids", u64::from(is_saved && is_picked));
-            if is_saved && !self.saved_ids.insert(id.clone()) && is_picked {
+            if is_saved && is_picked && !self.saved_ids.insert(id.clone()) {
                 return Err(format!("{table} has had the id {rowid} before"));
             }
             if is_saved && is_picked && is_uncounted {
@@ -230,7 +241,7 @@ impl<'a> Judge<'a> {
 impl Script {
     /// Gets ready for a step, and says whether any ids are dictated.
     fn cue(&mut self, step: &Step) -> bool {
-        self.inserts = step.answer.edits.iter().filter(|edit| edit.is_insert).cloned().collect();
+        self.edits = step.answer.edits.clone();
         (self.has_own_sign, self.calls) = (step.has_own_sign, 0);
         !self.tables.is_empty()
     }
@@ -238,15 +249,16 @@ impl Script {
     /// The id for a table's next row, after the judge's own edits so far. `None` leaves it to SQLite.
     fn new_id(&mut self, table: String, is_batch: bool, so_far: &[Edit]) -> Option<i64> {
         self.tables.contains(&table).then_some(())?;
-        let is_here = |edit: &&Edit| edit.is_insert && edit.table == table;
-        let place = if is_batch { self.calls } else { so_far.iter().filter(is_here).count() };
+        let is_here = |edit: &Edit| edit.is_insert && edit.table == table;
+        let place = if is_batch { self.calls } else { so_far.iter().filter(|edit| is_here(edit)).count() };
         self.calls += usize::from(is_batch);
-        let id = self
-            .inserts
-            .iter()
-            .filter(is_here)
-            .nth(place)
-            .map_or(UNUSED_ID - place as i64, |edit| edit.rowid);
+        let next = self.edits.iter().enumerate().filter(|(_, edit)| is_here(edit)).nth(place);
+        // An id whose row has yet to be deleted is meant for a later insert. This one is going to be skipped.
+        let is_free = |(at, insert): &(usize, &Edit)| {
+            let until_then = self.edits.get(so_far.len()..*at).unwrap_or_default();
+            until_then.iter().all(|edit| (&edit.table, edit.rowid) != (&insert.table, insert.rowid))
+        };
+        let id = next.filter(is_free).map_or(UNUSED_ID - place as i64, |(_, edit)| edit.rowid);
         self.dictated.push((table, id));
         Some(id)
     }

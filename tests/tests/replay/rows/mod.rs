@@ -41,6 +41,8 @@ pub struct Stage {
     schema: Schema,
     ids: Ids,
     verbs: &'static [Verb],
+    /// Whether each transaction also has one `Append`, so that its ids can be foretold and tickets stand in line.
+    is_regular: bool,
     /// The seeds of the statements' texts. With few, habits form and ids are foretold.
     shapes: Range<u64>,
     pauses: Pauses,
@@ -105,11 +107,16 @@ fn play_round(pagefold: &RwLock<Pagefold>, order: Order, upheaval: Upheaval, see
     let (mut rng, name) = (Rng::with_seed(seed), format!("round-{seed}"));
     let (uri, actors) = (pagefold.read().unwrap().uri(&name), rng.usize(2..8));
     let command = |arguments: &[&str]| pagefold.read().unwrap().command(arguments);
-    let schema = Schema::new(&mut rng);
+    let (schema, is_regular) = (Schema::new(&mut rng), rng.u32(..5) < 2);
     let stage = Stage {
         ids: if schema.has_sequences() && seed.is_multiple_of(3) { Ids::Loose } else { Ids::Exact },
         schema,
-        verbs: pick(&mut rng, &MIXES),
+        verbs: if is_regular {
+            &[Select, Select, Select, Update, Update, Update, Delete]
+        } else {
+            pick(&mut rng, &MIXES)
+        },
+        is_regular,
         shapes: seed << 16..(seed << 16) + pick(&mut rng, &[2, 6, 20, 60]),
         pauses: Pauses::new(order, actors, rng.fork()),
     };

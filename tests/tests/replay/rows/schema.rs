@@ -197,8 +197,10 @@ impl Table {
         let uniqueness = if rng.bool() { format!("UNIQUE {clause}") } else { String::new() };
         let parent = rng.usize(..=number);
         let actions = ["NO ACTION", "NO ACTION", "CASCADE", "CASCADE", "SET NULL", "SET DEFAULT", "RESTRICT"];
+        // SQLite 3.40 overlooks a broken key of that kind if REPLACE is given a rowid, as it is by the judge.
+        let may_refer_to_itself = kind == WithoutRowid || rusqlite::version_number() >= 3_041_000;
         let reference = match rng.u32(..if parent == number { 8 } else { 3 }) {
-            0 | 1 => format!(
+            0 | 1 if parent < number || may_refer_to_itself => format!(
                 "REFERENCES t{parent}(id) ON DELETE {} ON UPDATE {} {}",
                 pick(rng, &actions),
                 pick(rng, &actions),

@@ -90,7 +90,7 @@ impl<'a> Author<'a> {
             Verb::ReadSequence => format!("SELECT seq FROM sqlite_sequence WHERE name = '{}'", table.name),
             Verb::WriteSequence => self.write_sequence(table),
         };
-        let most_rows = if self.dice.u32(..6) == 0 { self.dice.usize(1..3) } else { usize::MAX };
+        let most_rows = if self.dice.u32(..5) == 0 { pick(self.dice, &[1, 1, 1, 2]) } else { usize::MAX };
         Query { sql, values: self.values, most_rows, is_kept: !self.has_literals }
     }
 
