@@ -1,7 +1,9 @@
-//! Cases in which validation by rows could give a wrong answer. Most were found by the serial replay.
+//! Cases in which validation by rows could give a wrong answer. Some were found by the serial replay. Each of the
+//! others fails if a rule that the replay seldom reaches is taken out: see `scripts/break-rules`.
 
 use pagefold_tests::{Pagefold, Sql, is_busy};
 use rusqlite::Connection;
+use rusqlite::functions::FunctionFlags;
 use rusqlite::trace::{TraceEvent, TraceEventCodes};
 
 /// A server that validates every writer by rows and makes none wait, and two connections to a database there.
@@ -43,7 +45,22 @@ fn rows_can_be_forced_on_a_lone_writer() {
 /// Two rows with a counter, and a table for new ids.
 const COUNTERS: &str =
     "CREATE TABLE t(id INTEGER PRIMARY KEY, n CHECK (n < 10)); INSERT INTO t VALUES (1, 0), (2, 0);
-                        CREATE TABLE u(id INTEGER PRIMARY KEY, n); INSERT INTO u VALUES (1, 0)";
+     CREATE TABLE u(id INTEGER PRIMARY KEY, n); INSERT INTO u VALUES (1, 0)";
+
+/// Has `db` change row 1 of `t` after `first`, and then move to a version in which `other` has set row 2 to 7.
+fn write_and_move(db: &Connection, other: &Connection, first: &str) {
+    db.run(&format!("BEGIN IMMEDIATE; {first}; UPDATE t SET n = 1 WHERE id = 1"));
+    other.run("BEGIN; UPDATE t SET n = 7 WHERE id = 2; UPDATE u SET n = 7 WHERE id = 1; COMMIT");
+    db.run("INSERT INTO u(n) VALUES (0)");
+    assert_eq!(db.stat("snapshot_moves"), 1);
+}
+
+/// Asserts that row 2 of `t` is not seen as it was before it was set to 7.
+#[track_caller]
+fn assert_not_stale(db: &Connection) {
+    let seen = db.query_row("SELECT n FROM t WHERE id = 2", [], |row| row.get::<_, i64>(0));
+    assert!(seen == Ok(7) || seen.as_ref().is_err_and(is_busy), "{seen:?}");
+}
 
 #[test]
 fn a_snapshot_does_not_move_to_where_another_has_taken_an_id_that_it_was_given() {
@@ -70,10 +87,7 @@ fn an_undone_id_is_not_confirmed_at_a_snapshot_from_which_the_highest_row_has_go
 fn a_rollback_to_a_savepoint_that_is_not_heard_of_never_brings_back_an_older_snapshot() {
     for is_cache_warm in [false, true] {
         let (_pagefold, mut db, other) = two_writers(COUNTERS);
-        db.run("BEGIN IMMEDIATE; SAVEPOINT s; UPDATE t SET n = 1 WHERE id = 1");
-        other.run("BEGIN; UPDATE t SET n = 7 WHERE id = 2; UPDATE u SET n = 7; COMMIT");
-        db.run("INSERT INTO u(n) VALUES (0)");
-        assert_eq!(db.stat("snapshot_moves"), 1);
+        write_and_move(&db, &other, "SAVEPOINT s");
         if is_cache_warm {
             let mut query = db.prepare("VALUES ((SELECT sum(n) FROM t), (SELECT sum(n) FROM u))").unwrap();
             assert_eq!(query.query_map([], |_| Ok(())).unwrap().count(), 1);
@@ -126,4 +140,235 @@ assert db.in_transaction
     pagefold_tests::output(
         pagefold.client("/usr/bin/python3").args(["-c", PROGRAM]).arg(pagefold_tests::extension()),
     );
+}
+
+/// Asserts that a transaction's commit is refused.
+#[track_caller]
+fn assert_loses(db: &Connection) {
+    assert!(db.execute_batch("COMMIT").is_err_and(|error| is_busy(&error)), "it should have lost");
+    db.run("ROLLBACK");
+}
+
+/// Has `db` do `mine`, and `other` commit `theirs` before `db` commits, which must fail.
+#[track_caller]
+fn assert_conflict(setup: &str, mine: &str, theirs: &str) {
+    let (_pagefold, db, other) = two_writers(setup);
+    db.run(&format!("BEGIN IMMEDIATE; {mine}"));
+    other.run(theirs);
+    assert_loses(&db);
+}
+
+#[test]
+fn a_row_is_validated_whole_though_only_its_key_was_read_at_first() {
+    let mine = "SELECT 1 FROM t WHERE id = 1; UPDATE u SET n = (SELECT n + 1 FROM t WHERE id = 1)";
+    assert_conflict(COUNTERS, mine, "UPDATE t SET n = 1 WHERE id = 1");
+}
+
+#[test]
+fn a_row_that_is_overwritten_with_what_it_held_is_validated() {
+    let mine = "UPDATE t SET n = 0 WHERE id = 1; UPDATE u SET n = 1";
+    assert_conflict(COUNTERS, mine, "UPDATE t SET n = 1 WHERE id = 1");
+}
+
+const LONG_ROW: &str =
+    "CREATE TABLE t(id INTEGER PRIMARY KEY, v); INSERT INTO t VALUES (1, printf('%.9000c', 'a'));
+     CREATE TABLE u(id INTEGER PRIMARY KEY, n); INSERT INTO u VALUES (1, 0)";
+const NEW_ENDING: &str = "UPDATE t SET v = substr(v, 2) || 'b' WHERE id = 1";
+
+#[test]
+fn the_end_of_a_long_row_is_validated() {
+    // A writer that is validated by pages overwrites it in place, and leaves its cell as it was.
+    let in_place = format!("BEGIN; CREATE TEMP TABLE scratch(x); {NEW_ENDING}; COMMIT");
+    assert_conflict(LONG_ROW, "UPDATE u SET n = (SELECT substr(v, -1) FROM t WHERE id = 1)", &in_place);
+}
+
+#[test]
+fn a_change_to_the_end_of_a_long_row_is_saved() {
+    let (_pagefold, db, other) = two_writers(LONG_ROW);
+    db.run(NEW_ENDING);
+    assert_eq!((other.text("SELECT substr(v, -1) FROM t"), db.stat("row_commits") > 0), ("b".into(), true));
+}
+
+const SEQUENCE: &str = "CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO t VALUES (1), (5)";
+
+#[test]
+fn a_sequence_that_is_lowered_meanwhile_is_not_left_below_a_new_row() {
+    let lower = "UPDATE sqlite_sequence SET seq = 1";
+    assert_conflict(SEQUENCE, "INSERT INTO t VALUES (3)", lower);
+}
+
+#[test]
+fn a_loose_id_is_not_saved_once_another_has_picked_it() {
+    let (pagefold, db, mut other) = two_writers(SEQUENCE);
+    pagefold.command(&["set", "db", "ids", "loose"]);
+    db.run("BEGIN IMMEDIATE; INSERT INTO t VALUES (NULL)");
+    // A statement that is not heard of takes the next id, as SQLite always does.
+    other.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
+    other.run("INSERT INTO t VALUES (NULL); DELETE FROM t WHERE id > 5");
+    assert_eq!(db.last_insert_rowid(), other.last_insert_rowid());
+    assert_loses(&db);
+}
+
+#[test]
+fn a_loose_id_is_not_saved_under_the_next_owner() {
+    let (mut pagefold, db, _) = two_writers(SEQUENCE);
+    pagefold.command(&["set", "db", "ids", "loose"]);
+    db.run("BEGIN IMMEDIATE; INSERT INTO t VALUES (NULL)");
+    pagefold.kill();
+    pagefold.start();
+    assert_loses(&db);
+}
+
+#[test]
+fn a_blob_that_misses_its_row_between_the_rows_of_a_query_is_validated() {
+    // Without memory mapping, SQLite does not call the file for each page of a query.
+    for begin in ["BEGIN IMMEDIATE", "BEGIN IMMEDIATE; PRAGMA mmap_size = 0"] {
+        let (_pagefold, db, other) = two_writers(COUNTERS);
+        db.run(begin);
+        let mut query = db.prepare("SELECT id FROM t WHERE id IN (1, 2)").unwrap();
+        let mut rows = query.query([]).unwrap();
+        rows.next().unwrap();
+        assert!(db.blob_open("main", "t", "n", 3, true).is_err());
+        while rows.next().unwrap().is_some() {}
+        db.run("UPDATE u SET n = 1");
+        other.run("INSERT INTO t VALUES (3, 0)");
+        assert_loses(&db);
+    }
+}
+
+#[test]
+fn a_statement_that_is_validated_by_pages_depends_on_the_rows_beside_the_transactions_own() {
+    let mine = "UPDATE t SET n = 1 WHERE id = 1; VALUES ((SELECT n FROM t WHERE id = 2))";
+    assert_conflict(COUNTERS, mine, "UPDATE t SET n = 1 WHERE id = 2");
+}
+
+#[test]
+fn a_function_that_the_application_has_replaced_is_not_taken_for_sqlites() {
+    let (_pagefold, db, other) = two_writers(COUNTERS);
+    db.create_scalar_function("abs", 1, FunctionFlags::empty(), |_| Ok(2)).unwrap();
+    db.run("BEGIN IMMEDIATE; UPDATE u SET n = (SELECT n + 1 FROM t WHERE id = abs(1))");
+    other.run("UPDATE t SET n = 1 WHERE id = 2");
+    assert_loses(&db);
+}
+
+#[test]
+fn keys_in_utf_16_are_validated() {
+    let setup = "PRAGMA encoding = 'UTF-16le'; CREATE TABLE t(k PRIMARY KEY) WITHOUT ROWID;
+                 CREATE TABLE u(id INTEGER PRIMARY KEY, n); INSERT INTO u VALUES (1, 0)";
+    let mine = "UPDATE u SET n = 1 + (SELECT count(*) FROM t WHERE k = 'ab')";
+    assert_conflict(setup, mine, "INSERT INTO t VALUES ('ab')");
+}
+
+#[test]
+fn a_statement_that_was_prepared_for_another_schema_is_not_trusted() {
+    let (_pagefold, db, other) = two_writers(COUNTERS);
+    let mut statement = db.prepare("UPDATE t SET n = n + 1 WHERE id = 1").unwrap();
+    statement.execute([]).unwrap();
+    other.run("CREATE TRIGGER copy AFTER UPDATE ON t BEGIN UPDATE u SET n = new.n; END");
+    db.run("BEGIN");
+    statement.execute([]).unwrap();
+    db.run("COMMIT");
+    assert_eq!(other.number("SELECT n FROM u"), 2);
+}
+
+#[test]
+fn a_savepoint_that_a_function_opens_keeps_the_writes_before_it() {
+    const PROGRAM: &str = r#"
+import sqlite3, sys
+loader = sqlite3.connect(":memory:")
+loader.enable_load_extension(True)
+loader.load_extension(sys.argv[1])
+db = sqlite3.connect("file:db?vfs=pagefold", uri=True, isolation_level=None)
+db.create_function("run", 1, lambda sql: db.execute(sql).rowcount)
+db.executescript("SELECT * FROM sqlite_schema; BEGIN IMMEDIATE; UPDATE t SET n = 1 WHERE id = 1")
+db.executescript("SELECT run('SAVEPOINT s'); UPDATE t SET n = 2 WHERE id = 2; ROLLBACK TO s; COMMIT")
+"#;
+    let (pagefold, db, _) = two_writers(COUNTERS);
+    pagefold_tests::output(
+        pagefold.client("/usr/bin/python3").args(["-c", PROGRAM]).arg(pagefold_tests::extension()),
+    );
+    assert_eq!(db.number("SELECT sum(n) FROM t"), 1);
+}
+
+/// Leaves `first` in a transaction with the ticket for id 6 of `t`, so that the next is 7.
+fn line_for_ids(turn_lease: &str) -> (Pagefold, Connection, Connection) {
+    let pagefold = Pagefold::serve_with(&["--force-rows", "--turn-lease", turn_lease]);
+    let (first, second) = (pagefold.open("db"), pagefold.open("db"));
+    first.run("CREATE TABLE t(id INTEGER PRIMARY KEY, n); INSERT INTO t VALUES (1, 0)");
+    // The process learns that such a transaction takes one id.
+    for db in [&first, &second, &first, &second] {
+        db.run("BEGIN IMMEDIATE; INSERT INTO t(n) VALUES (0); COMMIT");
+    }
+    first.run("BEGIN IMMEDIATE; INSERT INTO t(n) VALUES (0)");
+    (pagefold, first, second)
+}
+
+#[test]
+fn the_row_that_marks_a_ticket_is_gone_after_its_statement() {
+    let (_pagefold, _first, second) = line_for_ids("60s");
+    second.run("BEGIN IMMEDIATE; INSERT INTO t(n) VALUES (0)");
+    assert_eq!(second.text("VALUES ((SELECT group_concat(id) FROM t WHERE id > 4))"), "5,7");
+}
+
+#[test]
+fn no_statement_sees_the_row_that_marks_its_ticket() {
+    // With no lease there are no locks, for which the second would wait.
+    let (_pagefold, first, second) = line_for_ids("0");
+    first.run("ROLLBACK");
+    second.run(
+        "CREATE TRIGGER counted AFTER INSERT ON t
+         BEGIN UPDATE t SET n = (SELECT count(*) FROM t) WHERE id = new.id; END",
+    );
+    first.run("SELECT * FROM t; BEGIN IMMEDIATE; INSERT INTO t(n) VALUES (0)");
+    second.run("BEGIN IMMEDIATE; INSERT INTO t(n) VALUES (0)");
+    assert_eq!(second.number("VALUES ((SELECT max(n) FROM t))"), 6);
+}
+
+#[test]
+fn a_rollback_to_a_savepoint_keeps_the_snapshot_that_it_has_moved_to() {
+    let (_pagefold, db, other) = two_writers(COUNTERS);
+    write_and_move(&db, &other, "SAVEPOINT s");
+    db.run("ROLLBACK TO s");
+    assert_eq!(db.text("SELECT group_concat(n) FROM t"), "0,7");
+}
+
+#[test]
+fn a_cursor_that_outlives_a_rollback_is_shown_no_older_snapshot() {
+    let (_pagefold, db, other) = two_writers(COUNTERS);
+    write_and_move(&db, &other, "SELECT * FROM t WHERE id = 1");
+    let mut query = db.prepare("SELECT * FROM t").unwrap();
+    let mut rows = query.query([]).unwrap();
+    rows.next().unwrap();
+    db.run("ROLLBACK");
+    assert_not_stale(&db);
+}
+
+#[test]
+fn a_cursor_that_outlives_a_commit_is_shown_no_page_that_never_was() {
+    let (_pagefold, db, other) = two_writers(COUNTERS);
+    db.run("BEGIN IMMEDIATE; UPDATE t SET n = 1 WHERE id = 1");
+    other.run("UPDATE t SET n = 7 WHERE id = 2");
+    let mut query = db.prepare("VALUES ((SELECT n FROM u))").unwrap();
+    let mut rows = query.query([]).unwrap();
+    rows.next().unwrap();
+    if db.execute_batch("COMMIT").is_ok() {
+        assert_not_stale(&db);
+    }
+}
+
+#[test]
+fn pages_that_sqlite_has_not_allocated_are_never_committed_as_pages() {
+    let (_pagefold, db, other) = two_writers(COUNTERS);
+    write_and_move(&db, &other, "INSERT INTO u VALUES (-1, zeroblob(20000))");
+    let _ = db.execute_batch("INSERT INTO u VALUES (-2, zeroblob(20000)); PRAGMA user_version = 1; COMMIT");
+    other.check();
+}
+
+#[test]
+fn a_page_that_sqlite_will_not_write_out_undoes_no_commit() {
+    let (_pagefold, db, other) = two_writers(COUNTERS);
+    db.run("PRAGMA cache_spill = off; BEGIN IMMEDIATE; UPDATE t SET n = 1 WHERE id = 1");
+    other.run("BEGIN; UPDATE t SET n = 7 WHERE id = 2; UPDATE u SET n = 7; COMMIT");
+    let _ = db.execute_batch("INSERT INTO u(n) VALUES (0); COMMIT");
+    assert_not_stale(&other);
 }
