@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use pagefold_tests::Sql;
 use rusqlite::functions::{Context, FunctionFlags};
 use rusqlite::types::ValueRef;
-use rusqlite::{Connection, Rows};
+use rusqlite::{Connection, Rows, ffi};
 
 use super::Ids;
 use super::schema::{Kind, Schema};
@@ -180,6 +180,7 @@ impl<'a> Judge<'a> {
                 {
                     continue;
                 }
+                Operation::Run(query) if is_dictating && self.rests_on_unknown_id(query, found) => continue,
                 Operation::Run(query) => {
                     // A rowid in the text can make SQLite check a foreign key after the insert, and not before.
                     let has_failed_early = found.error.is_some() && found.edits.is_empty();
@@ -208,11 +209,19 @@ impl<'a> Judge<'a> {
         Ok(())
     }
 
-    /// No id that SQLite picks in a commit has been picked and saved before.
+    /// Whether a new row was refused for its parent, which with another id it might itself have been.
+    fn rests_on_unknown_id(&self, query: &Query, found: &Answer) -> bool {
+        let mut tables = self.schema.tables.iter().enumerate();
+        found.error == Some(ffi::SQLITE_CONSTRAINT_FOREIGNKEY)
+            && found.edits.is_empty()
+            && tables.any(|(number, it)| {
+                it.parent == number && query.sql.contains(&format!("new_id('{}'", it.name))
+            })
+    }
+
+    /// No id that SQLite picks in a commit has been saved before.
     fn check_loose_ids(&mut self, attempt: &Attempt) -> Result<(), String> {
-        // SQLite does not raise the sequence for the rows that a statement has left behind as it failed.
-        let answers = attempt.steps.iter().map(|step| &step.answer).filter(|answer| answer.error.is_none());
-        let edits = answers.flat_map(|answer| &answer.edits);
+        let edits = attempt.steps.iter().flat_map(|step| &step.answer.edits);
         let inserted: HashSet<_> = edits
             .filter(|edit| edit.is_insert && self.loose.contains(&edit.table))
             .map(|edit| (edit.table.clone(), edit.rowid))
@@ -227,7 +236,7 @@ impl<'a> Judge<'a> {
                 !step.answer.edits.iter().any(|it| it.is_insert && (&it.table, it.rowid) == (table, *rowid))
             });
             self.counts.add("loose ids", u64::from(is_saved && is_picked));
-            if is_saved && is_picked && !self.saved_ids.insert(id.clone()) {
+            if is_saved && !self.saved_ids.insert(id.clone()) && is_picked {
                 return Err(format!("{table} has had the id {rowid} before"));
             }
             if is_saved && is_picked && is_uncounted {
