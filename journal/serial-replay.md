@@ -23,6 +23,8 @@ one seek. There are three ways to run:
 - **Turns.** Free threads and the usual scheduler.
 - **Tiny caches.** Free threads, no turns, and a client cache of 12 KB.
 
+Validation by rows has [a replay of its own](replay-of-rows.md).
+
 ## A million transactions
 
 `scripts/replay` at 02878c6, 520 rounds each way, 22 minutes on a machine that was busy with other work.
