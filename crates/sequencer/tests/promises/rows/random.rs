@@ -24,6 +24,8 @@ fn nobody_waits_for_ever_no_guarantee_is_broken_and_no_exact_id_is_skipped() {
         });
         assert!(is_drained, "seed {seed}: some wait for ever: {:?}", run.clients);
 
+        // A writer that has begun again is no longer waiting for its last commit to be durable.
+        run.db.flush();
         let Run { db, increments, .. } = &run;
         assert_eq!(db.rows(COUNTS).iter().map(|(_, count)| count).sum::<i64>(), *increments, "seed {seed}");
         for table in [ORDERS, ITEMS] {
