@@ -4,7 +4,7 @@ use std::io::Write;
 
 use pagefold_format::btree::{self, Interior, Tree};
 use pagefold_format::row::Value;
-use pagefold_format::tree::{Action, BTree, Bound, Change, Digest, KeyRange};
+use pagefold_format::tree::{Action, BTree, Bound, Change, Column, Digest, KeyRange};
 use pagefold_format::{CommitId, DatabaseId, Delta, Epoch, Page, PageNo, PageSize, Version, record};
 use pagefold_protocol::admin::Manage;
 use pagefold_protocol::rows::{Acquire, Guarantee, LockMode, Need, Needs, RangeRead, Rows};
@@ -183,6 +183,27 @@ fn trees_that_loop_or_share_their_pages_come_to_an_end() {
         assert_lost(attacker.ask(Step::CommitRows(attacker.empty_commit(), rows)));
         assert_lost(attacker.change(vec![change(TABLE, Action::Delete, 1, 0); 2]));
     }
+    attacker.assert_no_harm();
+}
+
+#[test]
+fn short_changes_that_are_each_compared_with_a_huge_key_are_too_much_work() {
+    let mut attacker = Attacker::start(&[]);
+    let entry = |value| Change {
+        tree: BTree { root: INDEX, order: [Column::default()].into_iter().collect() },
+        action: Action::Insert,
+        rowid: 0,
+        record: record::encode([value]),
+    };
+    let huge = vec![b'z'; 400_000];
+    let changes = |count| {
+        [entry(Value::Text(&huge))]
+            .into_iter()
+            .chain((0..count).map(|key| entry(Value::Integer(key))))
+            .collect()
+    };
+    assert_lost(attacker.change(changes(1000)));
+    assert!(matches!(attacker.change(changes(10)), Ok(Reply::Saved { .. })));
     attacker.assert_no_harm();
 }
 

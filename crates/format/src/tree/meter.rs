@@ -19,6 +19,8 @@ struct Metered<P>(Meter, P);
 impl Meter {
     /// Enough to read, or to change, the most rows that one transaction may. It is a few hundredths of a second.
     pub const TRANSACTION: Self = Self(32 << 20);
+    /// Enough to find a table's highest id, among thousands of tables.
+    pub const FLOOR: Self = Self(2 << 20);
 
     /// For [`Pages::spend`].
     pub fn spend(&mut self, steps: usize) -> Result<(), Error> {

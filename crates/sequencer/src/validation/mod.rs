@@ -32,7 +32,7 @@ mod space;
 
 use foldhash::HashMap;
 use pagefold_format::btree::Node;
-use pagefold_format::tree::{self, Pages};
+use pagefold_format::tree::{self, Meter, Pages};
 use pagefold_format::{Checksum, Page, PageNo, PageSet, Shape, Version};
 use pagefold_protocol::rows::{Counter, Floor, Rows};
 use pagefold_protocol::transaction::{Changes, Footprint, Patch};
@@ -173,7 +173,7 @@ impl Ledger {
         is_for_loose_ids: bool,
         past: &impl Past,
     ) -> Result<i64, Rejection> {
-        let floor = rows::floor_of(counter, &mut self.newest_pages(past))?;
+        let floor = rows::floor_of(counter, &mut Meter::FLOOR.on(self.newest_pages(past)))?;
         if is_for_loose_ids {
             self.loose_ids.observe(counter.table, floor);
         }

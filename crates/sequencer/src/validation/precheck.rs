@@ -4,7 +4,7 @@
 //! may first do both on a durable version, noting the pages that each part reads. A part whose pages are unchanged in
 //! the newest version would come out the same there, and is not done again.
 
-use pagefold_format::tree::{self, Draft, Pages};
+use pagefold_format::tree::{self, Draft, Meter, Pages};
 use pagefold_format::{Page, PageNo, PageSize, Version};
 use pagefold_protocol::rows::{MOST_ROWS, RangeRead, Rows};
 
@@ -39,16 +39,23 @@ struct Recorder<'a, P> {
     version: Version,
     pages: Vec<PageNo>,
     reads_left: usize,
+    meter: Meter,
 }
 
 impl Precheck {
     /// Does what can be done with the pages of a durable version that are in memory.
     pub fn new(rows: &Rows, version: Version, page_size: PageSize, past: &impl Past) -> Self {
-        let mut recorder = Recorder { past, version, pages: Vec::new(), reads_left: MOST_PAGE_READS };
+        let mut recorder = Recorder {
+            past,
+            version,
+            pages: Vec::new(),
+            reads_left: MOST_PAGE_READS,
+            meter: Meter::TRANSACTION,
+        };
         let mut precheck = Self { version, ..Self::default() };
         let mut rows_left = MOST_ROWS;
         for (place, RangeRead { tree, range, keys_only, digest }) in rows.ranges.iter().enumerate() {
-            let found = tree.digest(range, *keys_only, &mut rows_left, &mut recorder);
+            let found = tree.digest(range, *keys_only, &mut rows_left, &mut &mut recorder);
             let pages = recorder.take();
             if found == Ok(*digest) {
                 precheck.ranges.push((place, pages));
@@ -59,7 +66,7 @@ impl Precheck {
         roots.dedup();
         let mut pages_left = MOST_EDITED_BYTES / page_size.bytes();
         for root in roots.into_iter().take(MOST_TREES) {
-            let mut draft = Draft::new(|number| recorder.page(number), page_size, std::iter::empty());
+            let mut draft = Draft::new(&mut recorder, page_size, std::iter::empty());
             let mut changes = rows.changes.iter().filter(|change| change.tree.root == root);
             let is_done = changes.all(|change| draft.apply(change).is_ok() && draft.weight() <= pages_left);
             pages_left = pages_left.saturating_sub(draft.weight());
@@ -100,10 +107,14 @@ impl<P> Recorder<'_, P> {
     }
 }
 
-impl<P: Past> Pages for Recorder<'_, P> {
+impl<P: Past> Pages for &mut Recorder<'_, P> {
     fn page(&mut self, number: PageNo) -> Result<Page, tree::Error> {
         self.reads_left = self.reads_left.checked_sub(1).ok_or(tree::Error::TooLarge)?;
         self.pages.push(number);
         self.past.page(number, self.version).ok_or(tree::Error::Missing(number))
+    }
+
+    fn spend(&mut self, steps: usize) -> Result<(), tree::Error> {
+        self.meter.spend(steps)
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use foldhash::HashMap;
-use pagefold_format::tree::{self, BTree, Draft, Edits, Pages, SequenceRow};
+use pagefold_format::tree::{self, BTree, Draft, Edits, Meter, Pages, SequenceRow};
 use pagefold_format::{Page, PageNo, PageSet, PageSize};
 use pagefold_protocol::rows::{Counter, Floor, MOST_ROWS, RangeRead, Rows, Sequence};
 
@@ -11,8 +11,6 @@ use super::{Precheck, Rejection, Rewrite};
 
 /// The most bytes of pages that one commit's changes may write and free.
 pub const MOST_EDITED_BYTES: usize = 8 << 20;
-/// The most times that judging one commit may ask for a page.
-const MOST_PAGE_READS: usize = 64 * 1024;
 /// Loose ids that others have used are remembered in this many runs for each table, and for this many tables.
 const MOST_RUNS: usize = 64;
 const MOST_TABLES: usize = 4096;
@@ -47,18 +45,16 @@ pub fn check(
     page_size: PageSize,
     vacancies: impl Iterator<Item = PageNo>,
 ) -> Result<RowEdits, Rejection> {
-    let mut reads_left = MOST_PAGE_READS;
-    let mut pages = |number| {
-        reads_left = reads_left.checked_sub(1).ok_or(tree::Error::TooLarge)?;
-        newest.page(number)
-    };
+    let mut pages = Meter::TRANSACTION.on(|number| newest.page(number));
     let unchecked = rows.ranges.iter().enumerate().filter(|(place, _)| !precheck.has_range(*place));
     check_ranges(unchecked.map(|(_, range)| range), &mut pages)?;
     rows.floors.iter().try_for_each(|floor| check_floor(floor, loose_ids, &mut pages))?;
 
     let ready = precheck.trees();
     let weight: usize = ready.iter().map(|tree| tree.edits.pages().count()).sum();
-    let mut draft = Draft::new(pages, page_size, vacancies);
+    // The changes have a meter of their own, since a guarantee is given on the reads alone.
+    drop(pages);
+    let mut draft = Draft::new(Meter::TRANSACTION.on(newest), page_size, vacancies);
     for change in rows.changes.iter().filter(|change| ready.iter().all(|it| it.root != change.tree.root)) {
         draft.apply(change).map_err(blame(change.tree.root))?;
         if (weight + draft.weight()) * page_size.bytes() > MOST_EDITED_BYTES {
