@@ -138,7 +138,8 @@ dozens of timeouts. It is now charged for the time. That came from reading the c
 
 One case is left, and the exhaustive run shows it. If an application has its own trace callback, is told by the outermost
 `RELEASE` that the outcome is unknown, and repeats that `RELEASE`, the second succeeds whatever was saved. It calls no file, and
-does the same after an I/O error on a local one.
+does the same after an I/O error on a local one. So the connection's next use of the database fails too, and says why. It does that
+even if the application has rolled back properly, since nothing tells the two apart.
 
 The test was wrong once too. It first demanded that the application hear of every refused request. But SQLite may start
 over by itself, through the busy handler or by loading the schema again, and then nothing has failed. That now passes if the
