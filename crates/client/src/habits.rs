@@ -18,10 +18,6 @@ const ALWAYS: f32 = 0.92;
 /// One that does so this often is given a view that can move, in case it does.
 const SOMETIMES: f32 = 0.05;
 const MEMORY: f32 = 32.0;
-/// If those that only might have written lose this often when they do, the next so many claim pages from the start.
-const OFTEN_LOST: f32 = 0.5;
-const LOSS_MEMORY: f32 = 4.0;
-const EAGER_FOR: u16 = 512;
 
 /// What a transaction is expected to do. This is a hint for scheduling; safety never rests on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,31 +45,11 @@ struct Habit {
     share: f32,
     /// How many transactions the share stands for.
     weight: f32,
-    /// How often one has lost that wrote without having claimed what it read.
-    lost_share: Option<f32>,
-    eager_for: u16,
 }
 
 impl Habits {
     fn write_share(&self, statement: u64) -> f32 {
         lock(&self.0).get(&statement).map_or(0.0, |habit| habit.share)
-    }
-
-    /// Whether a transaction that begins so should claim what it reads, though it may well turn out to be a reader.
-    pub fn is_eager(&self, statement: u64) -> bool {
-        lock(&self.0).get(&statement).is_some_and(|habit| habit.eager_for > 0)
-    }
-
-    /// Learns from one that has written, and had claimed nothing before that.
-    pub fn learn_from_late_write(&self, statement: u64, has_lost: bool) {
-        if let Some(habit) = lock(&self.0).get_mut(&statement) {
-            let sample = f32::from(has_lost);
-            let share = habit.lost_share.get_or_insert(sample);
-            *share += (sample - *share) / LOSS_MEMORY;
-            if has_lost && *share >= OFTEN_LOST {
-                habit.eager_for = EAGER_FOR;
-            }
-        }
     }
 
     pub fn learn(&self, statement: u64, wrote: bool) {
@@ -82,9 +58,7 @@ impl Habits {
             shares.clear();
         }
         // It starts as if half a transaction had only read, so that a few writes aren't yet a habit.
-        let first = Habit { share: 0.0, weight: 0.5, lost_share: None, eager_for: 0 };
-        let Habit { share, weight, eager_for, .. } = shares.entry(statement).or_insert(first);
-        *eager_for = eager_for.saturating_sub(1);
+        let Habit { share, weight } = shares.entry(statement).or_insert(Habit { share: 0.0, weight: 0.5 });
         *weight = (*weight + 1.0).min(MEMORY);
         *share += (f32::from(wrote) - *share) / *weight;
     }

@@ -76,9 +76,6 @@ impl Connection {
         if self.process.is_current() {
             if let Purpose::Unsure { statement } = purpose {
                 self.process.habits.learn(statement, self.turn.is_writing);
-                if self.turn.is_writing && self.turn.has_read_unclaimed {
-                    self.process.habits.learn_from_late_write(statement, self.turn.has_lost);
-                }
             }
             self.study();
             if let Some(rows) = self.rows.take().filter(|_| !self.turn.is_writing && self.failure.is_none()) {
@@ -273,8 +270,6 @@ impl Connection {
             (self.trail, self.predictor) = Default::default();
         }
         self.turn = Turn::new(standing, advice);
-        self.turn.is_eager =
-            matches!(purpose, Purpose::Unsure { statement } if self.process.habits.is_eager(statement));
         if purpose == Purpose::Exclusive && standing.is_some() {
             self.keep_exclusive();
         }

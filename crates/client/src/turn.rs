@@ -54,10 +54,6 @@ pub struct Turn {
     is_exclusive: bool,
     /// Whether it claims nothing until it writes.
     is_tentative: bool,
-    /// Whether it does all the same, ahead of those who are sure to write, since it would otherwise lose if it wrote.
-    pub is_eager: bool,
-    /// Whether it has read a page without a claim, for being tentative.
-    pub has_read_unclaimed: bool,
     /// The tree in which it lost.
     blamed: Option<PageNo>,
     pub is_writing: bool,
@@ -107,8 +103,7 @@ impl Turn {
     }
 
     fn finish(&mut self) {
-        let Self { is_writing, has_lost, has_read_unclaimed, .. } = *self;
-        *self = Self { is_writing, has_lost, has_read_unclaimed, ..Self::default() };
+        *self = Self { is_writing: self.is_writing, has_lost: self.has_lost, ..Self::default() };
     }
 }
 
@@ -130,8 +125,7 @@ impl Connection {
                 return self.claim_page(number, patience);
             }
         }
-        if self.turn.is_tentative && !self.turn.is_eager && !self.turn.is_writing {
-            self.turn.has_read_unclaimed = true;
+        if self.turn.is_tentative && !self.turn.is_writing {
             return Ok(None);
         }
         let cached = self.cached(number);
@@ -321,7 +315,7 @@ impl Connection {
             },
             seen: self.process.cache.seen(database),
             class: self.turn.class.unwrap_or(PageNo::FIRST),
-            losses: self.turn.losses.max(u8::from(self.turn.is_tentative && self.turn.is_eager)),
+            losses: self.turn.losses,
         };
         self.turn.note_request();
         match self.await_turn(&Request::Claim(claim, lookups), patience)? {
