@@ -56,6 +56,8 @@ saves two round trips of five: 841 against 800 (32), and 1,247 against 1,055 (8)
 
 ## Dividing the leaf
 
+This was removed once [validation by rows](rows.md) had made it needless.
+
 Half of the busiest leaf's commits are for the first 36 days, and the rest are spread over the other 200 rows. The owner
 watches which cells change, and splits the leaf at a quiet row. It chose cell 36.
 

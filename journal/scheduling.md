@@ -39,7 +39,8 @@ attempts when windows can do no more becomes a gate for a minute. That took `fts
 goodput (399/s, then 427/s). The first trigger for this, four losses at a small window, also fired on the burst at
 start-up, and put a lock on the root of `bank` (4,784/s to 1,197/s) and of `text-keys` (8,850/s to 613/s). The second, a
 window under 2 and 7% of the database's last thousand attempts lost, still caught `text-keys` in one run of two (376/s).
-Now the class must also lose 14% of 128 attempts in a row while its window is shut.
+The third had the class also lose 14% of 128 attempts in a row while its window was shut. That could still lock a root for a
+minute, and [rows.md](rows.md#what-became-of-the-old-mechanisms) has the rule that replaced it.
 
 ## Plain BEGIN
 

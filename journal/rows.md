@@ -1,0 +1,101 @@
+# Validating by rows
+
+[docs/rows.md](../docs/rows.md) says how it works. This is why, and what else was tried. Ids have
+[their own entry](ids.md), and so have [how much real SQL qualifies](generality.md) and [how it is tested](replay-of-rows.md).
+
+## The problem
+
+The first release kept aborts low by making writers queue for leaves, and a leaf takes one commit for each durable write. Two
+studies made before this work measured what that costs. (Their figures are marked as such.) With 200 writers and 1 ms on every
+link, `hot` made 4,338 commits a second against PostgreSQL's 14,801 (study). Applications with small shared tables made 200 to 700,
+even where no two writers ever touched the same row (study). With the log in memory `hot` was only half as fast again (study), so
+the log was not the cause. The unit of conflict was.
+
+A VFS sees that a page was read, and not which of its rows. So something else has to say which rows a statement depends on.
+
+## Bytecode, and not SQL
+
+| | |
+| --- | --- |
+| **Parse the SQL, and derive ranges from `WHERE`.** The study's design, which passed its replay. | It needs a model of the schema, of affinities and of collations, and a rule for each construct. The study's rules left out joins, subqueries, triggers, cascades and partial indexes, all of which real applications use in their busiest transactions. Each would be another piece of SQLite's planner, written again. |
+| **Follow the statement's program**, as `EXPLAIN` lists it. The study had rejected this on paper. | SQLite has already turned all of those into seeks and loops over b-trees. The owner needs no schema. What must be understood is one closed list of opcodes, and an unknown one means falling back. |
+
+We chose the second without building the first, which departs from our rule of building both. The list of constructs decided it.
+The study's two objections were real, and each has an answer.
+
+*The listing may not be the plan that runs.* It is made with the statement's own values bound, and is thrown away whenever SQLite
+prepares the statement again. Afterwards SQLite's count of opcodes must be one that the dry run allows, and every change must be at
+a place that it foretold. Otherwise the statement counts as an ordinary one.
+
+*Opcodes change between releases.* A release newer than the last that was tested is not looked into at all. That is a standing
+cost: somebody has to raise the limit, and until then applications on that release get page validation.
+
+The dry run has a gain that we had not looked for. It passes over the real rows, so a range ends where the scan did. `ORDER BY id
+LIMIT 1` depends on one row and the gap before it, where its `WHERE` says the whole table.
+
+**Bound values** have no getter. `sqlite3_expanded_sql` rounds reals, cuts a text at a NUL, can be cut short by a build option, and
+took 45 ms for each megabyte of a blob. So the values are read from the statement's memory, at a place that is searched for in a
+scratch connection and proved through public functions (`sqlite/layout.rs`).
+
+## Digests, and not two versions
+
+In the study the owner compares a range's rows at the snapshot and at the newest version. That needs the old pages in memory under
+the owner's lock, for a snapshot of any age. Instead the client sends a 128-bit BLAKE3 digest of each range, and the owner hashes
+only the newest version. A new owner can judge any transaction with no history, and a row that was changed and changed back is no
+conflict. It costs 16 bytes a range.
+
+## The list of changes is the truth
+
+A transaction that has waited for a lock must move to a later snapshot, or it has waited in vain. With pages that is possible only
+if not a byte that it read has changed. With rows, its own pages are thrown away between two statements, when SQLite's cache is
+empty, and made again from its changes (`client/rows/rendering.rs`). The same b-tree code then serves the owner and the client.
+
+This made the worst bug of the work. An ordinary statement's dirty pages reach the file only at the next fence. The statement after
+that fence had already been picked to go as rows, and when its snapshot moved, the pages were made again without the ordinary
+statement's writes. Every benchmark's checks passed, since none mixes the two kinds in one transaction. The fault check lost 41
+acknowledged writes in twelve seconds with no faults at all (173a931, fixed in 8437e34). A move now asserts that it may happen.
+
+## The owner's lock
+
+Commits are ordered one at a time. At first, hashing ranges and editing leaves were done under that lock, and were 11.5% of the
+server's processor time in `hot`, of 16% for the whole of the sequencer. Now any thread does both beforehand on the durable
+version, and notes the pages that each part read. Under the lock a part is done again only if one of those has changed
+(`validation/precheck.rs`, dba8037). We have profiles from before and after, but no alternating runs of this change alone.
+
+What is left under the lock is flat: no function has a fifth of it. On the 32-core benchmark machine at 7,000 commits a second,
+the threads that read sockets still spent two fifths of their time spinning for it. That is the next limit.
+
+## Locks: what went wrong
+
+Each of these showed as aborts or as a starved writer, never as a wrong answer. The figures are single short runs with 100 writers
+on a crowded machine, so only their size means anything.
+
+| symptom | cause | cure |
+| --- | --- | --- |
+| `queue` lost 9%, and 32% with plain `BEGIN`; `blobs` 7 to 12% | A scan whose first page was missing had passed no key. It locked an empty range, and then took itself to hold the real one. | Empty ranges are not locked. 0%, 0% and 0.8%. |
+| Half of `queue` went as pages | After a loss a transaction's later statements are ordinary, and that was taken for a sign that its kind needs pages. Writers of pages ignore range locks, which made more losses. | What follows a loss teaches nothing. |
+| One counter lost 43% under a change of schema every half second | SQLite prepares each statement again without telling the trace callback, so it ran once as an ordinary one on every connection. | The failed run's end is heard, and the new program is planned then. 16%. |
+| The same, still 16% | A change of schema inside `BEGIN` committed ahead of the 100 who were waiting, and they all lost. | It closes the door, lets them finish, and moves its snapshot. 0%. |
+| Some writers made no commit in five seconds | A process knows nothing of a statement the first time, and locked what it read in case a write followed. So 200 new processes queued for rows of a table that nobody writes. | Such a lock counts only in a tree that has lately been changed. |
+| AUTOINCREMENT had a p99 of 1.5 to 2 s on separate machines | When the page of `sqlite_sequence` was missing, SQLite's look at it counted as a read, and was locked. | It never is. 67 to 163 ms, though on a larger database. |
+
+**Strict order wastes a busy range.** Stays overlap, so in strict order each waits for what its predecessor waits for, and one
+popular resource runs nearly one at a time. A newcomer may therefore pass those who wait, until they have waited a while. That was
+15 ms at first, which on separate machines is less than one transaction, so the order was strict after all. It is now the time of four
+transactions. `hot` with random keys then went from a p99 of 300 ms to between 50 and 95, at 5,800 to 8,200 commits a second against
+6,700 before. Other changes were made between those runs.
+
+## What became of the old mechanisms
+
+**Dividing leaves is gone** (49887cd). It helped only rows that are updated in place, which is what rows do best.
+
+**Windows and gates stay**, for transactions that fall back. A gate used to close when a window had been shut for 128 attempts, and
+then stayed for a minute whatever happened. Now a page is a gate only if it has cost attempts *and* a tenth of the last commits have
+rewritten it, and it stops being one as soon as they don't. All settings are in `scheduling/tuning.rs`.
+
+**Tried and removed: claims for transactions that may only read.** In `fts5` with plain `BEGIN`, a delete begins with the same
+query as a search. It reads the index's structure with no claim, and then always loses, which is 26% of all attempts. In 6f3005b such
+transactions claimed pages from the start, ahead of the line. Aborts fell only to between 12% and 20%, commits fell by a third, and the
+median read went from 0.8 ms to between 2 and 5. It also made readers wait. That case is still open.
+
+## Where it stands
