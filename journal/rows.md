@@ -35,7 +35,8 @@ LIMIT 1` depends on one row and the gap before it, where its `WHERE` says the wh
 
 **Bound values** have no getter. `sqlite3_expanded_sql` rounds reals, cuts a text at a NUL, can be cut short by a build option, and
 took 45 ms for each megabyte of a blob. So the values are read from the statement's memory, at a place that is searched for in a
-scratch connection and proved through public functions (`sqlite/layout.rs`).
+scratch connection and proved through public functions (`sqlite/layout.rs`). So are the parts of a program that `EXPLAIN` leaves
+out ([generality.md](generality.md#three-decisions)).
 
 ## Digests, and not two versions
 

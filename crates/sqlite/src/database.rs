@@ -527,7 +527,8 @@ impl Database {
         } else if host.running().filter_map(Statement::verb).any(|verb| sql::is_any(verb, &["release"])) {
             // Without the trace callback, a second `RELEASE` can't be stopped, or told from a rollback.
             if self.stepping.is_none() {
-                let message = format!("the last transaction's RELEASE failed, and repeating it saves nothing: {error}");
+                let message =
+                    format!("the last transaction's RELEASE failed, and repeating it saves nothing: {error}");
                 self.abort.report_later(Failure::new(ffi::IOERR_LOCK, message));
             }
             self.abort.note_failed_release(error);
