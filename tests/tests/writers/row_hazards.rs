@@ -372,3 +372,21 @@ fn a_page_that_sqlite_will_not_write_out_undoes_no_commit() {
     let _ = db.execute_batch("INSERT INTO u(n) VALUES (0); COMMIT");
     assert_not_stale(&other);
 }
+
+#[test]
+fn no_insert_is_refused_for_an_id_that_only_a_ticket_has_taken() {
+    const ADD: &str = "INSERT INTO t(parent) VALUES (?)";
+    let (_pagefold, first, second) = two_writers(
+        "CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT, parent REFERENCES t); INSERT INTO t VALUES (1, 1)",
+    );
+    for db in [&first, &second, &first, &second] {
+        db.run("PRAGMA foreign_keys = on; BEGIN IMMEDIATE");
+        db.execute(ADD, [1]).unwrap();
+        db.run("COMMIT");
+    }
+    // On its own, either would add row 6, which may be its own parent.
+    for db in [&first, &second] {
+        db.run("BEGIN IMMEDIATE");
+        db.execute(ADD, [6]).unwrap();
+    }
+}

@@ -4,7 +4,7 @@
 //! a *mark* for the length of one statement: a higher value in `sqlite_sequence`, or else an empty row at the floor.
 //! The dry run has shown that the statement looks at that row for nothing else.
 
-use pagefold_bytecode::{Assignment, Footprint, Unsupported};
+use pagefold_bytecode::{Assignment, Footprint, Read, Unsupported};
 use pagefold_format::row::Value;
 use pagefold_format::tree::{self, Action, BTree, Bound, Change, KeyRange, Pages, SequenceRow};
 use pagefold_format::{PageNo, record};
@@ -211,7 +211,14 @@ impl IdState {
         }
         let floor = ticket.map_or(stored.floor(), |ticket| ticket.floor.max(stored.floor()));
         if floor > own.floor() {
-            marks.add(&counter, own, floor, footprint)?;
+            // Its result would rest on rows that are yet to come, and might be a failure that nobody validates.
+            let (tree, after) = (BTree::table(counter.table), |id| Bound::new([Value::Integer(id)], true));
+            let gap = KeyRange { low: after(own.floor()), high: after(floor) };
+            let is_in_gap = |read: &Read| read.tree == tree && tree.order.overlap(&read.range, &gap);
+            if ticket.is_none_or(|it| it.loose.is_none()) && footprint.reads.iter().any(is_in_gap) {
+                return Err(Refusal::SeesTheMark);
+            }
+            marks.add(&counter, own, floor);
         }
         self.has_gap |= floor > stored.floor();
         self.counts_on_others |= floor > stored.floor() && ticket.is_some_and(|it| it.loose.is_none());
@@ -244,7 +251,7 @@ pub enum Refusal {
     Unsupported(Unsupported),
     /// It takes more than its ticket has, and others have the next.
     TooFew,
-    /// It would see the row that marks the floor.
+    /// It would look where the rows of earlier tickets are to come, and where the floor may be marked.
     SeesTheMark,
 }
 
@@ -255,26 +262,16 @@ fn covers(ticket: &Ticket, own: Highest, count: u32) -> bool {
 }
 
 impl Marks {
-    fn add(
-        &mut self,
-        counter: &Counter,
-        own: Highest,
-        floor: i64,
-        footprint: &Footprint,
-    ) -> Result<(), Refusal> {
+    fn add(&mut self, counter: &Counter, own: Highest, floor: i64) {
         if let Some((Sequence { name, .. }, row)) = counter.sequence.as_ref().zip(own.sequence) {
             self.before.push(row.set_to(name, floor));
             self.after.push(row.set_to(name, row.value));
-            return Ok(());
+            return;
         }
-        let (tree, key) = (BTree::table(counter.table), KeyRange::rowid(floor));
-        if footprint.reads.iter().any(|read| read.tree == tree && tree.order.overlap(&read.range, &key)) {
-            return Err(Refusal::SeesTheMark);
-        }
+        let tree = BTree::table(counter.table);
         let insert =
             Change { tree, action: Action::Insert, rowid: floor, record: record::encode([Value::Null]) };
         self.after.push(Change { action: Action::Delete, ..insert.clone() });
         self.before.push(insert);
-        Ok(())
     }
 }
