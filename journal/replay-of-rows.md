@@ -56,17 +56,29 @@ committed in the judge's database.
 | **A commit succeeded without some of its writes** if the connection had a temporary table. SQLite has one figure for all of a connection's caches, and the temporary database's shrank by as much as hid a dirty page from the fence. | the first run in which connections had such a table | No fence is trusted while another of the connection's databases is in a transaction. |
 | After the application took the trace callback, `ROLLBACK TO` could bring back pages of an older snapshot. The commit was refused, but reads before it were wrong. | reading | The cache is emptied after every statement of such a transaction, and the first use of a page by a statement that was not heard to start fails it. |
 | A savepoint that was opened inside an application's function was unknown, so rolling back to it dropped the changes from before it. | reading | Such a transaction goes as pages. |
+| An insert failed on a key to its own table, only because a ticket had given it a later id than SQLite would have. It had written nothing, so `COMMIT` succeeded with nothing validated. | 1 round, outside the long run | A statement that looks between the highest id and its exact ticket loses, with AUTOINCREMENT too. |
 | The first cure for the trace callback failed lone statements with `RETURNING` that were reset early. | the replay, before it was on main | It applies only inside a transaction. |
 
 It also met a fault of SQLite 3.40.1's own. With `INTEGER PRIMARY KEY ON CONFLICT REPLACE` and a deferred key to the same
 table, an insert that names its rowid can break that key unnoticed. Only the judge names those rowids, so the two differed.
 On that version, only tables WITHOUT ROWID now refer to themselves.
 
-The dry run itself has not been caught in a mistake.
+It has not caught the dry run itself in a mistake. The differential test of dry runs found one, in `UPDATE FROM`, that it missed.
 
 ## How much has been run
 
-About a million attempts on each of SQLite 3.40.1 and 3.55.0. The aim of ten million on each has not been met.
+The aim of ten million attempts on each of two versions has not been met. These are the rounds that passed in half an hour on
+a crowded machine, on five successive builds, since the engine was still changing. An attempt costs about 2 ms of CPU.
+
+| SQLite | attempts | commits | of which as rows |
+| --- | --- | --- | --- |
+| 3.55.0 | 1,549,153 | 528,778 | 337,485 |
+| 3.40.1 | 1,394,436 | 477,198 | 304,441 |
+
+Eleven more rounds failed. Nine were put down to the test, which has been mended for each kind: a query that was interrupted
+as it was prepared, ids that `OR FAIL` leaves uncounted, and ids that the judge had to make up. One was SQLite's fault, above.
+In the last, on 3.40.1, a lone `SELECT` gave the right rows in another order. The two connections seem to have had different
+plans after `ANALYZE`. That has not been confirmed, and the judge would still fail it.
 
 `scripts/test` plays 39 rounds on the bundled SQLite and 12 on the system's. `scripts/replay` makes a long run.
 `scripts/replay-on-system-sqlite` links the same test with Debian's library, and with three stubs that rusqlite needs there.
