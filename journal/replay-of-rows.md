@@ -78,7 +78,8 @@ a crowded machine, on five successive builds, since the engine was still changin
 Eleven more rounds failed. Nine were put down to the test, which has been mended for each kind: a query that was interrupted
 as it was prepared, ids that `OR FAIL` leaves uncounted, and ids that the judge had to make up. One was SQLite's fault, above.
 In the last, on 3.40.1, a lone `SELECT` gave the right rows in another order. The two connections seem to have had different
-plans after `ANALYZE`. That has not been confirmed, and the judge would still fail it.
+plans after `ANALYZE`. That has not been confirmed, and the judge would still fail it. In a later round a connection went on after an
+interruption that had ended its transaction, which it now takes for the end of its attempt.
 
 `scripts/test` plays 39 rounds on the bundled SQLite and 12 on the system's. `scripts/replay` makes a long run.
 `scripts/replay-on-system-sqlite` links the same test with Debian's library, and with three stubs that rusqlite needs there.

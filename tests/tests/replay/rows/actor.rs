@@ -314,9 +314,10 @@ impl<'a> Actor<'a> {
                 table.newest.fetch_max(edit.rowid, Relaxed);
             }
         }
-        let is_busy = answer.is_busy();
+        // An interruption can hide a busy error. The next statement is then interrupted too, and rolls back.
+        let is_over = answer.is_busy() || answer.is_cut_short() && !answer.is_in_transaction;
         self.steps.push(Step { operation, answer, has_own_sign: self.has_own_sign });
-        (!is_busy).then_some(())
+        (!is_over).then_some(())
     }
 
     fn pause(&self, one_in: u32) {
