@@ -390,3 +390,27 @@ fn no_insert_is_refused_for_an_id_that_only_a_ticket_has_taken() {
         db.execute(ADD, [6]).unwrap();
     }
 }
+
+#[test]
+fn a_statement_that_sqlite_prepares_again_is_validated_by_the_rows_of_its_new_program() {
+    const READ: &str = "SELECT n FROM t WHERE id = 2";
+    for begin in ["BEGIN", "BEGIN IMMEDIATE"] {
+        let (_pagefold, db, other) = two_writers(COUNTERS);
+        let mut update = db.prepare("UPDATE t SET n = n + 1 WHERE id = 1").unwrap();
+        update.execute([]).unwrap();
+        other.run(&format!("CREATE TRIGGER copy AFTER UPDATE ON t BEGIN UPDATE u SET n = ({READ}); END"));
+
+        let before = db.stat("row_commits");
+        db.run(begin);
+        update.execute([]).unwrap();
+        other.run("INSERT INTO t VALUES (3, 0)");
+        db.run("COMMIT");
+        assert_eq!(db.stat("row_commits"), before + 1);
+
+        other.run(&format!("CREATE TRIGGER again AFTER UPDATE ON u BEGIN {READ}; END"));
+        db.run(begin);
+        update.execute([]).unwrap();
+        other.run("DELETE FROM t WHERE id = 2");
+        assert!(db.execute_batch("COMMIT").is_err_and(|error| is_busy(&error)), "its triggers read that row");
+    }
+}
