@@ -99,4 +99,16 @@ query as a search. It reads the index's structure with no claim, and then always
 transactions claimed pages from the start, ahead of the line. Aborts fell only to between 12% and 20%, commits fell by a third, and the
 median read went from 0.8 ms to between 2 and 5. It also made readers wait. That case is still open.
 
+## What is open
+
+**Writers of pages pass writers of rows.** An intent on a leaf does not wait for the range locks or tickets in it. Where the two kinds
+share only a page, that is right, and nobody loses. Where they want the same row or the same next id, the writer of pages wins. With 2
+of 40 processes held to pages by a trace callback, the other 38 lost about half of their attempts, both on one counter and on plain inserts.
+Commits a second were about those of page validation. The study's cure is to have a claim on a leaf lock the keys between its dividers,
+and a claim on a last leaf would also have to take a ticket. Turning rows off for the whole database while this happens would be simpler,
+but one ordinary insert a second would then keep it off for good. Until that is built, `validation pages` suits a database whose busy
+rows are also written by extensions of the previous release.
+
+**`fts5` with plain `BEGIN`**, as above, and **the owner's lock.**
+
 ## Where it stands
