@@ -40,16 +40,22 @@ fn fail_every_request_of(scenario: &str) {
     // Validation by rows makes other requests, and SQLite's cache is emptied between statements.
     let ways =
         [None, Some(&*NEWEST_SQLITE)].map(|library| [(library, None), (library, Some("--force-rows"))]);
-    for (library, option) in ways.into_iter().flatten() {
+    let try_way = |(library, option): (Option<&PathBuf>, Option<&str>)| {
         let proxy = Ports::claim();
         let address = format!("127.0.0.1:{}", proxy.first);
         let pagefold = Pagefold::serve_with(&[&["--advertise", &address], option.as_slice()].concat());
-        println!("The server's option: {option:?}");
         let mut python = pagefold.client("/usr/bin/python3");
         python.arg("-B").arg(repository().join("tests/tests/failed_requests/trial.py")).arg(extension());
         python.args([proxy.first, pagefold.port()].map(|port| port.to_string())).arg(scenario);
-        print!("{}", output(python.envs(library.map(|folder| ("LD_LIBRARY_PATH", folder)))));
-    }
+        let told = output(python.envs(library.map(|folder| ("LD_LIBRARY_PATH", folder))));
+        print!("With the server's option {option:?}: {told}");
+    };
+    std::thread::scope(|scope| {
+        for way in ways.into_iter().flatten() {
+            let thread = std::thread::Builder::new().name(format!("{scenario} with {way:?}"));
+            thread.spawn_scoped(scope, move || try_way(way)).unwrap();
+        }
+    });
 }
 
 macro_rules! scenarios {
