@@ -56,6 +56,10 @@ callback can't turn a row into an error. So the owner validates the statement's 
 touch them wait (81e1695). That is the prepare phase of a two-phase commit, for reads. It holds only if the statement goes as rows from
 start to end, so a process first watches it twice with the whole database.
 
+A guarantee is weaker than the whole database in one way. It covers one statement, and the application can add to that statement's
+transaction after its row is out. An outside check did so with a blob and with a replaced trace callback, neither of which can be stopped,
+and in one case nothing ever reported the loss. Every failed commit under a guarantee now fails the connection's next use.
+
 With exact ids, such a statement must also wait until every earlier id is durable, since an earlier holder could die. So those still go one
 at a time, though only in their own table. We see no way round that under promise 8.
 

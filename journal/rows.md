@@ -77,6 +77,7 @@ on a crowded machine, so only their size means anything.
 | Half of `queue` went as pages | After a loss a transaction's later statements are ordinary, and that was taken for a sign that its kind needs pages. Writers of pages ignore range locks, which made more losses. | What follows a loss teaches nothing. |
 | One counter lost 43% under a change of schema every half second | SQLite prepares each statement again without telling the trace callback, so it ran once as an ordinary one on every connection. | The failed run's end is heard, and the new program is planned then. 16%. |
 | The same, still 16% | A change of schema inside `BEGIN` committed ahead of the 100 who were waiting, and they all lost. | It closes the door, lets them finish, and moves its snapshot. 0%. |
+| After one busy error inside a statement, a third of that connection's transactions failed for ever after | Sealing a transaction has SQLite load the schema again, with the same cookie. Each statement was then prepared again unheard, which looked like a replaced trace callback, and sealed the next transaction. | A run that ends at its check of the schema is taken back and planned again, whatever the cookie. |
 | Some writers made no commit in five seconds | A process knows nothing of a statement the first time, and locked what it read in case a write followed. So 200 new processes queued for rows of a table that nobody writes. | Such a lock counts only in a tree that has lately been changed. |
 | AUTOINCREMENT had a p99 of 1.5 to 2 s on separate machines | When the page of `sqlite_sequence` was missing, SQLite's look at it counted as a read, and was locked. | It never is. 67 to 163 ms, though on a larger database. |
 

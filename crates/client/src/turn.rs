@@ -163,9 +163,11 @@ impl Connection {
     /// Asks that nobody else commit before this transaction.
     pub(crate) fn protect(&mut self) {
         if self.failure.is_none() && !std::mem::replace(&mut self.turn.is_protected, true) {
-            // No writer is waited for here. If the owner can't be reached, the commit will say so.
+            // If the owner can't be reached, the commit will say so.
             let mut patience = Some(self.process.network.timeout);
-            let _ = self.claim(Want::Protection, &mut || patience.take());
+            if let Err(error) = self.claim(Want::Protection, &mut || patience.take()) {
+                self.failure = Some(error);
+            }
         }
     }
 

@@ -101,6 +101,13 @@ impl Api {
         unsafe { self.0.add(slot).cast::<F>().read() }
     }
 
+    /// `sqlite3_expired`, which a build may leave out. The statement must exist.
+    pub unsafe fn expired(self, statement: *mut Stmt) -> bool {
+        type Expired = Option<unsafe extern "C" fn(*mut Stmt) -> c_int>;
+        // SAFETY: sqlite3ext.h gives this slot this signature, or null.
+        unsafe { self.routine::<Expired>(56).is_some_and(|expired| expired(statement) != 0) }
+    }
+
     /// A copy of `text` for SQLite to free, or null if memory has run out.
     pub fn string(self, text: &str) -> *mut c_char {
         type Mprintf = unsafe extern "C" fn(*const c_char, ...) -> *mut c_char;

@@ -517,7 +517,8 @@ impl Database {
             // A backup takes any other busy error to mean that it should repeat this very commit.
             return Failure { code: ffi::BUSY_SNAPSHOT, ..failure };
         }
-        if self.being_reset(&host).next().is_some() {
+        // With a guarantee, what we have heard can't be trusted: the trace callback may since have been replaced.
+        if self.being_reset(&host).next().is_some() || self.connection.is_guaranteed() {
             let message = format!("a statement that had seemed to succeed failed as it was reset: {error}");
             self.abort.report_later(Failure::new(ffi::IOERR_LOCK, message));
         }

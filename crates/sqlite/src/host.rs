@@ -380,6 +380,12 @@ impl<'a> Statement<'a> {
         unsafe { self.api.stmt_busy(self.raw) != 0 }
     }
 
+    /// Whether it is known that SQLite must prepare it again before it runs.
+    pub fn is_expired(self) -> bool {
+        // SAFETY: the statement exists.
+        unsafe { self.api.expired(self.raw) }
+    }
+
     /// Whether it is known to be inside a trigger or a foreign key's action. That can only be asked while it is stepped.
     pub fn is_in_routine(self) -> bool {
         // SAFETY: the statement exists.

@@ -23,6 +23,9 @@ const SAVEPOINT_VERBS: &[&str] = &["savepoint", "release", "rollback"];
 
 const CALLBACK_REPLACED: &str = "the trace callback was replaced in the middle of a transaction";
 
+/// How many a statement has run if it has got no further than its check of the schema.
+const SCHEMA_CHECK_STEPS: u32 = 2;
+
 const NO_GUARANTEE: &str = "it has RETURNING outside a transaction, and took the whole database";
 
 /// One file's watch over its connection's statements.
@@ -36,8 +39,8 @@ pub struct Tracker {
     run: Option<Run>,
     /// The outline of the statement that the client has begun, until that has been accounted for.
     begun: Option<Arc<str>>,
-    /// The statements that have been heard to start, and not to end.
-    heard: Vec<usize>,
+    /// The statements that have been heard to start, and not to end, each with its count of opcodes by then.
+    heard: Vec<(usize, u32)>,
     /// The last one that was heard to be reset, with its count of opcodes. A module may use pages as it then ends.
     being_reset: Option<(usize, u32)>,
     /// The statement that is about to find that the schema has changed.
@@ -172,7 +175,18 @@ impl<'a> IdleFile<'a> {
             drop(database);
             return self.start_again(statement);
         }
-        tracker.heard.retain(|id| *id != statement.id());
+        if tracker.has_failed_schema_check(statement) {
+            // The schema has been loaded again with the same cookie. The statement stays heard for its second run.
+            let was_planned = |run: &mut Run| {
+                run.statement == statement.id() && matches!(run.kind, Kind::Query(_) | Kind::Write(_))
+            };
+            tracker.run.take_if(was_planned)?;
+            tracker.begun = None;
+            tracker.heed(0, connection.cancel_statement());
+            drop(database);
+            return self.start_again(statement);
+        }
+        tracker.heard.retain(|(id, _)| *id != statement.id());
         if statement.is_running() && statement.answers_before_it_ends() {
             tracker.being_reset = Some((statement.id(), statement.steps()));
         }
@@ -203,14 +217,15 @@ impl<'a> IdleFile<'a> {
         Some(())
     }
 
-    /// A query that uses no page does no harm, and one that does is stopped then. A write may never come to the file.
+    /// A write may never come to the file, and a query that stays open would keep the other from committing as rows.
     fn start_beside_guarantee(self, statement: Statement<'_>) -> Option<()> {
-        if statement.writes() {
-            let mut database = self.enter()?;
-            let Database { tracker, connection, .. } = &mut *database;
-            tracker.spoil(connection);
-            self.host.interrupt();
+        if !statement.writes() && !statement.returns_rows() {
+            return Some(());
         }
+        let mut database = self.enter()?;
+        let Database { tracker, connection, .. } = &mut *database;
+        tracker.spoil(connection);
+        self.host.interrupt();
         Some(())
     }
 
@@ -336,8 +351,10 @@ impl Tracker {
         }
         self.programs.note_start(statement);
         self.stale.take_if(|_| !is_nested);
-        if !self.heard.contains(&statement.id()) {
-            self.heard.push(statement.id());
+        // One that was expected to run again may never have.
+        self.heard.retain(|(id, _)| is_nested || *id != statement.id());
+        if !self.has_heard(statement) {
+            self.heard.push((statement.id(), statement.steps()));
         }
         if !is_nested {
             return;
@@ -352,6 +369,16 @@ impl Tracker {
         }
     }
 
+    fn has_heard(&self, statement: Statement<'_>) -> bool {
+        self.heard.iter().any(|(id, _)| *id == statement.id())
+    }
+
+    /// Whether a statement that has just ended is about to be prepared again, and run with no word of that.
+    fn has_failed_schema_check(&self, statement: Statement<'_>) -> bool {
+        let at_start = statement.steps().wrapping_sub(SCHEMA_CHECK_STEPS);
+        !statement.is_running() && statement.is_expired() && self.heard.contains(&(statement.id(), at_start))
+    }
+
     /// SQLite is about to use a page. If the application has taken the trace callback, that may be to roll back to a
     /// savepoint, or just after it has, with a journal whose pages don't fit the rest.
     pub fn note_use(&mut self, host: &Host, is_write: bool, connection: &Connection) {
@@ -361,9 +388,7 @@ impl Tracker {
             Some(_) => false,
         };
         let is_unheard = |it: Statement<'_>| {
-            it.sql().is_some()
-                && !self.heard.contains(&it.id())
-                && self.being_reset != Some((it.id(), it.steps()))
+            it.sql().is_some() && !self.has_heard(it) && self.being_reset != Some((it.id(), it.steps()))
         };
         let is_at_risk = connection.has_outlived_journal() && !is_accounted_for && !host.autocommit();
         if is_at_risk && host.running().any(is_unheard) {

@@ -142,3 +142,13 @@ fn another_statement_beside_a_guaranteed_one_fails_loudly() {
         assert_eq!(other.number("SELECT sum(who) FROM orders"), 2);
     }
 }
+
+#[test]
+fn a_write_that_is_not_heard_of_beside_a_guaranteed_statement_is_not_lost_in_silence() {
+    let pagefold = Pagefold::serve_with(&["--force-rows"]);
+    pagefold.open("db").run("CREATE TABLE t(id INTEGER PRIMARY KEY, n)");
+    let mut python = pagefold.client("/usr/bin/python3");
+    python.args(["-c", include_str!("unheard_write.py")]).arg(pagefold_tests::extension());
+    let told = pagefold_tests::output(&mut python);
+    assert!(["heard", "saved 3"].contains(&told.trim()), "{told}");
+}

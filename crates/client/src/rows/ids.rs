@@ -229,6 +229,13 @@ impl IdState {
         Ok(())
     }
 
+    /// A statement has not taken the ids that it was assigned.
+    pub fn put_back(&mut self, root: PageNo, count: u32) {
+        for table in self.tables.iter_mut().filter(|table| table.root == root) {
+            table.taken = table.taken.saturating_sub(count);
+        }
+    }
+
     pub fn rest_on(&mut self, floor: Floor) {
         if !self.floors.contains(&floor) {
             self.floors.push(floor);

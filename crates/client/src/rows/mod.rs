@@ -257,6 +257,19 @@ impl RowTransaction {
         reads.into_iter().map(digest).collect()
     }
 
+    /// Takes back the preparations for a statement that has stopped before it used any page.
+    pub fn cancel_statement(&mut self, connection: &mut Connection) -> Result<(), Setback> {
+        let is_unused =
+            |running: &mut Running| matches!(running, Running::Statement(it) if it.pages.all().is_empty());
+        let Some(Running::Statement(bracket)) = self.running.take_if(is_unused) else {
+            return self.abandon_statement(connection);
+        };
+        bracket.footprint.assignments.iter().for_each(|it| self.ids.put_back(it.table, it.count));
+        let is_clean = bracket.cleanup.is_empty()
+            || self.rendering.amend(connection, &mut self.base, &bracket.cleanup)?;
+        if is_clean { Ok(()) } else { Err(Setback::Fatal(cannot_go_on())) }
+    }
+
     /// Counts all that the running statement has done so far as an ordinary use of pages.
     pub fn abandon_statement(&mut self, connection: &mut Connection) -> Result<(), Setback> {
         let bracket = match self.running.take() {
@@ -545,6 +558,11 @@ impl Connection {
             self.fallbacks.note_success();
         }
         ended
+    }
+
+    /// Says that it has stopped before it used any page.
+    pub fn cancel_statement(&mut self) -> Result<(), Setback> {
+        self.settle(RowTransaction::cancel_statement)
     }
 
     /// Has that statement validated by its pages after all.

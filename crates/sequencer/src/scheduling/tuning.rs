@@ -50,8 +50,8 @@ pub mod rows {
     pub const VACANCY_TIMEOUT: Duration = Duration::from_millis(5);
     /// Each time that it stays vacant, this many times more of them do.
     pub const CASUALTY_GROWTH: usize = 4;
-    /// A guarantee lasts no longer than this, however lively its holder. A change of schema may be waiting.
-    pub const LONGEST_GUARANTEE: Duration = Duration::from_secs(10);
+    /// A guarantee lasts no longer than this, however lively its holder. It is what that would have had alone.
+    pub const LONGEST_GUARANTEE: Duration = super::exclusive::LEAST_ALLOWANCE;
 }
 
 /// Having the database to oneself.
