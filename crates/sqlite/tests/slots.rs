@@ -5,8 +5,8 @@ use std::process::{Command, Stdio};
 
 const API: &str = include_str!("../src/api.rs");
 
-/// The functions that take any number of arguments, and so can't be in the list: each by its type's name there.
-const VARIADIC: [(&str, &str); 2] = [("Mprintf", "mprintf"), ("Log", "log")];
+/// The functions that take any number of arguments or may be missing, and so can't be in the list: each by its type's name there.
+const UNLISTED: [(&str, &str); 3] = [("Mprintf", "mprintf"), ("Log", "log"), ("Expired", "expired")];
 
 /// Each slot that `api.rs` uses, and the function that it expects there.
 fn slots() -> Vec<(usize, &'static str)> {
@@ -21,7 +21,7 @@ fn slots() -> Vec<(usize, &'static str)> {
     }
     for call in API.split(".routine::<").skip(1).filter(|call| !call.starts_with("unsafe extern")) {
         let (type_name, rest) = call.split_once(">(").unwrap();
-        let (_, name) = VARIADIC.iter().find(|(known, _)| *known == type_name).expect("add it to VARIADIC");
+        let (_, name) = UNLISTED.iter().find(|(known, _)| *known == type_name).expect("add it to UNLISTED");
         slots.push((rest.split_once(')').unwrap().0.parse().unwrap(), name));
     }
     slots

@@ -72,7 +72,8 @@ async function thePageWorks(browser) {
       await page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}-${value}.png` });
     }
   };
-  const click = (text) => page.locator(`main ::-p-text(${JSON.stringify(text)})`).click();
+  // A search of all of the page would also look in hidden fields, and a token can hold any few letters.
+  const click = (text) => page.locator(`main :is(a, button)::-p-text(${JSON.stringify(text)})`).click();
   const signIn = async (token) => {
     await page.locator("input[type=password]").fill(token);
     await click("Continue");
@@ -104,6 +105,7 @@ async function thePageWorks(browser) {
   await page.locator("[aria-label='Previous version']").click();
   await see("in the past");
   await click("SQL");
+  await see("Read-only, at version 151");
   await page.locator("textarea").fill("SELECT sum(price) AS total FROM bookings WHERE id IN (123, 124)");
   await click("Run");
   await see("250.0", "sql");

@@ -129,8 +129,8 @@ fn one_who_wants_to_be_alone_waits_for_guarantees_but_not_for_a_stream_of_them()
 }
 
 #[test]
-fn a_guarantee_lapses_in_silence_and_after_ten_seconds_in_any_case() {
-    for (is_silent, kept, lost) in [(true, SECOND / 4, SECOND / 2), (false, 9 * SECOND, 2 * SECOND)] {
+fn a_guarantee_lapses_in_silence_and_after_five_minutes_in_any_case() {
+    for (is_silent, kept, lost) in [(true, SECOND / 4, SECOND / 2), (false, 299 * SECOND, 2 * SECOND)] {
         let (mut db, rows) = guaranteed(2);
         db.silent.extend(is_silent.then_some(1));
         assert_eq!(db.commit_pages(2, 1), Waiting);
