@@ -517,9 +517,8 @@ impl Database {
             // A backup takes any other busy error to mean that it should repeat this very commit.
             return Failure { code: ffi::BUSY_SNAPSHOT, ..failure };
         }
-        // What has broken a guarantee may be a statement that was not heard, and then the reset is not heard either.
-        let has_broken_guarantee = self.connection.is_guaranteed() && self.abort.reason().is_some();
-        if self.being_reset(&host).next().is_some() || has_broken_guarantee {
+        // With a guarantee, what we have heard can't be trusted: the trace callback may since have been replaced.
+        if self.being_reset(&host).next().is_some() || self.connection.is_guaranteed() {
             let message = format!("a statement that had seemed to succeed failed as it was reset: {error}");
             self.abort.report_later(Failure::new(ffi::IOERR_LOCK, message));
         }
