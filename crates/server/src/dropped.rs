@@ -31,7 +31,7 @@ impl Node {
 
     /// Drops a database so that it can be brought back.
     pub async fn discard(&self, owner: &Arc<Owner>) -> Result<(), Refusal> {
-        self.upgrade.require("a drop that can be undone")?;
+        self.require_upgrade("a drop that can be undone").await?;
         self.give_up(owner, Title::Discarding(owner.history().drop_now())).await
     }
 

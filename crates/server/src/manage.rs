@@ -136,7 +136,7 @@ impl Node {
             Manage::Discard => self.discard(owner).await.map(|()| Answer::Done)?,
             Manage::Hold(until) => {
                 if let Some(until) = until {
-                    self.upgrade.require("a hold")?;
+                    self.require_upgrade("a hold").await?;
                     history.set_hold(until).await.map_err(refusal::of)?;
                 }
                 // A drop may have come just before.
@@ -175,7 +175,7 @@ impl Node {
             Manage::Validation => admin::Answer::Validation(owner.validation()).into(),
             Manage::Settings => admin::Answer::Settings(owner.settings()).into(),
             Manage::Set(setting) => {
-                self.upgrade.require("set")?;
+                self.require_upgrade("set").await?;
                 owner.set(setting).await.map(|()| Answer::Done)?
             }
             Manage::Move(server) => {

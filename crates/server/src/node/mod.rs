@@ -238,6 +238,14 @@ impl Node {
         Ok(())
     }
 
+    /// Fails unless every server has this release. In a cluster that has just started, this one may not have heard yet.
+    pub async fn require_upgrade(&self, feature: &str) -> Result<(), Refusal> {
+        if !self.upgrade.is_complete() {
+            self.announce().await?;
+        }
+        self.upgrade.require(feature)
+    }
+
     pub fn upgrader(&self) -> Upgrader<'_> {
         Upgrader {
             upgrade: &self.upgrade,

@@ -305,7 +305,7 @@ impl Node {
         successor: &Successor,
         patience: Duration,
     ) -> Result<(), Refusal> {
-        self.upgrade.require("move")?;
+        self.require_upgrade("move").await?;
         let listing = &owner.deed().listing;
         let under_way = || Refusal::Later(format!("{} is being moved already", listing.name));
         let _moving = self.standbys.start_moving(listing.id).ok_or_else(under_way)?;

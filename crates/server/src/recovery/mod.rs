@@ -26,7 +26,7 @@ fn successor(first: &Group, lost: DatabaseId) -> Key<'_, DatabaseId> {
 
 impl Node {
     pub async fn answer_for_recovery(&self, grant: &Grant, request: Request) -> Result<Answer, Refusal> {
-        self.upgrade.require("backup and recovery")?;
+        self.require_upgrade("backup and recovery").await?;
         let store = self.archive.pack_store();
         match request {
             Request::Inventory { after } => {
