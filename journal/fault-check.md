@@ -249,3 +249,13 @@ A round of 55 s with SQL clients now runs with the other tests.
 - It took `SQLITE_ERROR` from `sqlite3_blob_open` for an undocumented error. SQLite drops the code there when it cannot load the schema.
 - It let a transaction whose `COMMIT` had lost be rolled back silently, as long as later writes were saved. But Python's `commit()` then
   finds no transaction and succeeds. A count of the ways in which transactions had ended showed this, and it is now a violation.
+
+## Open, after validation by rows
+
+Ten rounds with Ceph, on three late commits, had 168 faults and a million attempts in SQL. They lost nothing and gave no wrong answer, but one
+failed. On 52cdf8d and SQLite 3.40, `pagefold-audit run --seed 9202 --seconds 270 --force-rows` had one `REPLACE` into an R-tree fail with
+`SQLITE_SCHEMA` and "no such table", while its database was moving. That error is neither true nor documented, and its cause is not yet known.
+
+On 3.40, a module's failed flush can also roll a transaction back with a busy code, if the application has its own trace callback or an open
+cursor. The next use of the database then fails, but Python's `commit()` is no use of it, and succeeds. `failed_requests` allows that case,
+and should not once it is cured.

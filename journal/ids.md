@@ -72,7 +72,14 @@ items, the next transaction can't have its ticket until this one commits. `pagef
 
 ## What is open
 
-Each process has to learn for itself that a transaction's number of ids varies, and learns it by losing. Its tickets then come back, and
+**A guarantee is not airtight.** A blob that is written beside a guaranteed statement, or a write after the trace callback has been
+replaced, succeeds and is lost with it, with no fault at all. Only the connection's next use says so. And after a failover, a guaranteed
+statement whose own step reported its conflict has it reported again, as an I/O error. Sparing it that (7fda2bf) lost a row in silence.
+
+**The fault check's checker of ids** knows only those of acknowledged commits. A loose id from a commit of unknown outcome could be
+deleted and given again unnoticed.
+
+**Varying numbers of ids.** Each process has to learn for itself that a transaction's number of ids varies, and learns it by losing. Its tickets then come back, and
 others lose with it. In a three-second run of `scripts/bench-orders django` with 48 new processes and exact ids, 58% of attempts were
 lost, at 38 commits a second; with loose ids it was 0.2% and 560, on the same crowded machine. The owner sees every shortfall, and could
 give unlimited tickets for that table to all processes from the first one on.

@@ -113,3 +113,47 @@ rows are also written by extensions of the previous release.
 **`fts5` with plain `BEGIN`**, as above, and **the owner's lock.**
 
 ## Where it stands
+
+Commit 3261aad against the first release, 918622f, alternately, three times each, on an otherwise idle 32-core machine. There are 200
+writers and three replicas with fsync, and packs are in a folder. Each run counts 5 s after 2 s of warm-up. "Far" has 1 ms on every link.
+PostgreSQL and the local file ran in the first release's turns. No run had a wrong answer. The figures are commits a second.
+
+| `pagefold bench` | 918622f | rows | aborts | write p99 ms | rival |
+| --- | --- | --- | --- | --- | --- |
+| `hot`, far | 3,000, 3,064, 2,782 | 5,505, 7,400, 6,568 | 0.0% | 85, 66, 63 | PostgreSQL 9,227, 5,542, 10,184 |
+| `slow`, far | | 6,302, 7,892, 6,645 | 0.0% | 309, 76, 111 | PostgreSQL 7,859, 6,879, 7,403 |
+| `hot --mb 4`, far | | 4,558, 3,870, 4,298 | 0.1% | 489, 565, 487 | |
+| `hot --keys autoincrement`, far | 145, 129, 140 | 6,675, 7,093, 6,586 | 0.0% | 63, 75, 74 | |
+| `hot --keys serial`, far | | 7,091, 7,260, 7,424 | 0.0% | 71, 62, 77 | |
+| `slow --keys autoincrement`, far | | 6,212, 6,749, 6,166 | 0.0% | 85, 68, 238 | |
+| `peak --keys autoincrement`, far, of 5,900 offered | | 5,745, 5,854, 5,837 | 0.0% | 27, 29, 27 | |
+| `log`, far | | 10,557, 10,676, 10,199 | 0.0% | 28, 28, 30 | |
+| `returning --ids loose`, far | | 6,507, 7,727, 4,906 | 0.0% | 643, 500, 1,499 | |
+| `hot` | 6,363, 4,926, 6,661 | 8,442, 9,925, 9,409 | 0.0% | 48, 40, 42 | |
+| `hot`, one writer | 394, 391, 411 | 282, 355, 350 | | 7, 5, 5 | |
+| `summaries` | | 19,643, 20,238, 20,869 | 0.0% | 18, 17, 16 | WAL file 5,323, 5,611, 5,368 |
+| `settings` | | 10,357, 10,517, 11,063 | 0.0% | 33, 33, 31 | WAL file 4,789, 5,037, 4,783 |
+| `orm`, with its reads | | 19,762, 16,746, 20,640 | 0.0% | 23, 28, 23 | WAL file 3,746, 3,562, 3,381 |
+| `triggers` | 5,348, 5,632, 5,582 | 9,399, 11,070, 9,771 | 0.0% | 38, 29, 35 | |
+| `autocommit` | 1,268, 1,317, 1,572 | 3,371, 4,009, 3,536 | 0.0% | 713, 565, 545 | |
+| `blobs` | 527, 1,043, 991 | 1,548, 1,803, 1,848 | 2.1 to 2.6% | 299, 234, 212 | |
+| `fts5`, with its reads | 578, 579, 648 | 546, 587, 539 | 1.5 to 2.2% | about 1,900 | |
+| `queue` | | 667, 596, 642 | 0.0% | about 700 | |
+| `counter` | | 509, 446, 508 | 0.0% | about 470 | |
+
+Quayline's mixes and `blobs` ran on 200 MB unless it says otherwise, and the rest with `--mb 20`.
+
+By the medians, `hot` with a round trip is 2.2 times the first release and 0.71 of PostgreSQL, which aborts a tenth of its attempts.
+With assigned ids it is 48 times the first release. What falls short:
+
+- **Processor time has not fallen.** A commit of `hot` takes about 2,200 µs of servers and clients, as it did. We had aimed at half.
+  The client's profile is flat, with the dry run, the comparison and SQLite's reading its pages anew each a small part.
+- **One writer is slower,** by 11% in the medians and 28% in the worst pair, though it does not use rows. The servers' time for each commit
+  has gone from 4.4 ms to between 5.7 and 7.2. We have not found why. Checksums on etcd's values, digests, short leases and standbys all
+  came in between these two commits.
+- `hot` with no delay, `triggers` and `blobs` are 1.5, 1.8 and 1.8 times the first release, and not twice.
+
+**On separate machines** (three for storage and four for 200 writers, of 8 cores each, with Ceph, TLS and a round trip of 1 to 3 ms),
+`hot --keys autoincrement` made 6,236, 5,905 and 6,380 commits a second. Aborts were 0.01% at most, the p99 was 69, 163 and 67 ms, and the
+slowest writer made 85% of the mean or more. One run with random keys made 8,170. Each commit brings its client 30 KB, which on a
+real network is the next thing to cut.
