@@ -1,11 +1,10 @@
 //! Transactions that fit neither in memory nor in the log are still all or nothing.
 
 use std::io::{BufRead, BufReader, Write};
-use std::path::Path;
 use std::process::{Child, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{fs, thread};
 
 use pagefold_tests::{Pagefold, Sql, extension, retry};
 
@@ -15,11 +14,9 @@ const INSERT: &str = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE
 const SETUP: &str =
     "CREATE TABLE t(id INTEGER PRIMARY KEY, hits INT, body BLOB); INSERT INTO t VALUES (1, 0, 'a')";
 
-fn bytes_in(path: &Path) -> u64 {
-    match fs::read_dir(path) {
-        Ok(entries) => entries.flatten().map(|entry| bytes_in(&entry.path())).sum(),
-        Err(_) => path.metadata().map_or(0, |file| file.len()),
-    }
+/// Finished or not. The pack store also holds checkpoints and the like, which come and go by themselves.
+fn pack_bytes(pagefold: &Pagefold) -> u64 {
+    pagefold.packs().iter().map(|pack| pack.metadata().map_or(0, |file| file.len())).sum()
 }
 
 /// A stock shell that makes the large insert, and says "saved" if that succeeds.
@@ -34,9 +31,9 @@ fn start_insert(pagefold: &Pagefold) -> Child {
 
 /// Waits until the packs have grown by this much, or the shell has ended.
 fn await_packs(pagefold: &Pagefold, shell: &mut Child, growth: u64) {
-    let (packs, deadline) = (pagefold.data().join("packs"), Instant::now() + Duration::from_secs(120));
-    let before = bytes_in(&packs);
-    while bytes_in(&packs) < before + growth && shell.try_wait().unwrap().is_none() {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    let before = pack_bytes(pagefold);
+    while pack_bytes(pagefold) < before + growth && shell.try_wait().unwrap().is_none() {
         assert!(Instant::now() < deadline, "nothing is being staged");
         thread::sleep(Duration::from_millis(1));
     }
@@ -52,7 +49,7 @@ fn whole_inserts(pagefold: &Pagefold) -> i64 {
     loop {
         pagefold.command(&["gc", "shop"]);
         let info: serde_json::Value = pagefold.command(&["info", "shop", "--json"]).parse().unwrap();
-        if info["stored"] == bytes_in(&pagefold.data().join("packs")) {
+        if info["stored"] == pack_bytes(pagefold) {
             return rows / 60_000;
         }
         assert!(Instant::now() < deadline, "the staged packs were not collected");
