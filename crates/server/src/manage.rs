@@ -21,6 +21,8 @@ use crate::{members, refusal};
 
 /// Each may have to read a schema.
 const REPORTS_AT_ONCE: usize = 32;
+/// How much longer than expected a collection waits for pins to lapse.
+const PINS_LATENESS: std::time::Duration = std::time::Duration::from_secs(2);
 
 impl Node {
     /// Does what any server can.
@@ -189,6 +191,8 @@ impl Node {
                 history.vouch_for(time);
                 // A very short window ends before the pins that every snapshot is given unasked.
                 tokio::time::sleep(owner.until_collectable()).await;
+                // They age by a timer, which can run late. Under traffic there are always new ones.
+                tokio::time::sleep(owner.until_collectable().min(PINS_LATENESS)).await;
                 history.collect_now().await.map(|()| Answer::Done).map_err(refusal::of)?
             }
         })
