@@ -1,14 +1,18 @@
 //! The protocol's versions, and which messages each has.
 //!
 //! A message is never changed, and a new variant goes at the end of its enum. The lists here name the variants of
-//! version 2, so whatever has been added since counts as version 3 without being mentioned.
+//! versions 2 and 3, so whatever has been added since counts as version 4 without being mentioned.
+
+#![allow(unreachable_patterns, reason = "each list has an arm for the variants that are yet to be added")]
 
 use std::borrow::Borrow;
 
 use serde::{Deserialize, Serialize};
 
+use crate::audit::{Finding, Inquiry};
+use crate::rows::Floor;
 use crate::transaction::{self, Claim, Loss, Want};
-use crate::{Answer, Refusal, Request, admin};
+use crate::{Answer, Ids, Refusal, Request, Setting, Validation, admin, recovery};
 
 /// A version of the protocol. Each release that adds a message or a stored record has a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -19,12 +23,10 @@ impl ProtocolVersion {
     pub const V2: Self = Self(2);
     /// The first version that says which it is, and serves the one before it.
     pub const V3: Self = Self(3);
+    /// The first version whose clients are trusted to validate by rows.
+    pub const V4: Self = Self(4);
     /// This release's.
-    pub const CURRENT: Self = Self::V3;
-
-    fn of_message(is_in_version_2: bool) -> Self {
-        if is_in_version_2 { Self::V2 } else { Self::V3 }
-    }
+    pub const CURRENT: Self = Self::V4;
 }
 
 impl std::fmt::Display for ProtocolVersion {
@@ -33,100 +35,214 @@ impl std::fmt::Display for ProtocolVersion {
     }
 }
 
+const V2: ProtocolVersion = ProtocolVersion::V2;
+const V3: ProtocolVersion = ProtocolVersion::V3;
+/// The version of every variant that is not listed.
+const NEW: ProtocolVersion = ProtocolVersion::CURRENT;
+
+fn v3_if(is_listed: bool) -> ProtocolVersion {
+    if is_listed { V3 } else { NEW }
+}
+
 impl<T: Borrow<transaction::Request>> Request<T> {
     /// The first version whose servers understand this. An older one would close the connection.
     pub fn since(&self) -> ProtocolVersion {
-        use admin::{Cluster as C, Manage as M};
-        use transaction::Request as R;
-        ProtocolVersion::of_message(match self {
-            Self::Transaction(_, _, request) => matches!(
-                request.borrow(),
-                R::Begin { .. }
-                    | R::Fetch { .. }
-                    | R::Prefetch { .. }
-                    | R::LookUp { .. }
-                    | R::FreePages(_)
-                    | R::Claim(Claim { want: Want::Admission | Want::Page { .. } | Want::Protection, .. }, _)
-                    | R::Stage(_)
-                    | R::Commit(_)
-                    | R::Resolve { .. }
-                    | R::Renew
-                    | R::GiveUp
-                    | R::End { .. }
+        match self {
+            Self::Transaction(_, _, request) => request.borrow().since(),
+            Self::Noted(_, _, _, request) => request.borrow().since().max(V3),
+            Self::Manage(_, request) => request.since(),
+            Self::Cluster(request) => request.since(),
+            Self::Hold(..) | Self::Probe(_) | Self::Authenticate(_) => V2,
+            _ => NEW,
+        }
+    }
+}
+
+impl transaction::Request {
+    fn since(&self) -> ProtocolVersion {
+        match self {
+            Self::Begin { .. }
+            | Self::Fetch { .. }
+            | Self::Prefetch { .. }
+            | Self::LookUp { .. }
+            | Self::FreePages(_)
+            | Self::Claim(Claim { want: Want::Admission | Want::Page { .. } | Want::Protection, .. }, _)
+            | Self::Stage(_)
+            | Self::Commit(_)
+            | Self::Resolve { .. }
+            | Self::Renew
+            | Self::GiveUp
+            | Self::End { .. } => V2,
+            Self::BeginWriting { .. } | Self::Acquire(_) | Self::Guarantee(_) | Self::Report(_) => V3,
+            Self::CommitRows(_, rows) => v3_if(
+                rows.floors
+                    .iter()
+                    .all(|it| matches!(it, Floor::Exactly(..) | Floor::AtLeast(..) | Floor::Loose(..))),
             ),
-            Self::Manage(_, request) => matches!(
-                request,
-                M::Info
-                    | M::Log { .. }
-                    | M::Drop
-                    | M::Fork { .. }
-                    | M::Differences { .. }
-                    | M::Verify(_)
-                    | M::Retain(_)
-                    | M::Collect(_)
-                    | M::Activity
-            ),
-            Self::Cluster(request) => matches!(
-                request,
-                C::Open { .. } | C::Route { .. } | C::List { .. } | C::Status | C::Describe | C::Activity
-            ),
-            other => matches!(other, Self::Hold(..) | Self::Probe(_) | Self::Authenticate(_)),
-        })
+            _ => NEW,
+        }
+    }
+}
+
+impl admin::Manage {
+    fn since(&self) -> ProtocolVersion {
+        use Inquiry as I;
+        match self {
+            Self::Info
+            | Self::Log { .. }
+            | Self::Drop
+            | Self::Fork { .. }
+            | Self::Differences { .. }
+            | Self::Verify(_)
+            | Self::Retain(_)
+            | Self::Collect(_)
+            | Self::Activity => V2,
+            Self::Settings
+            | Self::Inquire(
+                I::Log { .. }
+                | I::Commits(_)
+                | I::Timeline(_)
+                | I::Changed { .. }
+                | I::Writers(..)
+                | I::Trace(_),
+            )
+            | Self::Move(_)
+            | Self::Discard
+            | Self::Hold(_)
+            | Self::Lend
+            | Self::RenewLoan { .. }
+            | Self::Validation => V3,
+            Self::Set(setting) => setting.since(),
+            _ => NEW,
+        }
+    }
+}
+
+impl admin::Cluster {
+    fn since(&self) -> ProtocolVersion {
+        use recovery::{Dropped as D, Request as R};
+        match self {
+            Self::Open { .. }
+            | Self::Route { .. }
+            | Self::List { .. }
+            | Self::Status
+            | Self::Describe
+            | Self::Activity => V2,
+            Self::Actions { .. }
+            | Self::Dropped(D::List { .. } | D::Settle(_) | D::Undo(_) | D::Purge(_) | D::Forget(_))
+            | Self::Recovery(
+                R::Inventory { .. }
+                | R::ListPacks { .. }
+                | R::ListFolders
+                | R::ReadPack { .. }
+                | R::Examine(_)
+                | R::Fence(_)
+                | R::Announce
+                | R::Reserve { .. }
+                | R::Upload { .. }
+                | R::Adopt { .. }
+                | R::Publish(_)
+                | R::Release(_)
+                | R::NoteBackup { .. },
+            ) => V3,
+            _ => NEW,
+        }
+    }
+}
+
+impl Setting {
+    fn since(self) -> ProtocolVersion {
+        v3_if(matches!(
+            self,
+            Self::Validation(Validation::Rows | Validation::Pages) | Self::Ids(Ids::Exact | Ids::Loose)
+        ))
     }
 }
 
 impl Answer {
     /// The first version whose clients understand this.
     pub fn since(&self) -> ProtocolVersion {
-        use admin::Answer as A;
-        use transaction::Answer as T;
-        ProtocolVersion::of_message(match self {
-            Self::Transaction(answer) => matches!(
-                answer,
-                T::Begun { .. }
-                    | T::Page(_)
-                    | T::Pages(_)
-                    | T::FreePages(_)
-                    | T::Granted { .. }
-                    | T::Staged
-                    | T::Saved { .. }
-                    | T::Lost(Loss::Stale(_) | Loss::NoTurn)
-                    | T::NotSaved(_)
-            ),
-            Self::Admin(answer) => matches!(
-                answer,
-                A::Opened { .. }
-                    | A::Routed(_)
-                    | A::Listed(_)
-                    | A::Status(..)
-                    | A::Described(_)
-                    | A::Info(_)
-                    | A::Log(_)
-                    | A::Commit(_)
-                    | A::Pages(_)
-                    | A::Activity(_)
-            ),
-            other => matches!(other, Self::Done),
-        })
+        match self {
+            Self::Done => V2,
+            Self::Transaction(answer) => answer.since(),
+            Self::Admin(answer) => answer.since(),
+            _ => NEW,
+        }
+    }
+}
+
+impl transaction::Answer {
+    fn since(&self) -> ProtocolVersion {
+        match self {
+            Self::Begun { .. }
+            | Self::Page(_)
+            | Self::Pages(_)
+            | Self::FreePages(_)
+            | Self::Granted { .. }
+            | Self::Staged
+            | Self::Saved { .. }
+            | Self::Lost(Loss::Stale(_) | Loss::NoTurn)
+            | Self::NotSaved(_) => V2,
+            Self::BegunWriting { .. } | Self::Acquired { .. } | Self::Guaranteed => V3,
+            _ => NEW,
+        }
+    }
+}
+
+impl admin::Answer {
+    fn since(&self) -> ProtocolVersion {
+        use recovery::Answer as R;
+        match self {
+            Self::Opened { .. }
+            | Self::Routed(_)
+            | Self::Listed(_)
+            | Self::Status(..)
+            | Self::Described(_)
+            | Self::Info(_)
+            | Self::Log(_)
+            | Self::Commit(_)
+            | Self::Pages(_)
+            | Self::Activity(_) => V2,
+            Self::Actions(..)
+            | Self::Finding(
+                Finding::Commits(_) | Finding::Versions(_) | Finding::Pages(_) | Finding::Trace(_),
+            )
+            | Self::Recovery(
+                R::Done
+                | R::Databases(..)
+                | R::Packs(..)
+                | R::Folders(_)
+                | R::Bytes(_)
+                | R::Condition(_)
+                | R::Reserved(_)
+                | R::Published(_)
+                | R::Held(_)
+                | R::Checkpoint(_),
+            )
+            | Self::Validation(_) => V3,
+            Self::Settings(settings) => settings.each().map(Setting::since).into_iter().fold(V3, Ord::max),
+            _ => NEW,
+        }
     }
 }
 
 impl Refusal {
     /// The first version whose clients understand this.
     pub fn since(&self) -> ProtocolVersion {
-        ProtocolVersion::of_message(matches!(
-            self,
+        match self {
             Self::NotOwner
-                | Self::Ailing(_)
-                | Self::Later(_)
-                | Self::Abandoned
-                | Self::Unavailable(_)
-                | Self::NoDatabase
-                | Self::OutOfRange(_)
-                | Self::Invalid(_)
-                | Self::Denied(_)
-                | Self::Overloaded
-        ))
+            | Self::Ailing(_)
+            | Self::Later(_)
+            | Self::Abandoned
+            | Self::Unavailable(_)
+            | Self::NoDatabase
+            | Self::OutOfRange(_)
+            | Self::Invalid(_)
+            | Self::Denied(_)
+            | Self::Overloaded => V2,
+            Self::Damaged(_) => V3,
+            _ => NEW,
+        }
     }
 
     /// This refusal, as a client of `version` can understand it. One that it does not know keeps its words, and

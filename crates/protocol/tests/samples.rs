@@ -5,7 +5,7 @@ use pagefold_protocol::{ProtocolVersion, Request, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const VERSIONS: [ProtocolVersion; 2] = [ProtocolVersion::V2, ProtocolVersion::V3];
+const VERSIONS: [ProtocolVersion; 3] = [ProtocolVersion::V2, ProtocolVersion::V3, ProtocolVersion::V4];
 
 fn frames<T: Serialize + DeserializeOwned>(version: u8, kind: &str) -> Vec<T> {
     let decode = |bytes: &[u8]| {
@@ -45,5 +45,5 @@ fn every_refusal_can_be_told_to_an_old_client() {
 
 #[test]
 fn the_greeting_keeps_its_bytes() {
-    assert_eq!(&frame::GREETING, b"pagefold\x02\x0a\0\0\0\0\0\0\0\x01\0\0\0hello\x03");
+    assert_eq!(&frame::GREETING, b"pagefold\x02\x0a\0\0\0\0\0\0\0\x01\0\0\0hello\x04");
 }

@@ -14,7 +14,7 @@ use pagefold_format::Timestamp;
 use pagefold_history::Clock;
 use pagefold_protocol::admin::MAX_ENTRIES;
 use pagefold_protocol::audit::{Action, Bookmark, Outcome};
-use pagefold_protocol::{Name, Refusal};
+use pagefold_protocol::{Name, ProtocolVersion, Refusal};
 use pagefold_store::{PackError, PackStore};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -90,7 +90,7 @@ impl Actions {
     ) -> Result<Option<Action>, Refusal> {
         let (subject, detail) = (subject_of(grant), bounded(&detail));
         tracing::info!(%database, ?subject, verb, detail, "an admin's request");
-        if !self.groups.upgrade().is_complete() {
+        if !self.groups.upgrade().is_complete(ProtocolVersion::V3) {
             return Ok(None);
         }
         if !grant.databases.is_everything() {

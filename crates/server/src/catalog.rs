@@ -11,7 +11,7 @@ use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_history::{Checkpoint, Folder};
 use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
 use pagefold_protocol::recovery::Condition;
-use pagefold_protocol::{Name, Refusal};
+use pagefold_protocol::{Name, ProtocolVersion, Refusal};
 use serde::{Deserialize, Serialize};
 
 use crate::groups::{self, Group};
@@ -141,7 +141,7 @@ impl Node {
     async fn seed(&self) -> Result<(), Refusal> {
         let first = self.groups.first();
         let seeded = Key::new(&first.records, "catalog".into());
-        if !self.upgrade.is_complete() || seeded.get().await?.is_some() {
+        if !self.upgrade.is_complete(ProtocolVersion::V3) || seeded.get().await?.is_some() {
             return Ok(());
         }
         let mut newest = BTreeMap::<DatabaseId, Checkpoint>::new();
@@ -219,7 +219,7 @@ impl Node {
                 return Ok(Err(too_many(scope, limit)));
             }
             // The previous release knows no tallies. One name needs none.
-            if !self.upgrade.is_complete() || scope.prefix() == scope.0 {
+            if !self.upgrade.is_complete(ProtocolVersion::V3) || scope.prefix() == scope.0 {
                 return name_key.swap(None, Some(listing)).await.map(Ok);
             }
             let new =

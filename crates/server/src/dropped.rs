@@ -11,8 +11,8 @@ use std::sync::Arc;
 use pagefold_access::{Access, Grant};
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_history::{Dropped, Error};
-use pagefold_protocol::Refusal;
 use pagefold_protocol::recovery::{self, Answer, State};
+use pagefold_protocol::{ProtocolVersion, Refusal};
 
 use crate::groups::Group;
 use crate::node::Node;
@@ -31,7 +31,7 @@ impl Node {
 
     /// Drops a database so that it can be brought back.
     pub async fn discard(&self, owner: &Arc<Owner>) -> Result<(), Refusal> {
-        self.require_upgrade("a drop that can be undone").await?;
+        self.require_upgrade(ProtocolVersion::V3, "a drop that can be undone").await?;
         self.give_up(owner, Title::Discarding(owner.history().drop_now())).await
     }
 

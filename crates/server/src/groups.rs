@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, select_ok};
 use pagefold_format::DatabaseId;
-use pagefold_protocol::Refusal;
+use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_store::{Checksummed, CommitStore, Etcd, StoreError};
 use parking_lot::RwLock;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 
-use crate::keys::{Key, Records, Stage, Upgrade};
+use crate::keys::{Key, Records, Upgrade};
 use crate::log::Log;
 use crate::ownership::{Conditions, Leases, on_lease_thread};
 
@@ -101,11 +101,11 @@ impl Group {
     ) -> Arc<Self> {
         let [store, log_store, lease_store] = stores.map(|store| -> Arc<dyn CommitStore> {
             let upgrade = upgrade.clone();
-            // From when the records are rewritten, so that those of the previous release get checksums too.
-            Arc::new(Checksummed::new(store, move || upgrade.stage() > Stage::Mixed))
+            // From when the records are rewritten, so that those of version 2 get checksums too.
+            Arc::new(Checksummed::new(store, move || upgrade.oldest_admitted() >= ProtocolVersion::V3))
         });
         let records = Records::new(store.clone(), upgrade.clone());
-        let for_renewals = Records::new(lease_store, upgrade.clone());
+        let for_renewals = records.through(lease_store);
         let leases =
             Leases::new(records.clone(), for_renewals, host.uptime, host.start_renewals, conditions.clone());
         Arc::new(Self { number, store, records, leases, log_store, log: OnceLock::new(), host: *host })

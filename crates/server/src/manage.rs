@@ -9,7 +9,7 @@ use pagefold_format::{Version, words};
 use pagefold_history::{Commit, History};
 use pagefold_protocol::admin::{self, Cluster, Destination, Directions, Info, LogEntry, MAX_ENTRIES, Manage};
 use pagefold_protocol::admin::{NodeStatus, Status};
-use pagefold_protocol::{Answer, At, Name, Refusal, recovery};
+use pagefold_protocol::{Answer, At, Name, ProtocolVersion, Refusal, recovery};
 
 use crate::groups::Group;
 use crate::inquiry::{self, entry};
@@ -138,7 +138,7 @@ impl Node {
             Manage::Discard => self.discard(owner).await.map(|()| Answer::Done)?,
             Manage::Hold(until) => {
                 if let Some(until) = until {
-                    self.require_upgrade("a hold").await?;
+                    self.require_upgrade(ProtocolVersion::V3, "a hold").await?;
                     history.set_hold(until).await.map_err(refusal::of)?;
                 }
                 // A drop may have come just before.
@@ -177,7 +177,7 @@ impl Node {
             Manage::Validation => admin::Answer::Validation(owner.validation()).into(),
             Manage::Settings => admin::Answer::Settings(owner.settings()).into(),
             Manage::Set(setting) => {
-                self.require_upgrade("set").await?;
+                self.require_upgrade(ProtocolVersion::V3, "set").await?;
                 owner.set(setting).await.map(|()| Answer::Done)?
             }
             Manage::Move(server) => {

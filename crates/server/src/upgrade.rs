@@ -1,7 +1,8 @@
-//! Finishing a rolling upgrade: shutting out the previous release, so that new records and features can be used.
+//! Finishing a rolling upgrade: shutting out older releases, so that new records and features can be used.
 //!
-//! While any server of the previous release is a member, all servers store only what it can read. Once none is, any
-//! server takes these steps, each in every group before the next. All are safe to repeat, and to do side by side.
+//! All servers store only what the oldest release among the members can read. Once no member is older than a release,
+//! any server takes these steps for it, each in every group before the next. All are safe to repeat, and to do side by
+//! side. A cluster that has skipped a release takes them for that one first.
 //!
 //! 1. It puts the marker, which an old server trips over as it starts. New servers now write the new format.
 //! 2. It rewrites the existing records. An old server that is running after all, because it was paused for an hour
@@ -14,7 +15,7 @@ use futures::future::try_join_all;
 use pagefold_protocol::{ProtocolVersion, Refusal};
 
 use crate::groups::Groups;
-use crate::keys::{Stage, Upgrade};
+use crate::keys::{Marker, Upgrade};
 use crate::members::Members;
 
 /// How often a server looks whether the upgrade has been completed, until it has.
@@ -38,59 +39,73 @@ impl Upgrader<'_> {
     pub async fn keep_trying(&self) {
         loop {
             match self.poll().await {
-                Ok(Stage::Complete) => return,
-                Ok(Stage::Mixed | Stage::Fencing) => {}
+                Ok(marker) if marker == Marker::complete(ProtocolVersion::CURRENT) => return,
+                Ok(_) => {}
                 Err(refusal) => tracing::debug!(%refusal, "could not complete the upgrade"),
             }
             tokio::time::sleep(POLL_EVERY).await;
         }
     }
 
-    async fn poll(&self) -> Result<Stage, Refusal> {
-        let stage = self.members.home.records.learn_stage().await?;
-        if stage < Stage::Complete && fastrand::u32(..POLLS_BETWEEN_TRIES) == 0 {
+    async fn poll(&self) -> Result<Marker, Refusal> {
+        let marker = self.members.home.records.learn_stage().await?;
+        if let Some(next) = releases_after(marker).next()
+            && fastrand::u32(..POLLS_BETWEEN_TRIES) == 0
+        {
             // A try lists every server, so it is left to a few, who see no old one nearby.
             let crew = self.members.crew(&self.members.home).await;
             let is_first = crew.iter().all(|member| *member.address >= *self.address);
-            if is_first && crew.iter().all(|member| member.version >= ProtocolVersion::CURRENT) {
+            if is_first && crew.iter().all(|member| member.version >= next) {
                 self.try_to_complete().await?;
             }
         }
-        Ok(stage)
+        Ok(marker)
     }
 
-    /// Fails, and says what it waits for, until the upgrade is complete.
+    /// Fails, and says what it waits for, until the upgrade to this release is complete.
     pub async fn check(&self) -> Result<(), String> {
-        let Err(refusal) = self.upgrade.require("what is new in this release") else { return Ok(()) };
-        match self.old_servers().await.unwrap_or_default() {
+        let release = ProtocolVersion::CURRENT;
+        let Err(refusal) = self.upgrade.require(release, "what is new in this release") else {
+            return Ok(());
+        };
+        match self.servers_older_than(release).await.unwrap_or_default() {
             old if old.is_empty() => Err(refusal.to_string()),
             old => Err(format!("{refusal}; still to do: {}", old.join(", "))),
         }
     }
 
-    /// Completes the upgrade, unless a server still runs the previous release.
+    /// Completes the upgrade to the oldest release that a server still runs.
     pub async fn try_to_complete(&self) -> Result<(), Refusal> {
         self.groups.refresh().await?;
         let groups = self.groups.all();
-        if self.upgrade.stage() == Stage::Mixed && !self.old_servers().await?.is_empty() {
-            return Ok(());
+        for release in releases_after(self.members.home.records.learn_stage().await?) {
+            if self.upgrade.oldest_admitted() < release && !self.servers_older_than(release).await?.is_empty()
+            {
+                break;
+            }
+            try_join_all(groups.iter().map(|group| group.records.mark(Marker::fencing(release)))).await?;
+            try_join_all(groups.iter().map(|group| group.records.rewrite_all(release))).await?;
+            try_join_all(groups.iter().map(|group| group.records.mark(Marker::complete(release)))).await?;
+            tracing::debug!(%release, "no server is older than this release");
         }
-        try_join_all(groups.iter().map(|group| group.records.mark(Stage::Fencing))).await?;
-        try_join_all(groups.iter().map(|group| group.records.rewrite_all())).await?;
-        try_join_all(groups.iter().map(|group| group.records.mark(Stage::Complete))).await?;
-        tracing::debug!(version = %ProtocolVersion::CURRENT, "every server has this release");
         Ok(())
     }
 
-    /// The servers of the previous release that have neither left nor been forgotten.
-    async fn old_servers(&self) -> Result<Vec<String>, Refusal> {
+    /// Those that have neither left nor been forgotten.
+    async fn servers_older_than(&self, release: ProtocolVersion) -> Result<Vec<String>, Refusal> {
         if self.groups.are_private() {
             // Whatever members they list are earlier runs of this server.
             return Ok(Vec::new());
         }
         let groups = self.groups.all();
         let crews = try_join_all(groups.iter().map(|group| self.members.remembered(group))).await?;
-        let old = crews.into_iter().flatten().filter(|member| member.version < ProtocolVersion::CURRENT);
+        let old = crews.into_iter().flatten().filter(|member| member.version < release);
         Ok(old.map(|member| member.address).collect())
     }
+}
+
+/// The releases whose upgrade a marker does not call complete, oldest first.
+fn releases_after(marker: Marker) -> impl Iterator<Item = ProtocolVersion> {
+    let releases = (marker.version.0..=ProtocolVersion::CURRENT.0).map(ProtocolVersion);
+    releases.filter(move |release| Marker::complete(*release) > marker)
 }

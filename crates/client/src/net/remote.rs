@@ -338,6 +338,6 @@ mod tests {
         assert!(link(&old, ProtocolVersion::V3).unwrap_err().to_string().contains("older release"));
         assert_eq!(link(&old, ProtocolVersion::V2), Ok(()));
         assert_eq!(link(&new, ProtocolVersion::V3), Ok(()));
-        assert_eq!([old.version(), new.version()], [ProtocolVersion::V2, ProtocolVersion::V3]);
+        assert_eq!([old.version(), new.version()], [ProtocolVersion::V2, ProtocolVersion::CURRENT]);
     }
 }

@@ -1,7 +1,7 @@
-//! The two formats of the server's records.
+//! The formats of the server's records.
 
 use bytes::Bytes;
-use pagefold_protocol::Refusal;
+use pagefold_protocol::{ProtocolVersion, Refusal};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -11,23 +11,28 @@ use crate::refusal;
 /// for one. So no such record starts with it, and a server that knows only format 1 fails to read whatever does.
 const TAG: [u8; 10] = [0xff; 10];
 
-/// How a record is laid out.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Format {
-    /// Format 1: the value alone.
-    Bare,
-    /// Format 2: [`TAG`], the number 2, and the value.
-    Tagged,
-}
+/// How a record is laid out. Each release has a number of its own, which those before it refuse to read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Format(u8);
 
 impl Format {
-    const TAGGED: u8 = 2;
+    /// The value alone, as version 2 wrote it. Every later format is [`TAG`], its number, and the value.
+    pub const BARE: Self = Self(1);
+    /// This release's.
+    pub const CURRENT: Self = Self::of(ProtocolVersion::CURRENT);
+
+    /// The newest format that a release can read.
+    pub const fn of(release: ProtocolVersion) -> Self {
+        Self(release.0 - 1)
+    }
 
     /// A record's format and its encoded value.
     pub fn split(record: &[u8]) -> Result<(Self, &[u8]), Refusal> {
         match record.strip_prefix(&TAG) {
-            None => Ok((Self::Bare, record)),
-            Some([Self::TAGGED, value @ ..]) => Ok((Self::Tagged, value)),
+            None => Ok((Self::BARE, record)),
+            Some([number, value @ ..]) if (2..=Self::CURRENT.0).contains(number) => {
+                Ok((Self(*number), value))
+            }
             Some(_) => Err(unreadable("its format is unknown")),
         }
     }
@@ -35,8 +40,8 @@ impl Format {
     /// The record that holds an encoded value.
     pub fn wrap(self, value: &[u8]) -> Bytes {
         match self {
-            Self::Bare => Bytes::copy_from_slice(value),
-            Self::Tagged => [&TAG[..], &[Self::TAGGED], value].concat().into(),
+            Self::BARE => Bytes::copy_from_slice(value),
+            Self(number) => [&TAG[..], &[number], value].concat().into(),
         }
     }
 

@@ -34,73 +34,80 @@ use std::time::Duration;
 use bytes::Bytes;
 use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_store::{CommitStore, Guard, Op, StoreError, Write};
+use parking_lot::Mutex;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
 use self::encoding::{Format, decode};
-pub use self::stage::{Stage, Upgrade};
+pub use self::stage::{Marker, Upgrade};
 
 /// A server that is cut off from a store should soon say so, since another may not be.
 const PATIENCE: Duration = Duration::from_millis(1500);
-/// It follows the list of groups, because a server of the previous release reads on from there as it starts.
+/// It follows the list of groups, because a server of version 2 reads on from there as it starts.
 pub const MARKER: &str = "group/release";
-/// The keys that the previous release wrote start with these.
-const OLD_PREFIXES: [&str; 8] = ["lease/", "deed/", "number", "group/", "name/", "sign/", "member/", "clock"];
+/// The marker stays in the format in which it first appeared, so that an older server can say why it is shut out.
+const MARKER_FORMAT: Format = Format::of(ProtocolVersion::V3);
+/// A server that can't read the keys that start with these can neither start nor own a database.
+const REWRITTEN_PREFIXES: [&str; 8] =
+    ["lease/", "deed/", "number", "group/", "name/", "sign/", "member/", "clock"];
 const REWRITES_IN_A_BATCH: usize = 256;
 
-/// Says that servers before `version` are shut out, or are being.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Marker {
-    version: ProtocolVersion,
-    stage: Stage,
-}
-
-/// The server's records in one group. They are read in either format, and written in the one that the upgrade allows.
+/// The server's records in one group. They are read in any format, and written in the one that the upgrade allows.
 #[derive(Clone)]
 pub struct Records {
     store: Arc<dyn CommitStore>,
     upgrade: Upgrade,
+    /// What this group was last seen to have.
+    marker: Arc<Mutex<Option<Marker>>>,
 }
 
 impl Records {
     pub fn new(store: Arc<dyn CommitStore>, upgrade: Upgrade) -> Self {
-        Self { store, upgrade }
+        Self { store, upgrade, marker: Arc::default() }
+    }
+
+    /// The same records, over another connection to their store.
+    pub fn through(&self, store: Arc<dyn CommitStore>) -> Self {
+        Self { store, ..self.clone() }
     }
 
     /// Learns how far this group says that the upgrade has come. Fails if the cluster has left this release behind.
-    pub async fn learn_stage(&self) -> Result<Stage, Refusal> {
-        match Key::<Marker>::new(self, MARKER.into()).get().await? {
-            Some(Marker { version, .. }) if version > ProtocolVersion::CURRENT => Err(Refusal::Unavailable(
-                format!("the cluster has been upgraded to protocol version {version}; upgrade this server"),
-            )),
-            Some(Marker { stage, .. }) => {
-                self.upgrade.reach(stage.max(Stage::Fencing));
-                Ok(stage)
-            }
-            None => Ok(Stage::Mixed),
-        }
+    pub async fn learn_stage(&self) -> Result<Marker, Refusal> {
+        let marker = Key::<Marker>::new(self, MARKER.into()).get().await?;
+        self.note(marker)?;
+        Ok(marker.unwrap_or(Marker::NONE))
     }
 
-    /// Takes this group's marker to `stage`, unless it is there or further already.
-    pub async fn mark(&self, stage: Stage) -> Result<(), Refusal> {
-        let new = Marker { version: ProtocolVersion::CURRENT, stage };
+    /// Takes this group's marker to `new`, unless it is there or further already.
+    pub async fn mark(&self, new: Marker) -> Result<(), Refusal> {
         loop {
             let stored = bounded(self.store.get(MARKER.into())).await?;
             let old = stored.as_deref().map(decode::<Marker>).transpose()?;
-            let is_behind = old.is_none_or(|old| (old.version, old.stage) < (new.version, stage));
-            let write = replace(MARKER.into(), stored, Format::Tagged.encode(&new));
-            if !is_behind || bounded(self.store.write(vec![write])).await? == [true] {
-                self.upgrade.reach(stage);
-                return Ok(());
+            let write = replace(MARKER.into(), stored, MARKER_FORMAT.encode(&new));
+            if old >= Some(new) || bounded(self.store.write(vec![write])).await? == [true] {
+                return self.note(old.max(Some(new)));
             }
         }
     }
 
-    /// Rewrites, in the new format, every record that is in the old one.
-    pub async fn rewrite_all(&self) -> Result<(), Refusal> {
-        for prefix in OLD_PREFIXES {
+    fn note(&self, marker: Option<Marker>) -> Result<(), Refusal> {
+        if let Some(marker @ Marker { version, .. }) = marker {
+            if version > ProtocolVersion::CURRENT {
+                return Err(Refusal::Unavailable(format!(
+                    "the cluster has been upgraded to protocol version {version}; upgrade this server"
+                )));
+            }
+            self.upgrade.reach(marker);
+        }
+        *self.marker.lock() = marker;
+        Ok(())
+    }
+
+    /// Rewrites, in the format of `release`, the records that an earlier release needs and can read.
+    pub async fn rewrite_all(&self, release: ProtocolVersion) -> Result<(), Refusal> {
+        for prefix in REWRITTEN_PREFIXES {
             let mut range = Bytes::from(prefix)..[prefix.as_bytes(), &[0xff]].concat().into();
-            while let Some(rest) = self.rewrite_batch(range.clone()).await? {
+            while let Some(rest) = self.rewrite_batch(range.clone(), Format::of(release)).await? {
                 range.start = rest;
             }
         }
@@ -108,13 +115,14 @@ impl Records {
     }
 
     /// Returns where to go on, if anything may be left.
-    async fn rewrite_batch(&self, range: Range<Bytes>) -> Result<Option<Bytes>, Refusal> {
+    async fn rewrite_batch(&self, range: Range<Bytes>, new: Format) -> Result<Option<Bytes>, Refusal> {
         let entries = bounded(self.store.scan(range.clone(), REWRITES_IN_A_BATCH)).await?;
         let last = entries.get(REWRITES_IN_A_BATCH - 1).map(|(key, _)| successor(key));
         let mut writes = Vec::new();
         for (key, record) in entries {
-            if let (Format::Bare, value) = Format::split(&record)? {
-                writes.push(replace(key, Some(record.clone()), Format::Tagged.wrap(value)));
+            let (format, value) = Format::split(&record)?;
+            if format < new && key != MARKER {
+                writes.push(replace(key, Some(record.clone()), new.wrap(value)));
             }
         }
         // A record that changed meanwhile may have been written by an old server, so the batch is read again.
@@ -124,12 +132,60 @@ impl Records {
 
     /// Whether a server of this version can read these records.
     pub fn admits(&self, version: ProtocolVersion) -> bool {
-        version >= ProtocolVersion::CURRENT || self.format() == Format::Bare
+        version >= self.upgrade.oldest_admitted()
     }
 
     fn format(&self) -> Format {
-        if self.upgrade.stage() == Stage::Mixed { Format::Bare } else { Format::Tagged }
+        Format::of(self.upgrade.oldest_admitted())
     }
+
+    /// In one write, makes every swap if all find their old values, and says whether they did.
+    async fn swap_all(&self, swaps: &[Swap]) -> Result<bool, Refusal> {
+        let format = self.format();
+        let guard = |Swap { key, old, .. }: &Swap| Guard {
+            key: key.clone(),
+            value: old.as_ref().map(|old| format.wrap(old)),
+        };
+        let mut guards: Vec<_> = swaps.iter().map(guard).collect();
+        while !self.write(guards.clone(), swaps).await? {
+            // It may be only a format that was wrong, a record's or this write's.
+            for (guard, swap) in guards.iter_mut().zip(swaps) {
+                guard.value = bounded(self.store.get(swap.key.clone())).await?;
+                let stored = guard.value.as_deref().map(Format::split).transpose()?;
+                if stored.map(|(_, value)| value) != swap.old.as_deref() {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// A write in an old format also fails if the group's marker has moved, so that none can follow the rewriting.
+    async fn write(&self, mut guards: Vec<Guard>, swaps: &[Swap]) -> Result<bool, Refusal> {
+        // In this order, the format is never older than the marker asks for.
+        let marker = *self.marker.lock();
+        let format = self.format();
+        if format < Format::CURRENT {
+            guards.push(Guard { key: MARKER.into(), value: marker.map(|it| MARKER_FORMAT.encode(&it)) });
+        }
+        let op = |Swap { key, new, .. }: &Swap| match new {
+            Some(value) => Op::Put(key.clone(), format.wrap(value)),
+            None => Op::Delete(key.clone()..successor(key)),
+        };
+        let write = Write { guards, ops: swaps.iter().map(op).collect() };
+        let is_written = bounded(self.store.write(vec![write])).await? == [true];
+        if !is_written && format < Format::CURRENT {
+            self.learn_stage().await?;
+        }
+        Ok(is_written)
+    }
+}
+
+/// A change of one key from one encoded value to another, in no particular format.
+struct Swap {
+    key: Bytes,
+    old: Option<Bytes>,
+    new: Option<Bytes>,
 }
 
 /// One key, whose value is a `T`. After an error, a change to it may have been made, or may yet be.
@@ -168,76 +224,44 @@ impl<'a, T: Serialize + DeserializeOwned> Key<'a, T> {
 
     /// Sets the value, or removes it.
     pub async fn set(&self, new: Option<&T>) -> Result<(), Refusal> {
-        while !self.write(Vec::new(), new).await? {}
+        while !self.records.write(Vec::new(), &[self.change(None, new)]).await? {}
         Ok(())
     }
 
     /// Sets or removes the value if it is still `old`, and says whether it was.
     pub async fn swap(&self, old: Option<&T>, new: Option<&T>) -> Result<bool, Refusal> {
-        let old_in = |format: Format| old.map(|old| format.encode(old));
-        let mut expected = old_in(self.records.format());
-        loop {
-            if self.write(vec![Guard { key: self.key.clone(), value: expected }], new).await? {
-                return Ok(true);
-            }
-            // It may be only the format that was wrong, the record's or this write's.
-            expected = self.stored().await?;
-            if expected != old_in(Format::Bare) && expected != old_in(Format::Tagged) {
-                return Ok(false);
-            }
-        }
+        self.records.swap_all(&[self.change(old, new)]).await
     }
 
     /// In one write, sets this key if it has no value, and `other` if it is still `old`. Says whether both held.
-    /// It is only for use once the upgrade is complete.
-    pub async fn create_and_swap<U: Serialize>(
+    pub async fn create_and_swap<U: Serialize + DeserializeOwned>(
         &self,
         value: &T,
         other: &Key<'_, U>,
         old: Option<&U>,
         new: &U,
     ) -> Result<bool, Refusal> {
-        let format = Format::Tagged;
-        let mut write = replace(other.key.clone(), old.map(|old| format.encode(old)), format.encode(new));
-        write.guards.push(Guard { key: self.key.clone(), value: None });
-        write.ops.push(Op::Put(self.key.clone(), format.encode(value)));
-        Ok(bounded(self.records.store.write(vec![write])).await? == [true])
+        self.records.swap_all(&[self.change(None, Some(value)), other.change(old, Some(new))]).await
     }
 
     /// In one write, sets this key if it has no value, and removes `other` if it is still `old`. Says whether both
-    /// held. It is only for use once the upgrade is complete.
-    pub async fn create_and_remove<U: Serialize>(
+    /// held.
+    pub async fn create_and_remove<U: Serialize + DeserializeOwned>(
         &self,
         value: &T,
         other: &Key<'_, U>,
         old: &U,
     ) -> Result<bool, Refusal> {
-        let mut write = replace(self.key.clone(), None, Format::Tagged.encode(value));
-        write.guards.push(Guard { key: other.key.clone(), value: Some(Format::Tagged.encode(old)) });
-        write.ops.push(Op::Delete(other.key.clone()..successor(&other.key)));
-        Ok(bounded(self.records.store.write(vec![write])).await? == [true])
+        self.records.swap_all(&[self.change(None, Some(value)), other.change(Some(old), None)]).await
+    }
+
+    fn change(&self, old: Option<&T>, new: Option<&T>) -> Swap {
+        let encode = |value: &T| Format::BARE.encode(value);
+        Swap { key: self.key.clone(), old: old.map(encode), new: new.map(encode) }
     }
 
     async fn stored(&self) -> Result<Option<Bytes>, Refusal> {
         bounded(self.records.store.get(self.key.clone())).await
-    }
-
-    /// A write in the old format also fails if the group has its marker, so that none can follow the rewriting.
-    async fn write(&self, mut guards: Vec<Guard>, new: Option<&T>) -> Result<bool, Refusal> {
-        let format = self.records.format();
-        if format == Format::Bare {
-            guards.push(Guard { key: MARKER.into(), value: None });
-        }
-        let op = match new {
-            Some(value) => Op::Put(self.key.clone(), format.encode(value)),
-            None => Op::Delete(self.key.clone()..successor(&self.key)),
-        };
-        let is_written =
-            bounded(self.records.store.write(vec![Write { guards, ops: vec![op] }])).await? == [true];
-        if !is_written && format == Format::Bare {
-            self.records.learn_stage().await?;
-        }
-        Ok(is_written)
     }
 }
 

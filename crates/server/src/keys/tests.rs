@@ -8,17 +8,21 @@ use crate::catalog::Tally;
 use crate::members::Member;
 use crate::ownership::{Deed, Renewal, Standby};
 
+const V3: ProtocolVersion = ProtocolVersion::V3;
+const V4: ProtocolVersion = ProtocolVersion::V4;
+
 /// Checks the samples that version 2 wrote, and that it could not read them once they have been rewritten.
 fn check_old<T: Serialize + DeserializeOwned>(kind: &str) {
-    for value in pagefold_samples::check(2, kind, |value: &T| Format::Bare.encode(value), decode) {
-        let rewritten = Format::Tagged.encode(&value);
+    for value in pagefold_samples::check(2, kind, |value: &T| Format::BARE.encode(value), decode) {
+        let rewritten = Format::CURRENT.encode(&value);
         assert!(postcard::from_bytes::<T>(&rewritten).is_err(), "an old server could read a {kind}");
-        assert_eq!(Format::Tagged.encode(&decode::<T>(&rewritten).unwrap()), rewritten);
+        assert_eq!(Format::CURRENT.encode(&decode::<T>(&rewritten).unwrap()), rewritten);
     }
 }
 
-fn check_new<T: Serialize + DeserializeOwned>(kind: &str) {
-    pagefold_samples::check(3, kind, |value: &T| Format::Tagged.encode(value), decode);
+/// Checks the samples of a later release, each in that release's format.
+fn check_tagged<T: Serialize + DeserializeOwned>(release: ProtocolVersion, kind: &str) {
+    pagefold_samples::check(release.0, kind, |value: &T| Format::of(release).encode(value), decode);
 }
 
 #[test]
@@ -31,14 +35,16 @@ fn records_keep_their_bytes() {
     check_old::<u16>("number");
     check_old::<Deed>("deed");
     check_old::<u64>("lease");
-    check_new::<Renewal>("lease");
-    check_new::<Standby>("standby");
-    check_new::<Member>("member");
-    check_new::<Marker>("release");
-    check_new::<Deed>("deed");
-    check_new::<(String, Timestamp)>("backup");
-    check_new::<Tally>("tally");
-    check_new::<pagefold_protocol::audit::Action>("action");
+    check_tagged::<Renewal>(V3, "lease");
+    check_tagged::<Standby>(V3, "standby");
+    check_tagged::<Member>(V3, "member");
+    check_tagged::<Marker>(V3, "release");
+    check_tagged::<Deed>(V3, "deed");
+    check_tagged::<(String, Timestamp)>(V3, "backup");
+    check_tagged::<Tally>(V3, "tally");
+    check_tagged::<pagefold_protocol::audit::Action>(V3, "action");
+    check_tagged::<Member>(V4, "member");
+    pagefold_samples::check(4, "release", |marker: &Marker| MARKER_FORMAT.encode(marker), decode);
 }
 
 /// Two servers' views of one group.
@@ -56,26 +62,44 @@ async fn format_of(key: Key<'_, u64>) -> Format {
 }
 
 #[tokio::test]
-async fn the_old_format_is_written_until_the_marker_is_put_and_never_after() {
+async fn an_old_format_is_written_until_the_marker_moves_and_never_after() {
     let [first, unaware] = two_servers();
     lease(&unaware, 0).set(Some(&1)).await.unwrap();
-    assert_eq!(format_of(lease(&first, 0)).await, Format::Bare);
+    assert_eq!(format_of(lease(&first, 0)).await, Format::BARE);
 
-    first.mark(Stage::Fencing).await.unwrap();
-    assert!(lease(&unaware, 1).swap(None, Some(&1)).await.unwrap());
-    assert_eq!(format_of(lease(&first, 1)).await, Format::Tagged);
-    assert!(!unaware.upgrade.is_complete());
+    for (number, release) in [(1, V3), (2, V4)] {
+        first.mark(Marker::fencing(release)).await.unwrap();
+        assert!(lease(&unaware, number).swap(None, Some(&1)).await.unwrap());
+        assert_eq!(format_of(lease(&first, number)).await, Format::of(release));
+        assert!(!unaware.upgrade.is_complete(release));
+        first.mark(Marker::complete(release)).await.unwrap();
+        unaware.learn_stage().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn the_features_of_a_release_stay_on_while_the_next_is_rolled_out() {
+    let [first, starting] = two_servers();
+    let features = |records: &Records| [V3, V4].map(|release| records.upgrade.is_complete(release));
+    first.mark(Marker::complete(V3)).await.unwrap();
+    assert_eq!((features(&first), first.admits(V3)), ([true, false], true));
+
+    first.mark(Marker::fencing(V4)).await.unwrap();
+    starting.learn_stage().await.unwrap();
+    assert_eq!((features(&starting), starting.admits(V3)), ([true, false], false));
+    first.mark(Marker::complete(V4)).await.unwrap();
+    assert_eq!(features(&first), [true, true]);
 }
 
 #[tokio::test]
 async fn a_swap_compares_values_whatever_their_format() {
     let [first, unaware] = two_servers();
     try_join_all((0..2).map(async |number| lease(&first, number).set(Some(&1)).await)).await.unwrap();
-    first.mark(Stage::Fencing).await.unwrap();
+    first.mark(Marker::fencing(V4)).await.unwrap();
     assert!(!lease(&first, 0).swap(Some(&9), Some(&2)).await.unwrap());
     assert!(lease(&first, 0).swap(Some(&1), Some(&2)).await.unwrap());
 
-    first.rewrite_all().await.unwrap();
+    first.rewrite_all(V4).await.unwrap();
     assert!(lease(&unaware, 1).swap(Some(&1), Some(&2)).await.unwrap());
     assert!(!lease(&unaware, 1).swap(Some(&1), Some(&3)).await.unwrap());
 }
@@ -86,9 +110,9 @@ async fn rewriting_reaches_every_record_and_keeps_its_value() {
     for number in 0..count {
         lease(&records, number).set(Some(&(number as u64))).await.unwrap();
     }
-    records.rewrite_all().await.unwrap();
+    records.rewrite_all(V4).await.unwrap();
     for number in 0..count {
-        assert_eq!(format_of(lease(&records, number)).await, Format::Tagged);
+        assert_eq!(format_of(lease(&records, number)).await, Format::CURRENT);
         assert_eq!(lease(&records, number).get().await.unwrap(), Some(number as u64));
     }
 }
@@ -96,16 +120,16 @@ async fn rewriting_reaches_every_record_and_keeps_its_value() {
 #[tokio::test]
 async fn a_slow_server_does_not_take_the_marker_back() {
     let [first, slow] = two_servers();
-    first.mark(Stage::Complete).await.unwrap();
-    slow.mark(Stage::Fencing).await.unwrap();
+    first.mark(Marker::complete(V4)).await.unwrap();
+    slow.mark(Marker::fencing(V4)).await.unwrap();
     slow.learn_stage().await.unwrap();
-    assert!(slow.upgrade.is_complete());
+    assert!(slow.upgrade.is_complete(V4));
 }
 
 #[tokio::test]
 async fn a_later_release_shuts_this_one_out() {
     let [records, _] = two_servers();
-    let marker = Marker { version: ProtocolVersion(ProtocolVersion::CURRENT.0 + 1), stage: Stage::Fencing };
+    let marker = Marker::fencing(ProtocolVersion(ProtocolVersion::CURRENT.0 + 1));
     Key::new(&records, MARKER.into()).set(Some(&marker)).await.unwrap();
     assert!(records.learn_stage().await.unwrap_err().to_string().contains("upgrade this server"));
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use pagefold_format::{DatabaseId, Version};
 use pagefold_history::{Archive, Clock, Options};
-use pagefold_protocol::Refusal;
+use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_store::PackStore;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -111,7 +111,8 @@ impl Node {
         let placement =
             move |id| placed.known(id).expect("a database is opened through its group").store.clone();
         let upgrade = groups.upgrade();
-        let options = Options { may_prove: Arc::new(move || upgrade.is_complete()), ..options };
+        let options =
+            Options { may_prove: Arc::new(move || upgrade.is_complete(ProtocolVersion::V3)), ..options };
         Arc::new(Self {
             actions: Actions::new(groups.clone(), packs.clone(), options.clock.clone()),
             address,
@@ -165,7 +166,8 @@ impl Node {
 
     /// Whether another server may be there to take over, and every server knows of short leases and standbys.
     pub fn has_fast_failover(&self) -> bool {
-        self.upgrade.is_complete() && (!self.groups.are_private() || self.members.addresses().len() > 1)
+        self.upgrade.is_complete(ProtocolVersion::V3)
+            && (!self.groups.are_private() || self.members.addresses().len() > 1)
     }
 
     fn allow_short_terms_if_useful(&self) {
@@ -229,7 +231,7 @@ impl Node {
         self.groups.first().records.learn_stage().await?;
         self.groups.refresh().await?;
         self.report().await?;
-        if !self.upgrade.is_complete()
+        if !self.upgrade.is_complete(ProtocolVersion::CURRENT)
             && let Err(refusal) = self.upgrader().try_to_complete().await
         {
             tracing::debug!(%refusal, "left the upgrade for later");
@@ -238,12 +240,12 @@ impl Node {
         Ok(())
     }
 
-    /// Fails unless every server has this release. In a cluster that has just started, this one may not have heard yet.
-    pub async fn require_upgrade(&self, feature: &str) -> Result<(), Refusal> {
-        if !self.upgrade.is_complete() {
+    /// Fails unless every server has `release`. In a cluster that has just started, this one may not have heard yet.
+    pub async fn require_upgrade(&self, release: ProtocolVersion, feature: &str) -> Result<(), Refusal> {
+        if !self.upgrade.is_complete(release) {
             self.announce().await?;
         }
-        self.upgrade.require(feature)
+        self.upgrade.require(release, feature)
     }
 
     pub fn upgrader(&self) -> Upgrader<'_> {

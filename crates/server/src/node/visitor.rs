@@ -64,7 +64,7 @@ impl Visitor {
             (Request::Transaction(_, handle, request), Some(seat)) => {
                 seat.requests.fetch_add(1, Relaxed);
                 seat.was_asked.store(true, Relaxed);
-                if request.may_commit() && self.node.upgrade.is_complete() {
+                if request.may_commit() && self.node.upgrade.is_complete(ProtocolVersion::V3) {
                     reply.author.subject = self.pass.subject.clone();
                 }
                 let (owner, share, caller) =
@@ -109,7 +109,7 @@ impl Visitor {
     /// Takes the note off a request and puts it on the reply, where the commit will find it.
     fn take_note(&self, request: Request, reply: &mut Reply) -> Result<Request, Refusal> {
         let Request::Noted(database, handle, note, step) = request else { return Ok(request) };
-        self.node.upgrade.require("a commit with a note")?;
+        self.node.upgrade.require(ProtocolVersion::V3, "a commit with a note")?;
         reply.author.note = Some(note);
         Ok(Request::Transaction(database, handle, step))
     }

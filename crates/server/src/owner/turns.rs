@@ -10,7 +10,7 @@ use pagefold_format::{CommitId, Page, PageNo, PageSet, Version};
 use pagefold_history::{History, Staged};
 use pagefold_protocol::rows::{self, Acquire, Guarantee, Needs, Terms};
 use pagefold_protocol::transaction::{Advice, Answer, Claim, Lookup, Loss, Snapshot, Standing, Want};
-use pagefold_protocol::{DatabaseSettings, Refusal, Validation};
+use pagefold_protocol::{DatabaseSettings, ProtocolVersion, Refusal, Validation};
 use pagefold_sequencer::{Acquisition, Answer as Decision, Past, Position, Request, WriterId};
 use parking_lot::MutexGuard;
 
@@ -147,7 +147,7 @@ impl Owner {
     /// What writers are told about rows, unless they are to be validated by pages.
     pub(super) fn terms(&self) -> Option<Terms> {
         let DatabaseSettings { validation, ids } = self.settings();
-        (validation == Validation::Rows && self.upgrade.is_complete())
+        (validation == Validation::Rows && self.upgrade.is_complete(ProtocolVersion::V3))
             .then_some(Terms { ids, is_forced: self.forces_rows })
     }
 

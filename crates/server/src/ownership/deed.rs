@@ -11,7 +11,7 @@ use pagefold_format::{DatabaseId, PageSet, Timestamp};
 use pagefold_history::{DatabaseLabel, Dropped, Error, Follower, History};
 use pagefold_protocol::admin::{Destination, Listing, Manage};
 use pagefold_protocol::recovery::State;
-use pagefold_protocol::{Answer, Refusal};
+use pagefold_protocol::{Answer, ProtocolVersion, Refusal};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -293,9 +293,10 @@ impl Node {
         let drop = async {
             let dropped = self.archive.drop_unopened(database).await.map_err(refusal::of)?;
             let title = match request {
-                Manage::Discard => {
-                    self.upgrade.require("a drop that can be undone").map(|()| Title::Discarding(dropped))?
-                }
+                Manage::Discard => self
+                    .upgrade
+                    .require(ProtocolVersion::V3, "a drop that can be undone")
+                    .map(|()| Title::Discarding(dropped))?,
                 _ => Title::Dropping,
             };
             // A write that timed out may have marked the deed all the same.

@@ -10,7 +10,7 @@ use pagefold_format::{DatabaseId, words};
 use pagefold_history::{Checkpoint, Folder, Standing};
 use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
 use pagefold_protocol::recovery::{Answer, Condition, Request, State};
-use pagefold_protocol::{Name, Refusal};
+use pagefold_protocol::{Name, ProtocolVersion, Refusal};
 
 pub use self::watch::go_on_after_watermarks;
 use crate::groups::{self, Group};
@@ -26,7 +26,7 @@ fn successor(first: &Group, lost: DatabaseId) -> Key<'_, DatabaseId> {
 
 impl Node {
     pub async fn answer_for_recovery(&self, grant: &Grant, request: Request) -> Result<Answer, Refusal> {
-        self.require_upgrade("backup and recovery").await?;
+        self.require_upgrade(ProtocolVersion::V3, "backup and recovery").await?;
         let store = self.archive.pack_store();
         match request {
             Request::Inventory { after } => {

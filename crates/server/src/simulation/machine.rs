@@ -139,7 +139,11 @@ impl Machine {
     }
 
     pub fn is_upgraded(&self) -> bool {
-        self.wiring().process.lock().as_ref().is_some_and(|(node, _)| node.upgrade.is_complete())
+        self.wiring()
+            .process
+            .lock()
+            .as_ref()
+            .is_some_and(|(node, _)| node.upgrade.is_complete(ProtocolVersion::CURRENT))
     }
 
     fn wiring(&self) -> Arc<Wiring> {
