@@ -107,12 +107,12 @@ impl Footprint {
         self.writes.iter().any(|write| write.tree == change.tree && is_there(write))
     }
 
-    /// Whether some of its reads are known only once it has run.
-    pub fn has_late_reads(&self) -> bool {
-        !self.blind_checks.is_empty()
+    /// Whether all of its reads are known before it runs, and SQLite takes no short cut through other pages.
+    pub fn is_exact(&self) -> bool {
+        self.blind_checks.is_empty() && self.stops.is_some()
     }
 
-    /// Those reads, given its changes. SQLite has checked each new key for being unique, and has then added it. `None`
+    /// The reads that are known only once it has run, given its changes. SQLite has checked each new key for being unique, and has then added it. `None`
     /// if it has not added them all, since nothing then tells what it looked for.
     pub fn late_reads(&self, changes: &[Change]) -> Option<Vec<Read>> {
         let mut reads = Vec::new();

@@ -29,6 +29,7 @@ mod opcode;
 mod paths;
 mod program;
 mod rowids;
+mod size;
 mod sorting;
 mod store;
 mod value;
@@ -41,6 +42,7 @@ pub use self::function::Origin;
 use self::machine::{Machine, Setup};
 use self::paths::Paths;
 pub use self::program::{Listed, Program, StrictColumn, Unlisted};
+pub use self::size::SizeBound;
 pub use self::value::Value;
 
 /// How much of a statement is worth following. One that needs more touches enough pages to be judged by those.

@@ -156,10 +156,9 @@ impl Program {
         })
     }
 
-    /// Whether any of them is the application's.
-    pub fn calls_application(&self) -> bool {
-        self.instructions()
-            .any(|it| matches!(&it.p4, Operand::Function(function) if function.builtin().is_none()))
+    /// Whether it has triggers, or foreign keys' actions.
+    pub fn has_routines(&self) -> bool {
+        self.routines.len() > 1
     }
 
     /// Tells of a function that the application has defined, with any number of arguments.

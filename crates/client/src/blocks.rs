@@ -57,6 +57,11 @@ impl Blocks {
         Ok(())
     }
 
+    pub fn remove(&mut self, number: PageNo) {
+        self.numbers.remove(number.0);
+        self.recent.remove(&number);
+    }
+
     /// Keeps only the blocks up to this number.
     pub fn truncate(&mut self, count: u32) {
         let first_dropped = count.saturating_add(1);

@@ -65,7 +65,7 @@ impl Connection {
             && !has_changes
         {
             // It changed nothing, so it is as good as a reader of its snapshot.
-            self.rows.as_ref().map_or(Ok(()), |rows| rows.check_as_reader())?;
+            self.check_as_reader()?;
             self.release_turn();
             self.carry_on(plan);
             return Ok(());
@@ -91,7 +91,8 @@ impl Connection {
                     if is_successor {
                         self.adopt(snapshot);
                     } else {
-                        self.stranded = Some(Stranded { saved: snapshot, writes, read_no_stale_page });
+                        self.stranded =
+                            Some(Stranded { saved: snapshot, writes, read_no_stale_page, has_changes });
                     }
                     return Ok(());
                 }

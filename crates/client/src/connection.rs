@@ -63,6 +63,8 @@ pub struct Connection {
     pub(crate) rows: Option<Box<RowTransaction>>,
     /// What the owner last told a writer of this connection, or at first of this process, about rows.
     pub(crate) last_terms: Option<Terms>,
+    /// Whether rows have failed the last transaction, so that the next one does without.
+    pub(crate) retries_by_pages: bool,
     pub(crate) opening: Option<Opening>,
     pub(crate) fallbacks: Fallbacks,
     pub(crate) stranded: Option<Stranded>,
@@ -127,6 +129,7 @@ impl Connection {
             turn: Turn::default(),
             rows: None,
             last_terms,
+            retries_by_pages: false,
             opening: None,
             fallbacks: Fallbacks::default(),
             stranded: None,

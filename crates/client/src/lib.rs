@@ -51,7 +51,7 @@ pub use pagefold_protocol::transaction::RENEW_AFTER;
 pub use pagefold_protocol::transaction::{Snapshot, TreeReport};
 pub use pagefold_protocol::{At, DatabaseSettings, Ids, Name, Setting, Validation};
 pub use recovery::DroppedDatabase;
-pub use rows::{LONGEST_GUARANTEED, Setback, Statement};
+pub use rows::{Setback, Statement};
 pub use settings::{SCHEME, Settings, TLS_SCHEME};
 pub use stats::Stats;
 pub use turn::Patience;

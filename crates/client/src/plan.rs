@@ -35,11 +35,16 @@ impl Connection {
         if page_count == 0 || u64::from(page_count - 1) * page_size.bytes() as u64 >= self.buffer.size {
             return Err(damaged("the page count in the header does not fit the file"));
         }
-        if let Some(plan) = self.plan_changes(header)? {
-            return Ok(plan);
+        let first_page = self.buffer.page(PageNo::FIRST, page_size)?;
+        if self.tracks_rows() && self.changes_more_than_stamp(&first_page)? {
+            self.go_as_pages();
         }
-        self.go_as_pages();
+        let rows = self.with_rows(|rows, connection| rows.to_commit(connection, &header));
+        let rows = rows.transpose()?.unwrap_or_default();
         self.failure.clone().map_or(Ok(()), Err)?;
+        if self.tracks_rows() {
+            return Ok(self.plan_changes(header, first_page, rows));
+        }
         let shape = self.view.shape();
         let is_resized = page_size != shape.page_size;
         let reshapes = is_resized || page_count < shape.page_count;
@@ -91,23 +96,19 @@ impl Connection {
             reshapes,
             opaque: header.reserved_bytes != 0,
         };
-        let first_page = self.buffer.page(PageNo::FIRST, page_size)?;
-        let rows = self.rows.as_ref().map(|rows| rows.to_commit()).unwrap_or_default();
         Ok(Plan { header, first_page, footprint, written, free_list, relocation: None, rows })
     }
 
-    /// The plan of a transaction that has changed nothing but rows that it knows of.
-    fn plan_changes(&mut self, header: Header) -> Result<Option<Plan>, Error> {
-        let Some(rows) = self.rows.as_ref().filter(|rows| !rows.is_paged()).map(|rows| rows.to_commit())
-        else {
-            return Ok(None);
-        };
-        let (first_page, shape) = (self.buffer.page(PageNo::FIRST, header.page_size)?, self.snapshot.shape);
+    /// Whether SQLite has changed any of page 1 that is stored, such as the schema.
+    fn changes_more_than_stamp(&mut self, first_page: &Page) -> Result<bool, Error> {
         let mut unstamped = first_page.to_vec();
         header::unstamp(&mut unstamped);
-        if self.stored_page(PageNo::FIRST)?.is_none_or(|stored| stored != unstamped) {
-            return Ok(None);
-        }
+        Ok(self.stored_page(PageNo::FIRST)?.is_none_or(|stored| stored != unstamped))
+    }
+
+    /// The plan of a transaction that has changed nothing but rows that it knows of.
+    fn plan_changes(&self, header: Header, first_page: Page, rows: Rows) -> Plan {
+        let shape = self.snapshot.shape;
         let footprint = Footprint {
             snapshot: self.snapshot.version,
             reads: self.trail.reads() | PageSet::from([PageNo::FIRST.0]),
@@ -115,7 +116,7 @@ impl Connection {
             page_count: shape.page_count,
             ..Footprint::default()
         };
-        Ok(Some(Plan {
+        Plan {
             header,
             first_page,
             footprint,
@@ -123,7 +124,7 @@ impl Connection {
             free_list: None,
             relocation: None,
             rows,
-        }))
+        }
     }
 
     /// One of a plan's pages, as it is to be stored.

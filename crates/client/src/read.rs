@@ -58,6 +58,10 @@ impl Connection {
 
     /// What the file holds at a page's place; `None` for zeros.
     fn block(&mut self, number: PageNo, patience: &mut dyn Patience) -> Result<Option<Page>, Error> {
+        if number != PageNo::FIRST && self.rows.is_some() {
+            self.check_readable()?;
+            self.rows.iter_mut().for_each(|rows| rows.note_read(number));
+        }
         if let Some(block) = self.buffer.blocks.get(number)? {
             if number != PageNo::FIRST {
                 self.with_rows(|rows, connection| rows.note_own_read(connection, number));

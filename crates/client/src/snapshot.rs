@@ -233,7 +233,8 @@ impl Connection {
             self.process.known_terms.set(database, terms);
         }
         // Our own pages need the padding, both to move and to have numbers for new ones.
-        self.rows = terms.filter(|_| !self.view.is_exact()).map(|terms| RowTransaction::new(terms).into());
+        let may_use_rows = !std::mem::take(&mut self.retries_by_pages) && !self.view.is_exact();
+        self.rows = terms.filter(|_| may_use_rows).map(|terms| RowTransaction::new(terms).into());
         self.opening = opening.map(|opening| Opening { grant, ..opening });
         self.keep_ahead(pages)
     }

@@ -31,6 +31,8 @@ pub struct Stats {
     pub row_statements: u64,
     /// Statements that might have been, and were validated by their pages.
     pub page_statements: u64,
+    /// Pages that a statement read and its dry run did not, and that were therefore validated as pages.
+    pub unvisited_pages: u64,
     /// Commits that were saved.
     pub commits: u64,
     /// Those of them that were sent as changes to rows.

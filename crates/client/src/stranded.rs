@@ -17,6 +17,8 @@ pub struct Stranded {
     /// Its pages, under the numbers that SQLite knows them by.
     pub writes: Buffer,
     pub read_no_stale_page: bool,
+    /// Whether it was sent as changes to rows, so that its own pages were never saved.
+    pub has_changes: bool,
 }
 
 impl Stranded {
@@ -28,6 +30,11 @@ impl Stranded {
 }
 
 impl Connection {
+    /// Whether the transaction has committed rows, so that the pages in SQLite's cache are those of no version.
+    pub fn has_committed_rows(&self) -> bool {
+        self.stranded.as_ref().is_some_and(|stranded| stranded.has_changes)
+    }
+
     /// Fails if a page of the snapshot might not agree with the version that this connection has committed.
     pub(crate) fn check_if_stranded(&mut self, page: PageNo) -> Result<(), Error> {
         let Some(stranded) = self.stranded.as_ref().filter(|_| !self.trail.reads().contains(page.0)) else {

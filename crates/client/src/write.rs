@@ -1,6 +1,6 @@
 //! Buffering what SQLite writes. None of it leaves the process before the commit.
 
-use pagefold_format::PageNo;
+use pagefold_format::{Page, PageNo};
 
 use crate::buffer::Buffer;
 use crate::stranded::Stranded;
@@ -42,18 +42,19 @@ impl Connection {
                 self.read_file(&mut block, offset - start as u64, &mut || None)?;
             }
             block[start..][..part.len()].copy_from_slice(part);
-            if number != PageNo::FIRST && self.rows.is_some() {
-                let before = self.buffer.blocks.get(number)?;
-                self.with_rows(|rows, connection| rows.note_write(connection, number, before));
-            }
-            self.buffer
-                .blocks
-                .insert(number, block.into())
-                .inspect_err(|error| self.failure = Some(error.clone()))?;
+            self.write_block(number, block.into()).inspect_err(|error| self.failure = Some(error.clone()))?;
             (bytes, offset) = (rest, offset + part.len() as u64);
             self.buffer.size = self.buffer.size.max(offset);
         }
         Ok(())
+    }
+
+    fn write_block(&mut self, number: PageNo, block: Page) -> Result<(), Error> {
+        let is_buffered = number == PageNo::FIRST
+            || self
+                .with_rows(|rows, connection| rows.note_write(connection, number, &block))
+                .unwrap_or(Ok(true))?;
+        if is_buffered { self.buffer.blocks.insert(number, block) } else { Ok(()) }
     }
 
     /// Buffers a change of the file's length.

@@ -144,8 +144,14 @@ impl Abort {
 
     /// The pragmas that bring SQLite into line. They come back to the file, so it is for the caller to run
     /// them, once it has let go of that.
-    pub fn take_pragmas(&mut self) -> Vec<&'static str> {
-        let now = Seal { reads: self.wanted.reads || self.unreported.is_some(), ..self.wanted };
+    ///
+    /// A transaction that has not failed is sealed too: against writes while it `is_reserved` for one statement, and
+    /// altogether while SQLite's cache `is_inconsistent`.
+    pub fn take_pragmas(&mut self, is_reserved: bool, is_inconsistent: bool) -> Vec<&'static str> {
+        let now = Seal {
+            reads: self.wanted.reads || self.unreported.is_some() || is_inconsistent,
+            writes: self.wanted.writes || is_reserved || is_inconsistent,
+        };
         let was = std::mem::replace(&mut self.applied, now);
         let mut pragmas = Vec::new();
         if was.reads != now.reads {

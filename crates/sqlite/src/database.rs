@@ -36,7 +36,10 @@ const TWO_DATABASES: &str = "one transaction cannot write two Pagefold databases
     was saved, so write each in a transaction of its own";
 pub const FORKED: &str = "this transaction began before a fork, and only the parent can commit it";
 const NEW_PAGE_SIZE: &str = "sqlite3_serialize began before SQLite knew the page size; call it again";
-const OUTLIVED: &str = "a statement was left open across a rollback beside other writers, and must be reset";
+const OUTLIVED: &str =
+    "a statement was left open as its transaction ended beside other writers, and must be reset";
+pub const RESERVED: &str =
+    "a statement with RETURNING is open outside a transaction, and must be reset first";
 const NOT_SAVED: &str = "SQLite ended a commit that Pagefold did not recognize; nothing was saved";
 const ALREADY_SAVED: &str = "the last commit is saved, but SQLite has not ended its transaction: \
     either an attached file failed to commit with it, or locking_mode is EXCLUSIVE";
@@ -65,8 +68,10 @@ pub struct Database {
     is_unguarded: bool,
     /// Whether SQLite has yet to be told to call for each page, as it must then.
     needs_every_read: bool,
-    /// Whether it has been told so, and not otherwise since.
+    /// Whether it has said that it will.
     pub hears_every_read: bool,
+    /// Whether it has been told to start no write. An authorizer can prevent either.
+    pub is_query_only: bool,
     mailbox: Mailbox,
     lock: c_int,
     write: Write,
@@ -116,6 +121,7 @@ impl Database {
             is_unguarded: false,
             needs_every_read: false,
             hears_every_read: false,
+            is_query_only: false,
             mailbox: Mailbox::default(),
             lock: ffi::LOCK_NONE,
             write: Write::Nothing,
@@ -144,10 +150,9 @@ impl Database {
                 let was_stepping = self.stepping.take_if(|id| *id == statement.id()).is_some();
                 return self.abort.note_end(&host, statement, was_stepping);
             }
-            Event::Row => self.tracker.note_row(&host, statement, &mut self.connection),
-            Event::NestedStart => self.tracker.note_start(statement, true, &mut self.connection),
+            Event::Row => {}
+            Event::NestedStart => self.is_shared |= self.stepping != Some(statement.id()),
             Event::Start => {
-                self.tracker.note_start(statement, false, &mut self.connection);
                 self.stepping = Some(statement.id());
                 self.is_shared = true;
                 if self.lock >= ffi::LOCK_RESERVED && statement.writes() {
@@ -257,6 +262,19 @@ impl Database {
         self.writer = process::id();
         self.look_for_bulk();
         Ok(())
+    }
+
+    /// Whether a guaranteed statement has begun to write, so that no other may.
+    fn is_reserved(&self) -> bool {
+        self.connection.is_guaranteed() && self.lock >= ffi::LOCK_RESERVED
+    }
+
+    /// Stops a statement whose guarantee won't do, before its first row. SQLite runs it again, and it then takes the
+    /// whole database.
+    fn run_again(&mut self) -> Failure {
+        self.connection.give_up_guarantee();
+        self.host.inspect(|host| self.rerun.insist(host));
+        Failure::quiet(ffi::SCHEMA)
     }
 
     fn lock_failed(&mut self, error: &Error) -> Failure {
@@ -373,10 +391,10 @@ impl Database {
     }
 
     fn heed_tracker(&mut self) {
-        if let Some(host) = &self.host {
-            self.tracker.note_use(host, false, &self.connection);
-        }
-        if let Some(error) = self.tracker.take_fatal() {
+        let checked = self.connection.check_readable().and_then(|()| {
+            self.host.as_ref().map_or(Ok(()), |host| self.tracker.check_read(host, &self.connection))
+        });
+        if let Some(error) = self.tracker.take_fatal().or(checked.err()) {
             self.has_only_failed_to_read = false;
             self.abort.defer(error);
         }
@@ -385,6 +403,10 @@ impl Database {
     /// Fails if SQLite must not use a page.
     fn check_read(&mut self) -> Result<(), Failure> {
         self.report_late()?;
+        if self.host.is_some_and(|host| self.tracker.is_kept_out(&host, &mut self.connection)) {
+            // This code fails the one statement, and rolls nothing back.
+            return Err(Failure::new(ffi::BUSY_SNAPSHOT, RESERVED));
+        }
         self.heed_tracker();
         // A module may have ignored a failure as the check was prepared. Only an interruption could stop it now, and
         // beside an open cursor that would last.
@@ -426,7 +448,9 @@ impl Database {
         self.look_for_unasked_rollback();
         self.tracker.note_unlock(&mut self.connection);
         // A rollback has put pages from the journal into SQLite's cache, where an open cursor would find them.
-        let is_mixed = self.tracker.take_fatal().is_some() || self.connection.has_outlived_journal();
+        let is_mixed = self.tracker.take_fatal().is_some()
+            || self.connection.has_outlived_journal()
+            || self.connection.has_committed_rows();
         match level {
             ffi::LOCK_NONE => {
                 self.connection.end();
@@ -441,6 +465,7 @@ impl Database {
         self.has_only_failed_to_read = false;
         if is_mixed && level != ffi::LOCK_NONE {
             self.abort.defer(Error::Busy(OUTLIVED.into()));
+            self.needs_every_read = true;
         }
         self.mailbox.set_padded(level != ffi::LOCK_NONE && self.connection.is_padded());
         self.waiter.renew();
@@ -480,7 +505,7 @@ impl Database {
             if let Some(text) = answered {
                 self.connection.learn_of_early_answer(sql::fingerprint(text), !self.is_shared);
             }
-            self.tracker.note_commit(host, self.stepping.is_some(), &mut self.connection);
+            self.tracker.note_commit(host, &mut self.connection);
         }
         self.heed_tracker();
         if let Some(reason) = self.abort.reason().cloned() {
@@ -498,7 +523,11 @@ impl Database {
             if (1..self.connection.size()).contains(&size) { self.connection.truncate(size) } else { Ok(()) };
         let result = shortened.and_then(|()| self.connection.commit(&mut self.waiter));
 
-        if let (Err(Error::Conflict { .. }), Some(host)) = (&result, &self.host)
+        let may_succeed_at_once = match &result {
+            Err(Error::Busy(_)) => self.connection.retries_by_pages(),
+            result => matches!(result, Err(Error::Conflict { .. })),
+        };
+        if let (true, Some(host)) = (may_succeed_at_once, &self.host)
             && self.rerun.allows(host, &mut self.waiter)
         {
             return Err(Failure::quiet(ffi::SCHEMA));
@@ -567,13 +596,17 @@ impl Database {
 
     /// The last chance to keep SQLite from reporting a commit that was not made.
     /// No known path gets here with writes, but a faked commit is the worst thing that a VFS can do.
-    pub fn confirm(&self) -> Result<(), Failure> {
+    pub fn confirm(&mut self) -> Result<(), Failure> {
         match self.write {
             // A statement that failed unseen may be why there is nothing to save.
             Write::Nothing if let Some(reason) = self.abort.reason() => {
                 Err(Failure::of(reason, During::Write))
             }
-            Write::Nothing | Write::Saved => Ok(()),
+            // It is too late to keep the transaction open, which is what SQLite would try after a plain busy error.
+            Write::Nothing => {
+                self.connection.check_as_reader().map_err(|error| Failure::of(&error, During::Nested))
+            }
+            Write::Saved => Ok(()),
             Write::Buffered(_) => Err(Failure::new(ffi::IOERR_WRITE, NOT_SAVED)),
         }
     }
@@ -594,9 +627,6 @@ impl Database {
         if self.writer != process::id() {
             // Even a rollback would write to the temporary file that holds the parent's pages.
             self.abort.defer(Error::Invalid(FORKED.into()));
-        }
-        if let Some(host) = &self.host {
-            self.tracker.note_use(host, true, &self.connection);
         }
         if self.abort.reason().is_some() {
             return Ok(());
@@ -622,10 +652,15 @@ impl Contents for Database {
                 self.look_for_bulk();
             }
         }
-        let began = Instant::now();
+        let (began, was_guaranteed) = (Instant::now(), self.connection.is_guaranteed());
+        if self.is_reserved() && !(self.hears_every_read && self.is_query_only) {
+            self.connection.note_overlap();
+            return Err(self.run_again());
+        }
         let found = loop {
             match self.connection.read(buffer, offset, &mut self.waiter) {
                 Ok(found) => break found,
+                Err(_) if was_guaranteed && !self.connection.is_guaranteed() => return Err(self.run_again()),
                 Err(error) if began.elapsed() < LONGEST_OUTAGE && self.must_wait_out(&error) => {
                     std::thread::sleep(Duration::from_millis(20));
                 }
@@ -698,7 +733,9 @@ impl Contents for Database {
     }
 
     fn take_pragmas(&mut self) -> Option<(Host, Vec<&'static str>)> {
-        let mut pragmas = self.abort.take_pragmas();
+        // A write needs no call to the file for a page in SQLite's cache, so it has to be stopped as it starts.
+        let is_reserved = self.is_reserved() || self.connection.has_cached_mark();
+        let mut pragmas = self.abort.take_pragmas(is_reserved, self.connection.has_inconsistent_cache());
         if std::mem::take(&mut self.needs_every_read) || self.is_unguarded && !pragmas.is_empty() {
             pragmas.push(CHECK_EVERY_READ);
         }

@@ -42,6 +42,7 @@ pub const FCNTL_FILE_POINTER: c_int = 7;
 pub const FCNTL_VFSNAME: c_int = 12;
 pub const FCNTL_PRAGMA: c_int = 14;
 pub const FCNTL_BUSYHANDLER: c_int = 15;
+pub const FCNTL_MMAP_SIZE: c_int = 18;
 pub const FCNTL_SYNC: c_int = 21;
 pub const FCNTL_COMMIT_PHASETWO: c_int = 22;
 pub const FCNTL_JOURNAL_POINTER: c_int = 28;

@@ -113,24 +113,29 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
     // A foreign key's action is announced just like the start of its statement.
     let event = if event == Event::Start && statement.is_in_routine() { Event::NestedStart } else { event };
     let (recovery, Some(host)) = (database.hear(event, statement), database.host) else { return };
-    let pragmas = database.take_pragmas();
     drop(database);
-    pragmas.into_iter().flat_map(|(_, pragmas)| pragmas).for_each(|pragma| host.set_pragma(pragma));
-    let file = IdleFile { database: cell, host };
-    match (recovery, event) {
-        (Some(Recovery::RollBackAndInterrupt), _) => {
+    apply_pragmas(cell);
+    IdleFile { database: cell, host }.hear(event, statement, recovery.is_some());
+    apply_pragmas(cell);
+    match recovery {
+        Some(Recovery::RollBackAndInterrupt) => {
             host.execute(c"ROLLBACK");
             host.interrupt();
         }
-        (Some(Recovery::Reopen), _) if host.autocommit() => {
+        Some(Recovery::Reopen) if host.autocommit() => {
             host.execute(c"BEGIN");
             if let (false, Ok(mut database)) = (host.autocommit(), cell.try_lock()) {
                 database.note_reopened();
             }
         }
-        (None, Event::Start) => _ = file.start(statement),
-        (None, Event::End) => _ = file.end(statement),
-        (Some(Recovery::Reopen), _) | (None, Event::NestedStart | Event::Row) => {}
+        Some(Recovery::Reopen) | None => {}
+    }
+}
+
+fn apply_pragmas(cell: &Mutex<Database>) {
+    let due = cell.try_lock().ok().and_then(|mut database| database.take_pragmas());
+    if let Some((host, pragmas)) = due {
+        pragmas.into_iter().for_each(|pragma| host.set_pragma(pragma));
     }
 }
 
@@ -269,6 +274,12 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
                     database.host.into_iter().for_each(|host| database.connection.watch(host));
                 }
                 ffi::FCNTL_BUSYHANDLER => database.waiter.handler = Handler(Some(*argument.cast())),
+                ffi::FCNTL_MMAP_SIZE => {
+                    // A size below zero only asks.
+                    let size = *argument.cast::<i64>();
+                    database.hears_every_read = if size < 0 { database.hears_every_read } else { size > 0 };
+                    return Err(Failure::quiet(ffi::NOTFOUND));
+                }
                 ffi::FCNTL_VFSNAME => *argument.cast() = api.string("pagefold"),
                 ffi::FCNTL_PRAGMA => {
                     let [answer, name, value] = &mut *argument.cast::<[*mut c_char; 3]>();

@@ -158,13 +158,6 @@ impl Host {
         now
     }
 
-    /// The statement that was prepared last, if it is running. An open blob always is that one at first.
-    pub fn newest_running(&self) -> Option<Statement<'_>> {
-        // SAFETY: the connection is open, and the statement comes from its own list.
-        let newest = unsafe { Statement::new(self.api, self.api.next_stmt(self.db(), null_mut())) };
-        Some(newest).filter(|newest| !newest.raw.is_null() && newest.is_running())
-    }
-
     pub fn restore_counters(&self, counters: Counters) {
         // SAFETY: SQLite holds the connection's mutex.
         unsafe { counters.restore(self.api, self.db()) }
@@ -380,6 +373,12 @@ impl<'a> Statement<'a> {
         unsafe { self.api.stmt_busy(self.raw) != 0 }
     }
 
+    /// Resets it, and says whether that has succeeded. Only for the trace callback, as SQLite is about to do the same.
+    pub fn reset(self) -> bool {
+        // SAFETY: the statement exists, and is not inside `sqlite3_step`.
+        unsafe { self.api.reset(self.raw) == ffi::OK }
+    }
+
     /// Whether it is known that SQLite must prepare it again before it runs.
     pub fn is_expired(self) -> bool {
         // SAFETY: the statement exists.
@@ -396,6 +395,11 @@ impl<'a> Statement<'a> {
     /// Whether it has never run before. That can only be asked as it starts.
     pub fn is_first_run(self) -> bool {
         self.status(ffi::STMTSTATUS_RUN) == 0
+    }
+
+    /// How often it has been started, and any of its triggers has.
+    pub fn runs(self) -> u32 {
+        self.status(ffi::STMTSTATUS_RUN)
     }
 
     /// How often SQLite has prepared it again.
@@ -421,13 +425,6 @@ impl<'a> Statement<'a> {
                 .binding(self.api, self.raw, index)
                 .map_or(Value::Unknown, |it| query::copy_of(self.api, it))
         }
-    }
-
-    /// The values of all of its parameters.
-    pub fn parameters(self) -> impl Iterator<Item = Value> {
-        // SAFETY: the statement exists.
-        let count = unsafe { self.api.bind_parameter_count(self.raw) };
-        (1..=count as usize).map(move |index| self.parameter(index))
     }
 
     /// Whether it is `COMMIT`, or a `RELEASE` that may be one.

@@ -23,6 +23,7 @@ mod ffi;
 #[allow(unsafe_code)]
 mod file;
 mod files;
+mod hints;
 #[allow(unsafe_code)]
 mod host;
 #[allow(unsafe_code)]

@@ -3,15 +3,26 @@
 use jiff::Timestamp;
 use pagefold_format::Label;
 
-use crate::database::{Database, NO_AUTO_VACUUM};
+use crate::database::{Database, NO_AUTO_VACUUM, RESERVED};
 use crate::failure::{During, Failure};
 use crate::{exclusive, ffi};
 
 /// Sees a pragma being prepared, with its name in lower case. Returns its answer, or `None` to leave it to SQLite.
 pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<Option<String>, Failure> {
     let refuse = |message: &str| Err(Failure::new(ffi::ERROR, message));
-    if name == "mmap_size" && value.is_some() {
-        database.hears_every_read = value == Some("1");
+    if matches!(name, "mmap_size" | "query_only")
+        && value.is_some_and(|value| value != "1")
+        && database.connection.is_guaranteed()
+    {
+        return Err(Failure::new(ffi::BUSY, RESERVED));
+    }
+    if name == "cache_spill" {
+        let is_on =
+            |value: &str| value.parse().map_or(value.eq_ignore_ascii_case("on"), |pages: i32| pages != 0);
+        database.tracker.may_not_spill |= value.is_some_and(|value| !is_on(value));
+    }
+    if name == "query_only" && value.is_some() {
+        database.is_query_only = value == Some("1");
     }
     match name {
         "page_count" => database.before_page_count()?,
@@ -39,6 +50,10 @@ pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<O
         ("pagefold_error", None) => Ok(Some(database.last_error.clone())),
         ("pagefold_fallback", None) => Ok(Some(connection.last_fallback().into())),
         ("pagefold_stats", None) => Ok(serde_json::to_string(&connection.stats()).ok()),
+        ("pagefold_falsify_hints", Some(seed)) if let Ok(seed) = seed.parse() => {
+            database.tracker.hints.falsify(seed);
+            Ok(None)
+        }
         _ if name.starts_with("pagefold_") => refuse(
             "Pagefold's pragmas are pagefold_note and, with no value, pagefold_version, pagefold_time, \
              pagefold_error, pagefold_fallback and pagefold_stats",

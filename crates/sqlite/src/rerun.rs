@@ -48,6 +48,11 @@ impl Rerun {
         });
     }
 
+    /// The statement is about to be stopped before its first row, and run again.
+    pub fn insist(&mut self, host: &Host) {
+        self.next = self.began.take().inspect(|run| host.restore_counters(run.counters));
+    }
+
     /// Decides whether the statement whose commit just met a conflict should run again.
     pub fn allows(&mut self, host: &Host, waiter: &mut Waiter) -> bool {
         let (Some(run), Some(statement)) = (self.began.take(), host.only_running()) else { return false };

@@ -22,6 +22,8 @@ pub fn pieces(mut sql: &[u8]) -> impl Iterator<Item = &[u8]> {
             };
             let (length, kept) = match sql {
                 [] => return None,
+                // SQLite takes a byte order mark for a space.
+                [0xef, 0xbb, 0xbf, ..] => (3, false),
                 [b'-', b'-', ..] => (through(2, b"\n"), false),
                 [b'/', b'*', ..] => (through(2, b"*/"), false),
                 [b'\'', ..] => (through(1, b"'"), true),

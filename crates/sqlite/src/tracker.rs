@@ -4,22 +4,24 @@
 //! comes through `xRead`, and after the next one, every page that it changed has come through `xWrite`.
 //!
 //! The client may trust what happens between them only if that statement alone did it, and ran the program that was
-//! listed for it. All the checks of that are here. Whichever fails, the statement counts as an ordinary use of pages.
+//! followed. Whichever sign of that is missing, the statement counts as an ordinary use of pages. The signs are `hints`,
+//! so the client holds them against what comes through the file.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use pagefold_bytecode::{Unsupported, Value};
-use pagefold_client::{Connection, Error, LONGEST_GUARANTEED, Patience, Purpose, Setback};
+use pagefold_bytecode::Unsupported;
+use pagefold_client::{Connection, Error, Patience, Purpose, Setback};
 
 use crate::database::Database;
+use crate::hints::Hints;
 use crate::host::{Host, Statement};
 use crate::programs::{self, Compiled, LONGEST_TEXT, Programs, Surroundings};
 use crate::query::Calculator;
+use crate::trace::Event;
 use crate::{outline, purpose, sql};
 
-/// How many opcodes `SAVEPOINT`, `RELEASE` and `ROLLBACK TO` have run if they have succeeded.
-const SAVEPOINT_STEPS: u32 = 4;
-const SAVEPOINT_VERBS: &[&str] = &["savepoint", "release", "rollback"];
+/// The statements that are worth a dry run.
+const VERBS_FOR_ROWS: &[&str] = &["select", "insert", "update", "delete", "replace", "with"];
 
 const CALLBACK_REPLACED: &str = "the trace callback was replaced in the middle of a transaction";
 
@@ -31,6 +33,9 @@ const NO_GUARANTEE: &str = "it has RETURNING outside a transaction, and took the
 /// One file's watch over its connection's statements.
 #[derive(Default)]
 pub struct Tracker {
+    pub hints: Hints,
+    /// Whether SQLite may have been told to keep its dirty pages, which it then does without a word.
+    pub may_not_spill: bool,
     programs: Programs,
     calculator: Option<Calculator>,
     /// The memory that SQLite's caches took when it had only this transaction's page 1, and how many other databases
@@ -45,6 +50,7 @@ pub struct Tracker {
     being_reset: Option<(usize, u32)>,
     /// The statement that is about to find that the schema has changed.
     stale: Option<usize>,
+    is_resetting: bool,
     /// Whether the trace callback has been asked for each row.
     hears_rows: bool,
     /// Why SQLite must be shown no more of this transaction, until the file has taken that over.
@@ -54,30 +60,25 @@ pub struct Tracker {
 /// A statement that has started, and has not been accounted for.
 struct Run {
     statement: usize,
+    compiled: Arc<Compiled>,
     kind: Kind,
+    /// Its counts from earlier runs.
     reprepares: u32,
-    /// Its count of opcodes from earlier runs.
+    runs_before: u32,
     steps_before: u32,
 }
 
 enum Kind {
     /// It is about to take the transaction's snapshot.
-    Opening(Arc<Compiled>),
+    Opening,
     Query(Accesses),
+    /// With the count of page accesses at its first row, if it has had one.
     Write(Option<u32>),
     /// It has been reset before its last row. SQLite said so while its cursors were still open.
     Reset {
         steps: u32,
         accesses: u32,
     },
-    Savepoint(Savepoint, Vec<u8>),
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Savepoint {
-    Open,
-    Release,
-    Undo,
 }
 
 /// How many times SQLite should have asked its cache for a page by now.
@@ -94,36 +95,83 @@ pub struct IdleFile<'a> {
 }
 
 impl<'a> IdleFile<'a> {
-    /// The application has started a statement.
-    pub fn start(self, statement: Statement<'_>) -> Option<()> {
-        if self.enter()?.connection.is_guaranteed() && self.host.only_running().is_none() {
-            return self.start_beside_guarantee(statement);
+    /// Takes an event of the trace callback. Nothing is planned for a statement that `is_stopped`.
+    pub fn hear(self, event: Event, statement: Statement<'_>, is_stopped: bool) -> Option<()> {
+        if event == Event::End {
+            self.reset_if_marked(statement)?;
         }
-        self.settle_last_run()?;
-        let database = self.enter()?;
-        let (is_open, connection) = (database.is_locked(), &database.connection);
-        let is_wanted = if is_open { connection.tracks_savepoints() } else { connection.expects_rows() };
-        let verb = statement.verb().filter(|_| is_wanted)?;
-        if sql::is_any(verb, SAVEPOINT_VERBS) {
+        let mut database = self.enter()?;
+        if matches!(event, Event::Start | Event::NestedStart) {
+            database.tracker.programs.note_start(statement);
+        }
+        let events = database.tracker.hints.events(event);
+        drop(database);
+        for event in events.into_iter().flatten() {
+            let mut database = self.enter()?;
+            let Database { tracker, connection, .. } = &mut *database;
+            match event {
+                Event::Start => tracker.note_start(&self.host, statement, false, connection),
+                Event::NestedStart => tracker.note_start(&self.host, statement, true, connection),
+                Event::Row => tracker.note_row(&self.host, statement, connection),
+                Event::End => {}
+            }
+            // A guaranteed statement has the file to itself, and is accounted for as it commits.
+            let is_followed = !is_stopped && !connection.is_guaranteed();
             drop(database);
-            return is_open.then(|| self.start_savepoint(statement))?;
+            match event {
+                Event::Start if is_followed => _ = self.start(statement),
+                Event::NestedStart => _ = self.empty_cache_if_wanted(Some(statement)),
+                Event::End if is_followed => _ = self.end(statement),
+                _ => {}
+            }
         }
-        let is_wanted = sql::is_any(verb, &["select", "insert", "update", "delete", "replace", "with"])
-            && if is_open {
-                connection.tracks_rows()
-            } else {
-                match purpose::guess(&self.host) {
-                    Purpose::Exclusive if may_be_guaranteed(statement, connection) => true,
-                    Purpose::Exclusive => {
-                        drop(database);
-                        return self.fall_back(statement, NO_GUARANTEE);
-                    }
-                    purpose => connection.may_write(purpose),
-                }
-            };
+        Some(())
+    }
+
+    /// SQLite tells of a reset beforehand, while the statement's cursors keep its pages in the cache. If a mark is among
+    /// those, it must go before anything else runs, so the reset is done here and now. SQLite's own then finds nothing
+    /// left to do. `None` for the event that this causes.
+    fn reset_if_marked(self, statement: Statement<'_>) -> Option<()> {
+        let mut database = self.enter().filter(|database| !database.tracker.is_resetting)?;
+        let is_marked = database.connection.has_cached_mark()
+            && database.tracker.run.as_ref().is_some_and(|run| run.statement == statement.id());
+        if !is_marked || self.host.autocommit() || !statement.is_running() || !statement.may_be_at_a_row() {
+            return Some(());
+        }
+        database.tracker.is_resetting = true;
+        drop(database);
+        let has_succeeded = statement.reset();
+        let tracker = &mut self.enter()?.tracker;
+        tracker.is_resetting = false;
+        if !has_succeeded {
+            tracker.fatal = Some(Error::Busy("a statement failed as it was reset".into()));
+        }
+        Some(())
+    }
+
+    /// The application has started a statement.
+    fn start(self, statement: Statement<'_>) -> Option<()> {
+        self.settle_last_run(statement)?;
+        let mut database = self.enter()?;
+        let is_open = database.is_locked();
+        let Database { tracker, connection, .. } = &mut *database;
+        let has_rows = (if is_open { connection.tracks_rows() } else { connection.expects_rows() })
+            && tracker.hints.verb(statement).is_some_and(|verb| sql::is_any(verb, VERBS_FOR_ROWS));
+        let needs_guarantee = has_rows && purpose::needs_exclusive(&self.host);
+        let may_be_guaranteed = || {
+            !is_open
+                && purpose::guess(&self.host) == Purpose::Exclusive
+                && connection.may_write(Purpose::Write)
+                && statement.sql().is_some_and(|text| connection.expects_guarantee(sql::fingerprint(text)))
+        };
+        let is_wanted = match needs_guarantee {
+            true => may_be_guaranteed(),
+            false => has_rows && (is_open || connection.may_write(purpose::guess(&self.host))),
+        };
         drop(database);
         if !is_wanted {
-            return None;
+            self.empty_cache_if_wanted(Some(statement));
+            return needs_guarantee.then(|| self.fall_back(statement, NO_GUARANTEE))?;
         }
         if !self.host.is_understood() {
             return self.fall_back(statement, "this version or build of SQLite is not understood");
@@ -141,7 +189,10 @@ impl<'a> IdleFile<'a> {
         let is_open = database.is_locked();
         let is_wanted = !is_open || database.connection.tracks_rows();
         drop(database);
-        if !is_wanted || self.host.running().next().is_some() {
+        // Whether it may have a guarantee has not been looked into. And no schema may be loaded under a module.
+        let is_excluded =
+            self.host.autocommit() && statement.answers_before_it_ends() || statement.looks_like_a_modules();
+        if !is_wanted || is_excluded || self.host.running().next().is_some() {
             return None;
         }
         // Listing it loads the new schema, so this is the program that SQLite will make.
@@ -151,14 +202,25 @@ impl<'a> IdleFile<'a> {
     }
 
     fn plan(self, statement: Statement<'_>, compiled: Arc<Compiled>, is_open: bool) -> Option<()> {
-        if is_open && !self.fence() {
+        // One that begins a transaction starts with an empty cache, but must not be planned if it can't end with one.
+        let may_end =
+            || self.host.autocommit() || self.enter().is_some_and(|it| it.tracker.may_fence(&self.host));
+        if !(if is_open { self.fence(Some(statement)) } else { may_end() }) {
             return self.fall_back(statement, "SQLite would not empty its cache");
         }
         let mut database = self.enter()?;
         let Database { tracker, connection, waiter, .. } = &mut *database;
+        let run = Run {
+            statement: statement.id(),
+            compiled,
+            kind: Kind::Opening,
+            reprepares: statement.reprepares(),
+            runs_before: statement.runs(),
+            steps_before: tracker.hints.steps(statement),
+        };
         match is_open {
-            true => tracker.begin(&self.host, statement, &compiled, 0, connection, waiter),
-            false => tracker.await_snapshot(&self.host, statement, compiled, connection),
+            true => tracker.begin(&self.host, statement, run, 0, connection, waiter),
+            false => tracker.await_snapshot(&self.host, statement, run, connection),
         }
         if statement.writes() && statement.returns_rows() && tracker.run.is_some() {
             tracker.hears_rows = true;
@@ -168,7 +230,7 @@ impl<'a> IdleFile<'a> {
     }
 
     /// A statement has run to its end, has failed, or is about to be reset.
-    pub fn end(self, statement: Statement<'_>) -> Option<()> {
+    fn end(self, statement: Statement<'_>) -> Option<()> {
         let mut database = self.enter()?;
         let Database { tracker, connection, .. } = &mut *database;
         if tracker.stale.take() == Some(statement.id()) {
@@ -187,45 +249,29 @@ impl<'a> IdleFile<'a> {
             return self.start_again(statement);
         }
         tracker.heard.retain(|(id, _)| *id != statement.id());
-        if statement.is_running() && statement.answers_before_it_ends() {
+        let is_inside_a_reset = || self.host.running().any(|it| tracker.is_being_reset(it));
+        if statement.is_running() && statement.answers_before_it_ends() && !is_inside_a_reset() {
             tracker.being_reset = Some((statement.id(), statement.steps()));
         }
         let Some(run) = tracker.run.take_if(|run| run.statement == statement.id()) else {
-            // With nothing in its cache, SQLite can't play back its journal without coming to the file.
-            let must_be_watched = connection.has_outlived_journal();
             drop(database);
-            return (must_be_watched && self.fence()).then_some(());
+            return self.empty_cache_if_wanted(None);
         };
-        let (steps, accesses) = (statement.steps().wrapping_sub(run.steps_before), self.host.page_accesses());
+        let steps = tracker.hints.steps(statement).wrapping_sub(run.steps_before);
+        let accesses = tracker.hints.page_accesses(&self.host);
         let was_alone = match run.kind {
-            Kind::Opening(_) | Kind::Reset { .. } => false,
+            Kind::Opening | Kind::Reset { .. } => false,
             Kind::Query(Accesses(expected)) => accesses == expected,
             Kind::Write(at_first_row) => at_first_row.is_none_or(|then| accesses == then),
-            Kind::Savepoint(action, name) => {
-                drop(database);
-                return self.end_savepoint(action, Some(&name[..]).filter(|_| steps == SAVEPOINT_STEPS));
-            }
         };
-        if !was_alone || run.reprepares != statement.reprepares() {
+        if !was_alone || !run.is_one_run_of(statement) {
             tracker.abandon(connection);
         } else if statement.is_running() {
             tracker.run = Some(Run { kind: Kind::Reset { steps, accesses }, ..run });
         } else {
             drop(database);
-            self.finish(run.statement, steps)?;
+            self.finish(run.statement, steps, None)?;
         }
-        Some(())
-    }
-
-    /// A write may never come to the file, and a query that stays open would keep the other from committing as rows.
-    fn start_beside_guarantee(self, statement: Statement<'_>) -> Option<()> {
-        if !statement.writes() && !statement.returns_rows() {
-            return Some(());
-        }
-        let mut database = self.enter()?;
-        let Database { tracker, connection, .. } = &mut *database;
-        tracker.spoil(connection);
-        self.host.interrupt();
         Some(())
     }
 
@@ -234,7 +280,7 @@ impl<'a> IdleFile<'a> {
     }
 
     /// Accounts for the statement before the one that is starting.
-    fn settle_last_run(self) -> Option<()> {
+    fn settle_last_run(self, starting: Statement<'_>) -> Option<()> {
         let mut database = self.enter()?;
         let Database { tracker, connection, .. } = &mut *database;
         if std::mem::take(&mut tracker.hears_rows) {
@@ -242,19 +288,22 @@ impl<'a> IdleFile<'a> {
         }
         match tracker.run.take() {
             Some(Run { statement, kind: Kind::Reset { steps, accesses }, .. })
-                if accesses == self.host.page_accesses() =>
+                if accesses == tracker.hints.page_accesses(&self.host) =>
             {
                 drop(database);
-                self.finish(statement, steps)?;
+                self.finish(statement, steps, Some(starting))?;
             }
-            Some(_) => tracker.abandon(connection),
+            Some(_) => {
+                connection.note_overlap();
+                tracker.abandon(connection);
+            }
             None => {}
         }
         Some(())
     }
 
-    fn finish(self, statement: usize, steps: u32) -> Option<()> {
-        let is_fenced = self.fence();
+    fn finish(self, statement: usize, steps: u32, starting: Option<Statement<'_>>) -> Option<()> {
+        let is_fenced = self.fence(starting);
         let mut database = self.enter()?;
         let Database { tracker, connection, .. } = &mut *database;
         match is_fenced {
@@ -264,16 +313,29 @@ impl<'a> IdleFile<'a> {
         Some(())
     }
 
-    /// Whether SQLite has handed over all of its pages. It says nothing if it can't, as when a cursor holds one.
-    fn fence(self) -> bool {
-        let Some((empty, others)) = self.enter().and_then(|database| database.tracker.empty_cache) else {
-            return false;
-        };
-        // There is one figure for all of a connection's caches. If another has shrunk, that could hide a page of ours.
-        if self.host.idle_others() != Some(others) {
-            return false;
+    fn empty_cache_if_wanted(self, starting: Option<Statement<'_>>) -> Option<()> {
+        let is_wanted = self.enter()?.connection.wants_empty_cache();
+        (is_wanted && self.fence(starting)).then_some(())
+    }
+
+    /// Has SQLite hand over all of its pages, and says whether it has.
+    ///
+    /// SQLite does not say if it keeps one. So there must be no reason why it should: no cursor, and no setting. And the
+    /// memory of its caches must agree. That is one figure for all of the connection's files, and proves nothing alone.
+    fn fence(self, starting: Option<Statement<'_>>) -> bool {
+        let when_empty =
+            self.enter().and_then(|it| it.tracker.empty_cache.filter(|_| it.tracker.may_fence(&self.host)));
+        let Some((size, others)) = when_empty else { return false };
+        let is_flushed =
+            self.host.running().all(|it| starting.is_some_and(|starting| starting.id() == it.id()))
+                && self.host.idle_others() == Some(others)
+                && self.host.empty_cache();
+        let Some(mut database) = self.enter().filter(|_| is_flushed) else { return false };
+        let is_empty = database.tracker.hints.is_cache_empty(&self.host, size);
+        if is_empty {
+            database.connection.note_empty_cache();
         }
-        self.host.cache_size() <= empty || self.host.empty_cache() && self.host.cache_size() <= empty
+        is_empty
     }
 
     fn compile(self, statement: Statement<'_>) -> Option<Arc<Compiled>> {
@@ -291,82 +353,60 @@ impl<'a> IdleFile<'a> {
         self.enter()?.connection.note_fallback(&outline::of(&text[..text.len().min(LONGEST_TEXT)]), reason);
         None
     }
-
-    fn start_savepoint(self, statement: Statement<'_>) -> Option<()> {
-        let mut found = None;
-        let listed = programs::list(&self.host, statement, |listed| {
-            let actions = [Savepoint::Open, Savepoint::Release, Savepoint::Undo];
-            if let ("Savepoint", Some(name)) = (listed.opcode, listed.p4) {
-                found = actions.get(listed.operands[0] as usize).map(|action| (*action, name.to_vec()));
-            }
-        });
-        let is_undo = matches!(found, Some((Savepoint::Undo, _)));
-        let is_fenced = !is_undo || self.fence();
-        let mut database = self.enter()?;
-        let Database { tracker, connection, .. } = &mut *database;
-        if is_undo || listed.is_err() {
-            connection.begin_undo();
-        }
-        if !is_fenced || listed.is_err() {
-            tracker.abandon(connection);
-            return None;
-        }
-        let (action, name) = found?;
-        tracker.run = Some(Run::of(statement, Kind::Savepoint(action, name)));
-        Some(())
-    }
-
-    /// `name` is there if the statement has succeeded.
-    fn end_savepoint(self, action: Savepoint, name: Option<&[u8]>) -> Option<()> {
-        let is_fenced = action != Savepoint::Undo || self.fence();
-        let mut database = self.enter()?;
-        let Database { tracker, connection, .. } = &mut *database;
-        match action {
-            Savepoint::Open => connection.open_savepoint(name?),
-            Savepoint::Release => connection.release_savepoint(name?),
-            Savepoint::Undo if is_fenced => tracker.heed(0, connection.end_undo(name)),
-            Savepoint::Undo => tracker.abandon(connection),
-        }
-        Some(())
-    }
 }
 
 impl Run {
-    fn of(statement: Statement<'_>, kind: Kind) -> Self {
-        Self {
-            statement: statement.id(),
-            kind,
-            reprepares: statement.reprepares(),
-            steps_before: statement.steps(),
-        }
+    /// Whether all that a statement has done since is one run of the program that was followed.
+    fn is_one_run_of(&self, statement: Statement<'_>) -> bool {
+        let runs = statement.runs().wrapping_sub(self.runs_before);
+        (self.statement, self.reprepares) == (statement.id(), statement.reprepares())
+            && (runs == 1 || runs > 1 && self.compiled.program.has_routines())
     }
 }
 
 impl Tracker {
     /// Any statement is starting. One that runs inside another spoils that one's account.
-    pub fn note_start(&mut self, statement: Statement<'_>, is_nested: bool, connection: &mut Connection) {
+    fn note_start(
+        &mut self,
+        host: &Host,
+        statement: Statement<'_>,
+        is_nested: bool,
+        connection: &mut Connection,
+    ) {
         // A trigger is announced as a start of its statement.
         if is_nested && self.run.as_ref().is_some_and(|run| run.statement == statement.id()) {
             return;
         }
-        self.programs.note_start(statement);
         self.stale.take_if(|_| !is_nested);
         // One that was expected to run again may never have.
         self.heard.retain(|(id, _)| is_nested || *id != statement.id());
         if !self.has_heard(statement) {
             self.heard.push((statement.id(), statement.steps()));
         }
-        if !is_nested {
-            return;
+        if is_nested || connection.is_guaranteed() {
+            self.note_overlap(host, connection);
         }
-        self.spoil(connection);
-        // Savepoints are not followed there, so none that is named later can be told from this one.
-        if connection.tracks_savepoints()
-            && statement.verb().is_some_and(|it| sql::is_any(it, SAVEPOINT_VERBS))
-        {
-            connection.begin_undo();
-            self.abandon(connection);
+    }
+
+    /// Something else is using the connection while a statement is open.
+    fn note_overlap(&mut self, host: &Host, connection: &mut Connection) {
+        connection.note_overlap();
+        // After `BEGIN` it is part of a transaction, whose `COMMIT` can tell of a conflict.
+        if !host.autocommit() {
+            connection.give_up_guarantee();
         }
+        if !connection.is_guaranteed() {
+            self.spoil(connection);
+        }
+    }
+
+    /// Whether no setting, and no other file's transaction, stands in the way of a fence.
+    fn may_fence(&self, host: &Host) -> bool {
+        !self.may_not_spill && host.idle_others().is_some()
+    }
+
+    fn is_being_reset(&self, statement: Statement<'_>) -> bool {
+        self.being_reset == Some((statement.id(), statement.steps()))
     }
 
     fn has_heard(&self, statement: Statement<'_>) -> bool {
@@ -379,41 +419,52 @@ impl Tracker {
         !statement.is_running() && statement.is_expired() && self.heard.contains(&(statement.id(), at_start))
     }
 
-    /// SQLite is about to use a page. If the application has taken the trace callback, that may be to roll back to a
-    /// savepoint, or just after it has, with a journal whose pages don't fit the rest.
-    pub fn note_use(&mut self, host: &Host, is_write: bool, connection: &Connection) {
+    /// SQLite is about to read a page. Fails if it must not.
+    ///
+    /// If the application has taken the trace callback, nothing will empty the cache again. A rollback to a savepoint
+    /// could then leave outdated pages there, and the next write would get a less helpful error than this one.
+    pub fn check_read(&mut self, host: &Host, connection: &Connection) -> Result<(), Error> {
         let is_accounted_for = match self.run.as_ref().map(|run| &run.kind) {
-            None | Some(Kind::Write(None) | Kind::Savepoint(..)) => connection.is_in_statement(),
-            Some(Kind::Query(_)) => !is_write,
+            None | Some(Kind::Write(None) | Kind::Query(_)) => connection.is_in_statement(),
             Some(_) => false,
         };
-        let is_unheard = |it: Statement<'_>| {
-            it.sql().is_some() && !self.has_heard(it) && self.being_reset != Some((it.id(), it.steps()))
-        };
+        let is_unheard =
+            |it: Statement<'_>| it.sql().is_some() && !self.has_heard(it) && !self.is_being_reset(it);
         let is_at_risk = connection.has_outlived_journal() && !is_accounted_for && !host.autocommit();
-        if is_at_risk && host.running().any(is_unheard) {
-            self.fatal = Some(Error::Busy(CALLBACK_REPLACED.into()));
+        match is_at_risk && host.running().any(is_unheard) {
+            true => Err(Error::Busy(CALLBACK_REPLACED.into())),
+            false => Ok(()),
         }
     }
 
+    /// Whether a guarantee keeps a page from whoever is asking for it. Only its own statement may have one, and only
+    /// until its first row, by when it has done all of its work. This rests on no event.
+    pub fn is_kept_out(&mut self, host: &Host, connection: &mut Connection) -> bool {
+        let is_own = |it: Statement<'_>| {
+            self.run.as_ref().is_some_and(|run| run.statement == it.id()) && !it.may_be_at_a_row()
+        };
+        if !connection.is_guaranteed() || host.only_running().is_some_and(is_own) {
+            return false;
+        }
+        self.note_overlap(host, connection);
+        connection.is_guaranteed()
+    }
+
     /// A statement has a row for the application. A write has by then done all of its work.
-    pub fn note_row(&mut self, host: &Host, statement: Statement<'_>, connection: &mut Connection) {
+    fn note_row(&mut self, host: &Host, statement: Statement<'_>, connection: &mut Connection) {
         match &mut self.run {
             Some(Run { statement: own, kind: Kind::Write(at_first_row), .. }) if *own == statement.id() => {
-                at_first_row.get_or_insert_with(|| host.page_accesses());
+                at_first_row.get_or_insert_with(|| self.hints.page_accesses(host));
             }
-            _ if connection.is_guaranteed() => {}
-            _ => self.spoil(connection),
+            _ => self.note_overlap(host, connection),
         }
     }
 
     /// SQLite is about to use a page for a query or a blob, be it one from its cache.
     pub fn note_fetch(&mut self, host: &Host, connection: &mut Connection) {
         let Some(run) = &mut self.run else { return };
-        if matches!(run.kind, Kind::Reset { .. })
-            || host.newest_running().is_some_and(|it| it.id() != run.statement)
-        {
-            self.spoil(connection);
+        if matches!(run.kind, Kind::Reset { .. }) || host.running().any(|it| it.id() != run.statement) {
+            self.note_overlap(host, connection);
         } else if let Kind::Query(Accesses(expected)) = &mut run.kind {
             *expected = expected.wrapping_add(1);
         }
@@ -422,7 +473,7 @@ impl Tracker {
     /// The fingerprint of the statement that is about to take a snapshot, if it may go as rows.
     pub fn opening(&self) -> Option<u64> {
         match &self.run {
-            Some(Run { kind: Kind::Opening(compiled), .. }) => Some(compiled.fingerprint),
+            Some(Run { kind: Kind::Opening, compiled, .. }) => Some(compiled.fingerprint),
             _ => None,
         }
     }
@@ -436,11 +487,11 @@ impl Tracker {
         patience: &mut dyn Patience,
     ) {
         self.empty_cache = None;
-        let Some(Run { statement, kind: Kind::Opening(compiled), .. }) = self.run.take() else { return };
-        let statement = host.only_running().filter(|running| running.id() == statement);
+        let Some(run @ Run { kind: Kind::Opening, .. }) = self.run.take() else { return };
+        let statement = host.only_running().filter(|running| run.is_one_run_of(*running));
         if let Some(statement) = statement.filter(|_| purpose != Purpose::Read && connection.tracks_rows()) {
             // SQLite is about to drop its cache, and to read page 1.
-            self.begin(host, statement, &compiled, 1, connection, patience);
+            self.begin(host, statement, run, 1, connection, patience);
         }
     }
 
@@ -452,32 +503,29 @@ impl Tracker {
         self.empty_cache = host.idle_others().map(|others| (host.cache_size(), others));
     }
 
-    /// The transaction is committing. `is_heard` if the statement that does so was heard to start.
-    pub fn note_commit(&mut self, host: &Host, is_heard: bool, connection: &mut Connection) {
-        let (running, run) =
-            (host.only_running(), self.run.take_if(|run| !matches!(run.kind, Kind::Savepoint(..))));
+    /// The transaction is committing.
+    pub fn note_commit(&mut self, host: &Host, connection: &mut Connection) {
+        let (run, accesses) = (self.run.take(), self.hints.page_accesses(host));
+        let is_guaranteed = connection.is_guaranteed() && host.autocommit();
+        // A cursor that stays open keeps SQLite's cache, which must then hold pages that have really been committed.
+        // Beside a guaranteed statement none has been given a page.
+        let is_alone = is_guaranteed || host.only_running().is_some();
         // Committing uses page 1.
-        let is_untouched = |since: u32| host.page_accesses().wrapping_sub(since) <= 1;
-        let is_sound = run.as_ref().zip(running).is_some_and(|(run, running)| {
-            (run.statement, run.reprepares) == (running.id(), running.reprepares())
-                && running.writes()
+        let is_untouched = |since: u32| is_guaranteed || accesses.wrapping_sub(since) <= 1;
+        let is_sound = |run: &Run| {
+            host.running().any(|it| it.writes() && run.is_one_run_of(it))
                 && match run.kind {
                     Kind::Write(at_first_row) => at_first_row.is_none_or(is_untouched),
                     Kind::Reset { accesses, .. } => is_untouched(accesses),
-                    _ => false,
+                    Kind::Opening | Kind::Query(_) => false,
                 }
-        });
-        match run.as_ref().filter(|_| is_sound) {
+        };
+        match run.filter(|run| is_alone && is_sound(run)) {
             Some(run) => self.end(run.statement, None, connection),
             None => self.abandon(connection),
         }
-        // A cursor that stays open keeps SQLite's cache, which must then hold pages that have really been committed.
-        if running.is_none() {
+        if !is_alone {
             connection.go_as_pages();
-        }
-        // If the application has taken the trace callback, it may have rolled back to a savepoint unheard.
-        if !is_heard && run.is_none() && connection.has_outlived_journal() {
-            self.fatal = Some(Error::Busy(CALLBACK_REPLACED.into()));
         }
     }
 
@@ -491,6 +539,7 @@ impl Tracker {
     /// No statement has the database open any more.
     pub fn note_idle(&mut self) {
         self.heard.clear();
+        self.hints.shuffle();
     }
 
     /// The transaction has ended before SQLite knew of it.
@@ -510,12 +559,13 @@ impl Tracker {
         &mut self,
         host: &Host,
         statement: Statement<'_>,
-        compiled: Arc<Compiled>,
+        run: Run,
         connection: &mut Connection,
     ) {
         let calculator = self.calculator.get_or_insert_with(|| host.calculator());
-        connection.foresee(describe(&compiled, host), &mut Surroundings { host, statement, calculator });
-        self.run = Some(Run::of(statement, Kind::Opening(compiled)));
+        let described = describe(&run.compiled, host, statement);
+        connection.foresee(described, &mut Surroundings { host, statement, calculator });
+        self.run = Some(run);
     }
 
     /// `accesses` is how many pages SQLite will use on its own account before the statement does.
@@ -523,22 +573,21 @@ impl Tracker {
         &mut self,
         host: &Host,
         statement: Statement<'_>,
-        compiled: &Compiled,
+        run: Run,
         accesses: u32,
         connection: &mut Connection,
         patience: &mut dyn Patience,
     ) {
-        let calculator = self.calculator.get_or_insert_with(|| host.calculator());
+        let (calculator, compiled) =
+            (self.calculator.get_or_insert_with(|| host.calculator()), &run.compiled);
         let surroundings = &mut Surroundings { host, statement, calculator };
-        let begun = connection.begin_statement(describe(compiled, host), surroundings, patience);
+        let begun = connection.begin_statement(describe(compiled, host, statement), surroundings, patience);
         self.begun = begun.is_ok().then(|| compiled.outline.clone());
         match begun {
-            Ok(()) if statement.writes() => self.run = Some(Run::of(statement, Kind::Write(None))),
+            Ok(()) if statement.writes() => self.run = Some(Run { kind: Kind::Write(None), ..run }),
             Ok(()) => {
-                self.run = Some(Run::of(
-                    statement,
-                    Kind::Query(Accesses(host.page_accesses().wrapping_add(accesses))),
-                ))
+                let expected = self.hints.page_accesses(host).wrapping_add(accesses);
+                self.run = Some(Run { kind: Kind::Query(Accesses(expected)), ..run });
             }
             // Nothing has been changed. SQLite's own read will meet the same error, without a long wait.
             Err(Setback::Fatal(error)) if !matches!(error, Error::Unavailable(_)) => {}
@@ -560,6 +609,9 @@ impl Tracker {
 
     fn end(&mut self, statement: usize, steps: Option<u32>, connection: &mut Connection) {
         let ended = connection.end_statement(steps);
+        if !connection.is_guaranteed() && self.hints.loses_a_change() {
+            connection.lose_last_change();
+        }
         if let (Some(outline), Err(Setback::Unsupported(reason))) = (self.begun.take(), &ended) {
             connection.note_fallback(&outline, &reason.to_string());
         }
@@ -571,7 +623,7 @@ impl Tracker {
             connection
                 .note_fallback(&outline, "the connection was used for something else before it had ended");
         }
-        self.heed(0, connection.abandon_statement());
+        connection.abandon_statement();
     }
 
     fn heed(&mut self, statement: usize, outcome: Result<(), Setback>) {
@@ -585,25 +637,16 @@ impl Tracker {
     }
 }
 
-fn describe<'a>(compiled: &'a Compiled, host: &Host) -> pagefold_client::Statement<'a> {
+fn describe<'a>(
+    compiled: &'a Compiled,
+    host: &Host,
+    statement: Statement<'_>,
+) -> pagefold_client::Statement<'a> {
     pagefold_client::Statement {
         program: &compiled.program,
         fingerprint: compiled.fingerprint,
         is_autocommit: host.autocommit(),
         answers_early: purpose::needs_exclusive(host),
+        returns_rows: statement.answers_before_it_ends(),
     }
-}
-
-/// A long value could make its changes too many to go as rows.
-fn may_be_guaranteed(statement: Statement<'_>, connection: &Connection) -> bool {
-    let length = |value| match value {
-        Value::Text(bytes) | Value::Blob(bytes) => bytes.len(),
-        Value::Unknown => LONGEST_GUARANTEED,
-        Value::Null | Value::Integer(_) | Value::Real(_) => 0,
-    };
-    connection.may_write(Purpose::Write)
-        && statement.sql().is_some_and(|text| {
-            connection.expects_guarantee(sql::fingerprint(text))
-                && text.len() + statement.parameters().map(length).sum::<usize>() <= LONGEST_GUARANTEED
-        })
 }

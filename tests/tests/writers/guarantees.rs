@@ -117,38 +117,82 @@ fn a_statement_that_suddenly_writes_much_loses_nothing() {
     assert_eq!(other.number("SELECT n FROM counts WHERE id = 1"), given);
 }
 
-#[test]
-fn another_statement_beside_a_guaranteed_one_fails_loudly() {
-    for sql in ["SELECT n FROM counts WHERE id = 2", "UPDATE counts SET n = 9 WHERE id = 2"] {
-        let pagefold = shop("exact");
-        let db = practised(&pagefold, INSERT, [0]);
-        assert!(db.stat("row_commits") > 0);
-        let beside = |who: i64| {
-            let mut insert = db.prepare(INSERT).unwrap();
-            let mut rows = insert.query([who]).unwrap();
-            rows.next().unwrap().unwrap();
-            db.prepare(sql).and_then(|mut other| other.query([])?.next().map(drop))
-        };
-        beside(1).expect_err(sql);
-        let other = pagefold.open("db");
-        assert_eq!(
-            [other.number("SELECT sum(who) FROM orders"), other.number("SELECT sum(n) FROM counts")],
-            [0, 0]
-        );
+/// Leaves a guaranteed insert open at its row while something else is done, and asserts that the row is then saved.
+fn beside_an_open_insert(pagefold: &Pagefold, db: &Connection, who: i64, meanwhile: impl FnOnce()) {
+    let other = pagefold.open("db");
+    let mut insert = db.prepare(INSERT).unwrap();
+    let mut rows = insert.query([who]).unwrap();
+    let id: i64 = rows.next().unwrap().unwrap().get(0).unwrap();
+    meanwhile();
+    drop(rows);
+    assert!(orders(&other).contains(&(id, who)));
+}
 
-        // The loss may be reported once more. From then on the statement has the database to itself.
-        let _ = db.execute_batch("SELECT * FROM counts");
-        beside(2).expect(sql);
-        assert_eq!(other.number("SELECT sum(who) FROM orders"), 2);
+#[test]
+fn another_statement_beside_a_guaranteed_one_fails_alone_and_only_once() {
+    for sql in ["SELECT count(*) FROM orders", "UPDATE orders SET who = 9 WHERE id = 2"] {
+        let pagefold = shop("exact");
+        let (db, other) = (practised(&pagefold, INSERT, [0]), pagefold.open("db"));
+        let row_commits = db.stat("row_commits");
+        let run = || db.prepare(sql).and_then(|mut it| it.query([])?.next().map(drop));
+        beside_an_open_insert(&pagefold, &db, 1, || {
+            other.run("UPDATE counts SET n = 1 WHERE id = 1");
+            run().expect_err(sql);
+        });
+        assert_eq!(
+            (db.stat("row_commits"), other.number("SELECT sum(who) FROM orders")),
+            (row_commits + 1, 1)
+        );
+        // From then on the statement has the database to itself.
+        beside_an_open_insert(&pagefold, &db, 2, || run().expect(sql));
     }
 }
 
 #[test]
-fn a_write_that_is_not_heard_of_beside_a_guaranteed_statement_is_not_lost_in_silence() {
+fn neither_a_blob_nor_a_setting_harms_a_guaranteed_statement() {
+    let pagefold = shop("loose");
+    let db = practised(&pagefold, INSERT, [0]);
+    db.run("UPDATE counts SET note = 'some text'");
+    beside_an_open_insert(&pagefold, &db, 1, || {
+        pagefold.open("db").run("UPDATE counts SET note = 'another'");
+        for pragma in ["PRAGMA query_only = off", "PRAGMA mmap_size = 0"] {
+            db.execute_batch(pragma).expect_err(pragma);
+        }
+        for is_read_only in [true, false] {
+            assert!(db.blob_open("main", "counts", "note", 2, is_read_only).is_err());
+        }
+    });
+}
+
+#[test]
+fn a_query_that_stays_open_across_a_guaranteed_commit_harms_nothing_and_sees_no_stale_page() {
+    let pagefold = shop("loose");
+    let db = practised(&pagefold, INSERT, [0]);
+    let mut query = db.prepare("PRAGMA user_version").unwrap();
+    let mut rows = query.query([]).unwrap();
+    beside_an_open_insert(&pagefold, &db, 1, || {
+        pagefold.open("db").run("UPDATE orders SET who = 7 WHERE id = 2");
+        rows.next().unwrap().unwrap();
+    });
+    let seen = db.query_row("SELECT who FROM orders WHERE id = 2", [], |row| row.get::<_, i64>(0));
+    assert!(seen == Ok(7) || seen.as_ref().is_err_and(is_busy), "{seen:?}");
+}
+
+#[test]
+fn a_statement_that_reads_more_than_it_has_reserved_is_run_again_before_its_first_row() {
+    let pagefold = shop("exact");
+    let db = practised(&pagefold, INSERT, ["a"]);
+    // To find its place in the index, SQLite reads this key's overflow pages.
+    db.run("INSERT INTO orders(who) VALUES (printf('%.5000c', 'b'))");
+    let id: i64 = db.query_row(INSERT, ["ba"], |row| row.get(0)).unwrap();
+    assert_eq!((db.changes(), pagefold.open("db").number("SELECT id FROM orders WHERE who = 'ba'")), (1, id));
+}
+
+#[test]
+fn a_write_that_is_not_heard_of_beside_a_guaranteed_statement_fails_alone() {
     let pagefold = Pagefold::serve_with(&["--force-rows"]);
     pagefold.open("db").run("CREATE TABLE t(id INTEGER PRIMARY KEY, n)");
     let mut python = pagefold.client("/usr/bin/python3");
     python.args(["-c", include_str!("unheard_write.py")]).arg(pagefold_tests::extension());
-    let told = pagefold_tests::output(&mut python);
-    assert!(["heard", "saved 3"].contains(&told.trim()), "{told}");
+    assert_eq!(pagefold_tests::output(&mut python).trim(), "refused\nsaved 1");
 }

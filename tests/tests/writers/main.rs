@@ -1,5 +1,6 @@
 //! How writers behave toward each other, and what they do to the file.
 
+mod checks;
 mod generality;
 mod guarantees;
 mod progress;

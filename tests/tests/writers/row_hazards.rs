@@ -43,12 +43,12 @@ fn rows_can_be_forced_on_a_lone_writer() {
 }
 
 /// Two rows with a counter, and a table for new ids.
-const COUNTERS: &str =
+pub const COUNTERS: &str =
     "CREATE TABLE t(id INTEGER PRIMARY KEY, n CHECK (n < 10)); INSERT INTO t VALUES (1, 0), (2, 0);
      CREATE TABLE u(id INTEGER PRIMARY KEY, n); INSERT INTO u VALUES (1, 0)";
 
 /// Has `db` change row 1 of `t` after `first`, and then move to a version in which `other` has set row 2 to 7.
-fn write_and_move(db: &Connection, other: &Connection, first: &str) {
+pub fn write_and_move(db: &Connection, other: &Connection, first: &str) {
     db.run(&format!("BEGIN IMMEDIATE; {first}; UPDATE t SET n = 1 WHERE id = 1"));
     other.run("BEGIN; UPDATE t SET n = 7 WHERE id = 2; UPDATE u SET n = 7 WHERE id = 1; COMMIT");
     db.run("INSERT INTO u(n) VALUES (0)");
@@ -144,7 +144,7 @@ assert db.in_transaction
 
 /// Asserts that a transaction's commit is refused.
 #[track_caller]
-fn assert_loses(db: &Connection) {
+pub fn assert_loses(db: &Connection) {
     assert!(db.execute_batch("COMMIT").is_err_and(|error| is_busy(&error)), "it should have lost");
     db.run("ROLLBACK");
 }
@@ -291,7 +291,7 @@ db.executescript("SELECT run('SAVEPOINT s'); UPDATE t SET n = 2 WHERE id = 2; RO
 }
 
 /// Leaves `first` in a transaction with the ticket for id 6 of `t`, so that the next is 7.
-fn line_for_ids(turn_lease: &str) -> (Pagefold, Connection, Connection) {
+pub fn line_for_ids(turn_lease: &str) -> (Pagefold, Connection, Connection) {
     let pagefold = Pagefold::serve_with(&["--force-rows", "--turn-lease", turn_lease]);
     let (first, second) = (pagefold.open("db"), pagefold.open("db"));
     first.run("CREATE TABLE t(id INTEGER PRIMARY KEY, n); INSERT INTO t VALUES (1, 0)");

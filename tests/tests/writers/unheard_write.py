@@ -15,8 +15,7 @@ cursor = db.execute(INSERT, [1])
 db.set_trace_callback(len)
 try:
     db.execute("UPDATE t SET n = 2 WHERE id = 1")
-    cursor.close()
-    db.execute("SELECT * FROM t").fetchall()
-    print("saved", *other.execute("SELECT sum(n) FROM t").fetchone())
 except sqlite3.Error:
-    print("heard")
+    print("refused")
+cursor.close()
+print("saved", *other.execute("SELECT sum(n) FROM t").fetchone())

@@ -1,11 +1,12 @@
 //! What SQLite does to the file during one statement, between two emptyings of its cache.
 
-use pagefold_bytecode::Footprint;
+use pagefold_bytecode::{Footprint, SizeBound};
 use pagefold_format::btree::{Kind, Node};
 use pagefold_format::tree::{self, Action, BTree, Change, Difference, Versions};
-use pagefold_format::{Page, PageNo};
+use pagefold_format::{Page, PageNo, PageSet};
 use pagefold_protocol::rows::RangeRead;
 
+use super::change_log::BeforeImages;
 use super::source::BasePages;
 use crate::blocks::Blocks;
 
@@ -17,8 +18,14 @@ pub struct Bracket {
     pub ranges: Vec<RangeRead>,
     pub written_trees: Vec<BTree>,
     pub sequence_root: Option<PageNo>,
-    /// Whether it may write values that are far longer than those that it is given or reads.
-    pub may_inflate: bool,
+    /// Whether it is a write that gives rows.
+    pub returns_rows: bool,
+    /// How long its changes can be, if it is to be guaranteed and that can be known.
+    pub size: Option<SizeBound>,
+    /// The pages that its dry run, its digests and its ids were read from.
+    pub visited: PageSet,
+    /// The generation of the transaction's pages before any mark was made for it.
+    pub generation: u32,
     /// What takes the marks that were made for its tickets out of the transaction's pages again.
     pub cleanup: Vec<Change>,
     pub pages: UsedPages,
@@ -30,8 +37,7 @@ pub struct UsedPages {
     all: Vec<PageNo>,
     /// A bit for each, by the low bits of its number. Every child of every page on a way down is looked for here.
     filter: [u64; 32],
-    /// Each that it has written, with the transaction's own version from before, if there was one.
-    written: Vec<(PageNo, Option<Page>)>,
+    written: BeforeImages,
 }
 
 /// The rows that a statement has changed.
@@ -39,6 +45,8 @@ pub struct Effect {
     pub changes: Vec<Change>,
     /// Whether it has put pages on SQLite's free list.
     pub has_freed: bool,
+    /// The pages that it has freed, and those on the way to one that it has written.
+    pub involved: Vec<PageNo>,
 }
 
 impl UsedPages {
@@ -49,11 +57,18 @@ impl UsedPages {
         }
     }
 
+    /// Notes the first write of a page.
     pub fn note_write(&mut self, number: PageNo, before: Option<Page>) {
         self.note_read(number);
-        if self.written.iter().all(|(other, _)| *other != number) {
-            self.written.push((number, before));
-        }
+        self.written.push((number, before));
+    }
+
+    pub fn was_written(&self, number: PageNo) -> bool {
+        self.written.iter().any(|(other, _)| *other == number)
+    }
+
+    pub fn into_before_images(self) -> BeforeImages {
+        self.written
     }
 
     pub fn all(&self) -> &[PageNo] {
@@ -70,6 +85,11 @@ impl UsedPages {
 }
 
 impl Bracket {
+    /// Whether it is being shown a row that does not exist.
+    pub fn has_row_mark(&self) -> bool {
+        self.cleanup.iter().any(|mark| mark.action == Action::Delete)
+    }
+
     /// Compares the pages before and after. `None` if that fails, or shows a change that was not foretold.
     pub fn effect(&self, own: &Blocks, base: &BasePages, highest: PageNo) -> Option<Effect> {
         let may_be_overflow = |(number, _): &(PageNo, _)| match own.get(*number) {
@@ -84,17 +104,18 @@ impl Bracket {
         for tree in self.written_trees.iter().filter(|_| self.pages.has_writes()) {
             difference.add(tree, &versions).ok()?;
         }
-        let Difference { mut changes, accounted } = difference;
+        let Difference { mut changes, accounted, involved } = difference;
         for change in &mut changes {
             if Some(change.tree.root) == self.sequence_root {
                 change.action = (change.action == Action::Update).then_some(Action::Raise)?;
             }
         }
         let has_freed = self.pages.written.iter().any(|(number, _)| !accounted.contains(number));
-        changes
-            .iter()
-            .all(|change| self.footprint.allows_change(change))
-            .then_some(Effect { changes, has_freed })
+        changes.iter().all(|change| self.footprint.allows_change(change)).then_some(Effect {
+            changes,
+            has_freed,
+            involved,
+        })
     }
 }
 
@@ -111,7 +132,7 @@ impl Versions for BeforeAndAfter<'_> {
     }
 
     fn was_written(&self, number: PageNo) -> bool {
-        self.pages.written.iter().any(|(other, _)| *other == number)
+        self.pages.was_written(number)
     }
 
     fn may_have_written_overflow(&self) -> bool {

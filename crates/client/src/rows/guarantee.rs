@@ -2,29 +2,20 @@
 //!
 //! One way to be sure of none is to have the database to oneself. This is the other: the owner validates what the
 //! statement *will* read, and then keeps that as it is. It holds only for a statement that goes as rows from start to
-//! end, so it is tried only for one that has lately been small, and has had the connection to itself.
+//! end. So it is given only to one whose changes are sure to be short, and the caller lets no other statement use a
+//! page meanwhile.
 
 use pagefold_bytecode::Write;
 use pagefold_format::tree::{self, Bound, KeyRange};
 use pagefold_protocol::rows::{Guarantee, MOST_CHANGED_BYTES, Need, RangeRead, Rows};
 use pagefold_protocol::transaction::{Answer, Request};
 
+use super::RowTransaction;
 use super::source::{Layer, OnMiss, Source};
-use super::{RowTransaction, Running};
 use crate::{Connection, Error, Patience};
 
 /// A statement that has written more pages than this might next time have too many changes to go as rows.
 const MOST_PAGES: u64 = 32;
-
-/// The most bytes that the text and the bound values of a guaranteed statement may have together.
-pub const LONGEST_GUARANTEED: usize = 8 << 10;
-
-/// Whether one of SQLite's functions can make a long value of short ones.
-pub(super) fn inflates(function: &str) -> bool {
-    ["zeroblob", "randomblob", "printf", "format", "replace", "group_concat", "string_agg"]
-        .contains(&function)
-        || function.contains("_group_")
-}
 
 impl Connection {
     /// Whether a statement with this fingerprint should ask for a guarantee, rather than for the whole database.
@@ -35,6 +26,9 @@ impl Connection {
 
     /// Learns from a statement that is about to commit after it has handed out rows.
     pub fn learn_of_early_answer(&self, statement: u64, was_alone: bool) {
+        if self.is_guaranteed() {
+            return;
+        }
         let is_plain = was_alone && self.buffer.blocks.numbers().len() <= MOST_PAGES;
         self.process.row_habits.with((self.remote.database(), statement), |it| it.learn_conduct(is_plain));
     }
@@ -63,12 +57,17 @@ impl Connection {
     pub fn is_guaranteed(&self) -> bool {
         self.rows.as_ref().is_some_and(|rows| rows.is_guaranteed)
     }
+
+    /// Goes on as any other transaction, whose commit may be refused.
+    pub fn give_up_guarantee(&mut self) {
+        self.rows.iter_mut().for_each(|rows| rows.is_guaranteed = false);
+    }
 }
 
 impl RowTransaction {
     /// What to have guaranteed, if the running statement is all that the transaction has done, and is all rows.
     fn outline(&mut self, connection: &mut Connection) -> Result<Option<Guarantee>, Error> {
-        let Some(Running::Statement(bracket)) = &self.running else { return Ok(None) };
+        let Some(bracket) = &self.running else { return Ok(None) };
         // Overflow pages are validated as pages, and are not known to have been read until they have.
         let mut source = Source::new(connection, &mut self.base, Layer::Snapshot, OnMiss::Fetch);
         let mut longest = 0;
@@ -82,11 +81,10 @@ impl RowTransaction {
         let are_all_short = bracket.ranges.iter().all(is_short);
         source.check()?;
         // Changes that are too long go as pages, which nothing has kept as they were.
-        let likely_bytes = bracket.footprint.writes.len() * (LONGEST_GUARANTEED + longest);
+        let most_bytes = bracket.size.map(|size| size.of(&bracket.footprint, longest));
         if !are_all_short
-            || bracket.footprint.has_late_reads()
-            || bracket.may_inflate
-            || 2 * likely_bytes > MOST_CHANGED_BYTES
+            || most_bytes.is_none_or(|bytes| bytes > MOST_CHANGED_BYTES)
+            || !bracket.footprint.is_exact()
         {
             return Ok(None);
         }
@@ -108,17 +106,10 @@ impl RowTransaction {
         }))
     }
 
-    /// The guarantee no longer covers what the statement is doing. The application has to hear of that now.
-    pub(super) fn break_guarantee(&self, connection: &Connection) -> Error {
-        if let Some(statement) = self.kind {
-            connection
-                .process
-                .row_habits
-                .with((connection.remote.database(), statement), |it| it.learn_conduct(false));
-        }
-        Error::Busy(
-            "a statement with RETURNING outside a transaction was interrupted, and nothing of it is saved"
-                .into(),
-        )
+    /// The statement needs what its guarantee does not cover. It has given no row yet, and must not go on.
+    pub(super) fn outgrow_guarantee(&mut self, connection: &Connection) -> Error {
+        self.is_guaranteed = false;
+        self.running.as_ref().inspect(|bracket| self.learn_conduct(connection, bracket, false));
+        Error::Busy("a statement with RETURNING outside a transaction read more than it had reserved".into())
     }
 }

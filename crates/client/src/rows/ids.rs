@@ -43,6 +43,8 @@ pub struct Highest {
 /// What must be done to the transaction's pages before a statement, and after it.
 #[derive(Default)]
 pub struct Marks {
+    /// Whether the statement can bear one for exact ids in the table at hand.
+    pub are_allowed: bool,
     pub before: Vec<Change>,
     pub after: Vec<Change>,
 }
@@ -215,7 +217,8 @@ impl IdState {
             let (tree, after) = (BTree::table(counter.table), |id| Bound::new([Value::Integer(id)], true));
             let gap = KeyRange { low: after(own.floor()), high: after(floor) };
             let is_in_gap = |read: &Read| read.tree == tree && tree.order.overlap(&read.range, &gap);
-            if ticket.is_none_or(|it| it.loose.is_none()) && footprint.reads.iter().any(is_in_gap) {
+            let is_exact = ticket.is_none_or(|it| it.loose.is_none());
+            if is_exact && (!marks.are_allowed || footprint.reads.iter().any(is_in_gap)) {
                 return Err(Refusal::SeesTheMark);
             }
             marks.add(&counter, own, floor);

@@ -7,9 +7,21 @@
 //!
 //! Whatever SQLite does to the file outside such a bracket, or in one that can't be trusted, is an ordinary use of
 //! pages. An ordinary read joins the transaction's read set, with all that its own pages were made from if it is of one
-//! of those. After an ordinary write, the whole transaction goes as pages. So hearing of nothing is always safe.
+//! of those. After an ordinary write, the whole transaction goes as pages.
+//!
+//! The caller only *says* where a statement starts and ends, and that the cache is empty. What it says is held against
+//! the reads and writes that really come through the file:
+//!
+//! 1. SQLite writes only pages that it has read since its cache was last emptied, or that are new.
+//! 2. Failing that, its writes are exactly what its journal holds for the last few statements (`change_log`).
+//! 3. A page that it reads, and that neither the dry run nor a change leads to, is validated as a page.
+//! 4. Its pages are exactly the snapshot plus the list of changes, whenever that list is used (`check`).
+//!
+//! If 1, 2 or 4 fails, the transaction gets a busy error, and its next attempt is validated by pages.
 
 mod bracket;
+mod change_log;
+mod check;
 mod guarantee;
 mod habits;
 mod ids;
@@ -18,16 +30,20 @@ mod rendering;
 mod source;
 mod terms;
 
+use std::cell::RefCell;
+
 use pagefold_bytecode::{Environment, Read, Unsupported};
 use pagefold_format::btree::{Kind, Node};
-use pagefold_format::tree::{Action, Change};
-use pagefold_format::{Page, PageNo};
+use pagefold_format::header::Header;
+use pagefold_format::tree::{Action, BTree, Change, Pages};
+use pagefold_format::{Page, PageNo, PageSet};
 use pagefold_protocol::rows::{
     Grant, MOST_CHANGED_BYTES, MOST_RANGES, MOST_ROWS, Need, Needs, RangeRead, Rows, Terms,
 };
 
 use self::bracket::Bracket;
-pub use self::guarantee::LONGEST_GUARANTEED;
+use self::change_log::{ChangeLog, Playback};
+use self::check::Written;
 pub use self::habits::RowHabits;
 use self::ids::IdState;
 use self::planning::Planner;
@@ -40,8 +56,7 @@ use crate::{Connection, Error, Patience, Purpose};
 /// The part of a transaction that is about rows.
 pub struct RowTransaction {
     terms: Terms,
-    /// Whether its writes go as pages after all. Its later statements are then ordinary ones.
-    is_paged: bool,
+    mode: Mode,
     /// Whether a statement has been ordinary.
     has_ordinary_reads: bool,
     /// Whether the process has learned from its loss. What it does after that says nothing of its kind.
@@ -56,24 +71,47 @@ pub struct RowTransaction {
     rows_left: usize,
     locks: Vec<Need>,
     ids: IdState,
-    changes: Vec<Change>,
+    /// The trees that its statements have opened for writing.
+    written_trees: Vec<BTree>,
+    log: ChangeLog,
     rendering: Rendering,
-    savepoints: Vec<Savepoint>,
-    running: Option<Running>,
+    cache: SqliteCache,
+    playback: Playback,
+    running: Option<Box<Bracket>>,
 }
 
-enum Running {
-    Statement(Box<Bracket>),
-    /// `ROLLBACK TO`, and whether it has written a page.
-    Undo(bool),
+/// How a transaction can commit. It only ever goes down this list, until it is rolled back.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Mode {
+    /// As its list of changes.
+    Rows,
+    /// As its pages. Its later statements are ordinary ones.
+    Pages,
+    /// Not at all, for this reason. But its pages are a true version, so it can go on until it tries.
+    Uncommittable(&'static str),
+    /// Not at all, and its next read fails too.
+    Unreadable(&'static str),
+    /// The same, and SQLite's cache may hold rows that never were, with which no statement must start.
+    Inconsistent(&'static str),
 }
 
-#[derive(Clone, Default)]
-struct Savepoint {
-    name: Vec<u8>,
-    changes: usize,
-    generation: u32,
+/// What the file has seen of SQLite's cache.
+#[derive(Default)]
+struct SqliteCache {
+    /// Whether a page has gone in since it was last emptied.
+    has_pages: bool,
+    /// The pages that SQLite has read since then. Once the transaction goes as pages, this only grows.
+    given: PageSet,
 }
+
+const BLIND_WRITE: &str = "SQLite wrote a page that it should no longer have had";
+const OUTDATED_JOURNAL: &str = "a rollback to a savepoint brought back pages that are out of date";
+const UNKNOWN_PLAYBACK: &str = "a rollback to a savepoint could not be followed";
+const UNEXPLAINED: &str = "SQLite's pages were not those that the list of changed rows gives";
+const MARK_STAYS: &str = "a statement that had been given ids ahead of other writers did not end as planned";
+const NOT_AS_PAGES: &str =
+    "the transaction had counted on being validated by rows, and then did what can't be";
+const COUNTS_ON_OTHERS: &str = "the transaction was given an id that counts on commits still to come";
 
 /// Why a statement is not validated by its rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -111,7 +149,7 @@ impl RowTransaction {
     pub fn new(terms: Terms) -> Self {
         Self {
             terms,
-            is_paged: false,
+            mode: Mode::Rows,
             has_ordinary_reads: false,
             has_taught: false,
             is_guaranteed: false,
@@ -121,20 +159,22 @@ impl RowTransaction {
             rows_left: MOST_ROWS,
             locks: Vec::new(),
             ids: IdState::default(),
-            changes: Vec::new(),
+            written_trees: Vec::new(),
+            log: ChangeLog::default(),
             rendering: Rendering::default(),
-            savepoints: Vec::new(),
+            cache: SqliteCache::default(),
+            playback: Playback::default(),
             running: None,
         }
     }
 
     /// Whether it has read or written anything as rows, so that only it knows whether its snapshot may move.
     pub fn has_begun(&self) -> bool {
-        !self.ranges.is_empty() || !self.changes.is_empty() || !self.ids.floors().is_empty()
+        !self.ranges.is_empty() || !self.log.changes().is_empty() || !self.ids.floors().is_empty()
     }
 
     pub fn is_paged(&self) -> bool {
-        self.is_paged
+        self.mode != Mode::Rows
     }
 
     /// Whether the pages that SQLite now uses are accounted for as rows.
@@ -154,17 +194,114 @@ impl RowTransaction {
 
     /// Fails if it has changed nothing, and yet is not as good as a reader of its snapshot. That is so if it was given
     /// an exact id that counts on commits still to come, even one that it has undone.
-    pub fn check_as_reader(&self) -> Result<(), Error> {
-        if self.ids.counts_on_others() { Err(cannot_go_on()) } else { Ok(()) }
+    pub fn check_as_reader(&mut self, connection: &mut Connection) -> Result<(), Error> {
+        if self.ids.counts_on_others() {
+            self.degrade(Mode::Uncommittable(COUNTS_ON_OTHERS));
+        }
+        self.check_committable(connection)
     }
 
-    /// What its commit carries.
-    pub fn to_commit(&self) -> Rows {
-        Rows {
+    /// What its commit carries, given the header that SQLite has written. Changes have then been checked.
+    pub fn to_commit(&mut self, connection: &mut Connection, header: &Header) -> Result<Rows, Error> {
+        self.abandon_statement(connection);
+        self.check_readable(connection)?;
+        if !self.is_paged() {
+            self.check_changes(connection, Some(header))?;
+        }
+        self.check_committable(connection)?;
+        Ok(Rows {
             ranges: self.ranges.iter().map(|(_, range)| range.clone()).collect(),
             floors: self.ids.floors().to_vec(),
-            changes: if self.is_paged { Vec::new() } else { self.changes.clone() },
+            changes: if self.is_paged() { Vec::new() } else { self.log.changes().to_vec() },
+        })
+    }
+
+    /// Catches up with a rollback to a savepoint, and fails if SQLite must be shown no more of the transaction.
+    pub fn check_readable(&mut self, connection: &mut Connection) -> Result<(), Error> {
+        if !self.playback.is_empty() {
+            // Until it has been followed, the pages are neither those from before nor those from after.
+            self.follow_playback(connection)
+                .inspect_err(|_| self.degrade(Mode::Unreadable(UNKNOWN_PLAYBACK)))?;
         }
+        match self.mode {
+            Mode::Rows | Mode::Pages | Mode::Uncommittable(_) => Ok(()),
+            Mode::Unreadable(reason) | Mode::Inconsistent(reason) => Err(self.fail(connection, reason)),
+        }
+    }
+
+    fn check_committable(&mut self, connection: &mut Connection) -> Result<(), Error> {
+        self.check_readable(connection)?;
+        if let Mode::Uncommittable(reason) = self.mode { Err(self.fail(connection, reason)) } else { Ok(()) }
+    }
+
+    /// Rule 4. Before the commit there is no `header`, and so SQLite's free list must be empty.
+    fn check_changes(&mut self, connection: &mut Connection, header: Option<&Header>) -> Result<(), Error> {
+        let mut numbers = connection.buffer.blocks.numbers().clone();
+        if let Some(header) = header {
+            let own = |number| connection.buffer.blocks.get(number);
+            let free = connection.view.read_free_list(header, &numbers, own)?;
+            free.inspect(|free| numbers -= &*free.pages);
+            numbers.remove_range(header.page_count.saturating_add(1)..);
+        }
+        numbers.remove(PageNo::FIRST.0);
+        let (page_size, highest) = (connection.buffer.block_size, connection.highest_page());
+        let source = RefCell::new(Source::new(connection, &mut self.base, Layer::Snapshot, OnMiss::Fetch));
+        let written = Written {
+            snapshot: |number| source.borrow_mut().page(number),
+            own: |number| source.borrow_mut().own(number),
+            numbers,
+            sources: self.rendering.sources(),
+            trees: &self.written_trees,
+            page_size,
+            highest,
+        };
+        let is_explained = written.is_explained_by(self.log.changes());
+        source.into_inner().check()?;
+        if is_explained == Ok(true) {
+            return Ok(());
+        }
+        self.degrade(Mode::Unreadable(UNEXPLAINED));
+        Err(self.fail(connection, UNEXPLAINED))
+    }
+
+    /// Rule 2: SQLite has written pages with nothing in its cache, which it does as it rolls back to a savepoint.
+    fn follow_playback(&mut self, connection: &mut Connection) -> Result<(), Error> {
+        let playback = std::mem::take(&mut self.playback);
+        let may_be_redone = self.has_outlived_journal() && !self.log.has_freed();
+        if may_be_redone {
+            self.check_changes(connection, None)?;
+        }
+        let is_followed = match self.log.undo(&playback) {
+            Some(undo) if undo.generation == self.rendering.generation() => {
+                let blocks = &mut connection.buffer.blocks;
+                undo.dropped.into_iter().for_each(|number| blocks.remove(number));
+                playback.into_iter().try_for_each(|(number, page)| blocks.insert(number, page))?;
+                true
+            }
+            // Pages of an older generation don't fit the rest, so all are made anew.
+            Some(_) => may_be_redone && self.rendering.redo(connection, &mut self.base, &self.log)?,
+            None => false,
+        };
+        if !is_followed {
+            self.degrade(Mode::Unreadable(UNKNOWN_PLAYBACK));
+        }
+        Ok(())
+    }
+
+    fn degrade(&mut self, mode: Mode) {
+        self.mode = self.mode.max(mode);
+    }
+
+    /// The error for a transaction that rows have failed. Its next attempt does without them.
+    fn fail(&mut self, connection: &mut Connection, reason: &str) -> Error {
+        if let (Some(kind), false) = (self.kind, std::mem::replace(&mut self.has_taught, true)) {
+            connection
+                .process
+                .row_habits
+                .with((connection.remote.database(), kind), |it| it.learn_outcome(true));
+        }
+        connection.retries_by_pages = true;
+        connection.failure.get_or_insert_with(|| Error::Busy(reason.into())).clone()
     }
 
     /// Gets ready for a statement. SQLite's cache must be empty.
@@ -175,8 +312,9 @@ impl RowTransaction {
         environment: &mut impl Environment,
         patience: &mut dyn Patience,
     ) -> Result<(), Setback> {
+        self.check_readable(connection)?;
         // The fence before this statement may have been the first sign that an ordinary one has written.
-        if self.is_paged {
+        if self.is_paged() || self.cache.has_pages || self.running.is_some() {
             return Err(Setback::Lost);
         }
         let key = (connection.remote.database(), statement.fingerprint);
@@ -186,41 +324,49 @@ impl RowTransaction {
             && opening.is_none()
             && !connection.process.row_habits.with(key, |it| it.should_try_rows())
         {
-            self.is_paged = true;
+            self.degrade(Mode::Pages);
             return Err(Setback::Lost);
         }
         self.kind.get_or_insert(statement.fingerprint);
-        let mut planner = Planner { connection, rows: self, statement };
+        let mut planner = Planner::new(connection, self, statement);
         if let Some(Opening { needs, grant, .. }) = opening {
             planner.take_grant(&needs, &grant);
         }
         let bracket = planner.plan(environment, patience)?;
-        self.running = Some(Running::Statement(bracket.into()));
+        for tree in &bracket.written_trees {
+            if !self.written_trees.contains(tree) {
+                self.written_trees.push(tree.clone());
+            }
+        }
+        self.running = Some(bracket.into());
         Ok(())
     }
 
     /// Takes what a statement has done. SQLite must have written all of its pages out. `steps` is its count of
     /// opcodes, which is not known of one that is committing.
     pub fn end_statement(&mut self, connection: &mut Connection, steps: Option<u32>) -> Result<(), Setback> {
-        let is_committing = steps.is_none();
-        let Some(Running::Statement(bracket)) = &self.running else { return Ok(()) };
-        let is_as_foretold = steps.is_none_or(|steps| bracket.footprint.allows_steps(steps));
+        let Some(bracket) = &self.running else { return Ok(()) };
+        let is_as_foretold =
+            !self.is_paged() && steps.is_none_or(|steps| bracket.footprint.allows_steps(steps));
         let effect = bracket.effect(&connection.buffer.blocks, &self.base, connection.highest_page());
         let late_reads = effect.as_ref().and_then(|effect| bracket.footprint.late_reads(&effect.changes));
         let late_ranges = late_reads.and_then(|reads| self.digest(connection, reads));
         let Some((effect, late_ranges)) = effect.filter(|_| is_as_foretold).zip(late_ranges) else {
-            self.abandon_statement(connection)?;
+            self.abandon_statement(connection);
             return Err(Unsupported::Mismatch.into());
         };
-        let Some(Running::Statement(bracket)) = self.running.take() else {
-            unreachable!("it has just matched")
-        };
-        let Bracket { fingerprint, ranges, mut cleanup, pages, .. } = *bracket;
-        self.ranges.extend(ranges.into_iter().chain(late_ranges).map(|range| (fingerprint, range)));
-        if pages.has_writes() {
-            let stored = pages.all().iter().copied().filter(|number| self.base.get(*number).is_some());
-            self.rendering.extend(stored, effect.has_freed);
+        let mut bracket = self.running.take().expect("it was there just above");
+        self.learn_conduct(connection, &bracket, true);
+        if bracket.pages.has_writes() {
+            let stored =
+                bracket.pages.all().iter().copied().filter(|number| self.base.get(*number).is_some());
+            self.rendering.extend(stored);
         }
+        bracket.visited.extend(effect.involved.iter().map(|number| number.0));
+        self.validate_unvisited(connection, &bracket);
+
+        let Bracket { fingerprint, ranges, mut cleanup, pages, generation, .. } = *bracket;
+        self.ranges.extend(ranges.into_iter().chain(late_ranges).map(|range| (fingerprint, range)));
         // A sequence that the statement has raised is as it should be.
         let is_raised = |mark: &Change| {
             effect
@@ -229,23 +375,45 @@ impl RowTransaction {
                 .any(|it| it.action == Action::Raise && (&it.tree, it.rowid) == (&mark.tree, mark.rowid))
         };
         cleanup.retain(|mark| !is_raised(mark));
-        self.changes.extend(effect.changes);
-        if !cleanup.is_empty()
-            && !is_committing
-            && !self.rendering.amend(connection, &mut self.base, &cleanup)?
-        {
-            return Err(Setback::Fatal(cannot_go_on()));
+        if pages.has_writes() {
+            self.log.push(effect.changes, pages.into_before_images(), generation, effect.has_freed);
         }
-        let bytes: usize = self.changes.iter().map(|change| change.record.len()).sum();
-        if self.changes.len() > MOST_RANGES || bytes > MOST_CHANGED_BYTES {
+        self.remove_marks(connection, &cleanup)?;
+        let changes = self.log.changes();
+        let bytes: usize = changes.iter().map(|change| change.record.len()).sum();
+        if changes.len().max(self.log.statement_count()) > MOST_RANGES || bytes > MOST_CHANGED_BYTES {
             self.go_as_pages(connection);
         }
         Ok(())
     }
 
+    /// Rule 3. Ranges speak only for the pages that the dry run went through.
+    fn validate_unvisited(&mut self, connection: &mut Connection, bracket: &Bracket) {
+        let is_unvisited =
+            |number: &PageNo| !bracket.visited.contains(number.0) && !bracket.pages.was_written(*number);
+        for number in bracket.pages.all().iter().copied().filter(is_unvisited) {
+            connection.stats.unvisited_pages += u64::from(!connection.trail.reads().contains(number.0));
+            match self.base.get(number).filter(|_| !connection.buffer.blocks.numbers().contains(number.0)) {
+                Some(page) => connection.trail.add(number, page),
+                None => self.depend_on_sources(connection),
+            }
+        }
+    }
+
+    fn remove_marks(&mut self, connection: &mut Connection, cleanup: &[Change]) -> Result<(), Error> {
+        if cleanup.is_empty() {
+            return Ok(());
+        }
+        let is_removed = self.rendering.amend(connection, &mut self.base, cleanup);
+        if is_removed != Ok(true) {
+            self.degrade(Mode::Unreadable(MARK_STAYS));
+        }
+        is_removed.map(drop)
+    }
+
     /// What the snapshot holds in ranges that SQLite has just read. `None` if that is too much, or can't be had.
     fn digest(&mut self, connection: &mut Connection, reads: Vec<Read>) -> Option<Vec<RangeRead>> {
-        let Some(Running::Statement(bracket)) = &self.running else { return None };
+        let bracket = self.running.as_ref()?;
         if !reads.is_empty() && self.ranges.len() + bracket.ranges.len() + reads.len() > MOST_RANGES {
             return None;
         }
@@ -259,33 +427,17 @@ impl RowTransaction {
 
     /// Takes back the preparations for a statement that has stopped before it used any page.
     pub fn cancel_statement(&mut self, connection: &mut Connection) -> Result<(), Setback> {
-        let is_unused =
-            |running: &mut Running| matches!(running, Running::Statement(it) if it.pages.all().is_empty());
-        let Some(Running::Statement(bracket)) = self.running.take_if(is_unused) else {
-            return self.abandon_statement(connection);
+        let Some(bracket) = self.running.take_if(|bracket| bracket.pages.all().is_empty()) else {
+            self.abandon_statement(connection);
+            return Ok(());
         };
         bracket.footprint.assignments.iter().for_each(|it| self.ids.put_back(it.table, it.count));
-        let is_clean = bracket.cleanup.is_empty()
-            || self.rendering.amend(connection, &mut self.base, &bracket.cleanup)?;
-        if is_clean { Ok(()) } else { Err(Setback::Fatal(cannot_go_on())) }
+        Ok(self.remove_marks(connection, &bracket.cleanup)?)
     }
 
     /// Counts all that the running statement has done so far as an ordinary use of pages.
-    pub fn abandon_statement(&mut self, connection: &mut Connection) -> Result<(), Setback> {
-        let bracket = match self.running.take() {
-            None => return Ok(()),
-            Some(Running::Statement(_)) if self.is_guaranteed => {
-                return Err(Setback::Fatal(self.break_guarantee(connection)));
-            }
-            Some(Running::Statement(bracket)) => bracket,
-            Some(Running::Undo(_)) if self.has_outlived_journal() => {
-                return Err(Setback::Fatal(cannot_go_on()));
-            }
-            Some(Running::Undo(_)) => {
-                self.go_as_pages(connection);
-                return Ok(());
-            }
-        };
+    pub fn abandon_statement(&mut self, connection: &mut Connection) {
+        let Some(bracket) = self.running.take() else { return };
         for number in bracket.pages.all() {
             self.base.get(*number).inspect(|page| connection.trail.add(*number, page));
         }
@@ -294,14 +446,31 @@ impl RowTransaction {
             self.go_as_pages(connection);
         }
         // The mark for a ticket is still there, where the next statement could see it.
-        if bracket.cleanup.is_empty() { Ok(()) } else { Err(Setback::Fatal(cannot_go_on())) }
+        if bracket.has_row_mark() {
+            self.degrade(Mode::Inconsistent(MARK_STAYS));
+        } else if !bracket.cleanup.is_empty() {
+            self.degrade(Mode::Unreadable(MARK_STAYS));
+        }
+    }
+
+    /// Teaches the process whether a write that gives rows has had its connection to itself until it ended.
+    fn learn_conduct(&self, connection: &Connection, bracket: &Bracket, was_alone: bool) {
+        if bracket.returns_rows {
+            let statement = (connection.remote.database(), bracket.fingerprint);
+            connection.process.row_habits.with(statement, |habit| habit.learn_conduct(was_alone));
+        }
+    }
+
+    /// SQLite is being given a page other than the first.
+    pub fn note_read(&mut self, number: PageNo) {
+        self.cache.has_pages = true;
+        self.cache.given.insert(number.0);
     }
 
     /// SQLite has read one of the transaction's own pages.
     pub fn note_own_read(&mut self, connection: &mut Connection, number: PageNo) {
         match &mut self.running {
-            Some(Running::Statement(bracket)) => bracket.pages.note_read(number),
-            Some(Running::Undo(_)) => {}
+            Some(bracket) => bracket.pages.note_read(number),
             None => self.depend_on_sources(connection),
         }
     }
@@ -320,7 +489,7 @@ impl RowTransaction {
         else {
             return Ok(None);
         };
-        if let Some(Running::Statement(bracket)) = &mut self.running {
+        if let Some(bracket) = &mut self.running {
             bracket.pages.note_read(number);
         }
         // A digest covers a row's cell. What lies beyond that is validated by its pages.
@@ -329,7 +498,7 @@ impl RowTransaction {
             Kind::Overflow | Kind::Uncertain
         ) {
             if self.is_guaranteed {
-                return Err(self.break_guarantee(connection));
+                return Err(self.outgrow_guarantee(connection));
             }
             connection.trail.add(number, &page);
         }
@@ -341,13 +510,38 @@ impl RowTransaction {
         self.has_ordinary_reads = true;
     }
 
-    /// SQLite is about to write a page, of which the transaction's own version so far is `before`.
-    pub fn note_write(&mut self, connection: &mut Connection, number: PageNo, before: Option<Page>) {
+    /// Rules 1 and 2. SQLite is writing a page other than the first. Says whether that belongs in the write buffer.
+    ///
+    /// This never fails, since the write may be part of a rollback of the whole transaction.
+    pub fn note_write(
+        &mut self,
+        connection: &mut Connection,
+        number: PageNo,
+        page: &Page,
+    ) -> Result<bool, Error> {
+        if !self.is_paged() && self.running.is_none() && !self.cache.has_pages {
+            self.playback.insert(number, page.clone());
+            return Ok(false);
+        }
+        let was_given = self.cache.given.contains(number.0);
+        let is_new = !was_given && number.0 > connection.view.shape().page_count;
+        match self.log.generation_of(number, page) {
+            Some(generation) if generation < self.rendering.generation() => {
+                self.degrade(Mode::Inconsistent(OUTDATED_JOURNAL));
+            }
+            Some(_) if self.running.is_none() => {}
+            _ if was_given || is_new => {}
+            _ => self.degrade(Mode::Inconsistent(BLIND_WRITE)),
+        }
         match &mut self.running {
-            Some(Running::Statement(bracket)) => bracket.pages.note_write(number, before),
-            Some(Running::Undo(has_written)) => *has_written = true,
+            Some(bracket) if bracket.pages.was_written(number) => {}
+            Some(bracket) => {
+                let before = connection.buffer.blocks.get(number)?.or_else(|| self.base.get(number).cloned());
+                bracket.pages.note_write(number, before.filter(|_| !is_new));
+            }
             None => self.go_as_pages(connection),
         }
+        Ok(true)
     }
 
     fn depend_on_sources(&mut self, connection: &mut Connection) {
@@ -360,69 +554,28 @@ impl RowTransaction {
 
     /// From now on its writes are its pages. Its ranges are still checked.
     pub fn go_as_pages(&mut self, connection: &mut Connection) {
-        if std::mem::replace(&mut self.is_paged, true) {
+        // A failure shows again in the mode.
+        if self.is_paged() || self.check_readable(connection).is_err() {
             return;
         }
         self.depend_on_sources(connection);
-        if self.rendering.is_synthetic() || self.ids.has_gap() {
-            connection.failure.get_or_insert_with(cannot_go_on);
-        }
+        let are_pages_true = !self.rendering.is_synthetic() && !self.ids.has_gap();
+        self.degrade(if are_pages_true { Mode::Pages } else { Mode::Uncommittable(NOT_AS_PAGES) });
     }
 
     /// The writes have been rolled back. An open cursor may go on with the snapshot, and so with what has been read.
     pub fn roll_back(&mut self) {
-        (self.is_paged, self.running) = (true, None);
-        self.changes.clear();
-        self.savepoints.clear();
-        self.rendering = Rendering::default();
-    }
-
-    pub fn open_savepoint(&mut self, name: &[u8]) {
-        self.savepoints.push(Savepoint {
-            name: name.to_vec(),
-            changes: self.changes.len(),
-            generation: self.rendering.generation(),
-        });
-    }
-
-    pub fn release_savepoint(&mut self, name: &[u8]) {
-        self.savepoints.truncate(self.place_of(name).unwrap_or(0));
-    }
-
-    /// One that is not known was opened before the transaction read anything.
-    fn place_of(&self, savepoint: &[u8]) -> Option<usize> {
-        self.savepoints.iter().rposition(|it| it.name.eq_ignore_ascii_case(savepoint))
-    }
-
-    /// `ROLLBACK TO` is about to run. SQLite's cache must be empty.
-    pub fn begin_undo(&mut self) {
-        self.running = Some(Running::Undo(false));
-    }
-
-    /// It has run, and names the savepoint if it succeeded. SQLite's cache must be empty again.
-    pub fn end_undo(&mut self, connection: &mut Connection, savepoint: Option<&[u8]>) -> Result<(), Setback> {
-        let Some(name) = savepoint else {
-            self.running.take_if(|running| matches!(running, Running::Undo(false)));
-            return self.abandon_statement(connection);
-        };
-        self.running = None;
-        let place = self.place_of(name);
-        let savepoint = place.map(|place| self.savepoints[place].clone()).unwrap_or_default();
-        self.savepoints.truncate(place.map_or(0, |place| place + 1));
-        self.changes.truncate(savepoint.changes);
-        // If the pages have been made anew since, what SQLite has put back belongs to an older rendering.
-        let is_right = savepoint.generation == self.rendering.generation()
-            || !self.is_paged && self.rendering.redo(connection, &mut self.base, &self.changes)?;
-        if is_right { Ok(()) } else { Err(Setback::Fatal(cannot_go_on())) }
+        (self.mode, self.running, self.is_guaranteed) = (Mode::Pages, None, false);
+        (self.log, self.rendering, self.playback) = Default::default();
     }
 
     /// Teaches the process from a transaction that has run to its end.
     pub fn learn(&self, connection: &Connection) {
         let (habits, database) = (&connection.process.row_habits, connection.remote.database());
         if let Some(kind) = self.kind.filter(|_| !self.terms.is_forced) {
-            habits.with((database, kind), |habit| habit.learn_outcome(self.is_paged));
+            habits.with((database, kind), |habit| habit.learn_outcome(self.is_paged()));
         }
-        let keys: Vec<_> = self.changes.iter().map(|change| (change.tree.root, change.key())).collect();
+        let keys: Vec<_> = self.log.changes().iter().map(|change| (change.tree.root, change.key())).collect();
         for run in self.ranges.chunk_by(|(a, one), (b, other)| (a, one.tree.root) == (b, other.tree.root)) {
             let (statement, RangeRead { tree, .. }) = &run[0];
             let is_changed = |(_, read): &(u64, RangeRead)| {
@@ -462,7 +615,7 @@ impl RowTransaction {
             return;
         }
         if let Some(kind) = self.kind {
-            let needed_pages = self.is_paged
+            let needed_pages = self.is_paged()
                 || self.has_ordinary_reads && self.ranges.iter().all(|(_, it)| it.tree.root != root);
             connection
                 .process
@@ -478,15 +631,10 @@ impl RowTransaction {
     }
 }
 
-/// For a transaction that has counted on being validated by rows, and then has done something that can't be.
-fn cannot_go_on() -> Error {
-    Error::Conflict { page: PageNo::FIRST, what: "the database".into() }
-}
-
 impl Connection {
     /// Whether the next transaction that writes is likely to be validated by rows.
     pub fn expects_rows(&self) -> bool {
-        self.last_terms.is_some()
+        self.last_terms.is_some() && !self.retries_by_pages
     }
 
     /// Whether a transaction that begins for this purpose would be taken for a writer's.
@@ -497,7 +645,7 @@ impl Connection {
 
     /// Whether the open transaction's next statement may be.
     pub fn tracks_rows(&self) -> bool {
-        self.failure.is_none() && self.rows.as_ref().is_some_and(|rows| !rows.is_paged)
+        self.failure.is_none() && self.rows.as_ref().is_some_and(|rows| !rows.is_paged())
     }
 
     /// Whether the pages that SQLite now uses are accounted for as rows.
@@ -505,9 +653,53 @@ impl Connection {
         self.rows.as_deref().is_some_and(RowTransaction::is_in_statement)
     }
 
-    /// Whether it needs to hear of its savepoints.
-    pub fn tracks_savepoints(&self) -> bool {
-        self.rows.as_ref().is_some_and(|rows| !rows.is_paged || rows.has_outlived_journal())
+    /// Whether the last transaction failed because it was validated by rows, so that the next is not.
+    pub fn retries_by_pages(&self) -> bool {
+        self.retries_by_pages
+    }
+
+    /// Fails if SQLite must be shown no more of the transaction. Call it before SQLite uses any page.
+    pub fn check_readable(&mut self) -> Result<(), Error> {
+        self.with_rows(RowTransaction::check_readable).unwrap_or(Ok(()))
+    }
+
+    /// Fails if a transaction that has written no page has still seen what its snapshot does not hold.
+    pub fn check_as_reader(&mut self) -> Result<(), Error> {
+        self.with_rows(RowTransaction::check_as_reader).unwrap_or(Ok(()))
+    }
+
+    /// Whether SQLite's cache may hold rows that never were. A write could use them without coming to the file.
+    pub fn has_inconsistent_cache(&self) -> bool {
+        self.rows
+            .as_ref()
+            .is_some_and(|rows| matches!(rows.mode, Mode::Inconsistent(_)) && rows.cache.has_pages)
+    }
+
+    /// Whether SQLite's cache may hold the row that marks the running statement's ticket. No other must find it there.
+    pub fn has_cached_mark(&self) -> bool {
+        let is_marked = |bracket: &Bracket| bracket.has_row_mark() && !bracket.pages.all().is_empty();
+        self.rows.as_ref().is_some_and(|rows| rows.running.as_deref().is_some_and(is_marked))
+    }
+
+    /// Whether emptying SQLite's cache would let a rollback to a savepoint be followed, or make it consistent.
+    pub fn wants_empty_cache(&self) -> bool {
+        let has_journal = |rows: &RowTransaction| !rows.is_paged() && rows.log.statement_count() > 0;
+        self.has_inconsistent_cache()
+            || self.rows.as_deref().is_some_and(|rows| has_journal(rows) && rows.cache.has_pages)
+    }
+
+    /// Tells that SQLite has written out its cache, and has kept only page 1.
+    pub fn note_empty_cache(&mut self) {
+        let Some(rows) = &mut self.rows else { return };
+        rows.cache.has_pages = false;
+        if !rows.is_paged() {
+            rows.cache.given.clear();
+        }
+    }
+
+    /// For tests of the commit's check: takes the last change off the list.
+    pub fn lose_last_change(&mut self) {
+        self.rows.iter_mut().for_each(|rows| rows.log.lose_last_change());
     }
 
     /// Whether SQLite's journal holds pages that would not fit the rest, were it to put them back.
@@ -527,8 +719,7 @@ impl Connection {
             return;
         }
         let last = std::mem::replace(&mut self.snapshot.version, seen);
-        let needs = Planner { connection: self, rows: &mut RowTransaction::new(terms), statement }
-            .guess_needs(environment);
+        let needs = Planner::new(self, &mut RowTransaction::new(terms), statement).guess_needs(environment);
         self.snapshot.version = last;
         self.opening =
             needs.map(|needs| Opening { fingerprint: statement.fingerprint, needs, grant: Grant::default() });
@@ -566,8 +757,17 @@ impl Connection {
     }
 
     /// Has that statement validated by its pages after all.
-    pub fn abandon_statement(&mut self) -> Result<(), Setback> {
-        self.settle(RowTransaction::abandon_statement)
+    pub fn abandon_statement(&mut self) {
+        self.with_rows(RowTransaction::abandon_statement);
+    }
+
+    /// Tells that the connection is being used for something else while that statement is open.
+    pub fn note_overlap(&mut self) {
+        if let Some((rows, bracket)) =
+            self.rows.as_ref().and_then(|rows| Some((rows, rows.running.as_ref()?)))
+        {
+            rows.learn_conduct(self, bracket, false);
+        }
     }
 
     /// Notes that a statement is validated by its pages, where it might have been by its rows. The owner is told
@@ -585,26 +785,6 @@ impl Connection {
     /// Has the transaction's writes go as pages.
     pub fn go_as_pages(&mut self) {
         self.with_rows(RowTransaction::go_as_pages);
-    }
-
-    /// Tells of a savepoint that SQLite has opened.
-    pub fn open_savepoint(&mut self, name: &[u8]) {
-        self.with_rows(|rows, _| rows.open_savepoint(name));
-    }
-
-    /// Tells of one that it has released.
-    pub fn release_savepoint(&mut self, name: &[u8]) {
-        self.with_rows(|rows, _| rows.release_savepoint(name));
-    }
-
-    /// Tells that `ROLLBACK TO` is about to run. SQLite's cache must be empty.
-    pub fn begin_undo(&mut self) {
-        self.with_rows(|rows, _| rows.begin_undo());
-    }
-
-    /// Tells that it has run, with the savepoint's name if it succeeded. SQLite's cache must be empty again.
-    pub fn end_undo(&mut self, savepoint: Option<&[u8]>) -> Result<(), Setback> {
-        self.settle(|rows, connection| rows.end_undo(connection, savepoint))
     }
 
     fn settle(

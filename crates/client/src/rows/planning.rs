@@ -2,15 +2,16 @@
 
 use pagefold_bytecode::{Environment, Footprint, Program, Read, Unsupported, dry_run};
 use pagefold_format::tree::{self, Action, Direction, SequenceRow};
-use pagefold_format::{PageNo, header};
+use pagefold_format::{PageNo, PageSet, header};
 use pagefold_protocol::Ids;
 use pagefold_protocol::rows::{
-    Acquire, Floor, Grant, LockMode, MOST_NEEDS, MOST_RANGES, Need, Needs, RangeRead, Sequence,
+    Acquire, Counter, Floor, Grant, LockMode, MOST_NEEDS, MOST_RANGES, Need, Needs, RangeRead, Sequence,
 };
 use pagefold_protocol::transaction::{Answer, Fetched, Loss, Request, Snapshot};
 
 use super::bracket::{Bracket, UsedPages};
 use super::ids::{Highest, Marks, Refusal, Wish, counter_of};
+use super::rendering::Rendering;
 use super::source::{BasePages, Layer, OnMiss, Source};
 use super::{RowTransaction, Setback};
 use crate::{Connection, Error, Patience, Purpose};
@@ -31,6 +32,8 @@ pub struct Statement<'a> {
     pub is_autocommit: bool,
     /// Whether it is one that hands out rows before it commits, so that its ids may count on nobody.
     pub answers_early: bool,
+    /// Whether it is a write that gives rows, and so may be left open with its work done.
+    pub returns_rows: bool,
 }
 
 /// Plans one statement of a transaction.
@@ -38,9 +41,19 @@ pub struct Planner<'a> {
     pub connection: &'a mut Connection,
     pub rows: &'a mut RowTransaction,
     pub statement: Statement<'a>,
+    /// The pages that have been read for it, from the last dry run on.
+    visited: PageSet,
 }
 
-impl Planner<'_> {
+impl<'a> Planner<'a> {
+    pub fn new(
+        connection: &'a mut Connection,
+        rows: &'a mut RowTransaction,
+        statement: Statement<'a>,
+    ) -> Self {
+        Self { connection, rows, statement, visited: PageSet::new() }
+    }
+
     /// What the statement will need, as far as the pages in memory tell. This asks nothing of the owner.
     pub fn guess_needs(&mut self, environment: &mut impl Environment) -> Option<Needs> {
         let footprint = self.dry_run(environment, OnMiss::Report).ok()?;
@@ -77,20 +90,23 @@ impl Planner<'_> {
             it.learn_assignments(|table| footprint.assignments.iter().any(|it| it.table == table))
         });
         let ranges = self.digests(&footprint)?;
-        let marks = self.assign_ids(&footprint)?;
+        let (marks, generation) = (self.assign_ids(&footprint)?, self.rows.rendering.generation());
         if !marks.before.is_empty()
             && !self.rows.rendering.amend(self.connection, &mut self.rows.base, &marks.before)?
         {
             return Err(Unsupported::TooLong.into());
         }
-        let Statement { program, fingerprint, .. } = self.statement;
+        let Statement { program, fingerprint, answers_early, returns_rows, .. } = self.statement;
         Ok(Bracket {
             fingerprint,
             footprint,
             ranges,
             written_trees: program.written_trees().cloned().collect(),
             sequence_root: program.sequence_root(),
-            may_inflate: program.calls_application() || program.functions().any(super::guarantee::inflates),
+            returns_rows,
+            size: answers_early.then(|| program.size_bound(environment)).flatten(),
+            visited: std::mem::take(&mut self.visited),
+            generation,
             cleanup: marks.after,
             pages: UsedPages::default(),
         })
@@ -125,6 +141,8 @@ impl Planner<'_> {
         let mut source = self.source(layer, OnMiss::Fetch);
         let result = reading(&mut source);
         source.check()?;
+        let visited = source.visited;
+        self.visited |= visited;
         result.map_err(|error| {
             if error == tree::Error::TooLarge { Unsupported::TooLong } else { Unsupported::Malformed }.into()
         })
@@ -135,6 +153,7 @@ impl Planner<'_> {
         let mut source = self.source(Layer::Own, on_miss);
         let footprint = dry_run(program, environment, &floors, &mut source);
         source.check()?;
+        self.visited = source.visited;
         Ok(footprint?)
     }
 
@@ -172,6 +191,7 @@ impl Planner<'_> {
                 habit: self.habit(|habit| *habit.ids(counter.table)),
                 is_last_statement: self.statement.is_autocommit,
                 needs_certainty: self.statement.answers_early
+                    || !self.may_be_marked(&counter)
                     || self.connection.turn.losses() >= LOSSES_BEFORE_CERTAINTY,
             };
             let is_harmless = wish.ids == Ids::Loose && counter.sequence.is_some();
@@ -185,6 +205,11 @@ impl Planner<'_> {
             needs.cached = self.rows.base.numbers().take(2 * MOST_NEEDS).collect();
         }
         (needs, is_urgent)
+    }
+
+    /// A row that marks a ticket stays for as long as its statement is open, and another statement could meet it.
+    fn may_be_marked(&self, counter: &Counter) -> bool {
+        counter.sequence.is_some() || !self.statement.returns_rows || self.habit(|habit| habit.is_proven())
     }
 
     fn habit<T>(&self, use_it: impl FnOnce(&mut super::habits::Habit) -> T) -> T {
@@ -227,7 +252,8 @@ impl Planner<'_> {
                 && change.tree == read.tree
                 && read.tree.order.covers(&change.key(), &read.range)
         };
-        (!self.rows.locks.iter().any(is_held) && !self.rows.changes.iter().any(is_own_row)).then_some(mode)
+        (!self.rows.locks.iter().any(is_held) && !self.rows.log.changes().iter().any(is_own_row))
+            .then_some(mode)
     }
 
     /// Takes a range that has shifted during a wait for locked, so that a later statement does not ask for its row.
@@ -269,8 +295,8 @@ impl Planner<'_> {
             seen: connection.process.cache.seen(connection.remote.database()),
             reads: connection.trail.reads().clone(),
             ranges: rows.ranges.iter().map(|(_, range)| range.clone()).collect(),
-            changed: rows.changes.iter().take(MOST_NEEDS).map(as_need).collect(),
-            ceiling: rows.rendering.ceiling(connection.view.shape().page_count),
+            changed: rows.log.changes().iter().take(MOST_NEEDS).map(as_need).collect(),
+            ceiling: Rendering::ceiling(connection.view.shape().page_count, &rows.log),
             losses: connection.turn.losses(),
         }));
         connection.turn.note_request();
@@ -315,11 +341,15 @@ impl Planner<'_> {
         pages: Vec<(PageNo, Fetched)>,
         kept: &[PageNo],
     ) -> Result<(), Error> {
-        assert!(!self.rows.is_paged, "only pages that stand for the list of changes may be made anew");
+        assert!(!self.rows.is_paged(), "only pages that stand for the list of changes may be made anew");
+        if self.rows.log.has_freed() {
+            return Ok(());
+        }
+        self.rows.check_changes(self.connection, None)?;
         let (before, later_base) = (self.connection.snapshot, self.rows.base.keeping(kept));
         let base: BasePages = std::mem::replace(&mut self.rows.base, later_base);
         self.connection.snapshot = snapshot;
-        let RowTransaction { rendering, base: new_base, changes, ids, .. } = &mut *self.rows;
+        let RowTransaction { rendering, base: new_base, log, ids, .. } = &mut *self.rows;
         let mut overtaken = None;
         let is_rendered = (|| {
             for (number, fetched) in pages {
@@ -331,7 +361,7 @@ impl Planner<'_> {
             overtaken = ids.overtaken(&mut source);
             ids.note_move(&mut source);
             source.check()?;
-            Ok(overtaken.is_none() && rendering.redo(self.connection, new_base, changes)?)
+            Ok(overtaken.is_none() && rendering.redo(self.connection, new_base, log)?)
         })();
         if is_rendered == Ok(true) {
             self.connection.adopt(snapshot);
@@ -382,7 +412,8 @@ impl Planner<'_> {
         let (mut marks, root) = (Marks::default(), self.statement.program.sequence_root());
         if self
             .rows
-            .changes
+            .log
+            .changes()
             .iter()
             .any(|change| Some(change.tree.root) == root && change.action != Action::Raise)
         {
@@ -392,6 +423,8 @@ impl Planner<'_> {
             let (table, counter) = (assignment.table, counter_of(assignment, root));
             let stored = self.read(Layer::Snapshot, |source| Highest::of(&counter, source))?;
             let own = self.read(Layer::Own, |source| Highest::of(&counter, source))?;
+            // A statement that writes nothing has no commit at which an id that counts on others could be validated.
+            marks.are_allowed = self.may_be_marked(&counter) && !footprint.writes.is_empty();
             match self.rows.ids.assign(counter, assignment.count, [stored, own], footprint, &mut marks) {
                 Ok(()) => continue,
                 Err(Refusal::Unsupported(reason)) => return Err(reason.into()),

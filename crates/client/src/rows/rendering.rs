@@ -7,8 +7,8 @@
 use pagefold_format::tree::{self, Change, Draft, Edits};
 use pagefold_format::{PageNo, PageSet};
 
+use super::change_log::ChangeLog;
 use super::source::{BasePages, Layer, OnMiss, Source};
-use crate::blocks::Blocks;
 use crate::{Connection, Error};
 
 /// The last pages of the view's padding are kept for pages that we add. SQLite adds its own beyond them.
@@ -24,8 +24,6 @@ pub struct Rendering {
     generation: u32,
     /// Whether they are pages that could not be committed as such, since SQLite has not allocated or freed them all.
     is_synthetic: bool,
-    /// Whether SQLite's free list may name a page, which a later snapshot might be using.
-    has_freed: bool,
 }
 
 impl Rendering {
@@ -41,15 +39,14 @@ impl Rendering {
         self.is_synthetic
     }
 
-    /// The longest file on which the changes could be rendered anew, in a view of this many pages. 0 if none.
-    pub fn ceiling(&self, view: u32) -> u32 {
-        if self.has_freed { 0 } else { view.saturating_sub(SCRATCH_PAGES) }
+    /// The longest file on which some changes could be rendered anew, in a view of this many pages. 0 if none.
+    pub fn ceiling(view: u32, log: &ChangeLog) -> u32 {
+        if log.has_freed() { 0 } else { view.saturating_sub(SCRATCH_PAGES) }
     }
 
     /// SQLite has changed the pages, having read these stored ones.
-    pub fn extend(&mut self, sources: impl Iterator<Item = PageNo>, has_freed: bool) {
+    pub fn extend(&mut self, sources: impl Iterator<Item = PageNo>) {
         self.sources.extend(sources.map(|number| number.0));
-        self.has_freed |= has_freed;
     }
 
     /// Throws the pages away, and makes them anew. If that can't be done, they stay as they were.
@@ -57,16 +54,18 @@ impl Rendering {
         &mut self,
         connection: &mut Connection,
         base: &mut BasePages,
-        changes: &[Change],
+        log: &ChangeLog,
     ) -> Result<bool, Error> {
-        if self.has_freed {
+        if log.has_freed() {
             return Ok(false);
         }
-        let Some((edits, sources)) = draft(connection, base, Layer::Snapshot, 0, changes)? else {
+        let Some((edits, sources)) = draft(connection, base, Layer::Snapshot, 0, log.changes())? else {
             return Ok(false);
         };
-        let old = std::mem::replace(&mut connection.buffer.blocks, Blocks::new(connection.buffer.block_size));
-        *self = Self { generation: self.generation + u32::from(!old.is_empty()), sources, ..Self::default() };
+        // Page 1 is SQLite's own.
+        connection.buffer.blocks.truncate(PageNo::FIRST.0);
+        let generation = self.generation + u32::from(log.statement_count() > 0);
+        *self = Self { generation, sources, ..Self::default() };
         self.install(connection, edits).map(|()| true)
     }
 
@@ -87,6 +86,7 @@ impl Rendering {
 
     fn install(&mut self, connection: &mut Connection, Edits { written, freed }: Edits) -> Result<(), Error> {
         self.is_synthetic |= !freed.is_empty();
+        freed.into_keys().for_each(|number| connection.buffer.blocks.remove(number));
         let top = connection.view.shape().page_count;
         for (number, (before, page)) in written {
             if before.is_none() {

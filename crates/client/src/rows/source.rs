@@ -54,6 +54,8 @@ pub struct Source<'a> {
     on_miss: OnMiss,
     /// The stored pages that it has given out.
     pub used: PageSet,
+    /// Those, and the transaction's own that it has given out.
+    pub visited: PageSet,
     /// The version that wrote the last of them.
     pub last_written: Version,
     /// Why a page could not be fetched.
@@ -73,6 +75,7 @@ impl<'a> Source<'a> {
             layer,
             on_miss,
             used: PageSet::new(),
+            visited: PageSet::new(),
             last_written: Version(0),
             failure: None,
         }
@@ -109,7 +112,14 @@ impl<'a> Source<'a> {
         Ok(Some(page.clone()))
     }
 
+    /// One of the transaction's own pages, whatever the layer.
+    pub fn own(&mut self, number: PageNo) -> Result<Page, tree::Error> {
+        let page = self.connection.buffer.blocks.get(number).map_err(|error| self.failure = Some(error));
+        page.ok().flatten().ok_or(tree::Error::Missing(number))
+    }
+
     fn find(&mut self, number: PageNo) -> Result<Option<Page>, Error> {
+        self.visited.insert(number.0);
         if self.layer == Layer::Own
             && let Some(own) = self.connection.buffer.blocks.get(number)?
         {

@@ -32,12 +32,15 @@ pub struct Difference {
     pub changes: Vec<Change>,
     /// The written pages that are part of those trees afterwards.
     pub accounted: Vec<PageNo>,
+    /// The pages that have left those trees, and those on the way to one that was written or has left.
+    pub involved: Vec<PageNo>,
 }
 
 /// One side of a subtree that has changed, in key order.
 #[derive(Default)]
 struct Side {
     pages: Vec<Page>,
+    numbers: Vec<PageNo>,
     items: Vec<Item>,
 }
 
@@ -60,40 +63,46 @@ impl<V: Versions> Pages for Reader<'_, V> {
 impl Difference {
     /// Adds what was done to one tree.
     pub fn add(&mut self, tree: &BTree, versions: &impl Versions) -> Result<(), Error> {
-        if versions.was_used(tree.root) { self.search(tree, tree.root, 0, versions) } else { Ok(()) }
+        if versions.was_used(tree.root) {
+            self.search(tree, tree.root, 0, versions)?;
+        }
+        Ok(())
     }
 
-    /// Looks below a page that holds the same span of keys on both sides.
+    /// Looks below a page that holds the same span of keys on both sides. Says whether anything there was written.
     fn search(
         &mut self,
         tree: &BTree,
         number: PageNo,
         depth: usize,
         versions: &impl Versions,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         if depth > DEEPEST {
             return Err(Error::Malformed);
         }
         if versions.was_written(number) {
             let (mut before, mut after) = (Side::default(), Side::default());
-            before.flatten(tree, number, depth, &mut Reader(versions, false), &mut Vec::new())?;
-            after.flatten(tree, number, depth, &mut Reader(versions, true), &mut self.accounted)?;
-            return self.merge(tree, &before, &after, versions);
+            before.flatten(tree, number, depth, &mut Reader(versions, false), &mut self.involved)?;
+            after.flatten(tree, number, depth, &mut Reader(versions, true), &mut self.involved)?;
+            self.accounted.extend(after.numbers.iter().filter(|number| versions.was_written(**number)));
+            self.involved.extend(before.numbers.iter().filter(|number| !after.numbers.contains(number)));
+            return self.merge(tree, &before, &after, versions).map(|()| true);
         }
-        let page = tree.read(number, &mut Reader(versions, true))?;
+        let (page, mut leads_to_write) = (tree.read(number, &mut Reader(versions, true))?, false);
         for child in node(&page).children().filter(|child| versions.was_used(*child)) {
-            self.search(tree, child, depth + 1, versions)?;
+            leads_to_write |= self.search(tree, child, depth + 1, versions)?;
         }
+        self.involved.extend(leads_to_write.then_some(number));
         if versions.may_have_written_overflow() && (!node(&page).is_interior() || tree.sort() == Tree::Index)
         {
             // A long row that keeps its length is overwritten in place, and then its cell may not change.
             let cells = (0..node(&page).cell_count()).map(|index| Item::Cell { page: 0, index });
-            let side = Side { pages: vec![page.clone()], items: Vec::new() };
+            let side = Side { pages: vec![page.clone()], ..Side::default() };
             for cell in cells {
                 self.compare_chains(tree, &side, cell, versions)?;
             }
         }
-        Ok(())
+        Ok(leads_to_write)
     }
 
     fn merge(
@@ -189,35 +198,38 @@ impl Difference {
 }
 
 impl Side {
-    /// Lists a subtree, and notes its written pages.
+    /// Lists a subtree. Says whether any of it was written, and notes the pages on the way there.
     fn flatten<V: Versions>(
         &mut self,
         tree: &BTree,
         number: PageNo,
         depth: usize,
         reader: &mut Reader<'_, V>,
-        written: &mut Vec<PageNo>,
-    ) -> Result<(), Error> {
+        involved: &mut Vec<PageNo>,
+    ) -> Result<bool, Error> {
         if !reader.0.was_used(number) {
             self.items.push(Item::Subtree(number));
-            return Ok(());
+            return Ok(false);
         }
         if depth > DEEPEST {
             return Err(Error::Malformed);
         }
-        written.extend(reader.0.was_written(number).then_some(number));
+        let mut leads_to_write = reader.0.was_written(number);
         let (content, page) = (tree.read(number, reader)?, self.pages.len());
         self.pages.push(content.clone());
+        self.numbers.push(number);
         let node = node(&content);
         for index in 0..=node.cell_count() {
             if node.is_interior() {
-                self.flatten(tree, node.child(index).ok_or(Error::Malformed)?, depth + 1, reader, written)?;
+                let child = node.child(index).ok_or(Error::Malformed)?;
+                leads_to_write |= self.flatten(tree, child, depth + 1, reader, involved)?;
             }
             if index < node.cell_count() && (!node.is_interior() || tree.sort() == Tree::Index) {
                 self.items.push(Item::Cell { page, index });
             }
         }
-        Ok(())
+        involved.extend(leads_to_write.then_some(number));
+        Ok(leads_to_write)
     }
 
     fn body(&self, item: Item) -> Option<&[u8]> {

@@ -4,6 +4,7 @@
 //! panics on them or follows them for ever. Reserved bytes and `auto_vacuum` are not understood.
 
 mod cell;
+mod compare;
 mod diff;
 mod draft;
 mod edit;
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::cell::Entry;
+pub use self::compare::Comparison;
 pub use self::diff::{Difference, Versions};
 pub use self::draft::{Draft, Edits};
 pub use self::meter::Meter;

@@ -19,12 +19,13 @@ use crate::record::{Counts, Place};
 use crate::workload::pick;
 
 /// The connection's own counts, and what they are called here.
-const STATS: [(&str, &str); 6] = [
+const STATS: [(&str, &str); 7] = [
     ("commits", "commits"),
     ("row_commits", "commits as rows"),
     ("conflicts", "conflicts"),
     ("snapshot_moves", "snapshot moves"),
     ("row_statements", "statements as rows"),
+    ("unvisited_pages", "pages that no dry run visited"),
     ("page_statements", "statements that fell back"),
 ];
 
@@ -85,6 +86,9 @@ impl<'a> Actor<'a> {
         self.has_temporary_table = rng.u32(..8) == 0;
         if self.has_temporary_table {
             session.db.run("CREATE TEMP TABLE scratch(x PRIMARY KEY) WITHOUT ROWID");
+        }
+        if self.stage.has_false_hints {
+            session.db.run(&format!("PRAGMA pagefold_falsify_hints = {}", rng.u32(..)));
         }
         session.db.busy_timeout(Duration::from_millis(300)).unwrap();
         session
@@ -308,7 +312,12 @@ impl<'a> Actor<'a> {
         self.run(session, query).filter(|()| !session.db.is_autocommit())
     }
 
-    fn note(&mut self, operation: Operation, answer: Answer) -> Option<()> {
+    fn note(&mut self, operation: Operation, mut answer: Answer) -> Option<()> {
+        // A write that starts unheard can be stopped only by `query_only`. That too costs an attempt, and is no answer.
+        if self.stage.has_false_hints && answer.error == Some(ffi::SQLITE_READONLY) {
+            self.counts.add("writes that were refused unheard", 1);
+            answer.error = Some(ffi::SQLITE_BUSY);
+        }
         for edit in answer.edits.iter().filter(|edit| edit.is_insert) {
             for table in self.stage.schema.tables.iter().filter(|table| table.name == edit.table) {
                 table.newest.fetch_max(edit.rowid, Relaxed);

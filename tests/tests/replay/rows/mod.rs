@@ -46,6 +46,8 @@ pub struct Stage {
     /// The seeds of the statements' texts. With few, habits form and ids are foretold.
     shapes: Range<u64>,
     pauses: Pauses,
+    /// Whether each connection falsifies what it hears of its statements.
+    has_false_hints: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,12 +56,14 @@ pub enum Ids {
     Loose,
 }
 
-/// What is done to the server while the rounds go on.
+/// What is done to the system while the rounds go on.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Upheaval {
     None,
     /// It is killed again and again, and each database's `validation` is switched back and forth.
     CrashesAndSwitches,
+    /// The hints by which statements are followed are dropped, repeated and falsified.
+    FalseHints,
 }
 
 #[test]
@@ -83,6 +87,14 @@ fn rows_under_locks_and_tickets_match_a_serial_run() {
 #[test]
 fn rows_match_a_serial_run_through_crashes_and_switches_of_validation() {
     play("50ms", Order::Free, Upheaval::CrashesAndSwitches, 200..206).assert_some(&["commits as rows"]);
+}
+
+#[test]
+fn false_hints_cost_attempts_and_never_an_answer() {
+    for (turn_lease, order, seeds) in [("0", Order::Seeded, 300..318), ("50ms", Order::Free, 400..406)] {
+        let counts = play(turn_lease, order, Upheaval::FalseHints, seeds);
+        counts.assert_some(&["commits as rows", "snapshot moves", "statements that fell back"]);
+    }
 }
 
 fn play(turn_lease: &str, order: Order, upheaval: Upheaval, usual_seeds: Range<u64>) -> Counts {
@@ -119,6 +131,7 @@ fn play_round(pagefold: &RwLock<Pagefold>, order: Order, upheaval: Upheaval, see
         is_regular,
         shapes: seed << 16..(seed << 16) + pick(&mut rng, &[2, 6, 20, 60]),
         pauses: Pauses::new(order, actors, rng.fork()),
+        has_false_hints: upheaval == Upheaval::FalseHints,
     };
     let (session, setup) = (Session::new(connect(&uri).unwrap()), stage.schema.setup(&mut rng));
     session.db.run(&setup);
@@ -221,7 +234,7 @@ fn beside<T>(
         // It is dropped when the work ends, even by a panic.
         let _working = working;
         scope.spawn(move || {
-            while upheaval != Upheaval::None
+            while upheaval == Upheaval::CrashesAndSwitches
                 && is_done.recv_timeout(interval) == Err(RecvTimeoutError::Timeout)
             {
                 disturb();

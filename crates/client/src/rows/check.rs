@@ -1,0 +1,74 @@
+//! The check that stands between a list of changes and its use: the transaction's pages must be exactly its snapshot
+//! plus those changes.
+//!
+//! It runs before the changes are committed, and before the pages are thrown away to be made anew from them. It knows
+//! nothing of statements, callbacks or programs. It applies the list to the snapshot, as the owner will, and compares
+//! the rows of the result with those that SQLite has written.
+
+use pagefold_format::tree::{self, BTree, Change, Comparison, Draft, Edits};
+use pagefold_format::{Page, PageNo, PageSet, PageSize};
+
+/// What SQLite has made of a snapshot.
+pub struct Written<'a, S, W> {
+    /// Gives a page of the snapshot.
+    pub snapshot: S,
+    /// Gives a page that the transaction has written.
+    pub own: W,
+    /// The numbers of those that are in use: neither free, nor beyond the file's end, nor page 1.
+    pub numbers: PageSet,
+    /// The snapshot's pages through which they are reached.
+    pub sources: &'a PageSet,
+    /// The trees in which a page may have been rewritten though no row has changed.
+    pub trees: &'a [BTree],
+    pub page_size: PageSize,
+    /// No page of either has a higher number.
+    pub highest: PageNo,
+}
+
+impl<S, W> Written<'_, S, W>
+where
+    S: Fn(PageNo) -> Result<Page, tree::Error>,
+    W: Fn(PageNo) -> Result<Page, tree::Error>,
+{
+    /// Whether these changes are all that has been done, and all have been done.
+    pub fn is_explained_by(&self, changes: &[Change]) -> Result<bool, tree::Error> {
+        let mut scope = self.sources | &self.numbers;
+        let noting = |number: PageNo| {
+            scope.insert(number.0);
+            (self.snapshot)(number)
+        };
+        let mut draft =
+            Draft::new(noting, self.page_size, (self.highest.0..u32::MAX).map(|it| PageNo(it + 1)));
+        changes.iter().try_for_each(|change| draft.apply(change))?;
+        let Edits { written, freed } = draft.finish();
+
+        let mut changed = self.numbers.clone();
+        changed.extend(written.keys().chain(freed.keys()).map(|number| number.0));
+        scope |= &changed;
+        let mut comparison = Comparison {
+            expected: |number| {
+                written.get(&number).map_or_else(|| (self.snapshot)(number), |(_, it)| Ok(it.clone()))
+            },
+            actual: |number: PageNo| match self.numbers.contains(number.0) {
+                true => (self.own)(number),
+                false => (self.snapshot)(number),
+            },
+            changed: &changed,
+            scope: &scope,
+            compared: PageSet::new(),
+        };
+        let mut trees: Vec<&BTree> = changes.iter().map(|change| &change.tree).chain(self.trees).collect();
+        trees.retain(|tree| scope.contains(tree.root.0));
+        trees.sort_by_key(|tree| tree.root);
+        trees.dedup();
+        for tree in trees {
+            if !comparison.is_same(tree)? {
+                return Ok(false);
+            }
+        }
+        // A statement that has failed, or has been undone, leaves its pages as they were.
+        let is_unchanged =
+            |number| (self.snapshot)(number).is_ok_and(|stored| (self.own)(number) == Ok(stored));
+        Ok((&self.numbers - &comparison.compared).iter().map(PageNo).all(is_unchanged))
+    }
+}

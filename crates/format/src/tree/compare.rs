@@ -1,0 +1,116 @@
+//! Telling whether two versions of a tree hold the same rows, however their pages are laid out.
+//!
+//! This is how a list of changes is checked, so it shares no logic with `diff`, which makes such lists.
+
+use super::cell::{Entry, node, whole_record};
+use super::{BTree, DEEPEST, Error, Pages};
+use crate::btree::Tree;
+use crate::{PageNo, PageSet};
+
+/// Two versions of a database that were both made from a third.
+pub struct Comparison<'a, E, A> {
+    /// What should be there.
+    pub expected: E,
+    /// What is.
+    pub actual: A,
+    /// The pages that either has written or freed.
+    pub changed: &'a PageSet,
+    /// Those, and all through which they are reached. Any other page is taken to be the same in both, with its subtree.
+    pub scope: &'a PageSet,
+    /// The pages of the actual version whose content has been compared.
+    pub compared: PageSet,
+}
+
+/// A piece of a subtree, in the order of its keys.
+enum Piece {
+    Row(Entry),
+    OutOfScope(PageNo),
+}
+
+impl<E: Pages, A: Pages> Comparison<'_, E, A> {
+    /// Whether a tree has the same rows in both. A changed page that this does not reach is for the caller to explain.
+    pub fn is_same(&mut self, tree: &BTree) -> Result<bool, Error> {
+        self.is_same_below(tree, tree.root, 0)
+    }
+
+    /// The page spans the same keys in both versions, since none above it has changed.
+    fn is_same_below(&mut self, tree: &BTree, number: PageNo, depth: usize) -> Result<bool, Error> {
+        if depth > DEEPEST {
+            return Err(Error::Malformed);
+        }
+        if self.changed.contains(number.0) {
+            return self.has_same_pieces(tree, number, depth);
+        }
+        let page = tree.read(number, &mut self.actual)?;
+        for child in node(&page).children() {
+            if self.scope.contains(child.0) && !self.is_same_below(tree, child, depth + 1)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn has_same_pieces(&mut self, tree: &BTree, number: PageNo, depth: usize) -> Result<bool, Error> {
+        let (mut expected, mut actual) = (Listing::new(tree, self.scope), Listing::new(tree, self.scope));
+        expected.add(number, depth, &mut self.expected)?;
+        actual.add(number, depth, &mut self.actual)?;
+        self.compared |= actual.pages;
+        for pair in expected.pieces.iter().zip(&actual.pieces) {
+            let is_same = match pair {
+                (Piece::OutOfScope(one), Piece::OutOfScope(other)) => one == other,
+                (Piece::Row(one), Piece::Row(other)) => self.is_same_row(one, other)?,
+                _ => false,
+            };
+            if !is_same {
+                return Ok(false);
+            }
+        }
+        Ok(expected.pieces.len() == actual.pieces.len())
+    }
+
+    /// Equal cells lead to the same overflow pages, and those are then not compared.
+    fn is_same_row(&mut self, expected: &Entry, actual: &Entry) -> Result<bool, Error> {
+        if expected.body() == actual.body() {
+            return Ok(true);
+        }
+        let wanted = expected.record(&mut self.expected)?;
+        let found =
+            whole_record(&actual.row(), &mut self.actual, |number| _ = self.compared.insert(number.0))?;
+        Ok(expected.row().rowid == actual.row().rowid && wanted == found)
+    }
+}
+
+/// A subtree of one version, written out.
+struct Listing<'a> {
+    tree: &'a BTree,
+    scope: &'a PageSet,
+    pieces: Vec<Piece>,
+    pages: PageSet,
+}
+
+impl<'a> Listing<'a> {
+    fn new(tree: &'a BTree, scope: &'a PageSet) -> Self {
+        Self { tree, scope, pieces: Vec::new(), pages: PageSet::new() }
+    }
+
+    fn add(&mut self, number: PageNo, depth: usize, pages: &mut impl Pages) -> Result<(), Error> {
+        if !self.scope.contains(number.0) {
+            self.pieces.push(Piece::OutOfScope(number));
+            return Ok(());
+        }
+        if depth > DEEPEST || !self.pages.insert(number.0) {
+            return Err(Error::Malformed);
+        }
+        let page = self.tree.read(number, pages)?;
+        let node = node(&page);
+        for index in 0..=node.cell_count() {
+            if node.is_interior() {
+                self.add(node.child(index).ok_or(Error::Malformed)?, depth + 1, pages)?;
+            }
+            if index < node.cell_count() && (!node.is_interior() || self.tree.sort() == Tree::Index) {
+                self.pieces.push(Piece::Row(Entry::new(number, &page, index)?));
+            }
+        }
+        Ok(())
+    }
+}
