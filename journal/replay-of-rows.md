@@ -98,10 +98,6 @@ notices the other four:
 
 ## What it can't see
 
-- **One case of the trace callback is still open.** Suppose that the application takes the callback while SQLite still has
-  pages that no fence could take, since a query is open or has just been reset early. It then rolls back to a savepoint, and
-  runs a *write* that needs no other page. SQLite makes no call to the file for either, so that write's result can come from
-  an older snapshot. The next query, the next page from the file, and the commit all fail.
 - An attempt that failed may have had any ids. Where ids are dictated, reads of `sqlite_sequence` are not compared, and
   neither is an insert that a key to its own table has refused, since nobody has heard which id that row had.
 - There is one server, so a failover is a restart, and no outcome stays unknown. The fault check has the rest.

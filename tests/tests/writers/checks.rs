@@ -139,3 +139,51 @@ fn the_row_that_marks_a_ticket_is_shown_to_no_statement_beside_its_own() {
     drop(rows);
     assert_loses(&second);
 }
+
+/// Runs a statement whose dry run takes `last_insert_rowid()` for 1, though it is `actual` by the time SQLite looks.
+#[allow(unsafe_code)]
+fn mislead(db: &mut Connection, sql: &str, actual: i64) {
+    // SAFETY: the connection outlives the calls, which are made on its own thread.
+    let handle = unsafe { db.handle() } as usize;
+    let set = move |id| unsafe { rusqlite::ffi::sqlite3_set_last_insert_rowid(handle as *mut _, id) };
+    let run = |db: &Connection| {
+        let mut statement = db.prepare_cached(sql).unwrap();
+        set(1);
+        let mut rows = statement.query([]).unwrap();
+        while rows.next().unwrap().is_some() {}
+    };
+    run(db);
+    // SQLite calls this after it has told of the statement's start.
+    let handler = move || {
+        set(actual);
+        false
+    };
+    db.progress_handler(1, Some(handler)).unwrap();
+    run(db);
+    db.progress_handler(0, None::<fn() -> bool>).unwrap();
+}
+
+#[test]
+fn a_statement_that_does_not_go_as_its_dry_run_did_is_validated_by_its_pages() {
+    const READ: &str = "SELECT n FROM t WHERE id = last_insert_rowid()";
+    let cases = [
+        ("runs another number of opcodes", READ, 3, "INSERT INTO t VALUES (3, 7)"),
+        (
+            "changes another row",
+            "UPDATE t SET n = n + 1 WHERE id = last_insert_rowid()",
+            2,
+            "UPDATE t SET n = 7 WHERE id = 2",
+        ),
+        ("reads another page", READ, 5000, "UPDATE t SET n = 7 WHERE id = 5000"),
+    ];
+    for (what, mine, actual, theirs) in cases {
+        let (_pagefold, mut db, other) = two_writers(&format!(
+            "{COUNTERS}; WITH RECURSIVE i(id) AS (SELECT 10 UNION ALL SELECT id + 1 FROM i WHERE id < 5000)
+             INSERT INTO t SELECT id, 0 FROM i"
+        ));
+        db.run("BEGIN IMMEDIATE; UPDATE u SET n = 1");
+        mislead(&mut db, mine, actual);
+        other.run(theirs);
+        assert!(db.execute_batch("COMMIT").is_err_and(|error| is_busy(&error)), "one that {what}");
+    }
+}

@@ -189,6 +189,16 @@ fn a_change_to_the_end_of_a_long_row_is_saved() {
     assert_eq!((other.text("SELECT substr(v, -1) FROM t"), db.stat("row_commits") > 0), ("b".into(), true));
 }
 
+#[test]
+fn a_long_key_that_is_given_the_overflow_page_of_the_one_that_it_replaces_is_a_new_key() {
+    let (_pagefold, db, other) =
+        two_writers(&format!("{LONG_ROW}; CREATE INDEX by_v ON t(substr(v, -2000))"));
+    let row_commits = db.stat("row_commits");
+    db.run(&format!("BEGIN IMMEDIATE; {NEW_ENDING}; COMMIT"));
+    assert_eq!(db.stat("row_commits"), row_commits + 1);
+    other.check();
+}
+
 const SEQUENCE: &str = "CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO t VALUES (1), (5)";
 
 #[test]

@@ -99,7 +99,9 @@ impl Difference {
             let cells = (0..node(&page).cell_count()).map(|index| Item::Cell { page: 0, index });
             let side = Side { pages: vec![page.clone()], ..Side::default() };
             for cell in cells {
-                self.compare_chains(tree, &side, cell, versions)?;
+                if side.has_written_chain(cell, versions)? {
+                    self.put(tree, Action::Update, &side, cell, versions)?;
+                }
             }
         }
         Ok(leads_to_write)
@@ -122,14 +124,12 @@ impl Difference {
                     new.next();
                     continue;
                 }
+                // Equal cells may still be different keys: a new entry can be given the overflow page of an old one.
                 (Some(a @ Item::Cell { .. }), Some(b @ Item::Cell { .. }))
-                    if before.body(a) == after.body(b) =>
+                    if before.body(a) == after.body(b) && !after.has_written_chain(b, versions)? =>
                 {
                     old.next();
                     new.next();
-                    if versions.may_have_written_overflow() {
-                        self.compare_chains(tree, after, b, versions)?;
-                    }
                     continue;
                 }
                 (Some(a @ Item::Cell { .. }), Some(b @ Item::Cell { .. })) => {
@@ -158,27 +158,6 @@ impl Difference {
                 (None, None) => return Err(Error::Malformed),
             }
         }
-    }
-
-    /// For a cell that is the same on both sides: notes an update if its overflow pages are not.
-    fn compare_chains(
-        &mut self,
-        tree: &BTree,
-        side: &Side,
-        cell: Item,
-        versions: &impl Versions,
-    ) -> Result<(), Error> {
-        let row = side.row(cell)?;
-        let Some(Chain { first, length }) = row.overflow else { return Ok(()) };
-        let mut next = Some(first);
-        for _ in 0..length {
-            let Some(number) = next.filter(|number| versions.was_used(*number)) else { break };
-            if versions.was_written(number) {
-                return self.put(tree, Action::Update, side, cell, versions);
-            }
-            next = Chain::next(&versions.page(number, true)?);
-        }
-        Ok(())
     }
 
     fn put(
@@ -230,6 +209,23 @@ impl Side {
         }
         involved.extend(leads_to_write.then_some(number));
         Ok(leads_to_write)
+    }
+
+    /// Whether any of a cell's overflow pages was written. This is for the side after the statement.
+    fn has_written_chain(&self, cell: Item, versions: &impl Versions) -> Result<bool, Error> {
+        if !versions.may_have_written_overflow() {
+            return Ok(false);
+        }
+        let Some(Chain { first, length }) = self.row(cell)?.overflow else { return Ok(false) };
+        let mut next = Some(first);
+        for _ in 0..length {
+            let Some(number) = next.filter(|number| versions.was_used(*number)) else { break };
+            if versions.was_written(number) {
+                return Ok(true);
+            }
+            next = Chain::next(&versions.page(number, true)?);
+        }
+        Ok(false)
     }
 
     fn body(&self, item: Item) -> Option<&[u8]> {

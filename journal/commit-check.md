@@ -1,0 +1,96 @@
+# Checking what commits, instead of inferring it
+
+[docs/rows.md](../docs/rows.md#what-is-checked-and-what-is-trusted) lists the checks. This is why they exist, and why they have
+that form.
+
+## The problem
+
+A transaction that is validated by rows commits a list of changes, and SQLite's own pages are thrown away. In 9bf803e that list
+came from signals: trace events said where a statement began, its first word said whether it was a savepoint, and a figure for
+memory said whether SQLite's cache was empty. Each signal had an argument for why missing it was safe. Nothing compared the result
+with what SQLite had written.
+
+Readers who had not written the code found four ways to make `COMMIT` succeed without a write. For example, a byte order mark
+before `SAVEPOINT` hid it from our tokenizer. `ROLLBACK TO` then named a savepoint that we did not know, which we took to be older
+than the transaction, and so we dropped the whole list. The connection went on seeing its writes, since they were still in its pages.
+A replay of 1.4 million random attempts had found none of the four, because it only did what its author had thought of.
+
+So patching each signal was not enough. We wanted checks that would have caught these bugs without knowing of them.
+
+## The list against the pages
+
+| option | what came of it |
+| --- | --- |
+| Commit the difference between the snapshot and SQLite's pages, and keep no list. | The list is also what the pages are made from when the snapshot moves. A write that is lost there is in neither. And the same code would make the answer and check it. |
+| Fold the list by key, and compare that with the difference. | It needs rules for a row that is changed and changed back, and for sequences. More to get wrong. |
+| **Apply the list to the snapshot, and compare the rows of the two sets of pages.** | Chosen. It is what the owner will do, and the comparison shares no logic with the code that made the list. |
+
+Only the third was built. It runs whenever the list is about to be used, so before a move of the snapshot as well as before the commit.
+
+Our first version compared only the trees that the list names, and took any other written page for a lost change. That refused about
+one attempt in a hundred in rounds of the replay with loose ids: showing SQLite a ticket rewrites the page of `sqlite_sequence`, and taking
+it back leaves the same rows in other bytes. Now every tree that was opened for writing is compared. A wrong name there can only add work.
+
+The check found one bug that nobody knew of, once in 30,000 attempts. SQLite can give a long index entry the overflow page of the one that it
+replaces. The two cells are then the same bytes, and the list had an update of a key that did not exist.
+
+## Savepoints, from the journal
+
+| option | what came of it |
+| --- | --- |
+| Mend the tokenizer, and fail on a name that we don't know. | A savepoint that we missed, with the name of one that we know, still rolls back to the wrong place. |
+| Read SQLite's own list of savepoints. | More of its private memory, and we would still have to hear of the rollback. |
+| Watch the journal's file. | There is none with `journal_mode=MEMORY`, and the journal of a savepoint stays in memory until it has 64 KB. |
+| **Recognize the playback.** | Chosen. |
+
+To roll back, SQLite writes each page's old content straight to the file, and we know what each statement found in each page that it
+wrote. So the writes themselves say which statements are being undone. The code that followed savepoints is gone, and a rollback now
+works even after the application has taken the trace callback.
+
+Two details cost some thought. A second rollback to the same savepoint plays the pages of the first again, so undone statements stay
+in our record. And after a move, a page can be as it was although the transaction has changed a row of it, since that row now lies in
+another page. If two places then fit the playback, we don't choose.
+
+This also closed the open case of promise 3. A playback of pages from an older snapshot always comes through the file, even when it goes
+into the cache too. We can't fail that write, since it looks just like a rollback of the whole transaction, which must succeed. So the
+transaction is sealed at that moment instead.
+
+## The cache
+
+A fence used to be believed if the caches' memory was no more than at the start. It was even skipped then. That figure covers all of a
+connection's files, so another that shrank could hide a dirty page of ours. Now SQLite is always asked to empty its cache, we know of no
+reason why it would not, and the figure must be equal. If all of that is fooled, the page gives itself away when it is written, since
+SQLite has not read it since the fence.
+
+## A mark in the cache
+
+To make SQLite pick a ticket's id in a table without `AUTOINCREMENT`, we show it an empty row below that id for one statement. With
+`RETURNING` that statement can be left open, and the next one then met the row in SQLite's cache, where the file can't stop a write.
+
+Never marking such a statement would make `INSERT … RETURNING` take a whole round trip and log write for each row, which is what tickets
+are there to avoid. So it is marked only once it has been seen to end before the next begins, and `query_only` is set for as long as the mark
+is in the cache. That left the driver that takes one row and resets: SQLite tells of a reset beforehand, while the cursors still hold their
+pages. We tried on paper to lift `query_only` then, which leaves a hole, and to keep it, which fails an innocent blob. So in that one case the
+callback does the reset itself, and then removes the mark.
+
+## `RETURNING` beside another statement
+
+A guarantee covers what one statement will read. A second statement used to break it, and both were lost, though the first had given its id.
+
+| option | what came of it |
+| --- | --- |
+| Always take the whole database. | About 100 such inserts a second with 1 ms on every link (study), where guarantees give thousands. |
+| Commit at the first row. | A commit hook, a deferred key or a later `BEGIN` can still undo the statement. And nothing can stop a row if that commit fails. |
+| Turn the guarantee into the whole database when the second statement comes. | The snapshot can't move under an open cursor, so this fails whenever anyone has committed, which is when guarantees are used. |
+| **Refuse the second statement its pages.** | Chosen. It fails alone, once, and the process then takes the whole database for the first. |
+
+We had also guessed a statement's size from a list of functions that inflate. `x || x || …` was not on it. It is now a list of those that don't.
+
+## Showing it
+
+`false_hints_cost_attempts_and_never_an_answer` plays the replay of rows while each transaction has one kind of hint wrong in a quarter of
+its uses. Changes are also dropped from the list, as a mistake in the comparison of pages would do, except under a guarantee, where the row has
+already been given and such a mistake can only be reported. Its first run showed that a mark could still be met if two events in a row were lost,
+which is why `query_only` is set with the mark and not when the next statement is heard.
+
+One kind at a time is a real limit. If a cursor's pages stay in the cache and the figure for memory lies as well, nothing at the file can tell.
