@@ -39,7 +39,7 @@ impl Connection {
         if self.tracks_rows() && self.changes_more_than_stamp(&first_page)? {
             self.go_as_pages();
         }
-        let rows = self.with_rows(|rows, connection| rows.to_commit(connection, &header));
+        let rows = self.with_rows(|rows, connection| rows.prepare_commit(connection, &header));
         let rows = rows.transpose()?.unwrap_or_default();
         self.failure.clone().map_or(Ok(()), Err)?;
         if self.tracks_rows() {

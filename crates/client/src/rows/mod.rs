@@ -202,7 +202,7 @@ impl RowTransaction {
     }
 
     /// What its commit carries, given the header that SQLite has written. Changes have then been checked.
-    pub fn to_commit(&mut self, connection: &mut Connection, header: &Header) -> Result<Rows, Error> {
+    pub fn prepare_commit(&mut self, connection: &mut Connection, header: &Header) -> Result<Rows, Error> {
         self.abandon_statement(connection);
         self.check_readable(connection)?;
         if !self.is_paged() {
