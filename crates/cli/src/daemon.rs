@@ -7,6 +7,10 @@ use anyhow::Context;
 use rustix::process::{Resource, Signal, getrlimit, set_parent_process_death_signal, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::field::MakeExt;
+use tracing_subscriber::fmt::format::debug_fn;
+
+use crate::output::harmless;
 
 /// Holds the id of a parent that its daemon must not outlive, even if that parent is killed.
 pub const STOP_WITH_PARENT: &str = "PAGEFOLD_STOP_WITH_PARENT";
@@ -27,7 +31,12 @@ pub fn prepare() -> anyhow::Result<()> {
     if std::env::var("PAGEFOLD_LOG_FORMAT").is_ok_and(|format| format == "json") {
         log.json().init();
     } else {
-        log.with_ansi(std::io::stderr().is_terminal()).init();
+        // An error can quote what a tenant has stored.
+        let fields = debug_fn(|line, field, value| match (field.name(), harmless(&format!("{value:?}"))) {
+            ("message", text) => write!(line, "{text}"),
+            (name, text) => write!(line, "{name}={text}"),
+        });
+        log.fmt_fields(fields.delimited(" ")).with_ansi(std::io::stderr().is_terminal()).init();
     }
     if std::env::var(STOP_WITH_PARENT).is_ok_and(|id| id == parent_id().to_string()) {
         set_parent_process_death_signal(Some(Signal::TERM))?;

@@ -33,7 +33,7 @@ fn main() -> ExitCode {
         // As in `pagefold log shop | head`: the reader has what it wanted.
         Err(error) if error.is::<output::Closed>() => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("pagefold: {error:#}");
+            output::complain(error);
             ExitCode::FAILURE
         }
     }

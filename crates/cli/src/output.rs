@@ -7,7 +7,8 @@ use std::time::Duration;
 use comfy_table::{Table, presets};
 use indicatif::{ProgressBar, ProgressStyle};
 use pagefold_client::{Action, Attested, Outcome};
-pub use pagefold_format::words::{duration, time};
+use pagefold_format::words::is_printable;
+pub use pagefold_format::words::{duration, printable, time};
 use pagefold_recovery::Progress;
 use serde_json::{Value, json};
 
@@ -16,9 +17,14 @@ use serde_json::{Value, json};
 #[error("standard output was closed")]
 pub struct Closed;
 
-/// Prints a line. Unlike `println!`, it does not panic when the reader has gone.
+/// Prints a line, with nothing in it that a terminal would obey. It does not panic when the reader has gone.
 pub fn print(text: impl Display) -> anyhow::Result<()> {
-    writeln!(io::stdout(), "{text}").map_err(failed)
+    writeln!(io::stdout(), "{}", printable(&text.to_string())).map_err(failed)
+}
+
+/// The same on standard error. An error's words may come from a database, a backup or a server.
+pub fn complain(text: impl Display) {
+    _ = writeln!(io::stderr(), "pagefold: {}", printable(&format!("{text:#}")));
 }
 
 /// The error for a write to standard output.
@@ -31,10 +37,8 @@ pub fn failed(error: io::Error) -> anyhow::Error {
 
 /// Text from a database, with nothing left in it that a terminal would obey or that could pass for another line.
 pub fn harmless(text: &str) -> String {
-    let is_unsafe =
-        |c: char| c.is_control() || matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
     let mut safe = String::with_capacity(text.len());
-    text.chars().for_each(|c| if is_unsafe(c) { safe.extend(c.escape_default()) } else { safe.push(c) });
+    text.chars().for_each(|c| if is_printable(c) { safe.push(c) } else { safe.extend(c.escape_default()) });
     safe
 }
 

@@ -130,7 +130,7 @@ impl Sort {
 }
 
 /// A [`Value`] that owns its bytes.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Datum {
     /// `NULL`.
     Null,
@@ -153,6 +153,16 @@ impl Datum {
             Self::Real(number) => Value::Real(*number),
             Self::Text(bytes) => Value::Text(bytes),
             Self::Blob(bytes) => Value::Blob(bytes),
+        }
+    }
+}
+
+/// Whether two are stored alike. So 1 is not 1.0, and 0.0 is not -0.0.
+impl PartialEq for Datum {
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Real(a), Self::Real(b)) => a.to_bits() == b.to_bits(),
+            _ => self.as_value() == other.as_value(),
         }
     }
 }

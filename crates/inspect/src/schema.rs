@@ -6,6 +6,7 @@ use pagefold_format::{PageNo, PageSet};
 use crate::reader::{Cursor, Reader};
 use crate::{Error, Table};
 
+const KINDS: [&str; 4] = ["table", "index", "view", "trigger"];
 /// The fields of the header that an application sets, and where they are.
 const PRAGMAS: [(&str, usize); 2] = [("user_version", 60), ("application_id", 68)];
 
@@ -49,20 +50,21 @@ impl Schema {
         let (mut cursor, mut objects) = (Cursor::new(Some(PageNo::FIRST), PageSet::new()), Vec::new());
         while let Some(cell) = cursor.next(reader)? {
             let values = reader.values(&cell)?;
-            let text = |index: usize| match values.get(index) {
-                Some(Datum::Text(text)) => {
-                    Some(String::from_utf8_lossy(&reader.encoding().decode(text)).into_owned())
+            // SQLite reads each field as a C string, whatever its type. Read otherwise, an object could hide here.
+            let text = |index: usize| match values.get(index)? {
+                Datum::Text(text) | Datum::Blob(text) => {
+                    let text = reader.encoding().decode(text);
+                    Some(String::from_utf8_lossy(text.split(|byte| *byte == 0).next()?).into_owned())
                 }
-                _ => None,
+                Datum::Integer(number) => Some(number.to_string()),
+                Datum::Real(_) | Datum::Null => None,
             };
-            let (Some(kind), Some(name), Some(table)) = (text(1), text(2), text(3)) else {
+            let kind = text(1).map(|kind| kind.to_ascii_lowercase()).filter(|kind| KINDS.contains(&&**kind));
+            let (Some(kind), Some(name), Some(table)) = (kind, text(2), text(3)) else {
                 return Err(Malformed(PageNo::FIRST).into());
             };
-            let root = match values.get(4) {
-                Some(Datum::Integer(root @ 1..)) => u32::try_from(*root).ok().map(PageNo),
-                _ => None,
-            };
-            objects.push(Object { kind, name, table, root, sql: text(5) });
+            let root = text(4).and_then(|root| root.parse().ok()).filter(|root| *root > 0).map(PageNo);
+            objects.push(Object { kind, name, table, root, sql: text(5).filter(|sql| !sql.is_empty()) });
         }
         let header = reader.page(PageNo::FIRST)?;
         for (name, at) in PRAGMAS {

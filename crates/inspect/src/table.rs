@@ -9,6 +9,9 @@ use crate::reader::Reader;
 use crate::schema::Object;
 use crate::value::datum;
 
+/// How many statements may be passed over at the end of a definition.
+const MOST_STATEMENTS: usize = 1000;
+
 /// A table that has a tree of its own.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Table {
@@ -31,6 +34,7 @@ pub(crate) struct Column {
     /// What it is in a row that was written before the column was added.
     pub default: Datum,
     pub is_generated: bool,
+    pub is_not_null: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -115,7 +119,10 @@ impl Table {
     pub(crate) fn define(object: &Object, root_of: impl Fn(&str) -> Option<PageNo>) -> Result<Self, Error> {
         let (name, sql) = (&object.name, object.sql.clone().unwrap_or_default());
         let describe = || {
-            let db = scratch(name, &sql)?;
+            // Older releases of SQLite ignore what follows the first statement, and ours refuses it.
+            let mut starts = sql.rmatch_indices(';').take(MOST_STATEMENTS).map(|(at, _)| &sql[..=at]);
+            let db = scratch(name, &sql)
+                .or_else(|error| starts.find_map(|it| scratch(name, it).ok()).ok_or(error))?;
             let (mut columns, numbers, declared_key) = columns(&db, name)?;
             let column = |number: i64| numbers.iter().position(|other| *other == number);
             let has_rowid: bool =
@@ -164,7 +171,7 @@ pub(crate) fn scratch(name: &str, sql: &str) -> rusqlite::Result<Connection> {
     let db = Connection::open_in_memory()?;
     db.execute_batch("PRAGMA foreign_keys = OFF; CREATE TABLE t(a); PRAGMA writable_schema = ON")?;
     db.execute("UPDATE sqlite_schema SET name = ?1, tbl_name = ?1, sql = ?2", [name, sql])?;
-    db.execute_batch("PRAGMA writable_schema = RESET")?;
+    db.execute_batch("PRAGMA writable_schema = RESET; SELECT 1 FROM sqlite_schema WHERE false")?;
     Ok(db)
 }
 
@@ -173,7 +180,7 @@ fn columns(db: &Connection, table: &str) -> rusqlite::Result<(Vec<Column>, Vec<i
     const VIRTUAL: u8 = 2;
     let is_strict = db.query_row("SELECT strict FROM pragma_table_list(?)", [table], |row| row.get(0))?;
     let mut query =
-        db.prepare("SELECT cid, name, type, dflt_value, pk, hidden FROM pragma_table_xinfo(?)")?;
+        db.prepare("SELECT cid, name, type, dflt_value, pk, hidden, \"notnull\" FROM pragma_table_xinfo(?)")?;
     let (mut rows, mut columns, mut numbers, mut key) = (query.query([table])?, Vec::new(), Vec::new(), None);
     while let Some(row) = rows.next()? {
         let hidden: u8 = row.get(5)?;
@@ -188,6 +195,7 @@ fn columns(db: &Connection, table: &str) -> rusqlite::Result<(Vec<Column>, Vec<i
                 place: 1 + columns.len(),
                 default: default.unwrap_or(Datum::Null),
                 is_generated: hidden != 0,
+                is_not_null: row.get(6)?,
             });
         }
     }

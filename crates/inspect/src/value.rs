@@ -4,6 +4,8 @@ use pagefold_format::search::{Datum, Encoding};
 use rusqlite::types::ValueRef;
 use serde_json::{Value, json};
 
+use crate::diff::is_verbatim;
+
 /// A value that SQLite has returned.
 pub fn datum(value: ValueRef<'_>) -> Datum {
     match value {
@@ -68,12 +70,13 @@ pub fn identifier(name: &str) -> String {
 pub(crate) fn literal(value: &Datum, encoding: Encoding) -> String {
     match value {
         Datum::Real(number) if number.is_infinite() => format!("{}e999", number.signum()),
+        // SQLite 3.40 parses the smallest numbers inexactly. Dividing by a power of two is exact.
+        Datum::Real(number) if *number != 0.0 && number.abs() < 1e-280 => {
+            format!("({:.18e}{})", number * 2f64.powi(3 * 62), format!(" / {}", 1u64 << 62).repeat(3))
+        }
         Datum::Real(number) if !survives_parsing(*number) => format!("{number:.18e}"),
         Datum::Text(bytes) => match str::from_utf8(bytes) {
-            // A shell would drop a carriage return, and a terminal would obey an escape.
-            Ok(text) if !text.contains(|c: char| c.is_control() && c != '\n' && c != '\t') => {
-                format!("'{}'", text.replace('\'', "''"))
-            }
+            Ok(text) if is_verbatim(text) => format!("'{}'", text.replace('\'', "''")),
             _ => format!("CAST(x'{}' AS TEXT)", hex::encode(encoding.encode(bytes))),
         },
         _ => text(value),

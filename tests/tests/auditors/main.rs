@@ -3,6 +3,7 @@
 mod console;
 mod cost;
 mod explanations;
+mod hostile_text;
 mod load;
 mod proof;
 mod random;

@@ -31,7 +31,7 @@ pub async fn run(Args { to, every }: Args) -> Result<()> {
     loop {
         let began = Instant::now();
         match once(&cluster, &store, description).await {
-            Err(error) if !error.is::<output::Closed>() => eprintln!("pagefold: {error:#}"),
+            Err(error) if !error.is::<output::Closed>() => output::complain(error),
             outcome => outcome?,
         }
         tokio::time::sleep(every.saturating_sub(began.elapsed())).await;

@@ -6,7 +6,7 @@ use pagefold_inspect::{Diff, Error, Row, RowChange, SchemaChange, Table, TableDi
 use serde_json::{Value, json};
 
 use crate::options::{admin, parse_moment};
-use crate::output::{self, harmless};
+use crate::output::{self, harmless, printable};
 
 /// How much of a value the table shows, and how many rows are aligned with each other.
 const VALUE_WIDTH: usize = 40;
@@ -64,7 +64,7 @@ pub fn schema(diff: &Diff) -> Value {
 /// The rows are written as they are found, since there may be more than fit in memory.
 fn write_json(diff: &mut Diff, out: &mut impl Write) -> Result<(), Error> {
     let [from, to] = diff.snapshots().map(moment);
-    write!(out, r#"{{"from":{from},"to":{to},"schema":{},"rows":["#, schema(diff))?;
+    write!(out, r#"{{"from":{from},"to":{to},"schema":{},"rows":["#, printable(&schema(diff).to_string()))?;
     let mut separator = "";
     for table in diff.tables() {
         let object = |table: &Option<Table>, row: &Option<Row>| {
@@ -82,7 +82,7 @@ fn write_json(diff: &mut Diff, out: &mut impl Write) -> Result<(), Error> {
                 "before": object(&table.before, &change.before),
                 "after": object(&table.after, &change.after),
             });
-            write!(out, "{}\n{row}", std::mem::replace(&mut separator, ","))?;
+            write!(out, "{}\n{}", std::mem::replace(&mut separator, ","), printable(&row.to_string()))?;
             Ok(ControlFlow::Continue(()))
         })?;
     }

@@ -4,6 +4,7 @@
 //! compares the two versions of a tree, leaving out every subtree that has no such path in it.
 
 mod dirty;
+mod quoting;
 mod rows;
 mod script;
 
@@ -14,6 +15,7 @@ use pagefold_client::{At, Inspector, Snapshot};
 use pagefold_format::search::Datum;
 
 use self::dirty::Dirty;
+pub(crate) use self::quoting::is_verbatim;
 use self::rows::Matching;
 use crate::reader::Reader;
 use crate::schema::{Object, Schema};

@@ -2,6 +2,9 @@
 //!
 //! Rows are written with `INSERT OR REPLACE`, in any order. Only constraints that both versions have are in force
 //! meanwhile, so a row that is pushed out by one is a row that the script replaces or deletes anyway.
+//!
+//! The script runs none of the database's own code that could reach outside it. Triggers are dropped first, checks are
+//! off, no default is used, and SQLite allows only deterministic functions in an index or a generated column.
 
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -9,6 +12,7 @@ use std::ops::ControlFlow;
 
 use pagefold_format::search::{Collation, Datum, Encoding};
 
+use super::quoting::{is_own_definition, is_verbatim, run_first};
 use super::rows::{self, Matching};
 use super::{Diff, RowChange, TableDiff};
 use crate::schema::Object;
@@ -81,10 +85,70 @@ struct Script<'a> {
 }
 
 impl Script<'_> {
+    /// Values and definitions have other forms for text that is not verbatim. SQL has none for a name.
     fn say(&mut self, sql: &str) -> Result<(), Error> {
-        let may_end_in_comment =
-            sql.starts_with("CREATE") && sql.lines().last().is_some_and(|line| line.contains("--"));
-        Ok(writeln!(self.out, "{sql}{};", if may_end_in_comment { "\n" } else { "" })?)
+        if !is_verbatim(sql) {
+            let start: String = sql.chars().take(100).collect();
+            return Err(Error::Unanswerable(format!(
+                "a name in {start:?} cannot be given to the shell safely; use --json instead"
+            )));
+        }
+        Ok(writeln!(self.out, "{sql};")?)
+    }
+
+    fn quote(&self, text: &str) -> String {
+        literal(&Datum::Text(text.into()), self.encoding)
+    }
+
+    /// Makes an object of the second version, by running its text if that is safe.
+    fn create(&mut self, object: &Object) -> Result<(), Error> {
+        let is_parent = |it: &&Object| matches!(&*it.kind, "table" | "view") && object.belongs_to(&it.name);
+        let parent =
+            self.after.iter().find(is_parent).filter(|_| matches!(&*object.kind, "index" | "trigger"));
+        match &object.sql {
+            Some(sql) if object.kind == "pragma" || is_own_definition(object, parent) => self.say(sql),
+            _ => self.insert_into_schema(object),
+        }
+    }
+
+    /// Writes an object's text into the schema as a value, which SQLite loads as it would from the second version.
+    /// Each tree that it needs is taken over from an empty table. A virtual table is made so too, since its module
+    /// would make its shadow tables, which are there already.
+    fn insert_into_schema(&mut self, object: &Object) -> Result<(), Error> {
+        let is_implied =
+            |it: &&Object| object.is_stored_table() && it.sql.is_none() && it.belongs_to(&object.name);
+        let rows: Vec<_> =
+            [object].into_iter().chain(self.after.iter().filter(is_implied)).cloned().collect();
+        let mut edits = Vec::new();
+        for (number, row) in rows.iter().enumerate() {
+            let [kind, name, table] = [&row.kind, &row.name, &row.table].map(|text| self.quote(text));
+            let sql = row.sql.as_ref().map_or("NULL".into(), |sql| self.quote(sql));
+            let layout = match &*row.kind {
+                "table"
+                    if row.root.is_some()
+                        && Table::define(row, |_| None)?.storage != Storage::WithoutRowid =>
+                {
+                    "(a)"
+                }
+                "table" | "index" if row.root.is_some() => "(a PRIMARY KEY) WITHOUT ROWID",
+                _ => {
+                    edits.push(format!(
+                        "INSERT INTO sqlite_schema VALUES ({kind}, {name}, {table}, 0, {sql})"
+                    ));
+                    continue;
+                }
+            };
+            self.say(&format!("CREATE TABLE \"pagefold makes tree {number}\"{layout}"))?;
+            edits.push(format!(
+                "UPDATE sqlite_schema SET type = {kind}, name = {name}, tbl_name = {table}, sql = {sql} \
+                 WHERE name = 'pagefold makes tree {number}'"
+            ));
+        }
+        self.edit_schema(&edits.join(";\n"))?;
+        if object.kind == "index" {
+            self.say(&format!("REINDEX main.{}", identifier(&object.name)))?;
+        }
+        Ok(())
     }
 
     fn is_rebuilt(&self, name: &str) -> bool {
@@ -123,8 +187,8 @@ impl Script<'_> {
         // A virtual table goes first, or SQLite would guard its shadow tables.
         for object in gone.iter().filter(|object| object.is_virtual_table()) {
             self.edit_schema(&format!(
-                "DELETE FROM sqlite_schema WHERE type = 'table' AND name = {}",
-                quote(&object.name)
+                "DELETE FROM sqlite_schema WHERE type LIKE 'table' AND CAST(name AS TEXT) = {}",
+                self.quote(&object.name)
             ))?;
         }
         for object in gone.iter().filter(|object| !object.is_virtual_table()) {
@@ -149,7 +213,7 @@ impl Script<'_> {
 
     fn make_tables(&mut self) -> Result<(), Error> {
         for object in lacking(&self.after, &self.before).iter().filter(|object| object.is_stored_table()) {
-            let (name, sql) = (identifier(&object.name), object.sql.as_deref().unwrap_or_default());
+            let name = identifier(&object.name);
             if let Some(columns) =
                 counterpart(object, &self.before).and_then(|before| added_columns(before, object))
             {
@@ -164,8 +228,7 @@ impl Script<'_> {
                     "CREATE TABLE \"pagefold makes sqlite_sequence\"(id INTEGER PRIMARY KEY AUTOINCREMENT);\n\
                      DROP TABLE \"pagefold makes sqlite_sequence\"",
                 )?,
-                name if is_internal(name) => self.edit_schema(sql)?,
-                _ => self.say(sql)?,
+                _ => self.create(object)?,
             }
         }
         Ok(())
@@ -180,16 +243,8 @@ impl Script<'_> {
                     "trigger" => self.disturbed.contains(&object.table.to_ascii_lowercase()),
                     _ => is_new || self.is_rebuilt(&object.table),
                 };
-                match object.sql.as_deref().filter(|_| is_due) {
-                    // Its module would make its shadow tables, which are there already.
-                    Some(sql) if object.is_virtual_table() => {
-                        let (name, sql) = (quote(&object.name), quote(sql));
-                        self.edit_schema(&format!(
-                            "INSERT INTO sqlite_schema VALUES ('table', {name}, {name}, 0, {sql})"
-                        ))?;
-                    }
-                    Some(sql) => self.say(sql)?,
-                    None => {}
+                if is_due && object.sql.is_some() {
+                    self.create(object)?;
                 }
             }
         }
@@ -216,6 +271,12 @@ impl Script<'_> {
         for (column, value) in
             table.columns.iter().zip(&row.values).filter(|(column, _)| !column.is_generated)
         {
+            // `OR REPLACE` would compute the default, which may call any function that the shell has.
+            if column.is_not_null && *value == Datum::Null {
+                return Err(Error::Unanswerable(format!(
+                    "{name} has a null in a column that is NOT NULL, which no SQL can write; use --json instead"
+                )));
+            }
             names.push(identifier(&column.name));
             values.push(literal(value, self.encoding));
         }
@@ -248,10 +309,6 @@ impl Script<'_> {
 
 fn is_internal(name: &str) -> bool {
     ["sqlite_sequence", "sqlite_stat1", "sqlite_stat2", "sqlite_stat3", "sqlite_stat4"].contains(&name)
-}
-
-fn quote(text: &str) -> String {
-    format!("'{}'", text.replace('\'', "''"))
 }
 
 fn rowid_name(table: &Table) -> Result<String, Error> {
@@ -290,13 +347,15 @@ fn added_columns(before: &Object, after: &Object) -> Option<Vec<String>> {
         .map(|(at, _)| at)
         .filter(|at| new.get(..*at) == old.get(..*at) && new.get(at + length..) == old.get(*at..));
     places.find_map(|at| {
-        let db = scratch(&before.name, old).ok()?;
+        let is_inert =
+            |text: &&str| is_verbatim(text) && !["--", "/*", ";"].iter().any(|it| text.contains(it));
+        let (added, db) = (new.get(at + 2..at + length).filter(is_inert)?, scratch(&before.name, old).ok()?);
         let (mut columns, mut column) = (Vec::new(), String::new());
         // A comma may also be inside a definition. Then SQLite refuses the part before it.
-        for part in new.get(at + 2..at + length)?.split(", ") {
+        for part in added.split(", ") {
             column += part;
-            match db.execute(&format!("ALTER TABLE {} ADD COLUMN {column}", identifier(&before.name)), []) {
-                Ok(_) => columns.push(std::mem::take(&mut column)),
+            match run_first(&db, &format!("ALTER TABLE {} ADD COLUMN {column}", identifier(&before.name))) {
+                Ok(()) => columns.push(std::mem::take(&mut column)),
                 Err(_) => column += ", ",
             }
         }
