@@ -5,6 +5,7 @@
 //! process of its own, which `sandbox` limits in time and memory.
 
 mod job;
+mod limiter;
 mod listener;
 mod questions;
 mod sandbox;

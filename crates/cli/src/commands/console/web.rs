@@ -18,11 +18,12 @@ use pagefold_format::Version;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::job::Job;
+use super::limiter::{Limiter, Permit};
 use super::questions::Question;
 use super::sandbox;
 use crate::commands::export;
@@ -55,9 +56,9 @@ struct Console {
     /// It has no token.
     settings: Settings,
     has_tls: bool,
-    questions: Arc<Semaphore>,
-    jobs: Arc<Semaphore>,
-    exports: Arc<Semaphore>,
+    questions: Limiter,
+    jobs: Limiter,
+    exports: Limiter,
 }
 
 impl Console {
@@ -67,8 +68,7 @@ impl Console {
 }
 
 pub fn router(settings: Settings, has_tls: bool) -> Router {
-    let [questions, jobs, exports] =
-        [MOST_QUESTIONS, MOST_JOBS, MOST_EXPORTS].map(|most| Semaphore::new(most).into());
+    let [questions, jobs, exports] = [MOST_QUESTIONS, MOST_JOBS, MOST_EXPORTS].map(Limiter::new);
     let console = Arc::new(Console { settings, has_tls, questions, jobs, exports });
     let mut router =
         Router::new().route("/ask", post(ask)).route("/run", post(run)).route("/export", post(download));
@@ -107,7 +107,7 @@ async fn ask(
     headers: HeaderMap,
     Json(question): Json<Question>,
 ) -> Result<Json<Value>, Failure> {
-    let turn = take_turn(&console.questions).await?;
+    let turn = take_turn(&console.questions, token(&headers)).await?;
     let answer = spawn_blocking(move || {
         let _turn = turn;
         question.answer(&Admin::new(console.client(token(&headers))?))
@@ -122,13 +122,13 @@ async fn run(
 ) -> Result<Response, Failure> {
     // Somebody who may not read the database gets no process.
     let (name, visitor, shared) = (job.database().clone(), token(&headers), console.clone());
-    let turn = take_turn(&console.questions).await?;
+    let turn = take_turn(&console.questions, token(&headers)).await?;
     spawn_blocking(move || {
         let _turn = turn;
         anyhow::Ok(Admin::new(shared.client(visitor)?).inspect(name.as_str()).map(drop)?)
     })
     .await??;
-    let _turn = take_turn(&console.jobs).await?;
+    let _turn = take_turn(&console.jobs, token(&headers)).await?;
     let answer = sandbox::run(&job, token(&headers)).await?;
     Ok(([(header::CONTENT_TYPE, "application/json")], answer).into_response())
 }
@@ -147,8 +147,9 @@ async fn download(
 ) -> Result<Response, Failure> {
     let disposition =
         format!("attachment; filename=\"{}-{version}.sqlite\"", database.as_str().replace('/', "-"));
-    let turn = take_turn(&console.exports).await?;
-    let client = console.client(token.filter(|token| !token.is_empty()))?;
+    let token = token.filter(|token| !token.is_empty());
+    let turn = take_turn(&console.exports, token.clone()).await?;
+    let client = console.client(token)?;
     let mut db =
         spawn_blocking(move || export::open(client, &database, At::Version(Version(version)))).await??;
     // With the length known, the browser can tell a download that has failed from a whole one.
@@ -173,8 +174,8 @@ fn token(headers: &HeaderMap) -> Option<String> {
     Some(headers.get(header::AUTHORIZATION)?.to_str().ok()?.strip_prefix("Bearer ")?.to_owned())
 }
 
-async fn take_turn(turns: &Arc<Semaphore>) -> anyhow::Result<OwnedSemaphorePermit> {
-    Ok(timeout(PATIENCE, turns.clone().acquire_owned()).await.context("the console is busy; try again")??)
+async fn take_turn(limiter: &Limiter, token: Option<String>) -> anyhow::Result<Permit> {
+    timeout(PATIENCE, limiter.acquire(token.as_deref())).await.context("the console is busy; try again")
 }
 
 /// An error, as the page shows it.
