@@ -26,6 +26,8 @@ pub struct Blame {
     pub changes: Vec<Change>,
     /// Whether there are.
     pub has_more: bool,
+    /// Whether the key was read as numbers, and there is also a row that has it as text.
+    pub has_text_twin: bool,
 }
 
 /// One commit that changed a row.
@@ -50,7 +52,7 @@ type State = Option<(Arc<Table>, Row)>;
 
 /// Finds up to `limit` changes to the row with this primary key, or this rowid if the table declares no key.
 ///
-/// The key is given as typed: each part is a number, text or `x'blob'`, as suits its column.
+/// The key is given as typed: each part is a number, text or `x'blob'`, as suits its column. `'7'` is always text.
 pub fn blame(
     mut inspector: Inspector,
     table: &str,
@@ -62,24 +64,19 @@ pub fn blame(
     let oldest = oldest.min(newest);
     inspector.hold(oldest);
     let mut reader = Reader::open(inspector, newest)?;
-    let mut states = Vec::new();
-    // A column without a type can hold both 7 and '7'.
-    for is_text in [false, true] {
-        let mut walk = Walk {
-            reader: &mut reader,
-            name: table,
-            key,
-            is_text,
-            is_ambiguous: false,
-            limit,
-            states: Vec::new(),
-        };
+    let mut walk = |is_text, limit| {
+        let (name, states, other_reading) = (table, Vec::new(), OtherReading::None);
+        let mut walk = Walk { reader: &mut reader, name, key, is_text, other_reading, limit, states };
         walk.run(oldest..=newest)?;
-        states = walk.states;
-        states.pop_if(|(since, row)| row.is_none() && *since == oldest);
-        if !states.is_empty() || !walk.is_ambiguous {
-            break;
-        }
+        walk.states.pop_if(|(since, row)| row.is_none() && *since == oldest);
+        Ok::<_, Error>((walk.states, walk.other_reading))
+    };
+    let (mut states, other_reading) = walk(false, limit)?;
+    let mut has_text_twin = false;
+    if states.is_empty() && other_reading != OtherReading::None {
+        states = walk(true, limit)?.0;
+    } else if other_reading == OtherReading::Likely {
+        has_text_twin = !walk(true, 0)?.0.is_empty();
     }
     if states.is_empty() {
         let (key, versions) = (key.join(", "), format!("any version from {oldest} to {newest}"));
@@ -89,16 +86,26 @@ pub fn blame(
     states.truncate(limit);
     let commits = reader.inspector.commits(&states.iter().map(|(since, _)| *since).collect::<Vec<_>>())?;
     let change = |((since, row), commit)| Change { commit, row, is_oldest: since == oldest };
-    Ok(Blame { changes: states.into_iter().zip(commits).map(change).collect(), has_more })
+    Ok(Blame { changes: states.into_iter().zip(commits).map(change).collect(), has_more, has_text_twin })
+}
+
+/// Whether a key would mean another row if it were taken as text, just as it was typed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum OtherReading {
+    None,
+    /// It looks like a blob, or is in quotes.
+    Possible,
+    /// It is a number in a column without a type, which can hold both 7 and '7'.
+    Likely,
 }
 
 struct Walk<'a> {
     reader: &'a mut Reader,
     name: &'a str,
     key: &'a [String],
-    /// Whether to take all of the key as text, and whether that would make a difference.
+    /// Whether to take all of the key as text, just as it was typed.
     is_text: bool,
-    is_ambiguous: bool,
+    other_reading: OtherReading,
     limit: usize,
     /// What the row was, and since when. Neighbours differ, and the last may yet turn out to be older.
     states: Vec<(Version, State)>,
@@ -245,13 +252,19 @@ impl Walk<'_> {
         let blob = digits.and_then(|digits| hex::decode(digits).ok()).map(Datum::Blob);
         let real = || text.parse().ok().filter(|real: &f64| real.is_finite()).map(Datum::Real);
         let number = text.parse().ok().map(Datum::Integer).or_else(real);
-        let typed = match (affinity, number) {
-            (Affinity::Numeric | Affinity::Real, Some(number)) => return number,
-            (Affinity::None, number) => blob.or(number),
-            _ => blob,
+        let as_text = |text: &str| Datum::Text(encoding.encode(text.as_bytes()));
+        let quoted = text.strip_prefix('\'').and_then(|rest| rest.strip_suffix('\''));
+        let (typed, other_reading) = match (affinity, number, quoted) {
+            (Affinity::Numeric | Affinity::Real, Some(number), _) => return number,
+            (Affinity::None, Some(number), _) => (number, OtherReading::Likely),
+            (.., Some(quoted)) => (as_text(&quoted.replace("''", "'")), OtherReading::Possible),
+            _ => match blob {
+                Some(blob) => (blob, OtherReading::Possible),
+                None => return as_text(text),
+            },
         };
-        self.is_ambiguous |= typed.is_some();
-        typed.filter(|_| !self.is_text).unwrap_or_else(|| Datum::Text(encoding.encode(text.as_bytes())))
+        self.other_reading = self.other_reading.max(other_reading);
+        if self.is_text { as_text(text) } else { typed }
     }
 }
 

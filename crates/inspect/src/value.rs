@@ -36,7 +36,7 @@ pub fn object<'a>(names: impl IntoIterator<Item = &'a str>, values: &[Datum]) ->
     names.into_iter().zip(values).map(|(name, value)| (name, json(value))).collect()
 }
 
-/// A value whole, as people read it and as [`blame`](crate::blame) takes it back.
+/// A value whole, as people read it.
 pub fn text(value: &Datum) -> String {
     match value {
         Datum::Null => "NULL".into(),
@@ -44,6 +44,14 @@ pub fn text(value: &Datum) -> String {
         Datum::Real(number) => format!("{number:?}"),
         Datum::Text(text) => String::from_utf8_lossy(text).into(),
         Datum::Blob(bytes) => format!("x'{}'", hex::encode(bytes)),
+    }
+}
+
+/// A part of a key, which [`blame`](crate::blame) takes back as just this value.
+pub fn key(value: &Datum) -> String {
+    match value {
+        Datum::Text(_) => format!("'{}'", text(value).replace('\'', "''")),
+        _ => text(value),
     }
 }
 

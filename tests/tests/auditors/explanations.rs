@@ -67,3 +67,19 @@ fn a_row_that_is_older_than_the_window_is_blamed_on_nobody() {
     assert_eq!(each(&blame, "note"), [json!("innocent"), json!(null)]);
     assert_eq!((&blame[1]["earlier_history_expired"], &blame[1]["row"]["v"]), (&json!(true), &json!(1)));
 }
+
+#[test]
+fn a_number_and_the_same_digits_as_text_are_two_rows_to_blame() {
+    let pagefold = Pagefold::serve();
+    pagefold.open("shop").run(
+        "CREATE TABLE t(k PRIMARY KEY, v);
+         INSERT INTO t VALUES (7, 'number'), ('7', 'text'), ('''7''', 'quoted'), ('8', 'alone'), ('''9''', 'as typed')",
+    );
+    for (key, row) in
+        [("7", "number"), ("'7'", "text"), ("'''7'''", "quoted"), ("8", "alone"), ("'9'", "as typed")]
+    {
+        let done = pagefold.client(binary()).args(["blame", "shop", "t", key]).output().unwrap();
+        assert!(String::from_utf8_lossy(&done.stdout).contains(&format!("v = {row}")), "{key}: {done:?}");
+        assert_eq!(String::from_utf8_lossy(&done.stderr).contains("as text"), key == "7");
+    }
+}

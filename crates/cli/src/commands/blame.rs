@@ -16,7 +16,8 @@ pub struct Args {
     name: Name,
     /// The table
     table: String,
-    /// The row's primary key, one value for each column, or its rowid if the table has none. A blob is x'00ff'
+    /// The row's primary key, one value for each column, or its rowid if the table has none. A blob is x'00ff',
+    /// and '7' in quotes is text
     #[arg(required = true, allow_negative_numbers = true)]
     key: Vec<String>,
     /// Only up to this time or version
@@ -33,8 +34,14 @@ pub fn run(Args { name, table, key, until, limit, format }: Args) -> anyhow::Res
     let searching = output::spinner("searching");
     // One more than is shown, to say what the last of them changed.
     let wanted = limit.map_or(usize::MAX, |limit| limit.saturating_add(1));
-    let Blame { changes, .. } = blame(admin()?.inspect(name.as_str())?, &table, &key, until, wanted)?;
+    let Blame { changes, has_text_twin, .. } =
+        blame(admin()?.inspect(name.as_str())?, &table, &key, until, wanted)?;
     drop(searching);
+    if has_text_twin {
+        output::complain(format!(
+            "{table} also has a row with that key as text; name it in quotes, as in \"'7'\""
+        ));
+    }
     let shown = changes.iter().enumerate().take(limit.unwrap_or(usize::MAX));
     if format.json {
         return print(Value::from_iter(shown.map(|(_, change)| with_row(change))));

@@ -139,7 +139,7 @@ fn differences(mut diff: Diff, most_rows: usize) -> anyhow::Result<Value> {
             }
             room -= columns.len();
             let cells: Value = table.cells(&change).map(|[old, new]| pair(old, new)).collect();
-            let key: Value = table.key(&change).1.iter().map(value::text).collect();
+            let key: Value = table.key(&change).1.iter().map(value::key).collect();
             rows.push(json!({"change": change.verb(), "key": key, "cells": cells}));
             Ok(ControlFlow::Continue(()))
         })?;

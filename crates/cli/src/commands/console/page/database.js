@@ -75,6 +75,7 @@ function facts(commit) {
 
 const quoted = (name) => `"${name.replaceAll('"', '""')}"`;
 const literal = (text) => `'${text.replaceAll("'", "''")}'`;
+const keyPart = ([kind, text]) => (kind === "text" ? literal(text) : text);
 const value = ([kind, text]) => h(`span.value.${kind}`, null, text);
 const cell = (content) => h(content[1].length > 50 ? "td.long" : "td", null, value(content));
 const columnHeadings = (names) => names.map((name) => h("th", null, name));
@@ -110,7 +111,7 @@ async function rowsCard(query, name, offset) {
   const page = await query(`SELECT ${[...key, "*"].join(", ")} FROM ${quoted(name)} LIMIT ${ROWS_ON_A_PAGE + 1} OFFSET ${offset}`);
   const shown = page.rows.slice(0, ROWS_ON_A_PAGE);
   const rows = shown.map((cells) =>
-    h("tr", null, isStored && slim(followLink(name, cells.slice(0, key.length).map(([, text]) => text))), cells.slice(key.length).map(cell)));
+    h("tr", null, isStored && slim(followLink(name, cells.slice(0, key.length).map(keyPart))), cells.slice(key.length).map(cell)));
   const hasMore = page.has_more || page.rows.length > shown.length;
   return card(
     row(h("h2", null, name), rows.length > 0 && quiet(`rows ${count(offset + 1)} to ${count(offset + rows.length)}`), spacer(),
