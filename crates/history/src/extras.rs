@@ -25,6 +25,9 @@ pub(crate) struct Extras {
     pub gaps: Vec<Gap>,
     /// Watermarks from before this sequence number are retracted.
     pub watermarks_from: u64,
+    /// In a fork, the last of its versions that had come into its parent through a recovery.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub forked_from_recovered: Option<Version>,
 }
 
 /// When a database was dropped.
@@ -80,7 +83,14 @@ impl Extras {
     /// What a fork at `version` starts with.
     pub fn for_fork(&self, version: Version) -> Self {
         let gaps = self.gaps.iter().copied().filter(|gap| gap.resumes <= version).collect();
-        Self { gaps, hold: None, dropped: None, ancestors: Vec::new(), watermarks_from: 0, ..self.clone() }
+        let forked_from_recovered = self.last_recovered().map(|last| last.min(version));
+        let (hold, dropped, ancestors, watermarks_from) = Default::default();
+        Self { gaps, forked_from_recovered, hold, dropped, ancestors, watermarks_from, ..self.clone() }
+    }
+
+    /// Whatever a checkpoint says, the server that adopts it adds a gap after its last version.
+    fn last_recovered(&self) -> Option<Version> {
+        self.gaps.iter().map(|gap| gap.after).chain(self.forked_from_recovered).max()
     }
 }
 
@@ -93,6 +103,11 @@ impl History {
     /// Changes one setting. The previous release cannot read the manifest afterwards.
     pub async fn set_setting(&self, name: &str, value: &str) -> Result<(), Error> {
         self.publish(|manifest| drop(manifest.extras.settings.insert(name.into(), value.into()))).await
+    }
+
+    /// The last version that came in through a recovery, as all before it did. This cluster saw none of them made.
+    pub fn last_recovered(&self) -> Option<Version> {
+        self.manifest().extras.last_recovered()
     }
 
     /// The stretches of history that were lost, oldest first.

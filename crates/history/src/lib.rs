@@ -47,6 +47,7 @@ mod sweep;
 mod tail;
 mod time;
 mod upkeep;
+mod verify;
 
 pub use archive::{Archive, Options, Placement, Pressure, Reservation};
 pub use brief::Brief;

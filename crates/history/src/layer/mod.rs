@@ -12,6 +12,7 @@ mod block;
 mod check;
 #[cfg(test)]
 mod fuzz;
+mod indexes;
 mod lookup;
 mod packs;
 mod scan;

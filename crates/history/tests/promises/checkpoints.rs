@@ -58,6 +58,7 @@ async fn check_recovery(
     let (history, gaps) = (&recovered.history, recovered.history.gaps());
     assert!(history.head().version > db.head().version);
     assert_eq!(history.verify(history.head().version).await.unwrap().checksum, last.checksum);
+    history.verify_indexes().await.unwrap();
     for version in (history.oldest().await.unwrap().version.0..=last.version.0).map(Version) {
         match gaps.iter().any(|gap| gap.after < version && version < gap.resumes) {
             true => assert!(matches!(history.commit(version).await, Err(Error::OutOfRange(_)))),
@@ -72,6 +73,7 @@ async fn check_recovery(
     world.clock.pass(60 * DAY);
     history.collect_now().await.unwrap();
     history.verify(history.head().version).await.unwrap();
+    history.verify_indexes().await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

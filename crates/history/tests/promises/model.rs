@@ -45,7 +45,10 @@ async fn run(mut world: World, seed: u64) {
             0..10 => db.move_to(world.server()).await,
             10..20 => db.history.collect_now().await.unwrap(),
             20..50 => db.history.fold().await.unwrap(),
-            50..60 => assert_eq!(db.history.verify(old).await.unwrap().version, old),
+            50..60 => {
+                assert_eq!(db.history.verify(old).await.unwrap().version, old);
+                db.history.verify_indexes().await.unwrap();
+            }
             60..63 => {
                 if let Some(id) = forks.next() {
                     let child = db.fork(old, id, world.server()).await;

@@ -1,0 +1,54 @@
+//! Checking all that an answer rests on and no digest covers.
+
+use std::collections::HashSet;
+
+use pagefold_format::Version;
+use parking_lot::Mutex;
+
+use crate::layer::Kind;
+use crate::{Error, History};
+
+impl History {
+    /// Reads every layer, and fails unless the layers' indexes and the manifest are true to the commits in them.
+    pub async fn verify_indexes(&self) -> Result<(), Error> {
+        let checked = Mutex::new(HashSet::new());
+        self.reread(|| async {
+            for layer in &self.manifest().layers {
+                let key = (layer.id, layer.root, layer.first, layer.first_time, layer.kind as u8);
+                if !checked.lock().contains(&key) {
+                    self.archive.packs.check_indexes(layer).await?;
+                    checked.lock().insert(key);
+                }
+            }
+            Ok(())
+        })
+        .await?;
+        self.verify_manifest().await
+    }
+
+    async fn verify_manifest(&self) -> Result<(), Error> {
+        let manifest = self.manifest();
+        let forged =
+            |what| Error::Damaged(format!("the history has been rewritten: its manifest has {what}"));
+        for copy in [manifest.floor, manifest.folded].into_iter().filter(|it| it.version > Version(0)) {
+            let listed = self.commits(copy.version..=copy.version).await?.pop();
+            let is_collected = copy.version < self.manifest().floor.version;
+            if !is_collected && listed.is_none_or(|listed| listed.commit != copy) {
+                return Err(forged(format!("a false copy of commit {}", copy.version)));
+            }
+        }
+        for gap in manifest.extras.gaps.iter().filter(|gap| gap.after >= manifest.floor.version) {
+            let before = self.commit_up_to(Version(gap.resumes.0 - 1)).await?;
+            let after = self.commit_up_to(gap.resumes).await?;
+            let Some((before, after)) = before.zip(after) else { continue };
+            // A backup puts one before a base even if it has missed no version.
+            let is_missed = gap.after.next() < gap.resumes
+                || manifest.layers.iter().any(|it| it.kind == Kind::Base && it.first == gap.resumes);
+            let fits = before.version == gap.after && before.time <= gap.through && gap.resumed <= after.time;
+            if !(is_missed && fits) {
+                return Err(forged(format!("a false gap after version {}", gap.after)));
+            }
+        }
+        Ok(())
+    }
+}
