@@ -25,7 +25,7 @@ impl Author {
 }
 
 /// Text that is short enough to be kept with every commit.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Label(Arc<str>);
 

@@ -13,6 +13,7 @@ use crate::{Author, PageNo, Shape, Timestamp, Version};
 
 const CONTENT_CONTEXT: &str = "pagefold 2027-01-04 content of a version";
 const LINK_CONTEXT: &str = "pagefold 2027-01-04 link of a history";
+const BATCH_CONTEXT: &str = "pagefold 2027-01-05 batch of the cluster's log";
 
 /// A BLAKE3 hash.
 pub type Digest = blake3::Hash;
@@ -45,6 +46,11 @@ impl Proof {
         }
         hasher.finalize()
     }
+}
+
+/// The digest of an encoded batch of the cluster's log.
+pub fn digest_of_batch(encoded: &[u8]) -> Digest {
+    blake3::Hasher::new_derive_key(BATCH_CONTEXT).update(encoded).finalize()
 }
 
 /// The hash of a set of numbered pages. Pages can be added and removed in any order, and the default is of none.

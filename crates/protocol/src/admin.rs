@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use pagefold_format::proof::Digest;
 use pagefold_format::{Checksum, DatabaseId, Epoch, PageSet, Shape, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::audit::{Action, Bookmark, Finding, Inquiry};
+use crate::audit::{Action, Bookmark, Finding, Inquiry, LogPart};
 use crate::transaction::TreeReport;
 use crate::{At, DatabaseSettings, Name, Setting, recovery};
 
@@ -56,6 +57,15 @@ pub enum Cluster {
     Dropped(recovery::Dropped),
     /// Takes a step of a backup or a recovery.
     Recovery(recovery::Request),
+    /// As `Actions`, in the parts in which they are stored. A batch lacks the entries that were not asked for.
+    ActionLog {
+        /// The earliest that is wanted.
+        since: Timestamp,
+        /// Where the previous answer ended.
+        after: Option<Bookmark>,
+    },
+    /// Puts every entry so far into the chain of the cluster's log, and gives its digest.
+    DigestActionLog,
 }
 
 /// What only a database's owner can do. Each is safe to repeat.
@@ -119,6 +129,8 @@ pub enum Manage {
     },
     /// Reports on how its writers have been validated.
     Validation,
+    /// Reads its whole history, and checks the indexes, which no digest covers.
+    VerifyIndexes,
 }
 
 /// What those requests return.
@@ -163,6 +175,10 @@ pub enum Answer {
     Recovery(recovery::Answer),
     /// For `Validation`.
     Validation(crate::fallbacks::ValidationReport),
+    /// For `ActionLog`, with where to go on unless these are the last.
+    ActionLog(Vec<LogPart>, Option<Bookmark>),
+    /// For `DigestActionLog`.
+    Digest(Digest),
 }
 
 /// Where a client should go.

@@ -1,6 +1,6 @@
 //! An auditor's questions: what changed, when, and by whom. Each takes bounded work, and is safe to repeat.
 
-use pagefold_format::proof::{Digest, Proof};
+use pagefold_format::proof::{self, Digest, Proof};
 use pagefold_format::search::{Cell, Datum, Encoding, Sort};
 use pagefold_format::{Author, Label, PageNo, PageSet, Timestamp, Version};
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,8 @@ pub enum Inquiry {
     Writers(PageNo, Version),
     /// Follows one row back in time.
     Trace(Trace),
+    /// Gives the last version that came in through a recovery, as all before it did, or else 0.
+    LastRecovered,
 }
 
 /// A row, and versions that all have the same schema.
@@ -60,7 +62,7 @@ pub struct Trace {
 pub enum Finding {
     /// For `Log` and `Commits`.
     Commits(Vec<Attested>),
-    /// For `Timeline` and `Writers`.
+    /// For `Timeline`, `Writers` and `LastRecovered`.
     Versions(Vec<Version>),
     /// For `Changed`.
     Pages(PageSet),
@@ -88,7 +90,7 @@ impl Attested {
 }
 
 /// One entry of the cluster's log of what admins have done.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Action {
     /// When it was asked for, by its server's clock.
     pub time: Timestamp,
@@ -106,8 +108,22 @@ pub struct Action {
     pub outcome: Outcome,
 }
 
+impl Action {
+    /// The detail of a fork. `at` is in words.
+    pub fn fork_detail(child: &Name, at: &str) -> String {
+        format!("to {child}, at {at}")
+    }
+
+    /// The names of the databases in whose logs it belongs: its own, and the one that a fork may have made.
+    pub fn databases(&self) -> impl Iterator<Item = &str> {
+        let may_have_forked = self.verb == "fork" && !matches!(self.outcome, Outcome::Refused(_));
+        let child = self.detail.strip_prefix("to ").and_then(|rest| Some(rest.split_once(',')?.0));
+        [self.database.as_str()].into_iter().chain(child.filter(|_| may_have_forked))
+    }
+}
+
 /// What came of an [`Action`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {
     /// It may have been carried out.
     Requested,
@@ -115,6 +131,53 @@ pub enum Outcome {
     Done,
     /// It was not, for this reason.
     Refused(String),
+}
+
+/// Entries of the cluster's log that were archived together, and their place in its chain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// The entries.
+    pub actions: Vec<Action>,
+    /// The digests of the batches that it follows. There are several where chains were joined.
+    pub previous: Vec<Digest>,
+}
+
+impl Batch {
+    /// The digest of the log up to this batch. This is the one to write down.
+    pub fn digest(&self) -> Digest {
+        proof::digest_of_batch(&postcard::to_stdvec(self).expect("plain data can be encoded"))
+    }
+}
+
+/// Some of the cluster's log, and where it is from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LogPart {
+    /// It is in the commit store, and not yet in the chain.
+    Recent(Vec<Action>),
+    /// One of the cluster's servers wrote it.
+    Archived(Batch),
+    /// A client supplied it, in a recovery.
+    Recovered(Batch),
+    /// The object with this name cannot be read.
+    Damaged(String),
+}
+
+impl LogPart {
+    /// Its entries.
+    pub fn actions(&self) -> &[Action] {
+        match self {
+            Self::Recent(actions) => actions,
+            _ => self.batch().map_or(&[], |batch| &batch.actions),
+        }
+    }
+
+    /// Its batch, if it is one.
+    pub fn batch(&self) -> Option<&Batch> {
+        match self {
+            Self::Archived(batch) | Self::Recovered(batch) => Some(batch),
+            Self::Recent(_) | Self::Damaged(_) => None,
+        }
+    }
 }
 
 /// Where a reader of the cluster's log has got to. Entries move from the commit store to the pack store, so one

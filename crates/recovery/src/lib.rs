@@ -74,15 +74,17 @@ impl Progress {
     }
 }
 
-/// Copies what `to` lacks of the [`SHARED_FOLDERS`].
+/// Copies what `to` lacks of the [`SHARED_FOLDERS`]. An object that is refused as damaged does not stop the others.
 async fn copy_shared(from: &dyn PackStore, to: &dyn PackStore) -> Result<(), Error> {
+    let mut outcome = Ok(());
     for folder in SHARED_FOLDERS {
         let present = to.list(folder).await?;
         for object in from.list(folder).await? {
             if !object.is_unfinished() && present.binary_search_by(|it| it.name.cmp(&object.name)).is_err() {
-                to.put(&object.name, from.get_range(&object.name, 0..object.size).await?).await?;
+                let content = from.get_range(&object.name, 0..object.size).await?;
+                outcome = outcome.and(to.put(&object.name, content).await);
             }
         }
     }
-    Ok(())
+    Ok(outcome?)
 }

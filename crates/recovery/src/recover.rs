@@ -110,7 +110,7 @@ pub async fn recover(
     recovery.bring_back(&databases, options).await?;
     recovery.note_unreadable(other.unwrap_or(own).survey, &databases, &named).await?;
     if let Some(from) = from {
-        copy_shared(from, cluster).await?;
+        recovery.attempt("some of the cluster's log", copy_shared(from, cluster)).await;
     }
     if options.release {
         recovery.release(&own_survey, &databases).await?;

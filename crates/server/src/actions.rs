@@ -2,24 +2,29 @@
 //!
 //! An entry is stored before its action is carried out, so that nothing is done unrecorded, and is given its
 //! outcome afterwards. It starts in the commit store, which works while the pack store is down or full, and soon
-//! moves to the pack store, which has room for ever and outlives the cluster.
+//! moves to the pack store, which has room for ever and outlives the cluster. There it is chained.
+//!
+//! A recovery brings entries from elsewhere, which its operator could have made up. They are kept apart for good.
 
-use std::collections::HashMap;
+mod batches;
+
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagefold_access::{Grant, Scope};
-use pagefold_format::Timestamp;
+use pagefold_format::proof::{Digest, digest_of_batch};
+use pagefold_format::{Label, Timestamp};
 use pagefold_history::Clock;
 use pagefold_protocol::admin::MAX_ENTRIES;
-use pagefold_protocol::audit::{Action, Bookmark, Outcome};
+use pagefold_protocol::audit::{Action, Bookmark, LogPart, Outcome};
 use pagefold_protocol::{Name, ProtocolVersion, Refusal};
-use pagefold_store::{PackError, PackStore};
+use pagefold_store::PackStore;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use xxhash_rust::xxh3::xxh3_64;
 
+use self::batches::{Batches, FOLDER};
 use crate::groups::Groups;
 use crate::keys::{Key, Records};
 use crate::pass::subject_of;
@@ -27,32 +32,34 @@ use crate::pass::subject_of;
 /// The most memory that one call of [`Actions::read`] takes.
 pub const READING_BYTES: usize = 16 << 20;
 
-const FOLDER: &str = "actions";
-/// An object's first bytes. The last is the format's version.
-const MAGIC: &[u8; 8] = b"PGFACTS1";
+/// What an entry has for a database if it is about none.
+const NO_DATABASE: &str = "-";
 /// Entries gather for this long, so that the objects stay few.
 const ARCHIVE_AFTER: Duration = Duration::from_secs(20);
 /// How many of one tenant's entries a server lets gather. It keeps them from filling the commit store.
 const MOST_GATHERED: u32 = 2000;
 const LONGEST_TEXT: usize = 400;
-const OBJECTS_IN_AN_ANSWER: usize = 256;
 const PARALLEL_REQUESTS: usize = 8;
 
 /// One server's way to the log.
 pub struct Actions {
     records: Records,
     groups: Arc<Groups>,
-    packs: Arc<dyn PackStore>,
+    batches: Batches,
     clock: Arc<dyn Clock>,
     /// How many entries each tenant has made here since they were last archived.
     gathered: Mutex<HashMap<Scope, u32>>,
+    /// The batches that each subject has recovered here, until the chain has taken them in.
+    recovered: Mutex<HashMap<Option<Label>, Vec<Digest>>>,
     recorded: Notify,
 }
 
 impl Actions {
     pub fn new(groups: Arc<Groups>, packs: Arc<dyn PackStore>, clock: Arc<dyn Clock>) -> Self {
         let records = groups.first().records.clone();
-        Self { records, groups, packs, clock, gathered: Mutex::default(), recorded: Notify::new() }
+        let (batches, (gathered, recovered, recorded)) =
+            (Batches::new(records.clone(), packs), Default::default());
+        Self { records, groups, batches, clock, gathered, recovered, recorded }
     }
 
     /// Logs an action, and then carries it out. It is refused if it cannot be logged.
@@ -113,25 +120,63 @@ impl Actions {
         self.store(&action).await.map(|()| Some(action))
     }
 
+    /// Takes in an object of another log, such as a backup's. That is logged, once for all that come together.
+    pub async fn recover(&self, grant: &Grant, name: &str, content: &[u8]) -> Result<(), Refusal> {
+        let Some(batch) = self.batches.if_new(name, content).await? else { return Ok(()) };
+        let (subject, put) = (subject_of(grant), self.batches.put_recovered(&batch));
+        let is_logged = self.recovered.lock().contains_key(&subject);
+        if is_logged {
+            put.await?;
+        } else {
+            let (database, detail) =
+                (NO_DATABASE.parse().expect("it is a name"), "entries of another log".into());
+            self.record(grant, &database, "recover", detail, put).await?;
+        }
+        self.recovered.lock().entry(subject).or_default().push(batch.digest());
+        self.recorded.notify_one();
+        Ok(())
+    }
+
+    /// The digest of the log with every entry so far. Every server must have this release.
+    pub async fn digest(&self) -> Result<Digest, Refusal> {
+        self.archive().await?;
+        match self.batches.head().await? {
+            Some(head) => Ok(head),
+            None => self.batches.append(&[], &[]).await,
+        }
+    }
+
     /// Some of the entries that a scope covers, and where to go on.
     pub async fn read(
         &self,
         scope: &Scope,
         since: Timestamp,
         after: Option<Bookmark>,
-    ) -> Result<(Vec<Action>, Option<Bookmark>), Refusal> {
-        let (mut actions, next) = match after
+    ) -> Result<(Vec<LogPart>, Option<Bookmark>), Refusal> {
+        let (mut parts, next) = match after
             .unwrap_or(Bookmark::Recent(Timestamp(since.0.saturating_sub(1)), 0))
         {
             Bookmark::Recent(time, nonce) => {
                 let actions = self.key(time, nonce).following(MAX_ENTRIES).await?;
                 let next = actions.get(MAX_ENTRIES - 1).map(|last| Bookmark::Recent(last.time, last.nonce));
-                (actions, next.or_else(|| Some(Bookmark::Archived(format!("{FOLDER}/{:016x}", since.0)))))
+                let archived = || Some(Bookmark::Archived(format!("{FOLDER}/{:016x}", since.0)));
+                (vec![LogPart::Recent(actions)], next.or_else(archived))
             }
-            Bookmark::Archived(after) => self.read_archived(after).await?,
+            Bookmark::Archived(after) => self.batches.read(&after).await?,
         };
-        actions.retain(|action| action.time >= since && scope.covers(action.database.as_str()));
-        Ok((actions, next))
+        let is_wanted =
+            |action: &Action| action.time >= since && action.databases().any(|it| scope.covers(it));
+        parts.retain_mut(|part| {
+            let actions = match part {
+                LogPart::Recent(actions) => actions,
+                LogPart::Archived(batch) | LogPart::Recovered(batch) => &mut batch.actions,
+                LogPart::Damaged(_) => return true,
+            };
+            actions.retain(is_wanted);
+            // A tenant does not learn when others were busy.
+            scope.is_everything() || !actions.is_empty()
+        });
+        Ok((parts, next))
     }
 
     /// Moves entries to the pack store, until it is cancelled. The first round is for a server that crashed.
@@ -158,10 +203,7 @@ impl Actions {
     async fn archive(&self) -> Result<(), Refusal> {
         loop {
             let actions = self.key(Timestamp(0), 0).following(MAX_ENTRIES).await?;
-            let Some(last) = actions.last() else { return Ok(()) };
-            let content = postcard::to_extend(&actions, MAGIC.to_vec()).expect("plain data can be encoded");
-            let name = format!("{FOLDER}/{:016x}-{:016x}", last.time.0, xxh3_64(&content));
-            self.packs.put(&name, content.into()).await.map_err(unavailable)?;
+            self.add_batch(&actions).await?;
             let is_all = actions.len() < MAX_ENTRIES;
             // One that has been given its outcome meanwhile stays, and is archived again.
             let remove = |action: Action| async move {
@@ -174,31 +216,22 @@ impl Actions {
         }
     }
 
-    async fn read_archived(&self, after: String) -> Result<(Vec<Action>, Option<Bookmark>), Refusal> {
-        let objects = self.packs.list(FOLDER).await.map_err(unavailable)?.into_iter();
-        // A longer name is that of an unfinished write.
-        let hash = |name: &str| u64::from_str_radix(name.split_once('-')?.1, 16).ok();
-        let objects = objects.filter(|it| it.name > after).filter_map(|it| Some((hash(&it.name)?, it.name)));
-        let read = |(hash, name): (u64, String)| async move {
-            let content = self.packs.get(&name).await.map_err(unavailable)?;
-            let body = content.strip_prefix(MAGIC).filter(|_| xxh3_64(&content) == hash);
-            match body.and_then(|body| postcard::from_bytes::<Vec<Action>>(body).ok()) {
-                Some(actions) => Ok((actions, name)),
-                None => Err(Refusal::Unavailable(format!("{name}, a part of the cluster's log, is damaged"))),
-            }
-        };
-        let objects: Vec<_> = objects.take(OBJECTS_IN_AN_ANSWER).collect();
-        let is_all = objects.len() < OBJECTS_IN_AN_ANSWER;
-        let (mut objects, mut all, mut next) =
-            (stream::iter(objects).map(read).buffered(PARALLEL_REQUESTS), Vec::new(), None);
-        while let Some((actions, name)) = objects.try_next().await? {
-            all.extend(actions);
-            next = Some(Bookmark::Archived(name));
-            if all.len() >= MAX_ENTRIES {
-                return Ok((all, next));
-            }
+    async fn add_batch(&self, actions: &[Action]) -> Result<(), Refusal> {
+        let recovered: Vec<_> = self.recovered.lock().values().flatten().copied().collect();
+        if actions.is_empty() && recovered.is_empty() {
+            return Ok(());
         }
-        Ok((all, next.filter(|_| !is_all)))
+        if self.groups.upgrade().is_complete(ProtocolVersion::V4) || self.batches.head().await?.is_some() {
+            self.batches.append(actions, &recovered).await?;
+        } else if !actions.is_empty() {
+            self.batches.put_unchained(actions).await?;
+        }
+        let chained: HashSet<_> = recovered.into_iter().collect();
+        self.recovered.lock().retain(|_, digests| {
+            digests.retain(|digest| !chained.contains(digest));
+            !digests.is_empty()
+        });
+        Ok(())
     }
 
     async fn store(&self, action: &Action) -> Result<(), Refusal> {
@@ -212,11 +245,33 @@ impl Actions {
     }
 }
 
+/// Whether a name in the pack store is one of the log's.
+pub fn is_object(name: &str) -> bool {
+    name.split('/').next() == Some(FOLDER)
+}
+
+/// The entries as a client of version 3 takes them. It keeps one for each time and nonce, and shows no origin.
+pub fn for_previous_release(parts: Vec<LogPart>) -> Result<Vec<Action>, Refusal> {
+    let set_apart = |action: Action| {
+        let hash = digest_of_batch(&action.nonce.to_le_bytes());
+        let nonce = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a digest has 32 bytes"));
+        Action { nonce, detail: format!("(recovered) {}", action.detail), ..action }
+    };
+    let mut all = Vec::new();
+    for part in parts {
+        match part {
+            LogPart::Recent(actions) => all.extend(actions),
+            LogPart::Archived(batch) => all.extend(batch.actions),
+            LogPart::Recovered(batch) => all.extend(batch.actions.into_iter().map(set_apart)),
+            LogPart::Damaged(name) => {
+                return Err(Refusal::Unavailable(format!("{name}, a part of the cluster's log, is damaged")));
+            }
+        }
+    }
+    Ok(all)
+}
+
 /// A request's own words can be of any length, and an entry is kept for ever.
 fn bounded(text: &str) -> String {
     text[..text.floor_char_boundary(LONGEST_TEXT)].into()
-}
-
-fn unavailable(error: PackError) -> Refusal {
-    Refusal::Unavailable(error.to_string())
 }

@@ -9,6 +9,7 @@ use pagefold_format::{Version, words};
 use pagefold_history::{Commit, History};
 use pagefold_protocol::admin::{self, Cluster, Destination, Directions, Info, LogEntry, MAX_ENTRIES, Manage};
 use pagefold_protocol::admin::{NodeStatus, Status};
+use pagefold_protocol::audit::Action;
 use pagefold_protocol::{Answer, At, Name, ProtocolVersion, Refusal, recovery};
 
 use crate::groups::Group;
@@ -17,7 +18,7 @@ use crate::node::Node;
 use crate::owner::Owner;
 use crate::ownership::{Title, label};
 use crate::pass::{Requester, allow, denied};
-use crate::{members, refusal};
+use crate::{actions, members, refusal};
 
 /// Each may have to read a schema.
 const REPORTS_AT_ONCE: usize = 32;
@@ -70,8 +71,19 @@ impl Node {
                 admin::Answer::Activity(reports.buffered(REPORTS_AT_ONCE).collect().await)
             }
             Cluster::Actions { since, after } => {
-                let (actions, next) = self.actions.read(&grant.databases, since, after).await?;
-                admin::Answer::Actions(actions, next)
+                let (parts, next) = self.actions.read(&grant.databases, since, after).await?;
+                admin::Answer::Actions(actions::for_previous_release(parts)?, next)
+            }
+            Cluster::ActionLog { since, after } => {
+                let (parts, next) = self.actions.read(&grant.databases, since, after).await?;
+                admin::Answer::ActionLog(parts, next)
+            }
+            Cluster::DigestActionLog if !grant.databases.is_everything() => {
+                return Err(denied("checking the cluster's log needs a token for all databases, *"));
+            }
+            Cluster::DigestActionLog => {
+                self.require_upgrade(ProtocolVersion::V4, "a digest of the cluster's log").await?;
+                admin::Answer::Digest(self.actions.digest().await?)
             }
             Cluster::Describe => match self.superseded().first() {
                 Some(owner) => {
@@ -170,6 +182,9 @@ impl Node {
             Manage::Verify(at) => {
                 let commit = history.verify(locate(history, at).await?.version).await.map_err(refusal::of)?;
                 admin::Answer::Commit(describe(history, commit).await?).into()
+            }
+            Manage::VerifyIndexes => {
+                history.verify_indexes().await.map(|()| Answer::Done).map_err(refusal::of)?
             }
             Manage::Retain(window) => {
                 history.set_retention(window).await.map(|()| Answer::Done).map_err(refusal::of)?
@@ -270,10 +285,13 @@ fn action_of(request: &Manage, history: &History) -> Option<(&'static str, Strin
         Manage::Drop => ("drop", format!("at version {head}, for good")),
         Manage::Discard => ("drop", format!("at version {head}")),
         Manage::Hold(Some(until)) => ("hold", format!("until {}", words::time(*until))),
-        Manage::Fork { name, at: At::Latest, .. } => ("fork", format!("to {name}, at version {head}")),
-        Manage::Fork { name, at: At::Version(at), .. } => ("fork", format!("to {name}, at version {at}")),
-        Manage::Fork { name, at: At::Time(at), .. } => {
-            ("fork", format!("to {name}, at {}", words::time(*at)))
+        Manage::Fork { name, at, .. } => {
+            let at = match at {
+                At::Latest => format!("version {head}"),
+                At::Version(at) => format!("version {at}"),
+                At::Time(at) => words::time(*at),
+            };
+            ("fork", Action::fork_detail(name, &at))
         }
         Manage::Retain(window) => {
             let [old, new] = [history.retention(), *window].map(words::duration);
@@ -287,6 +305,7 @@ fn action_of(request: &Manage, history: &History) -> Option<(&'static str, Strin
         Manage::Info
         | Manage::Log { .. }
         | Manage::Verify(_)
+        | Manage::VerifyIndexes
         | Manage::Activity
         | Manage::Settings
         | Manage::Validation

@@ -162,7 +162,7 @@ pub fn needed_to_manage(request: &Manage) -> Access {
     match request {
         Info | Log { .. } | Verify(_) | Activity | Inquire(_) | Hold(None) => Access::Read,
         Drop | Fork { .. } | Differences { .. } | Retain(_) | Collect(_) => Access::Admin,
-        Settings | Validation => Access::Read,
+        Settings | Validation | VerifyIndexes => Access::Read,
         Set(_) | Move(_) | Discard | Hold(Some(_)) | Lend | RenewLoan { .. } => Access::Admin,
     }
 }

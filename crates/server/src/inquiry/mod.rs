@@ -33,6 +33,7 @@ pub async fn answer(history: &History, inquiry: Inquiry) -> Result<Finding, Refu
             let contents = history.page_history(page, version, WRITERS_BYTES).await;
             contents.map(|contents| Finding::Versions(contents.iter().map(|it| it.written).collect()))
         }
+        Inquiry::LastRecovered => Ok(Finding::Versions(vec![history.last_recovered().unwrap_or_default()])),
         Inquiry::Trace(request) => return trace::follow(history, request).await.map(Finding::Trace),
     }
     .map_err(refusal::of)

@@ -9,6 +9,7 @@
 //! | `group/<number>` | the first group | where a group is |
 //! | `clock` | the first group | a time that has certainly come |
 //! | `action/<time>-<nonce>` | the first group | an entry of the log of admins' actions, until it is archived |
+//! | `actions-head` | the first group | the digest of that log's newest batch |
 //! | `number` | every group | the group's own number |
 //! | `group/release` | every group | how far the upgrade to this release has come |
 //! | `catalog` | the first group | that the names in the pack store have been looked for |

@@ -44,6 +44,7 @@ fn records_keep_their_bytes() {
     check_tagged::<Tally>(V3, "tally");
     check_tagged::<pagefold_protocol::audit::Action>(V3, "action");
     check_tagged::<Member>(V4, "member");
+    check_tagged::<pagefold_format::proof::Digest>(V4, "actions-head");
     pagefold_samples::check(4, "release", |marker: &Marker| MARKER_FORMAT.encode(marker), decode);
 }
 

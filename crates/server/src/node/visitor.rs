@@ -236,7 +236,10 @@ fn cost(owner: Option<&Owner>, request: &Request) -> usize {
             recovery::READ_BYTES as usize
         }
         (Request::Cluster(Cluster::Route { suspects, .. }), _) => WAITING_BYTES + size_of_val(&suspects[..]),
-        (Request::Cluster(Cluster::Actions { .. }), _) => actions::READING_BYTES,
+        (
+            Request::Cluster(Cluster::Actions { .. } | Cluster::ActionLog { .. } | Cluster::DigestActionLog),
+            _,
+        ) => actions::READING_BYTES,
         // These can wait for their turn long after their connection has closed.
         (Request::Cluster(_) | Request::Manage(..), _) => WAITING_BYTES,
         _ => 0,

@@ -80,7 +80,7 @@ impl Owner {
     /// The same for a request that looks after the database.
     pub fn cost_of_chore(&self, request: &Manage) -> usize {
         match request {
-            Manage::Verify(_) => VERIFY_BYTES,
+            Manage::Verify(_) | Manage::VerifyIndexes => VERIFY_BYTES,
             Manage::Inquire(_) => inquiry::BYTES,
             _ => BROWSING_BYTES,
         }

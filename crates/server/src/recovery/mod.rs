@@ -17,7 +17,7 @@ use crate::groups::{self, Group};
 use crate::keys::Key;
 use crate::node::Node;
 use crate::ownership::{Deed, Title};
-use crate::refusal;
+use crate::{actions, refusal};
 
 /// The id under which a lost one comes back.
 fn successor(first: &Group, lost: DatabaseId) -> Key<'_, DatabaseId> {
@@ -47,6 +47,9 @@ impl Node {
             Request::Publish(database) => return self.publish(database).await.map(Answer::Published),
             Request::Fence(database) => self.fence(database).await?,
             Request::Announce => watch::announce(store).await?,
+            Request::Upload { name, content, .. } if actions::is_object(&name) => {
+                self.actions.recover(grant, &name, &content).await?;
+            }
             Request::Upload { name, part, is_last, content } => {
                 self.check_upload(&name).await?;
                 packs::upload(store, &name, (part, is_last), content).await?;
@@ -147,10 +150,9 @@ impl Node {
     }
 
     async fn check_upload(&self, name: &str) -> Result<(), Refusal> {
-        let is_open = match name.split_once('/').map(|(folder, _)| (folder, folder.parse())) {
-            Some((_, Ok(id))) => self.deed(id).await?.is_some_and(|deed| deed.title == Title::Recovering),
-            Some((folder, Err(_))) => folder == "actions",
-            None => false,
+        let is_open = match name.split_once('/').map(|(folder, _)| folder.parse()) {
+            Some(Ok(id)) => self.deed(id).await?.is_some_and(|deed| deed.title == Title::Recovering),
+            _ => false,
         };
         is_open.then_some(()).ok_or(Refusal::Invalid("that is in no folder that is being recovered".into()))
     }

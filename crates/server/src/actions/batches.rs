@@ -1,0 +1,196 @@
+//! The part of the cluster's log that is in the pack store: batches of entries, each of which names those before it.
+//!
+//! The commit store has the digest of the newest batch, and a compare-and-swap puts the servers' batches in one order.
+//! If it has none, the next batch names all that no other does. So the chain takes in what an earlier release wrote,
+//! and goes on after the commit store is lost.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use pagefold_format::proof::Digest;
+use pagefold_protocol::Refusal;
+use pagefold_protocol::admin::MAX_ENTRIES;
+use pagefold_protocol::audit::{Action, Batch, Bookmark, LogPart};
+use pagefold_store::{PackError, PackStore};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::PARALLEL_REQUESTS;
+use crate::keys::{Key, Records};
+
+pub const FOLDER: &str = "actions";
+/// An object's first bytes, of which the last is the format's version. The first version has only entries.
+const UNCHAINED: &[u8; 8] = b"PGFACTS1";
+const CHAINED: &[u8; 8] = b"PGFACTS2";
+/// Ends the name of an object that a client supplied. No client chooses a name.
+const RECOVERED: &str = ".recovered";
+/// No batch that a server writes is larger.
+const OBJECT_BYTES: usize = 2 << 20;
+const MOST_PREVIOUS: usize = 1024;
+const OBJECTS_IN_AN_ANSWER: usize = 256;
+
+pub struct Batches {
+    records: Records,
+    packs: Arc<dyn PackStore>,
+}
+
+impl Batches {
+    pub fn new(records: Records, packs: Arc<dyn PackStore>) -> Self {
+        Self { records, packs }
+    }
+
+    /// The digest of the newest batch, once the chain has been started.
+    pub async fn head(&self) -> Result<Option<Digest>, Refusal> {
+        self.head_key().get().await
+    }
+
+    /// Adds a batch to the chain, and returns its digest. It also vouches for the `recovered` batches.
+    pub async fn append(&self, actions: &[Action], recovered: &[Digest]) -> Result<Digest, Refusal> {
+        loop {
+            let head = self.head().await?;
+            let mut previous = match head {
+                Some(head) => vec![head],
+                None => self.unreferenced().await?,
+            };
+            previous.extend(recovered);
+            while previous.len() > MOST_PREVIOUS {
+                let some = Batch {
+                    actions: Vec::new(),
+                    previous: previous.split_off(previous.len() - MOST_PREVIOUS),
+                };
+                self.put(&some, CHAINED, "").await?;
+                previous.push(some.digest());
+            }
+            let batch = Batch { actions: actions.into(), previous };
+            self.put(&batch, CHAINED, "").await?;
+            // A batch that loses stays outside the chain. Its entries are in the next too, and are shown once.
+            if self.head_key().swap(head.as_ref(), Some(&batch.digest())).await? {
+                return Ok(batch.digest());
+            }
+        }
+    }
+
+    /// Stores entries as the previous release reads them.
+    pub async fn put_unchained(&self, actions: &[Action]) -> Result<(), Refusal> {
+        self.put(&Batch { actions: actions.into(), previous: Vec::new() }, UNCHAINED, "").await
+    }
+
+    /// The batch in an object from elsewhere, unless the log has it already.
+    pub async fn if_new(&self, name: &str, content: &[u8]) -> Result<Option<Batch>, Refusal> {
+        let damaged = || Refusal::Invalid(format!("{name:?}, a part of the cluster's log, is damaged"));
+        let batch = decode(name, content).ok_or_else(damaged)?;
+        for (magic, suffix) in [(CHAINED, RECOVERED), (CHAINED, ""), (UNCHAINED, "")] {
+            let (name, content) = encode(&batch, magic, suffix);
+            match self.packs.get(&name).await {
+                Ok(stored) if stored == content => return Ok(None),
+                Ok(_) | Err(PackError::Missing(_)) => {}
+                Err(error) => return Err(unavailable(error)),
+            }
+        }
+        Ok(Some(batch))
+    }
+
+    /// Stores such a batch, under a name that says for ever that this cluster did not write it.
+    pub async fn put_recovered(&self, batch: &Batch) -> Result<(), Refusal> {
+        self.put(batch, CHAINED, RECOVERED).await
+    }
+
+    /// Some of the objects after a name, and where to go on.
+    pub async fn read(&self, after: &str) -> Result<(Vec<LogPart>, Option<Bookmark>), Refusal> {
+        let (mut objects, mut parts, mut size) = (self.objects(after).await?.boxed(), Vec::new(), 0);
+        while let Some((name, part)) = objects.try_next().await? {
+            size += part.batch().map_or(0, |batch| batch.actions.len() + batch.previous.len() / 8);
+            parts.push(part);
+            if size >= MAX_ENTRIES || parts.len() == OBJECTS_IN_AN_ANSWER {
+                return Ok((parts, Some(Bookmark::Archived(name))));
+            }
+        }
+        Ok((parts, None))
+    }
+
+    /// The batches that no other names.
+    async fn unreferenced(&self) -> Result<Vec<Digest>, Refusal> {
+        let (mut objects, mut all, mut named) =
+            (self.objects("").await?.boxed(), Vec::new(), HashSet::<Digest>::new());
+        while let Some((_, part)) = objects.try_next().await? {
+            all.extend(part.batch().map(Batch::digest));
+            named.extend(part.batch().iter().flat_map(|batch| &batch.previous));
+        }
+        all.retain(|digest| !named.contains(digest));
+        Ok(all)
+    }
+
+    async fn objects(
+        &self,
+        after: &str,
+    ) -> Result<impl Stream<Item = Result<(String, LogPart), Refusal>> + Send + use<'_>, Refusal> {
+        let mut objects = self.packs.list(FOLDER).await.map_err(unavailable)?;
+        // An unfinished write has a longer name, and so no hash at its end.
+        objects.retain(|object| *object.name > *after && hash_in(&object.name).is_some());
+        let read = move |name: String| async move {
+            let part = match decode(&name, &self.packs.get(&name).await.map_err(unavailable)?) {
+                Some(batch) if name.ends_with(RECOVERED) => LogPart::Recovered(batch),
+                Some(batch) => LogPart::Archived(batch),
+                None => LogPart::Damaged(name.clone()),
+            };
+            Ok((name, part))
+        };
+        let names: Vec<_> = objects.into_iter().map(|object| object.name).collect();
+        Ok(stream::iter(names).map(read).buffered(PARALLEL_REQUESTS))
+    }
+
+    async fn put(&self, batch: &Batch, magic: &[u8; 8], suffix: &str) -> Result<(), Refusal> {
+        let (name, content) = encode(batch, magic, suffix);
+        self.packs.put(&name, content.into()).await.map_err(unavailable)
+    }
+
+    fn head_key(&self) -> Key<'_, Digest> {
+        Key::new(&self.records, "actions-head".into())
+    }
+}
+
+/// An object's name and content.
+fn encode(batch: &Batch, magic: &[u8; 8], suffix: &str) -> (String, Vec<u8>) {
+    let content = match magic {
+        UNCHAINED => postcard::to_extend(&batch.actions, magic.to_vec()),
+        _ => postcard::to_extend(batch, magic.to_vec()),
+    };
+    let content = content.expect("plain data can be encoded");
+    let last = batch.actions.iter().map(|action| action.time.0).max().unwrap_or(0);
+    (format!("{FOLDER}/{last:016x}-{:016x}{suffix}", xxh3_64(&content)), content)
+}
+
+fn decode(name: &str, content: &[u8]) -> Option<Batch> {
+    (content.len() <= OBJECT_BYTES && hash_in(name)? == xxh3_64(content)).then_some(())?;
+    let batch = match content.split_first_chunk()? {
+        (UNCHAINED, body) => Batch { actions: postcard::from_bytes(body).ok()?, previous: Vec::new() },
+        (CHAINED, body) => postcard::from_bytes(body).ok()?,
+        _ => return None,
+    };
+    (batch.actions.len() <= MAX_ENTRIES).then_some(batch)
+}
+
+fn hash_in(name: &str) -> Option<u64> {
+    let (_, hash) = name.strip_suffix(RECOVERED).unwrap_or(name).split_once('-')?;
+    u64::from_str_radix(hash, 16).ok()
+}
+
+fn unavailable(error: PackError) -> Refusal {
+    Refusal::Unavailable(error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_keep_their_bytes_and_their_digests() {
+        let write = |batch: &Batch| encode(batch, CHAINED, "").1;
+        let read = |content: &[u8]| decode(&format!("-{:x}", xxh3_64(content)), content).ok_or("no batch");
+        let batches = pagefold_samples::check(4, "action-batch", write, read);
+        assert_eq!(
+            batches[0].digest().to_string(),
+            "a491ee241722420fff716947f86194dfae5095d737429430ddae9c89a2fc0648"
+        );
+    }
+}
