@@ -6,11 +6,16 @@ use std::time::Duration;
 
 use comfy_table::{Table, presets};
 use indicatif::{ProgressBar, ProgressStyle};
-use pagefold_client::{Action, Attested, Outcome};
+use pagefold_client::{Attested, Outcome};
+use pagefold_format::Version;
 use pagefold_format::words::is_printable;
 pub use pagefold_format::words::{duration, printable, time};
+use pagefold_inspect::action_log::Entry;
 use pagefold_recovery::Progress;
 use serde_json::{Value, json};
+
+/// The field that says that a subject and a note came in through a recovery. It is left out if they did not.
+const RECOVERED: &str = "recovered";
 
 /// Nobody reads standard output any more.
 #[derive(Debug, thiserror::Error)]
@@ -58,7 +63,7 @@ impl Format {
         }
         let Some(first) = rows.first() else { return Ok(()) };
         let header = fields(first).map(|(name, _)| name.replace('_', " ").to_uppercase()).collect();
-        let body = rows.iter().map(|row| fields(row).map(|(name, value)| cell(name, value)).collect());
+        let body = rows.iter().map(|row| fields(row).map(|(name, _)| cell(row, name)).collect());
         print(table([header].into_iter().chain(body)))
     }
 
@@ -67,21 +72,32 @@ impl Format {
         if self.json {
             return print(record);
         }
-        print(table(fields(&record).map(|(name, value)| vec![name.replace('_', " "), cell(name, value)])))
+        print(table(fields(&record).map(|(name, _)| vec![name.replace('_', " "), cell(&record, name)])))
     }
 }
 
+/// A table has no column for the mark of a recovery, and shows it beside the subject.
 fn fields(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
-    object.as_object().into_iter().flatten()
+    object.as_object().into_iter().flatten().filter(|(name, _)| *name != RECOVERED)
 }
 
-fn cell(name: &str, value: &Value) -> String {
-    match (value, value.as_u64()) {
+fn cell(object: &Value, name: &str) -> String {
+    let value = &object[name];
+    let text = match (value, value.as_u64()) {
         (_, Some(bytes)) if ["size", "stored"].contains(&name) => size(bytes),
         (Value::String(text), _) => text.clone(),
         (Value::Null, _) => "-".into(),
         _ => value.to_string(),
+    };
+    if name == "subject" && object[RECOVERED] == true { format!("{text} ({RECOVERED})") } else { text }
+}
+
+/// Every object that has a subject goes through this.
+pub fn marked(mut object: Value, is_recovered: bool) -> Value {
+    if is_recovered {
+        object[RECOVERED] = true.into();
     }
+    object
 }
 
 /// Aligned columns with no lines between them.
@@ -97,9 +113,9 @@ pub fn size(bytes: u64) -> String {
     bytesize::ByteSize(bytes).display().si().to_string()
 }
 
-pub fn commit(commit: &Attested) -> Value {
+pub fn commit(commit: &Attested, last_recovered: Version) -> Value {
     let Attested { entry, author, .. } = commit;
-    json!({
+    let object = json!({
         "version": entry.version,
         "time": time(entry.time),
         "subject": author.subject,
@@ -108,11 +124,12 @@ pub fn commit(commit: &Attested) -> Value {
         "size": entry.shape.file_size(),
         "checksum": entry.checksum.to_string(),
         "digest": commit.digest().map(|digest| digest.to_string()),
-    })
+    });
+    marked(object, entry.version <= last_recovered && entry.version > Version(0))
 }
 
-pub fn action(action: &Action) -> Value {
-    json!({
+pub fn action(&Entry { action, is_recovered }: &Entry) -> Value {
+    let object = json!({
         "time": time(action.time),
         "subject": action.subject,
         "database": action.database,
@@ -123,7 +140,8 @@ pub fn action(action: &Action) -> Value {
             Outcome::Done => "done".into(),
             Outcome::Refused(why) => format!("refused: {why}"),
         },
-    })
+    });
+    marked(object, is_recovered)
 }
 
 /// A bar that counts bytes. It shows only on a terminal, and vanishes when it is dropped.

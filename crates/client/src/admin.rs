@@ -1,16 +1,16 @@
 //! Managing databases and their history.
 
-use std::cmp::Reverse;
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
+use pagefold_format::proof::Digest;
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_protocol::admin::{self, Cluster, MAX_ENTRIES, Manage};
 use pagefold_protocol::fallbacks::ValidationReport;
 use pagefold_protocol::{Answer, DatabaseSettings, Request, Setting};
 
 use crate::net::{Deadline, Network, Outcome, Remote};
-use crate::{Action, Activity, At, Client, Error, Info, Inspector, Listing, LogEntry, NodeStatus, Status};
+use crate::{Activity, At, Client, Error, Info, Inspector, Listing, LogEntry, LogPart, NodeStatus, Status};
 
 /// Work on a whole database takes as long as it takes, while its owner stays well, up to this.
 const LONGEST_WORK: Duration = Duration::from_secs(6 * 3600);
@@ -89,6 +89,11 @@ impl Admin {
         }
     }
 
+    /// Has the owner read the whole history, and check the indexes that lead to its commits and pages.
+    pub fn verify_indexes(&self, name: &str) -> Result<(), Error> {
+        self.manage(name, Manage::VerifyIndexes).map(drop)
+    }
+
     /// Sets how long history is kept.
     pub fn set_retention(&self, name: &str, window: Duration) -> Result<(), Error> {
         self.manage(name, Manage::Retain(window)).map(drop)
@@ -125,22 +130,33 @@ impl Admin {
         self.manage(name, Manage::Collect(now)).map(drop)
     }
 
-    /// What admins have done since a time to the databases in the token's scope, newest first.
-    pub fn actions(&self, since: Timestamp) -> Result<Vec<Action>, Error> {
-        let (mut all, mut after) = (Vec::new(), None);
+    /// What admins have done since a time to the databases in the token's scope, as it is stored.
+    pub fn action_log(&self, since: Timestamp) -> Result<Vec<LogPart>, Error> {
+        let (network, mut all, mut after) = (&self.client.process()?.network, Vec::new(), None);
         loop {
-            let request = Cluster::Actions { since, after };
-            let admin::Answer::Actions(more, next) = self.client.process()?.network.ask_any(request)?? else {
-                return Err(Error::unexpected_answer());
+            let answer = match network.ask_any(Cluster::ActionLog { since, after: after.clone() })? {
+                // The server may have the previous release. If not, it will refuse this too.
+                Err(_) => network.ask_any(Cluster::Actions { since, after })??,
+                Ok(answer) => answer,
             };
-            all.extend(more);
-            after = next;
+            let parts;
+            (parts, after) = match answer {
+                admin::Answer::ActionLog(parts, next) => (parts, next),
+                admin::Answer::Actions(actions, next) => (vec![LogPart::Recent(actions)], next),
+                _ => return Err(Error::unexpected_answer()),
+            };
+            all.extend(parts);
             if after.is_none() {
-                // An entry may be there both without its outcome and with it.
-                all.sort_by_key(|it| (Reverse((it.time, it.nonce)), it.outcome == crate::Outcome::Requested));
-                all.dedup_by_key(|it| (it.time, it.nonce));
                 return Ok(all);
             }
+        }
+    }
+
+    /// The digest of the cluster's log, with every entry so far.
+    pub fn digest_action_log(&self) -> Result<Digest, Error> {
+        match self.client.process()?.network.ask_any(Cluster::DigestActionLog)?? {
+            admin::Answer::Digest(digest) => Ok(digest),
+            _ => Err(Error::unexpected_answer()),
         }
     }
 

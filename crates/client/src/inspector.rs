@@ -168,12 +168,30 @@ impl Inspector {
         }
     }
 
-    /// Whether the owner runs the release that had no authors and no digests. A broken link is no sign of that.
-    fn has_old_owner(&mut self) -> Result<bool, Error> {
-        if self.remote.version() < ProtocolVersion::V3 && !self.remote.is_old() {
-            ask(&self.network, &mut self.remote, Manage::Info)?;
+    /// The last version that came in through a recovery, as all before it did, or else 0. An owner from before version
+    /// 4 does not say.
+    pub fn last_recovered(&mut self) -> Result<Version, Error> {
+        if self.owner_version()? < ProtocolVersion::V4 {
+            return Ok(Version(0));
         }
-        Ok(self.remote.is_old())
+        self.versions(Inquiry::LastRecovered)?.pop().ok_or_else(Error::unexpected_answer)
+    }
+
+    /// The release that the owner runs. A broken link is no sign of an old one.
+    pub fn owner_version(&mut self) -> Result<ProtocolVersion, Error> {
+        loop {
+            match self.remote.version() {
+                ProtocolVersion::V2 if !self.remote.is_old() => {
+                    ask(&self.network, &mut self.remote, Manage::Info)?
+                }
+                version => return Ok(version),
+            };
+        }
+    }
+
+    /// Whether the owner runs the release that had no authors and no digests.
+    fn has_old_owner(&mut self) -> Result<bool, Error> {
+        Ok(self.owner_version()? < ProtocolVersion::V3)
     }
 
     fn attested(&mut self, inquiry: Inquiry) -> Result<Vec<Attested>, Error> {

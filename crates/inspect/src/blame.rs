@@ -38,6 +38,8 @@ pub struct Change {
     pub row: Option<(Arc<Table>, Row)>,
     /// Whether this is only how the row stood at the oldest version, with no telling who made it so.
     pub is_oldest: bool,
+    /// Whether the commit came in through a recovery.
+    pub is_recovered: bool,
 }
 
 impl Change {
@@ -85,7 +87,13 @@ pub fn blame(
     let has_more = states.len() > limit;
     states.truncate(limit);
     let commits = reader.inspector.commits(&states.iter().map(|(since, _)| *since).collect::<Vec<_>>())?;
-    let change = |((since, row), commit)| Change { commit, row, is_oldest: since == oldest };
+    let last_recovered = reader.inspector.last_recovered()?;
+    let change = |((since, row), commit)| Change {
+        commit,
+        row,
+        is_oldest: since == oldest,
+        is_recovered: since <= last_recovered,
+    };
     Ok(Blame { changes: states.into_iter().zip(commits).map(change).collect(), has_more, has_text_twin })
 }
 

@@ -4,6 +4,7 @@
 //! checks files and histories against digests. Nothing extra is stored for the first two: they read SQLite's
 //! b-trees directly, and only where pages have changed. All of it runs in the client, on a read token.
 
+pub mod action_log;
 mod blame;
 mod diff;
 mod error;

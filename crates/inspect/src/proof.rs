@@ -8,13 +8,15 @@ use std::io::{BufReader, Read};
 
 use pagefold_client::{Attested, Inspector, LogEntry};
 use pagefold_format::header::{self, Header};
-use pagefold_format::proof::{ContentHash, Digest};
-use pagefold_format::{Page, PageNo, PageSet, Shape, Version, free_list, row};
+use pagefold_format::proof::{ContentHash, Digest, ORIGIN};
+use pagefold_format::{Page, PageNo, PageSet, Shape, Timestamp, Version, free_list, pages_above, row, words};
 
 use crate::Error;
 use crate::reader::Reader;
 
 const BUFFER_BYTES: usize = 1 << 20;
+/// How many times are looked up in one request.
+const TIMES_AT_ONCE: usize = 900;
 
 /// Succeeds only if a file is what `export` writes for a commit, apart from SQLite's change counter.
 ///
@@ -94,18 +96,22 @@ impl Chain {
     }
 }
 
-/// Succeeds only if a kept version has this digest, and every kept digest follows from the one before it.
-/// `asked` is the version to be checked next, if that is not the digest's own.
+/// Succeeds only if a kept version has this digest, every kept digest follows from the one before it, and the times
+/// lead to the commits that have them. `asked` is the version to be checked next, if that is not the digest's own,
+/// and `time` is a time that the cluster has said to mean that version.
 pub fn check_chain(
     inspector: &mut Inspector,
     digest: Digest,
     asked: Option<Version>,
+    time: Option<Timestamp>,
 ) -> Result<Chain, Error> {
-    let head = inspector.info().head.version;
+    let (head, mut times) =
+        (inspector.info().head.version, Times::new(inspector.duplicate(), time.zip(asked)));
     let (mut chain, mut later, mut unproved) = (None::<Chain>, None, 0);
     for commit in inspector.history(head, Version(0)) {
         let commit = commit?;
         let version = commit.entry.version;
+        times.add(&commit)?;
         let (Some(proof), Some(own)) = (commit.proof, commit.digest()) else {
             unproved += 1;
             continue;
@@ -113,9 +119,7 @@ pub fn check_chain(
         if let Some((later, _)) =
             later.replace((version, proof.previous)).filter(|(_, previous)| *previous != own)
         {
-            return Err(Error::Disproved(format!(
-                "the history has been rewritten: version {later} does not follow from version {version}"
-            )));
+            return Err(rewritten(format!("version {later} does not follow from version {version}")));
         }
         let skipped = std::mem::take(&mut unproved);
         match &mut chain {
@@ -129,6 +133,11 @@ pub fn check_chain(
             chain.asked = Some(own);
         }
     }
+    if let Some(chain) = &mut chain {
+        times.finish()?;
+        // Only commits from before the chain began may go without digests.
+        chain.unproved += if later.is_some_and(|(_, previous)| previous == ORIGIN) { 0 } else { unproved };
+    }
     chain.ok_or_else(|| {
         Error::Disproved(format!(
             "no kept version has that digest. If it is of version {} or later, the history has been rewritten",
@@ -137,10 +146,91 @@ pub fn check_chain(
     })
 }
 
+fn rewritten(how: String) -> Error {
+    Error::Disproved(format!("the history has been rewritten: {how}"))
+}
+
+/// Holds the cluster's way from a time to a version against the commits' own times, which the digests cover.
+struct Times {
+    inspector: Inspector,
+    /// An answer that the cluster has given, until the commits have gone back to its time.
+    answered: Option<(Timestamp, Version)>,
+    /// The commit that was added last.
+    later: Option<LogEntry>,
+    /// Times that are still to be looked up, and the version that each must mean.
+    due: Vec<(Timestamp, Version)>,
+}
+
+impl Times {
+    fn new(inspector: Inspector, answered: Option<(Timestamp, Version)>) -> Self {
+        Self { inspector, answered, later: None, due: Vec::new() }
+    }
+
+    /// Takes the commits newest first.
+    fn add(&mut self, commit: &Attested) -> Result<(), Error> {
+        let LogEntry { version, time, .. } = commit.entry;
+        if let Some((asked, answer)) = self.answered.take_if(|(asked, _)| time <= *asked)
+            && answer < version
+        {
+            return Err(misdated(asked, answer, version));
+        }
+        let later = self.later.replace(commit.entry);
+        if let Some(later) = later.filter(|later| later.time <= time || later.version <= version) {
+            return Err(rewritten(format!("version {} is not later than version {version}", later.version)));
+        }
+        if let Some((asked, _)) = self.answered.filter(|(_, answer)| *answer == version) {
+            return Err(rewritten(format!(
+                "{} opens version {version}, which came later",
+                words::time(asked)
+            )));
+        }
+        if commit.proof.is_some() {
+            self.due.push((time, version));
+            // Where versions were lost, so were the times.
+            let next = later.filter(|later| later.version == version.next());
+            self.due.extend(next.map(|next| (Timestamp(next.time.0 - 1), version)));
+        }
+        if self.due.len() >= TIMES_AT_ONCE {
+            self.look_up()?;
+        }
+        Ok(())
+    }
+
+    /// Also fails if the commits have ended short of the oldest that can be opened.
+    fn finish(&mut self) -> Result<(), Error> {
+        let oldest = self.look_up()?.max(Version(1));
+        match self.later.filter(|last| last.version > oldest) {
+            Some(last) => {
+                Err(rewritten(format!("the log ends at version {}, and not {oldest}", last.version)))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the oldest version that can be opened, which is the answer for all that has expired meanwhile.
+    fn look_up(&mut self) -> Result<Version, Error> {
+        let times = [Timestamp(0)].into_iter().chain(self.due.iter().map(|(time, _)| *time)).collect();
+        let mut answers = self.inspector.timeline(times)?.into_iter();
+        let oldest = answers.next().unwrap_or_default();
+        for (time, version) in self.due.drain(..) {
+            match answers.next().unwrap_or_default() {
+                answer if answer == version.max(oldest) => {}
+                answer => return Err(misdated(time, answer, version)),
+            }
+        }
+        Ok(oldest)
+    }
+}
+
+fn misdated(time: Timestamp, answer: Version, truth: Version) -> Error {
+    rewritten(format!("{} opens version {answer}, but it was version {truth} then", words::time(time)))
+}
+
 /// Succeeds only if the pages of every version that a chain covers match its digest, and returns how many there are.
 /// `progress` is told the number done.
 ///
-/// It reads the chain's version whole, and goes back from there by the pages that differ.
+/// It reads the chain's version whole, and goes back from there by the pages that differ. On the way it checks what
+/// `diff` and `blame` take on trust: each commit's list of pages, the free pages, and which version wrote each page.
 pub fn check_pages(inspector: Inspector, chain: &Chain, mut progress: impl FnMut(u64)) -> Result<u64, Error> {
     let mut log = inspector.duplicate();
     log.hold(chain.oldest);
@@ -150,10 +240,9 @@ pub fn check_pages(inspector: Inspector, chain: &Chain, mut progress: impl FnMut
         let Some(proof) = commit.proof else { continue };
         let LogEntry { version, shape, .. } = commit.entry;
         if commit.digest() != Some(expected) || content.go_back_to(version, shape)? != proof.content {
-            return Err(Error::Disproved(format!(
-                "the history has been rewritten: version {version} does not match its digest"
-            )));
+            return Err(rewritten(format!("version {version} does not match its digest")));
         }
+        content.check_free_pages(version, shape)?;
         (expected, count) = (proof.previous, count + 1);
         progress(count);
     }
@@ -169,34 +258,72 @@ struct Content {
     /// `None` until the first has been read.
     version: Option<(Version, Shape)>,
     hash: ContentHash,
-    /// Each page in the hash, by the version that wrote it. This finds a change that the commit does not own up to.
+    /// The pages in the hash, and the same by the version that wrote them.
+    pages: PageSet,
     written: BTreeSet<(Version, PageNo)>,
 }
 
 impl Content {
     fn new(inspector: Inspector) -> Self {
-        Self { inspector, version: None, hash: ContentHash::default(), written: BTreeSet::new() }
+        let (version, hash, pages, written) = Default::default();
+        Self { inspector, version, hash, pages, written }
     }
 
     /// Returns that version's content digest.
     fn go_back_to(&mut self, version: Version, shape: Shape) -> Result<Digest, Error> {
-        let mut pages = PageSet::new();
-        if let Some((later, later_shape)) = self.version.replace((version, shape)) {
-            pages = self.inspector.changed(version, later)?;
-            pages.extend(self.written.range((version.next(), PageNo(0))..).map(|(_, page)| page.0));
-            read_pages(&mut self.inspector, &pages, (later, later_shape), |number, written, page| {
-                self.hash.remove(&ContentHash::of_page(number, page));
-                self.written.remove(&(written, number));
-            })?;
-        } else {
-            pages.insert_range(1..=shape.page_count);
-            pages -= self.inspector.free_pages(version)?;
-        }
+        // Of the pages that are read again, those that the later version says were the same in this one.
+        let (mut unchanged, mut unchanged_hash) = (BTreeSet::new(), ContentHash::default());
+        let pages = match self.version.replace((version, shape)) {
+            Some((later, later_shape)) => {
+                let changed = self.inspector.changed(version, later)?;
+                let mut written_since = self.written.range((version.next(), PageNo(0))..);
+                if let Some((writer, page)) = written_since.find(|(_, page)| !changed.contains(page.0)) {
+                    return Err(rewritten(format!(
+                        "version {writer} wrote page {page}, and does not list it"
+                    )));
+                }
+                read_pages(&mut self.inspector, &changed, (later, later_shape), |number, written, page| {
+                    let hash = ContentHash::of_page(number, page);
+                    self.hash.remove(&hash);
+                    self.pages.remove(number.0);
+                    self.written.remove(&(written, number));
+                    if written <= version {
+                        unchanged.insert((written, number));
+                        unchanged_hash.add(&hash);
+                    }
+                })?;
+                changed
+            }
+            None => pages_above(0, shape.page_count) - self.inspector.free_pages(version)?,
+        };
         read_pages(&mut self.inspector, &pages, (version, shape), |number, written, page| {
-            self.hash.add(&ContentHash::of_page(number, page));
+            let hash = ContentHash::of_page(number, page);
+            self.hash.add(&hash);
+            self.pages.insert(number.0);
             self.written.insert((written, number));
+            if unchanged.remove(&(written, number)) {
+                unchanged_hash.remove(&hash);
+            }
         })?;
+        if unchanged_hash != ContentHash::default() {
+            return Err(rewritten(format!(
+                "a page that was written after version {version} is dated earlier"
+            )));
+        }
         Ok(self.hash.digest(&shape))
+    }
+
+    /// An export blanks the free pages, and `diff` passes over them.
+    fn check_free_pages(&mut self, version: Version, shape: Shape) -> Result<(), Error> {
+        let unused = pages_above(0, shape.page_count) - &self.pages;
+        let mut disputed = unused ^ self.inspector.free_pages(version)?;
+        disputed.remove(shape.page_size.lock_page().0);
+        match disputed.min() {
+            Some(page) => {
+                Err(rewritten(format!("version {version} is wrong about whether page {page} is free")))
+            }
+            None => Ok(()),
+        }
     }
 }
 

@@ -1,8 +1,10 @@
 //! What changed, when and by whom, with proof: `diff`, `blame`, `log`, `verify` and the console.
 
+mod cluster_log;
 mod console;
 mod cost;
 mod explanations;
+mod forgery;
 mod hostile_text;
 mod load;
 mod proof;

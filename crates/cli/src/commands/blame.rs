@@ -59,7 +59,9 @@ pub fn origin(change: &Change) -> Value {
     let Author { subject, note } =
         if change.is_oldest { Author::default() } else { change.commit.author.clone() };
     let entry = &change.commit.entry;
-    json!({"version": entry.version, "time": output::time(entry.time), "subject": subject, "note": note})
+    let origin =
+        json!({"version": entry.version, "time": output::time(entry.time), "subject": subject, "note": note});
+    output::marked(origin, change.is_recovered)
 }
 
 fn with_row(change: &Change) -> Value {

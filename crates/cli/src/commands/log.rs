@@ -1,6 +1,7 @@
 use anyhow::bail;
-use pagefold_client::{Admin, At, Attested, Name};
+use pagefold_client::{Admin, At, Attested, Inspector, Name};
 use pagefold_format::{Timestamp, Version};
+use pagefold_inspect::action_log::{ActionLog, Entry};
 
 use crate::options::{When, admin, parse_moment};
 use crate::output::{self, Format};
@@ -37,7 +38,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let limit = args.limit.unwrap_or(if args.since.is_some() { usize::MAX } else { DEFAULT_LIMIT });
     let mut rows = match args.name.as_ref().filter(|_| !args.cluster) {
         Some(name) => {
-            commits(&admin()?, name, &args, limit.saturating_add(1))?.iter().map(output::commit).collect()
+            let mut inspector = admin()?.inspect(name.as_str())?;
+            let (commits, last_recovered) =
+                (commits(&mut inspector, &args, limit.saturating_add(1))?, inspector.last_recovered()?);
+            commits.iter().map(|commit| output::commit(commit, last_recovered)).collect()
         }
         None => actions(&admin()?, &args)?,
     };
@@ -50,8 +54,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn commits(admin: &Admin, name: &Name, args: &Args, limit: usize) -> anyhow::Result<Vec<Attested>> {
-    let mut inspector = admin.inspect(name.as_str())?;
+fn commits(inspector: &mut Inspector, args: &Args, limit: usize) -> anyhow::Result<Vec<Attested>> {
     let head = inspector.info().head.version;
     let newest = match (args.until, args.from.at()) {
         (Some(At::Time(time)), _) => inspector.timeline(vec![time])?.pop().unwrap_or(head),
@@ -86,9 +89,14 @@ fn actions(admin: &Admin, args: &Args) -> anyhow::Result<Vec<serde_json::Value>>
         Some(At::Version(_)) => bail!("the cluster's log has no versions; give a time"),
     };
     let until = time(args.until, u64::MAX)?;
-    let mut actions = admin.actions(time(args.since, 0)?)?;
-    actions.retain(|action| {
-        action.time <= until && args.name.as_ref().is_none_or(|name| *name == action.database)
-    });
-    Ok(actions.iter().map(output::action).collect())
+    let log = ActionLog::read(admin, time(args.since, 0)?)?;
+    log.damaged()
+        .for_each(|name| output::complain(format!("{name} is damaged, so its entries are missing here")));
+    let entries =
+        log.entries().into_iter().filter(|it| it.action.time <= until && is_about(it, args.name.as_ref()));
+    Ok(entries.map(|entry| output::action(&entry)).collect())
+}
+
+pub fn is_about(entry: &Entry, database: Option<&Name>) -> bool {
+    database.is_none_or(|database| entry.action.databases().any(|name| name == database.as_str()))
 }

@@ -2,19 +2,25 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use pagefold_client::{At, Attested, Inspector, Name};
+use pagefold_client::{Admin, At, Attested, Inspector, Name, ProtocolVersion};
+use pagefold_format::Timestamp;
 use pagefold_format::proof::Digest;
+use pagefold_inspect::action_log::{ActionLog, Coverage};
 use pagefold_inspect::proof::{Chain, check_chain, check_file, check_pages};
 
 use crate::options::{When, admin};
-use crate::output::{self, print};
+use crate::output::{self, Format, print};
 use crate::source::{SIDE_FILES, with_suffix};
 
 /// Check one version against the digest of its commit: as the pack store has it, or as a file does
 #[derive(clap::Args)]
 pub struct Args {
     /// The database
-    name: Name,
+    #[arg(required_unless_present = "cluster")]
+    name: Option<Name>,
+    /// Check the cluster's log instead, and print its digest. With --digest, check that it still has all that it had
+    #[arg(long, conflicts_with_all = ["name", "file", "all", "at", "version"])]
+    cluster: bool,
     /// Succeed only if this export is that version
     #[arg(long)]
     file: Option<PathBuf>,
@@ -22,20 +28,23 @@ pub struct Args {
     /// digest's, unless you name an earlier one
     #[arg(long)]
     digest: Option<Digest>,
-    /// Also check the pages of every version that the digest covers, which reads the whole history
+    /// Also check all else that `at`, `diff` and `blame` rest on, for every version that the digest covers. This reads
+    /// the whole history
     #[arg(long, requires = "digest")]
     all: bool,
     #[command(flatten)]
     when: When,
 }
 
-pub fn run(Args { name, file, digest, all, when }: Args) -> anyhow::Result<()> {
+pub fn run(Args { name, cluster, file, digest, all, when }: Args) -> anyhow::Result<()> {
     let admin = admin()?;
+    let Some(name) = name.filter(|_| !cluster) else { return verify_action_log(&admin, digest) };
     let mut inspector = admin.inspect(name.as_str())?;
     let verifying = output::spinner("verifying");
     let located = inspector.locate(when.at())?.version;
     let asked = (when.at() != At::Latest).then_some(located);
-    let chain = digest.map(|digest| check_chain(&mut inspector, digest, asked)).transpose()?;
+    let time = if let At::Time(time) = when.at() { Some(time) } else { None };
+    let chain = digest.map(|digest| check_chain(&mut inspector, digest, asked, time)).transpose()?;
     let version = asked.or(chain.as_ref().map(|chain| chain.version)).unwrap_or(located);
     let commit = inspector.commit(version)?;
     if let Some(chain) = &chain {
@@ -46,6 +55,10 @@ pub fn run(Args { name, file, digest, all, when }: Args) -> anyhow::Result<()> {
             chain.version
         );
     }
+    let has_checked_indexes = all && inspector.owner_version()? >= ProtocolVersion::V4;
+    if has_checked_indexes {
+        admin.verify_indexes(name.as_str())?;
+    }
     let versions_read = match chain.as_ref().filter(|_| all) {
         Some(chain) => {
             let progress = |count| verifying.set_message(format!("verified {count} versions"));
@@ -53,6 +66,7 @@ pub fn run(Args { name, file, digest, all, when }: Args) -> anyhow::Result<()> {
         }
         None => None,
     };
+    let last_recovered = inspector.last_recovered()?;
     let (size, checksum) = (output::size(commit.entry.shape.file_size()), commit.entry.checksum);
     if let Some(file) = &file {
         drop(verifying);
@@ -69,14 +83,40 @@ pub fn run(Args { name, file, digest, all, when }: Args) -> anyhow::Result<()> {
         None if file.is_some() => print("That version has no digest, so every page was compared.")?,
         None => {}
     }
-    let Some(Chain { version, oldest, unproved, .. }) = chain else { return Ok(()) };
-    print(format!("The digests of versions {oldest} to {version} lead to the one that you gave."))?;
+    let Some(Chain { version: newest, oldest, unproved, .. }) = chain else { return Ok(()) };
+    print(format!("The digests of versions {oldest} to {newest} lead to the one that you gave."))?;
+    if version == newest && time.is_some_and(|time| time > commit.entry.time) {
+        print("Only a later digest can show that no other commit came before the time that you gave.")?;
+    }
+    if last_recovered > newest {
+        print(format!(
+            "The commits after those, up to version {last_recovered}, came in through a recovery."
+        ))?;
+    }
+    if all && !has_checked_indexes {
+        print("The database's server has an earlier release, which cannot check the history's indexes.")?;
+    }
     match versions_read {
         Some(count) => print(format!("The pages of all {count} match their digests."))?,
         None => print("The pages of the other versions were not read; --all checks those too.")?,
     }
     ensure!(unproved == 0, "{unproved} commits among those have no digest, because packs were damaged then");
     Ok(())
+}
+
+fn verify_action_log(admin: &Admin, written_down: Option<Digest>) -> anyhow::Result<()> {
+    let (newest, log) = (admin.digest_action_log()?, ActionLog::read(admin, Timestamp(0))?);
+    log.damaged().for_each(|name| output::complain(format!("{name} is damaged")));
+    if let Some(digest) = written_down {
+        let Coverage { count, backdated } = log.check(digest)?;
+        print(format!("The {count} entries that your digest covers are as they were."))?;
+        if !backdated.is_empty() {
+            print("These are dated among them, but were added later:")?;
+            Format { json: false }.rows(backdated.iter().map(output::action).collect())?;
+        }
+    }
+    print(format!("The digest of the cluster's log is now {newest}."))?;
+    print(format!("It covers {} entries, of {}.", log.check(newest)?.count, log.entries().len()))
 }
 
 fn compare(inspector: Inspector, commit: &Attested, path: &Path) -> anyhow::Result<()> {

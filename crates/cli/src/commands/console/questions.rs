@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use pagefold_client::{Admin, Inspector, Name};
 use pagefold_format::{Timestamp, Version};
+use pagefold_inspect::action_log::ActionLog;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::commands::top::Sample;
-use crate::commands::{hot, status};
+use crate::commands::{hot, log, status};
 use crate::options::parse_moment;
 use crate::output;
 
@@ -59,16 +60,18 @@ impl Question {
             Self::Timeline { database, since, until } => timeline(inspect(database)?, since, until)?,
             Self::Commits { database, newest } => {
                 let mut inspector = inspect(database)?;
+                let last_recovered = inspector.last_recovered()?;
                 let commits = inspector.history(newest, Version(0)).take(COMMITS_ON_A_PAGE + 1);
                 commits
-                    .map(|commit| commit.map(|commit| output::commit(&commit)))
+                    .map(|commit| commit.map(|commit| output::commit(&commit, last_recovered)))
                     .collect::<Result<_, _>>()?
             }
             Self::Actions { database } => {
-                let actions = admin.actions(Timestamp(0))?;
-                let wanted =
-                    actions.iter().filter(|it| database.as_ref().is_none_or(|name| *name == it.database));
-                wanted.take(MOST_ACTIONS).map(output::action).collect()
+                let log = ActionLog::read(admin, Timestamp(0))?;
+                let entries = log.entries();
+                let wanted = entries.iter().filter(|entry| log::is_about(entry, database.as_ref()));
+                let entries: Value = wanted.take(MOST_ACTIONS).map(output::action).collect();
+                json!({"entries": entries, "damaged": Value::from_iter(log.damaged())})
             }
             Self::Status => status::seen_by_servers(admin)?.iter().map(status::row).collect(),
             Self::Top => {
@@ -94,7 +97,7 @@ fn moment(mut inspector: Inspector, at: &str) -> anyhow::Result<Value> {
         None => None,
     };
     Ok(json!({
-        "commit": output::commit(&inspector.commit(version)?),
+        "commit": output::commit(&inspector.commit(version)?, inspector.last_recovered()?),
         "previous": previous,
         "head": info.head.version.max(version),
         "oldest": info.oldest,

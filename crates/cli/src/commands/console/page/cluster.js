@@ -2,7 +2,7 @@
 
 import {
   ask, badge, card, changed, count, failure, h, link, message, numeric, orDash, plural, quiet, row, size, slim,
-  spacer, table, td, time, title,
+  spacer, subject, table, td, time, title,
 } from "./parts.js";
 
 const PAGE = 100;
@@ -36,13 +36,14 @@ export async function actionsView() {
   return [title("Admin log", quiet("No token can erase it.")), actionsCard(await ask("actions"))];
 }
 
-export function actionsCard(actions) {
+export function actionsCard({ entries, damaged }) {
   const tone = (outcome) => ({ done: "good", requested: "" })[outcome] ?? "bad";
-  const rows = actions.map((it) =>
-    h("tr", null, slim(time(it.time)), td(orDash(it.subject)), td(h("strong", null, it.action)), td(databaseLink(it.database)),
+  const rows = entries.map((it) =>
+    h("tr", null, slim(time(it.time)), td(subject(it)), td(h("strong", null, it.action)), td(databaseLink(it.database)),
       td(it.detail), td(badge(tone(it.outcome), it.outcome))));
-  if (!rows.length) return card(message("No admin has dropped, restored, forked, held or set anything."));
-  return card(table(["Time (UTC)", "Who", "Action", "Database", "Detail", "Outcome"], rows));
+  const losses = damaged.map((name) => h("p.error", null, `${name} is damaged, so its entries are missing here.`));
+  if (!rows.length && !losses.length) return card(message("No admin has dropped, restored, forked, held or set anything."));
+  return card(losses, table(["Time (UTC)", "Who", "Action", "Database", "Detail", "Outcome"], rows));
 }
 
 export async function clusterView(fields) {

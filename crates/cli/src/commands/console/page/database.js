@@ -3,7 +3,7 @@
 import { actionsCard } from "./cluster.js";
 import {
   ask, badge, button, card, changed, count, form, go, h, later, link, message, numeric, orDash, plural, quiet, row, run,
-  size, slim, spacer, table, td, time, title, token,
+  size, slim, spacer, subject, table, td, time, title, token,
 } from "./parts.js";
 import { microseconds, timeline } from "./timeline.js";
 
@@ -67,7 +67,7 @@ function facts(commit) {
   const fact = (name, content) => h("div", null, h("dt", null, name), h("dd", null, content));
   return h("dl.facts", null,
     fact("Committed", commit.time),
-    fact("By", orDash(commit.subject)),
+    fact("By", subject(commit)),
     fact("Note", orDash(commit.note)),
     fact("Size", size(commit.size)),
     fact("Digest", commit.digest ? h("code", null, commit.digest) : orDash(null)));
@@ -177,7 +177,7 @@ function rowTab({ database, fields, number }) {
   const keyInput = (part) => h("input", { name: "key", value: part, size: 16, "aria-label": "Part of the key" });
   const keyInputs = h("label", null, "Key", (key.length ? key : [""]).map(keyInput));
   const line = (it) =>
-    h(`tr.${it.change}`, null, slim(changeBadge(it.change)), slim(commitLink(it.version)), slim(time(it.time)), td(orDash(it.subject)), td(orDash(it.note)),
+    h(`tr.${it.change}`, null, slim(changeBadge(it.change)), slim(commitLink(it.version)), slim(time(it.time)), td(subject(it)), td(orDash(it.note)),
       it.cells.map((pair) => comparedCell(pair, it.change)));
   const result = ({ columns, entries, next }) => card(
     row(h("h2", null, `${name} ${key.join(", ")}`), quiet(`${plural(entries.length, "change")}, newest first`), spacer(),
@@ -199,7 +199,7 @@ const commitLink = (version) => link({ ...LOCAL, view: "compare", at: version },
 
 function commitsTab({ database, version, fields, number }) {
   const line = (it) =>
-    h("tr", null, slim(commitLink(it.version)), slim(time(it.time)), td(orDash(it.subject)), td(orDash(it.note)), numeric(it.pages_changed),
+    h("tr", null, slim(commitLink(it.version)), slim(time(it.time)), td(subject(it)), td(orDash(it.note)), numeric(it.pages_changed),
       slim(it.digest ? h("code", { title: it.digest }, `${it.digest.slice(0, 16)}…`) : orDash(null)));
   const result = (commits) => card(
     row(h("h2", null, "Commits"), quiet("Choose one to see what it changed."), spacer(),

@@ -104,6 +104,8 @@ export const td = (...children) => h("td", null, children);
 export const slim = (...children) => h("td.slim", null, children);
 export const numeric = (content) => h("td.number", null, typeof content === "number" ? count(content) : content);
 export const orDash = (text) => (text == null ? quiet("–") : h("bdi", null, text));
+// Who made a commit or an entry of the log. Nothing else may show a subject.
+export const subject = (it) => [orDash(it.subject), it.recovered === true && [" ", h("span.badge.warn", { title: "Only whoever ran the recovery vouches for this." }, "recovered")]];
 
 export const count = (number) => number.toLocaleString("en-US");
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
