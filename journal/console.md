@@ -15,6 +15,9 @@ blobs is a single instruction that runs for hours. Its limit on memory is for th
 another's. A child has its own limit and can be killed. `diff` and `blame` run there too, since a database's writer chooses how
 large its rows are. The price is a process and a cold cache for each query.
 
+**Each token has a share.** With one queue for eight places, forty endless queries from one tenant made another's `SELECT 1` wait
+30 s and fail. A token now gets a quarter of the places, and its surplus waits in a queue of its own. That query takes under a second.
+
 **The timeline reads no commits.** Versions are consecutive, so the number of commits in a bar is the difference of the versions at
 its ends. That is 121 lookups for any length of history.
 

@@ -61,3 +61,5 @@ An entry is written before its action, so that a crash can't leave an action unr
 size, but an operator must be able to drop a database when the disk is full or the pack store is down. The commit store alone is
 small, and is lost in the disasters that the pack store survives. So entries start in the one and move to the other within about
 20 s. A tenant may have 2,000 waiting at a server, and then waits itself.
+
+[trust.md](trust.md) has what these digests failed to catch at first, and how the log came to be chained.
