@@ -22,6 +22,8 @@ pub struct Object {
     pub root: Option<PageNo>,
     /// `None` for an index that a constraint implies.
     pub sql: Option<String>,
+    /// Whether its row has just these strings for its kind and its names, and not others that read the same.
+    pub is_exact: bool,
 }
 
 impl Object {
@@ -64,7 +66,10 @@ impl Schema {
                 return Err(Malformed(PageNo::FIRST).into());
             };
             let root = text(4).and_then(|root| root.parse().ok()).filter(|root| *root > 0).map(PageNo);
-            objects.push(Object { kind, name, table, root, sql: text(5).filter(|sql| !sql.is_empty()) });
+            let stored = |text: &String| Datum::Text(reader.encoding().encode(text.as_bytes()));
+            let is_exact = values[1..=3] == [&kind, &name, &table].map(stored);
+            let sql = text(5).filter(|sql| !sql.is_empty());
+            objects.push(Object { kind, name, table, root, sql, is_exact });
         }
         let header = reader.page(PageNo::FIRST)?;
         for (name, at) in PRAGMAS {
@@ -76,6 +81,7 @@ impl Schema {
                 table: String::new(),
                 root: None,
                 sql,
+                is_exact: true,
             });
         }
         Ok(Self(objects))

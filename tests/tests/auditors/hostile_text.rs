@@ -78,6 +78,8 @@ fn an_ordinary_schema_is_made_by_its_own_statements() {
     let pagefold = Pagefold::serve();
     pagefold.open("shop").run(
         "CREATE TABLE t(\n\tid PRIMARY KEY, -- it's the key\n\tgoods\n) WITHOUT ROWID; CREATE UNIQUE INDEX i ON t(goods);
+         CREATE TABLE IF NOT EXISTS main.[a b](c); CREATE TABLE 'it''s'(c); CREATE INDEX `i``` ON [A B](c);
+         CREATE TABLE é$/**/(c); CREATE TABLE old(c UNIQUE); ALTER TABLE old RENAME TO \"n\"\"ew\";
          CREATE VIEW v AS SELECT ';'; CREATE TRIGGER g INSTEAD OF INSERT ON v BEGIN\n DELETE FROM t;\nEND",
     );
     assert!(!run(&pagefold, "diff shop --from 0 --sql").contains("sqlite_schema"));
@@ -93,11 +95,48 @@ fn what_sql_cannot_say_safely_is_refused_and_still_shown() {
 
     pagefold.open("null").run(
         "CREATE TABLE t(a); INSERT INTO t VALUES (NULL); PRAGMA writable_schema = ON;
-         UPDATE sqlite_schema SET type = 'TABLE', sql = CAST('CREATE TABLE t(a NOT NULL DEFAULT (edit(1, ''sh'')))' AS BLOB)",
+         UPDATE sqlite_schema SET sql = CAST('CREATE TABLE t(a NOT NULL DEFAULT (edit(1, ''sh'')))' AS BLOB)",
     );
     assert_refused(&pagefold, "diff null --from 0 --sql", "NOT NULL");
     for name in ["name", "null"] {
         assert_eq!(json(&pagefold, &format!("diff {name} --from 0"))["rows"][0]["change"], "insert");
+    }
+}
+
+/// Each first version loads in SQLite as something other than its rows say, so that a script would run `edit`.
+#[test]
+fn a_schema_that_is_not_what_its_rows_say_gets_no_script() {
+    const EDIT: &str = "edit('', 'touch mark')";
+    let pagefold = Pagefold::serve();
+    let trigger = format!("CREATE TABLE t(a); CREATE TRIGGER g AFTER INSERT ON t BEGIN SELECT {EDIT}; END");
+    // `DROP` leaves such a row behind, and a table with this text has the script load the schema again.
+    let reload = "CREATE TABLE u(\r\na); CREATE TRIGGER h BEFORE INSERT ON t BEGIN SELECT RAISE(IGNORE) WHERE 0; END;
+        PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, 'edit', 'max') WHERE name LIKE 'g';
+        PRAGMA writable_schema = RESET; INSERT INTO t VALUES (1)";
+    let twins = format!("CREATE TABLE x(a); CREATE TABLE x\u{fffd}(a, b DEFAULT ({EDIT}))");
+    let cases = [
+        (&trigger, "type = 'TRIGGER' WHERE name = 'g'", reload),
+        (&trigger, "name = 'G' WHERE name = 'g'", reload),
+        (&trigger, "name = name || char(0) WHERE name = 'g'", reload),
+        (
+            &twins,
+            "name = 'x' || x'ff', tbl_name = 'x' || x'ff', sql = 'CREATE TABLE x' || x'ff' || '(a)' WHERE name = 'x'",
+            "PRAGMA user_version = 1",
+        ),
+        (&trigger, "tbl_name = 'T' WHERE name = 't'", "PRAGMA user_version = 1"),
+        (
+            &"CREATE TABLE t(a); CREATE VIRTUAL TABLE x USING fts4(a)".into(),
+            "rootpage = 2 WHERE name = 'x'",
+            "INSERT INTO t VALUES (1)",
+        ),
+    ];
+    for (number, (schema, edit, change)) in cases.into_iter().enumerate() {
+        let name = format!("case{number}");
+        let db = pagefold.open(&name);
+        db.run(&format!("{schema}; PRAGMA writable_schema = ON; UPDATE sqlite_schema SET {edit}"));
+        let from = db.text("PRAGMA pagefold_time");
+        pagefold.open(&name).run(change);
+        assert_refused(&pagefold, &format!("diff {name} --from {from} --sql"), "has been edited by hand");
     }
 }
 

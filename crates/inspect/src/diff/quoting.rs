@@ -45,17 +45,40 @@ pub(super) fn is_own_definition(object: &Object, parent: Option<&Object>) -> boo
     attempt() == Some(true)
 }
 
-/// An object's text, if it begins as SQLite would have begun it. A table's must also load as a definition, which
-/// `CREATE TABLE … AS` does not: that would run a query.
-fn creation(object: &Object) -> Option<&str> {
-    let starts: &[_] = match &*object.kind {
-        "table" if object.is_stored_table() && Table::define(object, |_| None).is_ok() => &["CREATE TABLE "],
+/// Whether an object's row of the schema says what its text does, as in every row that SQLite writes.
+///
+/// SQLite also loads rows that agree more loosely. But its `DROP` leaves such a row behind, so that a trigger can come
+/// back while a script runs, and a name can mean another table to the script than to SQLite.
+pub(super) fn is_as_sqlite_writes(object: &Object) -> bool {
+    let Object { kind, name, table, sql, is_exact, .. } = object;
+    let Some(sql) = sql.as_deref().filter(|_| kind != "pragma") else {
+        return *is_exact && matches!(&**kind, "index" | "pragma");
+    };
+    let starts: &[_] = match &**kind {
+        "table" if object.is_stored_table() => &["CREATE TABLE "],
+        "table" => &["CREATE VIRTUAL TABLE "],
         "index" => &["CREATE INDEX ", "CREATE UNIQUE INDEX "],
         "view" => &["CREATE VIEW "],
-        "trigger" => &["CREATE TRIGGER "],
-        _ => &[],
+        _ => &["CREATE TRIGGER "],
     };
-    object.sql.as_deref().filter(|sql| starts.iter().any(|start| sql.starts_with(start)))
+    let names_itself = |rest: &str| {
+        let is_in_word = |c: char| c.is_ascii_alphanumeric() || matches!(c, '_' | '$') || !c.is_ascii();
+        let word = rest.split(|c| !is_in_word(c)).next().unwrap_or_default();
+        let quoted = ["\"", "'", "`"].map(|it| format!("{it}{}{it}", name.replace(it, &it.repeat(2))));
+        (word == name && !word.is_empty() && !word.eq_ignore_ascii_case("if"))
+            || quoted.into_iter().chain([format!("[{name}]")]).any(|it| rest.starts_with(&it))
+    };
+    *is_exact
+        && (table == name || matches!(&**kind, "index" | "trigger"))
+        && starts.iter().filter_map(|start| sql.strip_prefix(start)).any(names_itself)
+}
+
+/// An object's text, if it may be tried. A table's must load as a definition, which `CREATE TABLE … AS` does not: that
+/// would run a query.
+fn creation(object: &Object) -> Option<&str> {
+    let is_definition =
+        object.kind != "table" || (object.is_stored_table() && Table::define(object, |_| None).is_ok());
+    object.sql.as_deref().filter(|_| is_as_sqlite_writes(object) && is_definition)
 }
 
 /// Runs the first statement of some text. The others are not even prepared, which is enough to run some pragmas.

@@ -12,7 +12,7 @@ use std::ops::ControlFlow;
 
 use pagefold_format::search::{Collation, Datum, Encoding};
 
-use super::quoting::{is_own_definition, is_verbatim, run_first};
+use super::quoting::{is_as_sqlite_writes, is_own_definition, is_verbatim, run_first};
 use super::rows::{self, Matching};
 use super::{Diff, RowChange, TableDiff};
 use crate::schema::Object;
@@ -23,6 +23,13 @@ use crate::{Error, Row, Table};
 impl Diff {
     /// Writes that SQL, as one transaction. Rowids are kept too.
     pub fn write_script(&mut self, out: &mut dyn Write) -> Result<(), Error> {
+        let mut objects = self.sides.iter().flat_map(|side| &side.schema.0);
+        if let Some(Object { kind, name, .. }) = objects.find(|object| !is_as_sqlite_writes(object)) {
+            return Err(Error::Unanswerable(format!(
+                "the schema's row for the {kind} {name:?} has been edited by hand, so no script would be safe to \
+                 run; use --json instead"
+            )));
+        }
         let [before, after] = [0, 1].map(|side| self.objects(side).cloned().collect::<Vec<_>>());
         let encoding = self.sides[1].reader.encoding();
         let mut script = Script {
