@@ -6,7 +6,8 @@ use pagefold_format::Version;
 use parking_lot::Mutex;
 
 use crate::layer::Kind;
-use crate::{Error, History};
+use crate::manifest::Manifest;
+use crate::{Error, Gap, History};
 
 impl History {
     /// Reads every layer, and fails unless the layers' indexes and the manifest are true to the commits in them.
@@ -37,18 +38,29 @@ impl History {
                 return Err(forged(format!("a false copy of commit {}", copy.version)));
             }
         }
-        for gap in manifest.extras.gaps.iter().filter(|gap| gap.after >= manifest.floor.version) {
-            let before = self.commit_up_to(Version(gap.resumes.0 - 1)).await?;
-            let after = self.commit_up_to(gap.resumes).await?;
-            let Some((before, after)) = before.zip(after) else { continue };
-            // A backup puts one before a base even if it has missed no version.
-            let is_missed = gap.after.next() < gap.resumes
-                || manifest.layers.iter().any(|it| it.kind == Kind::Base && it.first == gap.resumes);
-            let fits = before.version == gap.after && before.time <= gap.through && gap.resumed <= after.time;
-            if !(is_missed && fits) {
+        for gap in &manifest.extras.gaps {
+            if !self.hides_nothing(gap, &manifest).await? {
                 return Err(forged(format!("a false gap after version {}", gap.after)));
             }
         }
         Ok(())
+    }
+
+    /// Whether a gap lies between two neighbouring commits, or before all that are kept.
+    async fn hides_nothing(&self, gap: &Gap, manifest: &Manifest) -> Result<bool, Error> {
+        if gap.after < manifest.floor.version {
+            return Ok(gap.resumes <= manifest.floor.version && gap.resumed <= manifest.floor.time);
+        }
+        let before = self.commit_up_to(Version(gap.resumes.0 - 1)).await?;
+        let after = self.commit_up_to(gap.resumes).await?;
+        // They have been collected meanwhile.
+        let Some((before, after)) = before.zip(after) else { return Ok(true) };
+        // A backup puts one before a base even if it has missed no version.
+        let is_missed = gap.after.next() < gap.resumes
+            || manifest.layers.iter().any(|it| it.kind == Kind::Base && it.first == gap.resumes);
+        Ok(is_missed
+            && before.version == gap.after
+            && before.time <= gap.through
+            && gap.resumed <= after.time)
     }
 }

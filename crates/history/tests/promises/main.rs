@@ -4,6 +4,7 @@ mod checkpoints;
 mod collection;
 mod faults;
 mod follower;
+mod forgery;
 mod log;
 mod model;
 mod proof;
