@@ -49,17 +49,17 @@ pub struct Actions {
     clock: Arc<dyn Clock>,
     /// How many entries each tenant has made here since they were last archived.
     gathered: Mutex<HashMap<Scope, u32>>,
-    /// The batches that each subject has recovered here, until the chain has taken them in.
-    recovered: Mutex<HashMap<Option<Label>, Vec<Digest>>>,
+    /// The subjects that have been logged as recovering entries here since then.
+    recovering: Mutex<HashSet<Option<Label>>>,
     recorded: Notify,
 }
 
 impl Actions {
     pub fn new(groups: Arc<Groups>, packs: Arc<dyn PackStore>, clock: Arc<dyn Clock>) -> Self {
         let records = groups.first().records.clone();
-        let (batches, (gathered, recovered, recorded)) =
+        let (batches, (gathered, recovering, recorded)) =
             (Batches::new(records.clone(), packs), Default::default());
-        Self { records, groups, batches, clock, gathered, recovered, recorded }
+        Self { records, groups, batches, clock, gathered, recovering, recorded }
     }
 
     /// Logs an action, and then carries it out. It is refused if it cannot be logged.
@@ -124,7 +124,7 @@ impl Actions {
     pub async fn recover(&self, grant: &Grant, name: &str, content: &[u8]) -> Result<(), Refusal> {
         let Some(batch) = self.batches.if_new(name, content).await? else { return Ok(()) };
         let (subject, put) = (subject_of(grant), self.batches.put_recovered(&batch));
-        let is_logged = self.recovered.lock().contains_key(&subject);
+        let is_logged = self.recovering.lock().contains(&subject);
         if is_logged {
             put.await?;
         } else {
@@ -132,7 +132,7 @@ impl Actions {
                 (NO_DATABASE.parse().expect("it is a name"), "entries of another log".into());
             self.record(grant, &database, "recover", detail, put).await?;
         }
-        self.recovered.lock().entry(subject).or_default().push(batch.digest());
+        self.recovering.lock().insert(subject);
         self.recorded.notify_one();
         Ok(())
     }
@@ -140,10 +140,7 @@ impl Actions {
     /// The digest of the log with every entry so far. Every server must have this release.
     pub async fn digest(&self) -> Result<Digest, Refusal> {
         self.archive().await?;
-        match self.batches.head().await? {
-            Some(head) => Ok(head),
-            None => self.batches.append(&[], &[]).await,
-        }
+        self.batches.digest().await
     }
 
     /// Some of the entries that a scope covers, and where to go on.
@@ -201,6 +198,7 @@ impl Actions {
     }
 
     async fn archive(&self) -> Result<(), Refusal> {
+        self.recovering.lock().clear();
         loop {
             let actions = self.key(Timestamp(0), 0).following(MAX_ENTRIES).await?;
             self.add_batch(&actions).await?;
@@ -217,21 +215,13 @@ impl Actions {
     }
 
     async fn add_batch(&self, actions: &[Action]) -> Result<(), Refusal> {
-        let recovered: Vec<_> = self.recovered.lock().values().flatten().copied().collect();
-        if actions.is_empty() && recovered.is_empty() {
-            return Ok(());
+        if actions.is_empty() {
+            Ok(())
+        } else if self.groups.upgrade().is_complete(ProtocolVersion::V4) {
+            self.batches.append(actions, &[]).await.map(drop)
+        } else {
+            self.batches.put_unchained(actions).await
         }
-        if self.groups.upgrade().is_complete(ProtocolVersion::V4) || self.batches.head().await?.is_some() {
-            self.batches.append(actions, &recovered).await?;
-        } else if !actions.is_empty() {
-            self.batches.put_unchained(actions).await?;
-        }
-        let chained: HashSet<_> = recovered.into_iter().collect();
-        self.recovered.lock().retain(|_, digests| {
-            digests.retain(|digest| !chained.contains(digest));
-            !digests.is_empty()
-        });
-        Ok(())
     }
 
     async fn store(&self, action: &Action) -> Result<(), Refusal> {

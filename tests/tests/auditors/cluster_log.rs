@@ -5,6 +5,8 @@ use std::path::PathBuf;
 
 use pagefold_client::{Action, Admin, Client, Error, Outcome, Settings};
 use pagefold_format::Timestamp;
+use pagefold_format::proof::Digest;
+use pagefold_protocol::audit::Batch;
 use pagefold_protocol::recovery::Request;
 use pagefold_tests::*;
 use serde_json::{Value, json};
@@ -23,10 +25,10 @@ fn objects(pagefold: &Pagefold) -> Vec<PathBuf> {
     all
 }
 
-/// An object as the previous release wrote it, under a name that sorts first.
+/// An object as the previous release wrote it.
 fn unchained(actions: &[Action]) -> (String, Vec<u8>) {
     let content = postcard::to_extend(actions, b"PGFACTS1".to_vec()).unwrap();
-    (format!("actions/{:016x}-{:016x}", 1, xxh3_64(&content)), content)
+    (format!("actions/{:016x}-{:016x}", actions[0].time.0, xxh3_64(&content)), content)
 }
 
 /// A server with one entry in its log, and that entry with other words.
@@ -56,6 +58,72 @@ fn a_recovery_can_add_only_entries_that_say_so_and_hides_none() {
     assert_eq!(log[2]["outcome"], "done");
     assert!(run(&pagefold, &format!("verify --cluster --digest {written_down}")).contains("added later"));
     assert!(run(&pagefold, "verify --cluster").contains("covers 4 entries, of 4"));
+}
+
+/// An object as this release writes it.
+fn chained(batch: &Batch) -> Vec<u8> {
+    postcard::to_extend(batch, b"PGFACTS2".to_vec()).unwrap()
+}
+
+fn recover(admin: &Admin, batch: &Batch) {
+    let content = chained(batch);
+    let name = format!("actions/0-{:016x}", xxh3_64(&content));
+    admin.recovery_step(Request::Upload { name, part: 0, is_last: true, content: content.into() }).unwrap();
+}
+
+#[test]
+fn a_recovered_batch_is_not_overwritten_by_one_with_the_same_checksum() {
+    let (pagefold, admin, twin) = with_twin();
+    // In an input of 97 to 128 bytes, XXH3 multiplies the two halves of bytes 32 to 48, each XORed with a part of its
+    // public secret. If the first equals its part, the second counts for nothing.
+    const SECRET: [u8; 8] = [0x3c, 0x28, 0x52, 0xbb, 0x91, 0xc3, 0x00, 0xcb];
+    let template = Action { time: Timestamp(1), nonce: 1, subject: None, detail: String::new(), ..twin };
+    let batches = [1, 2].map(|other| {
+        let previous = vec![Digest::from([0; 32]); 3];
+        let mut content = chained(&Batch { actions: vec![template.clone()], previous });
+        content[32..40].copy_from_slice(&SECRET);
+        content[40] = other;
+        postcard::from_bytes::<Batch>(&content[8..]).unwrap()
+    });
+    assert_eq!(xxh3_64(&chained(&batches[0])), xxh3_64(&chained(&batches[1])));
+    batches.iter().for_each(|batch| recover(&admin, batch));
+    let stored = objects(&pagefold).into_iter().map(|it| fs::read(it).unwrap()).collect::<Vec<_>>();
+    assert!(batches.iter().all(|batch| stored.contains(&chained(batch))));
+}
+
+#[test]
+fn a_recovered_batch_that_follows_a_missing_one_does_not_break_the_chain() {
+    let (pagefold, admin, twin) = with_twin();
+    let first = Batch { actions: vec![twin], previous: Vec::new() };
+    let second = Batch { actions: Vec::new(), previous: vec![first.digest()] };
+    let third = Batch {
+        actions: vec![Action { nonce: 3, ..first.actions[0].clone() }],
+        previous: vec![second.digest()],
+    };
+    [&second, &third].into_iter().for_each(|batch| recover(&admin, batch));
+    assert!(run(&pagefold, "verify --cluster").contains("covers 2 entries, of 3"));
+    recover(&admin, &first);
+    assert!(run(&pagefold, "verify --cluster").contains("covers 5 entries, of 5"));
+}
+
+#[test]
+fn a_new_digest_covers_what_was_recovered_just_before_a_restart() {
+    let (mut pagefold, admin, twin) = with_twin();
+    digest(&pagefold);
+    recover(&admin, &Batch { actions: vec![twin], previous: Vec::new() });
+    pagefold.stop();
+    pagefold.start();
+    assert!(run(&pagefold, "verify --cluster").contains("covers 3 entries, of 3"));
+}
+
+#[test]
+fn a_batch_cannot_be_renamed_out_of_the_sight_of_since() {
+    let (pagefold, ..) = with_twin();
+    let verify = format!("verify --cluster --digest {}", digest(&pagefold));
+    let object = objects(&pagefold).pop().unwrap();
+    let (_, hash) = object.to_str().unwrap().rsplit_once('-').unwrap();
+    fs::rename(&object, object.with_file_name(format!("{:016x}-{hash}", 1))).unwrap();
+    assert_refused(&pagefold, &verify, "has been rewritten or damaged");
 }
 
 #[test]

@@ -1,10 +1,10 @@
 //! The part of the cluster's log that is in the pack store: batches of entries, each of which names those before it.
 //!
 //! The commit store has the digest of the newest batch, and a compare-and-swap puts the servers' batches in one order.
-//! If it has none, the next batch names all that no other does. So the chain takes in what an earlier release wrote,
-//! and goes on after the commit store is lost.
+//! Before a digest is given out, a batch is added that names all that no other does. So the chain takes in what an
+//! earlier release wrote and what a recovery brought, and goes on after the commit store is lost.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -22,7 +22,8 @@ pub const FOLDER: &str = "actions";
 /// An object's first bytes, of which the last is the format's version. The first version has only entries.
 const UNCHAINED: &[u8; 8] = b"PGFACTS1";
 const CHAINED: &[u8; 8] = b"PGFACTS2";
-/// Ends the name of an object that a client supplied. No client chooses a name.
+/// Ends the name of an object that a client supplied, after the batch's digest. A client could match another object's
+/// checksum, and so overwrite it, but not its digest.
 const RECOVERED: &str = ".recovered";
 /// No batch that a server writes is larger.
 const OBJECT_BYTES: usize = 2 << 20;
@@ -40,19 +41,25 @@ impl Batches {
     }
 
     /// The digest of the newest batch, once the chain has been started.
-    pub async fn head(&self) -> Result<Option<Digest>, Refusal> {
+    async fn head(&self) -> Result<Option<Digest>, Refusal> {
         self.head_key().get().await
     }
 
-    /// Adds a batch to the chain, and returns its digest. It also vouches for the `recovered` batches.
-    pub async fn append(&self, actions: &[Action], recovered: &[Digest]) -> Result<Digest, Refusal> {
+    /// A digest that covers all the batches.
+    pub async fn digest(&self) -> Result<Digest, Refusal> {
+        let (head, mut others) = (self.head().await?, self.unreferenced().await?);
+        others.retain(|digest| Some(*digest) != head);
+        match head {
+            Some(head) if others.is_empty() => Ok(head),
+            _ => self.append(&[], &others).await,
+        }
+    }
+
+    /// Adds a batch that follows the newest one and some `others`, and returns its digest.
+    pub async fn append(&self, actions: &[Action], others: &[Digest]) -> Result<Digest, Refusal> {
         loop {
             let head = self.head().await?;
-            let mut previous = match head {
-                Some(head) => vec![head],
-                None => self.unreferenced().await?,
-            };
-            previous.extend(recovered);
+            let mut previous: Vec<_> = head.iter().chain(others).copied().collect();
             while previous.len() > MOST_PREVIOUS {
                 let some = Batch {
                     actions: Vec::new(),
@@ -63,7 +70,7 @@ impl Batches {
             }
             let batch = Batch { actions: actions.into(), previous };
             self.put(&batch, CHAINED, "").await?;
-            // A batch that loses stays outside the chain. Its entries are in the next too, and are shown once.
+            // The entries of a batch that loses are in the next too, and are shown once.
             if self.head_key().swap(head.as_ref(), Some(&batch.digest())).await? {
                 return Ok(batch.digest());
             }
@@ -108,16 +115,20 @@ impl Batches {
         Ok((parts, None))
     }
 
-    /// The batches that no other names.
+    /// The batches that no other names. A recovered one counts only if all that it follows is here too, or a client
+    /// could make every later digest fail.
     async fn unreferenced(&self) -> Result<Vec<Digest>, Refusal> {
-        let (mut objects, mut all, mut named) =
-            (self.objects("").await?.boxed(), Vec::new(), HashSet::<Digest>::new());
+        let (mut objects, mut batches, mut own) =
+            (self.objects("").await?.boxed(), Vec::new(), HashSet::new());
         while let Some((_, part)) = objects.try_next().await? {
-            all.extend(part.batch().map(Batch::digest));
-            named.extend(part.batch().iter().flat_map(|batch| &batch.previous));
+            let Some((digest, batch)) = part.batch().map(|batch| (batch.digest(), batch)) else { continue };
+            own.extend(matches!(part, LogPart::Archived(_)).then_some(digest));
+            batches.push((digest, batch.previous.clone()));
         }
-        all.retain(|digest| !named.contains(digest));
-        Ok(all)
+        let incomplete = incomplete(&batches);
+        batches.retain(|(digest, _)| own.contains(digest) || !incomplete.contains(digest));
+        let named: HashSet<_> = batches.iter().flat_map(|(_, previous)| previous).collect();
+        Ok(batches.iter().map(|(digest, _)| *digest).filter(|digest| !named.contains(digest)).collect())
     }
 
     async fn objects(
@@ -128,7 +139,8 @@ impl Batches {
         // An unfinished write has a longer name, and so no hash at its end.
         objects.retain(|object| *object.name > *after && hash_in(&object.name).is_some());
         let read = move |name: String| async move {
-            let part = match decode(&name, &self.packs.get(&name).await.map_err(unavailable)?) {
+            let batch = decode(&name, &self.packs.get(&name).await.map_err(unavailable)?);
+            let part = match batch.filter(|batch| name.starts_with(&prefix(batch))) {
                 Some(batch) if name.ends_with(RECOVERED) => LogPart::Recovered(batch),
                 Some(batch) => LogPart::Archived(batch),
                 None => LogPart::Damaged(name.clone()),
@@ -149,6 +161,26 @@ impl Batches {
     }
 }
 
+/// Of some batches, each given with those that it names, the ones that lead back to a batch which is not among them.
+fn incomplete(batches: &[(Digest, Vec<Digest>)]) -> HashSet<Digest> {
+    let mut followers = HashMap::<Digest, Vec<Digest>>::new();
+    for (digest, previous) in batches {
+        previous.iter().for_each(|previous| followers.entry(*previous).or_default().push(*digest));
+    }
+    let present: HashSet<_> = batches.iter().map(|(digest, _)| digest).collect();
+    let mut due: Vec<_> = followers.keys().filter(|digest| !present.contains(digest)).copied().collect();
+    let mut found = HashSet::new();
+    while let Some(digest) = due.pop() {
+        due.extend(followers.remove(&digest).into_iter().flatten().filter(|it| found.insert(*it)));
+    }
+    found
+}
+
+/// How the name of a batch's object begins. A reader of the entries since some time passes over the earlier names.
+fn prefix(batch: &Batch) -> String {
+    format!("{FOLDER}/{:016x}-", batch.actions.iter().map(|action| action.time.0).max().unwrap_or(0))
+}
+
 /// An object's name and content.
 fn encode(batch: &Batch, magic: &[u8; 8], suffix: &str) -> (String, Vec<u8>) {
     let content = match magic {
@@ -156,8 +188,8 @@ fn encode(batch: &Batch, magic: &[u8; 8], suffix: &str) -> (String, Vec<u8>) {
         _ => postcard::to_extend(batch, magic.to_vec()),
     };
     let content = content.expect("plain data can be encoded");
-    let last = batch.actions.iter().map(|action| action.time.0).max().unwrap_or(0);
-    (format!("{FOLDER}/{last:016x}-{:016x}{suffix}", xxh3_64(&content)), content)
+    let digest = if suffix == RECOVERED { format!("-{}", batch.digest()) } else { String::new() };
+    (format!("{}{:016x}{digest}{suffix}", prefix(batch), xxh3_64(&content)), content)
 }
 
 fn decode(name: &str, content: &[u8]) -> Option<Batch> {
@@ -171,7 +203,8 @@ fn decode(name: &str, content: &[u8]) -> Option<Batch> {
 }
 
 fn hash_in(name: &str) -> Option<u64> {
-    let (_, hash) = name.strip_suffix(RECOVERED).unwrap_or(name).split_once('-')?;
+    let (_, rest) = name.split_once('-')?;
+    let hash = if rest.ends_with(RECOVERED) { rest.split_once('-')?.0 } else { rest };
     u64::from_str_radix(hash, 16).ok()
 }
 
