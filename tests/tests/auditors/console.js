@@ -135,6 +135,20 @@ async function thePageWorks(browser) {
   await see("needs a token for all databases");
   await signIn(admin);
   await see("Hot tables of", "cluster");
+
+  const marks = (selector) => page.$$eval(selector, (all) => all.map((it) => it.querySelector(".badge[title]")?.textContent ?? null));
+  await page.goto(`${url}#db=theirs/old&view=commits`);
+  await see("Choose one");
+  assert.deepEqual([await marks(".facts"), await marks("tbody tr")], [[null], [null, null, "recovered", "recovered"]]);
+  await page.goto(`${url}#db=theirs/old&view=row&table=t&key=1`);
+  await see("2 changes");
+  assert.deepEqual(await marks("tbody tr"), [null, "recovered"]);
+  await page.goto(`${url}#db=theirs/old&at=2`);
+  await see("in the past");
+  assert.deepEqual(await marks(".facts"), ["recovered"]);
+  await page.goto(`${url}#view=actions`);
+  await see("entries of another log");
+  assert.deepEqual(await texts("tr:has(.badge[title]) strong"), ["gc"]);
   assert.deepEqual(troubles, []);
 }
 

@@ -6,7 +6,7 @@ use std::process::{Child, Command, Stdio};
 
 use pagefold_tests::*;
 
-use crate::{assert_refused, guarded};
+use crate::{assert_refused, guarded, run};
 
 const MARKUP: &str = "<img src=x onerror=document.title=666>";
 
@@ -54,6 +54,11 @@ fn a_visitor_sees_the_past_that_their_token_allows_and_can_do_no_harm() {
         command
     };
     output(&mut command("retention ours/shop 90d"));
+    let lost = Pagefold::serve();
+    lost.open("theirs/old").run("CREATE TABLE t(a); INSERT INTO t VALUES (1)");
+    ["gc theirs/old", "backup --to backup"].into_iter().for_each(|it| drop(run(&lost, it)));
+    output(&mut command(&format!("recover --from {}", lost.path("backup").display())));
+    open("theirs/old", &ada).run("UPDATE t SET a = 2");
 
     // It has an admin's token in its environment, which must be of no use to a visitor.
     let console = Console::start(&mut command("console --listen 127.0.0.1:0"));
