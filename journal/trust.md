@@ -18,7 +18,7 @@ For example, `CREATE INDEX i ON t(a); DROP TABLE t` is stored back without its t
 empty table, rewrites that table's row in the schema to be the index, and runs `REINDEX`. Apart from that, no line of a script starts
 with anything that the shell obeys, even inside quotes. All other output is escaped where it is printed, and not where it is made.
 
-Three things surprised us:
+Four things surprised us:
 
 - There was a second way to run a command. `INSERT OR REPLACE` of a null into a `NOT NULL` column computes the column's default, and
   `DEFAULT (edit('x', 'sh …'))` runs a program in the 3.40 shell. `PRAGMA trusted_schema = OFF` stops it, but in 3.40 it also
@@ -26,6 +26,9 @@ Three things surprised us:
 - The first trial passed a view that ended in an open comment, since newer SQLite trims the `;` that the comment had swallowed. The
   trial now also needs a second statement to be seen after it.
 - SQLite takes `TABLE` for `table`, and a blob for text, in the schema. We did not, so a table could hide from `diff`.
+- Reading such rows was not enough. `DROP TRIGGER` deletes only a row that says `trigger` and has the name to the letter. A row that said
+  `TRIGGER` stayed, came back when the script reloaded the schema, and ran `edit`. So there is now no script unless every row of both
+  schemas names its object as SQLite would. Since that was the third way in, the docs also have the script run with `-safe`.
 
 ## A digest covers content, and answers come from indexes
 
@@ -70,5 +73,9 @@ For the log's chain we weighed three places:
 | each batch is linked as it moves to the pack store | chosen: one compare-and-swap for each server in 20 s |
 
 A batch can name several before it. That one rule takes in the objects of the earlier release, the batches of a recovered log, and
-the old chain when the commit store is lost. If the commit store goes back to an older state, the batches since then keep their own
-digests and no new one covers them; `verify --cluster` shows that as fewer entries covered than there are.
+the old chain when the commit store is lost or goes back: before a digest is given out, a batch names all that no other does. At
+first each server remembered the recovered batches that were still to be named, and a restart left them out for good.
+
+What a client uploads must not be able to harm what is there. A recovered object's name has its digest, because two batches with one
+XXH3 take ten lines to make, and the second would overwrite the first. And the chain takes in no recovered batch that follows a
+missing one, which would have failed every later `verify --cluster`.
