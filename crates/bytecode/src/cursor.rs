@@ -25,10 +25,17 @@ pub struct Cursors<'a, P> {
     rows_left: u32,
     /// Present if columns that lie on overflow pages are read.
     overflow: Option<Overflow>,
-    /// The keys that have been taken to be new without a look: in which of the program's trees, and how long.
-    blind_checks: Vec<(usize, usize)>,
-    /// How many rows have been set in each of the program's trees.
-    rows_set: Vec<usize>,
+    /// One for each of the program's trees.
+    tallies: Vec<Tally>,
+}
+
+/// What a path has done in one tree, as far as [`Footprint::late_reads`] needs to know.
+#[derive(Clone, Default)]
+struct Tally {
+    /// The length of the keys that have been taken to be new without a look, if any have.
+    checked_columns: Option<usize>,
+    /// The rows that have been set, and the keys that have been checked so but not then added.
+    rows: usize,
 }
 
 struct Overflow {
@@ -44,6 +51,8 @@ struct Cursor {
     scan: Option<(Scan, Option<Entry>)>,
     /// What it has passed over since its last seek.
     passage: Option<Passage>,
+    /// Whether the last thing that it did was to take an unknown key to be new.
+    has_checked: bool,
 }
 
 /// Where a cursor is.
@@ -107,14 +116,13 @@ impl<'a, P: Pages> Cursors<'a, P> {
             all: Vec::new(),
             rows_left: limits::ROWS,
             overflow: reads_overflow.then_some(Overflow { bytes_left: limits::OVERFLOW_BYTES, last: None }),
-            blind_checks: Vec::new(),
-            rows_set: vec![0; program.trees.len()],
+            tallies: vec![Tally::default(); program.trees.len()],
         }
     }
 
     /// Opens one of the program's trees.
     pub fn open(&mut self, store: usize) -> CursorId {
-        self.all.push(Cursor { store, row: Row::None, scan: None, passage: None });
+        self.all.push(Cursor { store, row: Row::None, scan: None, passage: None, has_checked: false });
         self.all.len() - 1
     }
 
@@ -130,9 +138,8 @@ impl<'a, P: Pages> Cursors<'a, P> {
 
     /// Notes what the cursors have passed over since their last seeks.
     pub fn close_all(mut self) -> Result<(), Unsupported> {
-        for check @ &(store, columns) in &self.blind_checks {
-            let checked = self.blind_checks.iter().filter(|other| *other == check).count();
-            let (tree, rows) = (&self.program.trees[store], checked.max(self.rows_set[store]));
+        for (tree, &Tally { checked_columns, rows }) in self.program.trees.iter().zip(&self.tallies) {
+            let Some(columns) = checked_columns else { continue };
             let known = &mut self.footprint.blind_checks;
             match known.iter_mut().find(|other| other.tree == *tree && other.columns == columns) {
                 Some(other) => other.rows = other.rows.max(rows),
@@ -199,8 +206,14 @@ impl<'a, P: Pages> Cursors<'a, P> {
     /// Takes a unique key of so many columns to be new, though it is not known. [`Footprint::late_reads`] will check.
     pub fn assume_new(&mut self, id: CursorId, columns: usize) -> Result<(), Unsupported> {
         self.tracked_tree(id).ok_or(Unsupported::UnknownKey)?;
-        self.blind_checks.push((self.all[id].store, columns));
-        self.park(id)
+        self.park(id)?;
+        let tally = &mut self.tallies[self.all[id].store];
+        if *tally.checked_columns.get_or_insert(columns) != columns {
+            return Err(Unsupported::UnknownKey);
+        }
+        tally.rows += 1;
+        self.all[id].has_checked = true;
+        Ok(())
     }
 
     /// Whether a tree has no rows. Programs ask that only as a short cut, so any other answer is not noted as a read.
@@ -384,7 +397,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
     pub fn depend_on(&mut self, id: CursorId, key: &[Value]) -> Result<(), Unsupported> {
         let Some(tree) = self.tracked_tree(id) else { return Ok(()) };
         let (Some(low), Some(high)) = (bound(key, false), bound(key, true)) else {
-            let is_checked = self.blind_checks.contains(&(self.all[id].store, key.len()));
+            let is_checked = self.checked_columns(id, key) == Some(key.len());
             return if is_checked { Ok(()) } else { self.give_up(Unsupported::UnknownKey.into()) };
         };
         let is_empty = matches!(&self.all[id], Cursor { passage: Some(Passage { limit: Some(_), .. }), .. });
@@ -399,6 +412,13 @@ impl<'a, P: Pages> Cursors<'a, P> {
         Ok(())
     }
 
+    /// If a key that is about to be added is the one that its cursor has just taken to be new, how much of it was checked.
+    fn checked_columns(&self, id: CursorId, key: &[Value]) -> Option<usize> {
+        let Cursor { store, has_checked: true, .. } = self.all[id] else { return None };
+        let checked = key.get(..self.tallies[store].checked_columns?)?;
+        (checked.contains(&Value::Unknown) && !checked.contains(&Value::Null)).then_some(checked.len())
+    }
+
     /// Sets a row, or deletes it if there is no record.
     pub fn write(&mut self, id: CursorId, key: Values, record: Option<Values>) -> Result<(), Unsupported> {
         if let Some(tree) = self.tree(id) {
@@ -410,7 +430,9 @@ impl<'a, P: Pages> Cursors<'a, P> {
             }
             let place = if known.len() == key.len() { KeyRange::prefix(known) } else { KeyRange::at(after) };
             self.footprint.writes.push(Write { tree: tree.clone(), place });
-            self.rows_set[self.all[id].store] += usize::from(record.is_some());
+            let is_counted = self.checked_columns(id, &key).is_some();
+            self.tallies[self.all[id].store].rows += usize::from(record.is_some() && !is_counted);
+            self.all[id].has_checked = false;
         }
         // SQLite's cursor moves to what it writes. No program reads on from there, unless it was there already.
         let stays =
@@ -600,7 +622,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
     }
 
     fn end_passage(&mut self, id: CursorId) -> Result<(), Unsupported> {
-        self.all[id].scan = None;
+        (self.all[id].scan, self.all[id].has_checked) = (None, false);
         let Some(Passage { start, direction, limit, keys_only, is_empty, leads_to }) =
             self.all[id].passage.take()
         else {

@@ -45,7 +45,8 @@ pub(crate) struct BlindCheck {
     pub tree: BTree,
     /// How many of the tree's columns must be unique.
     pub columns: usize,
-    /// The most rows that a path checks so, or adds to the tree.
+    /// The most rows that a path sets in the tree, where a key that is checked and then not added counts as one more.
+    /// So if that many have been added, every key that was checked is among them.
     pub rows: usize,
 }
 

@@ -176,6 +176,18 @@ fn what_ordinary_applications_do_qualifies() {
 }
 
 #[test]
+fn a_key_that_is_checked_and_then_not_added_is_never_left_unvalidated() {
+    let table = |db: &Database| {
+        db.script("CREATE TABLE tagged(id INTEGER PRIMARY KEY, code UNIQUE, tag UNIQUE ON CONFLICT IGNORE)");
+        db.script("INSERT INTO tagged VALUES (100, 100, 'taken')");
+    };
+    for rows in ["(opaque(7), 1, 'taken'), (8, 2, 'mine')", "(8, 2, 'mine'), (opaque(7), 1, 'taken')"] {
+        assert!(verdict(table, &format!("INSERT INTO tagged VALUES {rows}")).is_err(), "{rows}");
+    }
+    assert_eq!(verdict(table, "INSERT INTO tagged VALUES (7, opaque(1), 'a'), (8, opaque(2), 'b')"), Ok(()));
+}
+
+#[test]
 fn what_the_application_has_defined_is_never_taken_for_sqlites_own() {
     let own_abs = |db: &Database| {
         db.connection()
