@@ -449,9 +449,13 @@ impl<'a, P: Pages> Cursors<'a, P> {
         Ok(())
     }
 
+    /// Notes that the application may be shown all of the cursor's row, as by a pre-update hook.
+    pub fn expose(&mut self, id: CursorId) {
+        self.look(id, false);
+    }
+
     /// Deletes the cursor's row.
     pub fn delete(&mut self, id: CursorId) -> Result<(), Unsupported> {
-        self.look(id, true);
         match self.key(id)? {
             Some(key) => self.write(id, key, None),
             None => self.give_up(Unsupported::Malformed.into()),

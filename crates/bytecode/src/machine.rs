@@ -770,6 +770,11 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
     /// The opcodes that change a tree.
     fn write(&mut self, &Instruction { opcode, p1, p2, p3, ref p4, p5 }: &Instruction) -> Outcome {
         let flags = if opcode == Delete { p2 as u16 } else { p5 };
+        // A row that is about to be replaced has a `Delete` too, which only calls the hook.
+        if opcode == Delete {
+            let id = self.finish_seek(p1)?;
+            self.cursors.expose(id);
+        }
         if matches!(opcode, Insert | Delete) && flags & OPFLAG_ISNOOP != 0 {
             return Ok(Flow::Next);
         }

@@ -14,7 +14,7 @@ use std::ops::Range;
 use fastrand::Rng;
 use pagefold_bytecode::{Footprint, Read, Unsupported};
 use pagefold_format::PageNo;
-use pagefold_format::tree::{self, BTree, Pages};
+use pagefold_format::tree::{self, Action, BTree, Pages};
 use rusqlite::functions::FunctionFlags;
 
 use self::database::{Database, Image};
@@ -75,6 +75,15 @@ fn trial(db: &Database, sql: &Sql, rng: &mut Rng) -> Result<(), Unsupported> {
     }
 
     let reads = [&footprint.reads[..], &late_reads].concat();
+    // A pre-update hook is shown all of a table's row as that is changed or deleted.
+    for change in outcome.changes.iter().filter(|it| it.action != Action::Insert && it.tree.order.is_rowid())
+    {
+        let is_read_whole = |read: &Read| {
+            read.tree == change.tree && !read.keys_only && read.tree.order.covers(&read.range, &change.key())
+        };
+        let is_sequence = compiled.program.sequence_root() == Some(change.tree.root);
+        assert!(is_sequence || reads.iter().any(is_read_whole), "{sql:?} made {change:?}: {footprint:?}");
+    }
     let (expected, violations) = (validated(&reads, &footprint, &mut image), db.violations());
     let mut writes = Vec::new();
     db.script("SAVEPOINT others");
@@ -185,6 +194,12 @@ fn a_key_that_is_checked_and_then_not_added_is_never_left_unvalidated() {
         assert!(verdict(table, &format!("INSERT INTO tagged VALUES {rows}")).is_err(), "{rows}");
     }
     assert_eq!(verdict(table, "INSERT INTO tagged VALUES (7, opaque(1), 'a'), (8, opaque(2), 'b')"), Ok(()));
+}
+
+#[test]
+fn a_deleted_row_is_read_whole_though_the_statement_needs_only_its_key() {
+    let table = |db: &Database| db.script("CREATE TABLE bare(x); INSERT INTO bare VALUES (100)");
+    assert_eq!(verdict(table, "DELETE FROM bare WHERE rowid = 1"), Ok(()));
 }
 
 #[test]
