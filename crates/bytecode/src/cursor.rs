@@ -6,6 +6,7 @@ use bytes::Bytes;
 use pagefold_format::tree::{self, BTree, Bound, Direction, Entry, KeyRange, Pages, Scan};
 use pagefold_format::{PageNo, record};
 
+use crate::budget::{Budget, VALUE};
 use crate::footprint::BlindCheck;
 use crate::sorting::Sorting;
 use crate::store::{Store, Stored, Values};
@@ -18,9 +19,10 @@ pub type CursorId = usize;
 pub struct Cursors<'a, P> {
     program: &'a Program,
     pages: &'a mut P,
+    budget: &'a Budget,
     pub footprint: &'a mut Footprint,
     /// What has been written to each of the program's trees, and then the temporary tables.
-    stores: Vec<Store>,
+    stores: Vec<Store<'a>>,
     all: Vec<Cursor>,
     rows_left: u32,
     /// Present if columns that lie on overflow pages are read.
@@ -39,7 +41,6 @@ struct Tally {
 }
 
 struct Overflow {
-    bytes_left: usize,
     /// The last row that was put together, and its record.
     last: Option<(Entry, Bytes)>,
 }
@@ -105,17 +106,19 @@ impl<'a, P: Pages> Cursors<'a, P> {
     pub fn new(
         program: &'a Program,
         reads_overflow: bool,
+        budget: &'a Budget,
         pages: &'a mut P,
         footprint: &'a mut Footprint,
     ) -> Self {
         Self {
             program,
             pages,
+            budget,
             footprint,
-            stores: program.trees.iter().map(|tree| Store::new((&tree.order).into())).collect(),
+            stores: program.trees.iter().map(|tree| Store::new((&tree.order).into(), budget)).collect(),
             all: Vec::new(),
             rows_left: limits::ROWS,
-            overflow: reads_overflow.then_some(Overflow { bytes_left: limits::OVERFLOW_BYTES, last: None }),
+            overflow: reads_overflow.then_some(Overflow { last: None }),
             tallies: vec![Tally::default(); program.trees.len()],
         }
     }
@@ -127,7 +130,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
     }
 
     pub fn open_temporary(&mut self, sorting: &Sorting) -> CursorId {
-        self.stores.push(Store::new(sorting.clone()));
+        self.stores.push(Store::new(sorting.clone(), self.budget));
         self.open(self.stores.len() - 1)
     }
 
@@ -263,7 +266,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
     pub fn limit(&mut self, id: CursorId, prefix: &[Value], is_after: bool, direction: Direction) {
         let fits = prefix.len() <= self.order(id).key_length();
         if let Some(passage) = self.all[id].passage.as_mut().filter(|it| it.direction == direction && fits) {
-            passage.limit = bound(prefix, is_after);
+            passage.limit = bound(prefix, is_after, self.budget);
         }
     }
 
@@ -297,6 +300,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
                 record.get(column).unwrap_or(default).clone()
             }
             Row::Stored(entry) => {
+                self.budget.spend(column)?;
                 let row = entry.row();
                 match row.values().nth(column + usize::from(is_table)) {
                     Some(value) => Value::stored(value, |bytes| entry.share(bytes)),
@@ -316,17 +320,14 @@ impl<'a, P: Pages> Cursors<'a, P> {
         column: usize,
         default: &Value,
     ) -> Result<Value, Unsupported> {
-        let Some(Overflow { bytes_left, last }) = &mut self.overflow else {
+        let Some(Overflow { last }) = &mut self.overflow else {
             self.footprint.lacks_overflow = true;
             return Ok(Value::Unknown);
         };
         let whole = match last.as_ref().filter(|(known, _)| std::ptr::eq(known.body(), entry.body())) {
             Some((_, whole)) => whole.clone(),
             None => match entry.record(self.pages) {
-                Ok(whole) => {
-                    *bytes_left = bytes_left.checked_sub(whole.len()).ok_or(Unsupported::TooLong)?;
-                    last.insert((entry.clone(), whole)).1.clone()
-                }
+                Ok(whole) => last.insert((entry.clone(), whole)).1.clone(),
                 Err(error) => {
                     self.footprint.lacks_overflow = true;
                     return self.give_up(error.into()).map(|()| Value::Unknown);
@@ -364,11 +365,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
         match self.all[id].row.clone() {
             Row::Written(row) => Ok(row.record),
             Row::Stored(entry) => match entry.record(self.pages).map_err(Stop::from) {
-                Ok(whole) => Ok(Some(
-                    record::values(&whole)
-                        .map(|it| Value::stored(it, |bytes| whole.slice_ref(bytes)))
-                        .collect(),
-                )),
+                Ok(whole) => self.decode(&whole, usize::MAX).map(Some),
                 Err(stop) => self.give_up(stop).map(|()| None),
             },
             Row::None | Row::Unknown => Ok(None),
@@ -381,7 +378,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
             let last = self.store(id).beyond(&[], true, Direction::Backward)?;
             return Ok(last.map_or(Value::Integer(0), |row| row.key[0].clone()));
         };
-        if self.store(id).has_deletions() {
+        if self.store(id).has_deletions()? {
             return Err(Unsupported::Feature("a new rowid after a deletion from the same table".into()));
         }
         let stored = match tree.last_rowid(self.pages) {
@@ -396,7 +393,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
     /// Notes that what becomes of a key depends on its row, as when that is replaced without a look.
     pub fn depend_on(&mut self, id: CursorId, key: &[Value]) -> Result<(), Unsupported> {
         let Some(tree) = self.tracked_tree(id) else { return Ok(()) };
-        let (Some(low), Some(high)) = (bound(key, false), bound(key, true)) else {
+        let (Some(low), Some(high)) = (bound(key, false, self.budget), bound(key, true, self.budget)) else {
             let is_checked = self.checked_columns(id, key) == Some(key.len());
             return if is_checked { Ok(()) } else { self.give_up(Unsupported::UnknownKey.into()) };
         };
@@ -422,6 +419,8 @@ impl<'a, P: Pages> Cursors<'a, P> {
     /// Sets a row, or deletes it if there is no record.
     pub fn write(&mut self, id: CursorId, key: Values, record: Option<Values>) -> Result<(), Unsupported> {
         if let Some(tree) = self.tree(id) {
+            // Its place may be encoded twice.
+            (0..2).try_for_each(|_| self.budget.spend_on(&key))?;
             let known: Vec<_> = key.iter().map_while(Value::known).collect();
             // An unknown value is most often a new rowid or the time, either of which is the highest yet.
             let after = Bound::new(known.iter().copied(), true);
@@ -462,7 +461,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
         }
     }
 
-    fn store(&self, id: CursorId) -> &Store {
+    fn store(&self, id: CursorId) -> &Store<'a> {
         &self.stores[self.all[id].store]
     }
 
@@ -485,7 +484,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
                 let reached = self.key(id)?.filter(|_| self.all[id].scan.is_some());
                 let Cursor { row, passage, scan, .. } = &mut self.all[id];
                 if let (Some(passage), Some(key)) = (passage, reached) {
-                    passage.limit = bound(&key, passage.direction == Direction::Forward);
+                    passage.limit = bound(&key, passage.direction == Direction::Forward, self.budget);
                 }
                 (*row, *scan) = (Row::Unknown, None);
                 Ok(None)
@@ -548,7 +547,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
         }
     }
 
-    /// Only rows that the owner will have to go through count. The limit on steps bounds the rest.
+    /// Only rows that the owner will have to go through count. The budget bounds the rest.
     fn count_row(&mut self, id: CursorId) -> Result<(), Unsupported> {
         let cost = self.tracked_tree(id).is_some().into();
         self.rows_left = self.rows_left.checked_sub(cost).ok_or(Unsupported::TooLong)?;
@@ -584,10 +583,13 @@ impl<'a, P: Pages> Cursors<'a, P> {
             return Ok([Value::Integer(rowid)].into());
         }
         let (whole, length) = (entry.record(self.pages)?, self.order(id).key_length());
-        Ok(record::values(&whole)
-            .take(length)
-            .map(|it| Value::stored(it, |bytes| whole.slice_ref(bytes)))
-            .collect())
+        Ok(self.decode(&whole, length)?)
+    }
+
+    /// A record's first values.
+    fn decode(&self, whole: &Bytes, count: usize) -> Result<Values, Unsupported> {
+        let share = |value| self.budget.spend(VALUE).map(|()| Value::stored(value, |it| whole.slice_ref(it)));
+        record::values(whole).take(count).map(share).collect()
     }
 
     /// Notes that the program has looked at the cursor's row, or only at its key.
@@ -611,7 +613,8 @@ impl<'a, P: Pages> Cursors<'a, P> {
         if self.tree(id).is_none() {
             return Ok(Bound::START);
         }
-        let start = bound(prefix, is_after).filter(|_| prefix.len() <= self.order(id).key_length());
+        let start =
+            bound(prefix, is_after, self.budget).filter(|_| prefix.len() <= self.order(id).key_length());
         let start = start.ok_or(Unsupported::UnknownKey)?;
         let passage = Passage {
             start: start.clone(),
@@ -645,7 +648,10 @@ impl<'a, P: Pages> Cursors<'a, P> {
                     Bound::START
                 }
             }
-            None => self.key(id)?.and_then(|key| bound(&key, is_forward)).unwrap_or_else(|| start.clone()),
+            None => self
+                .key(id)?
+                .and_then(|key| bound(&key, is_forward, self.budget))
+                .unwrap_or_else(|| start.clone()),
         };
         let (low, high) = if is_forward { (start, end) } else { (end, start) };
         // AUTOINCREMENT's own reads are of interest only as pages to fetch.
@@ -658,7 +664,9 @@ impl<'a, P: Pages> Cursors<'a, P> {
     }
 }
 
-fn bound(prefix: &[Value], is_after: bool) -> Option<Bound> {
+/// `None` if a value is unknown, or if the budget has run out, which ends the run.
+fn bound(prefix: &[Value], is_after: bool, budget: &Budget) -> Option<Bound> {
+    budget.spend_on(prefix).ok()?;
     let is_known = prefix.iter().all(|value| value.known().is_some());
     is_known.then(|| Bound::new(prefix.iter().filter_map(Value::known), is_after))
 }

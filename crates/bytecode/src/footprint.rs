@@ -4,6 +4,9 @@ use bytes::Bytes;
 use pagefold_format::tree::{Action, BTree, Change, KeyRange};
 use pagefold_format::{PageNo, record, row};
 
+use crate::Unsupported;
+use crate::budget::{Budget, VALUE};
+
 /// All that a statement may read and write, on any of its paths.
 #[derive(Clone, Debug)]
 pub struct Footprint {
@@ -145,15 +148,22 @@ impl Footprint {
     }
 
     /// Drops each read that another includes.
-    pub(crate) fn simplify(&mut self) {
+    pub(crate) fn simplify(&mut self, budget: &Budget) -> Result<(), Unsupported> {
+        // Whoever uses the footprint holds each write against the reads in the same way.
+        let pay = |reads: &[Read], tree: &BTree, range: &KeyRange| {
+            let alike = reads.iter().filter(|read| read.tree.root == tree.root).count();
+            budget.spend(reads.len() + alike * (VALUE / 2 + range.low.weight().max(range.high.weight())))
+        };
         let mut kept: Vec<Read> = Vec::with_capacity(self.reads.len());
         for read in std::mem::take(&mut self.reads) {
+            pay(&kept, &read.tree, &read.range)?;
             if !kept.iter().any(|other| other.includes(&read)) {
                 kept.retain(|other| !read.includes(other));
                 kept.push(read);
             }
         }
         self.reads = kept;
+        self.writes.iter().try_for_each(|write| pay(&self.reads, &write.tree, &write.place))
     }
 }
 

@@ -1,5 +1,8 @@
 //! One routine at work: the statement's own, or a trigger's. Each has its own registers and cursors.
 
+use std::collections::BTreeSet;
+
+use crate::budget::Budget;
 use crate::cursor::CursorId;
 use crate::value::Register;
 use crate::{Unsupported, Value};
@@ -18,7 +21,7 @@ pub struct Frame {
     registers: Vec<Register>,
     slots: Vec<Option<Slot>>,
     /// The addresses of the `Once` instructions that have been passed.
-    passed: Vec<usize>,
+    passed: BTreeSet<usize>,
 }
 
 /// What a routine knows by a cursor's number.
@@ -57,16 +60,16 @@ impl Frame {
         self.registers.get(register as usize).cloned().unwrap_or_default()
     }
 
-    pub fn put(&mut self, register: i32, content: Register) -> Result<(), Unsupported> {
-        place(&mut self.registers, register, MOST_REGISTERS).map(|place| *place = content)
+    pub fn put(&mut self, register: i32, content: Register, budget: &Budget) -> Result<(), Unsupported> {
+        place(&mut self.registers, register, MOST_REGISTERS, budget).map(|place| *place = content)
     }
 
     pub fn slot(&self, cursor: i32) -> Option<Slot> {
         self.slots.get(cursor as usize).copied().flatten()
     }
 
-    pub fn fill_slot(&mut self, cursor: i32, slot: Slot) -> Result<(), Unsupported> {
-        place(&mut self.slots, cursor, MOST_CURSORS).map(|place| *place = Some(slot))
+    pub fn fill_slot(&mut self, cursor: i32, slot: Slot, budget: &Budget) -> Result<(), Unsupported> {
+        place(&mut self.slots, cursor, MOST_CURSORS, budget).map(|place| *place = Some(slot))
     }
 
     /// A cursor that must be open.
@@ -79,17 +82,19 @@ impl Frame {
 
     /// Whether it has been at this address before, as far as it has asked there.
     pub fn has_passed(&mut self) -> bool {
-        let has_passed = self.passed.contains(&self.address);
-        if !has_passed {
-            self.passed.push(self.address);
-        }
-        has_passed
+        !self.passed.insert(self.address)
     }
 }
 
 /// A place in a list that grows as needed.
-fn place<T: Clone + Default>(list: &mut Vec<T>, index: i32, most: usize) -> Result<&mut T, Unsupported> {
+fn place<'a, T: Clone + Default>(
+    list: &'a mut Vec<T>,
+    index: i32,
+    most: usize,
+    budget: &Budget,
+) -> Result<&'a mut T, Unsupported> {
     let index = usize::try_from(index).ok().filter(|index| *index < most).ok_or(Unsupported::Malformed)?;
+    budget.spend(size_of::<T>() * (1 + index.saturating_sub(list.len())))?;
     if list.len() <= index {
         list.resize(index + 16, T::default());
     }

@@ -13,12 +13,13 @@
 //! To read it, start with `program`, which turns a listing into instructions. `machine` follows one of the `paths`
 //! through them, with a `frame` for each routine, and `value` and `function` say what can be known of their results.
 //! `cursor` moves over the stored rows and those in a `store` of the run's own, and fills in the `footprint`.
-//! `foreign_keys` and `rowids` each keep one piece of SQLite's state. The tests against real SQLite are in
-//! crates/sqlite/src/differential.
+//! `foreign_keys` and `rowids` each keep one piece of SQLite's state, and all work is paid for from one `budget`. The tests
+//! against real SQLite are in crates/sqlite/src/differential.
 //!
 //! This crate does no I/O and never calls SQLite. journal/rows.md says why it reads bytecode and not SQL, and
 //! journal/generality.md how much of real applications it follows.
 
+mod budget;
 mod cursor;
 mod footprint;
 mod foreign_keys;
@@ -37,6 +38,7 @@ mod value;
 use pagefold_format::PageNo;
 use pagefold_format::tree::Pages;
 
+use self::budget::{Budget, Metered};
 pub use self::footprint::{Assignment, Footprint, Read, Sequence, Write};
 pub use self::function::Origin;
 use self::machine::{Machine, Setup};
@@ -47,12 +49,8 @@ pub use self::value::Value;
 
 /// How much of a statement is worth following. One that needs more touches enough pages to be judged by those.
 mod limits {
-    /// Opcodes, on all paths together.
-    pub const STEPS: u32 = 30_000;
     /// Rows that the cursors of one path pass over.
     pub const ROWS: u32 = 400;
-    /// Bytes of rows that one path puts together from their overflow pages.
-    pub const OVERFLOW_BYTES: usize = 4 << 20;
     /// Ways through the branches that can't be decided.
     pub const PATHS: usize = 16;
     /// Triggers within triggers.
@@ -109,7 +107,9 @@ pub fn dry_run(
     floors: &[(PageNo, i64)],
     pages: &mut impl Pages,
 ) -> Result<Footprint, Unsupported> {
-    let setup = Setup { program, floors, reads_overflow: false };
+    let budget = &Budget::new();
+    let pages = &mut Metered { pages, budget };
+    let setup = Setup { program, floors, budget, reads_overflow: false };
     let mut footprint = Footprint::new();
     let mut outcome = follow_every_path(setup, environment, pages, &mut footprint);
     // Most statements only pass a long row's later columns on, so those are first taken for unknown.
@@ -121,7 +121,7 @@ pub fn dry_run(
     } else {
         footprint.lacks_overflow = false;
     }
-    outcome.map(|()| footprint)
+    budget.check().and(outcome).map(|()| footprint)
 }
 
 fn follow_every_path(
@@ -130,12 +130,11 @@ fn follow_every_path(
     pages: &mut impl Pages,
     footprint: &mut Footprint,
 ) -> Result<(), Unsupported> {
-    let (mut paths, mut steps_left) = (Paths::default(), limits::STEPS);
+    let mut paths = Paths::default();
     for _ in 0..limits::PATHS {
-        Machine::new(setup, environment, pages, &mut paths, footprint).run(&mut steps_left)?;
+        Machine::new(setup, environment, pages, &mut paths, footprint).run()?;
         if !footprint.is_complete || !paths.advance() {
-            footprint.simplify();
-            return Ok(());
+            return footprint.simplify(setup.budget);
         }
     }
     Err(Unsupported::TooManyPaths)

@@ -2,10 +2,12 @@
 
 use std::cmp::Ordering;
 use std::ops::Range;
+use std::slice;
 
 use pagefold_format::PageNo;
 use pagefold_format::tree::{Collation, Direction, Pages};
 
+use crate::budget::{self, Budget};
 use crate::cursor::{CursorId, Cursors};
 use crate::foreign_keys::Violations;
 use crate::frame::{Frame, Open, Slot};
@@ -39,6 +41,7 @@ pub struct Setup<'a> {
     pub program: &'a crate::Program,
     /// For some tables, the rowid above which new ones start.
     pub floors: &'a [(PageNo, i64)],
+    pub budget: &'a Budget,
     /// Whether columns that lie on overflow pages are read, or are taken for unknown.
     pub reads_overflow: bool,
 }
@@ -48,6 +51,7 @@ pub struct Machine<'a, E, P> {
     program: &'a crate::Program,
     environment: &'a mut E,
     floors: &'a [(PageNo, i64)],
+    budget: &'a Budget,
     paths: &'a mut Paths,
     cursors: Cursors<'a, P>,
     frame: Frame,
@@ -68,7 +72,7 @@ enum Flow {
 
 impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
     pub fn new(
-        Setup { program, floors, reads_overflow }: Setup<'a>,
+        Setup { program, floors, budget, reads_overflow }: Setup<'a>,
         environment: &'a mut E,
         pages: &'a mut P,
         paths: &'a mut Paths,
@@ -77,8 +81,9 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         Self {
             program,
             floors,
+            budget,
             paths,
-            cursors: Cursors::new(program, reads_overflow, pages, footprint),
+            cursors: Cursors::new(program, reads_overflow, budget, pages, footprint),
             frame: Frame::new(0, None, Value::Integer(environment.last_insert_rowid())),
             callers: Vec::new(),
             steps: 0,
@@ -90,9 +95,9 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
     }
 
     /// Runs to the end of the path, and adds what it finds to the footprint.
-    pub fn run(mut self, steps_left: &mut u32) -> Outcome<()> {
+    pub fn run(mut self) -> Outcome<()> {
         loop {
-            *steps_left = steps_left.checked_sub(1).ok_or(crate::Unsupported::TooLong)?;
+            self.budget.spend(budget::INSTRUCTION)?;
             self.steps += 1;
             let flow = self.instruction(self.frame.address).and_then(|instruction| self.execute(instruction));
             match flow {
@@ -358,7 +363,11 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 (true, Value::Text(bytes)) => self.set(p2, Value::Blob(bytes)),
                 (_, text) => self.set(p2, text),
             },
-            Variable => self.set(p2, self.environment.parameter(p1 as usize)),
+            Variable => {
+                let value = self.environment.parameter(p1 as usize);
+                self.budget.spend(value.length())?;
+                self.set(p2, value)
+            }
             GetSubtype => self.set(p2, Value::Unknown),
             SoftNull => self.set(p1, Value::Null),
             Null | BeginSubrtn => {
@@ -427,6 +436,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             TypeCheck => self.apply(p1, letters).and_then(|_| self.may_fail()),
             MakeRecord => {
                 self.apply(p1, letters)?;
+                self.budget.spend(budget::VALUE * p2.unsigned_abs() as usize)?;
                 self.put(p3, Register::Record((p1..p1 + p2).map(|register| self.raw(register)).collect()))
             }
             _ => Err(MALFORMED),
@@ -483,19 +493,25 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 };
                 let arguments = self.values(p2..p2 + i32::from(count));
                 let is_known = collation == Some(Collation::Binary) && function.is_repeatable(&arguments);
-                let result =
-                    if is_known { self.environment.call(&function.name, &arguments) } else { Value::Unknown };
+                if !is_known {
+                    return self.set(p3, Value::Unknown);
+                }
+                self.budget.spend_on_call(&arguments)?;
+                let result = self.environment.call(&function.name, &arguments);
+                self.budget.spend(result.length())?;
                 self.set(p3, result)
             }
         }
     }
 
     fn use_row_set(&mut self, &Instruction { opcode, p1, p2, p3, ref p4, .. }: &Instruction) -> Outcome {
-        let mut rowids = if let Register::RowSet(rowids) = self.raw(p1) { rowids } else { Vec::new() };
+        let mut rowids =
+            if let Register::RowSet(rowids) = self.raw(p1) { rowids.to_vec() } else { Vec::new() };
+        self.budget.spend(2 * size_of_val(&rowids[..]))?;
         if opcode == RowSetRead {
             let Some(lowest) = rowids.iter().min().copied() else { return Ok(Flow::Jump(p2)) };
             rowids.retain(|rowid| *rowid != lowest);
-            self.put(p1, Register::RowSet(rowids))?;
+            self.put(p1, Register::RowSet(rowids.into()))?;
             return self.set(p3, Value::Integer(lowest));
         }
         let rowid = match self.get(if opcode == RowSetAdd { p2 } else { p3 }).integer() {
@@ -508,7 +524,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             return Ok(Flow::Jump(p2));
         }
         rowids.push(rowid);
-        self.put(p1, Register::RowSet(rowids))
+        self.put(p1, Register::RowSet(rowids.into()))
     }
 
     fn open(&mut self, &Instruction { opcode, p1, p2, p3, ref p4, p5 }: &Instruction) -> Outcome {
@@ -532,7 +548,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             }
             _ => Slot::Pseudo { register: p2 },
         };
-        self.frame.fill_slot(p1, slot).map(|()| Flow::Next)
+        self.frame.fill_slot(p1, slot, self.budget).map(|()| Flow::Next)
     }
 
     /// The opcodes that move a cursor.
@@ -691,7 +707,10 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 return self.set(p3, value);
             }
             (None | Some(Slot::Subquery { .. }), NullRow) => {
-                return self.frame.fill_slot(p1, Slot::Subquery { is_missing: p2 == 0 }).map(|()| Flow::Next);
+                return self
+                    .frame
+                    .fill_slot(p1, Slot::Subquery { is_missing: p2 == 0 }, self.budget)
+                    .map(|()| Flow::Next);
             }
             (Some(Slot::Subquery { is_missing: true }), Column) => return self.set(p3, Value::Null),
             (Some(Slot::Subquery { is_missing: true }), Rowid) => return self.set(p2, Value::Null),
@@ -731,6 +750,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             SorterData | RowData => {
                 let id = self.finish_seek(p1)?;
                 let record = self.cursors.whole_row(id)?.ok_or(MALFORMED)?;
+                self.budget.spend(budget::VALUE * record.len())?;
                 self.put(p2, Register::Record(record.iter().cloned().map(Register::Value).collect()))
             }
             NullRow if p2 != 0 => Err(MALFORMED),
@@ -827,7 +847,8 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
     fn new_rowid(&mut self, cursor: CursorId, register: i32, counter: i32) -> Outcome {
         let mut floor = self.cursors.last_rowid(cursor)?.integer();
         let Some(tree) = self.cursors.tree_index(cursor) else {
-            return self.set(register, floor.map_or(Value::Unknown, |floor| Value::Integer(floor + 1)));
+            let id = floor.and_then(|floor| floor.checked_add(1));
+            return self.set(register, id.map_or(Value::Unknown, Value::Integer));
         };
         let sequence = self.rowids.counted_in(counter);
         if (self.program.sequence == Some(tree) || counter != 0 && sequence.is_none()) && !self.is_guessing()
@@ -866,7 +887,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
     fn set_counter(&mut self, register: i32, count: Option<i64>) -> Outcome {
         let frame = self.callers.first_mut().unwrap_or(&mut self.frame);
         frame
-            .put(register, Register::Value(count.map_or(Value::Unknown, Value::Integer)))
+            .put(register, Register::Value(count.map_or(Value::Unknown, Value::Integer)), self.budget)
             .map(|()| Flow::Next)
     }
 
@@ -891,8 +912,9 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         if affinity >= NUMERIC && value.is_decimal() { self.environment.parse_real(&value) } else { value }
     }
 
+    /// Every value that an instruction works on comes through here, and is paid for by its length.
     fn reveal(&mut self, register: &Register) -> Value {
-        match register {
+        let value = match register {
             Register::Value(value) => value.clone(),
             Register::NewRowid { id, tree } => {
                 self.rowids.note_look(Some(*tree));
@@ -900,7 +922,8 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             }
             Register::ClearedNull => Value::Null,
             Register::Record(_) | Register::RowSet(_) => Value::Unknown,
-        }
+        };
+        self.budget.spend_on(slice::from_ref(&value)).map_or(Value::Unknown, |()| value)
     }
 
     fn integer(&mut self, register: i32) -> Outcome<i64> {
@@ -917,7 +940,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
     }
 
     fn put(&mut self, register: i32, content: Register) -> Outcome {
-        self.frame.put(register, content).map(|()| Flow::Next)
+        self.frame.put(register, content, self.budget).map(|()| Flow::Next)
     }
 
     fn set(&mut self, register: i32, value: Value) -> Outcome {

@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use pagefold_format::tree::Direction;
 
+use crate::budget::Budget;
 use crate::sorting::Sorting;
 use crate::{Unsupported, Value};
 
@@ -12,7 +13,8 @@ use crate::{Unsupported, Value};
 pub type Values = Rc<[Value]>;
 
 /// Rows in the order of their keys.
-pub struct Store {
+pub struct Store<'a> {
+    budget: &'a Budget,
     pub sorting: Sorting,
     rows: Vec<Stored>,
     /// Whether it has a row whose place is not known.
@@ -26,9 +28,9 @@ pub struct Stored {
     pub record: Option<Values>,
 }
 
-impl Store {
-    pub fn new(sorting: Sorting) -> Self {
-        Self { sorting, rows: Vec::new(), is_unsure: false }
+impl<'a> Store<'a> {
+    pub fn new(sorting: Sorting, budget: &'a Budget) -> Self {
+        Self { budget, sorting, rows: Vec::new(), is_unsure: false }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -39,8 +41,9 @@ impl Store {
         self.rows.len()
     }
 
-    pub fn has_deletions(&self) -> bool {
-        self.rows.iter().any(|row| row.record.is_none())
+    pub fn has_deletions(&self) -> Result<bool, Unsupported> {
+        self.budget.spend(self.rows.len())?;
+        Ok(self.rows.iter().any(|row| row.record.is_none()))
     }
 
     pub fn clear(&mut self) {
@@ -50,6 +53,9 @@ impl Store {
 
     /// Compares two keys, as far as both go.
     pub fn compare(&self, a: &[Value], b: &[Value]) -> Result<Ordering, Unsupported> {
+        let columns = a.len().min(b.len());
+        self.budget.spend_on(&a[..columns])?;
+        self.budget.spend_on(&b[..columns])?;
         self.sorting.compare(a, b).ok_or(Unsupported::UnknownKey)
     }
 
@@ -64,7 +70,8 @@ impl Store {
     }
 
     fn replace(&mut self, key: &[Value], row: Option<Stored>) {
-        match (self.count_before(key, false), self.count_before(key, true)) {
+        let pay_for_moving = |start| self.budget.spend(size_of_val(&self.rows[start..])).map(|()| start);
+        match (self.count_before(key, false).and_then(pay_for_moving), self.count_before(key, true)) {
             (Ok(start), Ok(end)) => drop(self.rows.splice(start..end, row)),
             _ => self.is_unsure = true,
         }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use pagefold_format::row;
 use pagefold_format::tree::Collation;
 
+use crate::LONGEST_VALUE;
 use crate::opcode::Opcode;
 
 /// SQLite's letters for affinities.
@@ -50,7 +51,7 @@ pub enum Register {
     /// A NULL that differs even from another NULL. `DISTINCT` starts with one for the row before the first.
     ClearedNull,
     Record(Rc<[Register]>),
-    RowSet(Vec<i64>),
+    RowSet(Rc<[i64]>),
 }
 
 impl Default for Register {
@@ -99,6 +100,11 @@ impl Value {
             Self::Blob(bytes) => row::Value::Blob(bytes),
             Self::Unknown => return None,
         })
+    }
+
+    /// The bytes of a text or a blob.
+    pub(crate) fn length(&self) -> usize {
+        if let Self::Text(bytes) | Self::Blob(bytes) = self { bytes.len() } else { 0 }
     }
 
     pub(crate) fn integer(&self) -> Option<i64> {
@@ -204,7 +210,9 @@ impl Value {
             (And | Or, ..) => self.connect(right, operator == Or),
             (_, Self::Null, _) | (_, _, Self::Null) => Self::Null,
             (Concat, ..) => match [self, right].map(|value| value.clone().with_affinity(TEXT)) {
-                [Self::Text(left), Self::Text(right)] => Self::Text([left, right].concat().into()),
+                [Self::Text(left), Self::Text(right)] if left.len() + right.len() <= LONGEST_VALUE => {
+                    Self::Text([left, right].concat().into())
+                }
                 _ => Self::Unknown,
             },
             (Divide | Remainder, Self::Integer(_), Self::Integer(0)) => Self::Null,

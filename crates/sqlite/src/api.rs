@@ -81,6 +81,7 @@ routines! {
     253 fn changes64(db: *mut Db) -> i64;
     254 fn total_changes64(db: *mut Db) -> i64;
     264 fn db_name(db: *mut Db, index: c_int) -> *const c_char;
+    265 fn value_encoding(value: *mut Value) -> c_int;
 }
 
 impl Api {

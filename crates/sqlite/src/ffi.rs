@@ -65,8 +65,10 @@ pub const TRACE_ROW: c_uint = 4;
 
 pub const INTEGER: c_int = 1;
 pub const FLOAT: c_int = 2;
+pub const TEXT: c_int = 3;
 pub const BLOB: c_int = 4;
 pub const NULL: c_int = 5;
+pub const UTF8: c_int = 1;
 /// Has SQLite copy what is bound.
 pub const TRANSIENT: isize = -1;
 

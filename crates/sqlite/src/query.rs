@@ -119,7 +119,9 @@ pub unsafe fn copy_of(api: Api, value: *mut ffi::Value) -> Value {
             ffi::INTEGER => return Value::Integer(api.value_int64(value)),
             ffi::FLOAT => return Value::Real(api.value_double(value)),
             ffi::NULL => return Value::Null,
-            ffi::BLOB if api.value_bytes(value) as usize > LONGEST_VALUE => return Value::Unknown,
+            // To ask for its length in UTF-8 would convert it.
+            ffi::TEXT if api.value_encoding(value) != ffi::UTF8 => return Value::Unknown,
+            _ if api.value_bytes(value) as usize > LONGEST_VALUE => return Value::Unknown,
             _ => {}
         }
         let duplicate = api.value_dup(value);
@@ -129,7 +131,7 @@ pub unsafe fn copy_of(api: Api, value: *mut ffi::Value) -> Value {
         let start = if kind == ffi::BLOB { api.value_blob(duplicate) } else { api.value_text(duplicate) };
         let bytes = match api.value_bytes(duplicate) as usize {
             0 => Some(Vec::new()),
-            length if start.is_null() || length > LONGEST_VALUE => None,
+            _ if start.is_null() => None,
             length => Some(slice::from_raw_parts(start.cast::<u8>(), length).to_vec()),
         };
         api.value_free(duplicate);

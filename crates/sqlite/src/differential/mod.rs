@@ -203,6 +203,32 @@ fn a_deleted_row_is_read_whole_though_the_statement_needs_only_its_key() {
 }
 
 #[test]
+fn a_path_that_sqlite_never_takes_costs_a_bounded_amount() {
+    // Each recursion ends after a few rounds, but the dry run can't know that.
+    let endless = |first: &str, next: &str| {
+        format!(
+            "WITH RECURSIVE r(n, s) AS (SELECT 0, {first} UNION ALL SELECT n + 1, {next} FROM r WHERE n < opaque(3))
+             SELECT length(s) FROM r"
+        )
+    };
+    assert_eq!(verdict(|_| {}, &endless("'*'", "s || s")), Err(Unsupported::TooLong));
+    // These have few instructions and one path, and are dear only for their bytes.
+    let long = format!("'{}'", "a".repeat(4000));
+    let rounds = |count: u32, work: &str| {
+        let text = format!(
+            "WITH RECURSIVE r(n, s) AS (SELECT 0, {long} UNION ALL SELECT n + 1, s FROM r WHERE n < {count})
+             SELECT {work} FROM r, plain WHERE id = 11"
+        );
+        let db = Database::new();
+        db.script("INSERT INTO plain(id) VALUES (11)");
+        db.dry_run(&Sql { text, values: Vec::new() }, &mut db.image()).map(drop)
+    };
+    assert_eq!(rounds(300, "n"), Ok(()));
+    assert_eq!(rounds(10, "replace(s, 'a', s)"), Err(Unsupported::TooLong));
+    assert_eq!(rounds(300, &["s < s"; 20].join(", ")), Err(Unsupported::TooLong));
+}
+
+#[test]
 fn what_the_application_has_defined_is_never_taken_for_sqlites_own() {
     let own_abs = |db: &Database| {
         db.connection()
