@@ -147,6 +147,11 @@ impl Footprint {
         self.writes.iter().any(is_inside)
     }
 
+    pub(crate) fn bound_bytes(&self) -> usize {
+        let ranges = self.reads.iter().map(|read| &read.range).chain(self.writes.iter().map(|it| &it.place));
+        ranges.map(|range| range.low.weight() + range.high.weight()).sum()
+    }
+
     /// Drops each read that another includes.
     pub(crate) fn simplify(&mut self, budget: &Budget) -> Result<(), Unsupported> {
         // Whoever uses the footprint holds each write against the reads in the same way.

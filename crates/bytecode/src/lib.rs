@@ -51,6 +51,8 @@ pub use self::value::Value;
 mod limits {
     /// Rows that the cursors of one path pass over.
     pub const ROWS: u32 = 400;
+    /// Bytes in the bounds of all the ranges that it reads or writes. Each of those may be sent to the owner.
+    pub const BOUND_BYTES: usize = 256 << 10;
     /// Ways through the branches that can't be decided.
     pub const PATHS: usize = 16;
     /// Triggers within triggers.
@@ -86,7 +88,7 @@ pub enum Unsupported {
     /// It has too many branches that can't be decided.
     #[error("too many of its conditions can't be known beforehand")]
     TooManyPaths,
-    /// It goes through too many rows.
+    /// It goes through too many rows, or too many bytes.
     #[error("it goes through too many rows")]
     TooLong,
     /// SQLite has not done what the dry run foretold.
@@ -121,7 +123,8 @@ pub fn dry_run(
     } else {
         footprint.lacks_overflow = false;
     }
-    budget.check().and(outcome).map(|()| footprint)
+    budget.check().and(outcome)?;
+    if footprint.bound_bytes() > limits::BOUND_BYTES { Err(Unsupported::TooLong) } else { Ok(footprint) }
 }
 
 fn follow_every_path(

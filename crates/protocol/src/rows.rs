@@ -9,6 +9,8 @@ use crate::Ids;
 
 /// The most ranges that a transaction may have read, and the most changes that it may make.
 pub const MOST_RANGES: usize = 1024;
+/// The most bytes that a client puts in the bounds of one transaction's ranges. With that, no message outgrows a frame.
+pub const MOST_BOUND_BYTES: usize = 512 << 10;
 /// The most rows that its ranges may hold together.
 pub const MOST_ROWS: usize = 4096;
 /// The most bytes of records in its changes.

@@ -3,6 +3,7 @@
 mod checks;
 mod generality;
 mod guarantees;
+mod programs;
 mod progress;
 mod row_hazards;
 mod space;

@@ -35,10 +35,10 @@ use std::cell::RefCell;
 use pagefold_bytecode::{Environment, Read, Unsupported};
 use pagefold_format::btree::{Kind, Node};
 use pagefold_format::header::Header;
-use pagefold_format::tree::{Action, BTree, Change, Pages};
+use pagefold_format::tree::{Action, BTree, Change, KeyRange, Pages};
 use pagefold_format::{Page, PageNo, PageSet};
 use pagefold_protocol::rows::{
-    Grant, MOST_CHANGED_BYTES, MOST_RANGES, MOST_ROWS, Need, Needs, RangeRead, Rows, Terms,
+    Grant, MOST_BOUND_BYTES, MOST_CHANGED_BYTES, MOST_RANGES, MOST_ROWS, Need, Needs, RangeRead, Rows, Terms,
 };
 
 use self::bracket::Bracket;
@@ -414,7 +414,8 @@ impl RowTransaction {
     /// What the snapshot holds in ranges that SQLite has just read. `None` if that is too much, or can't be had.
     fn digest(&mut self, connection: &mut Connection, reads: Vec<Read>) -> Option<Vec<RangeRead>> {
         let bracket = self.running.as_ref()?;
-        if !reads.is_empty() && self.ranges.len() + bracket.ranges.len() + reads.len() > MOST_RANGES {
+        let more = bracket.ranges.iter().map(|it| &it.range).chain(reads.iter().map(|it| &it.range));
+        if !reads.is_empty() && !self.has_room_for(more) {
             return None;
         }
         let mut source = Source::new(connection, &mut self.base, Layer::Snapshot, OnMiss::Fetch);
@@ -423,6 +424,14 @@ impl RowTransaction {
             Some(RangeRead { tree, range, keys_only, digest })
         };
         reads.into_iter().map(digest).collect()
+    }
+
+    /// Whether its commit could carry more ranges, by their number and by their bytes.
+    fn has_room_for<'a>(&'a self, more: impl Iterator<Item = &'a KeyRange>) -> bool {
+        let all = self.ranges.iter().map(|(_, read)| &read.range).chain(more);
+        let (count, bytes) =
+            all.fold((0, 0), |(count, bytes), it| (count + 1, bytes + it.low.weight() + it.high.weight()));
+        count <= MOST_RANGES && bytes <= MOST_BOUND_BYTES
     }
 
     /// Takes back the preparations for a statement that has stopped before it used any page.

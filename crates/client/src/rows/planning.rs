@@ -5,7 +5,7 @@ use pagefold_format::tree::{self, Action, Direction, SequenceRow};
 use pagefold_format::{PageNo, PageSet, header};
 use pagefold_protocol::Ids;
 use pagefold_protocol::rows::{
-    Acquire, Counter, Floor, Grant, LockMode, MOST_NEEDS, MOST_RANGES, Need, Needs, RangeRead, Sequence,
+    Acquire, Counter, Floor, Grant, LockMode, MOST_NEEDS, Need, Needs, RangeRead, Sequence,
 };
 use pagefold_protocol::transaction::{Answer, Fetched, Loss, Request, Snapshot};
 
@@ -393,7 +393,7 @@ impl<'a> Planner<'a> {
             })
         };
         let new: Vec<_> = footprint.reads.iter().filter(|read| !is_known(read)).collect();
-        if self.rows.ranges.len() + new.len() > MOST_RANGES {
+        if !self.rows.has_room_for(new.iter().map(|read| &read.range)) {
             return Err(Unsupported::TooLong.into());
         }
         let mut allowance = self.rows.rows_left;
