@@ -16,17 +16,18 @@ const TEXTUAL: &[&str] = &[
 ];
 
 /// A function, or an aggregate.
-#[derive(Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Function {
     /// In lower case.
     pub name: String,
     /// How many arguments it takes. If it takes any number, the listing does not say how many it is given.
     pub arguments: Option<u8>,
+    /// Whose it is.
     pub origin: Origin,
 }
 
 /// Whose a function is. An application may give its own the name of one of SQLite's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin {
     /// SQLite's.
     Builtin,
@@ -37,25 +38,19 @@ pub enum Origin {
 }
 
 impl Function {
-    /// Reads a listing's `name(count)`.
-    pub fn parse(text: &str) -> Option<Self> {
-        let (name, count) = text.strip_suffix(')')?.rsplit_once('(')?;
-        Some(Self { name: name.to_ascii_lowercase(), arguments: count.parse().ok(), origin: Origin::Builtin })
-    }
-
     /// Its name, if it is SQLite's.
-    pub fn builtin(&self) -> Option<&str> {
+    pub(crate) fn builtin(&self) -> Option<&str> {
         (self.origin == Origin::Builtin).then_some(&self.name)
     }
 
     /// Whether another connection would get the same result. How many digits a real has as a text is a setting.
-    pub fn is_repeatable(&self, arguments: &[Value]) -> bool {
+    pub(crate) fn is_repeatable(&self, arguments: &[Value]) -> bool {
         let has_real = arguments.iter().any(|argument| matches!(argument, Value::Real(_)));
         self.builtin().is_some_and(|name| NUMERIC.contains(&name) || TEXTUAL.contains(&name) && !has_real)
     }
 
     /// One step of an aggregate, whose state starts as NULL. Also says whether `min` or `max` has passed over this row.
-    pub fn step(
+    pub(crate) fn step(
         &self,
         so_far: Value,
         argument: Option<&Value>,
@@ -87,7 +82,7 @@ impl Function {
     }
 
     /// An aggregate's result.
-    pub fn result(&self, state: Value) -> Value {
+    pub(crate) fn result(&self, state: Value) -> Value {
         match self.builtin() {
             Some("count") if state == Value::Null => Value::Integer(0),
             Some("count" | "sum" | "min" | "max") => state,

@@ -1,7 +1,7 @@
 //! Works out which rows a statement will read, by running its bytecode ahead of SQLite.
 //!
-//! A VFS sees that a statement read a page, but not which of the page's rows it looked at. `EXPLAIN` lists the
-//! statement's program, with its joins, triggers, foreign keys and upserts all spelled out as seeks and loops. A
+//! A VFS sees that a statement read a page, but not which of the page's rows it looked at. The statement's
+//! program has its joins, triggers, foreign keys and upserts all spelled out as seeks and loops. A
 //! [`dry_run`] follows that program over the same pages and the same bound values, writes nothing, and notes each
 //! range of keys that a cursor passes over. If those ranges hold the same rows in a later version, the statement
 //! would go the same way there.
@@ -10,7 +10,7 @@
 //! on such a value is followed both ways, and anything else that needs one ends the run with [`Unsupported`], as does
 //! any opcode that is not known here. The statement is then validated by its pages.
 //!
-//! To read it, start with `program`, which turns a listing into instructions. `machine` follows one of the `paths`
+//! To read it, start with `program`, which turns a `listing` into instructions. `machine` follows one of the `paths`
 //! through them, with a `frame` for each routine, and `value` and `function` say what can be known of their results.
 //! `cursor` moves over the stored rows and those in a `store` of the run's own, and fills in the `footprint`.
 //! `foreign_keys` and `rowids` each keep one piece of SQLite's state, and all work is paid for from one `budget`. The tests
@@ -25,6 +25,7 @@ mod footprint;
 mod foreign_keys;
 mod frame;
 mod function;
+mod listing;
 mod machine;
 mod opcode;
 mod paths;
@@ -40,11 +41,13 @@ use pagefold_format::tree::Pages;
 
 use self::budget::{Budget, Metered};
 pub use self::footprint::{Assignment, Footprint, Read, Sequence, Write};
-pub use self::function::Origin;
+pub use self::function::{Function, Origin};
+pub use self::listing::{Listed, P4, StrictColumn};
 use self::machine::{Machine, Setup};
 use self::paths::Paths;
-pub use self::program::{Listed, Program, StrictColumn, Unlisted};
+pub use self::program::Program;
 pub use self::size::SizeBound;
+pub use self::sorting::SortColumn;
 pub use self::value::Value;
 
 /// How much of a statement is worth following. One that needs more touches enough pages to be judged by those.

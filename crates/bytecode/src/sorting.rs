@@ -9,36 +9,27 @@ use crate::Value;
 
 /// The first columns of a key. With none, the key is a rowid.
 #[derive(Clone, Debug, Default)]
-pub struct Sorting(Arc<[Column]>);
+pub struct Sorting(Arc<[SortColumn]>);
 
-#[derive(Clone, Copy, Debug)]
-struct Column {
+/// How one column of a key is sorted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SortColumn {
     /// `None` for one that the application has defined.
-    collation: Option<Collation>,
-    is_descending: bool,
+    pub collation: Option<Collation>,
+    /// Whether the highest comes first.
+    pub is_descending: bool,
     /// Whether NULL counts as the highest value, as for `NULLS LAST`.
-    is_null_highest: bool,
+    pub is_null_highest: bool,
 }
 
 impl Sorting {
-    /// Reads a key's description, such as `k(3,-NOCASE,B,)`. Anything else stands for a rowid.
-    pub fn parse(text: &str) -> Self {
-        let Some(list) = text.strip_prefix("k(") else { return Self::default() };
-        let column = |text: &str| {
-            let unsigned = text.strip_prefix('-');
-            let name = unsigned.unwrap_or(text).strip_prefix("N.");
-            Column {
-                collation: parse_collation(name.or(unsigned).unwrap_or(text)),
-                is_descending: unsigned.is_some(),
-                is_null_highest: name.is_some(),
-            }
-        };
-        Self(list.trim_end_matches(')').split(',').skip(1).map(column).collect())
+    pub fn new(columns: &[SortColumn]) -> Self {
+        Self(columns.into())
     }
 
     /// The order of a stored tree that is sorted so, if the owner can follow that.
     pub fn to_order(&self) -> Option<Order> {
-        let column = |&Column { collation, is_descending, is_null_highest }: &Column| {
+        let column = |&SortColumn { collation, is_descending, is_null_highest }: &SortColumn| {
             Some(tree::Column { collation: collation.filter(|_| !is_null_highest)?, is_descending })
         };
         self.0.iter().map(column).collect()
@@ -58,7 +49,7 @@ impl Sorting {
             return Some(Ordering::Equal);
         }
         let plain =
-            Column { collation: Some(Collation::Binary), is_descending: false, is_null_highest: false };
+            SortColumn { collation: Some(Collation::Binary), is_descending: false, is_null_highest: false };
         let columns = self.0.iter().copied().chain(std::iter::repeat(plain));
         let mut orders = columns.zip(a.iter().zip(b)).map(|(column, (a, b))| column.compare(a, b));
         orders.find(|order| *order != Some(Ordering::Equal)).unwrap_or(Some(Ordering::Equal))
@@ -69,26 +60,16 @@ impl From<&Order> for Sorting {
     fn from(order: &Order) -> Self {
         let columns = (0..order.key_length()).filter(|_| !order.is_rowid()).map(|index| {
             let tree::Column { collation, is_descending } = order.column(index);
-            Column { collation: Some(collation), is_descending, is_null_highest: false }
+            SortColumn { collation: Some(collation), is_descending, is_null_highest: false }
         });
         Self(columns.collect())
     }
 }
 
-impl Column {
+impl SortColumn {
     fn compare(self, a: &Value, b: &Value) -> Option<Ordering> {
         let order = a.compare(b, self.collation)?;
         let is_flipped = self.is_null_highest && (*a == Value::Null || *b == Value::Null);
         Some(if is_flipped == self.is_descending { order } else { order.reverse() })
-    }
-}
-
-/// One of SQLite's own, by the name that a listing gives it.
-pub fn parse_collation(name: &str) -> Option<Collation> {
-    match name.to_ascii_uppercase().as_str() {
-        "" | "B" | "BINARY" => Some(Collation::Binary),
-        "NOCASE" => Some(Collation::NoCase),
-        "RTRIM" => Some(Collation::RTrim),
-        _ => None,
     }
 }

@@ -103,7 +103,7 @@ impl Value {
     }
 
     /// The bytes of a text or a blob.
-    pub(crate) fn length(&self) -> usize {
+    pub fn length(&self) -> usize {
         if let Self::Text(bytes) | Self::Blob(bytes) = self { bytes.len() } else { 0 }
     }
 

@@ -31,7 +31,6 @@ routines! {
     6 fn bind_null(statement: *mut Stmt, index: c_int) -> c_int;
     7 fn bind_parameter_count(statement: *mut Stmt) -> c_int;
     10 fn bind_text(statement: *mut Stmt, index: c_int, text: *const c_char, length: c_int, owner: isize) -> c_int;
-    12 fn bind_value(statement: *mut Stmt, index: c_int, value: *mut Value) -> c_int;
     16 fn close(db: *mut Db) -> c_int;
     20 fn column_bytes(statement: *mut Stmt, column: c_int) -> c_int;
     22 fn column_count(statement: *mut Stmt) -> c_int;
@@ -47,7 +46,6 @@ routines! {
     64 fn interruptx(db: *mut Db) -> ();
     65 fn last_insert_rowid(db: *mut Db) -> i64;
     67 fn libversion_number() -> c_int;
-    70 fn open(name: *const c_char, db: *mut *mut Db) -> c_int;
     77 fn reset(statement: *mut Stmt) -> c_int;
     94 fn step(statement: *mut Stmt) -> c_int;
     102 fn value_blob(value: *mut Value) -> *const c_void;
@@ -58,6 +56,7 @@ routines! {
     113 fn value_type(value: *mut Value) -> c_int;
     116 fn prepare_v2(db: *mut Db, sql: *const c_char, length: c_int, out: *mut *mut Stmt, tail: *mut *const c_char) -> c_int;
     127 fn file_control(db: *mut Db, schema: *const c_char, operation: c_int, argument: *mut c_void) -> c_int;
+    135 fn open_v2(name: *const c_char, db: *mut *mut Db, flags: c_int, vfs: *const c_char) -> c_int;
     141 fn vfs_find(name: *const c_char) -> *mut Vfs;
     142 fn vfs_register(vfs: *mut Vfs, make_default: c_int) -> c_int;
     152 fn next_stmt(db: *mut Db, previous: *mut Stmt) -> *mut Stmt;

@@ -5,15 +5,14 @@ use std::iter;
 use std::marker::PhantomData;
 use std::ptr::{self, null_mut};
 
-use pagefold_bytecode::{Listed, Value};
+use pagefold_bytecode::{Unsupported, Value};
 use pagefold_client::Statements;
 use pagefold_format::Key;
 
 use crate::api::{Api, optional};
 use crate::database::Database;
-use crate::instructions::Reader;
-use crate::layout::{Counters, Layout};
-use crate::query::{self, Calculator, Query};
+use crate::internals::{Counters, Internals, Listing};
+use crate::query::Calculator;
 use crate::{exclusive, ffi, file, sql, trace, values};
 
 /// A statement that is longer than this with its values written out is not looked into.
@@ -68,48 +67,13 @@ impl Host {
     }
 
     pub fn can_restore_counters(&self) -> bool {
-        Layout::of(self.api).has_counters()
+        Internals::of(self.api).has_counters()
     }
 
     /// Whether this SQLite's statements can be given a dry run.
     pub fn is_understood(&self) -> bool {
-        let layout = Layout::of(self.api);
-        layout.has_counters() && layout.has_bindings() && layout.instructions().is_some()
-    }
-
-    /// Prepares a statement of our own. The file must not be in use, since this may come back to it.
-    pub fn query(&self, sql: &[u8]) -> Option<Query> {
-        // SAFETY: the connection is open, and no query is kept beyond the call from SQLite in which it is made.
-        unsafe { Query::prepare(self.api, self.db(), sql) }
-    }
-
-    /// Shows `visit` each row of a statement's `EXPLAIN`, until that says to stop. The statement's own values are bound,
-    /// as a plan may rest on them. `None` if it can't be listed. This too may come back to the file.
-    pub fn explain(&self, statement: Statement<'_>, mut visit: impl FnMut(Listed<'_>) -> bool) -> Option<()> {
-        let layout = Layout::of(self.api);
-        let mut reader = Reader::new(self.api, layout.instructions()?);
-        let counters = self.counters();
-        let mut listing = self.query(&[b"EXPLAIN ", statement.sql()?].concat())?;
-        // SAFETY: the statement exists, and so do its values. The reader sees every row.
-        let listed = (|| unsafe {
-            let mut values =
-                (1..).map_while(|index| Some((index, layout.binding(self.api, statement.raw, index)?)));
-            values.all(|(index, value)| listing.bind_copy(index, value)).then_some(())?;
-            while listing.step()? && visit(reader.read(&listing)?) {}
-            Some(())
-        })();
-        // The listing of a write counts as a write that has changed no rows.
-        drop(listing);
-        self.restore_counters(counters);
-        listed
-    }
-
-    /// Whether `BINARY`, `NOCASE` and `RTRIM` are known to be SQLite's own.
-    pub fn has_own_collations(&self) -> bool {
-        // SAFETY: the connection is open.
-        Layout::of(self.api)
-            .instructions()
-            .is_some_and(|it| unsafe { it.has_own_collations(self.api, self.db()) })
+        let internals = Internals::of(self.api);
+        internals.has_counters() && internals.layout().is_some()
     }
 
     pub fn calculator(&self) -> Calculator {
@@ -389,12 +353,14 @@ impl<'a> Statement<'a> {
     pub fn is_in_routine(self) -> bool {
         // SAFETY: the statement exists.
         self.writes()
-            && Layout::of(self.api).instructions().is_some_and(|it| unsafe { it.is_in_routine(self.raw) })
+            && Internals::of(self.api).layout().is_some_and(|it| unsafe { it.is_in_routine(self.raw) })
     }
 
-    /// Whether it has never run before. That can only be asked as it starts.
-    pub fn is_first_run(self) -> bool {
-        self.status(ffi::STMTSTATUS_RUN) == 0
+    /// A copy of the very instructions that it runs. There is none while it is inside a trigger.
+    pub fn listing(self) -> Result<Listing, Unsupported> {
+        let layout = Internals::of(self.api).layout().ok_or(Unsupported::Malformed)?;
+        // SAFETY: the statement exists, and SQLite holds its connection's mutex.
+        unsafe { layout.listing(self.api, self.raw) }
     }
 
     /// How often it has been started, and any of its triggers has.
@@ -419,12 +385,9 @@ impl<'a> Statement<'a> {
 
     /// A value that is bound to it, counted from 1.
     pub fn parameter(self, index: usize) -> Value {
-        // SAFETY: the statement exists, and so do its values.
-        unsafe {
-            Layout::of(self.api)
-                .binding(self.api, self.raw, index)
-                .map_or(Value::Unknown, |it| query::copy_of(self.api, it))
-        }
+        let layout = Internals::of(self.api).layout();
+        // SAFETY: the statement exists, and SQLite holds its connection's mutex.
+        layout.map_or(Value::Unknown, |layout| unsafe { layout.binding(self.api, self.raw, index) })
     }
 
     /// Whether it is `COMMIT`, or a `RELEASE` that may be one.

@@ -27,10 +27,8 @@ mod hints;
 #[allow(unsafe_code)]
 mod host;
 #[allow(unsafe_code)]
-mod instructions;
+mod internals;
 mod journal;
-#[allow(unsafe_code)]
-mod layout;
 mod open;
 mod outline;
 mod patience;

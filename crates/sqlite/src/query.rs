@@ -1,13 +1,58 @@
-//! Statements of our own, on the application's connection or on a scratch one.
+//! Statements of our own, in a scratch connection.
 
-use std::ffi::c_int;
-use std::ptr::null_mut;
+use std::ffi::{CStr, c_int};
+use std::ptr::{null, null_mut};
 use std::slice;
 
-use pagefold_bytecode::{LONGEST_VALUE, Listed, Unlisted, Value};
+use pagefold_bytecode::{LONGEST_VALUE, Origin, P4, Value};
 
 use crate::api::Api;
 use crate::ffi;
+use crate::internals::Internals;
+
+/// A connection to nothing. It has no mutex, so it needs none held when its values are read.
+pub struct Scratch {
+    api: Api,
+    db: *mut ffi::Db,
+}
+
+// SAFETY: the connection is ours alone, and is used by one thread at a time.
+unsafe impl Send for Scratch {}
+
+impl Scratch {
+    pub fn open(api: Api) -> Option<Self> {
+        let (mut scratch, flags) = (Self { api, db: null_mut() }, ffi::OPEN_READWRITE | ffi::OPEN_NOMUTEX);
+        // SAFETY: the connection is closed as `scratch` is dropped, even if it could not be opened.
+        let code = unsafe { api.open_v2(c":memory:".as_ptr(), &mut scratch.db, flags, null()) };
+        (code == ffi::OK).then_some(scratch)
+    }
+
+    pub fn api(&self) -> Api {
+        self.api
+    }
+
+    pub fn raw(&self) -> *mut ffi::Db {
+        self.db
+    }
+
+    pub fn execute(&self, sql: &CStr) -> Option<()> {
+        // SAFETY: the connection is open.
+        let code = unsafe { self.api.exec(self.db, sql.as_ptr(), null_mut(), null_mut(), null_mut()) };
+        (code == ffi::OK).then_some(())
+    }
+
+    pub fn query(&self, sql: &str) -> Option<Query> {
+        // SAFETY: SQLite refuses to close a connection that has a statement.
+        unsafe { Query::prepare(self.api, self.db, sql.as_bytes()) }
+    }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        // SAFETY: SQLite takes a null connection too.
+        unsafe { self.api.close(self.db) };
+    }
+}
 
 /// A prepared statement, which is finalized when this is dropped.
 pub struct Query {
@@ -22,12 +67,6 @@ impl Query {
         // SAFETY: the caller's promise.
         unsafe { api.prepare_v2(db, sql.as_ptr().cast(), length, &mut raw, null_mut()) };
         (!raw.is_null()).then(|| Self { api, raw })
-    }
-
-    /// Binds a copy of a value of SQLite's, which must be valid.
-    pub unsafe fn bind_copy(&mut self, index: usize, value: *mut ffi::Value) -> bool {
-        // SAFETY: the caller's promise.
-        unsafe { self.api.bind_value(self.raw, index as c_int, value) == ffi::OK }
     }
 
     /// False if the value is unknown.
@@ -81,18 +120,6 @@ impl Query {
         }
     }
 
-    /// The row of an `EXPLAIN`.
-    pub fn listed(&self) -> Option<Listed<'_>> {
-        Some(Listed {
-            address: self.integer(0) as i32,
-            opcode: str::from_utf8(self.text(1)?).ok()?,
-            operands: [2, 3, 4].map(|column| self.integer(column) as i32),
-            p4: self.text(5),
-            p5: self.integer(6) as u16,
-            unlisted: Unlisted::Nothing,
-        })
-    }
-
     pub fn raw(&self) -> *mut ffi::Stmt {
         self.raw
     }
@@ -100,6 +127,16 @@ impl Query {
     pub fn value(&self, column: c_int) -> Value {
         // SAFETY: the value lasts until the next step.
         unsafe { copy_of(self.api, self.api.column_value(self.raw, column)) }
+    }
+
+    /// An automatic extension may have replaced a function here, and not in the application's connection.
+    fn calls_only_builtins(&self) -> bool {
+        // SAFETY: the statement is ours alone.
+        let listing =
+            Internals::of(self.api).layout().and_then(|it| unsafe { it.listing(self.api, self.raw) }.ok());
+        let is_replaced =
+            |p4: &P4| matches!(p4, P4::Function(function) if function.origin != Origin::Builtin);
+        listing.is_some_and(|listing| !listing.routines[0].iter().any(|listed| is_replaced(&listed.p4)))
     }
 }
 
@@ -141,12 +178,12 @@ pub unsafe fn copy_of(api: Api, value: *mut ffi::Value) -> Value {
     }
 }
 
-/// A connection to nothing, in which the same SQLite works out the results of its own functions.
+/// Has the same SQLite work out the results of its own functions.
 pub struct Calculator {
     api: Api,
-    db: *mut ffi::Db,
-    /// By name and number of arguments. The conversion to a real has no name.
+    /// By name and number of arguments. The conversion to a real has no name. These are dropped before their connection.
     calls: Vec<(String, usize, Option<Query>)>,
+    scratch: Option<Scratch>,
 }
 
 // SAFETY: the connection is ours alone, and is used by one thread at a time.
@@ -154,7 +191,7 @@ unsafe impl Send for Calculator {}
 
 impl Calculator {
     pub fn new(api: Api) -> Self {
-        Self { api, db: null_mut(), calls: Vec::new() }
+        Self { api, calls: Vec::new(), scratch: None }
     }
 
     pub fn call(&mut self, function: &str, arguments: &[Value]) -> Value {
@@ -177,23 +214,14 @@ impl Calculator {
                 "" => "SELECT CAST(? AS REAL)".into(),
                 _ => format!("SELECT \"{function}\"({})", vec!["?"; count].join(",")),
             };
-            // SAFETY: the connection is closed only after its statements have been dropped.
-            let query = unsafe {
-                let is_open =
-                    !self.db.is_null() || self.api.open(c":memory:".as_ptr(), &mut self.db) == ffi::OK;
-                is_open.then(|| Query::prepare(self.api, self.db, sql.as_bytes())).flatten()
-            };
+            if self.scratch.is_none() {
+                self.scratch = Scratch::open(self.api);
+            }
+            let query =
+                self.scratch.as_ref().and_then(|it| it.query(&sql)).filter(Query::calls_only_builtins);
             self.calls.push((function.into(), count, query));
             self.calls.len() - 1
         });
         self.calls[at].2.as_mut()
-    }
-}
-
-impl Drop for Calculator {
-    fn drop(&mut self) {
-        self.calls.clear();
-        // SAFETY: SQLite takes a null connection too.
-        unsafe { self.api.close(self.db) };
     }
 }

@@ -8,7 +8,7 @@
 use std::time::{Duration, Instant};
 
 use crate::host::Host;
-use crate::layout::Counters;
+use crate::internals::Counters;
 use crate::patience::Waiter;
 
 /// SQLite gives up after 50 runs, and Debian's build after 25. Real schema changes count toward that.

@@ -100,12 +100,7 @@ impl<'a> IdleFile<'a> {
         if event == Event::End {
             self.reset_if_marked(statement)?;
         }
-        let mut database = self.enter()?;
-        if matches!(event, Event::Start | Event::NestedStart) {
-            database.tracker.programs.note_start(statement);
-        }
-        let events = database.tracker.hints.events(event);
-        drop(database);
+        let events = self.enter()?.tracker.hints.events(event);
         for event in events.into_iter().flatten() {
             let mut database = self.enter()?;
             let Database { tracker, connection, .. } = &mut *database;
@@ -195,7 +190,6 @@ impl<'a> IdleFile<'a> {
         if !is_wanted || is_excluded || self.host.running().next().is_some() {
             return None;
         }
-        // Listing it loads the new schema, so this is the program that SQLite will make.
         self.plan(statement, programs::compile(&self.host, statement).ok()?, is_open);
         self.enter()?.tracker.run.as_mut()?.reprepares += 1;
         Some(())
@@ -339,13 +333,8 @@ impl<'a> IdleFile<'a> {
     }
 
     fn compile(self, statement: Statement<'_>) -> Option<Arc<Compiled>> {
-        let known = self.enter()?.tracker.programs.get(statement);
-        let compiled = known.or_else(|| {
-            let compiled = programs::compile(&self.host, statement);
-            self.enter()?.tracker.programs.insert(statement, compiled.clone());
-            Some(compiled)
-        });
-        compiled?.map_err(|reason| self.fall_back(statement, &reason.to_string())).ok()
+        let compiled = self.enter()?.tracker.programs.get(&self.host, statement);
+        compiled.map_err(|reason| self.fall_back(statement, &reason.to_string())).ok()
     }
 
     fn fall_back(self, statement: Statement<'_>, reason: &str) -> Option<()> {
@@ -361,6 +350,7 @@ impl Run {
         let runs = statement.runs().wrapping_sub(self.runs_before);
         (self.statement, self.reprepares) == (statement.id(), statement.reprepares())
             && (runs == 1 || runs > 1 && self.compiled.program.has_routines())
+            && self.compiled.is_program_of(statement)
     }
 }
 

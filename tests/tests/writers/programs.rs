@@ -1,9 +1,48 @@
 //! The dry run follows the program that SQLite runs, and what it finds always fits in a message.
 
-use pagefold_tests::Sql;
+use std::sync::{Arc, Mutex};
+
+use pagefold_tests::{Pagefold, Sql, extension, output};
+use rusqlite::hooks::{AuthContext, Authorization};
 
 use crate::row_hazards::two_writers;
 use crate::up_to;
+
+fn run_in_python(case: &str) {
+    let pagefold = Pagefold::serve_with(&["--force-rows", "--turn-lease", "0"]);
+    let mut python = pagefold.client("/usr/bin/python3");
+    output(python.args(["-c", include_str!("programs.py")]).arg(extension()).arg(case));
+}
+
+#[test]
+fn a_statement_from_the_legacy_prepare_is_validated_by_the_rows_that_it_reads() {
+    run_in_python("legacy_prepare");
+}
+
+#[test]
+fn a_virtual_table_is_found_when_its_module_meets_a_new_schema() {
+    run_in_python("connecting_module");
+}
+
+#[test]
+fn nothing_is_compiled_on_the_applications_connection_to_follow_its_statement() {
+    let (_pagefold, db, _) = two_writers("CREATE TABLE t(id INTEGER PRIMARY KEY, n TEXT) STRICT");
+    let mut insert = db.prepare("INSERT INTO t VALUES (1, lower('A'))").unwrap();
+    let asked = Arc::new(Mutex::new(Vec::new()));
+    let log = asked.clone();
+    let note = move |context: AuthContext<'_>| {
+        log.lock().unwrap().push(format!("{:?}", context.action));
+        Authorization::Allow
+    };
+    db.authorizer(Some(note)).unwrap();
+    // Setting an authorizer has SQLite prepare the statement again.
+    insert.execute([]).unwrap();
+    assert_eq!(
+        *asked.lock().unwrap(),
+        [r#"Insert { table_name: "t" }"#, r#"Function { function_name: "lower" }"#]
+    );
+    assert_eq!(db.stat("row_commits"), 1);
+}
 
 #[test]
 fn a_transaction_commits_however_long_the_keys_at_which_its_scans_stop() {

@@ -17,9 +17,12 @@ use rusqlite::{Connection, StatementStatus, ffi, params_from_iter};
 use super::grammar::Sql;
 use crate::api::Api;
 use crate::host::{self, Host, Statement};
+use crate::internals::{Listing, is_explained_by};
 use crate::programs::{self, Compiled, Surroundings};
+use crate::query::Query;
 
 const PAGE_SIZE: usize = 512;
+const LAST_INSERT_ROWID: i64 = 3;
 
 pub struct Database {
     connection: Connection,
@@ -110,18 +113,62 @@ impl Database {
         sql: &Sql,
         pages: &mut impl Pages,
     ) -> Result<(Arc<Compiled>, Footprint), Unsupported> {
-        let _prepared = self.prepare(sql);
+        let (_prepared, statement, compiled) = self.compile(sql);
+        let compiled = compiled?;
+        // SAFETY: the connection is open.
+        unsafe { self.api.set_last_insert_rowid(self.connection.handle().cast(), LAST_INSERT_ROWID) };
         self.as_host(|host| {
-            // SAFETY: the statement that was prepared last comes first, and outlives this.
-            let statement = unsafe {
-                Statement::new(self.api, self.api.next_stmt(self.connection.handle().cast(), null_mut()))
-            };
-            assert!(host.is_understood());
-            let compiled = programs::compile(host, statement)?;
             let surroundings = &mut Surroundings { host, statement, calculator: &mut host.calculator() };
             let footprint = dry_run(&compiled.program, surroundings, &[], pages)?;
             Ok((compiled, footprint))
         })
+    }
+
+    /// A statement with its values bound, and the program that it runs with those.
+    fn compile(
+        &self,
+        sql: &Sql,
+    ) -> (rusqlite::Statement<'_>, Statement<'_>, Result<Arc<Compiled>, Unsupported>) {
+        self.script("SAVEPOINT compiling");
+        let (mut prepared, statement) = self.prepare_both(sql);
+        // Its plan rests on a bound value, and SQLite makes that plan only as it is stepped.
+        if statement.is_expired() {
+            let _ = prepared.raw_query().next();
+        }
+        let compiled = self.as_host(|host| {
+            assert!(host.is_understood());
+            programs::compile(host, statement)
+        });
+        self.script("ROLLBACK TO compiling; RELEASE compiling");
+        (prepared, statement, compiled)
+    }
+
+    /// The second is the first as the extension sees it, and must not outlive it.
+    pub fn prepare_both(&self, sql: &Sql) -> (rusqlite::Statement<'_>, Statement<'_>) {
+        let prepared = self.prepare(sql);
+        // SAFETY: the statement that was prepared last comes first.
+        (prepared, unsafe {
+            Statement::new(self.api, self.api.next_stmt(self.connection.handle().cast(), null_mut()))
+        })
+    }
+
+    /// Whether `EXPLAIN` lists the same for a statement and its values.
+    pub fn explains(&self, sql: &Sql, listing: &Listing) -> bool {
+        let text = format!("EXPLAIN {}", sql.text);
+        // SAFETY: the connection outlives the query.
+        let mut explain =
+            unsafe { Query::prepare(self.api, self.connection.handle().cast(), text.as_bytes()) }.unwrap();
+        for (value, index) in sql.values.iter().zip(1..) {
+            let value = match value.clone() {
+                Value::Null => pagefold_bytecode::Value::Null,
+                Value::Integer(number) => pagefold_bytecode::Value::Integer(number),
+                Value::Real(number) => pagefold_bytecode::Value::Real(number),
+                Value::Text(text) => pagefold_bytecode::Value::Text(text.into()),
+                Value::Blob(blob) => pagefold_bytecode::Value::Blob(blob.into()),
+            };
+            assert!(explain.bind(index, &value));
+        }
+        is_explained_by(listing, &mut explain)
     }
 
     /// Runs a statement and takes it back. Also returns its count of opcodes.
@@ -148,12 +195,12 @@ impl Database {
         let mut statement = self.connection.prepare(&sql.text).unwrap();
         sql.values.iter().zip(1..).for_each(|(value, at)| statement.raw_bind_parameter(at, value).unwrap());
         // SAFETY: the connection is open.
-        unsafe { self.api.set_last_insert_rowid(self.connection.handle().cast(), 3) };
+        unsafe { self.api.set_last_insert_rowid(self.connection.handle().cast(), LAST_INSERT_ROWID) };
         statement
     }
 
-    fn as_host<T>(&self, work: impl FnOnce(&Host) -> T) -> T {
-        // SAFETY: the connection and its file outlive the host.
+    pub fn as_host<T>(&self, work: impl FnOnce(&Host) -> T) -> T {
+        // SAFETY: the connection and its file outlive the host. rusqlite opens a connection with no mutex to hold.
         unsafe {
             let db = self.connection.handle().cast();
             let file = host::files(self.api, db).next().unwrap();

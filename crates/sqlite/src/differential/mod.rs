@@ -7,6 +7,7 @@
 #[allow(unsafe_code)]
 mod database;
 mod grammar;
+mod listings;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -240,6 +241,9 @@ fn what_the_application_has_defined_is_never_taken_for_sqlites_own() {
     assert!(verdict(|_| {}, "UPDATE plain SET d = arbitrary(d) WHERE id = 11").is_err());
     for name in ["NOCASE", "RTRIM", "BINARY", "B"] {
         let own_collation = |db: &Database| db.connection().create_collation(name, |a, b| a.cmp(b)).unwrap();
-        assert!(verdict(own_collation, &format!("SELECT * FROM plain ORDER BY b COLLATE {name}")).is_err());
+        // The index on `b` alone would be used even under a replaced `BINARY`, and then nothing is compared.
+        let sorted = format!("SELECT * FROM plain ORDER BY (b || '') COLLATE {name}");
+        assert_eq!(verdict(own_collation, &sorted), Err(Unsupported::UnknownKey), "{name}");
+        assert_eq!(verdict(own_collation, "SELECT * FROM plain ORDER BY b COLLATE BINARY"), Ok(()), "{name}");
     }
 }

@@ -1,0 +1,91 @@
+//! All that Pagefold knows of SQLite's private memory. Nothing outside this module reads or writes any.
+//!
+//! No function gives what is needed here:
+//!
+//! - A statement's instructions (`program`). `EXPLAIN` compiles the text a second time, which may give another program.
+//! - A statement's bound values. `sqlite3_expanded_sql` rounds reals, cuts a text at a NUL, and takes 45 ms for each
+//!   megabyte of a blob.
+//! - A setter for a connection's `changes` and `total_changes` (`counters`). A statement that is run again must count once.
+//!
+//! `structs` declares the fields that are read. None is believed until `proof` has held it against the public functions,
+//! in a scratch connection of the same SQLite. If that fails, or [`SWITCH`] says so, whatever needs it is done without.
+//! journal/own-instructions.md has the reasons, and the alternatives.
+
+mod counters;
+mod program;
+mod proof;
+mod structs;
+
+use std::env;
+use std::ffi::c_int;
+use std::sync::OnceLock;
+
+pub use self::counters::Counters;
+pub use self::program::{Layout, Listing};
+#[cfg(test)]
+pub use self::proof::is_explained_by;
+use crate::api::Api;
+use crate::query::Scratch;
+
+/// The environment variable that, set to `off`, keeps a process out of SQLite's private memory altogether.
+const SWITCH: &str = "PAGEFOLD_SQLITE_INTERNALS";
+
+/// Opcodes change from one version to the next, now and then in what they mean. This is the last that has been checked.
+const NEWEST_UNDERSTOOD: c_int = 3_055_999;
+
+/// What has been proved of one copy of SQLite.
+pub struct Internals {
+    /// The address of its table of functions.
+    sqlite: usize,
+    counters: Option<counters::Place>,
+    layout: Option<Layout>,
+    /// The next copy in this process. The list takes no lock to read, so a fork can't leave one held.
+    next: OnceLock<Box<Self>>,
+}
+
+impl Internals {
+    pub fn of(api: Api) -> &'static Self {
+        static FIRST: OnceLock<Box<Internals>> = OnceLock::new();
+        let mut link = &FIRST;
+        loop {
+            match link.get() {
+                Some(known) if known.sqlite == api.as_ptr().addr() => return known,
+                Some(other) => link = &other.next,
+                // If another thread has been quicker, the next round finds that.
+                None => drop(link.set(Self::prove(api).into())),
+            }
+        }
+    }
+
+    pub fn has_counters(&self) -> bool {
+        self.counters.is_some()
+    }
+
+    /// How to read a statement, if this is a version whose instructions are understood.
+    pub fn layout(&self) -> Option<&Layout> {
+        self.layout.as_ref()
+    }
+
+    fn prove(api: Api) -> Self {
+        let scratch = (is_allowed() == Ok(true)).then(|| Scratch::open(api)).flatten();
+        // SAFETY: every version has this function.
+        let is_understood = unsafe { api.libversion_number() } <= NEWEST_UNDERSTOOD;
+        Self {
+            sqlite: api.as_ptr().addr(),
+            counters: scratch.as_ref().and_then(counters::Place::find),
+            layout: scratch.as_ref().filter(|_| is_understood).and_then(proof::prove),
+            next: OnceLock::new(),
+        }
+    }
+}
+
+/// What [`SWITCH`] said when the extension was first loaded.
+pub fn is_allowed() -> Result<bool, String> {
+    static SETTING: OnceLock<Result<bool, String>> = OnceLock::new();
+    let read = || match env::var_os(SWITCH).unwrap_or_default().to_str() {
+        Some("" | "on") => Ok(true),
+        Some("off") => Ok(false),
+        _ => Err(format!("{SWITCH} must be on or off")),
+    };
+    SETTING.get_or_init(read).clone()
+}

@@ -1,0 +1,290 @@
+//! Reading a statement's own instructions and bound values. This runs no SQL, changes nothing, and never comes to a file.
+//!
+//! A pointer is followed only if it leads to memory that the statement or its connection owns. The one exception is a
+//! STRICT table, which is looked at only while the schema is the one that the statement was prepared for.
+
+use std::ffi::{CStr, c_int, c_void};
+use std::slice;
+
+use pagefold_bytecode::{
+    Function, LONGEST_VALUE, Listed, Origin, P4, SortColumn, StrictColumn, Unsupported, Value,
+};
+use pagefold_format::tree::Collation;
+
+use super::structs::*;
+use crate::api::Api;
+use crate::{ffi, query};
+
+/// A program that takes more memory than this, some 8,000 instructions, is not worth following.
+const LARGEST_LISTING: usize = 640 << 10;
+
+/// What differs between versions and builds of SQLite. `proof` finds it out.
+pub struct Layout {
+    /// The bytes from one instruction to the next, and from one bound value to the next.
+    pub(super) instruction_size: usize,
+    pub(super) value_size: usize,
+    /// By their numbers.
+    pub(super) opcodes: Vec<&'static str>,
+    pub(super) p4_types: Vec<(i8, P4Type)>,
+    /// The addresses of the functions behind SQLite's own collations.
+    pub(super) collations: Vec<(usize, Collation)>,
+}
+
+/// What an instruction's `p4` is, by the names of SQLite's `P4_` constants.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum P4Type {
+    Int32,
+    Int64,
+    Real,
+    Mem,
+    CollSeq,
+    KeyInfo,
+    FuncDef,
+    FuncCtx,
+    IntArray,
+    SubProgram,
+    Table,
+}
+
+/// A copy of a statement's program. It is the same before, during and after a run.
+#[derive(Debug, PartialEq)]
+pub struct Listing {
+    /// The statement's own, and then those of its triggers, in the order in which they are first called.
+    pub routines: Vec<Vec<Listed>>,
+    /// The memory that it takes, roughly.
+    pub bytes: usize,
+}
+
+/// One reading of a statement.
+struct Reader<'a> {
+    api: Api,
+    layout: &'a Layout,
+    statement: *mut Vdbe,
+    /// The triggers' routines that have been met.
+    called: Vec<*const SubProgram>,
+    bytes: usize,
+}
+
+impl Layout {
+    /// Fails inside a trigger, where the statement does not point to its own instructions.
+    ///
+    /// The statement must be of the SQLite that `api` and this are of, and the caller must hold its connection's mutex.
+    pub unsafe fn listing(&self, api: Api, statement: *mut ffi::Stmt) -> Result<Listing, Unsupported> {
+        // SAFETY: the caller's promise. A statement owns its routines.
+        unsafe {
+            if self.is_in_routine(statement) {
+                return Err(Unsupported::Malformed);
+            }
+            let statement = statement.cast::<Vdbe>();
+            let mut reader = Reader { api, layout: self, statement, called: Vec::new(), bytes: 0 };
+            let mut routines = vec![reader.routine((*statement).instructions, (*statement).count)?];
+            while let Some(&next) = reader.called.get(routines.len() - 1) {
+                routines.push(reader.routine((*next).instructions, (*next).count)?);
+            }
+            Ok(Listing { routines, bytes: reader.bytes })
+        }
+    }
+
+    /// Whether a statement is inside a trigger or a foreign key's action. The contract is that of [`Layout::listing`].
+    pub unsafe fn is_in_routine(&self, statement: *mut ffi::Stmt) -> bool {
+        // SAFETY: every program has a first instruction. A statement's own jumps to its prologue, at the end.
+        unsafe { (*(*statement.cast::<Vdbe>()).instructions).operands[1] == 1 }
+    }
+
+    /// One of a statement's bound values, counted from 1. The contract is that of [`Layout::listing`].
+    pub unsafe fn binding(&self, api: Api, statement: *mut ffi::Stmt, index: usize) -> Value {
+        // SAFETY: the statement has that many values.
+        unsafe {
+            if !(1..=api.bind_parameter_count(statement) as usize).contains(&index) {
+                return Value::Unknown;
+            }
+            query::copy_of(api, (*statement.cast::<Vdbe>()).bindings.byte_add(self.value_size * (index - 1)))
+        }
+    }
+
+    pub(super) fn instruction(&self, first: *mut VdbeOp, address: usize) -> *mut VdbeOp {
+        first.wrapping_byte_add(address * self.instruction_size)
+    }
+
+    fn name(&self, opcode: u8) -> &'static str {
+        self.opcodes.get(usize::from(opcode)).copied().unwrap_or_default()
+    }
+
+    /// `None` if it is the application's, under whatever name.
+    unsafe fn collation(&self, collation: *const CollSeq) -> Option<Collation> {
+        if collation.is_null() {
+            return Some(Collation::Binary);
+        }
+        // SAFETY: a collation lasts as long as its connection.
+        let (encoding, compare) = unsafe { ((*collation).encoding, (*collation).compare.addr()) };
+        let own =
+            self.collations.iter().find(|(own, _)| *own == compare && c_int::from(encoding) == ffi::UTF8);
+        own.map(|(_, collation)| *collation)
+    }
+}
+
+impl Reader<'_> {
+    unsafe fn routine(&mut self, first: *mut VdbeOp, count: c_int) -> Result<Vec<Listed>, Unsupported> {
+        let count = usize::try_from(count).map_err(|_| Unsupported::Malformed)?;
+        self.bytes += count.saturating_mul(size_of::<Listed>());
+        let mut routine = Vec::with_capacity(count.min(LARGEST_LISTING / size_of::<Listed>()));
+        for address in 0..count {
+            // SAFETY: the routine has that many.
+            routine.push(unsafe { self.instruction(self.layout.instruction(first, address).read()) });
+            if self.bytes > LARGEST_LISTING {
+                return Err(Unsupported::TooLong);
+            }
+        }
+        Ok(routine)
+    }
+
+    /// An instruction as it was before it first ran. SQLite rewrites a few as it runs them.
+    unsafe fn instruction(&mut self, raw: VdbeOp) -> Listed {
+        let (name, [p1, p2, p3]) = (self.layout.name(raw.opcode), raw.operands);
+        let (opcode, p1) = match name {
+            "Init" | "Once" => (name, 0),
+            "String" => ("String8", 0),
+            "AggStep1" => (if p1 == 0 { "AggStep" } else { "AggInverse" }, p1),
+            _ => (name, p1),
+        };
+        // SAFETY: the instruction is the statement's.
+        Listed { opcode, operands: [p1, p2, p3], p4: unsafe { self.p4(name, raw) }, p5: raw.p5 }
+    }
+
+    unsafe fn p4(&mut self, opcode: &str, raw: VdbeOp) -> P4 {
+        if raw.p4_type == 0 {
+            return P4::None;
+        }
+        let p4_type = self.layout.p4_types.iter().find(|(own, _)| *own == raw.p4_type).map(|(_, it)| *it);
+        // SAFETY: SQLite says of what type it is, or else the opcode does.
+        unsafe {
+            if p4_type == Some(P4Type::Int32) {
+                return P4::Integer(raw.p4.integer);
+            }
+            let pointer = raw.p4.pointer;
+            match (p4_type, opcode) {
+                _ if pointer.is_null() => P4::None,
+                (Some(P4Type::Int64), _) => P4::Value(Value::Integer(pointer.cast::<i64>().read())),
+                (Some(P4Type::Real), _) => P4::Value(Value::Real(pointer.cast::<f64>().read())),
+                (Some(P4Type::Mem), _) => {
+                    let value = query::copy_of(self.api, pointer);
+                    self.bytes += value.length();
+                    P4::Value(value)
+                }
+                (Some(P4Type::CollSeq), _) => P4::Collation(self.layout.collation(pointer.cast())),
+                (Some(P4Type::KeyInfo), _) => self.key(pointer.cast()),
+                (Some(P4Type::FuncDef), _) => self.function(pointer.cast()),
+                (Some(P4Type::FuncCtx), _) => self.function((*pointer.cast::<Context>()).function),
+                (Some(P4Type::IntArray), _) => {
+                    let count = pointer.cast::<u32>();
+                    P4::Integers(self.copy(slice::from_raw_parts(count.add(1), *count as usize)))
+                }
+                (Some(P4Type::SubProgram), _) => self.call(pointer.cast()),
+                (Some(P4Type::Table), "TypeCheck") if self.is_schema_current() => self.table(pointer.cast()),
+                (None, "String8" | "Affinity" | "MakeRecord") => {
+                    self.literal(pointer, CStr::from_ptr(pointer.cast()).count_bytes(), |it| {
+                        Value::Text(it.into())
+                    })
+                }
+                (None, "String") => {
+                    self.literal(pointer, raw.operands[0] as usize, |it| Value::Text(it.into()))
+                }
+                (None, "Blob") => {
+                    self.literal(pointer, raw.operands[0] as usize, |it| Value::Blob(it.into()))
+                }
+                _ => P4::Other,
+            }
+        }
+    }
+
+    fn copy<T: Copy>(&mut self, items: &[T]) -> Vec<T> {
+        self.bytes += size_of_val(items);
+        items.to_vec()
+    }
+
+    unsafe fn literal(&mut self, start: *mut c_void, length: usize, make: fn(Vec<u8>) -> Value) -> P4 {
+        if length > LONGEST_VALUE {
+            return P4::Value(Value::Unknown);
+        }
+        // SAFETY: the caller names bytes that the statement owns.
+        P4::Value(make(self.copy(unsafe { slice::from_raw_parts(start.cast(), length) })))
+    }
+
+    unsafe fn key(&mut self, key: *const KeyInfo) -> P4 {
+        // SAFETY: it has a flag and a collation for each column.
+        let columns: Vec<_> = unsafe {
+            let collations = (&raw const (*key).collations).cast::<*const CollSeq>();
+            let column = |at| SortColumn {
+                collation: self.layout.collation(*collations.add(at)),
+                is_descending: *(*key).flags.add(at) & KEYINFO_ORDER_DESC != 0,
+                is_null_highest: *(*key).flags.add(at) & KEYINFO_ORDER_BIGNULL != 0,
+            };
+            (0..usize::from((*key).count)).map(column).collect()
+        };
+        self.bytes += size_of_val(&columns[..]);
+        P4::Key(columns)
+    }
+
+    unsafe fn function(&mut self, function: *const FuncDef) -> P4 {
+        // SAFETY: a function lasts as long as its connection.
+        let (name, arguments, flags) =
+            unsafe { (CStr::from_ptr((*function).name), (*function).arguments, (*function).flags) };
+        let origin = match (flags & SQLITE_FUNC_BUILTIN, flags & SQLITE_FUNC_CONSTANT) {
+            // This one runs code that is not SQLite's.
+            _ if name == c"load_extension" => Origin::Arbitrary,
+            (1.., _) => Origin::Builtin,
+            (0, 1..) => Origin::Deterministic,
+            (0, 0) => Origin::Arbitrary,
+        };
+        let arguments = i8::try_from(arguments).ok().map(i8::unsigned_abs);
+        self.bytes += name.count_bytes();
+        P4::Function(Function { name: name.to_string_lossy().to_ascii_lowercase(), arguments, origin })
+    }
+
+    unsafe fn call(&mut self, routine: *const SubProgram) -> P4 {
+        if !self.called.contains(&routine) {
+            self.called.push(routine);
+        }
+        // SAFETY: the statement owns its routines.
+        let is_same_trigger = |other: &*const SubProgram| unsafe { (**other).trigger == (*routine).trigger };
+        let index = self.called.iter().take_while(|other| **other != routine).count() + 1;
+        P4::Routine { index, trigger: self.called.iter().take_while(|it| !is_same_trigger(it)).count() }
+    }
+
+    unsafe fn table(&mut self, table: *const Table) -> P4 {
+        // SAFETY: the caller has seen that the table is still there.
+        let columns: Vec<_> = unsafe {
+            let column = |at| {
+                let column = (*table).columns.add(at);
+                StrictColumn {
+                    affinity: (*column).affinity,
+                    is_generated: (*column).flags & COLFLAG_GENERATED != 0,
+                    is_virtual: (*column).flags & COLFLAG_VIRTUAL != 0,
+                }
+            };
+            (0..usize::try_from((*table).count).unwrap_or(0)).map(column).collect()
+        };
+        self.bytes += size_of_val(&columns[..]);
+        P4::Table(columns)
+    }
+
+    /// Whether the statement uses the main database alone, and would pass SQLite's own check of that schema. If not,
+    /// its tables may have been freed.
+    unsafe fn is_schema_current(&self) -> bool {
+        // SAFETY: a connection always has a main database, and that a schema. `Transaction` has a number in `p4`.
+        unsafe {
+            let schema = (*(*(*self.statement).connection).databases).schema;
+            let first = (*self.statement).instructions;
+            let prologue = (*first).operands[1] as usize..(*self.statement).count as usize;
+            let mut checks = prologue
+                .map(|address| self.layout.instruction(first, address).read())
+                .filter(|raw| self.layout.name(raw.opcode) == "Transaction");
+            let passes = |VdbeOp { operands: [database, _, cookie], p4, p5, .. }| {
+                p5 != 0 && (database, cookie, p4.integer) == (0, (*schema).cookie, (*schema).generation)
+            };
+            checks.next().is_some_and(passes)
+                && checks.next().is_none()
+                && !self.api.expired(self.statement.cast())
+        }
+    }
+}
