@@ -14,6 +14,9 @@ pub struct Api(NonNull<*const c_void>);
 
 macro_rules! routines {
     ($($slot:literal fn $name:ident($($argument:ident: $type:ty),*) -> $result:ty;)*) => {
+        /// The slot and the name of each function that is called without a check.
+        const NEEDED: &[(usize, &str)] = &[$(($slot, stringify!($name))),*];
+
         impl Api {$(
             /// Calls the SQLite function of this name, whose contract the caller must keep.
             pub unsafe fn $name(self, $($argument: $type),*) -> $result {
@@ -89,6 +92,12 @@ impl Api {
     /// Nothing beyond slot 69 may be called until the version is known to be at least 3.40.
     pub unsafe fn new(routines: *const c_void) -> Option<Self> {
         NonNull::new(routines.cast_mut().cast()).map(Self)
+    }
+
+    /// The first function that we need and that this build has left out. The version must be at least 3.40.
+    pub unsafe fn missing(self) -> Option<&'static str> {
+        // SAFETY: the table has all of these slots, with null in those that are left out.
+        NEEDED.iter().find(|(slot, _)| unsafe { self.0.add(*slot).read().is_null() }).map(|(_, name)| *name)
     }
 
     /// The table, for [`Api::new`].

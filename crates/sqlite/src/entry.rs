@@ -5,7 +5,7 @@ use std::ffi::{c_char, c_int, c_void};
 
 use crate::api::Api;
 use crate::file::guard;
-use crate::{ffi, trace, vfs};
+use crate::{ffi, internals, trace, vfs};
 
 const OLDEST_SQLITE: c_int = 3_040_000;
 
@@ -21,28 +21,28 @@ pub unsafe extern "C" fn sqlite3_pagefold_init(
     routines: *const c_void,
 ) -> c_int {
     // SAFETY: the same contract.
-    match unsafe { enter(error, routines, trace::listen_to_new_connections) } {
+    match unsafe { enter(error, routines) } {
         ffi::OK => ffi::OK_LOAD_PERMANENTLY,
         code => code,
     }
 }
 
-/// The entry point for `sqlite3_auto_extension`, which takes "stay loaded" for an error.
+/// The entry point for `sqlite3_auto_extension`, which takes "stay loaded" for an error. It need only run once.
 ///
 /// # Safety
 ///
 /// Only SQLite may call this.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn sqlite3_pagefold_auto_init(
-    db: *mut c_void,
+    _db: *mut c_void,
     error: *mut *mut c_char,
     routines: *const c_void,
 ) -> c_int {
-    // SAFETY: the same contract, and SQLite calls this as it opens the connection.
-    unsafe { enter(error, routines, |api| trace::listen(api, db, false)) }
+    // SAFETY: the same contract.
+    unsafe { enter(error, routines) }
 }
 
-unsafe fn enter(error: *mut *mut c_char, routines: *const c_void, listen: impl FnOnce(Api)) -> c_int {
+unsafe fn enter(error: *mut *mut c_char, routines: *const c_void) -> c_int {
     // SAFETY: SQLite passes its table and a place for a message.
     guard(ffi::ERROR, || unsafe {
         let Some(api) = Api::new(routines) else { return ffi::ERROR };
@@ -50,7 +50,8 @@ unsafe fn enter(error: *mut *mut c_char, routines: *const c_void, listen: impl F
             *error = api.string(&message);
             return ffi::ERROR;
         }
-        listen(api);
+        // If SQLite is going through its automatic extensions, it comes to this one for the same connection.
+        trace::listen_to_new_connections(api);
         ffi::OK
     })
 }
@@ -60,6 +61,11 @@ fn register(api: Api) -> Result<(), String> {
     if unsafe { api.libversion_number() } < OLDEST_SQLITE {
         return Err("Pagefold needs SQLite 3.40 or newer".into());
     }
+    // SAFETY: the version has been checked.
+    if let Some(name) = unsafe { api.missing() } {
+        return Err(format!("Pagefold needs sqlite3_{name}, which this build of SQLite leaves out"));
+    }
+    internals::is_allowed()?;
     let setting = env::var_os("PAGEFOLD_FILES").filter(|setting| !setting.is_empty());
     let files = setting.map(|setting| setting.to_string_lossy().parse()).transpose()?;
     vfs::register(api, None)?;

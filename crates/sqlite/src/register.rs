@@ -18,7 +18,7 @@ unsafe extern "C" fn entry(
 ///
 /// Calling it again does no harm.
 pub fn register() -> Result<()> {
-    // SAFETY: the entry point opens no database, and leaves the list of extensions alone.
+    // SAFETY: the entry point opens no database. It adds to the list of extensions, which SQLite allows for.
     unsafe { auto_extension::register_auto_extension(entry)? };
     // SQLite hands out its table of functions only when a connection opens.
     Connection::open_in_memory().map(drop)

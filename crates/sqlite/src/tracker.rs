@@ -169,7 +169,8 @@ impl<'a> IdleFile<'a> {
             return needs_guarantee.then(|| self.fall_back(statement, NO_GUARANTEE))?;
         }
         if !self.host.is_understood() {
-            return self.fall_back(statement, "this version or build of SQLite is not understood");
+            return self
+                .fall_back(statement, "this SQLite is not understood, or PAGEFOLD_SQLITE_INTERNALS is off");
         }
         let compiled = self.compile(statement)?;
         if self.host.only_running().is_none() {

@@ -5,6 +5,7 @@ mod backup;
 mod bad_input;
 mod company;
 mod conflicts;
+mod loading;
 mod patience;
 mod processes;
 mod rerun;
