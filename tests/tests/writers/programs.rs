@@ -61,3 +61,28 @@ fn a_transaction_commits_however_long_the_keys_at_which_its_scans_stop() {
         assert_eq!(db.stat("row_commits"), 1);
     }
 }
+
+/// `scripts/check-memory` has this run under valgrind. With no lookaside, each of SQLite's blocks is one that it knows.
+#[test]
+fn the_shell_commits_every_sort_of_operand_as_rows() {
+    let (pagefold, _, _) = two_writers(
+        "CREATE TABLE t(id INTEGER PRIMARY KEY, name TEXT COLLATE NOCASE UNIQUE, n REAL DEFAULT 0.5) STRICT;
+         CREATE TABLE log(id, what); INSERT INTO t VALUES (1, 'a', 1);
+         CREATE TRIGGER logs AFTER UPDATE ON t BEGIN INSERT INTO log VALUES (new.id, x'00ff'); END",
+    );
+    let wrapper = std::env::var("PAGEFOLD_TEST_WRAPPER").unwrap_or("env".into());
+    let mut words = wrapper.split(' ');
+    let mut shell = pagefold.client(words.next().unwrap());
+    shell.args(words).args(["sqlite3", "-bail", "-lookaside", "0", "0", ":memory:"]).args([
+        &format!(".load {}", extension().display()),
+        ".open file:db?vfs=pagefold",
+        "SELECT * FROM t WHERE 0; BEGIN IMMEDIATE; ROLLBACK",
+        ".parameter set :name b",
+        "INSERT INTO t(name) VALUES (upper(:name))",
+        "UPDATE t SET n = (SELECT max(n) + 2.5 FROM t WHERE name < 'C') WHERE name = :name AND id < 12345678901",
+        "BEGIN IMMEDIATE; DELETE FROM t WHERE id = 1; COMMIT",
+        "PRAGMA pagefold_stats",
+    ]);
+    let stats: serde_json::Value = serde_json::from_str(&output(&mut shell)).unwrap();
+    assert_eq!(stats["row_commits"], 3, "{stats}");
+}
