@@ -96,9 +96,9 @@ had zeroed `changes()`. SQLite has no setter for either.
 | Don't run it again if the text mentions them. | That was the rule, and a trigger, a view, a default or the C function got round it. |
 | Don't run it again if the total has moved. | Every statement with a trigger or a full-text index would get busy errors, and `changes()` is still zero. |
 | Replace the two SQL functions. | The C functions, which drivers use, can't be replaced. |
-| **Write the two fields.** | Chosen, with misgivings: it is the one place where we touch SQLite's own memory. |
+| **Write the two fields.** | Chosen, with misgivings: it is the one place where we write SQLite's own memory. |
 
-`counters.rs` assumes no layout. It finds the pair in a scratch connection, and proves the place by writing there and
+`internals/counters.rs` assumes no layout. It finds the pair in a scratch connection, and proves the place by writing there and
 reading back through the public functions. If that fails in some future SQLite, statements are not run again.
 
 ## Pragmas that the file never sees

@@ -51,14 +51,11 @@ The rest was added because it is common elsewhere: STRICT tables, window functio
 
 ## Three decisions
 
-**What `EXPLAIN` leaves out is read from SQLite's memory.** The listing does not say which trigger an instruction calls, rounds
+**Programs are read from SQLite's memory.** `EXPLAIN` does not say which trigger an instruction calls, rounds
 reals to 16 digits, and gives a default without its type. Counting calls settles the first only if no trigger is called from two
-places. Trying every assignment of triggers to calls would be sound, but the wrong ones read and lock rows at random. So
-`instructions.rs` reads the array that the listing is made from. Its place is found in a scratch connection, each instruction must
-agree with its listed row, and a version of SQLite newer than we have checked is not looked into at all. The same array tells a
-foreign key's action from a new start, and shows whether the application has replaced `BINARY`, `NOCASE` or `RTRIM`. A dozen trial
-comparisons did that before, which a close imitation would have passed. The types of a STRICT table come from the listing of `PRAGMA table_xinfo`, since running that
-would begin a transaction.
+places. Trying every assignment of triggers to calls would be sound, but the wrong ones read and lock rows at random. So at first
+those parts were read from the array that the listing is made from, and now [all of it is](own-instructions.md). The same array tells a
+foreign key's action from a new start, and shows whether the application has replaced `BINARY`, `NOCASE` or `RTRIM`.
 
 **An application's function has an unknown result.** It is never called, and one that has taken a name of SQLite's is recognized.
 The danger is that it reads the database itself. A statement that it runs is heard of, and spoils the account. A blob that it opens
@@ -67,14 +64,15 @@ that are declared deterministic, as nearly all of Django's are. Before, any ment
 
 **A unique key that can't be known ahead is validated afterwards.** With `DEFAULT (hex(randomblob(16)))`, the dry run assumes that
 the check for uniqueness passes, if failing it would end the statement. The keys are then taken from the statement's changes, and
-validated as ranges. If fewer rows were added than checked, nothing says what SQLite looked for, and the statement falls back.
+validated as ranges. If a key was checked and then not added, nothing says what SQLite looked for, and the statement falls back. At
+first we only compared the numbers of checks and of new rows, and a row with a known key could make up for one that was skipped.
 
 ## The test against SQLite
 
 `crates/sqlite/src/differential` gives a random statement a dry run and runs it. Its count of opcodes and its changes must be as
 foretold. It then makes up to 60 random writes, keeps each that leaves the foretold ranges as they were, and runs the statement again.
 Its rows, its error and its changes must be the same. About 85% of the random statements qualify. `scripts/test` runs 2,000 of them, and
-`scripts/dry-runs` any number, with SQLite 3.40.1, 3.41.2, 3.45.0, 3.46.0, 3.49.1, 3.50.2, 3.51.3 and 3.55.0.
+`scripts/dry-runs` any number, with SQLite 3.40.1, 3.41.2, 3.44.0, 3.45.0, 3.46.0, 3.49.1, 3.50.2, 3.51.3 and 3.55.0.
 
 - `UPDATE ... FROM` could read less than SQLite. A temporary index replaces an entry that is the same in its first columns, and ours kept
   both. This took about 8,000 statements to find. The count of opcodes would have caught it inside a transaction, but not in a lone statement.

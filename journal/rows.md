@@ -18,14 +18,14 @@ A VFS sees that a page was read, and not which of its rows. So something else ha
 | | |
 | --- | --- |
 | **Parse the SQL, and derive ranges from `WHERE`.** The study's design, which passed its replay. | It needs a model of the schema, of affinities and of collations, and a rule for each construct. The study's rules left out joins, subqueries, triggers, cascades and partial indexes, all of which real applications use in their busiest transactions. Each would be another piece of SQLite's planner, written again. |
-| **Follow the statement's program**, as `EXPLAIN` lists it. The study had rejected this on paper. | SQLite has already turned all of those into seeks and loops over b-trees. The owner needs no schema. What must be understood is one closed list of opcodes, and an unknown one means falling back. |
+| **Follow the statement's program.** The study had rejected this on paper. | SQLite has already turned all of those into seeks and loops over b-trees. The owner needs no schema. What must be understood is one closed list of opcodes, and an unknown one means falling back. |
 
 We chose the second without building the first, which departs from our rule of building both. The list of constructs decided it.
 The study's two objections were real, and each has an answer.
 
-*The listing may not be the plan that runs.* It is made with the statement's own values bound, and is thrown away whenever SQLite
-prepares the statement again. Afterwards SQLite's count of opcodes must be one that the dry run allows, and every change must be at
-a place that it foretold. Otherwise the statement counts as an ordinary one.
+*The listing may not be the plan that runs.* At first we listed it with `EXPLAIN`, and the objection proved right. Now the
+statement's [own instructions](own-instructions.md) are read. Afterwards SQLite's count of opcodes must be one that the dry run allows,
+and every change must be at a place that it foretold. Otherwise the statement counts as an ordinary one.
 
 *Opcodes change between releases.* A release newer than the last that was tested is not looked into at all. That is a standing
 cost: somebody has to raise the limit, and until then applications on that release get page validation.
@@ -34,9 +34,8 @@ The dry run has a gain that we had not looked for. It passes over the real rows,
 LIMIT 1` depends on one row and the gap before it, where its `WHERE` says the whole table.
 
 **Bound values** have no getter. `sqlite3_expanded_sql` rounds reals, cuts a text at a NUL, can be cut short by a build option, and
-took 45 ms for each megabyte of a blob. So the values are read from the statement's memory, at a place that is searched for in a
-scratch connection and proved through public functions (`sqlite/layout.rs`). So are the parts of a program that `EXPLAIN` leaves
-out ([generality.md](generality.md#three-decisions)).
+took 45 ms for each megabyte of a blob. So the values are read from the statement's memory, at a place that is proved in a
+scratch connection through public functions (`sqlite/internals`).
 
 ## Digests, and not two versions
 
