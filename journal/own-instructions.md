@@ -21,7 +21,7 @@ until SQLite said that it had prepared the statement again. A reading of 9bf803e
 | --- | --- |
 | Keep `EXPLAIN`, and hold each row against the statement's own array. | To compare `p4` takes all the knowledge that decoding it does, and the effects of compiling stay. Not built. |
 | The `bytecode()` table, or `sqlite3_stmt_explain`. | The first needs a build option, and the second 3.43 and a statement that is not running. Both give `p4` as text, which rounds reals and does not say which trigger is called. Not built. |
-| **Decode the statement's own instructions.** | More private structs, but they have not changed from 3.40 to 3.55. Nothing is run on the application's connection. |
+| **Decode the statement's own instructions.** | More private structs, but they have not changed from 3.40 to 3.55. Nothing need be compiled on the application's connection. |
 
 Decoding also let us delete three guesses: a parser for the text of `p4`, a rule against collations with misleading names, and
 a search of `PRAGMA function_list` by name. An instruction now says which function it calls, and whose that is.
@@ -46,10 +46,13 @@ into the schema is followed.
 **A kept program is compared, not recognized.** Each use decodes the statement again and compares all of it. That rests on no event
 and on no address.
 
-## What it costs
+## The one guess
 
-After a change of the schema, SQLite prepares a statement again and runs it without telling the trace callback. `EXPLAIN` could
-list that future program beforehand, and a statement's own memory can't. It can be read once the second run comes to the file.
+After a change of the schema, SQLite prepares a statement again and runs it without telling the trace callback. Its program must be
+planned before it exists. Our first try let that one run go by pages, and a test showed it losing to a writer of another row.
+So there, and only there, we compile the text ourselves (`programs::predict`). The guess counts only if the second run turns out
+to have the very same instructions. It is not made unless SQLite has really dropped the old schema, which it puts off while
+a module is connecting.
 
 ## What is still trusted
 

@@ -12,7 +12,7 @@ use pagefold_format::Key;
 use crate::api::{Api, optional};
 use crate::database::Database;
 use crate::internals::{Counters, Internals, Listing};
-use crate::query::Calculator;
+use crate::query::{Calculator, Query};
 use crate::{exclusive, ffi, file, sql, trace, values};
 
 /// A statement that is longer than this with its values written out is not looked into.
@@ -74,6 +74,15 @@ impl Host {
     pub fn is_understood(&self) -> bool {
         let internals = Internals::of(self.api);
         internals.has_counters() && internals.layout().is_some()
+    }
+
+    /// Shows `visit` a statement of our own, which is never run. The file must not be in use, since this may come back to it.
+    pub fn with_prepared<T>(&self, sql: &[u8], visit: impl FnOnce(Statement<'_>) -> T) -> Option<T> {
+        // SAFETY: the connection is open, and the query outlives the visit.
+        unsafe {
+            let query = Query::prepare(self.api, self.db(), sql)?;
+            Some(visit(Statement::new(self.api, query.raw())))
+        }
     }
 
     pub fn calculator(&self) -> Calculator {
@@ -354,6 +363,14 @@ impl<'a> Statement<'a> {
         // SAFETY: the statement exists.
         self.writes()
             && Internals::of(self.api).layout().is_some_and(|it| unsafe { it.is_in_routine(self.raw) })
+    }
+
+    /// Whether it is known that its connection has dropped or changed the schema that it was prepared for.
+    pub fn has_outlived_schema(self) -> bool {
+        // SAFETY: the statement exists, and SQLite holds its connection's mutex.
+        Internals::of(self.api)
+            .layout()
+            .is_some_and(|it| unsafe { it.has_same_schema(self.raw) } == Some(false))
     }
 
     /// A copy of the very instructions that it runs. There is none while it is inside a trigger.

@@ -1,7 +1,8 @@
 //! The programs of a connection's statements, copied from the statements themselves.
 //!
-//! Nothing here runs SQL or comes to a file, so all of it may be used from inside a file's methods. Nor does it rest on
-//! hearing of anything: a program that has been kept is used only if the statement still has the very same instructions.
+//! Apart from [`predict`], nothing here compiles SQL or comes to a file, so it may be used from inside a file's methods.
+//! Nor does it rest on hearing of anything: a program that has been kept is used only if the statement still has the
+//! very same instructions.
 
 use std::sync::Arc;
 
@@ -132,4 +133,15 @@ pub fn compile(host: &Host, statement: Statement<'_>) -> Result<Arc<Compiled>, U
         text: text.into(),
         listing,
     }))
+}
+
+/// The program that SQLite is likely to make for a statement that has just failed its check of the schema. **This is a
+/// guess,** which may be trusted only once [`Compiled::is_program_of`] holds for the second run.
+///
+/// It loads the new schema, so the file must not be in use.
+pub fn predict(host: &Host, statement: Statement<'_>) -> Option<Arc<Compiled>> {
+    // While a module is being connected, SQLite puts off dropping the schema. Compiling would have it taken for good.
+    let text =
+        statement.sql().filter(|text| text.len() <= LONGEST_TEXT && statement.has_outlived_schema())?;
+    host.with_prepared(text, |twin| compile(host, twin).ok())?
 }

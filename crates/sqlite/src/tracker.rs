@@ -185,13 +185,12 @@ impl<'a> IdleFile<'a> {
         let is_open = database.is_locked();
         let is_wanted = !is_open || database.connection.tracks_rows();
         drop(database);
-        // Whether it may have a guarantee has not been looked into. And no schema may be loaded under a module.
-        let is_excluded =
-            self.host.autocommit() && statement.answers_before_it_ends() || statement.looks_like_a_modules();
+        // Whether it may have a guarantee has not been looked into.
+        let is_excluded = self.host.autocommit() && statement.answers_before_it_ends();
         if !is_wanted || is_excluded || self.host.running().next().is_some() {
             return None;
         }
-        self.plan(statement, programs::compile(&self.host, statement).ok()?, is_open);
+        self.plan(statement, programs::predict(&self.host, statement)?, is_open);
         self.enter()?.tracker.run.as_mut()?.reprepares += 1;
         Some(())
     }

@@ -1,9 +1,10 @@
 //! The dry run follows the program that SQLite runs, and what it finds always fits in a message.
 
+use std::mem::take;
 use std::sync::{Arc, Mutex};
 
-use pagefold_tests::{Pagefold, Sql, extension, output};
-use rusqlite::hooks::{AuthContext, Authorization};
+use pagefold_tests::{Pagefold, Sql, extension, is_busy, output};
+use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 
 use crate::row_hazards::two_writers;
 use crate::up_to;
@@ -26,8 +27,7 @@ fn a_virtual_table_is_found_when_its_module_meets_a_new_schema() {
 
 #[test]
 fn nothing_is_compiled_on_the_applications_connection_to_follow_its_statement() {
-    let (_pagefold, db, _) = two_writers("CREATE TABLE t(id INTEGER PRIMARY KEY, n TEXT) STRICT");
-    let mut insert = db.prepare("INSERT INTO t VALUES (1, lower('A'))").unwrap();
+    let (_pagefold, mut db, _) = two_writers("CREATE TABLE t(id INTEGER PRIMARY KEY, n TEXT) STRICT");
     let asked = Arc::new(Mutex::new(Vec::new()));
     let log = asked.clone();
     let note = move |context: AuthContext<'_>| {
@@ -35,13 +35,44 @@ fn nothing_is_compiled_on_the_applications_connection_to_follow_its_statement() 
         Authorization::Allow
     };
     db.authorizer(Some(note)).unwrap();
-    // Setting an authorizer has SQLite prepare the statement again.
-    insert.execute([]).unwrap();
+    db.execute("INSERT INTO t VALUES (1, lower('A'))", []).unwrap();
     assert_eq!(
         *asked.lock().unwrap(),
         [r#"Insert { table_name: "t" }"#, r#"Function { function_name: "lower" }"#]
     );
     assert_eq!(db.stat("row_commits"), 1);
+}
+
+#[test]
+fn a_wrong_guess_at_a_statements_next_program_is_not_trusted() {
+    for begin in ["BEGIN", "BEGIN IMMEDIATE"] {
+        let (_pagefold, mut db, other) = two_writers(
+            "CREATE TABLE t(id INTEGER PRIMARY KEY, n); INSERT INTO t VALUES (1, 0), (2, 0);
+             CREATE TABLE u(id INTEGER PRIMARY KEY, n); INSERT INTO u VALUES (1, 0)",
+        );
+        // The two programs take as many steps and write the same row, but read different rows of `t`.
+        let is_hidden = Arc::new(Mutex::new(false));
+        let hides = is_hidden.clone();
+        let authorize = move |context: AuthContext<'_>| match context.action {
+            AuthAction::Read { table_name: "u", column_name: "n" } if take(&mut *hides.lock().unwrap()) => {
+                Authorization::Ignore
+            }
+            _ => Authorization::Allow,
+        };
+        db.authorizer(Some(authorize)).unwrap();
+        let mut copy = db.prepare("UPDATE u SET n = (SELECT t.n FROM t WHERE t.id = u.id + instr(typeof(u.n), 'integer')) WHERE id = 1");
+        let copy = copy.as_mut().unwrap();
+        copy.execute([]).unwrap();
+        other.run("CREATE TABLE more(x)");
+
+        *is_hidden.lock().unwrap() = true;
+        db.run(begin);
+        copy.execute([]).unwrap();
+        assert!(!*is_hidden.lock().unwrap());
+        db.run("INSERT INTO more VALUES (1)");
+        other.run("UPDATE t SET n = 7 WHERE id = 2");
+        assert!(db.execute_batch("COMMIT").is_err_and(|error| is_busy(&error)), "it has read that row");
+    }
 }
 
 #[test]
@@ -77,9 +108,8 @@ fn the_shell_commits_every_sort_of_operand_as_rows() {
         &format!(".load {}", extension().display()),
         ".open file:db?vfs=pagefold",
         "SELECT * FROM t WHERE 0; BEGIN IMMEDIATE; ROLLBACK",
-        ".parameter set :name b",
-        "INSERT INTO t(name) VALUES (upper(:name))",
-        "UPDATE t SET n = (SELECT max(n) + 2.5 FROM t WHERE name < 'C') WHERE name = :name AND id < 12345678901",
+        "INSERT INTO t(name) VALUES (upper(coalesce(?, 'b')))",
+        "UPDATE t SET n = (SELECT max(n) + 2.5 FROM t WHERE name < 'C') WHERE name = 'b' AND id < 12345678901",
         "BEGIN IMMEDIATE; DELETE FROM t WHERE id = 1; COMMIT",
         "PRAGMA pagefold_stats",
     ]);

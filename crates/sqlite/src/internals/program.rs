@@ -91,6 +91,27 @@ impl Layout {
         unsafe { (*(*statement.cast::<Vdbe>()).instructions).operands[1] == 1 }
     }
 
+    /// Whether the connection still has in memory the schema that a statement was prepared for, by SQLite's own check.
+    /// `None` unless it uses the main database alone. The contract is that of [`Layout::listing`].
+    pub unsafe fn has_same_schema(&self, statement: *mut ffi::Stmt) -> Option<bool> {
+        let statement = statement.cast::<Vdbe>();
+        // SAFETY: a connection always has a main database, and that a schema. `Transaction` has a number in `p4`.
+        unsafe {
+            let first = (*statement).instructions;
+            let prologue = (*first).operands[1] as usize..(*statement).count as usize;
+            let mut checks = prologue
+                .map(|address| self.instruction(first, address).read())
+                .filter(|raw| self.name(raw.opcode) == "Transaction");
+            let (Some(VdbeOp { operands: [0, _, cookie], p4, p5: 1.., .. }), None) =
+                (checks.next(), checks.next())
+            else {
+                return None;
+            };
+            let schema = (*(*(*statement).connection).databases).schema;
+            Some((cookie, p4.integer) == ((*schema).cookie, (*schema).generation))
+        }
+    }
+
     /// One of a statement's bound values, counted from 1. The contract is that of [`Layout::listing`].
     pub unsafe fn binding(&self, api: Api, statement: *mut ffi::Stmt, index: usize) -> Value {
         // SAFETY: the statement has that many values.
@@ -268,23 +289,10 @@ impl Reader<'_> {
         P4::Table(columns)
     }
 
-    /// Whether the statement uses the main database alone, and would pass SQLite's own check of that schema. If not,
-    /// its tables may have been freed.
+    /// If not, the statement's tables may have been freed.
     unsafe fn is_schema_current(&self) -> bool {
-        // SAFETY: a connection always has a main database, and that a schema. `Transaction` has a number in `p4`.
-        unsafe {
-            let schema = (*(*(*self.statement).connection).databases).schema;
-            let first = (*self.statement).instructions;
-            let prologue = (*first).operands[1] as usize..(*self.statement).count as usize;
-            let mut checks = prologue
-                .map(|address| self.layout.instruction(first, address).read())
-                .filter(|raw| self.layout.name(raw.opcode) == "Transaction");
-            let passes = |VdbeOp { operands: [database, _, cookie], p4, p5, .. }| {
-                p5 != 0 && (database, cookie, p4.integer) == (0, (*schema).cookie, (*schema).generation)
-            };
-            checks.next().is_some_and(passes)
-                && checks.next().is_none()
-                && !self.api.expired(self.statement.cast())
-        }
+        let statement = self.statement.cast();
+        // SAFETY: the contract of `Layout::listing`.
+        unsafe { self.layout.has_same_schema(statement) == Some(true) && !self.api.expired(statement) }
     }
 }
