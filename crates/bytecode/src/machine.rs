@@ -151,6 +151,10 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             | ResetCount | Stale | Abortable | ReleaseReg | ClrSubtype | FilterAdd | Transaction | Close
             | Trace | SetSubtype | Permutation => Ok(Flow::Next),
             Filter | SeekScan => self.take_long_way(),
+            // A build with SQLITE_DEBUG includes that instruction in the loop, which shows in its count of steps.
+            Goto if p5 != 0 && self.instruction((p2 - 1) as usize)?.opcode == ReleaseReg => {
+                Ok(Flow::Jump(p2 - 1))
+            }
             Init | Goto => self.branch(Some(p2 != 0), p2),
             Gosub => self.set(p1, here).map(|_| Flow::Jump(p2)),
             Return => match self.get(p1) {
