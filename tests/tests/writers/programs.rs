@@ -60,7 +60,7 @@ fn a_wrong_guess_at_a_statements_next_program_is_not_trusted() {
             _ => Authorization::Allow,
         };
         db.authorizer(Some(authorize)).unwrap();
-        let mut copy = db.prepare("UPDATE u SET n = (SELECT t.n FROM t WHERE t.id = u.id + instr(typeof(u.n), 'integer')) WHERE id = 1");
+        let mut copy = db.prepare("UPDATE u SET n = (SELECT t.n FROM t WHERE t.id = u.id + instr(typeof(u.n + u.id), 'integer')) WHERE id = 1");
         let copy = copy.as_mut().unwrap();
         copy.execute([]).unwrap();
         other.run("CREATE TABLE more(x)");

@@ -224,9 +224,9 @@ fn a_path_that_sqlite_never_takes_costs_a_bounded_amount() {
         db.script("INSERT INTO plain(id) VALUES (11)");
         db.dry_run(&Sql { text, values: Vec::new() }, &mut db.image()).map(drop)
     };
-    assert_eq!(rounds(300, "n"), Ok(()));
+    assert_eq!(rounds(150, &["n < n"; 30].join(", ")), Ok(()));
     assert_eq!(rounds(10, "replace(s, 'a', s)"), Err(Unsupported::TooLong));
-    assert_eq!(rounds(300, &["s < s"; 20].join(", ")), Err(Unsupported::TooLong));
+    assert_eq!(rounds(150, &["s < s"; 30].join(", ")), Err(Unsupported::TooLong));
 }
 
 #[test]
