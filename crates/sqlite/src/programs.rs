@@ -37,7 +37,7 @@ impl Compiled {
     /// the statement is inside a trigger or a foreign key's action, since its own instructions can't be read then.
     pub fn is_program_of(&self, statement: Statement<'_>) -> bool {
         statement.sql() == Some(&self.text)
-            && statement.listing().is_ok_and(|listing| listing == self.listing)
+            && statement.listing().is_ok_and(|listing| self.listing.is_same_program(&listing))
     }
 
     fn bytes(&self) -> usize {

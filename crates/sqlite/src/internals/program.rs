@@ -55,6 +55,21 @@ pub struct Listing {
     pub bytes: usize,
 }
 
+impl Listing {
+    /// Whether a later listing is of the same program. That one may lack the STRICT tables, if the schema has been
+    /// dropped meanwhile. They are the same all the same, since `Transaction` names the schema that they are from.
+    pub fn is_same_program(&self, later: &Self) -> bool {
+        let is_same = |(own, later): (&Listed, &Listed)| match (&own.p4, &later.p4) {
+            (P4::Table(_), P4::Other) => {
+                (own.opcode, own.operands, own.p5) == (later.opcode, later.operands, later.p5)
+            }
+            _ => own == later,
+        };
+        self.routines.iter().map(Vec::len).eq(later.routines.iter().map(Vec::len))
+            && self.routines.iter().flatten().zip(later.routines.iter().flatten()).all(is_same)
+    }
+}
+
 /// One reading of a statement.
 struct Reader<'a> {
     api: Api,
