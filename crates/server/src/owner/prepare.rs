@@ -7,7 +7,7 @@ use pagefold_format::{Checksum, PageNo, PageSet};
 use pagefold_history::{Pressure, Staged, Stored, offload};
 use pagefold_protocol::rows::{Floor, MOST_CHANGED_BYTES, MOST_RANGES, Rows, Ticket};
 use pagefold_protocol::transaction::{Answer, BATCH_BYTES, BATCH_PAGES, Commit, Loss};
-use pagefold_protocol::{Ids, Refusal};
+use pagefold_protocol::{Ids, ProtocolVersion, Refusal};
 use pagefold_sequencer::{Precheck, Proposal, Request, Rewrite};
 
 use super::activity::Form;
@@ -52,7 +52,7 @@ impl Owner {
             return reply.refuse(Refusal::Invalid(complaint.into()));
         }
         // A guarantee outlasts a change of the settings, since its holder could not report a loss.
-        if let Some(root) = self.first_lapsed(&rows)
+        if let Some(root) = self.first_lapsed(&rows, reply.version)
             && !self.state.lock().sequencer.is_guaranteed(caller.into())
         {
             return reply.answer(Answer::Lost(Loss::Stale(root)));
@@ -100,13 +100,10 @@ impl Owner {
 
     /// A tree in which a commit counts on terms that no longer hold: on rows being validated at all, or on a loose
     /// ticket from another owner, whose ids this one may have given out again.
-    pub(super) fn first_lapsed(&self, rows: &Rows) -> Option<PageNo> {
-        let Some(terms) = self.terms() else {
-            return rows
-                .ranges
-                .first()
-                .map(|it| it.tree.root)
-                .or(rows.changes.first().map(|it| it.tree.root));
+    pub(super) fn first_lapsed(&self, rows: &Rows, client: ProtocolVersion) -> Option<PageNo> {
+        let Some(terms) = self.terms(client) else {
+            let trees = rows.ranges.iter().map(|it| &it.tree).chain(rows.changes.iter().map(|it| &it.tree));
+            return trees.map(|tree| tree.root).next().or(rows.floors.first().map(|_| PageNo::FIRST));
         };
         let is_good = |ticket: &Ticket| terms.ids == Ids::Loose && ticket.loose == Some(self.history.epoch());
         rows.floors.iter().find_map(|floor| match floor {

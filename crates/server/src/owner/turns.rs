@@ -137,7 +137,7 @@ impl Owner {
 
     /// Has a statement wait until it can be promised that it will meet no conflict.
     pub(super) fn guarantee(self: &Arc<Self>, caller: Caller, terms: Box<Guarantee>, reply: Reply) {
-        if self.terms().is_none() || self.first_lapsed(&terms.rows).is_some() {
+        if self.terms(reply.version).is_none() || self.first_lapsed(&terms.rows, reply.version).is_some() {
             return reply.answer(Answer::Lost(Loss::NoTurn));
         }
         let snapshot = terms.snapshot;
@@ -145,10 +145,14 @@ impl Owner {
     }
 
     /// What writers are told about rows, unless they are to be validated by pages.
-    pub(super) fn terms(&self) -> Option<Terms> {
+    ///
+    /// A `client` before version 4 always is, since it can leave a change out of a commit of rows.
+    pub(super) fn terms(&self, client: ProtocolVersion) -> Option<Terms> {
         let DatabaseSettings { validation, ids } = self.settings();
-        (validation == Validation::Rows && self.upgrade.is_complete(ProtocolVersion::V3))
-            .then_some(Terms { ids, is_forced: self.forces_rows })
+        (validation == Validation::Rows
+            && client >= ProtocolVersion::V4
+            && self.upgrade.is_complete(ProtocolVersion::V3))
+        .then_some(Terms { ids, is_forced: self.forces_rows })
     }
 
     /// Hands a request to the sequencer, unless its client has seen a version that this owner has not.
@@ -218,7 +222,7 @@ impl Owner {
                         // One who is alone can't use the terms, but learns from them how to begin next time.
                         let has_company =
                             given.is_some() || standing.alone && state.sequencer.is_contended(now);
-                        (*advice, *terms) = (given, self.terms().filter(|_| has_company));
+                        (*advice, *terms) = (given, self.terms(waiter.reply.version).filter(|_| has_company));
                         if advice.is_none() || terms.is_none() {
                             **needs = Needs::default();
                         }
