@@ -78,7 +78,7 @@ impl Writers {
     }
 }
 
-/// The previous release's extension and this one's, both writing to each of some databases.
+/// An earlier release's extension and this one's, both writing to each of some databases.
 pub struct MixedLoad {
     url: String,
     databases: Vec<String>,

@@ -1,14 +1,18 @@
-//! The programs of this release, and of the one before it.
+//! The programs of this release, and of those before it.
 
 use std::io::{Write, stderr};
 use std::path::PathBuf;
 use std::process::Command;
+
+use pagefold_protocol::ProtocolVersion;
 
 use crate::{binary, extension, repository};
 
 /// One release's programs.
 #[derive(Clone)]
 pub struct Release {
+    /// What it speaks.
+    pub version: ProtocolVersion,
     /// The `pagefold` command.
     pub binary: PathBuf,
     /// `libpagefold.so`.
@@ -18,14 +22,17 @@ pub struct Release {
 impl Release {
     /// The tree that is being tested.
     pub fn current() -> Self {
-        Self { binary: binary(), extension: extension() }
+        Self { version: ProtocolVersion::CURRENT, binary: binary(), extension: extension() }
     }
 
-    /// The previous release, which is built from git's history the first time. In a checkout without that history
+    /// An earlier release, which is built from git's history the first time. In a checkout without that history
     /// this says that the test is skipped, and returns `None`.
-    pub fn previous() -> Option<Self> {
+    pub fn earlier(version: ProtocolVersion) -> Option<Self> {
         const NO_HISTORY: i32 = 3;
-        let result = Command::new(repository().join("scripts/build-previous-release")).output().unwrap();
+        let result = Command::new(repository().join("scripts/build-previous-release"))
+            .arg(version.to_string())
+            .output()
+            .unwrap();
         if result.status.code() == Some(NO_HISTORY) {
             // The test harness would hide what `eprintln!` says in a test that passes.
             stderr().write_all(&result.stderr).unwrap();
@@ -33,6 +40,25 @@ impl Release {
         }
         assert!(result.status.success(), "{}", String::from_utf8_lossy(&result.stderr));
         let folder = PathBuf::from(String::from_utf8(result.stdout).unwrap().trim_end());
-        Some(Self { binary: folder.join("pagefold"), extension: folder.join("libpagefold.so") })
+        Some(Self { version, binary: folder.join("pagefold"), extension: folder.join("libpagefold.so") })
     }
+}
+
+/// Makes a test for each earlier release out of each function that takes one.
+#[macro_export]
+macro_rules! test_earlier_releases {
+    ($($test:ident),+ $(,)?) => {
+        $crate::test_earlier_releases!(@ version_2 V2: $($test)+);
+        $crate::test_earlier_releases!(@ version_3 V3: $($test)+);
+    };
+    (@ $module:ident $version:ident: $($test:ident)+) => {
+        mod $module {
+            $(#[test]
+            fn $test() {
+                if let Some(release) = $crate::Release::earlier(pagefold_protocol::ProtocolVersion::$version) {
+                    super::$test(release);
+                }
+            })+
+        }
+    };
 }

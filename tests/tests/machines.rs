@@ -157,11 +157,11 @@ fn a_machine_is_replaced_and_all_lose_power_without_an_operator_or_a_lost_row() 
     assert!(!fs::read_to_string(machines.path("log")).unwrap().contains("long enough"));
 }
 
-#[test]
-fn machines_are_upgraded_one_at_a_time_under_old_and_new_clients() {
-    let Some(previous) = Release::previous() else { return };
+pagefold_tests::test_earlier_releases!(machines_are_upgraded_one_at_a_time_under_old_and_new_clients,);
+
+fn machines_are_upgraded_one_at_a_time_under_old_and_new_clients(previous: Release) {
     let mut machines = Machines::new();
-    // The previous release knows no racks.
+    // Version 2 knows no racks.
     let config = fs::read_to_string(machines.path("cluster.toml")).unwrap();
     fs::write(machines.path("cluster.toml"), config.replace("\nrack = ", "\n# rack = ")).unwrap();
     (0..3).for_each(|machine| machines.start_release(machine, &previous));

@@ -13,7 +13,7 @@ use tempfile::TempDir;
 
 /// Set once a test has run itself again, in a network of its own.
 const INSIDE: &str = "PAGEFOLD_TEST_OWN_NETWORK";
-/// Set this to see how the previous release, which has neither racks nor cells, fares.
+/// Set this to see how version 2, which has neither racks nor cells, fares.
 const PREVIOUS: &str = "PAGEFOLD_TEST_PREVIOUS";
 const PATIENCE: Duration = Duration::from_secs(300);
 
@@ -33,7 +33,11 @@ impl Site {
     /// Machine `n` is named `mN` and stands in `racks[n]`. All are off. Gives `None` once the test has been run
     /// elsewhere, or cannot be.
     pub fn new(racks: &[usize], cell_size: usize) -> Option<Self> {
-        let release = if env::var_os(PREVIOUS).is_some() { Release::previous()? } else { Release::current() };
+        let release = if env::var_os(PREVIOUS).is_some() {
+            Release::earlier(pagefold_protocol::ProtocolVersion::V2)?
+        } else {
+            Release::current()
+        };
         if env::var_os(INSIDE).is_none() {
             run_again_in_own_network();
             return None;

@@ -1,19 +1,22 @@
-//! Data that an earlier release wrote. `make_data_folder.py` says what the checked-in folder holds.
+//! Data that an earlier release wrote. `make_data_folder.py` says what the checked-in folders hold.
 
 use std::fs;
-use std::process::Command;
 
 use pagefold_tests::{MixedLoad, Pagefold, Release, Sql, connect, output, repository};
 use serde_json::Value;
 
 use crate::{assert_cannot_start, is_upgraded};
 
-/// Serves the folder that version 2 left, and returns what should be in it.
-fn serve_old_folder() -> (Pagefold, Value) {
+/// The protocol versions whose folders are checked in.
+const VERSIONS: [u8; 2] = [2, 3];
+
+/// Serves the folder that a version left, and returns what should be in it.
+fn serve_old_folder(version: u8) -> (Pagefold, Value) {
     let mut pagefold = Pagefold::serve();
     pagefold.stop();
     fs::remove_dir_all(pagefold.data()).unwrap();
-    output(pagefold.client("tar").arg("-xzf").arg(repository().join("tests/tests/upgrade/version-2.tar.gz")));
+    let archive = repository().join(format!("tests/tests/upgrade/version-{version}.tar.gz"));
+    output(pagefold.client("tar").arg("-xzf").arg(archive));
     pagefold.start();
     let expected = serde_json::from_slice(&fs::read(pagefold.path("expected.json")).unwrap()).unwrap();
     (pagefold, expected)
@@ -52,29 +55,43 @@ fn check_history(pagefold: &Pagefold, expected: &Value) {
 
 #[test]
 fn an_old_folder_opens_with_all_its_history() {
-    let (pagefold, expected) = serve_old_folder();
-    let names = json(&pagefold, &["list"]).into_iter().map(|row| row["name"].clone());
-    assert_eq!(Vec::from_iter(names), ["collected", "fork", "resized", "shop"]);
-    check_history(&pagefold, &expected);
-    assert!(is_upgraded(&pagefold), "the killed server of the old release is still waited for");
+    for (pagefold, expected) in VERSIONS.into_iter().map(serve_old_folder) {
+        let names = json(&pagefold, &["list"]).into_iter().map(|row| row["name"].clone());
+        assert_eq!(Vec::from_iter(names), ["collected", "fork", "resized", "shop"]);
+        check_history(&pagefold, &expected);
+        assert!(is_upgraded(&pagefold), "the killed server of the old release is still waited for");
+    }
 }
 
 #[test]
 fn an_old_folder_keeps_its_history_through_writes_folds_and_a_restart() {
-    let (mut pagefold, expected) = serve_old_folder();
-    for name in expected["databases"].as_object().unwrap().keys() {
-        pagefold.open(name).run("UPDATE notes SET body = 'new' WHERE id % 3 = 0");
-        pagefold.command(&["gc", name]);
+    for (mut pagefold, expected) in VERSIONS.into_iter().map(serve_old_folder) {
+        for name in expected["databases"].as_object().unwrap().keys() {
+            pagefold.open(name).run("UPDATE notes SET body = 'new' WHERE id % 3 = 0");
+            pagefold.command(&["gc", name]);
+        }
+        pagefold.kill();
+        pagefold.start();
+        check_history(&pagefold, &expected);
+        assert_ne!(pagefold.open("fork").number("SELECT count(*) FROM notes WHERE body = 'new'"), 0);
     }
-    pagefold.kill();
-    pagefold.start();
-    check_history(&pagefold, &expected);
-    assert_ne!(pagefold.open("fork").number("SELECT count(*) FROM notes WHERE body = 'new'"), 0);
+}
+
+#[test]
+fn a_folder_of_version_3_keeps_its_settings_holds_digests_and_dropped_databases() {
+    let (pagefold, expected) = serve_old_folder(3);
+    assert!(pagefold.command(&["info", "shop"]).contains("loose"));
+    assert!(pagefold.command(&["hold", "shop"]).contains("2500"));
+    let digest = expected["databases"]["shop"]["log"][0]["digest"].as_str().unwrap();
+    pagefold.command(&["export", "shop", "file"]);
+    pagefold.command(&["verify", "shop", "--file", "file", "--digest", digest]);
+    pagefold.command(&["undrop", "dropped"]);
+    assert_ne!(pagefold.open("dropped").number("SELECT count(*) FROM notes"), 0);
 }
 
 #[test]
 fn the_digests_of_an_old_folder_start_at_the_upgrade_and_earlier_files_are_compared_directly() {
-    let (pagefold, _) = serve_old_folder();
+    let (pagefold, _) = serve_old_folder(2);
     assert!(is_upgraded(&pagefold));
     pagefold.open("shop").run("UPDATE notes SET body = 'new'");
     let log = json(&pagefold, &["log", "shop"]);
@@ -94,9 +111,12 @@ fn the_digests_of_an_old_folder_start_at_the_upgrade_and_earlier_files_are_compa
     assert!(pagefold.command(&["diff", "shop", "--from", &version]).contains("Rows of notes"));
 }
 
-#[test]
-fn a_lone_server_is_upgraded_under_load_and_the_old_one_cannot_have_its_folder_back() {
-    let Some(previous) = Release::previous() else { return };
+pagefold_tests::test_earlier_releases!(
+    a_lone_server_is_upgraded_under_load_and_the_old_one_cannot_have_its_folder_back,
+    a_local_cluster_of_an_earlier_release_starts_again_under_this_one,
+);
+
+fn a_lone_server_is_upgraded_under_load_and_the_old_one_cannot_have_its_folder_back(previous: Release) {
     let mut pagefold = Pagefold::serve_release(&previous, &[]);
     let load = MixedLoad::start(&previous, &pagefold.url, &["shop"]);
     pagefold.stop();
@@ -104,14 +124,12 @@ fn a_lone_server_is_upgraded_under_load_and_the_old_one_cannot_have_its_folder_b
     load.check();
 
     pagefold.stop();
-    assert_cannot_start(Command::new(&previous.binary).args(["serve", "--data"]).arg(pagefold.data()));
+    assert_cannot_start(&previous, &pagefold.data(), &[]);
     pagefold.start();
     pagefold.open("shop").check();
 }
 
-#[test]
-fn a_local_cluster_of_the_previous_release_starts_again_under_this_one() {
-    let Some(previous) = Release::previous() else { return };
+fn a_local_cluster_of_an_earlier_release_starts_again_under_this_one(previous: Release) {
     let packs = tempfile::tempdir().unwrap();
     let mut cluster = Pagefold::cluster_release(&previous, &["--packs", packs.path().to_str().unwrap()]);
     cluster.open("shop").run("CREATE TABLE t(x); INSERT INTO t VALUES (7)");

@@ -1,12 +1,15 @@
-//! The previous release's data, clients and servers, together with this release's.
+//! Earlier releases' data, clients and servers, together with this release's.
 //!
 //! `machines.rs` upgrades whole machines too, with their supervisors and stores.
 
 mod data_folder;
+mod old_clients;
 mod rolling;
 
+use std::path::Path;
 use std::process::Command;
 
+use pagefold_protocol::ProtocolVersion;
 use pagefold_tests::{Pagefold, Release};
 
 /// Whether the cluster uses what is new in this release. Until then, `status` says what it waits for.
@@ -17,11 +20,16 @@ fn is_upgraded(server: &Pagefold) -> bool {
     !rows.contains("upgrade")
 }
 
-/// Asserts that `serve` gives up without ever being ready, because of what it finds in the commit store.
-fn assert_cannot_start(serve: &mut Command) {
+/// Asserts that a release's `serve` gives up without ever being ready, because of what it finds in the commit store.
+fn assert_cannot_start(release: &Release, data: &Path, arguments: &[String]) {
     let mut limited = Command::new("timeout");
-    limited.arg("180").arg(serve.get_program()).args(serve.get_args());
+    limited.arg("180").arg(&release.binary).args(["serve", "--data"]).arg(data).args(arguments);
     let result = limited.args(["--listen", "127.0.0.1:0"]).output().unwrap();
     assert_eq!(String::from_utf8_lossy(&result.stdout), "");
-    assert!(String::from_utf8_lossy(&result.stderr).contains("from another release"), "{result:?}");
+    let complaint = String::from_utf8_lossy(&result.stderr);
+    let words = match release.version {
+        ProtocolVersion::V2 => "from another release",
+        _ => "has been upgraded to protocol version",
+    };
+    assert!(complaint.contains(words), "{result:?}");
 }

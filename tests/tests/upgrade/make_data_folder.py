@@ -1,8 +1,9 @@
 """Makes the data folder that `data_folder.rs` opens: make_data_folder.py FOLDER_WITH_PROGRAMS OUTPUT.tar.gz
 
 Run it once for each release, with that release's programs. The folder has every kind of layer, commits that are
-only in the log, a fork, a change of page size and a dropped database, and its server was killed. Beside it,
-`expected.json` has what the writer saw after each commit, and what the release said of its history.
+only in the log, a fork, a change of page size and a dropped database, and its server was killed. From version 3 on it
+also has a setting, a hold, notes and commits of rows. Beside it, `expected.json` has what the writer saw after each
+commit, and what the release said of its history.
 """
 
 import json
@@ -27,6 +28,7 @@ def pagefold(*arguments):
 
 def commit(name, *statements):
     db = sqlite3.connect(f"file:{name}?vfs=pagefold", uri=True, isolation_level=None)
+    db.execute("PRAGMA pagefold_note = 'a note'")
     for statement in statements:
         db.execute(statement)
         rows = db.execute(QUERY).fetchone()[0]
@@ -60,6 +62,11 @@ def fill():
     commit("shop", insert(150, 10_000))
     edit("shop", "E")
 
+    if b"undrop" in pagefold("--help"):
+        pagefold("set", "shop", "ids", "loose")
+        pagefold("hold", "shop", "--until", "2500-01-01T00:00:00Z")
+        commit("shop", "UPDATE notes SET body = 'row' WHERE id = 1", "INSERT INTO notes(body) VALUES ('row')")
+
     commit("resized", "PRAGMA page_size = 1024", "VACUUM")
     edit("resized", "F")
 
@@ -78,7 +85,7 @@ def describe(name):
 
 with tempfile.TemporaryDirectory() as folder:
     serve = [programs / "pagefold", "serve", "--data", f"{folder}/data", "--listen", "127.0.0.1:0"]
-    server = subprocess.Popen(serve, stdout=subprocess.PIPE, text=True)
+    server = subprocess.Popen(serve, stdout=subprocess.PIPE, text=True, env={**os.environ, "PAGEFOLD_FORCE_ROWS": "1"})
     try:
         os.environ["PAGEFOLD_URL"] = server.stdout.readline().strip().removeprefix("PAGEFOLD_URL=")
         loader = sqlite3.connect(":memory:")

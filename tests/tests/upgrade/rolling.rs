@@ -1,4 +1,4 @@
-//! Servers of two releases on one commit store.
+//! Servers of several releases on one commit store.
 
 use std::fs;
 use std::process::{Child, Command, Stdio};
@@ -83,16 +83,54 @@ fn url_of(servers: &[&Pagefold]) -> String {
 }
 
 fn wait_until_upgraded(server: &Pagefold) {
+    wait_until("the upgrade is complete", || is_upgraded(server));
+}
+
+fn wait_until(what: &str, holds: impl Fn() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(120);
-    while !is_upgraded(server) {
-        assert!(Instant::now() < deadline, "the upgrade was never completed");
+    while !holds() {
+        assert!(Instant::now() < deadline, "waited in vain until {what}");
         sleep(Duration::from_millis(100));
     }
 }
 
+fn can_set_loose_ids(server: &Pagefold) -> bool {
+    server.client(binary()).args(["set", DATABASES[0], "ids", "loose"]).output().unwrap().status.success()
+}
+
 #[test]
-fn servers_are_upgraded_one_at_a_time_under_old_and_new_clients() {
-    let Some(previous) = Release::previous() else { return };
+fn three_releases_run_side_by_side_and_each_is_shut_out_once_its_last_server_has_left() {
+    let [Some(oldest), Some(older)] = [ProtocolVersion::V2, ProtocolVersion::V3].map(Release::earlier) else {
+        return;
+    };
+    let (stores, current) = (Stores::start(), Release::current());
+    let [mut first, mut second, last] =
+        [(&oldest, 0), (&older, 1), (&current, 0)].map(|(release, home)| stores.serve(release, home));
+    let mut load = MixedLoad::start(&oldest, &url_of(&[&first, &second, &last]), &DATABASES);
+    assert!(!can_set_loose_ids(&last));
+
+    first.stop();
+    first.start_release(&current);
+    wait_until("version 3 is complete", || can_set_loose_ids(&last));
+    load.progress();
+    assert!(!is_upgraded(&last));
+    assert_cannot_start(&oldest, &second.path("stray"), &stores.arguments(1));
+
+    second.stop();
+    [&first, &last].into_iter().for_each(wait_until_upgraded);
+    load.check();
+    assert_cannot_start(&older, &second.data(), &stores.arguments(1));
+}
+
+pagefold_tests::test_earlier_releases!(
+    servers_are_upgraded_one_at_a_time_under_old_and_new_clients,
+    an_old_server_that_was_given_up_for_dead_can_own_nothing_when_it_wakes,
+    a_client_knows_what_its_server_understands,
+    tokens_and_tls_work_between_the_releases,
+    an_old_extension_is_held_to_the_limit_on_size,
+);
+
+fn servers_are_upgraded_one_at_a_time_under_old_and_new_clients(previous: Release) {
     let (stores, current) = (Stores::start(), Release::current());
     let [mut first, mut second, mut last] = [0, 1, 0].map(|home| stores.serve(&previous, home));
     let mut load = MixedLoad::start(&previous, &url_of(&[&first, &second, &last]), &DATABASES);
@@ -112,9 +150,14 @@ fn servers_are_upgraded_one_at_a_time_under_old_and_new_clients() {
             output(first.client(&previous.binary).args(["gc", name]));
         }
         assert!(release.binary == previous.binary || !is_upgraded(&first));
-        let mut set = first.client(&current.binary);
-        assert!(!set.args(["set", DATABASES[0], "ids", "loose"]).output().unwrap().status.success());
-        assert!(first.command(&["info", DATABASES[0]]).contains("exact"));
+        // What version 3 added needs no more than that every server has version 3.
+        let has_settings = previous.version >= ProtocolVersion::V3;
+        assert_eq!(can_set_loose_ids(&first), has_settings);
+        assert!(first.command(&["info", DATABASES[0]]).contains(if has_settings {
+            "loose"
+        } else {
+            "exact"
+        }));
         last.start();
         load.progress();
     }
@@ -133,13 +176,10 @@ fn servers_are_upgraded_one_at_a_time_under_old_and_new_clients() {
     for name in DATABASES {
         output(first.client(&previous.binary).args(["verify", name]));
     }
-    let mut old_server = Command::new(&previous.binary);
-    assert_cannot_start(old_server.args(["serve", "--data"]).arg(second.data()).args(stores.arguments(1)));
+    assert_cannot_start(&previous, &second.data(), &stores.arguments(1));
 }
 
-#[test]
-fn an_old_server_that_was_given_up_for_dead_can_own_nothing_when_it_wakes() {
-    let Some(previous) = Release::previous() else { return };
+fn an_old_server_that_was_given_up_for_dead_can_own_nothing_when_it_wakes(previous: Release) {
     let stores = Stores::start();
     let sleeper = stores.serve(&previous, 1);
     for name in ["moved", "left"] {
@@ -172,23 +212,17 @@ fn an_old_server_that_was_given_up_for_dead_can_own_nothing_when_it_wakes() {
     }
 }
 
-#[test]
-fn a_client_knows_what_its_server_understands() {
-    let Some(previous) = Release::previous() else { return };
-    for (release, version) in
-        [(previous, ProtocolVersion::V2), (Release::current(), ProtocolVersion::CURRENT)]
-    {
+fn a_client_knows_what_its_server_understands(previous: Release) {
+    for release in [previous, Release::current()] {
         let server = Pagefold::serve_release(&release, &[]);
         let client = Client::new(Settings::new(&server.url)).unwrap();
         let target = Target { name: "shop".into(), at: At::Latest, create: true, read_only: false };
-        assert_eq!(Connection::open(client.clone(), target).unwrap().server_version(), version);
+        assert_eq!(Connection::open(client.clone(), target).unwrap().server_version(), release.version);
         assert_eq!(Admin::new(client).list().unwrap().len(), 1);
     }
 }
 
-#[test]
-fn tokens_and_tls_work_between_the_releases() {
-    let Some(previous) = Release::previous() else { return };
+fn tokens_and_tls_work_between_the_releases(previous: Release) {
     let folder = TempDir::new().unwrap();
     let path = |name: &str| folder.path().join(name).display().to_string();
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
@@ -211,9 +245,7 @@ fn tokens_and_tls_work_between_the_releases() {
     }
 }
 
-#[test]
-fn an_old_extension_is_held_to_the_limit_on_size() {
-    let Some(previous) = Release::previous() else { return };
+fn an_old_extension_is_held_to_the_limit_on_size(previous: Release) {
     let server = Pagefold::serve_with(&["--max-database-size", "1MB"]);
     let run = |sql: &str| {
         let load = format!(".load {}", previous.extension.display());
