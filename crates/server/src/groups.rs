@@ -12,7 +12,7 @@ use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_store::{Checksummed, CommitStore, Etcd, StoreError};
 use parking_lot::RwLock;
 use rustix::time::{ClockId, clock_gettime};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::keys::{Key, Records, Upgrade};
@@ -25,6 +25,8 @@ const GROUP_SHIFT: u32 = 48;
 /// In the list of groups, this precedes the URLs of one whose packs are in a cell of its own. A server that has not
 /// been told where that is must not use the group, and one of the previous release cannot.
 const OWN_CELL: &str = "own cell ";
+/// All that one server sends to another whose lease it watches. No client starts with this byte, with TLS or without.
+pub const WATCHING: u8 = b'?';
 /// How many groups a server tries, if it has to start without the first or its home.
 const GROUPS_TO_START_WITH: usize = 3;
 
@@ -50,7 +52,7 @@ pub struct Host {
     pub start_log: fn(Arc<dyn CommitStore>) -> Log,
     /// Starts the task that renews a lease.
     pub start_renewals: fn(BoxFuture<'static, ()>),
-    /// Whether connections to a server's address are refused.
+    /// Whether connections to a server's address are refused. If not, that server learns that it is watched.
     pub is_refusing: fn(String) -> BoxFuture<'static, bool>,
     /// The requests a second from which a database is worth a standby.
     pub standby_load: u64,
@@ -69,7 +71,7 @@ impl Host {
 async fn is_refusing(address: String) -> bool {
     match TcpStream::connect(address).await {
         // A proxy accepts a connection for a server that has died, and then closes it.
-        Ok(mut socket) => socket.read_u8().await.is_err(),
+        Ok(mut socket) => socket.write_u8(WATCHING).await.is_err() || socket.read_u8().await.is_err(),
         Err(error) => error.kind() == io::ErrorKind::ConnectionRefused,
     }
 }
@@ -219,6 +221,11 @@ impl Groups {
 
     pub fn host(&self) -> &Host {
         &self.common.host
+    }
+
+    /// Has this server renew the leases that it has left to lapse, so that whoever watches them finds it alive.
+    pub fn note_watcher(&self) {
+        self.all().iter().filter_map(|group| group.leases.own()).for_each(|lease| lease.note_watcher());
     }
 
     /// What this server's leases depend on.

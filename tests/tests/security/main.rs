@@ -1,5 +1,6 @@
 //! Tokens, TLS, and clients that mean harm.
 
+mod eviction;
 mod fuzz;
 mod guarded;
 mod hostile;

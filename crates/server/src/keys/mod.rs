@@ -18,6 +18,7 @@
 //! | `backup` | the first group | where the last backup went, and when it began |
 //! | `deed/<database>` | the database's group | who owns it |
 //! | `lease/<id>` | every group | a counter that each renewal raises, and its terms; see `ownership::lease` |
+//! | `release/<lease>/<database>` | the database's group | that a client can't reach its owner; see `ownership::release_requests` |
 //! | `marked` | every group | a time that no watermark goes beyond |
 //! | `standby/<database>` | the database's group | who follows it, to take it over warm |
 //! | `invite/<hash>/<database>` | the standby's home group | the database's id, until that server has seen it |

@@ -6,7 +6,7 @@ use pagefold_store::Memory;
 use super::*;
 use crate::catalog::Tally;
 use crate::members::Member;
-use crate::ownership::{Deed, Renewal, Standby};
+use crate::ownership::{Deed, ReleaseRequest, Renewal, Standby};
 
 const V3: ProtocolVersion = ProtocolVersion::V3;
 const V4: ProtocolVersion = ProtocolVersion::V4;
@@ -45,6 +45,8 @@ fn records_keep_their_bytes() {
     check_tagged::<pagefold_protocol::audit::Action>(V3, "action");
     check_tagged::<Member>(V4, "member");
     check_tagged::<pagefold_format::proof::Digest>(V4, "actions-head");
+    check_tagged::<Renewal>(V4, "lease");
+    check_tagged::<ReleaseRequest>(V4, "release-request");
     pagefold_samples::check(4, "release", |marker: &Marker| MARKER_FORMAT.encode(marker), decode);
 }
 

@@ -24,6 +24,7 @@ pub use self::liveness::answer_probes;
 use self::outbox::Outbox;
 use self::strangers::{Stranger, Strangers};
 use crate::budget::Charge;
+use crate::groups::WATCHING;
 use crate::node::{Node, Visitor};
 use crate::overload::Door;
 use crate::pass::Security;
@@ -89,7 +90,7 @@ async fn serve(
     sockopt::set_tcp_keepidle(&socket, KEEPALIVE)?;
     let mut session = None;
     if let Some(identity) = &security.identity {
-        as_stranger(&mut stranger, insist_on_tls(&mut socket)).await?;
+        as_stranger(&mut stranger, insist_on_tls(&mut socket, &node)).await?;
         session = Some(identity.borrow().accept()?);
     }
     // Or the greeting, which tells a client of another version what is wrong, could be lost with the connection.
@@ -98,7 +99,7 @@ async fn serve(
     let sealed = session.is_some().then(|| vec![0; 16 << 10]);
     let outbox = Arc::new(Outbox::new(writer, session, Tenants::stranger_budget()));
     outbox.send(frame::MAGIC.into());
-    let visitor = Visitor::new(node, outbox.clone(), door, &security);
+    let visitor = Visitor::new(node.clone(), outbox.clone(), door, &security);
     let charge = visitor.pass.budget.charge(CONNECTION_BYTES).ok_or_else(no_room)?;
     let tenant = visitor.pass.tenant.clone();
     let inbox =
@@ -107,7 +108,7 @@ async fn serve(
         biased;
         // First, or a client that never stops sending would use up each of this task's turns.
         error = outbox.flush() => Err(error),
-        result = inbox.read(stranger) => result,
+        result = inbox.read(stranger, &node) => result,
     };
     outbox.close();
     result
@@ -126,16 +127,24 @@ async fn as_stranger(
     }
 }
 
-async fn insist_on_tls(socket: &mut TcpStream) -> io::Result<()> {
+async fn insist_on_tls(socket: &mut TcpStream, node: &Node) -> io::Result<()> {
     let mut first = [0];
     socket.peek(&mut first).await?;
     if first == [tls::FIRST_BYTE] {
         return Ok(());
     }
+    look_for_watcher(first, node);
     socket.write_all(&frame::WANTS_TLS).await?;
     // Closing with bytes unread would reset the connection, and the client might never see why.
     tokio::io::copy(&mut socket.take(STRANGERS_BUFFER as u64), &mut tokio::io::sink()).await?;
     Err(io::Error::other("the client does not use TLS"))
+}
+
+/// Looks at the first byte of a connection.
+fn look_for_watcher(first: [u8; 1], node: &Node) {
+    if first == [WATCHING] {
+        node.groups.note_watcher();
+    }
 }
 
 /// The receiving half of a connection.
@@ -153,8 +162,13 @@ struct Inbox<'a> {
 }
 
 impl Inbox<'_> {
-    async fn read(mut self, mut stranger: Option<Stranger>) -> io::Result<()> {
+    async fn read(mut self, mut stranger: Option<Stranger>, node: &Node) -> io::Result<()> {
         let introduction = async {
+            if self.sealed.is_none() {
+                let mut first = [0];
+                self.socket.peek(&mut first).await?;
+                look_for_watcher(first, node);
+            }
             while self.visitor.pass.is_stranger() {
                 if !self.handle_one().await? {
                     self.receive().await?;

@@ -26,7 +26,7 @@ use crate::members::{HEARTBEAT, Members, QUICK_BEAT};
 use crate::names::Recent;
 use crate::overload::{Backlog, Share};
 use crate::owner::{Owner, TurnSettings};
-use crate::ownership::{SetAside, Standbys, Strain};
+use crate::ownership::{SetAside, Standbys, Strain, keep_answering_release_requests};
 use crate::tenant::Tenants;
 use crate::upgrade::Upgrader;
 
@@ -276,6 +276,7 @@ impl Node {
             self.keep_patrolling(),
             self.keep_standbys(),
             self.keep_standing_by(),
+            keep_answering_release_requests(&self),
             self.keep_raising_watermarks(),
             self.keep_listening(),
             self.keep_witnessing()

@@ -15,8 +15,9 @@ use pagefold_protocol::{Answer, ProtocolVersion, Refusal};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::LeaseId;
+use super::lease::Verdict;
 use super::standby::Standby;
+use super::{LeaseId, release_requests};
 use crate::groups::Group;
 use crate::keys::Key;
 use crate::node::Node;
@@ -142,8 +143,10 @@ impl Node {
                     Some(self.address.clone())
                 }
                 Title::Held { server, home, lease, claim } => {
-                    if !self.has_ended(&group, *lease, server, &suspects).await? {
-                        return Ok(Destination::Owner(server.clone()));
+                    match self.judge(&group, *lease, server, &suspects).await? {
+                        Verdict::Over => {}
+                        Verdict::Unused if release_requests::ask(&group, &deed).await? => continue,
+                        Verdict::Unused | Verdict::InUse => return Ok(Destination::Owner(server.clone())),
                     }
                     let standby = if chosen { None } else { Standby::of(&group, database, *claim).await? };
                     // A server that was only restarted still has the packs on its disk.
@@ -169,22 +172,26 @@ impl Node {
         Err(Refusal::Later("servers are racing for the database".into()))
     }
 
-    /// Whether `holder`'s lease is over. If there is reason to doubt it, this watches it until that is clear.
-    async fn has_ended(
+    /// How `holder`'s lease stands. If there is reason to doubt it, this watches it until that is clear.
+    async fn judge(
         &self,
         group: &Group,
         lease: LeaseId,
         holder: &String,
         suspects: &[String],
-    ) -> Result<bool, Refusal> {
-        if *holder == self.address {
+    ) -> Result<Verdict, Refusal> {
+        let is_refusing = || (self.groups.host().is_refusing)(holder.clone());
+        let is_over = if *holder == self.address {
             // Under our own address and another lease, it was ours before a restart.
-            group.leases.outlive(lease, async { true }).await
-        } else if suspects.contains(holder) {
-            group.leases.outlive(lease, (self.groups.host().is_refusing)(holder.clone())).await
+            group.leases.outlive(lease, async { true }).await?
+        } else if !suspects.contains(holder) {
+            group.leases.is_over(lease).await?
+        } else if self.upgrade.is_complete(ProtocolVersion::V4) {
+            return group.leases.judge(lease, is_refusing()).await;
         } else {
-            group.leases.is_over(lease).await
-        }
+            group.leases.outlive(lease, is_refusing()).await?
+        };
+        Ok(if is_over { Verdict::Over } else { Verdict::InUse })
     }
 
     /// Whether `lease` is this server's, and still stands.

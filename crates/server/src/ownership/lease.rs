@@ -8,7 +8,8 @@
 //! writes to the store go through, so an election there costs no holder its lease.
 //!
 //! A holder that reaches the store but none of its clients would renew for ever. So the counter is odd while no
-//! request has come lately, and someone who sees that while a client waits asks it to resign.
+//! request has come lately, and someone who sees that while a client waits asks it to release that client's database:
+//! see `release_requests`. A holder from before version 4 can only be asked to resign, and so give up all of them.
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
@@ -60,7 +61,13 @@ pub struct LeaseId(u64);
 
 impl LeaseId {
     pub fn key_name(self) -> String {
-        format!("lease/{:016x}", self.0)
+        format!("lease/{self}")
+    }
+}
+
+impl std::fmt::Display for LeaseId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:016x}", self.0)
     }
 }
 
@@ -79,6 +86,9 @@ pub struct Lease {
     trying_since: AtomicU64,
     lost: AtomicBool,
     used: AtomicBool,
+    /// Whether another server has begun to watch it, and would revoke it if it were left to lapse.
+    watched: AtomicBool,
+    has_requests: AtomicBool,
     wake: Arc<Notify>,
 }
 
@@ -124,6 +134,17 @@ impl Lease {
         }
     }
 
+    /// Keeps the lease from lapsing, without counting as a request.
+    pub fn note_watcher(&self) {
+        self.watched.store(true, Relaxed);
+        self.wake.notify_one();
+    }
+
+    /// Whether a renewal has told of requests to release a database, since this was last asked.
+    pub fn take_requests(&self) -> bool {
+        self.has_requests.swap(false, Relaxed)
+    }
+
     pub fn is_lost(&self) -> bool {
         self.lost.load(Relaxed)
     }
@@ -144,7 +165,7 @@ impl Lease {
         self.trying_since.fetch_min(started, Relaxed);
         // Others go by a shorter term from the moment that it is stored, whether or not we hear of that.
         self.valid_until.fetch_min(started + term, SeqCst);
-        let next = Renewal { count: (last.count | 1) + 1 + u64::from(!was_used), terms };
+        let next = Renewal { count: (last.own_count() | 1) + 1 + u64::from(!was_used), terms };
         if key.swap(Some(last), Some(&next)).await? {
             *last = next;
             self.valid_until.store(started + term, SeqCst);
@@ -158,8 +179,11 @@ impl Lease {
                 self.lost.store(true, SeqCst);
                 key.set(None).await?;
             }
-            // An earlier try arrived after all.
-            Some(stored) if stored.count > last.count => *last = stored,
+            // An earlier try arrived after all, or the holder is told of requests.
+            Some(stored) if stored.own_count() > last.own_count() || stored == last.with_requests() => {
+                self.has_requests.fetch_or(stored == stored.with_requests(), Relaxed);
+                *last = stored;
+            }
             _ => {
                 tracing::warn!("a lease was revoked, and its databases are given up");
                 self.lost.store(true, Relaxed);
@@ -202,16 +226,18 @@ impl Pulse {
     }
 }
 
-/// What a server's choice of terms depends on, in all groups.
+/// What a server's leases share, in all groups: chiefly what its choice of terms depends on.
 pub struct Conditions {
     pub lag: Lag,
+    /// Says when to call [`Lease::take_requests`].
+    pub requested: Notify,
     /// Whether there is another server, and all can read terms. Until then short ones would gain nothing.
     allow_short_terms: AtomicBool,
 }
 
 impl Conditions {
     pub fn new(uptime: fn() -> Duration) -> Self {
-        Self { lag: Lag::new(uptime), allow_short_terms: AtomicBool::new(false) }
+        Self { lag: Lag::new(uptime), requested: Notify::new(), allow_short_terms: AtomicBool::new(false) }
     }
 
     pub fn allow_short_terms(&self) {
@@ -237,6 +263,7 @@ impl Renewer {
     async fn run(mut self) {
         let (mut delays, mut used_at) = (Delays::default(), Instant::now());
         let (mut due, mut excused_until) = (used_at + self.last.terms.renew_every(), used_at);
+        let mut watched_at = used_at;
         loop {
             sleep_until(due).await;
             let Some(lease) = self.lease.upgrade().filter(|lease| !lease.is_lost()) else { return };
@@ -244,7 +271,10 @@ impl Renewer {
             if lease.used.swap(false, Relaxed) {
                 used_at = started;
             }
-            if started - used_at > IDLE_AFTER && lease.trying_since.load(Relaxed) == NEVER {
+            if lease.watched.swap(false, Relaxed) {
+                watched_at = started;
+            }
+            if started - used_at.max(watched_at) > IDLE_AFTER && lease.trying_since.load(Relaxed) == NEVER {
                 drop(lease);
                 // The timeout only lets this task see that the lease is gone.
                 let _ = timeout(Duration::from_secs(600), self.wake.notified()).await;
@@ -258,18 +288,45 @@ impl Renewer {
                 // Its clients are told that it is ailing, and another server can take its databases.
                 lease.trying_since.fetch_min(lease.now(), Relaxed);
                 started + RETRY_PAUSE
-            } else if lease.renew(&self.records, &mut self.last, terms, was_used).await == Ok(true) {
-                delays.note(due.elapsed());
-                Instant::now().max(started + terms.renew_every())
             } else {
-                excused_until = Instant::now() + EXCUSED_FOR;
-                Instant::now() + RETRY_PAUSE
+                match lease.renew(&self.records, &mut self.last, terms, was_used).await {
+                    Ok(true) => {
+                        delays.note(due.elapsed());
+                        Instant::now().max(started + terms.renew_every())
+                    }
+                    Ok(false) if self.last == self.last.with_requests() => {
+                        self.conditions.requested.notify_one();
+                        Instant::now()
+                    }
+                    _ => {
+                        excused_until = Instant::now() + EXCUSED_FOR;
+                        Instant::now() + RETRY_PAUSE
+                    }
+                }
             };
             if Instant::now() > is_late_from {
                 excused_until = Instant::now() + EXCUSED_FOR;
             }
         }
     }
+}
+
+/// What watching another server's lease has shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Its holder is alive, and has had a request lately.
+    InUse,
+    /// Its holder is alive, but no request reaches it. It may only be quiet.
+    Unused,
+    /// It has been revoked or given up.
+    Over,
+}
+
+/// What a watcher does about a lease that is renewed but not used.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum IfUnused {
+    Report,
+    AskToResign,
 }
 
 /// This server's lease in one group, and its watch on others'.
@@ -282,7 +339,7 @@ pub struct Leases {
     conditions: Arc<Conditions>,
     own: Mutex<Option<Arc<Lease>>>,
     taking: Flights<(), Result<Arc<Lease>, Refusal>>,
-    watching: Flights<LeaseId, Result<bool, Refusal>>,
+    watching: Flights<(LeaseId, IfUnused), Result<Verdict, Refusal>>,
     reading: Flights<LeaseId, Result<(), Refusal>>,
 }
 
@@ -327,6 +384,8 @@ impl Leases {
                 trying_since: AtomicU64::new(NEVER),
                 lost: AtomicBool::new(false),
                 used: AtomicBool::new(false),
+                watched: AtomicBool::new(false),
+                has_requests: AtomicBool::new(false),
                 wake: Arc::default(),
             });
             if !key(&self.records, lease.id).swap(None, Some(&first)).await? {
@@ -365,7 +424,7 @@ impl Leases {
         Ok(key(&self.records, id).get().await?.is_none())
     }
 
-    /// Watches a lease until it is renewed and in use, or else revokes it. Says whether it is over.
+    /// Watches a lease until it is renewed and in use, or else revokes it or has its holder resign. Says whether it is over.
     ///
     /// If the holder `seems_dead`, it gets no patience beyond its term. That is no proof, so it still gets its term.
     pub async fn outlive(
@@ -373,7 +432,30 @@ impl Leases {
         id: LeaseId,
         seems_dead: impl Future<Output = bool>,
     ) -> Result<bool, Refusal> {
-        self.watching.share(id, self.watch(id, seems_dead)).await
+        let watch = self.watch(id, seems_dead, IfUnused::AskToResign);
+        Ok(self.watching.share((id, IfUnused::AskToResign), watch).await? == Verdict::Over)
+    }
+
+    /// The same, but a holder that renews keeps its lease, whether or not any request reaches it.
+    pub async fn judge(
+        &self,
+        id: LeaseId,
+        seems_dead: impl Future<Output = bool>,
+    ) -> Result<Verdict, Refusal> {
+        self.watching.share((id, IfUnused::Report), self.watch(id, seems_dead, IfUnused::Report)).await
+    }
+
+    /// Has the holder of a lease look for requests to release a database, unless the lease is in use after all.
+    pub async fn tell_of_requests(&self, id: LeaseId) -> Result<Verdict, Refusal> {
+        let key = key(&self.records, id);
+        let Some(now) = key.get().await? else { return Ok(Verdict::Over) };
+        if now.is_used() {
+            return Ok(Verdict::InUse);
+        }
+        if now != now.with_requests() {
+            key.swap(Some(&now), Some(&now.with_requests())).await?;
+        }
+        Ok(Verdict::Unused)
     }
 
     /// Reads a lease until it is over, and revokes it if its term ends while it is in use and its holder
@@ -403,14 +485,23 @@ impl Leases {
         self.reading.share(id, work).await
     }
 
-    async fn watch(&self, id: LeaseId, seems_dead: impl Future<Output = bool>) -> Result<bool, Refusal> {
+    async fn watch(
+        &self,
+        id: LeaseId,
+        seems_dead: impl Future<Output = bool>,
+        if_unused: IfUnused,
+    ) -> Result<Verdict, Refusal> {
         let (key, mut seems_dead) = (key(&self.records, id), pin!(maybe_done(seems_dead)));
-        let Some(first) = key.get().await? else { return Ok(true) };
+        let Some(first) = key.get().await? else { return Ok(Verdict::Over) };
         let (mut watch, mut failures) = (Watch::of(first), 0);
         loop {
             _ = poll_immediate(seems_dead.as_mut()).await;
             if watch.has_run_out(seems_dead.as_mut().output_mut() == Some(&mut true)) {
-                return Ok(key.swap(Some(&watch.seen), None).await? || self.is_over(id).await?);
+                let is_over = key.swap(Some(&watch.seen), None).await? || self.is_over(id).await?;
+                return Ok(if is_over { Verdict::Over } else { Verdict::InUse });
+            }
+            if watch.is_unused() && if_unused == IfUnused::Report && watch.seen.count != RESIGN {
+                return Ok(Verdict::Unused);
             }
             let began = Instant::now();
             sleep(watch.seen.terms.patience() / LOOKS).await;
@@ -419,10 +510,10 @@ impl Leases {
                 true => Ok(Some(new)),
                 false => key.get().await,
             };
-            let count = if watch.should_resign() { RESIGN } else { watch.seen.count };
+            let count = if watch.is_unused() { RESIGN } else { watch.seen.count };
             match look(Renewal { count, ..watch.seen }).await {
-                Ok(None) => return Ok(true),
-                Ok(Some(now)) if watch.shows_use(now) => return Ok(false),
+                Ok(None) => return Ok(Verdict::Over),
+                Ok(Some(now)) if watch.shows_use(now) => return Ok(Verdict::InUse),
                 Ok(Some(now)) => {
                     watch.note(now, began.elapsed());
                     failures = 0;
@@ -468,7 +559,7 @@ impl Watch {
         self.unused_for += worked;
     }
 
-    fn should_resign(&self) -> bool {
+    fn is_unused(&self) -> bool {
         self.has_renewed && self.unused_for >= self.seen.terms.patience() / 2
     }
 

@@ -11,6 +11,7 @@ mod deed;
 mod lag;
 mod lease;
 mod patrol;
+mod release_requests;
 mod standby;
 mod terms;
 
@@ -18,6 +19,7 @@ pub use aside::SetAside;
 pub use balance::Strain;
 pub use deed::{Deed, Title, label};
 pub use lease::{Conditions, Lease, LeaseId, Leases, on_lease_thread};
+pub use release_requests::keep_answering as keep_answering_release_requests;
 pub use standby::Standbys;
 #[cfg(test)]
-pub use {standby::Standby, terms::Renewal};
+pub use {release_requests::ReleaseRequest, standby::Standby, terms::Renewal};

@@ -19,10 +19,13 @@ const MARGIN: u32 = 4;
 const RENEWALS_IN_A_TERM: u32 = 4;
 const RENEWALS_REMEMBERED: usize = 16;
 
+/// The bit of a count that has the holder look for requests to release a database. Its next renewal clears it.
+const HAS_REQUESTS: u64 = 1 << 62;
+
 /// The value of a lease's key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Renewal {
-    /// It rises with each, and is odd if no request has come lately.
+    /// It rises with each, and is odd if no request has come lately. Others may add [`HAS_REQUESTS`] to it.
     pub count: u64,
     /// Long terms are not written, which leaves the record as the previous release has it.
     #[serde(skip_serializing_if = "Terms::are_long", deserialize_with = "terms_or_long")]
@@ -32,6 +35,16 @@ pub struct Renewal {
 impl Renewal {
     pub fn is_used(self) -> bool {
         self.count.is_multiple_of(2)
+    }
+
+    /// The count as its holder wrote it.
+    pub fn own_count(self) -> u64 {
+        self.count & !HAS_REQUESTS
+    }
+
+    /// The same renewal, telling its holder of requests. It keeps the count, so no value ever comes a second time.
+    pub fn with_requests(self) -> Self {
+        Self { count: self.count | HAS_REQUESTS, ..self }
     }
 }
 

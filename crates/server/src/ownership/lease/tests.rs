@@ -175,6 +175,34 @@ async fn a_holder_that_no_request_reaches_resigns() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_quiet_holder_keeps_its_lease_however_often_it_is_told_of_requests() {
+    let [(holder, _), (watcher, _)] = two_servers();
+    holder.conditions.allow_short_terms();
+    let lease = holder.take().await.unwrap();
+    // A new lease counts as used at first.
+    sleep(millis(500)).await;
+    assert_eq!(watcher.judge(lease.id, async { false }).await, Ok(Verdict::Unused));
+    for _ in 0..1000 {
+        assert_eq!(watcher.tell_of_requests(lease.id).await, Ok(Verdict::Unused));
+        assert!(lease.is_in_term() && !lease.is_lost());
+        sleep(millis(3)).await;
+    }
+    assert!(lease.take_requests());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_holder_keeps_its_lease_if_it_learns_that_it_is_watched() {
+    for (learns, expected) in [(true, Verdict::Unused), (false, Verdict::Over)] {
+        let [(holder, _), (watcher, _)] = two_servers();
+        holder.conditions.allow_short_terms();
+        let lease = holder.take().await.unwrap();
+        sleep(2 * IDLE_AFTER).await;
+        let connect = async { learns.then(|| lease.note_watcher()).is_none() };
+        assert_eq!(watcher.judge(lease.id, connect).await, Ok(expected));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_holder_does_not_resign_because_an_election_has_sent_its_clients_elsewhere() {
     let [(holder, its_cable), (watcher, cable)] = two_servers();
     holder.conditions.allow_short_terms();

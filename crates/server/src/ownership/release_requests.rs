@@ -1,0 +1,108 @@
+//! Taking one database from an owner that is alive, but that the database's client says it can't reach.
+//!
+//! All that another server can confirm is that no request has reached the owner lately, which is true of any quiet
+//! server. So a client's word moves only the client's own database. The server that it has told leaves a request in
+//! the commit store and marks the owner's lease. The owner sees the mark as it next renews, and releases the database
+//! as it would for a planned move. Its lease and its other databases stay as they are.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagefold_format::DatabaseId;
+use pagefold_protocol::Refusal;
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use super::lease::Verdict;
+use super::standby::Standby;
+use super::{Deed, LeaseId, Title};
+use crate::groups::Group;
+use crate::keys::Key;
+use crate::node::Node;
+
+/// Twice as long as any owner takes between two renewals. After that the client is sent back to it, and asks again.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+const POLL_EVERY: Duration = Duration::from_millis(20);
+const REQUESTS_AT_ONCE: usize = 256;
+
+/// Asks the holder of a lease to release one database.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReleaseRequest {
+    database: DatabaseId,
+    /// That of the deed, so that a request which was left behind can't end a later ownership.
+    claim: u64,
+}
+
+/// The request for a database, or the prefix of all requests to a lease's holder.
+fn key(group: &Group, lease: LeaseId, database: Option<DatabaseId>) -> Key<'_, ReleaseRequest> {
+    let database = database.map(|database| database.to_string()).unwrap_or_default();
+    Key::new(&group.records, format!("release/{lease}/{database}"))
+}
+
+/// Asks the holder of a deed to release it, and says whether the deed or its lease has moved on.
+pub async fn ask(group: &Group, deed: &Deed) -> Result<bool, Refusal> {
+    let Title::Held { lease, claim, .. } = deed.title else { return Ok(true) };
+    let (database, deadline) = (deed.listing.id, Instant::now() + LONGEST_WAIT);
+    let request = key(group, lease, Some(database));
+    let wait = async {
+        request.set(Some(&ReleaseRequest { database, claim })).await?;
+        while Instant::now() < deadline {
+            // Each time, since the holder may have looked just before the request was there.
+            let verdict = group.leases.tell_of_requests(lease).await?;
+            if verdict != Verdict::Unused {
+                return Ok(verdict == Verdict::Over);
+            }
+            sleep(POLL_EVERY).await;
+            if Deed::key(group, database).get().await?.as_ref() != Some(deed) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    };
+    let outcome = wait.await;
+    request.set(None).await.and(outcome)
+}
+
+/// Releases the databases that a server is asked for, until it is cancelled.
+pub async fn keep_answering(node: &Arc<Node>) {
+    let mut releases = JoinSet::new();
+    loop {
+        node.groups.conditions().requested.notified().await;
+        while releases.try_join_next().is_some() {}
+        for group in node.groups.all() {
+            let Some(lease) = group.leases.own().filter(|lease| lease.take_requests()) else { continue };
+            let all = key(&group, lease.id, None);
+            // Whoever still waits marks the lease again, so a failure needs no retry here.
+            for request in all.following_within(&all, REQUESTS_AT_ONCE).await.unwrap_or_default() {
+                let (node, group, lease) = (node.clone(), group.clone(), lease.id);
+                releases.spawn(async move {
+                    // Clients that are turned away wait for this, as they would for a claim.
+                    let work = async { release(&node, &group, lease, request).await.map(|()| false) };
+                    node.claims.share(request.database, work).await
+                });
+            }
+        }
+    }
+}
+
+/// Leaves a deed vacant, whether its database is being served, has stopped or is set aside.
+async fn release(node: &Node, group: &Group, own: LeaseId, request: ReleaseRequest) -> Result<(), Refusal> {
+    let ReleaseRequest { database, claim } = request;
+    let is_meant = |deed: &Deed| {
+        deed.claim() == Some(claim) && matches!(deed.title, Title::Held { lease, .. } if lease == own)
+    };
+    let Some(deed) = Deed::key(group, database).get().await?.filter(is_meant) else {
+        return key(group, own, Some(database)).set(None).await;
+    };
+    let heir = Standby::of(group, database, claim).await?;
+    if let Some(owner) = node.owner(database) {
+        Node::retire(&owner).await;
+    }
+    node.evict(database);
+    node.set_aside.remove(database);
+    if Deed::key(group, database).swap(Some(&deed), Some(&deed.with(Title::Vacant { heir }))).await? {
+        tracing::warn!(database = %deed.listing.name, "released, since a client cannot reach this server");
+    }
+    Ok(())
+}

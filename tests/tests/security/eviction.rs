@@ -1,0 +1,85 @@
+//! A tenant that says, with no truth in it, that it can't reach its database's owner.
+
+use std::collections::BTreeSet;
+use std::thread::sleep;
+use std::time::Duration;
+
+use pagefold_format::{DatabaseId, Epoch};
+use pagefold_protocol::admin::{self, Cluster, Destination};
+use pagefold_protocol::{Answer, Request};
+use pagefold_tests::*;
+
+use crate::guarded::{Keys, eventually};
+use crate::raw::Raw;
+
+/// Two servers, with `evil` and enough other databases that each server has some.
+struct Neighbourhood {
+    cluster: Pagefold,
+    keys: Keys,
+    names: Vec<String>,
+    _packs: tempfile::TempDir,
+}
+
+impl Neighbourhood {
+    fn start() -> Self {
+        let (keys, packs) = (Keys::new(), tempfile::tempdir().unwrap());
+        let options = [keys.option("--token-keys", "trusted"), format!("--packs={}", packs.path().display())];
+        let cluster = Pagefold::cluster(&["--servers=2", &options[0], &options[1]]);
+        let mut this = Self { cluster, keys, names: Vec::new(), _packs: packs };
+        let token = this.keys.token("*", "write");
+        let mut owners = BTreeSet::new();
+        while owners.len() < 2 {
+            let name =
+                if this.names.is_empty() { "evil".into() } else { format!("good{}", this.names.len()) };
+            connect(&format!("{}&token={token}", this.cluster.uri(&name))).unwrap().run("CREATE TABLE t(a)");
+            owners.extend((name != "evil").then(|| this.info(&name).owner));
+            this.names.push(name);
+        }
+        this
+    }
+
+    fn info(&self, name: &str) -> admin::Info {
+        let token = Some(self.keys.token("*", "read"));
+        let settings =
+            pagefold_client::Settings { token, ..pagefold_client::Settings::new(&self.cluster.url) };
+        pagefold_client::Admin::new(pagefold_client::Client::new(settings).unwrap()).info(name).unwrap()
+    }
+
+    fn epochs_of_others(&self) -> Vec<Epoch> {
+        self.names[1..].iter().map(|name| self.info(name).epoch).collect()
+    }
+
+    /// Tells the other server that `owner` does not answer, until that one has taken the database. Returns its address.
+    fn take_from(&self, owner: &str, database: DatabaseId) -> String {
+        let mut addresses = [0, 1].map(|n| format!("127.0.0.1:{}", self.cluster.port() + n)).into_iter();
+        let other = addresses.find(|address| address != owner).unwrap();
+        let mut client = Raw::connect_to(&other, Some(&self.keys.token("evil", "read")));
+        let route = Request::Cluster(Cluster::Route { database, suspects: vec![owner.into()], chosen: true });
+        eventually(|| match client.ask(&route) {
+            Ok(Answer::Admin(admin::Answer::Routed(to))) => {
+                to.destination == Destination::Owner(other.clone())
+            }
+            _ => false,
+        });
+        other
+    }
+}
+
+#[test]
+fn a_complaint_about_a_quiet_owner_moves_only_the_database_of_whoever_complains() {
+    let servers = Neighbourhood::start();
+    let (epochs, admin::Info { mut owner, listing, .. }) = (servers.epochs_of_others(), servers.info("evil"));
+    for _ in 0..4 {
+        owner = servers.take_from(&owner, listing.id);
+    }
+    assert_eq!(servers.epochs_of_others(), epochs);
+}
+
+#[test]
+fn so_does_one_about_an_owner_that_has_been_idle_for_so_long_that_its_lease_has_lapsed() {
+    let servers = Neighbourhood::start();
+    let (epochs, admin::Info { owner, listing, .. }) = (servers.epochs_of_others(), servers.info("evil"));
+    sleep(Duration::from_secs(15));
+    servers.take_from(&owner, listing.id);
+    assert_eq!(servers.epochs_of_others(), epochs);
+}
