@@ -9,11 +9,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::btree::{Kind, Node, Tree, read_u32};
 use crate::row::{Chain, Row, Value};
+use crate::tree::meter::{PAGE, ROW, VALUE};
 use crate::{Page, PageNo};
 
 /// SQLite refuses a deeper tree.
 pub const MAX_DEPTH: usize = 20;
 const TEXT_ENCODING: usize = 56;
+/// The steps that it takes to decode, copy and fold a byte of text.
+const FOLDED_BYTE: usize = 4;
 
 /// A page that is not what the page before it promised.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,6 +30,9 @@ pub trait Pages {
 
     /// A page that is in use, without its reserved bytes.
     fn page(&mut self, number: PageNo) -> Result<Page, Self::Error>;
+
+    /// Is told of work that is about to be done, and may forbid it. See [`Meter`](crate::tree::Meter).
+    fn spend(&mut self, steps: usize) -> Result<(), Self::Error>;
 }
 
 /// How a database stores text.
@@ -127,6 +133,18 @@ impl Sort {
         };
         if self.is_descending { order.reverse() } else { order }
     }
+
+    /// The steps that [`Sort::compare`] takes.
+    fn cost(self, a: Value<'_>, b: Value<'_>) -> usize {
+        VALUE
+            + match (a, b) {
+                (Value::Text(a), Value::Text(b)) if self.collation != Collation::Binary => {
+                    FOLDED_BYTE * (a.len() + b.len())
+                }
+                (Value::Text(a), Value::Text(b)) | (Value::Blob(a), Value::Blob(b)) => a.len().min(b.len()),
+                _ => 0,
+            }
+    }
 }
 
 /// A [`Value`] that owns its bytes.
@@ -201,11 +219,14 @@ impl Cell {
         let (mut record, mut rest) = (Cow::Borrowed(&self.local[..]), self.overflow);
         loop {
             let row = Row { rowid: self.rowid, ..Row::of(&record) };
+            pages.spend(VALUE * count.min(record.len()))?;
             let has_enough = || count < usize::MAX && row.values().take(count).count() == count;
             let Some(Chain { first, length }) = rest.filter(|_| !has_enough()) else {
+                pages.spend(record.len())?;
                 return Ok(row.values().take(count).map(Datum::from).collect());
             };
             let page = pages.page(first)?;
+            pages.spend(PAGE + page.len())?;
             record.to_mut().extend_from_slice(page.get(4..).ok_or(Malformed(first))?);
             rest = match Chain::next(&page) {
                 _ if length <= 1 => None,
@@ -240,6 +261,7 @@ impl Search {
     pub fn run<P: Pages>(&self, pages: &mut P) -> Result<Option<Cell>, P::Error> {
         let mut number = self.root;
         for _ in 0..MAX_DEPTH {
+            pages.spend(PAGE)?;
             let page = pages.page(number)?;
             let node = Node::guess(number, &page);
             let (mut low, mut high) = (0, node.cell_count());
@@ -264,24 +286,31 @@ impl Search {
     }
 
     fn compare<P: Pages>(&self, page: &Page, row: Row<'_>, pages: &mut P) -> Result<Ordering, P::Error> {
+        pages.spend(ROW)?;
         if let (Some(rowid), [(Datum::Integer(wanted), _)]) = (row.rowid, &self.key[..]) {
             return Ok(wanted.cmp(&rowid));
         }
-        if let Some(order) = self.place(row.values()) {
+        if let Some(order) = self.place(row.values(), pages)? {
             return Ok(order);
         }
         let values = Cell::new(page, row).values(pages, self.key.len())?;
-        Ok(self.place(values.iter().map(Datum::as_value)).unwrap_or(Ordering::Greater))
+        Ok(self.place(values.iter().map(Datum::as_value), pages)?.unwrap_or(Ordering::Greater))
     }
 
     /// `None` if the values end too soon to tell.
-    fn place<'a>(&self, mut values: impl Iterator<Item = Value<'a>>) -> Option<Ordering> {
+    fn place<'a, P: Pages>(
+        &self,
+        mut values: impl Iterator<Item = Value<'a>>,
+        pages: &mut P,
+    ) -> Result<Option<Ordering>, P::Error> {
         for (wanted, sort) in &self.key {
-            let order = sort.compare(wanted.as_value(), values.next()?, self.encoding);
+            let Some(value) = values.next() else { return Ok(None) };
+            pages.spend(sort.cost(wanted.as_value(), value))?;
+            let order = sort.compare(wanted.as_value(), value, self.encoding);
             if order.is_ne() {
-                return Some(order);
+                return Ok(Some(order));
             }
         }
-        Some(Ordering::Equal)
+        Ok(Some(Ordering::Equal))
     }
 }

@@ -148,6 +148,10 @@ impl Pages for Reader {
         let reserved = self.header.map_or(0, |header| header.reserved_bytes.into());
         Ok(page.slice(..page.len().saturating_sub(reserved)))
     }
+
+    fn spend(&mut self, _steps: usize) -> Result<(), Error> {
+        Ok(())
+    }
 }
 
 /// A b-tree's cells in key order.

@@ -10,3 +10,4 @@ mod rows;
 mod tenants;
 mod tls;
 mod tokens;
+mod work;

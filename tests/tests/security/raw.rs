@@ -43,6 +43,11 @@ impl Raw {
     /// Passes over the answers to requests that were sent under other ids than 1.
     pub fn try_ask(&mut self, request: &Request) -> io::Result<Response> {
         self.send(1, request)?;
+        self.receive()
+    }
+
+    /// The answer to the request that was sent under id 1.
+    pub fn receive(&mut self) -> io::Result<Response> {
         loop {
             match self.decoder.frame().unwrap() {
                 Some(frame) if frame.id == 1 => return Ok(frame.message),

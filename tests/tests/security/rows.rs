@@ -4,7 +4,7 @@ use std::io::Write;
 
 use pagefold_format::btree::{self, Interior, Tree};
 use pagefold_format::row::Value;
-use pagefold_format::tree::{Action, BTree, Bound, Change, Column, Digest, KeyRange};
+use pagefold_format::tree::{Action, BTree, Bound, Change, Column, Digest, KeyRange, Meter};
 use pagefold_format::{CommitId, DatabaseId, Delta, Epoch, Page, PageNo, PageSize, Version, record};
 use pagefold_protocol::admin::Manage;
 use pagefold_protocol::rows::{Acquire, Guarantee, LockMode, Need, Needs, RangeRead, Rows};
@@ -23,7 +23,9 @@ const SETUP: &str = "CREATE INDEX empty ON t(a) WHERE 0; INSERT INTO t VALUES (z
 
 pub fn digest_of_nothing() -> Digest {
     let leaf = btree::leaf_page(Tree::Table, &[&[1, 1, 1]], PAGE_SIZE).unwrap();
-    BTree::table(TABLE).digest(&KeyRange::at(Bound::START), false, &mut 0, &mut |_| Ok(leaf.clone())).unwrap()
+    BTree::table(TABLE)
+        .digest(&KeyRange::at(Bound::START), false, &mut 0, &mut Meter::UNLIMITED.on(|_| Ok(leaf.clone())))
+        .unwrap()
 }
 
 struct Attacker {

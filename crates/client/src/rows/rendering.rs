@@ -112,7 +112,8 @@ fn draft(
     let scratch = (lowest..=view.page_count.saturating_sub(scratch_used)).rev().map(PageNo);
     let scratch = scratch.filter(|number| *number != view.page_size.lock_page());
     let mut source = Source::new(connection, base, layer, OnMiss::Fetch);
-    let mut draft = Draft::new(|number| tree::Pages::page(&mut source, number), view.page_size, scratch);
+    let pages = tree::Meter::UNLIMITED.on(|number| tree::Pages::page(&mut source, number));
+    let mut draft = Draft::new(pages, view.page_size, scratch);
     let edits = changes.iter().try_for_each(|change| draft.apply(change)).map(|()| draft.finish());
     source.check()?;
     Ok(edits.ok().map(|edits| (edits, source.used)))

@@ -144,4 +144,8 @@ impl Pages for Source<'_> {
             }
         }
     }
+
+    fn spend(&mut self, _steps: usize) -> Result<(), tree::Error> {
+        Ok(())
+    }
 }

@@ -58,6 +58,11 @@ impl<V: Versions> Pages for Reader<'_, V> {
     fn page(&mut self, number: PageNo) -> Result<Page, Error> {
         self.0.page(number, self.1)
     }
+
+    /// Only a client compares versions, and only of the pages that its own statement has used.
+    fn spend(&mut self, _steps: usize) -> Result<(), Error> {
+        Ok(())
+    }
 }
 
 impl Difference {

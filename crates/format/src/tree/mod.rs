@@ -8,7 +8,7 @@ mod compare;
 mod diff;
 mod draft;
 mod edit;
-mod meter;
+pub(crate) mod meter;
 mod order;
 mod scan;
 mod sequence;
@@ -36,15 +36,7 @@ pub trait Pages {
     fn page(&mut self, number: PageNo) -> Result<Page, Error>;
 
     /// Is told of work that is about to be done on the pages, and may forbid it. See [`Meter`].
-    fn spend(&mut self, _steps: usize) -> Result<(), Error> {
-        Ok(())
-    }
-}
-
-impl<F: FnMut(PageNo) -> Result<Page, Error>> Pages for F {
-    fn page(&mut self, number: PageNo) -> Result<Page, Error> {
-        self(number)
-    }
+    fn spend(&mut self, steps: usize) -> Result<(), Error>;
 }
 
 /// Why a tree could not be read or changed.

@@ -300,4 +300,8 @@ impl Pages for Finder<'_> {
         }
         Ok(page)
     }
+
+    fn spend(&mut self, _steps: usize) -> Result<(), Error> {
+        Ok(())
+    }
 }

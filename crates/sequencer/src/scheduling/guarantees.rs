@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use pagefold_format::PageNo;
 use pagefold_format::row::Value;
-use pagefold_format::tree::{Action, BTree, Bound, Change, KeyRange};
+use pagefold_format::tree::{Action, BTree, Bound, Change, KeyRange, Meter};
 use pagefold_protocol::rows::{Floor, Guarantee, LockMode, MOST_COUNTERS, MOST_NEEDS, Rows, Sequence};
 
 use super::range_locks::RangeLock;
@@ -84,30 +84,31 @@ impl Reach {
     fn includes(&self, rows: &Rows) -> bool {
         let is_foretold = |change: &Change| {
             let key = change.key();
-            self.writes.iter().any(|write| write.covers(&change.tree, &key))
+            // Running out would break the guarantee. Only this writer's own ranges and changes are compared.
+            self.writes.iter().any(|write| write.covers(&change.tree, &key, &mut { Meter::UNLIMITED }))
         };
         !rows.changes.is_empty()
             && rows.floors.iter().all(|floor| self.floors.contains(floor))
             && rows.changes.iter().all(|change| change.action == Action::Raise || is_foretold(change))
     }
 
-    /// Whether this transaction's commit might make the other's fail.
-    fn disturbs(&self, other: &Self) -> bool {
+    /// Whether this transaction's commit might make the other's fail. Yes, if the meter runs out.
+    fn disturbs(&self, other: &Self, meter: &mut Meter) -> bool {
         self.is_unbounded
-            || other.reads.iter().any(|read| self.writes_in(read))
-            || other.floors.iter().any(|floor| self.may_move(floor))
+            || other.reads.iter().any(|read| self.writes_in(read, meter))
+            || other.floors.iter().any(|floor| self.may_move(floor, meter))
     }
 
-    fn writes_in(&self, range: &RangeLock) -> bool {
-        self.writes.iter().any(|write| write.overlaps(range))
+    fn writes_in(&self, range: &RangeLock, meter: &mut Meter) -> bool {
+        self.writes.iter().any(|write| write.overlaps(range, meter))
     }
 
-    fn writes_between(&self, table: PageNo, low: Bound, high: Bound) -> bool {
+    fn writes_between(&self, table: PageNo, low: Bound, high: Bound, meter: &mut Meter) -> bool {
         let rows = RangeLock::new(&BTree::table(table), KeyRange { low, high }, LockMode::Shared);
-        rows.is_none_or(|rows| self.writes_in(&rows))
+        rows.is_none_or(|rows| self.writes_in(&rows, meter))
     }
 
-    fn may_move(&self, floor: &Floor) -> bool {
+    fn may_move(&self, floor: &Floor, meter: &mut Meter) -> bool {
         let sequence = sequence_of(floor);
         if sequence.is_some_and(|it| self.writes.iter().any(|write| write.root() == it.root)) {
             return true;
@@ -119,14 +120,14 @@ impl Reach {
             // Its own ticket has other ids, but the application may have given it one of these as well.
             Floor::Loose(counter, ticket) if is_loose_too(counter.table) => {
                 let last = ticket.floor.saturating_add(ticket.count.unwrap_or(0).into());
-                return self.writes_between(counter.table, after(ticket.floor), after(last));
+                return self.writes_between(counter.table, after(ticket.floor), after(last), meter);
             }
             Floor::Loose(counter, ticket) => (counter.table, ticket.floor),
             Floor::Exactly(counter, highest) => (counter.table, *highest),
         };
         // The floor of a table with no rows is 0, and a row below that would lower it.
         let low = if lowest > 0 { Bound::new([Value::Integer(lowest)], false) } else { Bound::START };
-        self.writes_between(table, low, Bound::END)
+        self.writes_between(table, low, Bound::END, meter)
             || sequence.is_some() && self.floors.iter().any(|own| sequence_of(own) == sequence)
     }
 }
@@ -184,9 +185,14 @@ impl Scheduler {
         if self.sole.is_some() || self.is_door_overdue(now) || is_full || self.guarantees.is_held_by(id) {
             return Prospect::Refused;
         }
+        let meter = &mut { Meter::RANGES };
         // A commit that waits goes first, or a stream of guarantees would keep it out for ever.
-        let obstacle = (waiting.iter().find(|(other, theirs)| *other != id && theirs.disturbs(reach)))
-            .or_else(|| given.iter().find(|(_, theirs)| theirs.disturbs(reach) || reach.disturbs(theirs)));
+        let obstacle = (waiting.iter().find(|(other, theirs)| *other != id && theirs.disturbs(reach, meter)))
+            .or_else(|| {
+                given
+                    .iter()
+                    .find(|(_, theirs)| theirs.disturbs(reach, meter) || reach.disturbs(theirs, meter))
+            });
         match obstacle.map(|(other, _)| *other) {
             None => Prospect::Clear,
             Some(other) if self.follow(id, other, Wait::Guarantee, now) => Prospect::Waiting,
@@ -212,9 +218,12 @@ impl Scheduler {
         if self.guarantees.given.iter().any(|(holder, own)| *holder == id && own.includes(rows)) {
             return true;
         }
-        let reach = Reach::of_commit(rows);
-        let holder =
-            self.guarantees.given.iter().find(|(other, theirs)| *other != id && reach.disturbs(theirs));
+        let (reach, meter) = (Reach::of_commit(rows), &mut { Meter::RANGES });
+        let holder = self
+            .guarantees
+            .given
+            .iter()
+            .find(|(other, theirs)| *other != id && reach.disturbs(theirs, meter));
         let Some(&(holder, _)) = holder else { return true };
         // One that has gone beyond its own guarantee gives that up, so that no holder ever waits.
         self.end_guarantee(id, now);

@@ -1,10 +1,13 @@
 //! Advisory locks on ranges of keys: who holds them, and who has been waiting long enough not to be passed.
+//!
+//! A client chooses its keys, and so how long they take to compare. Each pass over the locks therefore has a meter, and
+//! once that has run out, it finds no obstacle and records no lock. Validation still finds any conflict.
 
 use std::time::Instant;
 
 use foldhash::HashMap;
 use pagefold_format::PageNo;
-use pagefold_format::tree::{BTree, KeyRange};
+use pagefold_format::tree::{BTree, KeyRange, Meter};
 use pagefold_protocol::rows::LockMode;
 
 use super::WriterId;
@@ -59,9 +62,9 @@ impl RangeLock {
         Some(Self { tree: tree.clone(), range, mode, ranks })
     }
 
-    /// Whether all of a range of a tree is in it.
-    pub fn covers(&self, tree: &BTree, range: &KeyRange) -> bool {
-        self.tree == *tree && tree.order.covers(&self.range, range)
+    /// Whether all of a range of a tree is in it. No, if the meter has run out.
+    pub fn covers(&self, tree: &BTree, range: &KeyRange, meter: &mut Meter) -> bool {
+        self.tree == *tree && meter.covers(&tree.order, &self.range, range) == Ok(true)
     }
 
     fn bytes(&self) -> usize {
@@ -77,12 +80,12 @@ impl RangeLock {
         self.mode == LockMode::Speculative
     }
 
-    /// Whether the two have a key in common.
-    pub fn overlaps(&self, other: &Self) -> bool {
+    /// Whether the two may have a key in common. Yes, if the meter runs out before that is clear.
+    pub fn overlaps(&self, other: &Self, meter: &mut Meter) -> bool {
         self.root() == other.root()
             && self.ranks[0] <= other.ranks[1]
             && other.ranks[0] <= self.ranks[1]
-            && self.tree.order.overlap(&self.range, &other.range)
+            && meter.overlap(&self.tree.order, &self.range, &other.range) != Ok(false)
     }
 }
 
@@ -91,10 +94,10 @@ impl Entry {
         self.ranks[0] <= lock.ranks[1] && lock.ranks[0] <= self.ranks[1]
     }
 
-    fn excludes(&self, lock: &RangeLock) -> bool {
+    fn excludes(&self, lock: &RangeLock, meter: &mut Meter) -> bool {
         self.is_near(lock)
             && self.lock.mode.max(lock.mode) > LockMode::Shared
-            && lock.tree.order.overlap(&self.lock.range, &lock.range)
+            && meter.overlap(&lock.tree.order, &self.lock.range, &lock.range) == Ok(true)
     }
 }
 
@@ -109,10 +112,14 @@ impl RangeLocks {
         seniority: Option<Instant>,
         counts: impl Fn(WriterId) -> bool,
     ) -> Option<(WriterId, PageNo)> {
+        let mut meter = Meter::RANGES;
         locks.iter().find_map(|lock| {
+            if meter.left() == 0 {
+                return None;
+            }
             let stands = |entry: &&Entry| {
                 entry.writer != writer
-                    && entry.excludes(lock)
+                    && entry.excludes(lock, &mut meter)
                     && entry.waiting.is_none_or(|since| seniority.is_some_and(|before| since < before))
                     && counts(entry.writer)
             };
@@ -125,7 +132,7 @@ impl RangeLocks {
 
     /// Records that a writer waits for some locks.
     pub fn queue(&mut self, writer: WriterId, locks: &[RangeLock], since: Instant) {
-        locks.iter().for_each(|lock| self.add(writer, lock, Some(since)));
+        self.add_all(writer, locks, Some(since));
     }
 
     /// Gives a writer the locks that it has been waiting for.
@@ -138,7 +145,7 @@ impl RangeLocks {
 
     /// Gives a writer some locks, whoever else has them.
     pub fn grant(&mut self, writer: WriterId, locks: &[RangeLock]) {
-        locks.iter().for_each(|lock| self.add(writer, lock, None));
+        self.add_all(writer, locks, None);
     }
 
     pub fn writer_count(&self) -> usize {
@@ -156,9 +163,14 @@ impl RangeLocks {
         }
     }
 
-    fn add(&mut self, writer: WriterId, lock: &RangeLock, waiting: Option<Instant>) {
+    fn add_all(&mut self, writer: WriterId, locks: &[RangeLock], waiting: Option<Instant>) {
+        let mut meter = Meter::RANGES;
+        locks.iter().for_each(|lock| self.add(writer, lock, waiting, &mut meter));
+    }
+
+    fn add(&mut self, writer: WriterId, lock: &RangeLock, waiting: Option<Instant>, meter: &mut Meter) {
         let has_many = self.writers.get(&writer).is_some_and(|roots| roots.len() >= MOST_TREES_OF_A_WRITER);
-        if self.bytes >= MOST_BYTES || has_many {
+        if self.bytes >= MOST_BYTES || has_many || meter.left() == 0 {
             return;
         }
         let entries = self.trees.entry(lock.root()).or_default();
@@ -166,7 +178,7 @@ impl RangeLocks {
             entry.writer == writer
                 && entry.is_near(lock)
                 && (entry.lock.mode > LockMode::Shared || lock.mode == LockMode::Shared)
-                && lock.tree.order.covers(&entry.lock.range, &lock.range)
+                && meter.covers(&lock.tree.order, &entry.lock.range, &lock.range) == Ok(true)
         };
         if entries.len() < MOST_IN_A_TREE && !entries.iter().any(is_held) {
             self.bytes += lock.bytes();

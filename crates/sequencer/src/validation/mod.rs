@@ -32,7 +32,7 @@ mod space;
 
 use foldhash::HashMap;
 use pagefold_format::btree::Node;
-use pagefold_format::tree::{self, Meter, Pages};
+use pagefold_format::tree::{self, Meter};
 use pagefold_format::{Checksum, Page, PageNo, PageSet, Shape, Version};
 use pagefold_protocol::rows::{Counter, Floor, Rows};
 use pagefold_protocol::transaction::{Changes, Footprint, Patch};
@@ -305,7 +305,7 @@ impl Ledger {
         }
     }
 
-    fn newest_pages(&self, past: &impl Past) -> impl Pages {
+    fn newest_pages(&self, past: &impl Past) -> impl FnMut(PageNo) -> Result<Page, tree::Error> {
         move |page: PageNo| match self.space.is_used(page.0) {
             true => self.newest(page, past).ok_or(tree::Error::Missing(page)),
             false => Err(tree::Error::Malformed),

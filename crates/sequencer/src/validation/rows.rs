@@ -41,11 +41,11 @@ pub fn check(
     rows: &Rows,
     precheck: &Precheck,
     loose_ids: &mut LooseIds,
-    mut newest: impl Pages,
+    mut newest: impl FnMut(PageNo) -> Result<Page, tree::Error>,
     page_size: PageSize,
     vacancies: impl Iterator<Item = PageNo>,
 ) -> Result<RowEdits, Rejection> {
-    let mut pages = Meter::TRANSACTION.on(|number| newest.page(number));
+    let mut pages = Meter::TRANSACTION.on(&mut newest);
     let unchecked = rows.ranges.iter().enumerate().filter(|(place, _)| !precheck.has_range(*place));
     check_ranges(unchecked.map(|(_, range)| range), &mut pages)?;
     rows.floors.iter().try_for_each(|floor| check_floor(floor, loose_ids, &mut pages))?;

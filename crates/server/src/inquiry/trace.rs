@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 
 use pagefold_format::search::{Cell, Datum, Malformed, Pages, Search};
+use pagefold_format::tree::Meter;
 use pagefold_format::{Page, PageNo, Version};
 use pagefold_history::{History, Stored};
 use pagefold_protocol::Refusal;
@@ -13,7 +14,7 @@ use pagefold_protocol::audit::Trace;
 
 use crate::refusal;
 
-/// One request stops when it has looked at this many bytes of page versions, or has this many to report.
+/// One request stops when it has read, compared and copied this many bytes, or has this many to report.
 const WORK_BYTES: usize = 256 << 20;
 const ANSWER_BYTES: usize = 2 << 20;
 /// It lets other requests run after this much, which takes about a millisecond.
@@ -24,6 +25,8 @@ const LINE_BYTES: usize = 128;
 /// The most that is kept of one page's past, and of all pages' together.
 const PAGE_HISTORY_BYTES: usize = 1 << 20;
 const HELD_BYTES: usize = 8 << 20;
+/// The most work for one search, during which no other request can run.
+const SEARCH: Meter = Meter::TRANSACTION;
 /// The most pages that one search reads. Only keys that fill overflow pages take it past a few.
 const MOST_READS: usize = 128;
 /// The pages of earlier searches are kept until there are more than this.
@@ -36,23 +39,27 @@ pub async fn follow(history: &History, trace: Trace) -> Result<Vec<(Version, Opt
     }
     let _pin = history.pin(oldest).map_err(refusal::of)?;
     let search = Search { root, key, encoding };
-    let mut past = Past { version: newest, reserved_bytes: reserved_bytes.into(), ..Past::default() };
+    let mut past = Past::new(newest, reserved_bytes.into());
     let (mut states, mut work, mut answer) = (Vec::<(Version, Option<Cell>)>::new(), 0, 0);
     let mut next_yield = SLICE_BYTES;
-    while states.is_empty() || (work < WORK_BYTES && answer < ANSWER_BYTES) {
+    while work < WORK_BYTES && answer < ANSWER_BYTES {
         if work >= next_yield {
             next_yield = work + SLICE_BYTES;
             tokio::task::yield_now().await;
         }
         past.begin_search();
-        let cell = match find(&search, table, &mut past) {
+        let found = find(&search, table, &mut past);
+        work += SEARCH.left() - past.meter.left();
+        let cell = match found {
             Ok(cell) => cell,
+            Err(Obstacle::TooLarge) => return Err(too_long()),
             Err(Obstacle::Malformed(malformed)) => return Err(Refusal::Invalid(malformed.to_string())),
             Err(Obstacle::Unread(page)) => {
                 work += READ_BYTES + past.read(history, page).await?;
                 continue;
             }
         };
+        work += cell.as_ref().map_or(0, |cell| cell.local.len());
         let since = past.unchanged_since.max(oldest);
         match states.last_mut() {
             Some((earliest, same)) if *same == cell => *earliest = since,
@@ -67,9 +74,12 @@ pub async fn follow(history: &History, trace: Trace) -> Result<Vec<(Version, Opt
             break;
         }
         past.version = Version(since.0 - 1);
-        work += LINE_BYTES * past.path.len();
     }
-    Ok(states)
+    if states.is_empty() { Err(too_long()) } else { Ok(states) }
+}
+
+fn too_long() -> Refusal {
+    Refusal::Invalid("the table's keys are too long for a row to be followed".into())
 }
 
 fn find(search: &Search, table: Option<PageNo>, past: &mut Past) -> Result<Option<Cell>, Obstacle> {
@@ -85,6 +95,7 @@ fn find(search: &Search, table: Option<PageNo>, past: &mut Past) -> Result<Optio
 enum Obstacle {
     Unread(PageNo),
     Malformed(Malformed),
+    TooLarge,
 }
 
 impl From<Malformed> for Obstacle {
@@ -94,7 +105,6 @@ impl From<Malformed> for Obstacle {
 }
 
 /// Pages as of a version that only ever goes back.
-#[derive(Default)]
 struct Past {
     version: Version,
     reserved_bytes: usize,
@@ -103,12 +113,18 @@ struct Past {
     /// What the current search has read, and when the last of that was written.
     path: Vec<PageNo>,
     unchanged_since: Version,
+    meter: Meter,
 }
 
 impl Past {
+    fn new(version: Version, reserved_bytes: usize) -> Self {
+        let (pages, path) = Default::default();
+        Self { version, reserved_bytes, pages, path, unchanged_since: Version(0), meter: SEARCH }
+    }
+
     fn begin_search(&mut self) {
         self.path.clear();
-        self.unchanged_since = Version(0);
+        (self.unchanged_since, self.meter) = (Version(0), SEARCH);
     }
 
     /// Returns how many bytes that took.
@@ -122,7 +138,7 @@ impl Past {
             pages.values_mut().for_each(|contents| drop(contents.drain(..contents.len().saturating_sub(1))));
         }
         if path.len() > MOST_READS {
-            return Err(Refusal::Invalid("the table's keys are too long for a row to be followed".into()));
+            return Err(too_long());
         }
         let contents =
             history.page_history(page, self.version, PAGE_HISTORY_BYTES).await.map_err(refusal::of)?;
@@ -144,5 +160,9 @@ impl Pages for Past {
         self.unchanged_since = self.unchanged_since.max(*written);
         self.path.push(number);
         Ok(page.slice(..page.len() - self.reserved_bytes))
+    }
+
+    fn spend(&mut self, steps: usize) -> Result<(), Obstacle> {
+        self.meter.spend(steps).map_err(|_| Obstacle::TooLarge)
     }
 }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use pagefold_format::btree::{self, Tree};
 use pagefold_format::row::Value;
-use pagefold_format::tree::{Action, BTree, Change, KeyRange};
+use pagefold_format::tree::{Action, BTree, Change, KeyRange, Meter};
 use pagefold_format::{
     CommitId, DatabaseId, Delta, Epoch, Page, PageNo, PageSize, Timestamp, Version, record,
 };
@@ -327,7 +327,8 @@ impl Client {
 fn as_rows(commit: Commit, reads: &[(PageNo, Page)], row: Bytes) -> transaction::Request {
     let read = |(root, page): &(PageNo, Page)| {
         let (tree, range) = (BTree::table(*root), KeyRange::rowid(1));
-        let digest = tree.digest(&range, false, &mut 1, &mut |_| Ok(page.clone())).unwrap();
+        let digest =
+            tree.digest(&range, false, &mut 1, &mut Meter::UNLIMITED.on(|_| Ok(page.clone()))).unwrap();
         RangeRead { tree, range, keys_only: false, digest }
     };
     let change = |(root, _): &(PageNo, Delta)| Change {

@@ -236,6 +236,10 @@ impl Pages for Image {
         let end = number.0 as usize * PAGE_SIZE;
         Ok(self.0.slice(end - PAGE_SIZE..end))
     }
+
+    fn spend(&mut self, _steps: usize) -> Result<(), tree::Error> {
+        Ok(())
+    }
 }
 
 fn difference(tree: &BTree, before: &mut Image, after: &mut Image) -> Vec<Change> {

@@ -133,10 +133,10 @@ fn a_missing_page_never_makes_a_footprint_smaller_without_a_word() {
     for sql in (0..1000).map(|_| Sql::random(STATEMENTS, rng)) {
         let Ok((_, whole)) = db.dry_run(&sql, &mut image) else { continue };
         for missing in 0..3 {
-            let mut some_pages = |number: PageNo| match number.0 % 3 == missing {
+            let mut some_pages = tree::Meter::UNLIMITED.on(|number: PageNo| match number.0 % 3 == missing {
                 true => Err(tree::Error::Missing(number)),
                 false => image.page(number),
-            };
+            });
             if let Ok((_, footprint @ Footprint { is_complete: true, .. })) =
                 db.dry_run(&sql, &mut some_pages)
             {

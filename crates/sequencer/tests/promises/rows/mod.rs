@@ -205,7 +205,7 @@ impl Database {
     }
 
     fn pages(&self) -> impl Pages {
-        |number| self.past.page(number, self.saved()).ok_or(tree::Error::Malformed)
+        tree::Meter::UNLIMITED.on(|number| self.past.page(number, self.saved()).ok_or(tree::Error::Malformed))
     }
 
     /// The durable rows of a table: each one's id and value.
