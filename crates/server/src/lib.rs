@@ -32,6 +32,7 @@ mod server;
 #[cfg(test)]
 mod simulation;
 mod tenant;
+mod throttle;
 mod upgrade;
 mod witness;
 

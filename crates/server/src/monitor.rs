@@ -36,6 +36,9 @@ pub static LOG_WRITES: LazyLock<Histogram> =
 pub static HELD_AT_DOOR: LazyLock<Counter> = LazyLock::new(Counter::default);
 pub static REFUSED: LazyLock<Counter> = LazyLock::new(Counter::default);
 
+/// Requests that counted against their tenant's throttle.
+pub static LONG_REQUESTS: LazyLock<Counter> = LazyLock::new(Counter::default);
+
 /// The ways in which validation spares a commit a conflict, and how often each has applied.
 static REPAIRS: LazyLock<[(&str, &str, Counter); 5]> = LazyLock::new(|| {
     [
@@ -164,6 +167,11 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
         "held",
         "Transactions that waited to begin, the server being busy",
         HELD_AT_DOOR.clone(),
+    );
+    registry.register(
+        "long_requests",
+        "Requests that counted against their tenant's share of time",
+        LONG_REQUESTS.clone(),
     );
     registry.register("overloaded", "Requests that were refused, the server being too busy", REFUSED.clone());
     registry.register(

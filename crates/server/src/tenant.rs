@@ -2,13 +2,16 @@
 //! A tenant is whoever holds tokens of one scope.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::task::Poll;
+use std::time::Duration;
 
 use pagefold_access::Scope;
 use tokio::sync::{Mutex, MutexGuard, Semaphore};
 
 use crate::budget::Budget;
+use crate::throttle::{Stopwatch, Throttle};
 
 /// The most threads that read sockets.
 pub const MOST_LANES: usize = 16;
@@ -29,22 +32,49 @@ pub struct Tenant {
     pub creating: Mutex<()>,
     /// For each lane, how much of the time slice it has used. The cluster's own token has no slices.
     slices: Option<[Mutex<Duration>; MOST_LANES]>,
+    /// Nor has it these two. Strangers have none either, since one could then keep all others waiting.
+    pub throttle: Option<Arc<Throttle>>,
+    /// Held while one of its requests to look after a database runs on a shared thread.
+    thread: Option<Mutex<()>>,
 }
 
 /// One connection's use of its tenant's time on a lane. The tenant's other connections there wait in line.
-pub struct Slice<'a>(Option<(MutexGuard<'a, Duration>, Instant)>);
+pub struct Slice<'a>(Option<(MutexGuard<'a, Duration>, Stopwatch, Option<&'a Throttle>)>);
 
 impl Tenant {
     fn new(budget: Arc<Budget>) -> Self {
-        let slices = Some(Default::default());
-        Self { budget, chores: Semaphore::new(CHORES_AT_ONCE), creating: Mutex::default(), slices }
+        Self {
+            budget,
+            chores: Semaphore::new(CHORES_AT_ONCE),
+            creating: Mutex::default(),
+            slices: Some(Default::default()),
+            throttle: Some(Arc::default()),
+            thread: Some(Mutex::default()),
+        }
     }
 
     /// Waits until a connection may do some work on a lane. Follow the work with [`Slice::end`].
     pub async fn slice(&self, lane: usize) -> Slice<'_> {
-        match &self.slices {
-            Some(slices) => Slice(Some((slices[lane].lock().await, Instant::now()))),
-            None => Slice(None),
+        let Some(slices) = &self.slices else { return Slice(None) };
+        let (used, throttle) = (slices[lane].lock().await, self.throttle.as_deref());
+        while let Some(delay) = throttle.and_then(Throttle::delay) {
+            tokio::time::sleep(delay).await;
+        }
+        Slice(Some((used, Stopwatch::start(), throttle)))
+    }
+
+    /// Does some work such that all of the tenant's that is done in this way takes one thread at a time. So even work
+    /// that never gives way leaves the other threads to the neighbours.
+    pub async fn on_one_thread<T>(&self, work: impl Future<Output = T>) -> T {
+        let Some(thread) = &self.thread else { return work.await };
+        let mut work = pin!(work);
+        loop {
+            let turn = thread.lock().await;
+            if let Poll::Ready(result) = futures::poll!(work.as_mut()) {
+                return result;
+            }
+            drop(turn);
+            futures::pending!();
         }
     }
 }
@@ -52,8 +82,11 @@ impl Tenant {
 impl Slice<'_> {
     /// Counts the time. If nobody else needs the lane, giving way takes none.
     pub async fn end(self) {
-        let Some((mut used, began)) = self.0 else { return };
-        *used += began.elapsed();
+        let Some((mut used, watch, throttle)) = self.0 else { return };
+        *used += watch.elapsed();
+        if let Some(throttle) = throttle {
+            throttle.count(watch);
+        }
         if *used >= TIME_SLICE {
             *used = Duration::ZERO;
             tokio::task::yield_now().await;
@@ -82,9 +115,11 @@ impl Default for Tenants {
         let everything = Tenant {
             chores: Semaphore::new(Semaphore::MAX_PERMITS),
             slices: None,
+            throttle: None,
+            thread: None,
             ..Tenant::new(Budget::new(SERVER_BYTES, None))
         };
-        let strangers = Tenant::new(Budget::new(0, None)).into();
+        let strangers = Tenant { throttle: None, thread: None, ..Tenant::new(Budget::new(0, None)) }.into();
         Self { everything: everything.into(), strangers, scoped: Default::default() }
     }
 }
@@ -118,6 +153,8 @@ impl Tenants {
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+    use futures::FutureExt;
+
     use super::*;
 
     #[test]
@@ -139,6 +176,31 @@ mod tests {
         let charge = |tenant: usize| tenants.of(&Scope(tenant.to_string())).budget.charge(1 << 20);
         let _held: Vec<_> = (0..8).flat_map(|tenant| std::iter::from_fn(move || charge(tenant))).collect();
         assert!(charge(8).is_some());
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_tenants_chores_take_one_thread_though_they_never_give_way() {
+        let (tenants, running) = (Tenants::default(), Arc::new(AtomicUsize::new(0)));
+        let chores = [(); 20].map(|()| {
+            let (tenant, running) = (tenants.of(&Scope("greedy".into())), running.clone());
+            let chore = async move {
+                tokio::task::yield_now().await;
+                assert_eq!(running.fetch_add(1, Relaxed), 0);
+                std::thread::sleep(5 * TIME_SLICE);
+                running.fetch_sub(1, Relaxed);
+            };
+            tokio::spawn(async move { tenant.on_one_thread(chore).await })
+        });
+        futures::future::try_join_all(chores).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_tenant_that_has_overdrawn_its_time_waits_on_every_lane_and_its_neighbour_does_not() {
+        let tenants = Tenants::default();
+        let [greedy, modest] = ["greedy", "modest"].map(|name| tenants.of(&Scope(name.into())));
+        greedy.throttle.as_ref().unwrap().charge(Duration::from_secs(100));
+        assert!(greedy.slice(3).now_or_never().is_none());
+        assert!(modest.slice(3).now_or_never().is_some());
     }
 
     #[tokio::test]

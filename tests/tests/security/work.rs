@@ -144,3 +144,18 @@ fn a_guarantee_is_not_given_if_it_is_too_much_work_to_compare_with_the_others() 
         attacker.server.check_neighbour();
     }
 }
+
+#[test]
+fn a_long_request_of_any_kind_counts_against_its_tenant() {
+    let mut attacker = Attacker::start("read", "");
+    let count = |server: &Guarded| {
+        let metrics = server.pagefold.monitor("/metrics");
+        metrics
+            .lines()
+            .find_map(|line| line.strip_prefix("pagefold_long_requests_total ")?.parse::<u64>().ok())
+    };
+    // No meter counts the decoding of a message, which here goes byte by byte.
+    let before = count(&attacker.server);
+    attacker.blame(15 << 20).ok();
+    assert!(count(&attacker.server) > before);
+}

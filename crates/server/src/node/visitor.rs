@@ -69,7 +69,8 @@ impl Visitor {
                 }
                 let (owner, share, caller) =
                     (seat.owner.clone(), seat.share.clone(), Caller { peer, handle });
-                self.pass_on(Arrival { owner, share, caller, limits: self.pass.limits, request, reply });
+                let (limits, throttle) = (self.pass.limits, self.pass.tenant.throttle.clone());
+                self.pass_on(Arrival { owner, share, caller, limits, throttle, request, reply });
             }
             (Request::Hold(_, handle, snapshot), Some(seat)) => {
                 // An owner whose clients only read old snapshots must still find out if it is deposed.
@@ -83,7 +84,8 @@ impl Visitor {
             (Request::Manage(_, request), Some(seat)) => {
                 let owner = seat.owner.clone();
                 self.start_chore(reply, async move |node, requester| {
-                    node.manage(&requester, &owner, request).await.inspect_err(|refusal| owner.heed(refusal))
+                    let work = node.manage(&requester, &owner, request);
+                    requester.tenant.on_one_thread(work).await.inspect_err(|refusal| owner.heed(refusal))
                 });
             }
             (Request::Cluster(request), _) => self.start_chore(reply, async move |node, requester| {

@@ -15,6 +15,7 @@ use super::lines::Lines;
 use super::{Arrival, refuse};
 use crate::monitor::HELD_AT_DOOR;
 use crate::reply::Caller;
+use crate::throttle::Stopwatch;
 
 const BEGINS_IN_A_ROUND: usize = 16;
 /// Applications try again at once, so with a shorter wait the refusals would take much of the server's time.
@@ -66,14 +67,27 @@ impl Door {
             // This returns once the lane has looked at its sockets.
             tokio::task::yield_now().await;
             let now = Instant::now();
-            let admitted = self.lines.lock().take(BEGINS_IN_A_ROUND, now, Arrival::has_room);
+            let admitted = self.lines.lock().take(BEGINS_IN_A_ROUND, now, may_enter);
             let (is_shut, overdue) = (admitted.is_empty(), self.lines.lock().expire(now, LONGEST_WAIT));
             self.begun_this_round.store(admitted.len(), Relaxed);
-            admitted.into_iter().for_each(Arrival::proceed);
+            admitted.into_iter().for_each(let_in);
             refuse(overdue);
             if is_shut {
                 sleep(LOOK_AGAIN).await;
             }
         }
+    }
+}
+
+fn may_enter(arrival: &Arrival) -> bool {
+    arrival.has_room() && arrival.throttle.as_ref().is_none_or(|throttle| throttle.delay().is_none())
+}
+
+/// Begins a transaction that has waited. Its connection has moved on, so the time is counted here.
+fn let_in(mut arrival: Arrival) {
+    let measured = arrival.throttle.take().map(|throttle| (throttle, Stopwatch::start()));
+    arrival.proceed();
+    if let Some((throttle, watch)) = measured {
+        throttle.count(watch);
     }
 }

@@ -1,0 +1,123 @@
+//! Limiting the time that one tenant's long requests take from the threads that read sockets.
+//!
+//! A thread can't leave a request half done, so taking turns does not help against a tenant whose every request is as
+//! long as one may be. This measures each request, whatever its kind, and has a tenant wait whose long ones take more
+//! than its share. Ordinary requests are far shorter, and are never counted, however many there are.
+
+use std::cell::Cell;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::monitor::LONG_REQUESTS;
+
+/// A request that takes more processor time than this is long.
+const LONG: Duration = Duration::from_millis(2);
+/// A tenant's long requests may take one part in this many of one core's time.
+const SHARE: u32 = 4;
+/// After a pause they may take this much at once.
+const BURST: Duration = Duration::from_millis(100);
+/// Reading a thread's processor time takes a system call, so a reading is used for this long.
+const READING_LASTS: Duration = Duration::from_millis(1);
+
+thread_local! {
+    /// When this thread's processor time was last read, and what it was.
+    static READING: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
+}
+
+/// One tenant's account of its long requests.
+pub struct Throttle {
+    created: Instant,
+    /// When its share will have covered all of them so far, in microseconds after that.
+    paid_at: AtomicU64,
+}
+
+/// Measures some work that stays on one thread.
+pub struct Stopwatch {
+    began: Instant,
+    processor_time: Duration,
+}
+
+impl Default for Throttle {
+    fn default() -> Self {
+        Self { created: Instant::now(), paid_at: AtomicU64::new(0) }
+    }
+}
+
+impl Throttle {
+    /// How long the tenant must wait before its next request, if it must.
+    pub fn delay(&self) -> Option<Duration> {
+        let paid_at = Duration::from_micros(self.paid_at.load(Relaxed));
+        let due = paid_at.checked_sub(BURST * SHARE)?;
+        due.checked_sub(self.created.elapsed())
+    }
+
+    /// Counts the work that a stopwatch has measured. A thread that waited for a lock or for the processor was not
+    /// working, so a crowded machine throttles nobody.
+    pub fn count(&self, watch: Stopwatch) {
+        let passed = watch.elapsed();
+        if passed > LONG {
+            self.charge(passed.min(processor_time() - watch.processor_time));
+        }
+    }
+
+    /// Counts one request that took so much processor time.
+    pub fn charge(&self, work: Duration) {
+        if work > LONG {
+            let [now, cost] = [self.created.elapsed(), work * SHARE].map(|time| time.as_micros() as u64);
+            self.paid_at.fetch_max(now, Relaxed);
+            self.paid_at.fetch_add(cost, Relaxed);
+            LONG_REQUESTS.inc();
+        }
+    }
+}
+
+impl Stopwatch {
+    pub fn start() -> Self {
+        let began = Instant::now();
+        let recent = READING.get().filter(|(at, _)| began - *at < READING_LASTS);
+        let reading = recent.unwrap_or_else(|| (began, processor_time()));
+        READING.set(Some(reading));
+        Self { began, processor_time: reading.1 }
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        self.began.elapsed()
+    }
+}
+
+fn processor_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("processor time is not negative")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Keeps this thread busy for so much processor time.
+    fn work_for(time: Duration) {
+        let end = processor_time() + time;
+        while processor_time() < end {}
+    }
+
+    #[test]
+    fn only_long_requests_beyond_a_burst_are_paid_for() {
+        let throttle = Throttle::default();
+        (0..100_000).for_each(|_| throttle.charge(LONG));
+        throttle.charge(BURST);
+        assert_eq!(throttle.delay(), None);
+        throttle.charge(Duration::from_secs(100));
+        assert!(throttle.delay() > Some(Duration::from_secs(300)));
+    }
+
+    #[test]
+    fn work_counts_and_waiting_does_not() {
+        for (pass, counts) in [(std::thread::sleep as fn(Duration), false), (work_for, true)] {
+            let (throttle, watch) = (Throttle::default(), Stopwatch::start());
+            pass(5 * LONG);
+            throttle.count(watch);
+            assert_eq!(throttle.paid_at.load(Relaxed) > 0, counts);
+        }
+    }
+}
