@@ -47,14 +47,17 @@ pub async fn ask(group: &Group, deed: &Deed) -> Result<bool, Refusal> {
     let request = key(group, lease, Some(database));
     let wait = async {
         request.set(Some(&ReleaseRequest { database, claim })).await?;
+        match group.leases.tell_of_requests(lease).await? {
+            Verdict::Unused => {}
+            verdict => return Ok(verdict == Verdict::Over),
+        }
+        // From now on the holder may be releasing it, even if its lease comes into use again.
         while Instant::now() < deadline {
-            // Each time, since the holder may have looked just before the request was there.
-            let verdict = group.leases.tell_of_requests(lease).await?;
-            if verdict != Verdict::Unused {
-                return Ok(verdict == Verdict::Over);
-            }
             sleep(POLL_EVERY).await;
-            if Deed::key(group, database).get().await?.as_ref() != Some(deed) {
+            // Each time, since the holder may have looked just before the request was there.
+            if Deed::key(group, database).get().await?.as_ref() != Some(deed)
+                || group.leases.tell_of_requests(lease).await? == Verdict::Over
+            {
                 return Ok(true);
             }
         }
