@@ -8,6 +8,7 @@ use pagefold_protocol::{Answer, Handle, ProtocolVersion, Refusal, Response, fram
 
 use crate::budget::Charge;
 use crate::overload::Debt;
+use crate::throttle::Throttle;
 
 /// The way back to one client process.
 pub trait Peer: Send + Sync {
@@ -39,6 +40,8 @@ pub struct Reply {
     pub charge: Option<Charge>,
     /// And its part in the server's backlog.
     pub debt: Option<Debt>,
+    /// Where its time counts, if it is a step of a transaction.
+    pub throttle: Option<Arc<Throttle>>,
     /// Who is asking, for the commit that the request may make.
     pub author: Author,
     /// And, for a commit, its room in the log.
@@ -47,7 +50,16 @@ pub struct Reply {
 
 impl Reply {
     pub fn new(peer: Arc<dyn Peer>, id: u32, version: ProtocolVersion) -> Self {
-        Self { peer, id, version, charge: None, debt: None, reservation: None, author: Author::default() }
+        Self {
+            peer,
+            id,
+            version,
+            charge: None,
+            debt: None,
+            throttle: None,
+            reservation: None,
+            author: Author::default(),
+        }
     }
 
     pub fn answer(self, answer: impl Into<Answer>) {

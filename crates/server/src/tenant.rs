@@ -48,8 +48,8 @@ impl Tenant {
             chores: Semaphore::new(CHORES_AT_ONCE),
             creating: Mutex::default(),
             slices: Some(Default::default()),
-            throttle: Some(Arc::default()),
-            thread: Some(Mutex::default()),
+            throttle: None,
+            thread: None,
         }
     }
 
@@ -57,8 +57,8 @@ impl Tenant {
     pub async fn slice(&self, lane: usize) -> Slice<'_> {
         let Some(slices) = &self.slices else { return Slice(None) };
         let (used, throttle) = (slices[lane].lock().await, self.throttle.as_deref());
-        while let Some(delay) = throttle.and_then(Throttle::delay) {
-            tokio::time::sleep(delay).await;
+        if let Some(throttle) = throttle {
+            throttle.wait().await;
         }
         Slice(Some((used, Stopwatch::start(), throttle)))
     }
@@ -108,6 +108,7 @@ pub struct Tenants {
 struct Known {
     tenant: Weak<Tenant>,
     budget: Weak<Budget>,
+    throttle: Arc<Throttle>,
 }
 
 impl Default for Tenants {
@@ -115,11 +116,9 @@ impl Default for Tenants {
         let everything = Tenant {
             chores: Semaphore::new(Semaphore::MAX_PERMITS),
             slices: None,
-            throttle: None,
-            thread: None,
             ..Tenant::new(Budget::new(SERVER_BYTES, None))
         };
-        let strangers = Tenant { throttle: None, thread: None, ..Tenant::new(Budget::new(0, None)) }.into();
+        let strangers = Tenant::new(Budget::new(0, None)).into();
         Self { everything: everything.into(), strangers, scoped: Default::default() }
     }
 }
@@ -130,14 +129,19 @@ impl Tenants {
             return self.everything.clone();
         }
         let mut scoped = self.scoped.lock();
-        let Known { tenant, budget } = scoped.get(scope).cloned().unwrap_or_default();
+        let Known { tenant, budget, throttle } = scoped.get(scope).cloned().unwrap_or_default();
         tenant.upgrade().unwrap_or_else(|| {
             let fresh = || Budget::new(TENANT_BYTES, Some(self.everything.budget.clone()));
-            let tenant = Arc::new(Tenant::new(budget.upgrade().unwrap_or_else(fresh)));
-            scoped.retain(|_, known| known.budget.strong_count() > 0);
+            let budget = budget.upgrade().unwrap_or_else(fresh);
+            let tenant = Arc::new(Tenant {
+                throttle: Some(throttle.clone()),
+                thread: Some(Mutex::default()),
+                ..Tenant::new(budget)
+            });
+            scoped.retain(|_, known| known.budget.strong_count() > 0 || !known.throttle.is_paid());
             scoped.insert(
                 scope.clone(),
-                Known { tenant: Arc::downgrade(&tenant), budget: Arc::downgrade(&tenant.budget) },
+                Known { tenant: Arc::downgrade(&tenant), budget: Arc::downgrade(&tenant.budget), throttle },
             );
             tenant
         })
@@ -200,6 +204,9 @@ mod tests {
         let [greedy, modest] = ["greedy", "modest"].map(|name| tenants.of(&Scope(name.into())));
         greedy.throttle.as_ref().unwrap().charge(Duration::from_secs(100));
         assert!(greedy.slice(3).now_or_never().is_none());
+        drop(greedy);
+        tenants.of(&Scope("new".into()));
+        assert!(tenants.of(&Scope("greedy".into())).slice(0).now_or_never().is_none(), "it came back afresh");
         assert!(modest.slice(3).now_or_never().is_some());
     }
 

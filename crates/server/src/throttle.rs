@@ -1,10 +1,12 @@
-//! Limiting the time that one tenant's long requests take from the threads that read sockets.
+//! Limiting the time that one tenant's long requests take from the threads that all tenants share.
 //!
 //! A thread can't leave a request half done, so taking turns does not help against a tenant whose every request is as
 //! long as one may be. This measures each request, whatever its kind, and has a tenant wait whose long ones take more
 //! than its share. Ordinary requests are far shorter, and are never counted, however many there are.
 
 use std::cell::Cell;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -24,6 +26,8 @@ const READING_LASTS: Duration = Duration::from_millis(1);
 thread_local! {
     /// When this thread's processor time was last read, and what it was.
     static READING: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
+    /// How much of that time has been looked at, so that work within other work is counted once.
+    static COUNTED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
 /// One tenant's account of its long requests.
@@ -53,12 +57,25 @@ impl Throttle {
         due.checked_sub(self.created.elapsed())
     }
 
+    /// Returns once it need not.
+    pub async fn wait(&self) {
+        while let Some(delay) = self.delay() {
+            tokio::time::sleep(delay).await;
+        }
+    }
+
+    /// Whether nothing would be lost by forgetting it.
+    pub fn is_paid(&self) -> bool {
+        Duration::from_micros(self.paid_at.load(Relaxed)) <= self.created.elapsed()
+    }
+
     /// Counts the work that a stopwatch has measured. A thread that waited for a lock or for the processor was not
     /// working, so a crowded machine throttles nobody.
     pub fn count(&self, watch: Stopwatch) {
         let passed = watch.elapsed();
         if passed > LONG {
-            self.charge(passed.min(processor_time() - watch.processor_time));
+            let now = processor_time();
+            self.charge(passed.min(now - COUNTED.replace(now).max(watch.processor_time)));
         }
     }
 
@@ -71,6 +88,21 @@ impl Throttle {
             LONG_REQUESTS.inc();
         }
     }
+}
+
+/// Does some work, and counts it if there is a throttle.
+pub fn measure<T>(throttle: Option<&Throttle>, work: impl FnOnce() -> T) -> T {
+    let (watch, result) = (throttle.map(|_| Stopwatch::start()), work());
+    if let Some((throttle, watch)) = throttle.zip(watch) {
+        throttle.count(watch);
+    }
+    result
+}
+
+/// The same for a task, each time that it runs. It is never held back half done, since others may wait for it.
+pub async fn measure_task<T>(throttle: Option<&Throttle>, task: impl Future<Output = T>) -> T {
+    let mut task = pin!(task);
+    poll_fn(|context| measure(throttle, || task.as_mut().poll(context))).await
 }
 
 impl Stopwatch {
@@ -109,6 +141,13 @@ mod tests {
         assert_eq!(throttle.delay(), None);
         throttle.charge(Duration::from_secs(100));
         assert!(throttle.delay() > Some(Duration::from_secs(300)));
+    }
+
+    #[test]
+    fn work_within_other_work_is_counted_once() {
+        let (inner, outer) = (Throttle::default(), Throttle::default());
+        measure(Some(&outer), || measure(Some(&inner), || work_for(5 * LONG)));
+        assert_eq!([inner, outer].map(|throttle| throttle.paid_at.into_inner() > 0), [true, false]);
     }
 
     #[test]

@@ -69,8 +69,8 @@ impl Visitor {
                 }
                 let (owner, share, caller) =
                     (seat.owner.clone(), seat.share.clone(), Caller { peer, handle });
-                let (limits, throttle) = (self.pass.limits, self.pass.tenant.throttle.clone());
-                self.pass_on(Arrival { owner, share, caller, limits, throttle, request, reply });
+                reply.throttle = self.pass.tenant.throttle.clone();
+                self.pass_on(Arrival { owner, share, caller, limits: self.pass.limits, request, reply });
             }
             (Request::Hold(_, handle, snapshot), Some(seat)) => {
                 // An owner whose clients only read old snapshots must still find out if it is deposed.

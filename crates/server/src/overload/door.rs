@@ -15,7 +15,7 @@ use super::lines::Lines;
 use super::{Arrival, refuse};
 use crate::monitor::HELD_AT_DOOR;
 use crate::reply::Caller;
-use crate::throttle::Stopwatch;
+use crate::throttle::measure;
 
 const BEGINS_IN_A_ROUND: usize = 16;
 /// Applications try again at once, so with a shorter wait the refusals would take much of the server's time.
@@ -80,14 +80,10 @@ impl Door {
 }
 
 fn may_enter(arrival: &Arrival) -> bool {
-    arrival.has_room() && arrival.throttle.as_ref().is_none_or(|throttle| throttle.delay().is_none())
+    arrival.has_room() && arrival.reply.throttle.as_ref().is_none_or(|throttle| throttle.delay().is_none())
 }
 
 /// Begins a transaction that has waited. Its connection has moved on, so the time is counted here.
-fn let_in(mut arrival: Arrival) {
-    let measured = arrival.throttle.take().map(|throttle| (throttle, Stopwatch::start()));
-    arrival.proceed();
-    if let Some((throttle, watch)) = measured {
-        throttle.count(watch);
-    }
+fn let_in(arrival: Arrival) {
+    measure(arrival.reply.throttle.clone().as_deref(), || arrival.proceed());
 }

@@ -21,7 +21,6 @@ use crate::limits::Limits;
 use crate::monitor::REFUSED;
 use crate::owner::Owner;
 use crate::reply::{Caller, Reply};
-use crate::throttle::Throttle;
 
 /// A database or a process that has one part in this many of a queue is taken to be its cause, and others may pass it.
 /// Short of that, all are treated alike: equal shares for all would favour the many databases that are
@@ -34,8 +33,6 @@ pub struct Arrival {
     pub share: Arc<Share>,
     pub caller: Caller,
     pub limits: Limits,
-    /// Its tenant's.
-    pub throttle: Option<Arc<Throttle>>,
     pub request: Request,
     pub reply: Reply,
 }

@@ -43,6 +43,7 @@ use crate::ownership::{Deed, Lease};
 use crate::pins::Pins;
 use crate::refusal;
 use crate::reply::{Caller, PeerId, Reply};
+use crate::throttle::{Throttle, measure_task};
 
 /// How long an owner that is leaving waits for the writers under way.
 const LAST_CALL: Duration = Duration::from_millis(500);
@@ -83,6 +84,8 @@ struct State {
     is_ticking: bool,
     /// Whether a task is due to go on with requests that there was no time to judge.
     is_catching_up: bool,
+    /// That of the last tenant to submit a request. Nothing is judged while it has to wait.
+    throttle: Option<Arc<Throttle>>,
     /// While writers wait, how far each link has said that its cache is right.
     seen_by: HashMap<PeerId, Version>,
     /// The last commit that the sequencer knows to be durable.
@@ -130,6 +133,7 @@ impl Owner {
             sequencer,
             is_ticking: false,
             is_catching_up: false,
+            throttle: None,
             seen_by: HashMap::new(),
             saved: snapshot_of(&head),
             unsaved: Unsaved::default(),
@@ -188,6 +192,8 @@ impl Owner {
             Request::LookUp { snapshot, lookups } => self.search(snapshot, lookups, reply),
             Request::Fetch { snapshot, page } => self.fetch(snapshot, page, reply),
             Request::Prefetch { snapshot, chains } => {
+                // An honest scan is all long requests. They are paced instead, and only for the sake of neighbours.
+                reply.throttle = None;
                 self.later(reply, async move |owner| owner.prefetch(snapshot, chains).await)
             }
             Request::FreePages(snapshot) => {
@@ -195,6 +201,8 @@ impl Owner {
             }
             Request::Claim(claim, lookups) => self.claim(caller, claim, lookups, reply),
             Request::Stage(batch) => {
+                // So is an honest upload, which has one batch under way at a time.
+                reply.throttle = None;
                 let charge = reply.charge.take().expect("a batch is always charged");
                 self.later(reply, async move |owner| owner.stage(caller, limits, batch, charge).await)
             }
@@ -342,7 +350,7 @@ impl Owner {
         F: Future<Output = Result<pagefold_protocol::transaction::Answer, Refusal>> + Send + 'static,
     {
         let (work, owner) = (work(self.clone()), self.clone());
-        tokio::spawn(async move { reply.send(work.await.inspect_err(|refusal| owner.heed(refusal))) });
+        tokio::spawn(owner.answer_with(reply, work));
     }
 
     /// The same for a request that reads only a few pages, and so may not have to wait at all.
@@ -351,7 +359,17 @@ impl Owner {
         F: Future<Output = Result<pagefold_protocol::transaction::Answer, Refusal>> + Send + 'static,
     {
         let (work, owner) = (work(self.clone()), self.clone());
-        start_here(async move { reply.send(work.await.inspect_err(|refusal| owner.heed(refusal))) });
+        start_here(owner.answer_with(reply, work));
+    }
+
+    async fn answer_with(
+        self: Arc<Self>,
+        reply: Reply,
+        work: impl Future<Output = Result<pagefold_protocol::transaction::Answer, Refusal>>,
+    ) {
+        let throttle = reply.throttle.clone();
+        let answer = async { reply.send(work.await.inspect_err(|refusal| self.heed(refusal))) };
+        measure_task(throttle.as_deref(), answer).await;
     }
 }
 

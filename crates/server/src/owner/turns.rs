@@ -20,6 +20,7 @@ use super::{Owner, Phase, State, behind, snapshot_of, start_here};
 use crate::limits::too_large;
 use crate::log::Urgency;
 use crate::reply::{Caller, Reply};
+use crate::throttle::{Throttle, measure};
 
 /// How often leases on turns are looked at, while anyone is waiting.
 const TICK: Duration = Duration::from_millis(10);
@@ -186,6 +187,7 @@ impl Owner {
         }
         self.follow_history(&mut state);
         state.note_seen(waiter.caller, waiter.seen);
+        state.throttle.clone_from(&waiter.reply.throttle);
         state.sequencer.submit(waiter.caller.into(), request, waiter, &InMemory(&self.history), now());
         self.proceed(state);
     }
@@ -203,10 +205,12 @@ impl Owner {
     /// Acts on all that the sequencer has decided. Every change to the sequencer is followed by this.
     pub(super) fn proceed(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
         let (now, mut due, mut urgency) = (now(), Vec::new(), Urgency::Low);
-        let has_time = || self::now() < now + SLICE;
-        while let Some((mut waiter, decision)) =
+        let throttle = state.throttle.clone();
+        let has_time =
+            || self::now() < now + SLICE && throttle.as_ref().is_none_or(|it| it.delay().is_none());
+        while let Some((mut waiter, decision)) = measure(throttle.as_deref(), || {
             state.sequencer.poll_while(&InMemory(&self.history), now, has_time)
-        {
+        }) {
             let answer = match decision {
                 Decision::Save { effects, is_awaited, cargo } => {
                     if is_awaited {
@@ -272,7 +276,7 @@ impl Owner {
             due.push((Waiter { seen, ..waiter }, answer));
         }
         if state.sequencer.is_behind() && !std::mem::replace(&mut state.is_catching_up, true) {
-            tokio::spawn(self.clone().catch_up());
+            tokio::spawn(self.clone().catch_up(throttle.clone()));
         }
         if state.sequencer.has_waiters() {
             urgency = urgency.max(Urgency::Usual);
@@ -302,8 +306,8 @@ impl Owner {
     /// An answer can take long to put together, and one release can make thousands due.
     async fn deliver_in_turns(self: Arc<Self>, due: impl Iterator<Item = (Waiter, Due)>) {
         for (waiter, answer) in due {
+            give_way(waiter.reply.throttle.as_deref()).await;
             self.deliver(waiter, answer);
-            tokio::task::yield_now().await;
         }
     }
 
@@ -440,8 +444,8 @@ impl Owner {
     }
 
     /// Goes on with the requests that a slice of time was too short for.
-    async fn catch_up(self: Arc<Self>) {
-        tokio::task::yield_now().await;
+    async fn catch_up(self: Arc<Self>, throttle: Option<Arc<Throttle>>) {
+        give_way(throttle.as_deref()).await;
         let mut state = self.state.lock();
         state.is_catching_up = false;
         self.proceed(state);
@@ -475,6 +479,14 @@ impl State {
 impl From<Caller> for WriterId {
     fn from(caller: Caller) -> Self {
         Self { link: caller.peer.0, handle: caller.handle.0 }
+    }
+}
+
+/// Lets other tasks run, for as long as a tenant has to wait.
+async fn give_way(throttle: Option<&Throttle>) {
+    tokio::task::yield_now().await;
+    if let Some(throttle) = throttle {
+        throttle.wait().await;
     }
 }
 
