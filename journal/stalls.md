@@ -63,7 +63,8 @@ After c3bea5d changed how servers look for etcd's leader, seven were run again, 
 A client that gets no answer sends nothing new, so an owner whom nobody hears goes idle. The lease's counter is then odd. A
 server that watches it for a waiting client, and sees three such renewals, sets a value that can't be renewed. The holder
 finds that, stops, and deletes the lease, so that nobody has to wait it out. Safety is as it was: the lease ends by its
-holder's hand, or after standing still. An owner that serves anyone at all stays.
+holder's hand, or after standing still. An owner that serves anyone at all stays. Since version 4 it gives up only the
+database that the client asks for: see [tenants.md](tenants.md#a-complaint-moves-only-its-own-database).
 
 ## Gateways
 

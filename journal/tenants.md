@@ -105,3 +105,76 @@ whole database, as they did before there were guarantees.
 
 What is left: a request that needs pages from packs is judged again for each, up to 512 times, and the memory of locks and
 tickets is bounded for each database but is not charged to the tenant.
+
+## Why each new request brought a new attack
+
+A check of the second release found three more. `blame` with a key of 4 MB kept a worker for minutes, with a read token.
+Keys of 500 bytes that differ only at their ends made each request for a guarantee take a large part of a second. And a
+false complaint had quiet servers give up all their databases.
+
+The first two had one cause. Counting was something that the author of a request had to remember: `Pages::spend` did
+nothing unless overridden, any function was a source of pages, and the search behind `blame` and the comparison of ranges
+had no meter at all. We changed the default in two ways, since neither is enough alone.
+
+**Work can't be done without a meter.** Both traits for sources of pages require `spend`, and a function becomes one only
+through `Meter::on`. Clippy bans the plain comparisons of keys and ranges in the server and the sequencer. Running out has a
+safe meaning in each place: `blame` answers in part, a lock (which is advice) is granted unchecked, and a guarantee or a
+commit is taken to overlap and waits. Deltas have no meter, since applying one is linear in bytes that are already charged.
+
+We considered two other ways for ranges, and built neither. A limit at the door on a request's bytes times the locks that
+are held would refuse honest requests that the ranks tell apart for nothing. Keys encoded once, to be compared by `memcmp`,
+would still leave half a million comparisons for a request, and add a second definition of the order.
+
+**Time is measured for every request** (`server/src/throttle.rs`). A meter bounds one request to some hundredths of a
+second, and a tenant can send those back to back. It also misses whatever nobody thought of, such as decoding a message of
+14 MB. Above we rejected a limit on a tenant's rate, for two reasons, and this one avoids both. It counts only requests of
+over 2 ms, so no number of ordinary ones is slowed. And it counts the thread's processor time, so a crowded machine
+throttles nobody. With a scoped token, 300 commits of 800 KB, one of 240 MB, `gc`, `export` and `verify` had 6 requests
+counted. Prefetches and uploads are left out after they have been read, since honest ones are all long.
+
+Our first version measured only where a request is read. That missed transactions that wait at the door, and requests that
+are parked behind a lock and then judged on the log's thread. It also forgot a tenant's account when its last connection
+closed.
+
+A neighbour committed in a loop for 15 to 20 s, while a client of version 4 attacked over 16 connections. These are single
+runs of a development build, on a machine with three times as many busy threads as cores.
+
+| attack | before: neighbour's commits, median, slowest | after |
+| --- | --- | --- |
+| guarantees on long keys | 22; 821 ms; 2.0 s | 4,303; 2 ms; 0.16 s |
+| messages of 14 MB, with two workers | 334; 39 ms; 0.24 s | 20,725; under 1 ms; 0.13 s |
+| the dearest commits of rows, to 16 databases | 4,869; 1 ms; 0.08 s | 15,524; 1 ms; 0.06 s |
+
+A first run of the last showed 32 ms after the change too. It had shared a disk with five other runs, and alone it did not
+show again, so the last two rows have their data in memory.
+
+**A tenant's chores take one thread at a time,** so even one that never gives way leaves the others to the neighbours, and
+the leases are still renewed. That does not hold for a server with one worker, nor for finding and opening databases,
+which must go side by side after a failover.
+
+## A complaint moves only its own database
+
+An owner that reaches the store but not its clients was asked to resign ([stalls.md](stalls.md)). All that the asking server
+could confirm was that no request had reached the owner for 0.2 s, and one lease covers every tenant's databases.
+
+| option | why not |
+| --- | --- |
+| believe only tokens for `*` | applications with scoped tokens would wait for ever for an owner that is cut off from them |
+| the asking server probes the owner itself | the fault that this is for cuts off clients, and may leave servers connected |
+| a lease for each database | renewals would grow with the number of databases |
+| **ask the owner to release that one database** | chosen, and the only one built |
+
+The request is a key in the store, and a bit in the lease's count tells the owner to look, so a quiet owner polls nothing.
+On paper we first used one special count for that. But the same value could then come twice with a renewal in between, and
+a watcher would take the lease to have stood still. The bit keeps the count.
+
+An idle owner lets its lease lapse after 10 s, and then a complaint revoked it just the same. The watcher already connects
+to the owner, to see whether it is refused. It now sends one byte, on which the owner renews. Any connection would have done,
+but a supervisor makes one all the time, and an idle server should cost nothing.
+
+The price: each database of an owner that really is cut off needs its own client's complaint. And releasing takes a shared
+thread, where resigning took only the lease's, so a server on which both lanes and workers hang keeps its databases for the
+5 s after which it stops renewing.
+
+What is left: the threads that read packs are not shared out, large commits are prepared on threads of their own with no
+throttle, and an admin's token can add to the log of actions without limit.

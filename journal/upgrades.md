@@ -65,3 +65,19 @@ The first version stopped working on the upgrade as soon as it knew that it was 
 2,000 had a server mark one group complete and lose its write to the other. It then rested, and the other server of that
 group waited for ever, since it leaves the work to the first of its crew. A server now goes on until its own group's
 marker says so. 3,000 seeds then passed.
+
+## The second upgrade
+
+Version 4 had to run beside both 2 and 3, and one flag no longer said enough: the features of 3 must stay on while its
+servers are replaced. So the marker's pair of version and stage is now an order, and each feature names its release.
+
+A cluster that goes straight from 2 to 4 still completes 3 first, and rewrites its records twice. We considered skipping
+that. But then a server that starts and finds "fencing for 4" could not tell whether 3 had ever been complete, and would
+have to turn its features off for a moment. The second pass costs a few writes for each 256 databases.
+
+Two things did not carry over from the first upgrade. A write in an old format was guarded by the marker's absence, and is
+now guarded by the marker that the server last saw in that group. And the marker itself is left out of the rewriting, since
+a server of version 3 can say "upgrade this server" only if it can read it.
+
+The extension of version 3 turned out to lose writes when validated by rows. It can't be changed, but it already obeys an
+owner that offers no rows, as under `validation pages`. So the offer now depends on the client's version.
