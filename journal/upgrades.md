@@ -81,3 +81,9 @@ a server of version 3 can say "upgrade this server" only if it can read it.
 
 The extension of version 3 turned out to lose writes when validated by rows. It can't be changed, but it already obeys an
 owner that offers no rows, as under `validation pages`. So the offer now depends on the client's version.
+
+The test of three releases failed once, with a writer that met an error other than a busy one. Its words were not kept, and
+14 more runs did not show it again. Reading found a way for it to happen: a server that is stopped leaves the list of members
+*before* it hands over its databases, so the others could shut it out while it still answered clients, whom it would then
+tell of damage. The older test kills its last old server, and so never met this. A server that has seen an old release now
+waits 20 s after the last of it has left. The last server to be upgraded has seen none, and still completes at once.

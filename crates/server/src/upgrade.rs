@@ -13,21 +13,55 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use pagefold_protocol::{ProtocolVersion, Refusal};
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::groups::Groups;
 use crate::keys::{Marker, Upgrade};
-use crate::members::Members;
+use crate::members::{Member, Members};
 
 /// How often a server looks whether the upgrade has been completed, until it has.
 const POLL_EVERY: Duration = Duration::from_millis(500);
 /// On how many of those occasions, on average, it looks whether it could do so itself.
 const POLLS_BETWEEN_TRIES: u32 = 4;
 
+/// A server that is stopping leaves the list of members first, and answers clients for less than this afterwards.
+const STOPPING: Duration = Duration::from_secs(20);
+
+/// The oldest release that may still be running, as one server has followed it.
+///
+/// To shut out a server that is still handing over its databases would have it tell its clients that they are damaged.
+/// One that has just started has seen nobody leave, so the last to be upgraded completes the upgrade at once.
+#[derive(Default)]
+pub struct OldestRunning(Mutex<Option<Sighting>>);
+
+struct Sighting {
+    running: ProtocolVersion,
+    /// The oldest among the members, and since when.
+    listed: ProtocolVersion,
+    since: Instant,
+}
+
+impl OldestRunning {
+    /// Takes the oldest release among the members, and returns the oldest that may be running.
+    fn update(&self, listed: ProtocolVersion) -> ProtocolVersion {
+        let (mut last, now) = (self.0.lock(), Instant::now());
+        let seen = last.get_or_insert(Sighting { running: listed, listed, since: now });
+        if seen.listed != listed {
+            *seen = Sighting { running: seen.running.min(listed), listed, since: now };
+        } else if now >= seen.since + STOPPING {
+            seen.running = listed;
+        }
+        seen.running
+    }
+}
+
 /// Completes the upgrade, or learns that it is complete.
 pub struct Upgrader<'a> {
     pub upgrade: &'a Upgrade,
     pub groups: &'a Groups,
     pub members: &'a Members,
+    pub oldest: &'a OldestRunning,
     pub address: &'a str,
 }
 
@@ -68,7 +102,8 @@ impl Upgrader<'_> {
         let Err(refusal) = self.upgrade.require(release, "what is new in this release") else {
             return Ok(());
         };
-        match self.servers_older_than(release).await.unwrap_or_default() {
+        let old = self.old_servers().await.unwrap_or_default().into_iter().map(|member| member.address);
+        match Vec::from_iter(old) {
             old if old.is_empty() => Err(refusal.to_string()),
             old => Err(format!("{refusal}; still to do: {}", old.join(", "))),
         }
@@ -79,8 +114,7 @@ impl Upgrader<'_> {
         self.groups.refresh().await?;
         let groups = self.groups.all();
         for release in releases_after(self.members.home.records.learn_stage().await?) {
-            if self.upgrade.oldest_admitted() < release && !self.servers_older_than(release).await?.is_empty()
-            {
+            if self.upgrade.oldest_admitted() < release && self.oldest_running().await? < release {
                 break;
             }
             try_join_all(groups.iter().map(|group| group.records.mark(Marker::fencing(release)))).await?;
@@ -91,16 +125,21 @@ impl Upgrader<'_> {
         Ok(())
     }
 
-    /// Those that have neither left nor been forgotten.
-    async fn servers_older_than(&self, release: ProtocolVersion) -> Result<Vec<String>, Refusal> {
+    async fn oldest_running(&self) -> Result<ProtocolVersion, Refusal> {
+        let listed = self.old_servers().await?.iter().map(|member| member.version).min();
+        Ok(self.oldest.update(listed.unwrap_or(ProtocolVersion::CURRENT)))
+    }
+
+    /// The servers of earlier releases that have neither left nor been forgotten.
+    async fn old_servers(&self) -> Result<Vec<Member>, Refusal> {
         if self.groups.are_private() {
             // Whatever members they list are earlier runs of this server.
             return Ok(Vec::new());
         }
         let groups = self.groups.all();
         let crews = try_join_all(groups.iter().map(|group| self.members.remembered(group))).await?;
-        let old = crews.into_iter().flatten().filter(|member| member.version < release);
-        Ok(old.map(|member| member.address).collect())
+        let old = crews.into_iter().flatten().filter(|member| member.version < ProtocolVersion::CURRENT);
+        Ok(old.collect())
     }
 }
 
@@ -108,4 +147,20 @@ impl Upgrader<'_> {
 fn releases_after(marker: Marker) -> impl Iterator<Item = ProtocolVersion> {
     let releases = (marker.version.0..=ProtocolVersion::CURRENT.0).map(ProtocolVersion);
     releases.filter(move |release| Marker::complete(*release) > marker)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_release_counts_as_running_until_its_last_server_has_had_time_to_stop() {
+        let [v2, v3, v4] = [ProtocolVersion::V2, ProtocolVersion::V3, ProtocolVersion::V4];
+        assert_eq!(OldestRunning::default().update(v4), v4);
+        let oldest = OldestRunning::default();
+        for (listed, running) in [(v2, v2), (v3, v2), (v4, v2), (v4, v2), (v4, v4), (v3, v3)] {
+            assert_eq!(oldest.update(listed), running);
+            tokio::time::sleep(STOPPING / 2).await;
+        }
+    }
 }

@@ -28,7 +28,7 @@ use crate::overload::{Backlog, Share};
 use crate::owner::{Owner, TurnSettings};
 use crate::ownership::{SetAside, Standbys, Strain, keep_answering_release_requests};
 use crate::tenant::Tenants;
-use crate::upgrade::Upgrader;
+use crate::upgrade::{OldestRunning, Upgrader};
 
 const BEATS_BETWEEN_GROUP_LISTS: u32 = 20;
 
@@ -53,6 +53,7 @@ pub struct Node {
     pub backlog: Arc<Backlog>,
     pub claims: Flights<DatabaseId, Result<bool, Refusal>>,
     pub seeding: Flights<(), Result<(), Refusal>>,
+    oldest_running: OldestRunning,
     table: Mutex<Table>,
     /// Tells of a new seat in the table.
     gained: Notify,
@@ -130,6 +131,7 @@ impl Node {
             backlog: Arc::default(),
             claims: Flights::default(),
             seeding: Flights::default(),
+            oldest_running: OldestRunning::default(),
             table: Mutex::default(),
             gained: Notify::new(),
             leaving: AtomicBool::new(false),
@@ -253,6 +255,7 @@ impl Node {
             upgrade: &self.upgrade,
             groups: &self.groups,
             members: &self.members,
+            oldest: &self.oldest_running,
             address: &self.address,
         }
     }
