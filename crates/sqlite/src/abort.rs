@@ -25,9 +25,18 @@ pub enum Recovery {
     /// one of the codes after which SQLite may have rolled back. A busy error would invite a retry of that
     /// statement alone, and so save the second half of a transaction.
     RollBackAndInterrupt,
+    /// Ends it before a `COMMIT` or `RELEASE`, which then fails for want of a transaction.
+    RollBack,
     /// Opens an empty transaction in place of one that SQLite has rolled back, as the application is about to be told
     /// no more than that one statement was busy.
     Reopen,
+}
+
+impl Recovery {
+    /// How to fail the statement that is starting. Beside an open cursor an interruption would last until that is reset.
+    pub fn before_statement(host: &Host) -> Self {
+        if host.only_running().is_some() { Self::RollBackAndInterrupt } else { Self::RollBack }
+    }
 }
 
 /// Why the open transaction can't commit, and what has been done to SQLite about that.
@@ -104,10 +113,11 @@ impl Abort {
         self.lost = can_reopen.then(|| reason.clone());
     }
 
-    /// [`Recovery::Reopen`] has been done, and the empty transaction takes over the telling.
-    pub fn note_reopened(&mut self) {
+    /// [`Recovery::Reopen`] has been done, and the empty transaction takes over the telling. But if a cursor has kept
+    /// the snapshot, no statement would ask for one, so reads and writes must go on failing.
+    pub fn note_reopened(&mut self, has_snapshot: bool) {
         self.emptied = self.lost.take();
-        self.unreported = None;
+        self.unreported.take_if(|_| !has_snapshot);
     }
 
     /// Fails a statement that takes a snapshot in what may be that empty transaction, and so has SQLite end it.
@@ -164,9 +174,9 @@ impl Abort {
     }
 
     /// Says why, if a statement that is starting shows that the application is not going to roll back. The caller
-    /// must then do [`Recovery::RollBackAndInterrupt`].
+    /// must then do [`Recovery::before_statement`].
     ///
-    /// Beside an open cursor nothing is done, since an interruption would last until that is reset.
+    /// Beside an open cursor, the only statement that is stopped is one that would commit an empty transaction.
     pub fn note_start(&mut self, host: &Host, starting: Statement<'_>) -> Option<Failure> {
         // A module's statement runs alone while it is being connected, and the module may ignore what becomes of it.
         let has_failed = self.reason.is_some() || self.emptied.is_some() || self.interrupted.is_some();
@@ -181,7 +191,7 @@ impl Abort {
         self.wanted.writes &= !starting.commits();
         let is = |verbs| starting.verb().is_some_and(|verb| sql::is_any(verb, verbs));
         if host.autocommit()
-            || host.only_running().is_none()
+            || host.only_running().is_none() && !starting.commits()
             || starting.rolls_back()
             || starting.commits() && self.emptied.is_none()
             || is(&["pragma"]) && !starting.writes()
@@ -200,17 +210,36 @@ impl Abort {
     }
 
     /// A statement has ended or is about to be reset. `was_stepping` unless it ran inside another.
-    pub fn note_end(&mut self, host: &Host, ending: Statement<'_>, was_stepping: bool) -> Option<Recovery> {
+    pub fn note_end(&mut self, ending: Statement<'_>, was_stepping: bool) -> Option<Recovery> {
         if let Some(unheard) = self.interrupted.take_if(|it| it.is_run_again(ending)) {
             // It has been run again, and did not come to this file.
             self.report_later(unheard.failure);
         }
-        if self.lost.is_none() || !was_stepping || !ending.writes() {
-            return None;
-        }
-        // Beside an open cursor the empty transaction could not be ended, and its `COMMIT` would succeed.
-        self.lost.take_if(|_| host.running().next().is_some());
-        self.lost.as_ref().map(|_| Recovery::Reopen)
+        (self.lost.is_some() && was_stepping && ending.writes()).then_some(Recovery::Reopen)
+    }
+}
+
+/// Whether failing a read might end in a rollback after which [`Recovery::Reopen`] can't be done.
+///
+/// Nothing tells a module's read in the middle of a write from one at its end. So this holds for any read inside or
+/// beside a write of an open transaction, unless the trace callback is going to hear that write's step end.
+pub fn may_roll_back_unheard(host: &Host, stepping: Option<usize>) -> bool {
+    let writes = || host.running().filter(|it| it.writes() && it.sql().is_some());
+    !host.autocommit()
+        && host.running().filter(|it| !it.is_waiting_query()).nth(1).is_some()
+        && writes().next().is_some()
+        && writes().all(|it| stepping != Some(it.id()))
+}
+
+/// Sees to it that the outermost `RELEASE` can't be repeated, if its commit is failing in a way that rolls back.
+///
+/// SQLite would keep the savepoint, and releasing it again would succeed without a call to any file. While it commits it
+/// is in autocommit mode, where `BEGIN` does nothing but drop all savepoints and leave that mode, as it is about to anyway.
+pub fn forget_savepoints(host: Option<Host>, failure: &Failure) {
+    let Some(host) = host.filter(|host| failure.code != ffi::BUSY && host.autocommit()) else { return };
+    let is_release = |it: Statement<'_>| it.verb().is_some_and(|verb| sql::is_any(verb, &["release"]));
+    if host.running().any(is_release) && !host.running().any(Statement::writes) {
+        host.execute(c"BEGIN");
     }
 }
 

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use pagefold_client::{Connection, Error, Purpose};
 use pagefold_format::header::{self, Header};
 
-use crate::abort::{Abort, CHECK_EVERY_READ, Recovery};
+use crate::abort::{Abort, CHECK_EVERY_READ, Recovery, forget_savepoints, may_roll_back_unheard};
 use crate::attached::Mailbox;
 use crate::cookie::CookieSkew;
 use crate::failure::{During, Failure};
@@ -148,7 +148,7 @@ impl Database {
         match event {
             Event::End => {
                 let was_stepping = self.stepping.take_if(|id| *id == statement.id()).is_some();
-                return self.abort.note_end(&host, statement, was_stepping);
+                return self.abort.note_end(statement, was_stepping);
             }
             Event::Row => {}
             Event::NestedStart => self.is_shared |= self.stepping != Some(statement.id()),
@@ -162,7 +162,7 @@ impl Database {
                 self.may_lack_journal |= self.is_unguarded && statement.is_pragma("journal_mode");
                 let failure = self.abort.note_start(&host, statement)?;
                 self.failed(failure);
-                return Some(Recovery::RollBackAndInterrupt);
+                return Some(Recovery::before_statement(&host));
             }
         }
         None
@@ -170,7 +170,7 @@ impl Database {
 
     /// [`Recovery::Reopen`] has been done.
     pub fn note_reopened(&mut self) {
-        self.abort.note_reopened();
+        self.abort.note_reopened(self.is_locked());
     }
 
     pub fn is_locked(&self) -> bool {
@@ -292,13 +292,10 @@ impl Database {
     /// read as a statement with `RETURNING` is reset, and SQLite then rolls back the whole transaction.
     fn must_wait_out(&self, error: &Error) -> bool {
         let Some(host) = &self.host else { return false };
-        let is_resetting = || !host.autocommit() && self.being_reset(host).any(|it| it.sql().is_some());
-        let is_inspecting = || is_serializing(host) || host.is_checking_integrity();
-        match error {
-            Error::Unavailable(_) => is_inspecting() || is_resetting(),
-            Error::Busy(_) => is_inspecting(),
-            _ => false,
-        }
+        let has_written = self.lock >= ffi::LOCK_RESERVED && !host.autocommit();
+        let is_resetting = || has_written && self.being_reset(host).any(|it| it.sql().is_some());
+        matches!(error, Error::Unavailable(_) | Error::Busy(_))
+            && (is_serializing(host) || host.is_checking_integrity() || is_resetting())
     }
 
     /// The statements that have given the application a result, and may now be ending where it does not listen.
@@ -332,13 +329,17 @@ impl Database {
         Failure::of(error, if host.is_writing_elsewhere() { During::Copy } else { During::Read })
     }
 
-    /// A module may read as the transaction commits. SQLite then rolls back for any error but a plain busy one, and
-    /// after a busy error the application takes the transaction to be open.
+    /// After a busy error the application takes its transaction to be open, so that must be so.
+    ///
+    /// If a module reads as the transaction commits, SQLite keeps it open for a plain busy error alone. If it reads as
+    /// a write ends, SQLite rolls back whatever the code, and only the trace callback could make up for that.
     fn nested_failure(&self, error: &Error) -> Failure {
         let failure = Failure::of(error, During::Nested);
-        let is_committing = || self.host.is_some_and(|host| host.running().any(Statement::commits));
-        if failure.code == ffi::BUSY_SNAPSHOT && is_committing() {
+        let Some(host) = self.host.filter(|_| failure.code == ffi::BUSY_SNAPSHOT) else { return failure };
+        if host.running().any(Statement::commits) {
             Failure { code: ffi::BUSY, ..failure }
+        } else if may_roll_back_unheard(&host, self.stepping) {
+            Failure::new(ffi::ABORT_ROLLBACK, format!("the transaction has failed as a whole: {error}"))
         } else {
             failure
         }
@@ -488,7 +489,9 @@ impl Database {
     /// SQLite has written all that it has, for a commit or for a rollback.
     pub fn sync(&mut self) -> Result<(), Failure> {
         match self.write {
-            Write::Buffered(Some(header)) if header.change_counter != self.counter => self.commit(header),
+            Write::Buffered(Some(header)) if header.change_counter != self.counter => {
+                self.commit(header).inspect_err(|failure| forget_savepoints(self.host, failure))
+            }
             // Only a failed rollback makes SQLite empty its cache, from which it would go on answering.
             _ if self.held_exclusively => Err(Failure::new(ffi::IOERR_WRITE, exclusive::REFUSED)),
             _ => Ok(()),
@@ -555,10 +558,9 @@ impl Database {
         if failure.code == ffi::BUSY && !host.running().any(Statement::writes) {
             self.abort.seal(error, true);
         } else if host.running().filter_map(Statement::verb).any(|verb| sql::is_any(verb, &["release"])) {
-            // Without the trace callback, a second `RELEASE` can't be stopped, or told from a rollback.
+            // Without the trace callback, a `COMMIT` of the empty transaction can't be told from a rollback.
             if self.stepping.is_none() {
-                let message =
-                    format!("the last transaction's RELEASE failed, and repeating it saves nothing: {error}");
+                let message = format!("the last transaction's RELEASE failed: {error}");
                 self.abort.report_later(Failure::new(ffi::IOERR_LOCK, message));
             }
             self.abort.note_failed_release(error);

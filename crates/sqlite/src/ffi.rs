@@ -20,6 +20,7 @@ pub const AUTH: c_int = 23;
 pub const ROW: c_int = 100;
 pub const DONE: c_int = 101;
 pub const OK_LOAD_PERMANENTLY: c_int = 1 << 8;
+pub const ABORT_ROLLBACK: c_int = 4 | 2 << 8;
 pub const BUSY_SNAPSHOT: c_int = BUSY | 2 << 8;
 pub const IOERR_READ: c_int = IOERR | 1 << 8;
 pub const IOERR_SHORT_READ: c_int = IOERR | 2 << 8;

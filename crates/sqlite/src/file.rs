@@ -122,6 +122,7 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
             host.execute(c"ROLLBACK");
             host.interrupt();
         }
+        Some(Recovery::RollBack) => host.execute(c"ROLLBACK"),
         Some(Recovery::Reopen) if host.autocommit() => {
             host.execute(c"BEGIN");
             if let (false, Ok(mut database)) = (host.autocommit(), cell.try_lock()) {

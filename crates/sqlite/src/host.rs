@@ -136,7 +136,7 @@ impl Host {
         unsafe { counters.restore(self.api, self.db()) }
     }
 
-    /// Only for the trace callback, which may run statements.
+    /// Only for the trace callback, which may run statements, or for one that touches no file.
     pub fn execute(&self, sql: &CStr) {
         // SAFETY: the connection is open.
         unsafe { self.api.exec(self.db(), sql.as_ptr(), null_mut(), null_mut(), null_mut()) };
@@ -190,7 +190,7 @@ impl Host {
 
     /// Whether a write can only be a backup's, since any statement that is running is a query that waits at a row.
     pub fn is_between_statements(&self) -> bool {
-        self.running().all(|it| it.sql().is_some() && !it.writes() && it.may_be_at_a_row())
+        self.running().all(Statement::is_waiting_query)
     }
 
     /// The statement that `sqlite3_serialize` keeps open while it reads the pages.
@@ -440,6 +440,11 @@ impl<'a> Statement<'a> {
     pub fn answers_before_it_ends(self) -> bool {
         let is_pragma = || self.verb().is_some_and(|verb| sql::is_any(verb, &["pragma"]));
         self.writes() && (self.sql().is_none() || self.returns_rows() && !is_pragma())
+    }
+
+    /// Whether it is a query that waits at a row: an open cursor.
+    pub fn is_waiting_query(self) -> bool {
+        self.sql().is_some() && !self.writes() && self.may_be_at_a_row()
     }
 
     /// False if it is sure to be inside `sqlite3_step`.

@@ -211,7 +211,8 @@ class Trial:
             self.is_doomed |= is_commit(step)
             is_busy = code_of(error) & 0xFF == sqlite3.SQLITE_BUSY
             if is_busy and had_written and not self.db.in_transaction:
-                self.check_unheard_rollback(step)
+                # It invites a retry of one step, and Python's `commit()` succeeds where there is no transaction.
+                raise Broken("a busy error rolled the transaction back")
             if not self.db.in_transaction:
                 self.leave_transaction()
             return False
@@ -231,20 +232,6 @@ class Trial:
         if not self.mirror.in_transaction:
             self.leave_transaction()
         return True
-
-    def check_unheard_rollback(self, step):
-        """A busy error invites a retry of one step, and Python's `commit()` succeeds where there is no transaction."""
-        if self.kind not in (Kind.TRACED, Kind.READING) or is_commit(step):
-            raise Broken("a busy error rolled the transaction back")
-        # Without its trace callback, or beside an open cursor, Pagefold can only fail the connection's next uses.
-        for _ in range(ATTEMPTS):
-            try:
-                self.db.execute(HALVES).fetchall()
-                break
-            except sqlite3.Error as error:
-                if code_of(error) & 0xFF != sqlite3.SQLITE_BUSY:
-                    return
-        raise Broken("a busy error rolled the transaction back, and the next use did not say so")
 
     def may_end_in_doubt(self, step):
         may_commit = is_commit(step) or not self.db.in_transaction
