@@ -50,6 +50,9 @@ pub struct Abort {
     /// Why SQLite has rolled back a transaction inside the statement that is being stepped.
     lost: Option<Error>,
     interrupted: Option<Interrupted>,
+    /// A write that has just failed its check of the schema, and how often it had been prepared. Its second run is part
+    /// of the same step, and SQLite tells only of its end.
+    expired: Option<(usize, u32)>,
     wanted: Seal,
     applied: Seal,
 }
@@ -147,6 +150,8 @@ impl Abort {
     }
 
     pub fn mark_reported(&mut self) {
+        // An I/O error also makes SQLite end the empty transaction.
+        self.emptied.take_if(|_| self.unreported.as_ref().is_some_and(|it| it.code == ffi::IOERR_LOCK));
         self.unreported = None;
         self.interrupted = None;
         self.lost = None;
@@ -215,20 +220,30 @@ impl Abort {
             // It has been run again, and did not come to this file.
             self.report_later(unheard.failure);
         }
-        (self.lost.is_some() && was_stepping && ending.writes()).then_some(Recovery::Reopen)
+        if !ending.writes() || !was_stepping && !self.is_second_run(ending) {
+            return None;
+        }
+        self.expired = ending.is_expired().then(|| (ending.id(), ending.reprepares()));
+        self.lost.as_ref().map(|_| Recovery::Reopen)
+    }
+
+    fn is_second_run(&self, statement: Statement<'_>) -> bool {
+        self.expired.is_some_and(|(id, before)| id == statement.id() && statement.reprepares() > before)
+    }
+
+    /// Whether a write is being stepped whose end the trace callback will hear, and so can do [`Recovery::Reopen`].
+    pub fn will_hear_write_end(&self, host: &Host, stepping: Option<usize>) -> bool {
+        host.running().any(|it| it.writes() && (stepping == Some(it.id()) || self.is_second_run(it)))
     }
 }
 
-/// Whether failing a read might end in a rollback after which [`Recovery::Reopen`] can't be done.
+/// Whether a read may be a module's as a write of an open transaction ends. SQLite rolls back if that fails.
 ///
-/// Nothing tells a module's read in the middle of a write from one at its end. So this holds for any read inside or
-/// beside a write of an open transaction, unless the trace callback is going to hear that write's step end.
-pub fn may_roll_back_unheard(host: &Host, stepping: Option<usize>) -> bool {
-    let writes = || host.running().filter(|it| it.writes() && it.sql().is_some());
+/// Nothing tells the end from the middle, so this holds for any statement that runs inside or beside such a write.
+pub fn may_be_flushing(host: &Host) -> bool {
     !host.autocommit()
+        && host.running().any(|it| it.writes() && it.sql().is_some())
         && host.running().filter(|it| !it.is_waiting_query()).nth(1).is_some()
-        && writes().next().is_some()
-        && writes().all(|it| stepping != Some(it.id()))
 }
 
 /// Sees to it that the outermost `RELEASE` can't be repeated, if its commit is failing in a way that rolls back.

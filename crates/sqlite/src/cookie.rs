@@ -3,8 +3,15 @@
 //! FTS5 keeps its totals, and the planner its statistics, even if the read that should have brought them failed.
 //! Such state goes only when SQLite loads the schema again, which it does if the schema's cookie has changed.
 //! So after a failed read SQLite is shown another cookie, until it has looked. Nothing stored changes.
+//!
+//! A statement that is being stepped takes any number of such changes in its stride. One that is being prepared does
+//! not: a module that it connects runs statements of its own, and if they find another cookie SQLite prepares once
+//! more, and then fails with `SQLITE_SCHEMA`. So the cookie changes only where SQLite can bear it, and a transaction
+//! that has had to keep an outdated one fails before it answers.
 
 use std::ops::Range;
+
+use crate::host::{Host, Statement};
 
 /// The cookie's place in the file.
 const COOKIE: Range<usize> = 40..44;
@@ -12,46 +19,91 @@ const COOKIE: Range<usize> = 40..44;
 /// Far more than the changes of schema that could come between two of a connection's transactions.
 const STEP: u32 = 1 << 20;
 
+/// What is using the file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum User {
+    /// A statement or a blob of the application's.
+    Application,
+    /// `PRAGMA schema_version` outside a transaction. It checks no schema, and is owed the true cookie.
+    CookieQuery,
+    /// SQLite or a module, as a statement is prepared. Inside `BEGIN`, the application inherits a module's snapshot.
+    Preparation { is_inherited: bool },
+}
+
+impl User {
+    pub fn of(host: &Host) -> Self {
+        let is_applications = |it: Statement<'_>| match it.sql() {
+            // A blob has no columns, and the statements that load the schema do.
+            None => !it.returns_rows(),
+            Some(_) => it.writes() || !it.is_waiting_query() && !it.looks_like_a_modules(),
+        };
+        if host.autocommit() && host.only_running().is_some_and(|it| it.is_pragma("schema_version")) {
+            Self::CookieQuery
+        } else if host.running().any(is_applications) {
+            Self::Application
+        } else {
+            Self::Preparation { is_inherited: !host.autocommit() }
+        }
+    }
+}
+
 /// What is added to the schema's cookie on its way to SQLite, and taken off on its way back.
 #[derive(Default)]
 pub struct CookieSkew {
     /// What the open transaction is shown.
     shown: u32,
-    /// Differs from all that SQLite may have loaded a schema under.
-    next: u32,
-    state: State,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum State {
-    #[default]
-    Settled,
-    Wanted,
+    /// What any transaction but a [`User::CookieQuery`] is shown, until it is safe to change.
+    current: u32,
+    /// The last skew that was asked for. It differs from all that SQLite may have loaded a schema under before.
+    latest: u32,
+    /// Whether SQLite has yet to see `latest`.
+    is_wanted: bool,
+    /// Whether it was wanted as the open transaction began, and could not be shown.
+    is_outdated: bool,
+    /// Whether `current` has changed since the application last read a table. A statement that is being prepared may
+    /// then need its one retry for that change.
+    may_need_retry: bool,
 }
 
 impl CookieSkew {
     /// Has the schema loaded again before a later transaction uses it.
     pub fn force_reload(&mut self) {
-        self.next = self.next.wrapping_add(STEP).max(STEP);
-        self.state = State::Wanted;
+        self.latest = self.latest.wrapping_add(STEP).max(STEP);
+        self.is_wanted = true;
     }
 
-    /// A transaction begins. Says whether its page 1 differs from the last one's.
-    ///
-    /// One that only asks for the cookie is told the truth, since it checks no schema.
-    pub fn begin(&mut self, asks_for_cookie: impl FnOnce() -> bool) -> bool {
-        let shown = if self.state == State::Wanted && !asks_for_cookie() { self.next } else { 0 };
-        std::mem::replace(&mut self.shown, shown) != shown
+    /// A transaction begins. Says whether SQLite must empty its cache, to find another page 1 or to come to
+    /// [`Self::allows_table_read`].
+    pub fn begin(&mut self, user: impl FnOnce() -> User) -> bool {
+        if !self.is_wanted && self.current == 0 {
+            return false;
+        }
+        let (user, wanted) = (user(), if self.is_wanted { self.latest } else { 0 });
+        let may_change = match user {
+            User::Application => true,
+            User::Preparation { is_inherited } => is_inherited && self.is_wanted && !self.may_need_retry,
+            User::CookieQuery => false,
+        };
+        if may_change && self.current != wanted {
+            (self.current, self.may_need_retry) = (wanted, true);
+        }
+        let shown = if user == User::CookieQuery { 0 } else { self.current };
+        self.is_outdated = self.is_wanted && shown != self.latest;
+        std::mem::replace(&mut self.shown, shown) != shown || self.is_outdated
     }
 
-    /// Whether it still matters that a statement reads a table.
-    pub fn is_unseen(&self) -> bool {
-        self.state == State::Wanted && self.shown == self.next
+    /// Whether [`Self::allows_table_read`] has anything to learn or to refuse.
+    pub fn is_watching(&self) -> bool {
+        self.is_wanted || self.may_need_retry
     }
 
-    /// A statement has read a table, which it does only after it has checked the cookie.
-    pub fn seen(&mut self) {
-        self.state = State::Settled;
+    /// A statement reads a table, which it does only after it has checked the cookie. False if the transaction must
+    /// fail, because the application could be answered from what a module has failed to read.
+    pub fn allows_table_read(&mut self, user: User) -> bool {
+        let is_refused = self.is_outdated && user != User::Preparation { is_inherited: false };
+        self.is_wanted &= self.shown != self.latest;
+        self.may_need_retry &= !is_refused && user != User::Application;
+        !is_refused
     }
 
     /// Alters bytes that were read at `offset`.

@@ -18,9 +18,9 @@ use std::time::{Duration, Instant};
 use pagefold_client::{Connection, Error, Purpose};
 use pagefold_format::header::{self, Header};
 
-use crate::abort::{Abort, CHECK_EVERY_READ, Recovery, forget_savepoints, may_roll_back_unheard};
+use crate::abort::{Abort, CHECK_EVERY_READ, Recovery, forget_savepoints, may_be_flushing};
 use crate::attached::Mailbox;
-use crate::cookie::CookieSkew;
+use crate::cookie::{CookieSkew, User};
 use crate::failure::{During, Failure};
 use crate::file::Contents;
 use crate::host::{Host, Statement};
@@ -40,6 +40,7 @@ const OUTLIVED: &str =
     "a statement was left open as its transaction ended beside other writers, and must be reset";
 pub const RESERVED: &str =
     "a statement with RETURNING is open outside a transaction, and must be reset first";
+const OUTDATED_SCHEMA: &str = "a read failed as a statement was prepared; run the transaction again";
 const NOT_SAVED: &str = "SQLite ended a commit that Pagefold did not recognize; nothing was saved";
 const ALREADY_SAVED: &str = "the last commit is saved, but SQLite has not ended its transaction: \
     either an attached file failed to commit with it, or locking_mode is EXCLUSIVE";
@@ -202,8 +203,7 @@ impl Database {
                 let is_retry = std::mem::take(&mut self.wants_exclusive) && purpose::needs_exclusive(&host);
                 purpose = if is_retry { Purpose::Exclusive } else { purpose::guess(&host) };
             }
-            let asks_for_cookie = || host.only_running().is_some_and(|it| it.is_pragma("schema_version"));
-            self.cache_is_suspect |= self.cookie.begin(asks_for_cookie);
+            self.cache_is_suspect |= self.cookie.begin(|| User::of(&host));
         }
         self.reads = (purpose != Purpose::Bulk).then_some(0);
         self.counter = 0;
@@ -338,7 +338,7 @@ impl Database {
         let Some(host) = self.host.filter(|_| failure.code == ffi::BUSY_SNAPSHOT) else { return failure };
         if host.running().any(Statement::commits) {
             Failure { code: ffi::BUSY, ..failure }
-        } else if may_roll_back_unheard(&host, self.stepping) {
+        } else if may_be_flushing(&host) && !self.abort.will_hear_write_end(&host, self.stepping) {
             Failure::new(ffi::ABORT_ROLLBACK, format!("the transaction has failed as a whole: {error}"))
         } else {
             failure
@@ -358,6 +358,18 @@ impl Database {
         }
         self.abort.mark_reported();
         Err(failure)
+    }
+
+    /// Fails a transaction that can't be shown the cookie which would have the modules' memory dropped.
+    fn note_table_read(&mut self) -> Result<(), Failure> {
+        // The statements that load the schema have no text, and check no cookie.
+        let has_checked = |it: Statement<'_>| it.sql().is_some() && !it.is_waiting_query();
+        let host = self.host.filter(|host| self.cookie.is_watching() && host.running().any(has_checked));
+        if host.is_some_and(|host| !self.cookie.allows_table_read(User::of(&host))) {
+            self.abort.defer(Error::Busy(OUTDATED_SCHEMA.into()));
+            return self.check_read();
+        }
+        Ok(())
     }
 
     /// Stops a `sqlite3_serialize` that would copy pages by the wrong size, given bytes from the file's start.
@@ -481,7 +493,7 @@ impl Database {
         }
         let is_in_transaction = !host.autocommit() && host.running().any(Statement::writes);
         if is_in_transaction || self.being_reset(&host).next().is_some() {
-            let is_stepping = host.running().any(|it| self.stepping == Some(it.id()));
+            let is_stepping = self.abort.will_hear_write_end(&host, self.stepping);
             self.abort.note_unasked_rollback(is_in_transaction && is_stepping);
         }
     }
@@ -684,12 +696,8 @@ impl Contents for Database {
             self.tracker.note_first_page(&host);
         }
         self.cookie.apply(&mut buffer[..found], offset);
-        if offset >= buffer.len() as u64
-            && buffer.len() > header::LENGTH
-            && self.cookie.is_unseen()
-            && self.host.is_some_and(|host| host.running().any(|statement| statement.sql().is_some()))
-        {
-            self.cookie.seen();
+        if offset >= buffer.len() as u64 && buffer.len() > header::LENGTH {
+            self.note_table_read()?;
         }
 
         if let Write::Nothing = self.write

@@ -2,6 +2,7 @@
 //!
 //! `trial.py` says how that is checked. It is Python, so that the same trials run on the oldest SQLite that
 //! Pagefold supports, which is Debian 12's, and on the newest, which is built here from rusqlite's copy.
+//! `cases.py` has what a trial can't stage, such as two failures in a row, and runs in the same ways.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -36,7 +37,7 @@ fn bundled_sqlite() -> PathBuf {
     Path::new(package["manifest_path"].as_str().unwrap()).parent().unwrap().into()
 }
 
-fn fail_every_request_of(scenario: &str) {
+fn run_in_every_way(program: &str, scenario: &str) {
     // Validation by rows makes other requests, and SQLite's cache is emptied between statements.
     let ways =
         [None, Some(&*NEWEST_SQLITE)].map(|library| [(library, None), (library, Some("--force-rows"))]);
@@ -45,7 +46,7 @@ fn fail_every_request_of(scenario: &str) {
         let address = format!("127.0.0.1:{}", proxy.first);
         let pagefold = Pagefold::serve_with(&[&["--advertise", &address], option.as_slice()].concat());
         let mut python = pagefold.client("/usr/bin/python3");
-        python.arg("-B").arg(repository().join("tests/tests/failed_requests/trial.py")).arg(extension());
+        python.arg("-B").arg(repository().join("tests/tests/failed_requests").join(program)).arg(extension());
         python.args([proxy.first, pagefold.port()].map(|port| port.to_string())).arg(scenario);
         let told = output(python.envs(library.map(|folder| ("LD_LIBRARY_PATH", folder))));
         print!("With the server's option {option:?}: {told}");
@@ -62,7 +63,7 @@ macro_rules! scenarios {
     ($($test:ident: $scenario:literal,)*) => {$(
         #[test]
         fn $test() {
-            fail_every_request_of($scenario);
+            run_in_every_way("trial.py", $scenario);
         }
     )*};
 }
@@ -82,4 +83,24 @@ scenarios! {
     a_backup_is_whole_or_fails: "backup_from",
     a_restore_is_all_or_nothing_and_ends: "backup_into",
     a_serialized_image_is_whole_or_refused: "serialize",
+}
+
+macro_rules! cases {
+    ($($test:ident,)*) => {mod cases {$(
+        #[test]
+        fn $test() {
+            super::run_in_every_way("cases.py", stringify!($test));
+        }
+    )*}};
+}
+
+cases! {
+    failed_reads_never_say_that_the_schema_has_changed,
+    what_a_module_failed_to_read_is_never_used,
+    the_schema_version_is_true_after_a_failed_read,
+    a_failed_flush_never_lets_the_commit_succeed,
+    a_failed_flush_is_made_up_for_in_a_statement_that_is_prepared_again,
+    a_failed_flush_at_a_reset_never_lets_the_commit_succeed,
+    a_release_that_has_failed_cannot_be_repeated,
+    a_guaranteed_row_that_is_lost_after_the_trace_callback_was_taken_fails_the_next_use,
 }

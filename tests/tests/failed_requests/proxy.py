@@ -47,6 +47,8 @@ class Proxy:
         self.has_struck, self.refusals_left = False, 0
         #: Whether the victim has asked for a new snapshot since the fault.
         self.has_begun_again = False
+        #: The kinds of request that the victim has made since.
+        self.kinds = set()
 
     def end_outage(self):
         self.refusals_left = 0
@@ -58,6 +60,7 @@ class Proxy:
 
     def decide(self, kind):
         """Returns whether the server should get a request, and the answer to give in place of its own, if any."""
+        self.kinds.add(kind)
         self.has_begun_again |= self.has_struck and kind in (BEGIN, BEGIN_WRITING)
         if self.refusals_left:
             self.refusals_left -= 1

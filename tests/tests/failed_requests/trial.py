@@ -28,7 +28,7 @@ RIVAL = "RIVAL"
 ATTEMPTS = 3
 
 #: These would say something untrue about the data, which is as bad as a wrong answer.
-FALSE_CODES = {sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_CONSTRAINT}
+FALSE_CODES = {sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_CONSTRAINT, sqlite3.SQLITE_SCHEMA}
 
 IS_EXHAUSTIVE = "PAGEFOLD_TEST_EXHAUSTIVE" in os.environ
 
@@ -327,10 +327,14 @@ def try_every_k(scenario, proxy, fault, kind):
                     break
 
 
-def main(extension, proxy_port, server_port, name):
+def load(extension):
     with closing(sqlite3.connect(":memory:")) as loader:
         loader.enable_load_extension(True)
         loader.load_extension(extension)
+
+
+def main(extension, proxy_port, server_port, name):
+    load(extension)
     scenario, proxy, is_broken = SCENARIOS[name](), Proxy(int(proxy_port), int(server_port)), False
     for kind, fault in itertools.product(Kind, [*Fault, RIVAL]):
         is_wanted = IS_EXHAUSTIVE or kind is Kind.PLAIN or fault in (Fault.REFUSAL, Fault.CONFLICT)

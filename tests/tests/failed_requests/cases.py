@@ -1,0 +1,203 @@
+"""Failed requests in arrangements that `trial.py` doesn't make. Each case asserts that it has met its fault.
+
+usage: cases.py EXTENSION PROXY_PORT SERVER_PORT CASE
+"""
+
+import itertools
+import sqlite3
+import sys
+from contextlib import closing, contextmanager, suppress
+from sqlite3 import SQLITE_ABORT, SQLITE_BUSY, SQLITE_INTERRUPT, SQLITE_IOERR, SQLITE_IOERR_FSYNC
+
+import scenarios
+from proxy import GUARANTEE, VICTIM, Fault, Proxy
+from scenarios import ALL_ORDERS, FIRST_HALF, HALVES, SCENARIOS, Kind, copy
+from trial import SERIAL_NUMBERS, connect, load
+
+#: What an outage may give, short of a commit.
+OUTAGE_CODES = (SQLITE_BUSY, SQLITE_IOERR, SQLITE_INTERRUPT)
+
+ADD_ORDERS = "INSERT INTO orders(customer, note) VALUES (1, 'one'), (6, 'two')"
+
+
+def new_database(template):
+    name = f"case-{next(SERIAL_NUMBERS)}"
+    with closing(connect(name, "other")) as other:
+        copy(template, other)
+    return name
+
+
+def victim(name, kind=Kind.PLAIN):
+    """A new connection of the client whose requests fail."""
+    proxy.arm(None, 0)
+    return connect(name, f"{VICTIM}-{name}", cache="0B", kind=kind)
+
+
+@contextmanager
+def clients(template, kind=Kind.PLAIN):
+    """The victim and another client, on a new database."""
+    name = new_database(template)
+    with closing(victim(name, kind)) as db, closing(connect(name, "other")) as other:
+        yield db, other
+
+
+def failure_of(db, *statements):
+    """The code of the first statement that fails, or 0."""
+    try:
+        for sql in statements:
+            db.execute(sql).fetchall()
+    except sqlite3.Error as error:
+        return error.sqlite_errorcode
+    return 0
+
+
+def every_k():
+    """Counts requests until the last that was armed was never made."""
+    for k in itertools.count():
+        yield k
+        if not proxy.has_struck:
+            assert k > 0, "no request was failed"
+            return
+
+
+def failed_reads_never_say_that_the_schema_has_changed():
+    """Each of two tries fails, at every request, while an R-tree is being connected."""
+    name = new_database(scenarios.in_memory("CREATE VIRTUAL TABLE zones USING rtree(id, low, high); ANALYZE"))
+    write = "REPLACE INTO zones VALUES (1, 2, 3)"
+
+    def attempt(db, work, k):
+        proxy.arm(None if k is None else Fault.REFUSAL, k)
+        code = failure_of(db, *work)
+        assert code == 0 or code & 0xFF in OUTAGE_CODES, f"{work} gave {code}, with request {k} refused"
+        db.rollback()
+        return code, proxy.has_struck
+
+    for work in ([write], ["BEGIN", write, "COMMIT"]):
+        for first in itertools.count():
+            for second in itertools.count():
+                with closing(victim(name)) as db:
+                    (_, met_first), (_, met_second) = (attempt(db, work, k) for k in (first, second))
+                    assert any(attempt(db, work, None)[0] == 0 for _ in range(2)), "the work keeps failing"
+                if not (met_first and met_second):
+                    break
+            if not met_first:
+                assert first > 0, "no request was failed"
+                break
+
+
+def what_a_module_failed_to_read_is_never_used():
+    """FTS5 keeps zeros for its totals. What begins the next transaction must not keep SQLite from dropping them."""
+    fts5 = SCENARIOS["fts5"]()
+    template = scenarios.in_memory(fts5.schema + ";CREATE VIRTUAL TABLE zones USING rtree(id, low, high)")
+    add = "INSERT INTO docs(body) VALUES ('fresh')"
+    for opening in ("PRAGMA schema_version", "SELECT * FROM zones"):
+        for k in every_k():
+            with clients(template) as (db, other):
+                db.execute(fts5.questions[1]).fetchall()
+                proxy.arm(Fault.REFUSAL, k)
+                failure_of(db, add)
+                if proxy.has_struck:
+                    assert failure_of(db, "BEGIN", opening, add, "COMMIT") == 0
+                    other.execute(fts5.checks[0])
+
+
+def the_schema_version_is_true_after_a_failed_read():
+    fts5 = SCENARIOS["fts5"]()
+    for k in every_k():
+        with clients(fts5.template) as (db, other):
+            version = other.execute("PRAGMA schema_version").fetchall()
+            proxy.arm(Fault.REFUSAL, k)
+            failure_of(db, fts5.questions[0])
+            for _ in range(2 * proxy.has_struck):
+                assert db.execute("PRAGMA schema_version").fetchall() == version
+                db.execute(HALVES).fetchall()
+
+
+def a_failed_flush_never_lets_the_commit_succeed():
+    """A cursor on a table keeps the snapshot through SQLite's rollback, which the trials' cursor doesn't."""
+    template = SCENARIOS["flushes"]().template
+    for kind, following in itertools.product((Kind.PLAIN, Kind.TRACED), (None, HALVES, FIRST_HALF)):
+        for k in every_k():
+            with clients(template, kind) as (db, other), closing(db.execute(ALL_ORDERS)):
+                assert failure_of(db, "BEGIN", FIRST_HALF) == 0
+                proxy.arm(Fault.REFUSAL, k)
+                code = failure_of(db, ADD_ORDERS)
+                assert bool(code) == proxy.has_struck
+                if code & 0xFF == SQLITE_BUSY:
+                    assert db.in_transaction, "a busy error rolled the transaction back"
+                    assert not following or failure_of(db, following)
+                    assert failure_of(db, "COMMIT")
+                elif code:
+                    assert kind is Kind.TRACED and code & 0xFF == SQLITE_ABORT, code
+                assert other.execute(HALVES).fetchall() == [(0, 0)]
+
+
+def a_failed_flush_is_made_up_for_in_a_statement_that_is_prepared_again():
+    """SQLite tells the trace callback of no second start."""
+    template = SCENARIOS["flushes"]().template
+    for k in every_k():
+        with clients(template) as (db, other):
+            assert failure_of(db, "BEGIN", ADD_ORDERS, "ROLLBACK") == 0
+            other.execute("CREATE TABLE late(a)")
+            db.execute("BEGIN")
+            proxy.arm(Fault.REFUSAL, k)
+            code = failure_of(db, ADD_ORDERS) & 0xFF
+            assert code in (0, *OUTAGE_CODES), code
+            assert db.in_transaction or code != SQLITE_BUSY, "a busy error rolled the transaction back"
+
+
+def a_failed_flush_at_a_reset_never_lets_the_commit_succeed():
+    """Python ignores the reset's error, and its `commit()` succeeds if it finds no transaction."""
+    template = SCENARIOS["flushes"]().template
+    for kind, fault in itertools.product((Kind.PLAIN, Kind.TRACED), (Fault.REFUSAL, Fault.OVERLOAD)):
+        for k in every_k():
+            with clients(template, kind) as (db, other):
+                assert failure_of(db, "BEGIN", FIRST_HALF) == 0
+                cursor = db.execute(f"{ADD_ORDERS} RETURNING id")
+                proxy.arm(fault, k)
+                cursor.close()
+                with suppress(sqlite3.OperationalError):
+                    db.commit()
+                    assert other.execute(HALVES).fetchall() == [(1, 0)], f"{kind}, {fault}: nothing was saved"
+
+
+def a_release_that_has_failed_cannot_be_repeated():
+    template, in_doubt = scenarios.in_memory(scenarios.ORDERS), set()
+    for kind, query in itertools.product((Kind.PLAIN, Kind.TRACED), ("SELECT 1 WHERE 0", ALL_ORDERS)):
+        for k in every_k():
+            with clients(template, kind) as (db, _), closing(db.execute(query)):
+                assert failure_of(db, "SAVEPOINT outermost", FIRST_HALF) == 0
+                proxy.arm(Fault.OUTAGE, k)
+                code = failure_of(db, "RELEASE outermost")
+                proxy.end_outage()
+                assert not code or failure_of(db, "RELEASE outermost"), f"{kind}, beside {query}"
+                in_doubt |= {(kind, query)} if code == SQLITE_IOERR_FSYNC else set()
+    assert len(in_doubt) == 4
+
+
+def a_guaranteed_row_that_is_lost_after_the_trace_callback_was_taken_fails_the_next_use():
+    add, guaranteed = f"{ADD_ORDERS} RETURNING id", 0
+    for k in every_k():
+        with clients(scenarios.in_memory(scenarios.ORDERS)) as (db, other):
+            for _ in range(20):
+                # Writers that overlap go as rows, and a statement earns a guarantee by being finished at once.
+                for sql, client in itertools.product(("BEGIN IMMEDIATE", "ROLLBACK"), (db, other)):
+                    client.execute(sql)
+                db.execute(add).fetchall()
+            proxy.arm(None, 0)
+            cursor = db.execute(add)
+            guaranteed += GUARANTEE in proxy.kinds
+            (given,) = cursor.fetchone()
+            db.set_trace_callback(len)
+            proxy.arm(Fault.CONFLICT, k)
+            cursor.close()
+            is_saved = other.execute("SELECT 1 FROM orders WHERE id = ?", [given]).fetchall()
+            assert is_saved or failure_of(db, HALVES), "the row is lost, and nobody was told"
+    assert guaranteed > 0, "the statement never had a guarantee"
+
+
+if __name__ == "__main__":
+    extension, proxy_port, server_port, case = sys.argv[1:]
+    load(extension)
+    proxy = Proxy(int(proxy_port), int(server_port))
+    globals()[case]()
