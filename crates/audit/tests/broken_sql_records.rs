@@ -397,6 +397,28 @@ fn an_id_is_never_given_twice_even_after_its_row_has_gone() {
 }
 
 #[test]
+fn a_commit_of_unknown_outcome_shares_its_id_with_no_other() {
+    const CLEAR: &str = "DELETE FROM bills";
+    for (id, broken) in [(5, &[][..]), (4, &[IDS])] {
+        let mut earlier = Story::new();
+        earlier.loose().bill(4).is_killed().holds_bills(2, &[4], "");
+        earlier.write(CLEAR).at(3).bill(id).at(4).holds_bills(4, &[id], "").breaks(broken);
+
+        let mut later = Story::new();
+        later.loose().bill(4).at(2).write(CLEAR).at(3).holds_bills(3, &[4], CLEAR);
+        later.bill(id).is_killed().holds_bills(4, &[id], "").breaks(broken);
+    }
+}
+
+#[test]
+fn an_exact_id_of_unknown_outcome_is_in_order() {
+    let mut story = Story::new();
+    story.bill(1).at(2).bill(2).at(3).holds_bills(3, &[1, 2], "").bill(3).is_killed();
+    story.holds_bills(4, &[1, 2, 3], "").breaks(&[]);
+    story.bill(4).is_killed().holds_bills(5, &[0, 1, 2, 3], "").breaks(&[REPLAY, IDS]);
+}
+
+#[test]
 fn the_loose_id_that_was_seen_is_the_one_saved() {
     Story::new().loose().bill(4).at(2).holds_bills(2, &[5], "").breaks(&[REPLAY]);
     Story::new().loose().begin().bill(4).commit().is_killed().holds_bills(2, &[5], "").breaks(&[REPLAY]);

@@ -1,10 +1,12 @@
 //! `AUTOINCREMENT` never gives an id twice, and `sqlite_sequence` never falls. Exact ids also rise in the order of
 //! their commits, and skip none.
 //!
-//! This reads only what the clients were told, so it holds where the replay has lost its way. That the id seen is the
-//! id saved is the replay's to show, and so is every id of a table without `AUTOINCREMENT`, which may rightly repeat.
+//! This reads only what the clients were told and the copies, so it holds where the replay has lost its way. A commit of
+//! unknown outcome has taken the ids that its version has and the one before lacks. That the id seen is the id saved is
+//! the replay's to show, and so is every id of a table without `AUTOINCREMENT`, which may rightly repeat.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 
 use anyhow::Result;
 
@@ -31,17 +33,31 @@ fn walk(record: &Record, makers: &BTreeMap<u64, &Attempt>) -> Result<Vec<String>
     let tables = Plain::open(copy)?.autoincrement_tables()?;
     let mut sequences =
         Vec::from_iter(tables.into_iter().map(|table| Sequence { table, ..Sequence::default() }));
+    let mut previous: Option<Plain> = None;
     for version in first..=last {
         let copy = record.copies.get(&version).map(|copy| Plain::open(copy)).transpose()?;
         for sequence in &mut sequences {
-            match makers.get(&version) {
-                Some(maker) => violations.extend(sequence.take_ids(maker, record.has_loose_ids)),
-                None => sequence.is_known = false,
+            match (makers.get(&version), &previous, &copy) {
+                (Some(maker), ..) => {
+                    for id in kept_ids(maker, &sequence.table) {
+                        violations.extend(sequence.take(id, maker, record.has_loose_ids));
+                    }
+                }
+                (None, Some(before), Some(after)) => {
+                    let maker = format!("the unacknowledged commit of version {version}");
+                    for id in &after.rowids(&sequence.table)? - &before.rowids(&sequence.table)? {
+                        // It may have deleted rows that it had made, so a gap proves nothing.
+                        sequence.is_known = false;
+                        violations.extend(sequence.take(id, &maker, record.has_loose_ids));
+                    }
+                }
+                (None, ..) => sequence.is_known = false,
             }
             if let Some(copy) = &copy {
                 violations.extend(sequence.compare(copy.sequence(&sequence.table)?, version));
             }
         }
+        previous = copy;
     }
     Ok(violations)
 }
@@ -58,18 +74,15 @@ struct Sequence {
 }
 
 impl Sequence {
-    fn take_ids(&mut self, maker: &Attempt, has_loose_ids: bool) -> Vec<String> {
-        let mut violations = Vec::new();
-        for id in kept_ids(maker, &self.table) {
-            let what = format!("{maker} was given id {id} in {}", self.table);
-            if let Some(other) = self.given.insert(id, maker.to_string()) {
-                violations.push(format!("{what}, and so was {other}"));
-            } else if !has_loose_ids && (id <= self.highest || self.is_known && id > self.highest + 1) {
-                violations.push(format!("{what}, after {}", self.highest));
-            }
-            (self.highest, self.is_known) = (self.highest.max(id), true);
+    fn take(&mut self, id: i64, maker: impl Display, has_loose_ids: bool) -> Option<String> {
+        let what = format!("{maker} was given id {id} in {}", self.table);
+        let (highest, was_known) = (self.highest, self.is_known);
+        (self.highest, self.is_known) = (highest.max(id), true);
+        if let Some(other) = self.given.insert(id, maker.to_string()) {
+            return Some(format!("{what}, and so was {other}"));
         }
-        violations
+        let is_out_of_turn = id <= highest || was_known && id > highest + 1;
+        (is_out_of_turn && !has_loose_ids).then(|| format!("{what}, after {highest}"))
     }
 
     fn compare(&mut self, stored: i64, version: u64) -> Option<String> {

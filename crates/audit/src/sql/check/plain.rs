@@ -86,6 +86,11 @@ impl Plain {
         Ok(highest.max(if has_sequence { self.sequence(table)? } else { 0 }) + 1)
     }
 
+    pub fn rowids(&self, table: &str) -> Result<BTreeSet<i64>> {
+        let mut query = self.db.prepare(&format!("SELECT rowid FROM {table}"))?;
+        Ok(query.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?)
+    }
+
     pub fn contents(&self) -> Result<Contents> {
         let mut contents = BTreeSet::from_iter(self.query("SELECT type, name, sql FROM sqlite_schema")?);
         for table in self.names(TABLES)? {

@@ -75,7 +75,8 @@ impl Site {
         Ok(())
     }
 
-    /// Copies the last version, the checkpoints, and each version that no client was told of making.
+    /// Copies the last version, the checkpoints, and each version that no client was told of making, with the one
+    /// before it.
     pub fn survey(&self) -> Result<()> {
         let record = Record::load(&self.folder)?;
         let made = |attempt: Attempt| match attempt.outcome() {
@@ -84,8 +85,8 @@ impl Site {
         };
         let acknowledged: HashSet<u64> = Attempt::all(&record).into_iter().filter_map(made).collect();
         let (first, last) = (*record.copies.keys().next().context("no first copy")?, self.newest_version()?);
-        let mut wanted: BTreeSet<u64> =
-            (first..=last).filter(|version| !acknowledged.contains(version)).collect();
+        let unacknowledged = (first + 1..=last).filter(|version| !acknowledged.contains(version));
+        let mut wanted: BTreeSet<u64> = unacknowledged.flat_map(|version| [version - 1, version]).collect();
         wanted.extend((1..=CHECKPOINTS).map(|step| first + last.saturating_sub(first) * step / CHECKPOINTS));
         wanted.remove(&first);
         wanted.into_iter().rev().try_for_each(|version| self.copy(version))
