@@ -6,8 +6,8 @@ use pagefold_audit::sql::check::check;
 use pagefold_audit::sql::record::{Exchange, Record, Reply, Session};
 use rusqlite::Connection;
 use rusqlite::ffi::{
-    SQLITE_BUSY, SQLITE_BUSY_SNAPSHOT, SQLITE_CONSTRAINT_CHECK, SQLITE_CORRUPT_VTAB, SQLITE_INTERRUPT,
-    SQLITE_IOERR_FSYNC, SQLITE_IOERR_READ,
+    SQLITE_ABORT, SQLITE_BUSY, SQLITE_BUSY_SNAPSHOT, SQLITE_CONSTRAINT_CHECK, SQLITE_CORRUPT_VTAB,
+    SQLITE_INTERRUPT, SQLITE_IOERR_FSYNC, SQLITE_IOERR_READ,
 };
 use tempfile::TempDir;
 
@@ -49,6 +49,11 @@ impl Story {
     fn connect(&mut self) -> &mut Self {
         self.record.sessions.push(Session { timeout: SECOND, ..Session::default() });
         self.in_transaction = false;
+        self
+    }
+
+    fn traced(&mut self) -> &mut Self {
+        self.record.sessions.last_mut().unwrap().is_traced = true;
         self
     }
 
@@ -360,6 +365,15 @@ fn errors_that_are_not_the_documented_ones_are_caught() {
     Story::new().sum(0).times_out(SQLITE_IOERR_FSYNC).breaks(&[ERRORS]);
     Story::new().write(ONE).fails(SQLITE_IOERR_FSYNC).during_fault().breaks(&[ERRORS]);
     Story::new().sum(0).amend(|reply| reply.version = None).breaks(&[ERRORS]);
+}
+
+#[test]
+fn only_a_write_in_a_traced_transaction_is_aborted_and_only_by_an_outage() {
+    Story::new().traced().begin().write(ONE).fails(SQLITE_ABORT).during_fault().breaks(&[]);
+    Story::new().traced().begin().write(ONE).fails(SQLITE_ABORT).breaks(&[ERRORS]);
+    Story::new().traced().begin().sum(0).fails(SQLITE_ABORT).during_fault().breaks(&[ERRORS]);
+    Story::new().traced().write(ONE).fails(SQLITE_ABORT).during_fault().breaks(&[ERRORS]);
+    Story::new().begin().write(ONE).fails(SQLITE_ABORT).during_fault().breaks(&[ERRORS]);
 }
 
 #[test]

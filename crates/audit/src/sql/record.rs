@@ -35,6 +35,8 @@ pub enum Event {
         /// Its `PAGEFOLD_TIMEOUT`.
         timeout: Micros,
     },
+    /// It has set a trace callback of its own on that connection.
+    Traced,
     /// A call is about to be made.
     Call(Micros, Call),
     /// It has returned.
@@ -100,6 +102,8 @@ pub struct Session {
     pub client: u32,
     /// Its `PAGEFOLD_TIMEOUT`.
     pub timeout: Micros,
+    /// Whether it had a trace callback of its own.
+    pub is_traced: bool,
     /// Its calls, in order.
     pub exchanges: Vec<Exchange>,
 }
@@ -151,8 +155,9 @@ impl Record {
     fn add(&mut self, event: Event) -> Result<()> {
         match event {
             Event::Connected { client, timeout } => {
-                self.sessions.push(Session { client, timeout, exchanges: Vec::new() })
+                self.sessions.push(Session { client, timeout, ..Session::default() })
             }
+            Event::Traced => self.sessions.last_mut().context("no connection to trace")?.is_traced = true,
             Event::Call(start, call) => self.exchanges()?.push(Exchange { start, call, reply: None }),
             Event::Reply(reply) => {
                 self.exchanges()?.last_mut().context("a reply without a call")?.reply = Some(reply)

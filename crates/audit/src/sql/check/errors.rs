@@ -1,8 +1,8 @@
 //! Errors are the documented ones: nothing is called corrupt, and a conflict is never an I/O error.
 
 use rusqlite::ffi::{
-    SQLITE_BUSY, SQLITE_CONSTRAINT, SQLITE_ERROR, SQLITE_INTERRUPT, SQLITE_IOERR, SQLITE_IOERR_FSYNC,
-    SQLITE_READONLY,
+    SQLITE_ABORT, SQLITE_BUSY, SQLITE_CONSTRAINT, SQLITE_ERROR, SQLITE_INTERRUPT, SQLITE_IOERR,
+    SQLITE_IOERR_FSYNC, SQLITE_READONLY,
 };
 
 use crate::record::Mark;
@@ -38,6 +38,7 @@ fn objection(attempt: &Attempt, exchange: &Exchange, error: &Error, marks: &[Mar
     let was_busy = |call: &Exchange| {
         call.output().and_then(|output| output.failure()).is_some_and(|error| error.is(SQLITE_BUSY))
     };
+    let is_traced_write = attempt.session.is_traced && attempt.is_transaction() && exchange.call.writes();
     // `sqlite3_blob_open` passes on the words of an error in loading the schema, but not its code.
     let code = match (exchange.call.kind, error.code) {
         (Kind::Blob { .. }, SQLITE_ERROR) if error.text.starts_with("disk I/O error") => SQLITE_IOERR,
@@ -51,6 +52,8 @@ fn objection(attempt: &Attempt, exchange: &Exchange, error: &Error, marks: &[Mar
         SQLITE_ERROR if OUT_OF_STEP.iter().any(|words| error.text.contains(words)) => None,
         // This is how a client hears that it goes on with a transaction that has lost.
         SQLITE_INTERRUPT | SQLITE_READONLY if is_outage || suspects.iter().any(was_busy) => None,
+        // And this of a module's failed read, where a busy error might hide a rollback.
+        SQLITE_ABORT if is_outage && is_traced_write => None,
         _ if error.code == SQLITE_IOERR_FSYNC && !attempt.commits_in(exchange) => {
             Some("an unknown outcome before its commit")
         }

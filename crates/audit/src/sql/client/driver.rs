@@ -60,6 +60,7 @@ impl<'a> Driver<'a> {
         let habits = Habits::draw(&mut rng);
         if habits.traces {
             db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent| {}))?;
+            recorder.write(&Event::Traced)?;
         }
         Ok(Self { db, habits, recorder, rng, last_id: 0 })
     }
