@@ -571,7 +571,8 @@ impl Database {
             self.abort.seal(error, true);
         } else if host.running().filter_map(Statement::verb).any(|verb| sql::is_any(verb, &["release"])) {
             // Without the trace callback, a `COMMIT` of the empty transaction can't be told from a rollback.
-            if self.stepping.is_none() {
+            // Beside an open cursor, its statements take no snapshot and can't be interrupted.
+            if self.stepping.is_none() || host.only_running().is_none() {
                 let message = format!("the last transaction's RELEASE failed: {error}");
                 self.abort.report_later(Failure::new(ffi::IOERR_LOCK, message));
             }

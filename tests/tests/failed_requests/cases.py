@@ -17,6 +17,7 @@ from trial import SERIAL_NUMBERS, connect, load
 #: What an outage may give, short of a commit.
 OUTAGE_CODES = (SQLITE_BUSY, SQLITE_IOERR, SQLITE_INTERRUPT)
 
+NOTHING = "SELECT 1 WHERE 0"
 ADD_ORDERS = "INSERT INTO orders(customer, note) VALUES (1, 'one'), (6, 'two')"
 
 
@@ -49,6 +50,12 @@ def failure_of(db, *statements):
     except sqlite3.Error as error:
         return error.sqlite_errorcode
     return 0
+
+
+def succeeds(db, *statements):
+    code = failure_of(db, *statements)
+    db.rollback()
+    return code == 0
 
 
 def every_k():
@@ -162,17 +169,24 @@ def a_failed_flush_at_a_reset_never_lets_the_commit_succeed():
 
 
 def a_release_that_has_failed_cannot_be_repeated():
-    template, in_doubt = scenarios.in_memory(scenarios.ORDERS), set()
-    for kind, query in itertools.product((Kind.PLAIN, Kind.TRACED), ("SELECT 1 WHERE 0", ALL_ORDERS)):
+    """SQLite rolls back, but keeps the savepoint and an empty transaction."""
+    template = scenarios.in_memory(scenarios.ORDERS)
+    followers = (["RELEASE outermost"], [FIRST_HALF], ["COMMIT", HALVES], ["ROLLBACK"])
+    for kind, query, following in itertools.product((Kind.PLAIN, Kind.TRACED), (NOTHING, ALL_ORDERS), followers):
+        was_in_doubt = False
         for k in every_k():
-            with clients(template, kind) as (db, _), closing(db.execute(query)):
-                assert failure_of(db, "SAVEPOINT outermost", FIRST_HALF) == 0
-                proxy.arm(Fault.OUTAGE, k)
-                code = failure_of(db, "RELEASE outermost")
-                proxy.end_outage()
-                assert not code or failure_of(db, "RELEASE outermost"), f"{kind}, beside {query}"
-                in_doubt |= {(kind, query)} if code == SQLITE_IOERR_FSYNC else set()
-    assert len(in_doubt) == 4
+            with clients(template, kind) as (db, _):
+                with closing(db.execute(query)):
+                    assert failure_of(db, "SAVEPOINT outermost", FIRST_HALF) == 0
+                    proxy.arm(Fault.OUTAGE, k)
+                    code = failure_of(db, "RELEASE outermost")
+                    proxy.disarm()
+                    was_in_doubt |= code == SQLITE_IOERR_FSYNC
+                    if code:
+                        assert failure_of(db, *following) or following == ["ROLLBACK"], (kind, query, following)
+                db.rollback()
+                assert any(succeeds(db, "BEGIN", FIRST_HALF, "COMMIT") for _ in range(2)), (kind, query, following)
+        assert was_in_doubt
 
 
 def a_guaranteed_row_that_is_lost_after_the_trace_callback_was_taken_fails_the_next_use():

@@ -50,6 +50,9 @@ class Proxy:
         #: The kinds of request that the victim has made since.
         self.kinds = set()
 
+    def disarm(self):
+        self.fault, self.refusals_left = None, 0
+
     def end_outage(self):
         self.refusals_left = 0
 
