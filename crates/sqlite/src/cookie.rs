@@ -6,8 +6,9 @@
 //!
 //! A statement that is being stepped takes any number of such changes in its stride. One that is being prepared does
 //! not: a module that it connects runs statements of its own, and if they find another cookie SQLite prepares once
-//! more, and then fails with `SQLITE_SCHEMA`. So the cookie changes only where SQLite can bear it, and a transaction
-//! that has had to keep an outdated one fails before it answers.
+//! more, and then fails with `SQLITE_SCHEMA`. So the cookie changes as the application's own statement takes a snapshot.
+//! After `BEGIN` a module may take it instead, and that transaction fails before it answers. The next may then change
+//! the cookie at its very start, for which SQLite's one retry is enough.
 
 use std::ops::Range;
 
@@ -60,9 +61,8 @@ pub struct CookieSkew {
     is_wanted: bool,
     /// Whether it was wanted as the open transaction began, and could not be shown.
     is_outdated: bool,
-    /// Whether `current` has changed since the application last read a table. A statement that is being prepared may
-    /// then need its one retry for that change.
-    may_need_retry: bool,
+    /// Whether a transaction has failed for that since the last change. The next one must not.
+    has_refused: bool,
 }
 
 impl CookieSkew {
@@ -81,20 +81,20 @@ impl CookieSkew {
         let (user, wanted) = (user(), if self.is_wanted { self.latest } else { 0 });
         let may_change = match user {
             User::Application => true,
-            User::Preparation { is_inherited } => is_inherited && self.is_wanted && !self.may_need_retry,
+            User::Preparation { .. } => self.has_refused,
             User::CookieQuery => false,
         };
-        if may_change && self.current != wanted {
-            (self.current, self.may_need_retry) = (wanted, true);
+        if may_change {
+            (self.current, self.has_refused) = (wanted, false);
         }
         let shown = if user == User::CookieQuery { 0 } else { self.current };
         self.is_outdated = self.is_wanted && shown != self.latest;
         std::mem::replace(&mut self.shown, shown) != shown || self.is_outdated
     }
 
-    /// Whether [`Self::allows_table_read`] has anything to learn or to refuse.
-    pub fn is_watching(&self) -> bool {
-        self.is_wanted || self.may_need_retry
+    /// Whether it still matters that a statement reads a table.
+    pub fn is_unseen(&self) -> bool {
+        self.is_wanted
     }
 
     /// A statement reads a table, which it does only after it has checked the cookie. False if the transaction must
@@ -102,7 +102,7 @@ impl CookieSkew {
     pub fn allows_table_read(&mut self, user: User) -> bool {
         let is_refused = self.is_outdated && user != User::Preparation { is_inherited: false };
         self.is_wanted &= self.shown != self.latest;
-        self.may_need_retry &= !is_refused && user != User::Application;
+        self.has_refused |= is_refused;
         !is_refused
     }
 

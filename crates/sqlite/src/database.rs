@@ -364,7 +364,7 @@ impl Database {
     fn note_table_read(&mut self) -> Result<(), Failure> {
         // The statements that load the schema have no text, and check no cookie.
         let has_checked = |it: Statement<'_>| it.sql().is_some() && !it.is_waiting_query();
-        let host = self.host.filter(|host| self.cookie.is_watching() && host.running().any(has_checked));
+        let host = self.host.filter(|host| self.cookie.is_unseen() && host.running().any(has_checked));
         if host.is_some_and(|host| !self.cookie.allows_table_read(User::of(&host))) {
             self.abort.defer(Error::Busy(OUTDATED_SCHEMA.into()));
             return self.check_read();

@@ -7,16 +7,18 @@ import itertools
 import sqlite3
 import sys
 from contextlib import closing, contextmanager, suppress
-from sqlite3 import SQLITE_ABORT, SQLITE_BUSY, SQLITE_INTERRUPT, SQLITE_IOERR, SQLITE_IOERR_FSYNC
+from sqlite3 import SQLITE_ABORT, SQLITE_BUSY, SQLITE_ERROR, SQLITE_INTERRUPT, SQLITE_IOERR, SQLITE_IOERR_FSYNC
 
 import scenarios
-from proxy import GUARANTEE, VICTIM, Fault, Proxy
+from proxy import DENIED, GUARANTEE, VICTIM, Fault, Proxy
 from scenarios import ALL_ORDERS, FIRST_HALF, HALVES, SCENARIOS, Kind, copy
 from trial import SERIAL_NUMBERS, connect, load
 
 #: What an outage may give, short of a commit.
 OUTAGE_CODES = (SQLITE_BUSY, SQLITE_IOERR, SQLITE_INTERRUPT)
 
+ZONES = "CREATE VIRTUAL TABLE zones USING rtree(id, low, high, +name); ANALYZE"
+ADD_ZONE = "REPLACE INTO zones VALUES (1, 2, 3, 'one')"
 NOTHING = "SELECT 1 WHERE 0"
 ADD_ORDERS = "INSERT INTO orders(customer, note) VALUES (1, 'one'), (6, 'two')"
 
@@ -52,10 +54,13 @@ def failure_of(db, *statements):
     return 0
 
 
-def succeeds(db, *statements):
-    code = failure_of(db, *statements)
-    db.rollback()
-    return code == 0
+def succeeds_soon(db, *statements):
+    """One failure may spoil one more attempt."""
+    for _ in range(2):
+        if failure_of(db, *statements) == 0:
+            return True
+        db.rollback()
+    return False
 
 
 def every_k():
@@ -69,22 +74,22 @@ def every_k():
 
 def failed_reads_never_say_that_the_schema_has_changed():
     """Each of two tries fails, at every request, while an R-tree is being connected."""
-    name = new_database(scenarios.in_memory("CREATE VIRTUAL TABLE zones USING rtree(id, low, high); ANALYZE"))
-    write = "REPLACE INTO zones VALUES (1, 2, 3)"
+    name = new_database(scenarios.in_memory(ZONES))
 
     def attempt(db, work, k):
-        proxy.arm(None if k is None else Fault.REFUSAL, k)
+        proxy.arm(Fault.REFUSAL, k)
         code = failure_of(db, *work)
         assert code == 0 or code & 0xFF in OUTAGE_CODES, f"{work} gave {code}, with request {k} refused"
         db.rollback()
-        return code, proxy.has_struck
+        proxy.disarm()
+        return proxy.has_struck
 
-    for work in ([write], ["BEGIN", write, "COMMIT"]):
+    for work in ([ADD_ZONE], ["BEGIN", ADD_ZONE, "COMMIT"]):
         for first in itertools.count():
             for second in itertools.count():
                 with closing(victim(name)) as db:
-                    (_, met_first), (_, met_second) = (attempt(db, work, k) for k in (first, second))
-                    assert any(attempt(db, work, None)[0] == 0 for _ in range(2)), "the work keeps failing"
+                    met_first, met_second = (attempt(db, work, k) for k in (first, second))
+                    assert succeeds_soon(db, *work)
                 if not (met_first and met_second):
                     break
             if not met_first:
@@ -92,47 +97,91 @@ def failed_reads_never_say_that_the_schema_has_changed():
                 break
 
 
+def a_failed_read_beside_a_real_change_of_the_schema_is_only_an_outage():
+    """SQLite has used its one retry to find the new table."""
+    for work in ([ADD_ZONE], ["BEGIN", ADD_ZONE, "COMMIT"]):
+        for k in every_k():
+            with clients(scenarios.in_memory("")) as (db, other):
+                db.execute(HALVES).fetchall()
+                other.executescript(ZONES)
+                proxy.arm(Fault.REFUSAL, k)
+                code = failure_of(db, *work)
+                # If SQLite can't read the cookie, it stands by its "no such table", as on a local file.
+                assert code & 0xFF in (0, SQLITE_ERROR, *OUTAGE_CODES), f"{work} gave {code}"
+
+
 def what_a_module_failed_to_read_is_never_used():
-    """FTS5 keeps zeros for its totals. What begins the next transaction must not keep SQLite from dropping them."""
-    fts5 = SCENARIOS["fts5"]()
-    template = scenarios.in_memory(fts5.schema + ";CREATE VIRTUAL TABLE zones USING rtree(id, low, high)")
-    add = "INSERT INTO docs(body) VALUES ('fresh')"
-    for opening in ("PRAGMA schema_version", "SELECT * FROM zones"):
+    """An R-tree that can't read the statistics as it is connected drops writes, until the schema is loaded again."""
+    template = scenarios.in_memory("CREATE VIRTUAL TABLE spare USING rtree(id, low, high);" + ZONES)
+    for opening in (NOTHING, "PRAGMA schema_version", "SELECT * FROM spare"):
         for k in every_k():
             with clients(template) as (db, other):
-                db.execute(fts5.questions[1]).fetchall()
                 proxy.arm(Fault.REFUSAL, k)
-                failure_of(db, add)
-                if proxy.has_struck:
-                    assert failure_of(db, "BEGIN", opening, add, "COMMIT") == 0
-                    other.execute(fts5.checks[0])
+                failure_of(db, f"EXPLAIN {ADD_ZONE}")
+                proxy.disarm()
+                assert succeeds_soon(db, "BEGIN", opening, ADD_ZONE, "COMMIT")
+                assert other.execute("SELECT id, name FROM zones").fetchall() == [(1, "one")], (opening, k)
 
 
 def the_schema_version_is_true_after_a_failed_read():
-    fts5 = SCENARIOS["fts5"]()
+    fts5, ask = SCENARIOS["fts5"](), "PRAGMA schema_version"
     for k in every_k():
         with clients(fts5.template) as (db, other):
-            version = other.execute("PRAGMA schema_version").fetchall()
+            version = other.execute(ask).fetchall()
             proxy.arm(Fault.REFUSAL, k)
             failure_of(db, fts5.questions[0])
-            for _ in range(2 * proxy.has_struck):
-                assert db.execute("PRAGMA schema_version").fetchall() == version
-                db.execute(HALVES).fetchall()
+            proxy.disarm()
+            # Another change to page 1 must not take the cookie that SQLite is shown with it.
+            for sql in ("PRAGMA user_version = 1", HALVES, HALVES):
+                assert db.execute(ask).fetchall() == other.execute(ask).fetchall() == version
+                db.execute(sql).fetchall()
+
+
+def half_of_a_statement_that_was_busy_is_never_saved():
+    template = scenarios.in_memory(scenarios.ORDERS)
+    for k in every_k():
+        with clients(template) as (db, other):
+            assert failure_of(db, "BEGIN", FIRST_HALF) == 0
+            proxy.arm(Fault.OVERLOAD, k)
+            failure_of(db, "UPDATE orders SET note = upper(note)")
+            proxy.disarm()
+            failure_of(db, "COMMIT")
+            assert len(other.execute("SELECT DISTINCT note FROM orders").fetchall()) == 1
+
+
+def a_refusal_that_waiting_cannot_cure_is_neither_damage_nor_a_page_of_zeros():
+    """`integrity_check` and `sqlite3_serialize` swallow it, as they would an outage that outlasted their wait."""
+    name = new_database(scenarios.in_memory(scenarios.ORDERS))
+    with closing(victim(name)) as db:
+        db.execute(HALVES).fetchall()
+        image = db.serialize()
+    for k in every_k():
+        with closing(victim(name)) as db, suppress(sqlite3.Error):
+            proxy.arm(DENIED, k)
+            assert db.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+    for k in every_k():
+        with closing(victim(name)) as db, suppress(sqlite3.Error):
+            db.execute(HALVES).fetchall()
+            proxy.arm(DENIED, k)
+            assert db.serialize() == image or failure_of(db, HALVES)
 
 
 def a_failed_flush_never_lets_the_commit_succeed():
     """A cursor on a table keeps the snapshot through SQLite's rollback, which the trials' cursor doesn't."""
     template = SCENARIOS["flushes"]().template
-    for kind, following in itertools.product((Kind.PLAIN, Kind.TRACED), (None, HALVES, FIRST_HALF)):
+    queries, followers = (ALL_ORDERS, "VALUES (1), (2), (3)"), (None, HALVES, FIRST_HALF)
+    for kind, query, following in itertools.product((Kind.PLAIN, Kind.TRACED), queries, followers):
         for k in every_k():
-            with clients(template, kind) as (db, other), closing(db.execute(ALL_ORDERS)):
+            with clients(template, kind) as (db, other), closing(db.execute(query)):
                 assert failure_of(db, "BEGIN", FIRST_HALF) == 0
                 proxy.arm(Fault.REFUSAL, k)
                 code = failure_of(db, ADD_ORDERS)
                 assert bool(code) == proxy.has_struck
                 if code & 0xFF == SQLITE_BUSY:
                     assert db.in_transaction, "a busy error rolled the transaction back"
-                    assert not following or failure_of(db, following)
+                    # A failure that ends the transaction is not a busy one, and a COMMIT then fails too.
+                    for _ in range(2):
+                        assert not following or not db.in_transaction or failure_of(db, following)
                     assert failure_of(db, "COMMIT")
                 elif code:
                     assert kind is Kind.TRACED and code & 0xFF == SQLITE_ABORT, code
@@ -185,7 +234,7 @@ def a_release_that_has_failed_cannot_be_repeated():
                     if code:
                         assert failure_of(db, *following) or following == ["ROLLBACK"], (kind, query, following)
                 db.rollback()
-                assert any(succeeds(db, "BEGIN", FIRST_HALF, "COMMIT") for _ in range(2)), (kind, query, following)
+                assert succeeds_soon(db, "BEGIN", FIRST_HALF, "COMMIT"), (kind, query, following)
         assert was_in_doubt
 
 

@@ -20,6 +20,7 @@ NO_PAGES = bytes([0, 1, 2, 0])
 STALE = bytes([0, 1, 7, 0, 2])
 ABANDONED = bytes([1, 3])
 UNAVAILABLE = bytes([1, 4, 6]) + b"outage"
+DENIED = bytes([1, 8, 6]) + b"denied"
 OVERLOADED = bytes([1, 9])
 
 #: An outage ends after this many refusals, even if the application has not yet been told of any.
@@ -42,7 +43,7 @@ class Proxy:
         start(self.accept, socket.create_server(("127.0.0.1", port)))
 
     def arm(self, fault, k):
-        """Fails the victim's request number `k`, counting from 0."""
+        """Fails the victim's request number `k`, counting from 0, with a `Fault` or with these bytes for an answer."""
         self.fault, self.countdown = fault, k
         self.has_struck, self.refusals_left = False, 0
         #: Whether the victim has asked for a new snapshot since the fault.
@@ -78,7 +79,8 @@ class Proxy:
         if self.fault is Fault.OUTAGE:
             self.refusals_left = LONGEST_OUTAGE
             return True, ABANDONED
-        return False, {Fault.REFUSAL: UNAVAILABLE, Fault.OVERLOAD: OVERLOADED, Fault.CONFLICT: STALE}[self.fault]
+        answers = {Fault.REFUSAL: UNAVAILABLE, Fault.OVERLOAD: OVERLOADED, Fault.CONFLICT: STALE}
+        return False, answers.get(self.fault, self.fault)
 
 
 class Link:
