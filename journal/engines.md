@@ -2,7 +2,8 @@
 
 **The problem.** Pagefold writes no consensus and no replication, so it stands on engines that do. They
 must be installable on Debian 12, acknowledge only what is durable, and be quick for one small write:
-a contended page gets one commit for each durable write.
+a contended page gets one commit for each durable write. (Both have changed a little since. Writers now contend for
+[rows](rows.md), and the supervisor copies log entries between etcd's members to heal a [damaged disk](damaged-disks.md).)
 
 ## Two stores rather than one
 

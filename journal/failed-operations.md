@@ -37,6 +37,28 @@ reloads in its own time (`cookie.rs`).
 `sqlite3_serialize` has no way to fail once it has begun, and puts zeros for what it could not read. It now waits out
 an outage of up to ten minutes. After that, or on damage, the connection's next use fails and says why.
 
+## The cookie and a statement that is being prepared
+
+At first any transaction could be shown a new cookie, or the true one again. SQLite bears that well while it steps a statement: it prepares
+it again, up to 25 times. But preparing is itself several transactions. Two load the schema and the statistics, and an R-tree that is
+being connected runs two more. If one of those finds another cookie, SQLite prepares only once more, and then gives `SQLITE_SCHEMA`. Two
+failed reads in a row were enough for an application to be told that an unchanged schema had changed.
+
+| option | why not |
+| --- | --- |
+| Never go back to the true cookie. | `PRAGMA schema_version` would be wrong for the rest of the connection's life. And the change to a new cookie does the same harm. |
+| Change it only for the application's own statements. | After `BEGIN`, a module that is being connected takes the snapshot, and the application inherits it. Other modules' memory would then be used in that transaction. |
+| That, and one change for a preparation inside `BEGIN`. | Tried. A real change of the schema may have used up SQLite's one retry already. |
+| **That, and a transaction which inherits the old cookie is busy at its first table.** | Chosen. The next transaction gets the new cookie at its very start, and works. It costs one more attempt after an outage. |
+
+My first try still failed, because it took any statement without a text for an application's blob. Those that load the schema have no
+text either, but they do have columns.
+
+The R-tree that once gave "no such table" in the fault check is of the same family. A module's statement fails its check of the cookie as the
+module is connected, so SQLite puts off dropping the schema. Listing that statement with `EXPLAIN`, for a dry run, then made SQLite 3.40 mark the
+stale schema as good. It dropped the schema, kept the mark, and looked for the table in an empty one. A real change of the schema does that as well
+as a failed read, so the cure belongs to the dry run, and not to the cookie.
+
 ## A transaction that can't commit
 
 The obvious cure is to have SQLite roll back at the lost `COMMIT`, which any extended busy code does. But then Python's
@@ -65,9 +87,17 @@ statement was busy or, if it was resetting a statement with `RETURNING`, nothing
 | option | what came of it |
 | --- | --- |
 | Fail the connection's next use. | Done whenever a failed transaction ends in that way. Alone it is weak: Python's `commit()` finds no transaction, and succeeds. |
-| Open an empty transaction in its place. | Done when the statement was being stepped. The trace callback hears of a reset only beforehand, so it can't help there. |
-| Wait out the outage. | Done for a reset, for up to ten minutes. Nothing public tells the end of a stepped statement from its middle, where the timeout must hold. |
-| Write another code into the statement's memory. | Not tried. It would close the last gap, for applications on 3.40 with their own trace callback or an open cursor, which get only the first row of this table. |
+| **Open an empty transaction in its place.** | Done when the trace callback hears the step end. Beside an open cursor no statement can be interrupted, so that transaction is rolled back as its `COMMIT` starts, which then fails. |
+| **Wait out the outage or the overload.** | Done for a reset, of which the callback hears only beforehand, for up to ten minutes. Nothing public tells the end of a stepped statement from its middle, where the timeout must hold. |
+| Give an I/O error or `SQLITE_INTERRUPT`, which are known to roll back. | They roll back in the module's own statement already. In the middle of a write, R-tree swallows that, which is the bug that this page began with. |
+| Write another code into the statement's memory. | It needs one more of SQLite's private fields. |
+| **Give `SQLITE_ABORT_ROLLBACK`.** | Done if the application has its own trace callback. SQLite documents it as "the transaction was rolled back", so nobody retries one statement on it, and yet it rolls nothing back by itself. It is true at the end of a write, and in the middle it leaves the transaction sealed. SQLite often passes on only `SQLITE_ABORT`. |
+
+The last row holds for every release and module, since any module may read in `xRelease`. Its price is that an application with its own callback
+gets that code, and not a busy one, whenever an outage hits a virtual table inside a write of an open transaction.
+
+The tests for this found two more losses. A reset waited out an outage but not an overload, and Python's `commit()` then succeeded with nothing saved. And SQLite
+tells of no second start when it prepares a statement again, so such a write was taken for one that the callback doesn't hear.
 
 `PRAGMA integrity_check` swallows a failed read too, and reports the page as damage. It waits as `sqlite3_serialize` does, and is
 interrupted if the read fails all the same. Sealing would come too late, since the complaint is its very next row.
@@ -136,10 +166,12 @@ The first cure passed its own tests and the reproductions, and these still found
 A busy error from a nested lock also goes to the busy handler, which counts only its own sleep and so would have sat through
 dozens of timeouts. It is now charged for the time. That came from reading the code, since the proxy never makes anyone wait.
 
-One case is left, and the exhaustive run shows it. If an application has its own trace callback, is told by the outermost
-`RELEASE` that the outcome is unknown, and repeats that `RELEASE`, the second succeeds whatever was saved. It calls no file, and
-does the same after an I/O error on a local one. So the connection's next use of the database fails too, and says why. It does that
-even if the application has rolled back properly, since nothing tells the two apart.
+The exhaustive run showed one more. If the outermost `RELEASE` fails with anything but a busy error, SQLite rolls back but keeps the savepoint. Repeating
+the `RELEASE` then succeeds and calls no file, as it does after an I/O error on a local one, so only the trace callback could stop it. Now the file runs `BEGIN` as it fails
+such a commit. SQLite is in autocommit mode at that moment, where `BEGIN` touches no b-tree and drops every savepoint, and the second `RELEASE` finds none. Without the callback, or beside a
+cursor, the connection's next use fails too. It does that even if the application has rolled back properly, since nothing tells the two apart.
+
+`cases.py` has what one fault in one trial can't stage. `scripts/break-rules failure: cookie:` takes out each safeguard in turn, and shows which test notices.
 
 The test was wrong once too. It first demanded that the application hear of every refused request. But SQLite may start
 over by itself, through the busy handler or by loading the schema again, and then nothing has failed. That now passes if the

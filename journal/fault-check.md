@@ -123,8 +123,8 @@ All ten unknown outcomes went to clients that had chosen a 2 s timeout. Two stal
 stalled one database for 4.20 s. The load on the machine was about 55 on 32 cores when the build began.
 
 A reading of the log writer, the owner, validation and the client's cache found no interleaving that breaks a promise.
-Leaf division had no test of its own. It now has seven, in `tests/tests/writers/dividing.rs` and beside `divide`. A
-divider that is off by one row fails four of them.
+Leaf division had no test of its own. It got seven, of which a
+divider that was off by one row failed four. They went with leaf division itself, in 49887cd.
 
 Tests that had been changed were compared with what they replaced:
 
@@ -250,12 +250,18 @@ A round of 55 s with SQL clients now runs with the other tests.
 - It let a transaction whose `COMMIT` had lost be rolled back silently, as long as later writes were saved. But Python's `commit()` then
   finds no transaction and succeeds. A count of the ways in which transactions had ended showed this, and it is now a violation.
 
-## Open, after validation by rows
+## After validation by rows
 
 Ten rounds with Ceph, on three late commits, had 168 faults and a million attempts in SQL. They lost nothing and gave no wrong answer, but one
 failed. On 52cdf8d and SQLite 3.40, `pagefold-audit run --seed 9202 --seconds 270 --force-rows` had one `REPLACE` into an R-tree fail with
-`SQLITE_SCHEMA` and "no such table", while its database was moving. That error is neither true nor documented, and its cause is not yet known.
+`SQLITE_SCHEMA` and "no such table", while its database was moving. That error is neither true nor documented. It takes a module that is
+connected while SQLite's schema is stale, and a failed read makes it stale, by changing the cookie.
+[failed-operations.md](failed-operations.md#the-cookie-and-a-statement-that-is-being-prepared) has the two ways in which that went wrong.
 
-On 3.40, a module's failed flush can also roll a transaction back with a busy code, if the application has its own trace callback or an open
-cursor. The next use of the database then fails, but Python's `commit()` is no use of it, and succeeds. `failed_requests` allows that case,
-and should not once it is cured.
+On 3.40, a module's failed flush could also roll a transaction back with a busy code, if the application had its own trace callback or an open
+cursor. `failed_requests` excused that, and the excuse was widened twice (e8e9a42, 5b9ad57) to keep the test green. That was wrong: a known violation
+belongs in a test that is expected to fail. The excuse has gone, and [the flush is cured](failed-operations.md#a-module-that-reads-as-a-statement-ends).
+
+The checker of ids used to skip every commit of unknown outcome, which are the ones that faults make. With loose ids the replay accepts any
+id that is free, so such a commit could have reused the id of a deleted row unnoticed. The version before each of them is now copied too, and
+the difference says which ids it took. `a_commit_of_unknown_outcome_shares_its_id_with_no_other` has two such records.
