@@ -4,8 +4,9 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 use std::{env, fs, io, thread};
 
-use pagefold_tests::{Pagefold, Sql, binary, connect, is_busy, output};
+use pagefold_tests::{Pagefold, Sql, binary, code, connect, is_busy, output};
 use rusqlite::Connection;
+use rusqlite::ffi::SQLITE_BUSY;
 
 /// Commits rows that do not compress until one is refused, and returns how many were saved and why no more.
 fn insert_until_refused(db: &Connection) -> (i64, String) {
@@ -52,6 +53,26 @@ fn without_the_pack_store_commits_go_on_until_a_bound_and_none_is_lost() {
     fs::remove_file(&packs).unwrap();
     fs::rename(&away, &packs).unwrap();
     check_recovery(pagefold, db, saved);
+}
+
+/// With extended result codes, which Python lacks, a module passes on the file's very code.
+#[test]
+fn a_full_text_index_that_cannot_read_at_commit_leaves_the_transaction_open() {
+    let mut pagefold = Pagefold::serve();
+    pagefold.open("shop").run(
+        "CREATE VIRTUAL TABLE notes USING fts5(note);
+         WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1000)
+         INSERT INTO notes SELECT hex(randomblob(200)) FROM n;
+         INSERT INTO notes(notes, rank) VALUES ('crisismerge', 2)",
+    );
+    // The flush has to read and merge segments, and another address has another cache.
+    let db = connect(&pagefold.uri("shop").replace("127.0.0.1", "localhost")).unwrap();
+    db.run("BEGIN; INSERT INTO notes VALUES ('word')");
+    let changes = db.total_changes();
+    pagefold.kill();
+    assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_BUSY);
+    assert!(!db.is_autocommit());
+    assert!(db.total_changes() < changes + 50, "the merge did not fail");
 }
 
 #[test]

@@ -29,6 +29,8 @@ pub enum User {
     CookieQuery,
     /// SQLite or a module, as a statement is prepared. Inside `BEGIN`, the application inherits a module's snapshot.
     Preparation { is_inherited: bool },
+    /// No statement: a step of a backup, or SQLite's own look at the cookie. Nobody inherits that snapshot.
+    Nobody,
 }
 
 impl User {
@@ -42,6 +44,8 @@ impl User {
             Self::CookieQuery
         } else if host.running().any(is_applications) {
             Self::Application
+        } else if host.running().all(Statement::is_waiting_query) {
+            Self::Nobody
         } else {
             Self::Preparation { is_inherited: !host.autocommit() }
         }
@@ -81,7 +85,7 @@ impl CookieSkew {
         let (user, wanted) = (user(), if self.is_wanted { self.latest } else { 0 });
         let may_change = match user {
             User::Application => true,
-            User::Preparation { .. } => self.has_refused,
+            User::Preparation { .. } | User::Nobody => self.has_refused,
             User::CookieQuery => false,
         };
         if may_change {
@@ -89,7 +93,8 @@ impl CookieSkew {
         }
         let shown = if user == User::CookieQuery { 0 } else { self.current };
         self.is_outdated = self.is_wanted && shown != self.latest;
-        std::mem::replace(&mut self.shown, shown) != shown || self.is_outdated
+        // A backup starts over whenever the cache is emptied.
+        std::mem::replace(&mut self.shown, shown) != shown || self.is_outdated && user != User::Nobody
     }
 
     /// Whether it still matters that a statement reads a table.

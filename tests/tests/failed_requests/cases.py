@@ -116,6 +116,8 @@ def what_a_module_failed_to_read_is_never_used():
     for opening in (NOTHING, "PRAGMA schema_version", "SELECT * FROM spare"):
         for k in every_k():
             with clients(template) as (db, other):
+                # A busy handler would ask for the snapshot again.
+                db.execute("PRAGMA busy_timeout = 0")
                 proxy.arm(Fault.REFUSAL, k)
                 failure_of(db, f"EXPLAIN {ADD_ZONE}")
                 proxy.disarm()
@@ -137,16 +139,18 @@ def the_schema_version_is_true_after_a_failed_read():
                 db.execute(sql).fetchall()
 
 
-def half_of_a_statement_that_was_busy_is_never_saved():
-    template = scenarios.in_memory(scenarios.ORDERS)
+def half_of_a_statement_that_was_busy_is_never_seen():
+    template, notes = scenarios.in_memory(scenarios.ORDERS), "SELECT DISTINCT note FROM orders"
     for k in every_k():
         with clients(template) as (db, other):
             assert failure_of(db, "BEGIN", FIRST_HALF) == 0
             proxy.arm(Fault.OVERLOAD, k)
-            failure_of(db, "UPDATE orders SET note = upper(note)")
+            failure_of(db, "UPDATE orders SET note = 'new'")
             proxy.disarm()
+            with suppress(sqlite3.OperationalError):
+                assert len(db.execute(notes).fetchall()) == 1
             failure_of(db, "COMMIT")
-            assert len(other.execute("SELECT DISTINCT note FROM orders").fetchall()) == 1
+            assert len(other.execute(notes).fetchall()) == 1
 
 
 def a_refusal_that_waiting_cannot_cure_is_neither_damage_nor_a_page_of_zeros():
@@ -186,6 +190,17 @@ def a_failed_flush_never_lets_the_commit_succeed():
                 elif code:
                     assert kind is Kind.TRACED and code & 0xFF == SQLITE_ABORT, code
                 assert other.execute(HALVES).fetchall() == [(0, 0)]
+
+
+def a_failed_flush_at_commit_leaves_the_transaction_open():
+    template, codes = SCENARIOS["flushes"]().template, set()
+    for k in every_k():
+        with clients(template) as (db, _):
+            assert failure_of(db, "BEGIN", "INSERT INTO notes VALUES ('one more')") == 0
+            proxy.arm(Fault.REFUSAL, k)
+            codes.add(failure_of(db, "COMMIT"))
+            assert db.in_transaction == proxy.has_struck
+    assert codes == {0, SQLITE_BUSY} and k > 1, "the flush read nothing"
 
 
 def a_failed_flush_is_made_up_for_in_a_statement_that_is_prepared_again():

@@ -97,11 +97,12 @@ macro_rules! cases {
 cases! {
     failed_reads_never_say_that_the_schema_has_changed,
     a_failed_read_beside_a_real_change_of_the_schema_is_only_an_outage,
-    half_of_a_statement_that_was_busy_is_never_saved,
+    half_of_a_statement_that_was_busy_is_never_seen,
     a_refusal_that_waiting_cannot_cure_is_neither_damage_nor_a_page_of_zeros,
     what_a_module_failed_to_read_is_never_used,
     the_schema_version_is_true_after_a_failed_read,
     a_failed_flush_never_lets_the_commit_succeed,
+    a_failed_flush_at_commit_leaves_the_transaction_open,
     a_failed_flush_is_made_up_for_in_a_statement_that_is_prepared_again,
     a_failed_flush_at_a_reset_never_lets_the_commit_succeed,
     a_release_that_has_failed_cannot_be_repeated,

@@ -311,7 +311,7 @@ def describe(step):
 def try_every_k(scenario, proxy, fault, kind):
     """Yields the story of each trial that broke a promise, and `None` for each that kept them."""
     tries_all = IS_EXHAUSTIVE or kind is Kind.PLAIN and fault not in (Fault.OUTAGE, Fault.OVERLOAD)
-    habits = list(Habit)
+    habits, has_hurt = list(Habit), False
     for k in itertools.count():
         turn = k % len(habits)
         for habit in habits[turn:] + habits[:turn]:
@@ -322,7 +322,10 @@ def try_every_k(scenario, proxy, fault, kind):
                 except (Broken, Stuck, sqlite3.Error) as error:
                     yield "\n    ".join([f"BROKEN: {fault}, {kind}, k = {k}, {habit}", *trial.story, f"=> {error}"])
                 if not trial.has_met_fault():
+                    if not has_hurt:
+                        yield f"BROKEN: {fault}, {kind}: no trial came to what that fault is meant to test"
                     return
+                has_hurt |= trial.was_in_doubt if fault is Fault.OUTAGE else trial.has_heard
                 if not (tries_all or trial.was_in_doubt):
                     break
 
