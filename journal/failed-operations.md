@@ -40,7 +40,7 @@ an outage of up to ten minutes. After that, or on damage, the connection's next 
 ## The cookie and a statement that is being prepared
 
 At first any transaction could be shown a new cookie, or the true one again. SQLite bears that well while it steps a statement: it prepares
-it again, up to 25 times. But preparing is itself several transactions. Two load the schema and the statistics, and an R-tree that is
+it again, dozens of times if need be. But preparing is itself several transactions. Two load the schema and the statistics, and an R-tree that is
 being connected runs two more. If one of those finds another cookie, SQLite prepares only once more, and then gives `SQLITE_SCHEMA`. Two
 failed reads in a row were enough for an application to be told that an unchanged schema had changed.
 
@@ -52,7 +52,7 @@ failed reads in a row were enough for an application to be told that an unchange
 | **That, and a transaction which inherits the old cookie is busy at its first table.** | Chosen. The next transaction gets the new cookie at its very start, and works. It costs one more attempt after an outage. |
 
 My first try still failed, because it took any statement without a text for an application's blob. Those that load the schema have no
-text either, but they do have columns.
+text either, but they do have columns. The next emptied SQLite's cache for every transaction with an old cookie, and so a backup in steps never ended.
 
 The R-tree that once gave "no such table" in the fault check is of the same family. A module's statement fails its check of the cookie as the
 module is connected, so SQLite puts off dropping the schema. Listing that statement with `EXPLAIN`, for a dry run, then made SQLite 3.40 mark the

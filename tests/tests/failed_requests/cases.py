@@ -153,6 +153,17 @@ def half_of_a_statement_that_was_busy_is_never_seen():
             assert len(other.execute(notes).fetchall()) == 1
 
 
+def a_transaction_whose_only_write_has_failed_does_not_commit():
+    """Beside a cursor the error is a busy one, and SQLite then has no page to save."""
+    template = scenarios.in_memory(scenarios.ORDERS)
+    for k in every_k():
+        with clients(template) as (db, _), closing(db.execute("VALUES (1), (2), (3)")):
+            assert failure_of(db, "BEGIN IMMEDIATE") == 0
+            proxy.arm(Fault.REFUSAL, k)
+            assert not failure_of(db, ADD_ORDERS) or failure_of(db, "COMMIT")
+            proxy.disarm()
+
+
 def a_refusal_that_waiting_cannot_cure_is_neither_damage_nor_a_page_of_zeros():
     """`integrity_check` and `sqlite3_serialize` swallow it, as they would an outage that outlasted their wait."""
     name = new_database(scenarios.in_memory(scenarios.ORDERS))

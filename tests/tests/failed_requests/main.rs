@@ -98,6 +98,7 @@ cases! {
     failed_reads_never_say_that_the_schema_has_changed,
     a_failed_read_beside_a_real_change_of_the_schema_is_only_an_outage,
     half_of_a_statement_that_was_busy_is_never_seen,
+    a_transaction_whose_only_write_has_failed_does_not_commit,
     a_refusal_that_waiting_cannot_cure_is_neither_damage_nor_a_page_of_zeros,
     what_a_module_failed_to_read_is_never_used,
     the_schema_version_is_true_after_a_failed_read,
