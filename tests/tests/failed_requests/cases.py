@@ -110,6 +110,19 @@ def a_failed_read_beside_a_real_change_of_the_schema_is_only_an_outage():
                 assert code & 0xFF in (0, SQLITE_ERROR, *OUTAGE_CODES), f"{work} gave {code}"
 
 
+def a_table_that_exists_is_found_after_a_failed_read():
+    """`BEGIN IMMEDIATE` checks no cookie, so the R-tree's own statement is the first to find the true one again."""
+    name = new_database(scenarios.in_memory(ZONES))
+    for k in every_k():
+        with closing(victim(name)) as db:
+            proxy.arm(Fault.REFUSAL, k)
+            failure_of(db, "BEGIN IMMEDIATE", ADD_ZONE)
+            proxy.disarm()
+            db.rollback()
+            code = failure_of(db, HALVES, "BEGIN IMMEDIATE", ADD_ZONE, "COMMIT")
+            assert code == 0, f"{code}, with request {k} refused before"
+
+
 def what_a_module_failed_to_read_is_never_used():
     """An R-tree that can't read the statistics as it is connected drops writes, until the schema is loaded again."""
     template = scenarios.in_memory("CREATE VIRTUAL TABLE spare USING rtree(id, low, high);" + ZONES)

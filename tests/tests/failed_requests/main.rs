@@ -100,6 +100,7 @@ cases! {
     half_of_a_statement_that_was_busy_is_never_seen,
     a_transaction_whose_only_write_has_failed_does_not_commit,
     a_refusal_that_waiting_cannot_cure_is_neither_damage_nor_a_page_of_zeros,
+    a_table_that_exists_is_found_after_a_failed_read,
     what_a_module_failed_to_read_is_never_used,
     the_schema_version_is_true_after_a_failed_read,
     a_failed_flush_never_lets_the_commit_succeed,
