@@ -247,6 +247,7 @@ A round of 55 s with SQL clients now runs with the other tests.
 - It expected `PRAGMA integrity_check` to say "ok" of any sound file. SQLite 3.55 says "checksum mismatch" of an FTS5 table that another
   connection has changed, on a local file too. That pragma now runs only where no client changes such a table; every copy still gets it.
 - It took `SQLITE_ERROR` from `sqlite3_blob_open` for an undocumented error. SQLite drops the code there when it cannot load the schema.
+  Seed 9203 later showed that it can drop the words too, and say "SQL logic error". That is now allowed of a blob, in an outage alone.
 - It let a transaction whose `COMMIT` had lost be rolled back silently, as long as later writes were saved. But Python's `commit()` then
   finds no transaction and succeeds. A count of the ways in which transactions had ended showed this, and it is now a violation.
 

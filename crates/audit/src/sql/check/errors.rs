@@ -39,10 +39,12 @@ fn objection(attempt: &Attempt, exchange: &Exchange, error: &Error, marks: &[Mar
         call.output().and_then(|output| output.failure()).is_some_and(|error| error.is(SQLITE_BUSY))
     };
     let is_traced_write = attempt.session.is_traced && attempt.is_transaction() && exchange.call.writes();
-    // `sqlite3_blob_open` passes on the words of an error in loading the schema, but not its code.
+    // `sqlite3_blob_open` passes on the words of an error in loading the schema, but not its code. If it was a
+    // later page of the schema that could not be read, SQLite has no words either.
     let code = match (exchange.call.kind, error.code) {
         (Kind::Blob { .. }, SQLITE_ERROR) if error.text.starts_with("disk I/O error") => SQLITE_IOERR,
         (Kind::Blob { .. }, SQLITE_ERROR) if error.text.starts_with("database is locked") => SQLITE_BUSY,
+        (Kind::Blob { .. }, SQLITE_ERROR) if error.text.starts_with("SQL logic error") => SQLITE_IOERR,
         (_, code) => code & 0xff,
     };
     match code {
