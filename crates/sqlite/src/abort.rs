@@ -164,7 +164,10 @@ impl Abort {
     /// altogether while SQLite's cache `is_inconsistent`.
     pub fn take_pragmas(&mut self, is_reserved: bool, is_inconsistent: bool) -> Vec<&'static str> {
         let now = Seal {
-            reads: self.wanted.reads || self.unreported.is_some() || is_inconsistent,
+            reads: self.wanted.reads
+                || self.unreported.is_some()
+                || is_inconsistent
+                || self.applied.reads && self.reason.is_some(),
             writes: self.wanted.writes || is_reserved || is_inconsistent,
         };
         let was = std::mem::replace(&mut self.applied, now);

@@ -478,7 +478,7 @@ impl Database {
         self.has_only_failed_to_read = false;
         if is_mixed && level != ffi::LOCK_NONE {
             self.abort.defer(Error::Busy(OUTLIVED.into()));
-            self.needs_every_read = true;
+            self.needs_every_read |= !self.hears_every_read;
         }
         self.mailbox.set_padded(level != ffi::LOCK_NONE && self.connection.is_padded());
         self.waiter.renew();
