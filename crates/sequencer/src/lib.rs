@@ -20,14 +20,15 @@ use pagefold_protocol::rows::{
 };
 use pagefold_protocol::transaction::{Advice, Claim, Loss, Standing, TreeReport, Want};
 
+pub use self::scheduling::Gauges;
 use self::scheduling::tuning::exclusive::FEW_READS;
-pub use self::scheduling::{Gauges, WriterId};
-use self::scheduling::{Prospect, RangeLock, Reach, Scheduler};
+use self::scheduling::{Prospect, Scheduler};
 pub use self::validation::{
-    Effects, Ledger, MOST_EDITED_BYTES, Past, Precheck, Proposal, Rejection, Repairs, Rewrite, check_ranges,
+    Effects, Ledger, MOST_EDITED_BYTES, Past, Precheck, Proposal, Rejection, Repairs, Rewrite, WriterId,
+    check_ranges,
 };
 
-use self::validation::CheckedRows;
+use self::validation::{CheckedRows, RangeLock, Reach};
 
 /// How many changed pages the ledger remembers while there are writers, and how many in between.
 const BUSY_MEMORY: usize = 128 * 1024;

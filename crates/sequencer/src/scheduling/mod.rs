@@ -33,27 +33,18 @@ use pagefold_protocol::transaction::{Advice, TreeReport};
 use self::allowance::Allowance;
 use self::gates::Gates;
 use self::guarantees::Guarantees;
-pub use self::guarantees::{Prospect, Reach};
+pub use self::guarantees::Prospect;
 use self::intents::Intents;
-pub use self::range_locks::RangeLock;
 use self::range_locks::RangeLocks;
 use self::tickets::Tickets;
 use self::trees::Trees;
 use self::tuning::{CONTENTION_MEMORY, HEAD_START, headroom};
 use self::window::{LossRate, Window};
 use self::writer::{Place, State, Wait, Writer};
+use crate::validation::WriterId;
 
 /// A client chooses its handles, and some of the work for each writer grows with their number.
 const MOST_WRITERS: usize = 8192;
-
-/// One connection of one client.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct WriterId {
-    /// The client's link to this server.
-    pub link: u64,
-    /// The client's number for the connection.
-    pub handle: u32,
-}
 
 /// What a scheduler is doing at one moment.
 #[derive(Clone, Copy, Debug, Default)]

@@ -7,28 +7,15 @@ use std::time::Instant;
 
 use foldhash::HashMap;
 use pagefold_format::PageNo;
-use pagefold_format::tree::{BTree, KeyRange, Meter};
+use pagefold_format::tree::Meter;
 use pagefold_protocol::rows::LockMode;
 
-use super::WriterId;
+use crate::validation::{RangeLock, WriterId};
 
 /// Beyond these, a lock is granted without being recorded. A client chooses them all.
 const MOST_IN_A_TREE: usize = 4096;
 const MOST_BYTES: usize = 8 << 20;
 const MOST_TREES_OF_A_WRITER: usize = 256;
-/// Each lock may have to be compared with all others of its tree.
-const LONGEST_KEY: usize = 512;
-const MOST_COLUMNS: usize = 16;
-
-/// A range that a writer wants to keep others from.
-#[derive(Clone, Debug)]
-pub struct RangeLock {
-    tree: BTree,
-    range: KeyRange,
-    mode: LockMode,
-    /// The ranks of its ends.
-    ranks: [u64; 2],
-}
 
 /// All of a database's range locks, by their trees' roots.
 ///
@@ -52,40 +39,8 @@ struct Entry {
 }
 
 impl RangeLock {
-    /// The lock, unless its keys are too long to be worth comparing.
-    pub fn new(tree: &BTree, range: KeyRange, mode: LockMode) -> Option<Self> {
-        if range.low.weight().max(range.high.weight()) > LONGEST_KEY || tree.order.key_length() > MOST_COLUMNS
-        {
-            return None;
-        }
-        let ranks = [&range.low, &range.high].map(|bound| tree.order.rank(bound));
-        Some(Self { tree: tree.clone(), range, mode, ranks })
-    }
-
-    /// Whether all of a range of a tree is in it. No, if the meter has run out.
-    pub fn covers(&self, tree: &BTree, range: &KeyRange, meter: &mut Meter) -> bool {
-        self.tree == *tree && meter.covers(&tree.order, &self.range, range) == Ok(true)
-    }
-
     fn bytes(&self) -> usize {
         size_of::<Entry>() + size_of::<Self>() + self.range.low.weight() + self.range.high.weight()
-    }
-
-    /// The root of its tree.
-    pub fn root(&self) -> PageNo {
-        self.tree.root
-    }
-
-    pub fn is_speculative(&self) -> bool {
-        self.mode == LockMode::Speculative
-    }
-
-    /// Whether the two may have a key in common. Yes, if the meter runs out before that is clear.
-    pub fn overlaps(&self, other: &Self, meter: &mut Meter) -> bool {
-        self.root() == other.root()
-            && self.ranks[0] <= other.ranks[1]
-            && other.ranks[0] <= self.ranks[1]
-            && meter.overlap(&self.tree.order, &self.range, &other.range) != Ok(false)
     }
 }
 

@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use pagefold_format::{PageNo, Version};
 use pagefold_protocol::rows::{Counter, IdRequest};
 
-use super::range_locks::RangeLock;
 use super::tickets::Obstacle;
 use super::tuning::rows::{LEAST_SENIORITY, MOST_SENIORITY, SENIORITY};
 use super::writer::{Place, State, Wait};
 use super::{Scheduler, WriterId};
+use crate::validation::RangeLock;
 
 impl Scheduler {
     /// Whether a writer has been given its locks. If not, it has been made to wait, and `queued` says since when and

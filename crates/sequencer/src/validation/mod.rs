@@ -24,6 +24,8 @@ mod form;
 mod interior;
 mod precheck;
 mod proposal;
+mod range_lock;
+mod reach;
 mod recent;
 mod reconcile;
 mod renumber;
@@ -39,6 +41,8 @@ use pagefold_protocol::transaction::{Changes, Footprint, Patch};
 
 pub use self::precheck::Precheck;
 pub use self::proposal::{Effects, Proposal, Rejection, Repairs, Rewrite};
+pub use self::range_lock::RangeLock;
+pub use self::reach::Reach;
 use self::recent::Recent;
 use self::rows::{LooseIds, RowEdits};
 pub use self::rows::{MOST_EDITED_BYTES, check_ranges};
@@ -54,6 +58,15 @@ const MOST_COMPARED_BYTES: usize = 8 << 20;
 /// And one whose deltas come to more than this once it has been fitted in. A page that is altered gets a new delta,
 /// which can be thousands of times longer than the client's, and a write to the log is shared with other databases.
 const MOST_DELTA_BYTES: usize = 2 << 20;
+
+/// One connection of one client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct WriterId {
+    /// The client's link to this server.
+    pub link: u64,
+    /// The client's number for the connection.
+    pub handle: u32,
+}
 
 /// The saved versions of a database, as far as they are in memory.
 pub trait Past {

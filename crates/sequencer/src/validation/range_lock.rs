@@ -1,0 +1,53 @@
+//! A range of keys in a form that is cheap to compare with others.
+
+use pagefold_format::PageNo;
+use pagefold_format::tree::{BTree, KeyRange, Meter};
+use pagefold_protocol::rows::LockMode;
+
+/// Each lock may have to be compared with all others of its tree.
+const LONGEST_KEY: usize = 512;
+const MOST_COLUMNS: usize = 16;
+
+/// A range that a writer wants to keep others from.
+#[derive(Clone, Debug)]
+pub struct RangeLock {
+    pub(crate) tree: BTree,
+    pub(crate) range: KeyRange,
+    pub(crate) mode: LockMode,
+    /// The ranks of its ends.
+    pub(crate) ranks: [u64; 2],
+}
+
+impl RangeLock {
+    /// The lock, unless its keys are too long to be worth comparing.
+    pub fn new(tree: &BTree, range: KeyRange, mode: LockMode) -> Option<Self> {
+        if range.low.weight().max(range.high.weight()) > LONGEST_KEY || tree.order.key_length() > MOST_COLUMNS
+        {
+            return None;
+        }
+        let ranks = [&range.low, &range.high].map(|bound| tree.order.rank(bound));
+        Some(Self { tree: tree.clone(), range, mode, ranks })
+    }
+
+    /// Whether all of a range of a tree is in it. No, if the meter has run out.
+    pub fn covers(&self, tree: &BTree, range: &KeyRange, meter: &mut Meter) -> bool {
+        self.tree == *tree && meter.covers(&tree.order, &self.range, range) == Ok(true)
+    }
+
+    /// The root of its tree.
+    pub fn root(&self) -> PageNo {
+        self.tree.root
+    }
+
+    pub fn is_speculative(&self) -> bool {
+        self.mode == LockMode::Speculative
+    }
+
+    /// Whether the two may have a key in common. Yes, if the meter runs out before that is clear.
+    pub fn overlaps(&self, other: &Self, meter: &mut Meter) -> bool {
+        self.root() == other.root()
+            && self.ranks[0] <= other.ranks[1]
+            && other.ranks[0] <= self.ranks[1]
+            && meter.overlap(&self.tree.order, &self.range, &other.range) != Ok(false)
+    }
+}
