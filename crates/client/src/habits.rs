@@ -19,7 +19,7 @@ const ALWAYS: f32 = 0.92;
 const SOMETIMES: f32 = 0.05;
 const MEMORY: f32 = 32.0;
 
-/// What a transaction is expected to do. This is a hint for scheduling; safety never rests on it.
+/// What a transaction is expected to do. All but `Exclusive` are hints for scheduling.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
     /// It only reads.
@@ -28,7 +28,7 @@ pub enum Purpose {
     Write,
     /// It writes much of the database.
     Bulk,
-    /// It writes, and could not tell the application of a conflict. Other writers wait while its process lives.
+    /// It writes, and could not tell the application of a conflict. It takes the exclusive lock.
     Exclusive,
     /// It began with a read, and may go on to write.
     Unsure {

@@ -16,6 +16,7 @@ mod client;
 mod commit;
 mod connection;
 mod error;
+mod exclusive;
 mod fallbacks;
 mod foresight;
 mod habits;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use pagefold_format::{Epoch, Timestamp, Version};
 use pagefold_protocol::ProtocolVersion;
+use pagefold_protocol::rows::Terms;
 use pagefold_protocol::transaction::{Advice, Answer, Loss, Request, Snapshot, Standing};
 
 use crate::ahead::Ahead;
@@ -42,8 +43,9 @@ impl Connection {
             self.start(snapshot, purpose, None, None);
             return Ok(());
         }
+        let is_locking = purpose == Purpose::Exclusive && standing.is_some();
         let seen = self.process.cache.seen(self.remote.database());
-        if let Some((standing, seen)) = standing.zip(seen).filter(|_| !self.is_unproven)
+        if let Some((standing, seen)) = standing.zip(seen).filter(|_| !self.is_unproven && !is_locking)
             && self.server_version() >= ProtocolVersion::V3
         {
             let begun = self.begin_writing(purpose, standing, seen, opening, patience);
@@ -53,11 +55,15 @@ impl Connection {
             }
         }
         let was_new = seen.is_none() || self.is_unproven;
-        match self.take_snapshot(At::Latest, purpose, standing, patience) {
+        let mut take_snapshot = |this: &mut Self| match is_locking {
+            true => this.begin_locked(patience),
+            false => this.take_snapshot(At::Latest, purpose, standing, patience),
+        };
+        match take_snapshot(self) {
             Err(Error::NotFound(_)) if self.is_unproven => {
                 self.remote.find_or_create()?;
                 self.is_unproven = false;
-                self.take_snapshot(At::Latest, purpose, standing, patience)?;
+                take_snapshot(self)?;
             }
             result => result?,
         }
@@ -229,14 +235,19 @@ impl Connection {
         if is_enrolled {
             self.turn.note_request();
         }
-        if std::mem::replace(&mut self.last_terms, terms) != terms {
-            self.process.known_terms.set(database, terms);
-        }
+        self.learn_terms(terms);
         // Our own pages need the padding, both to move and to have numbers for new ones.
         let may_use_rows = !std::mem::take(&mut self.retries_by_pages) && !self.view.is_exact();
         self.rows = terms.filter(|_| may_use_rows).map(|terms| RowTransaction::new(terms).into());
         self.opening = opening.map(|opening| Opening { grant, ..opening });
         self.keep_ahead(pages)
+    }
+
+    /// Notes what the owner tells writers about rows, for the next transaction's sake.
+    pub(crate) fn learn_terms(&mut self, terms: Option<Terms>) {
+        if std::mem::replace(&mut self.last_terms, terms) != terms {
+            self.process.known_terms.set(self.remote.database(), terms);
+        }
     }
 
     pub(crate) fn start(
@@ -271,9 +282,7 @@ impl Connection {
             (self.trail, self.predictor) = Default::default();
         }
         self.turn = Turn::new(standing, advice);
-        if purpose == Purpose::Exclusive && standing.is_some() {
-            self.keep_exclusive();
-        }
+
         self.buffer = Buffer::over(self.view.shape());
         self.purpose = Some(purpose);
         self.adopt(snapshot);

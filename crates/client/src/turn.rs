@@ -15,7 +15,7 @@ use pagefold_protocol::transaction::{
 
 use crate::foresight::Occasion;
 use crate::net::{Deadline, Outcome};
-use crate::{At, Connection, Error};
+use crate::{Connection, Error};
 
 /// An answer that comes this soon doesn't trouble the application's busy handler.
 const GRACE: Duration = Duration::from_millis(40);
@@ -26,7 +26,7 @@ const LARGE: usize = 1024;
 
 /// How long the caller will wait for a turn.
 pub trait Patience {
-    /// Asked once a wait has lasted a while: how much longer, or `None` to stop waiting.
+    /// Asked once a wait has lasted a while: how much longer from when it returns, or `None` to stop waiting.
     fn more(&mut self) -> Option<Duration>;
 }
 
@@ -50,7 +50,7 @@ pub struct Turn {
     /// How many pages it has read or written.
     touched: usize,
     is_protected: bool,
-    /// Whether the process's heartbeat keeps other writers out.
+    /// Whether it has a reservation: the exclusive lock, or a guarantee.
     is_exclusive: bool,
     /// Whether it claims nothing until it writes.
     is_tentative: bool,
@@ -95,6 +95,15 @@ impl Turn {
     /// Whether it should claim this interior page before reading it.
     pub fn is_gate(&self, page: PageNo) -> bool {
         self.advice.as_ref().is_some_and(|advice| advice.gates.contains(&page))
+    }
+
+    pub fn is_exclusive(&self) -> bool {
+        self.is_exclusive
+    }
+
+    /// Whether its view was made to fit later snapshots, and still may.
+    pub fn can_move(&self) -> bool {
+        self.advice.is_some()
     }
 
     /// From now on the snapshot must not move.
@@ -171,42 +180,20 @@ impl Connection {
         }
     }
 
-    /// Keeps other writers out until this transaction ends. It fails if one has committed since the snapshot.
-    pub fn make_exclusive(&mut self, patience: &mut dyn Patience) -> Result<(), Error> {
-        if self.turn.is_exclusive || self.read_only || self.stranded.is_some() {
-            return Ok(());
-        }
-        self.follow_fork()?;
-        let standing = Some(Standing { alone: true, ..Standing::default() });
-        let seen = self.process.cache.seen(self.remote.database());
-        self.turn.heard = Some(Instant::now());
-        let answer = self
-            .await_turn(&Request::Begin { at: At::Latest, seen, standing, lookups: Vec::new() }, patience);
-        let result = match answer {
-            Ok(Answer::Begun { snapshot, .. }) if snapshot.version == self.snapshot.version => Ok(()),
-            Ok(Answer::Begun { .. }) => {
-                Err(Error::Busy("another writer has committed since this one began".into()))
-            }
-            Ok(Answer::Lost(_)) => Err(Error::no_turn()),
-            Ok(_) => Err(Error::unexpected_answer()),
-            Err(error) => Err(error),
-        };
-        match result {
-            Ok(()) => self.keep_exclusive(),
-            Err(_) => self.release_turn(),
-        }
-        result
-    }
-
+    /// The owner has granted a reservation, which the heartbeat keeps until the transaction ends.
     pub(crate) fn keep_exclusive(&mut self) {
         (self.turn.is_exclusive, self.turn.is_protected) = (true, true);
-        self.remote.keep_alive(true);
+        self.turn.note_request();
+        // Nobody can get ahead of it now, so there is nothing to claim.
+        if self.rows.is_none() {
+            self.turn.stay();
+        }
     }
 
     /// The owner has let go of all that the transaction held.
     pub(crate) fn finish_turn(&mut self) {
-        if self.turn.is_exclusive && self.process.is_current() {
-            self.remote.keep_alive(false);
+        if self.process.is_current() {
+            self.remote.stop_keeping_alive();
         }
         self.turn.finish();
     }
@@ -238,14 +225,26 @@ impl Connection {
         request: &Request,
         patience: &mut dyn Patience,
     ) -> Result<Answer, Error> {
-        let mut deadline = self.process.network.deadline();
-        loop {
-            match self.await_once(request, patience, &mut deadline) {
-                Outcome::Answered(answer) => return Ok(answer),
-                Outcome::Again(reason) | Outcome::Lost(reason) => deadline.retry(&reason)?,
-                Outcome::Failed(error) => return Err(error),
-            }
+        // A reservation is kept from the moment at which it is granted, whenever this thread gets to read of that.
+        let is_for_reservation = matches!(request, Request::Lock { .. } | Request::Guarantee(_));
+        if is_for_reservation {
+            self.remote.keep_alive()?;
         }
+        let mut deadline = self.process.network.deadline();
+        let answer = loop {
+            match self.await_once(request, patience, &mut deadline) {
+                Outcome::Answered(answer) => break Ok(answer),
+                Outcome::Again(reason) | Outcome::Lost(reason) => match deadline.retry(&reason) {
+                    Ok(()) => {}
+                    Err(error) => break Err(error),
+                },
+                Outcome::Failed(error) => break Err(error),
+            }
+        };
+        if is_for_reservation && !matches!(answer, Ok(Answer::Locked { .. } | Answer::Guaranteed)) {
+            self.remote.stop_keeping_alive();
+        }
+        answer
     }
 
     /// Sends a request once. When patience runs out, it has the owner answer at once.
@@ -271,26 +270,36 @@ impl Connection {
         if is_prompt && self.quickest_answer < STAY_AWAKE && !self.view.is_exact() {
             call.link.watch(STAY_AWAKE);
         }
-        let mut allowed = Some(GRACE);
+        // When to ask for more patience, unless that has run out.
+        let mut allowed = Some(sent + GRACE);
         loop {
-            if let Some(outcome) = self.remote.wait(&mut call, GRACE) {
+            // Every call of the busy handler, which may sleep for any time, is followed by a look for the answer.
+            let is_overdue = allowed.is_some_and(|until| until <= Instant::now());
+            if is_overdue {
+                call.link.read_pending();
+            }
+            if let Some(outcome) =
+                self.remote.wait(&mut call, if is_overdue { Duration::ZERO } else { GRACE })
+            {
                 self.quickest_answer = self.quickest_answer.min(sent.elapsed());
-                self.stats.waits += u64::from(allowed != Some(GRACE));
+                self.stats.waits += u64::from(allowed != Some(sent + GRACE));
                 self.turn.heard = self.turn.heard.map(|_| Instant::now());
                 return outcome;
             }
-            if allowed.is_some() {
-                deadline.skip();
-            }
-            while let Some(so_far) = allowed.filter(|allowed| *allowed < sent.elapsed()) {
-                allowed = patience.more().map(|more| so_far + more.max(Duration::from_millis(1)));
+            let Some(until) = allowed else {
+                if deadline.passed() {
+                    return Outcome::Lost(call.overdue());
+                }
+                continue;
+            };
+            let asked = Instant::now();
+            if until <= asked {
+                allowed = patience.more().map(|more| until + asked.elapsed() + more);
                 if allowed.is_none() {
                     self.remote.tell(&Request::GiveUp);
                 }
             }
-            if allowed.is_none() && deadline.passed() {
-                return Outcome::Lost(call.overdue());
-            }
+            deadline.skip();
         }
     }
 

@@ -112,6 +112,13 @@ pub enum Request {
     Guarantee(Box<Guarantee>),
     /// Says how the connection's statements have been validated since it last said so. It needs no answer.
     Report(crate::fallbacks::StatementCounts),
+    /// Waits for the exclusive lock on the database. Only [`Answer::Locked`] grants it.
+    Lock {
+        /// As in [`Request::Begin`].
+        seen: Option<Version>,
+        /// Present if the transaction has begun already. Otherwise it begins once it has the lock.
+        position: Option<Position>,
+    },
 }
 
 impl Request {
@@ -132,8 +139,22 @@ impl Request {
                 | Acquire(_)
                 | Guarantee(_)
                 | Report(_)
+                | Lock { .. }
         )
     }
+}
+
+/// Where a running transaction stands.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Position {
+    /// The version that it reads.
+    pub snapshot: Version,
+    /// The pages that it has read.
+    pub reads: PageSet,
+    /// The longest file that it could move to. 0 if it can't move.
+    pub ceiling: u32,
+    /// How many attempts in a row it has lost.
+    pub losses: u8,
 }
 
 /// A search of a tree, which the client has taken as far as its cache reaches.
@@ -166,7 +187,7 @@ pub struct Table {
 pub struct Standing {
     /// How many attempts in a row it has lost.
     pub losses: u8,
-    /// Whether it wants other writers to wait for it.
+    /// Whether it would like other writers to wait for it. That is advice, and it is not told whether they will.
     pub alone: bool,
     /// Whether it may well only read, and so must not wait for anything until it writes.
     pub tentative: bool,
@@ -425,6 +446,19 @@ pub enum Answer {
     },
     /// Its commit will meet no conflict, as long as this owner lasts and the writer is heard from.
     Guaranteed,
+    /// Nobody else commits before it does, as long as this owner lasts and the writer is heard from.
+    Locked {
+        /// What it sees from now on: the newest version, in which all that it has read is unchanged.
+        snapshot: Snapshot,
+        /// The owner's epoch.
+        epoch: Epoch,
+        /// Up to the snapshot.
+        changes: Changes,
+        /// What a writer without the lock would have been told.
+        terms: Option<Terms>,
+        /// As in [`Answer::Begun`].
+        first_pages: Vec<(PageNo, Fetched)>,
+    },
 }
 
 /// What one table or index has cost its writers.

@@ -2,7 +2,7 @@
 //! answers come out.
 //!
 //! [`validation`] decides what may commit. [`scheduling`] decides who goes when, so that little is refused.
-//! They know nothing of each other, and meet only here.
+//! Validation knows nothing of scheduling, and scheduling only borrows its ways to compare ranges. They meet here.
 
 mod scheduling;
 mod validation;
@@ -18,14 +18,15 @@ use pagefold_protocol::rows::{
     Floor, Grant, Guarantee, IdRequest, LockMode, MOST_COUNTERS, MOST_NEEDS, Needs, Rows, Sequence, Ticket,
     TicketKind,
 };
+pub use pagefold_protocol::transaction::Position;
 use pagefold_protocol::transaction::{Advice, Claim, Loss, Standing, TreeReport, Want};
 
 pub use self::scheduling::Gauges;
 use self::scheduling::tuning::exclusive::FEW_READS;
 use self::scheduling::{Prospect, Scheduler};
 pub use self::validation::{
-    Effects, Ledger, MOST_EDITED_BYTES, Past, Precheck, Proposal, Rejection, Repairs, Rewrite, WriterId,
-    check_ranges,
+    Effects, Ledger, MOST_EDITED_BYTES, Past, Precheck, Proposal, RESERVATION_TIMEOUT, Rejection, Repairs,
+    Rewrite, WriterId, check_ranges,
 };
 
 use self::validation::{CheckedRows, RangeLock, Reach};
@@ -50,6 +51,8 @@ pub enum Request<C = ()> {
     Acquire(Box<Acquisition>),
     /// To run a statement that must not meet a conflict.
     Guarantee(Box<Guarantee>),
+    /// For the exclusive lock, with which to start a transaction or to go on with one.
+    Lock(Option<Position>),
     /// To finish a transaction. The `C` comes back if it is to be saved.
     Commit(Box<Proposal>, C),
 }
@@ -65,19 +68,6 @@ pub struct Acquisition {
     /// Since when it has had to wait for its locks, and in which tree.
     queued: Option<(Instant, PageNo)>,
     tickets: Vec<Ticket>,
-}
-
-/// Where a running transaction stands.
-#[derive(Debug)]
-pub struct Position {
-    /// The version that it reads.
-    pub snapshot: Version,
-    /// The pages that it has read.
-    pub reads: PageSet,
-    /// The longest file that it could move to.
-    pub ceiling: u32,
-    /// How many attempts in a row it has lost.
-    pub losses: u8,
 }
 
 impl Acquisition {
@@ -116,6 +106,10 @@ pub enum Answer<C = ()> {
     },
     /// Run it: it is valid, and will be kept so.
     Guaranteed,
+    /// Go on at the saved version. Nobody else commits meanwhile.
+    Locked,
+    /// No reservation is granted for now. Ask again later, and perhaps elsewhere.
+    Suspended,
     /// Bring this page of the saved version into the [`Past`], and then submit the request again.
     Missing(PageNo, Request<C>),
     /// Make this durable, and then call [`Sequencer::saved`].
@@ -143,6 +137,8 @@ pub struct Sequencer<T, C = ()> {
     decided: VecDeque<(T, Answer<C>)>,
     /// Whether the last commit had reserved bytes, and so pages that can't be renumbered.
     is_opaque: bool,
+    /// How long the holder of a reservation may be silent.
+    reservation_timeout: Duration,
 }
 
 impl<T, C> Sequencer<T, C> {
@@ -154,6 +150,7 @@ impl<T, C> Sequencer<T, C> {
             waiting: HashMap::default(),
             decided: VecDeque::new(),
             is_opaque: false,
+            reservation_timeout: lease.max(RESERVATION_TIMEOUT),
         }
     }
 
@@ -169,20 +166,34 @@ impl<T, C> Sequencer<T, C> {
 
     /// Takes a request. Each gets exactly one answer from [`Sequencer::poll`], now or later.
     pub fn submit(&mut self, id: WriterId, request: Request<C>, token: T, past: &impl Past, now: Instant) {
-        self.give_up(id, now);
+        self.withdraw(id, now);
+        match &request {
+            // Either is the start of something new, which must not rest on what was reserved for the old.
+            Request::Begin(_) | Request::Lock(_) => self.ledger.reservations.release(id),
+            _ => self.ledger.reservations.renew(id, now),
+        }
         match &request {
             Request::Begin(Standing { tentative: true, .. }) => {
                 self.scheduler.end(id, now);
                 return self.decided.push_back((token, Answer::Begin(self.advice(id, now))));
             }
             Request::Begin(standing) => self.scheduler.begin(id, *standing, now),
+            // It would wait in vain.
+            Request::Lock(Some(position))
+                if let Err(stale) = self.ledger.check_move_to_head(position, past) =>
+            {
+                self.scheduler.expect_company(now);
+                let answer = self.reject(id, stale, now);
+                return self.decided.push_back((token, answer));
+            }
+            Request::Lock(_) => self.scheduler.queue_for_lock(id, now),
             Request::Commit(..) => self.scheduler.ask_to_commit(id, now),
-            // Others wait for a guarantee's holder whatever it waits for, so it must not wait at all.
-            Request::Claim { claim, .. } if self.scheduler.is_guaranteed(id) => {
+            // Others wait for a reservation's holder whatever it waits for, so it must not wait at all.
+            Request::Claim { claim, .. } if self.has_reservation(id) => {
                 let answer = Answer::Proceed { want: claim.want, from: claim.snapshot, to: claim.snapshot };
                 return self.decided.push_back((token, answer));
             }
-            Request::Acquire(acquisition) if self.scheduler.is_guaranteed(id) => {
+            Request::Acquire(acquisition) if self.has_reservation(id) => {
                 let answer =
                     Answer::Acquired { newest: acquisition.position.snapshot, grant: Grant::default() };
                 return self.decided.push_back((token, answer));
@@ -240,8 +251,35 @@ impl<T, C> Sequencer<T, C> {
     }
 
     /// Whether a writer has been promised that its commit will meet no conflict.
-    pub fn is_guaranteed(&self, id: WriterId) -> bool {
-        self.scheduler.is_guaranteed(id)
+    pub fn has_reservation(&self, id: WriterId) -> bool {
+        self.ledger.reservations.is_held_by(id)
+    }
+
+    /// Whether any writer has.
+    pub fn has_reservations(&self) -> bool {
+        !self.ledger.reservations.is_empty()
+    }
+
+    /// Grants no reservation until each call of this has had its [`Sequencer::resume_reservations`].
+    pub fn suspend_reservations(&mut self) {
+        self.ledger.reservations.suspend();
+    }
+
+    /// Undoes one [`Sequencer::suspend_reservations`].
+    pub fn resume_reservations(&mut self) {
+        self.ledger.reservations.resume();
+    }
+
+    /// Panics if a promise could be broken, or a writer could wait for a reservation that has ended. It is for tests,
+    /// once there is nothing more to poll.
+    pub fn check_invariants(&self) {
+        self.ledger.check_invariants();
+        let scheduled = self.scheduler.reserved_writers();
+        assert_eq!(scheduled.len(), self.ledger.reservations.holders().count());
+        for holder in self.ledger.reservations.holders() {
+            assert!(scheduled.contains(&holder), "the scheduler has forgotten {holder:?}");
+            assert!(!self.waiting.contains_key(&holder), "{holder:?} has a reservation, and waits");
+        }
     }
 
     /// Every version up to this one is durable, and in the [`Past`].
@@ -253,28 +291,43 @@ impl<T, C> Sequencer<T, C> {
 
     /// A writer is still at work.
     pub fn renew(&mut self, id: WriterId, now: Instant) {
+        self.ledger.reservations.renew(id, now);
         self.scheduler.renew(id, now);
     }
 
-    /// A writer has run out of patience. If it still waits, it loses.
+    /// A writer has run out of patience. If it still waits for others, it loses.
     pub fn give_up(&mut self, id: WriterId, now: Instant) {
+        // One that has a reservation waits only for this owner to find the time.
+        if !self.has_reservation(id) {
+            self.withdraw(id, now);
+        }
+    }
+
+    /// Ends the transaction of a writer whose request has not been answered.
+    fn withdraw(&mut self, id: WriterId, now: Instant) {
         if let Some((_, token)) = self.waiting.remove(&id) {
-            self.scheduler.end(id, now);
+            self.release(id, now);
             self.decided.push_back((token, Answer::Lost(Loss::NoTurn)));
         }
+    }
+
+    /// Passes on all that a writer has.
+    fn release(&mut self, id: WriterId, now: Instant) {
+        self.ledger.reservations.release(id);
+        self.scheduler.end(id, now);
     }
 
     /// Has the waiting requests that fit a description give up.
     pub fn turn_away(&mut self, fits: impl Fn(&Request<C>) -> bool, now: Instant) {
         let ids: Vec<_> =
             self.waiting.iter().filter(|(_, (request, _))| fits(request)).map(|(id, _)| *id).collect();
-        ids.into_iter().for_each(|id| self.give_up(id, now));
+        ids.into_iter().for_each(|id| self.withdraw(id, now));
     }
 
     /// A writer has finished without a commit, and perhaps blames a tree for that.
     pub fn end(&mut self, id: WriterId, blamed: Option<PageNo>, now: Instant) {
-        self.give_up(id, now);
-        self.scheduler.end(id, now);
+        self.withdraw(id, now);
+        self.release(id, now);
         blamed.inspect(|tree| self.scheduler.blame(*tree));
     }
 
@@ -287,6 +340,9 @@ impl<T, C> Sequencer<T, C> {
 
     /// Takes their turns from writers that have fallen silent. Call it every few milliseconds while any wait.
     pub fn tick(&mut self, now: Instant) {
+        for id in self.ledger.reservations.expire(self.reservation_timeout, now) {
+            self.end(id, None, now);
+        }
         self.scheduler.tick(self.ledger.shape().file_size(), now);
     }
 
@@ -350,6 +406,7 @@ impl<T, C> Sequencer<T, C> {
 
     /// Every request that still waits, for an owner that is stopping.
     pub fn abandon(&mut self) -> impl Iterator<Item = T> {
+        self.scheduler.reserved_writers().into_iter().for_each(|id| self.ledger.reservations.release(id));
         self.scheduler = Scheduler::default();
         self.waiting
             .drain()
@@ -370,6 +427,7 @@ impl<T, C> Sequencer<T, C> {
             Request::Begin(_) | Request::Claim { claim: Claim { want: Want::Protection, .. }, .. } => {
                 self.scheduler.is_sole(id) && saved < self.ledger.head()
             }
+            Request::Lock(_) => saved < self.ledger.head(),
             Request::Claim { claim: Claim { want: Want::Page { route, .. }, .. }, is_leaf } => {
                 self.ledger.lately_changed(route.page, saved)
                     && (*is_leaf || self.scheduler.is_shaken(route.page))
@@ -411,6 +469,10 @@ impl<T, C> Sequencer<T, C> {
                 Some(outcome) => outcome,
                 None => return Err(request),
             },
+            Request::Lock(position) => self.ledger.lock(id, position.as_ref(), past, now).map(|()| {
+                self.scheduler.note_reservation(id, now);
+                Answer::Locked
+            }),
             Request::Commit(proposal, _) => match self.prepare_commit(id, proposal, past, now) {
                 Ok(None) => return Err(request),
                 Ok(Some((rows, keys))) => {
@@ -431,6 +493,7 @@ impl<T, C> Sequencer<T, C> {
     }
 
     fn reject(&mut self, id: WriterId, rejection: Rejection, now: Instant) -> Answer<C> {
+        self.ledger.reservations.release(id);
         match rejection {
             Rejection::Stale(page) | Rejection::Missing(page) => {
                 self.scheduler.lose(id, page, now);
@@ -443,6 +506,14 @@ impl<T, C> Sequencer<T, C> {
             Rejection::TooLarge(limit) => {
                 self.scheduler.end(id, now);
                 Answer::TooLarge(limit)
+            }
+            Rejection::Reserved(_) | Rejection::Unreservable => {
+                self.scheduler.end(id, now);
+                Answer::Lost(Loss::NoTurn)
+            }
+            Rejection::Suspended => {
+                self.scheduler.end(id, now);
+                Answer::Suspended
             }
         }
     }
@@ -462,18 +533,21 @@ impl<T, C> Sequencer<T, C> {
         locks.clear();
         while let Some(request) = ids.last() {
             let (table, is_loose) = (request.counter.table, request.kind == TicketKind::Loose);
-            if !is_loose && !self.scheduler.may_take_ticket(id, table, now) {
-                return Ok(None);
-            }
-            let floor = match self.ledger.floor(&request.counter, is_loose, past) {
-                Err(missing @ Rejection::Missing(_)) => return Err(missing),
-                floor => floor.ok(),
+            let taken = if is_loose {
+                let issued = self.ledger.issue_loose_ids(&request.counter, request.count.unwrap_or(1), past);
+                unless_missing(issued)?.flatten().map(|(floor, count)| (floor, Some(count)))
+            } else {
+                if !self.scheduler.may_take_ticket(id, table, now) {
+                    return Ok(None);
+                }
+                let floor = unless_missing(self.ledger.floor(&request.counter, past))?;
+                let taken = floor
+                    .map(|floor| self.scheduler.take_ticket(id, request, floor, self.ledger.saved(), now));
+                let Ok(taken) = taken.transpose() else { return Ok(None) };
+                taken.flatten()
             };
-            let taken =
-                floor.map(|floor| self.scheduler.take_ticket(id, request, floor, self.ledger.saved(), now));
-            let Ok(taken) = taken.transpose() else { return Ok(None) };
             let loose = is_loose.then_some(*epoch);
-            tickets.extend(taken.flatten().map(|(floor, count)| Ticket { table, floor, count, loose }));
+            tickets.extend(taken.map(|(floor, count)| Ticket { table, floor, count, loose }));
             ids.pop();
         }
         let Position { snapshot, reads, ceiling, .. } = position;
@@ -494,19 +568,21 @@ impl<T, C> Sequencer<T, C> {
         past: &impl Past,
         now: Instant,
     ) -> Result<Option<Answer<C>>, Rejection> {
-        let reach = Reach::of_statement(terms).ok_or(Rejection::Stale(PageNo::FIRST))?;
-        match self.scheduler.prospect_of_guarantee(id, &reach, now) {
-            Prospect::Clear => {}
-            Prospect::Waiting => return Ok(None),
-            Prospect::Refused => return Err(Rejection::Stale(PageNo::FIRST)),
-        }
-        if let Some(page) = self.ledger.stale(terms.snapshot, &terms.reads, past).first() {
-            return Err(Rejection::Stale(*page));
-        }
-        self.check_tickets(id, &terms.rows)?;
-        self.ledger.check_rows(&terms.rows, &mut Precheck::default(), past)?;
-        self.scheduler.guarantee(id, reach, now);
-        Ok(Some(Answer::Guaranteed))
+        let obstacle = match self.scheduler.prospect_of_guarantee(id, || Reach::of_statement(terms), now) {
+            Prospect::Refused => return Err(Rejection::Unreservable),
+            Prospect::Behind(other) => other,
+            Prospect::Clear => match self.ledger.guarantee(id, terms, past, now) {
+                Ok(()) => {
+                    self.check_tickets(id, &terms.rows)?;
+                    self.scheduler.note_reservation(id, now);
+                    return Ok(Some(Answer::Guaranteed));
+                }
+                Err(Rejection::Reserved(holder)) => holder,
+                Err(rejection) => return Err(rejection),
+            },
+        };
+        let may_wait = !self.has_reservation(id) && self.scheduler.queue_guarantee(id, obstacle, now);
+        if may_wait { Ok(None) } else { Err(Rejection::Unreservable) }
     }
 
     /// Refuses one who would take an id that is on another's ticket, and so make all who have one lose.
@@ -531,18 +607,23 @@ impl<T, C> Sequencer<T, C> {
         let changes = proposal.rows.changes.iter().filter(|it| it.action != Action::Raise).take(MOST_NEEDS);
         let keys: Vec<_> =
             changes.filter_map(|it| RangeLock::new(&it.tree, it.key(), LockMode::Exclusive)).collect();
-        let is_guaranteed = self.scheduler.is_guaranteed(id);
-        if !is_guaranteed {
+        let is_reserved = self.has_reservation(id);
+        if !is_reserved {
             if !self.scheduler.may_exit(id, now) || !self.scheduler.may_commit_rows(id, &keys, now) {
                 return Ok(None);
             }
             self.check_tickets(id, &proposal.rows)?;
         }
-        if !self.scheduler.may_pass_guarantees(id, &proposal.rows, now) {
-            return Ok(None);
-        }
-        let rows = self.ledger.check_rows(&proposal.rows, &mut proposal.precheck, past)?;
-        Ok((is_guaranteed || self.scheduler.may_rewrite(id, rows.pages(), now)).then_some((rows, keys)))
+        let rows = match self.ledger.check_rows(id, proposal, past) {
+            Err(Rejection::Reserved(holder)) => {
+                // One that has gone beyond its own guarantee gives that up, so that no holder ever waits.
+                self.ledger.reservations.release(id);
+                self.scheduler.queue_commit(id, &proposal.rows, holder, now);
+                return Ok(None);
+            }
+            rows => rows?,
+        };
+        Ok((is_reserved || self.scheduler.may_rewrite(id, rows.pages(), now)).then_some((rows, keys)))
     }
 
     /// Returns the commit's effects, and whether many are queueing for one of its pages.
@@ -572,8 +653,11 @@ impl<T, C> Sequencer<T, C> {
         let wrote: Vec<PageNo> = effects.writes.iter().map(|write| write.number).collect();
         let is_awaited = self.scheduler.is_awaited(id);
         self.scheduler.sequenced(id, effects.version, &wrote, new_pages, now);
-        let floor_of = |counter: &_| self.ledger.floor(counter, false, past).ok();
+        let floor_of = |counter: &_| self.ledger.floor(counter, past).ok();
         self.scheduler.rows_sequenced(id, effects.version, keys, floor_of, now);
+        if self.ledger.has_new_schema() {
+            self.scheduler.forget_tables(now);
+        }
         Ok((effects, is_awaited))
     }
 
@@ -610,6 +694,14 @@ impl<T, C> Sequencer<T, C> {
         let hopeless =
             newest.err().and_then(|_| self.ledger.stale(snapshot, reads, past).into_iter().find(is_hopeless));
         hopeless.map_or(Ok(newest), Err)
+    }
+}
+
+/// A table that can't be read gets no ticket, unless a page only has to be loaded.
+fn unless_missing<T>(result: Result<T, Rejection>) -> Result<Option<T>, Rejection> {
+    match result {
+        Err(missing @ Rejection::Missing(_)) => Err(missing),
+        result => Ok(result.ok()),
     }
 }
 

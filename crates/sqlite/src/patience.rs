@@ -2,7 +2,8 @@
 //!
 //! SQLite's own handler, the one behind `busy_timeout`, sleeps and then says "try again". Sleeping
 //! would miss the turn when it comes, so while we call the handler our `xSleep` only notes how long
-//! it was asked for, and the client spends that time listening instead.
+//! it was asked for, and the client spends that time listening instead. A handler that sleeps in some other
+//! way is called again and again, as on a local file, and the client listens between the calls.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -18,7 +19,7 @@ const WITHOUT_HANDLER: Duration = Duration::from_secs(2);
 /// It is handed out in pieces, since a transaction may wait several times.
 const SLICE: Duration = Duration::from_millis(20);
 
-/// Keeps a handler that asks for no sleep from being called in a spin.
+/// Keeps a handler that neither sleeps nor asks to from being called in a spin.
 const SHORTEST: Duration = Duration::from_millis(1);
 
 thread_local! {
@@ -64,7 +65,7 @@ impl Patience for Waiter {
         let skipped = SKIPPED.replace(outer).unwrap_or_default();
         self.has_handler |= go_on;
         let more = match go_on {
-            true => skipped.max(SHORTEST),
+            true => skipped.max(SHORTEST.saturating_sub(called.elapsed())),
             false if !self.has_handler && self.allowed < WITHOUT_HANDLER => SLICE,
             false => return None,
         };

@@ -1,8 +1,11 @@
 //! `pagefold move`, and the standbys that make a move or a failover warm.
 
 use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
 use futures::executor::block_on;
+use pagefold_client::{Ids, Setting};
 use pagefold_server::{DiskCache, Options};
 use pagefold_store::{Checksummed, CommitStore, Objects};
 use pagefold_tests::{Sql, connect};
@@ -57,6 +60,38 @@ fn a_database_stays_where_it_is_if_the_other_server_is_unknown_or_does_not_answe
     cluster.signal(other, Signal::CONT);
     db.run("INSERT INTO t VALUES (1)");
     assert_eq!(admin.info("shop").unwrap().epoch, before.epoch);
+}
+
+#[test]
+fn a_move_waits_for_a_row_that_is_out_and_gives_up_rather_than_lose_it() {
+    for ids in [Ids::Exact, Ids::Loose] {
+        let rack = Rack::of(2);
+        let (db, rival) = [(); 2].map(|()| connect(&uri("shop", rack.address(0))).unwrap()).into();
+        db.run("CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT, x)");
+        let admin = admin(rack.address(0));
+        admin.set("shop", Setting::Ids(ids)).unwrap();
+        let mut insert = db.prepare("INSERT INTO t(x) VALUES ('mine') RETURNING id").unwrap();
+        // Among other writers, a statement that has been seen often is given a guarantee instead of the lock.
+        for _ in 0..8 {
+            ["BEGIN IMMEDIATE", "ROLLBACK"]
+                .iter()
+                .for_each(|sql| [&db, &rival].iter().for_each(|it| it.run(sql)));
+            insert.query_row([], |_| Ok(())).unwrap();
+        }
+        assert!(db.stat("row_commits") > 0);
+        let (owner, mut rows) = (rack.owner("shop"), insert.query([]).unwrap());
+        let id: i64 = rows.next().unwrap().unwrap().get(0).unwrap();
+        let target = rack.address(1 - owner);
+        assert!(admin.move_to("shop", target).unwrap_err().to_string().contains("nothing was moved"));
+        thread::scope(|scope| {
+            let moving = scope.spawn(|| admin.move_to("shop", target));
+            thread::sleep(Duration::from_secs(2));
+            drop(rows);
+            moving.join().unwrap().unwrap();
+        });
+        assert_eq!(rack.owner("shop"), 1 - owner);
+        assert_eq!(rival.text(&format!("SELECT x FROM t WHERE id = {id}")), "mine");
+    }
 }
 
 /// Three servers with disks, and a database that is in packs. The test is given a way to read all of it.

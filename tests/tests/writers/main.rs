@@ -1,6 +1,7 @@
 //! How writers behave toward each other, and what they do to the file.
 
 mod checks;
+mod exclusive;
 mod generality;
 mod guarantees;
 mod programs;

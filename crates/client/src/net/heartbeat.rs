@@ -1,18 +1,18 @@
-//! Telling owners that this process is alive, for as long as it has a database to itself.
+//! Telling owners that this process is alive, for as long as it has a reservation or is waiting for one.
 //!
 //! The application may think for a long time between two calls, so this takes a thread, while there is need.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
-use std::thread;
 use std::time::Duration;
+use std::{io, thread};
 
 use pagefold_protocol::{Handle, Request, frame, transaction};
 
 use super::route::Route;
 use crate::lock;
 
-/// A fifth of the time for which an owner lets one who is alone be silent.
+/// A fifth of the time for which a server before version 4 lets one who is alone be silent.
 const PERIOD: Duration = Duration::from_millis(100);
 
 /// The connections that keep their turn while the process lives.
@@ -26,13 +26,15 @@ struct State {
 }
 
 impl Heartbeat {
-    pub fn start(&self, handle: Handle, route: &Arc<Route>) {
+    pub fn start(&self, handle: Handle, route: &Arc<Route>) -> io::Result<()> {
         let mut state = lock(&self.0);
-        state.routes.insert(handle, route.clone());
         if !state.is_running {
             let this = self.clone();
-            state.is_running = thread::Builder::new().name("pagefold".into()).spawn(|| this.run()).is_ok();
+            thread::Builder::new().name("pagefold".into()).spawn(|| this.run())?;
+            state.is_running = true;
         }
+        state.routes.insert(handle, route.clone());
+        Ok(())
     }
 
     pub fn stop(&self, handle: Handle) {

@@ -16,6 +16,8 @@ use serde::Serialize;
 use super::wire::{Credentials, Wire};
 use crate::lock;
 
+const MOST_PENDING_READS: usize = 64;
+
 /// How long a silence is remembered after it has ended.
 const SILENCE_MEMORY: Duration = Duration::from_secs(5);
 
@@ -141,6 +143,15 @@ impl Link {
             next_reader.unpark();
         }
         result
+    }
+
+    /// Reads what has come already, unless another thread is reading.
+    pub fn read_pending(&self) {
+        // Other threads' responses may keep coming.
+        for _ in 0..MOST_PENDING_READS {
+            let Some(decoder) = lock(&self.state).decoder.take_if(|_| !self.wire.is_empty()) else { return };
+            drop(self.read(decoder));
+        }
     }
 
     /// Stays awake for a response that is about to come, unless other threads are waiting too.

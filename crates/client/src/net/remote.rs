@@ -40,6 +40,7 @@ pub struct Remote {
     network: Arc<Network>,
     route: Arc<Route>,
     handle: Handle,
+    is_kept_alive: bool,
 }
 
 impl Remote {
@@ -59,6 +60,7 @@ impl Remote {
             network: network.clone(),
             route,
             handle: network.handle(),
+            is_kept_alive: false,
         };
         let ((route, is_old), round_trips) = match network.known_route(name) {
             Some(route) => ((route, true), 0),
@@ -88,6 +90,7 @@ impl Remote {
             network: network.clone(),
             route,
             handle: network.handle(),
+            is_kept_alive: false,
         }
     }
 
@@ -102,6 +105,11 @@ impl Remote {
     /// What the owner understands. Until it is found and has answered something, this assumes the least.
     pub fn version(&self) -> ProtocolVersion {
         self.route.current().and_then(|link| link.version()).unwrap_or(ProtocolVersion::V2)
+    }
+
+    /// Whether the owner is known not to understand `version`.
+    pub fn is_before(&self, version: ProtocolVersion) -> bool {
+        self.route.current().and_then(|link| link.version()).is_some_and(|theirs| theirs < version)
     }
 
     /// Whether the owner is known to run the previous release.
@@ -183,11 +191,18 @@ impl Remote {
         }
     }
 
-    /// Keeps the connection's turn in the background, or stops doing so.
-    pub fn keep_alive(&self, is_wanted: bool) {
-        match is_wanted {
-            true => self.network.heartbeat.start(self.handle, &self.route),
-            false => self.network.heartbeat.stop(self.handle),
+    /// Keeps the connection's reservation in the background, from now until it is told to stop.
+    pub fn keep_alive(&mut self) -> Result<(), Error> {
+        self.network.heartbeat.start(self.handle, &self.route).map_err(|error| {
+            Error::Unavailable(format!("the thread that would keep a lock could not be started: {error}"))
+        })?;
+        self.is_kept_alive = true;
+        Ok(())
+    }
+
+    pub fn stop_keeping_alive(&mut self) {
+        if std::mem::take(&mut self.is_kept_alive) {
+            self.network.heartbeat.stop(self.handle);
         }
     }
 
@@ -196,7 +211,8 @@ impl Remote {
         // The database's other holds wait behind this one, and the next round will try again.
         let (request, mut deadline) =
             (Request::Hold(route.id, handle, snapshot), Deadline::after(Duration::from_secs(1)));
-        let mut remote = Self { traffic: Traffic::default(), note: None, network, route, handle };
+        let mut remote =
+            Self { traffic: Traffic::default(), note: None, network, route, handle, is_kept_alive: false };
         while let call = remote.send_any(&request, &mut deadline)
             && let Outcome::Again(reason) | Outcome::Lost(reason) = remote.finish(call, &mut deadline)
             && deadline.retry(&reason).is_ok()
@@ -325,6 +341,7 @@ mod tests {
             traffic: Traffic::default(),
             note: None,
             handle: network.handle(),
+            is_kept_alive: false,
             network,
             route: Arc::new(route),
         }

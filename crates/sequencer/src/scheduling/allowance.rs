@@ -1,4 +1,4 @@
-//! How long those who are alone may keep other writers waiting.
+//! How long those who are alone, without the exclusive lock, may keep other writers waiting.
 //!
 //! The owner can't tell a long `VACUUM` from a client that only pretends, and a limit on each would be no use
 //! against one that keeps coming back. So the database has one allowance. It is spent while anyone is held up,

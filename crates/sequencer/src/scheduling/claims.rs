@@ -79,6 +79,7 @@ impl Scheduler {
     /// Whether a writer holds the page or the rows that are holding the database back.
     pub fn is_awaited(&self, id: WriterId) -> bool {
         self.has_line_for_lock(id)
+            || self.is_sole_for_lock && !self.door.is_empty()
             || self
                 .writers
                 .get(&id)

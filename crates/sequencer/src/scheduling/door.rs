@@ -2,6 +2,8 @@
 //!
 //! Writers pass the door in order. One that wants to be alone waits there for those inside to finish, and then
 //! nobody else enters or commits until it is done. Readers never come here.
+//!
+//! Requests for the exclusive lock stand in the same line, which is what keeps either kind from starving the other.
 
 use std::time::Instant;
 
@@ -11,21 +13,42 @@ use super::tuning::exclusive::{DRAIN, LONGEST_DRAIN};
 use super::writer::Place;
 use super::{Scheduler, WriterId};
 
+/// What a writer waits at the door for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Entry {
+    /// To work beside others.
+    Shared,
+    /// To be alone if the allowance permits, and otherwise the same.
+    Alone,
+    /// To be alone in any case, and then to ask for the lock.
+    Lock,
+}
+
 impl Scheduler {
     /// A transaction that means to write is beginning.
     pub fn begin(&mut self, id: WriterId, standing: Standing, now: Instant) {
+        // With no leases, losing earns nothing. But a client before version 4 has no other way to ask for the lock.
+        let is_alone = standing.alone && (standing.losses == 0 || !self.lease.is_zero());
+        self.join_door(id, if is_alone { Entry::Alone } else { Entry::Shared }, standing.losses, now);
+    }
+
+    /// A transaction wants the exclusive lock. It gives up any other turns that it has.
+    pub fn queue_for_lock(&mut self, id: WriterId, now: Instant) {
+        self.join_door(id, Entry::Lock, 0, now);
+    }
+
+    fn join_door(&mut self, id: WriterId, entry: Entry, losses: u8, now: Instant) {
         self.end(id, now);
-        self.writer(id, standing.losses, now);
+        self.writer(id, losses, now);
         self.wait(id, Place::Door, now);
-        // With no leases, losing earns nothing. But a commit that could not report a conflict must not meet one.
-        self.door.push_back((id, standing.alone && (standing.losses == 0 || !self.lease.is_zero())));
+        self.door.push_back((id, entry));
         self.open_door(now);
     }
 
     /// A running transaction has grown too large to be done twice. It gets the database if nobody else has it.
     pub fn protect(&mut self, id: WriterId, losses: u8, now: Instant) {
         self.writer(id, losses, now);
-        if !self.lease.is_zero() && self.guarantees.is_empty() && self.allowance.permits(now) {
+        if !self.lease.is_zero() && self.reserved.is_empty() && self.allowance.permits(now) {
             self.sole.get_or_insert(id);
         }
         self.wake(id, now);
@@ -39,7 +62,7 @@ impl Scheduler {
         }
         self.writer(id, losses, now).since = now;
         self.wait(id, Place::Door, now);
-        self.door.push_front((id, true));
+        self.door.push_front((id, Entry::Alone));
         self.open_door(now);
     }
 
@@ -53,7 +76,9 @@ impl Scheduler {
     pub fn may_exit(&mut self, id: WriterId, now: Instant) -> bool {
         let is_barred = self.sole.is_some_and(|sole| sole != id);
         if is_barred {
-            self.allowance.start_spending(now);
+            if !self.is_sole_for_lock {
+                self.allowance.start_spending(now);
+            }
             self.wait(id, Place::Exit, now);
         }
         !is_barred
@@ -66,23 +91,27 @@ impl Scheduler {
     }
 
     pub(super) fn open_door(&mut self, now: Instant) {
-        while let (None, Some(&(id, alone))) = (self.sole, self.door.front()) {
-            if alone && self.allowance.permits(now) {
+        while let (None, Some(&(id, entry))) = (self.sole, self.door.front()) {
+            if entry == Entry::Lock || entry == Entry::Alone && self.allowance.permits(now) {
                 let is_empty = self.writers.len() == self.door.len();
                 let is_patient = self.writers.get(&id).is_some_and(|writer| {
                     let progress = self.last_commit.map_or(writer.since, |last| last.max(writer.since));
                     now < (progress + DRAIN).min(writer.since + LONGEST_DRAIN)
                 });
-                if !is_empty && is_patient || !self.guarantees.is_empty() {
+                // Commits that have waited for the last one who was alone go before the next, however long its line is.
+                let has_commits_due = self.ready.iter().any(|other| self.is_committing(*other));
+                if !is_empty && is_patient || has_commits_due || !self.reserved.is_empty() {
                     break;
                 }
-                self.sole = Some(id);
-                self.allowance.begin_turn(now);
+                (self.sole, self.is_sole_for_lock) = (Some(id), entry == Entry::Lock);
+                if !self.is_sole_for_lock {
+                    self.allowance.begin_turn(now);
+                }
             }
             self.door.pop_front();
             self.wake(id, now);
         }
-        if self.sole.is_none() {
+        if self.sole.is_none() || self.is_sole_for_lock {
             self.allowance.stop_spending(now);
         } else if !self.door.is_empty() {
             self.allowance.start_spending(now);

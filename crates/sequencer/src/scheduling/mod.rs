@@ -1,7 +1,8 @@
 //! Whose turn it is. All of this is advice: it avoids work that would be wasted, and decides nothing.
 //! Losing all of it costs only conflicts.
 //!
-//! Any writer can wait at the *door*, while another has the database to itself. One that is validated by rows waits
+//! Any writer can wait at the *door*, while another has the database to itself, and behind one that has a reservation.
+//! One that is validated by rows waits
 //! for a *range lock*, and for the holders of earlier *tickets* for ids. One that is validated by pages waits at its
 //! class's *window*, before it has read anything that can go stale, and for an *intent*, the exclusive use of a leaf.
 //! Locks and intents pass on when the holder's commit is durable. Whoever falls silent for a lease loses all that it has.
@@ -11,10 +12,10 @@ mod allowance;
 mod claims;
 mod door;
 mod gates;
-mod guarantees;
 mod intents;
 mod line;
 mod range_locks;
+mod reserved;
 mod rows;
 mod saving;
 mod tickets;
@@ -31,11 +32,12 @@ use pagefold_format::{PageNo, PageSize, Version};
 use pagefold_protocol::transaction::{Advice, TreeReport};
 
 use self::allowance::Allowance;
+use self::door::Entry;
 use self::gates::Gates;
-use self::guarantees::Guarantees;
-pub use self::guarantees::Prospect;
 use self::intents::Intents;
 use self::range_locks::RangeLocks;
+pub use self::reserved::Prospect;
+use self::reserved::Reserved;
 use self::tickets::Tickets;
 use self::trees::Trees;
 use self::tuning::{CONTENTION_MEMORY, HEAD_START, headroom};
@@ -71,16 +73,18 @@ pub struct Scheduler {
     writers: HashMap<WriterId, Writer>,
     /// Those whose wait is over.
     ready: VecDeque<WriterId>,
-    /// Who waits at the door, and whether to be alone.
-    door: VecDeque<(WriterId, bool)>,
+    /// Who waits at the door, and for what.
+    door: VecDeque<(WriterId, Entry)>,
     sole: Option<WriterId>,
+    /// Whether the one who is alone came for the lock, and so is not bound by the allowance.
+    is_sole_for_lock: bool,
     allowance: Allowance,
     windows: HashMap<PageNo, Window>,
     losses: LossRate,
     intents: Intents,
     range_locks: RangeLocks,
     tickets: Tickets,
-    guarantees: Guarantees,
+    reserved: Reserved,
     gates: Gates,
     /// Interior pages in which a commit that is not yet durable has changed an entry.
     shaken: Vec<(Version, PageNo)>,
@@ -203,6 +207,7 @@ impl Scheduler {
             self.pass_on(page, now);
         }
         if self.sole.take_if(|sole| *sole == id).is_some() {
+            self.is_sole_for_lock = false;
             self.allowance.end_turn(now);
             for id in self.find(|_, writer| matches!(writer.state, State::Waiting { at: Place::Exit, .. })) {
                 self.wake(id, now);
@@ -213,7 +218,8 @@ impl Scheduler {
 
     /// Ends the leases that have run out, in a database of this many bytes.
     pub fn tick(&mut self, size: u64, now: Instant) {
-        if let Some(sole) = self.sole.filter(|_| self.allowance.runs_out(size, now)) {
+        if let Some(sole) = self.sole.filter(|_| !self.is_sole_for_lock && self.allowance.runs_out(size, now))
+        {
             self.end(sole, now);
         }
         for id in self.find(|id, writer| writer.has_lapsed(self.lease, self.is_sole(id), now)) {
@@ -231,6 +237,12 @@ impl Scheduler {
     /// The writers that came over one link.
     pub fn writers_of(&self, link: u64) -> Vec<WriterId> {
         self.find(|id, _| id.link == link)
+    }
+
+    /// Forgets the lines of tickets, since their root pages may now be those of other tables.
+    pub fn forget_tables(&mut self, now: Instant) {
+        self.tickets.forget_lines();
+        self.wake_nudged(now);
     }
 
     /// Notes the tree that a client blames for a conflict.
@@ -274,7 +286,7 @@ impl Scheduler {
             leaves: Vec::new(),
             followers: Vec::new(),
             is_committing: false,
-            guaranteed: None,
+            is_reserved: false,
             skips_next_lock: false,
         })
     }

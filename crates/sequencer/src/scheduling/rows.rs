@@ -121,7 +121,7 @@ impl Scheduler {
     ) {
         self.range_locks.grant(id, keys);
         keys.iter().for_each(|key| self.trees.changed(key.root(), now));
-        self.end_guarantee(id, now);
+        self.end_reservation(id, now);
         let counters = self.tickets.counters_of(id);
         self.tickets.release(id, Some(version), now);
         for counter in counters {
@@ -137,7 +137,7 @@ impl Scheduler {
     /// Passes on a writer's range locks and tickets.
     pub(super) fn release_rows(&mut self, id: WriterId, now: Instant) {
         self.range_locks.release(id);
-        self.end_guarantee(id, now);
+        self.end_reservation(id, now);
         self.tickets.release(id, None, now);
         self.wake_followers(id, |_| true, now);
     }
@@ -175,7 +175,7 @@ impl Scheduler {
         matches!(self.state_of(id), Some(State::Saving(_)))
     }
 
-    fn is_committing(&self, id: WriterId) -> bool {
+    pub(super) fn is_committing(&self, id: WriterId) -> bool {
         self.writers.get(&id).is_some_and(|writer| writer.is_committing)
     }
 

@@ -19,12 +19,10 @@ use super::tuning::rows::{CASUALTY_GROWTH, VACANCY_TIMEOUT};
 const MOST_TABLES: usize = 4096;
 const LONGEST_RUN: u32 = 1 << 16;
 
-/// The tickets of all of a database's tables, by their roots.
+/// The tickets for exact ids of all of a database's tables, by their roots. Loose ones are validation's.
 #[derive(Default)]
 pub struct Tickets {
     lines: HashMap<PageNo, Line>,
-    /// The last loose id that has been given out in each table.
-    loose: HashMap<PageNo, i64>,
     /// The tables in which each writer has a ticket, in the order in which it took them.
     writers: HashMap<WriterId, Vec<PageNo>>,
     /// Writers whose place in a line has changed.
@@ -89,16 +87,6 @@ impl Tickets {
         saved: Version,
     ) -> Result<Option<(i64, Option<u32>)>, Obstacle> {
         let (table, count) = (request.counter.table, request.count.map(|count| count.clamp(1, LONGEST_RUN)));
-        if request.kind == TicketKind::Loose {
-            if self.loose.len() >= MOST_TABLES && !self.loose.contains_key(&table) {
-                return Ok(None);
-            }
-            let last = self.loose.entry(table).or_insert(floor);
-            let (first, count) = (floor.max(*last), count.unwrap_or(1));
-            let Some(end) = first.checked_add(count.into()) else { return Ok(None) };
-            *last = end;
-            return Ok(Some((first, Some(count))));
-        }
         if self.lines.len() >= MOST_TABLES {
             self.lines.retain(|_, line| !line.slots.is_empty());
         }
@@ -114,6 +102,8 @@ impl Tickets {
             casualties: 1,
         };
         let line = self.lines.entry(table).or_insert_with(new_line);
+        // The line may have been started by a statement that was planned before a change of the schema.
+        line.counter.clone_from(&request.counter);
         let Some(place) = line.place_of(writer).or_else(|| line.join(writer, request.kind, count, floor))
         else {
             return Ok(None);
@@ -201,6 +191,12 @@ impl Tickets {
             self.nudged.extend(waiting.as_ref().and_then(|slot| slot.holder.writer()));
             line.slots.extend(waiting);
         }
+    }
+
+    /// Makes every ticket void.
+    pub fn forget_lines(&mut self) {
+        self.lines.clear();
+        self.nudged.extend(self.writers.drain().map(|(writer, _)| writer));
     }
 
     /// Whether another's ticket counts on one of this writer's.

@@ -29,13 +29,13 @@ pub mod silence {
 
     /// Each loss in a row doubles it, so a slow application gets through too.
     pub const MOST_DOUBLINGS: u8 = 5;
-    /// The least for one that is alone or has a guarantee. For the first it grows with the work done.
+    /// The least for one that is alone without the lock. It grows with the work done.
     pub const WHEN_EXCLUSIVE: Duration = Duration::from_millis(500);
     /// However lively, any other writer keeps nothing for longer than this many of those times.
     pub const MOST_LEASES: u32 = 100;
 }
 
-/// Range locks, tickets and guarantees.
+/// Range locks and tickets.
 pub mod rows {
     use super::Duration;
 
@@ -50,8 +50,6 @@ pub mod rows {
     pub const VACANCY_TIMEOUT: Duration = Duration::from_millis(5);
     /// Each time that it stays vacant, this many times more of them do.
     pub const CASUALTY_GROWTH: usize = 4;
-    /// A guarantee lasts no longer than this, however lively its holder. It is what that would have had alone.
-    pub const LONGEST_GUARANTEE: Duration = super::exclusive::LEAST_ALLOWANCE;
 }
 
 /// Having the database to oneself.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use pagefold_format::{PageNo, Version};
 
 use super::WriterId;
-use super::tuning::rows::LONGEST_GUARANTEE;
+
 use super::tuning::silence::{MOST_DOUBLINGS, MOST_LEASES, WHEN_EXCLUSIVE};
 
 /// The leaves that are remembered of one writer. They are only a sample, and it can ask for any number.
@@ -24,8 +24,8 @@ pub struct Writer {
     /// Those who have been made to wait behind it, in order. Some may have stopped waiting since.
     pub followers: Vec<WriterId>,
     pub is_committing: bool,
-    /// Since when it has had a guarantee.
-    pub guaranteed: Option<Instant>,
+    /// Whether it has a reservation. Validation decides when that lapses.
+    pub is_reserved: bool,
     /// Whether it is to go on without the lock that it waits for, since that would be a deadlock.
     pub skips_next_lock: bool,
 }
@@ -64,8 +64,8 @@ pub enum Wait {
     Ticket(PageNo),
     /// An intent on a page that the other's changes would rewrite.
     Page,
-    /// A guarantee, or a commit that waits for one.
-    Guarantee,
+    /// A reservation, or a commit that waits for one to end.
+    Reservation,
 }
 
 impl Writer {
@@ -79,10 +79,10 @@ impl Writer {
     pub fn has_lapsed(&self, lease: Duration, is_sole: bool, now: Instant) -> bool {
         let State::Running { heard } = self.state else { return false };
         let lease = lease * (1 << self.losses.min(MOST_DOUBLINGS));
-        if is_sole {
+        if self.is_reserved {
+            false
+        } else if is_sole {
             now > heard + lease.max(WHEN_EXCLUSIVE).max(heard - self.since)
-        } else if let Some(given) = self.guaranteed {
-            now > heard + lease.max(WHEN_EXCLUSIVE) || now > given + LONGEST_GUARANTEE
         } else {
             now > heard + lease || now > self.since + lease * MOST_LEASES
         }

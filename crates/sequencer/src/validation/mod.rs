@@ -14,14 +14,19 @@
 //!
 //! 7. Each range of keys that it read holds the same rows in the newest version.
 //! 8. In each table where it let SQLite pick a rowid, the highest id so far is the one that it took it to be.
-//! 9. Or, with loose ids, nobody else has used those on its ticket.
+//! 9. Or, with loose ids, its ticket was issued here, and nobody has used it or any id on it.
 //! 10. If it has changes and no pages, each applies to the newest tree: a key that it adds is not there, and one
 //!     that it replaces or deletes is. The result is ordinary pages, so nothing beyond here knows of rows.
+//!
+//! And for every commit:
+//!
+//! 11. It can't make the commit of anyone fail who has been promised that it won't: see [`reservations`].
 //!
 //! Whatever can't be parsed, isn't at hand, or is too much to compare, is a conflict.
 
 mod form;
 mod interior;
+mod loose_ids;
 mod precheck;
 mod proposal;
 mod range_lock;
@@ -29,22 +34,28 @@ mod reach;
 mod recent;
 mod reconcile;
 mod renumber;
+mod reservations;
 mod rows;
 mod space;
+
+use std::time::Instant;
 
 use foldhash::HashMap;
 use pagefold_format::btree::Node;
 use pagefold_format::tree::{self, Meter};
 use pagefold_format::{Checksum, Page, PageNo, PageSet, Shape, Version};
-use pagefold_protocol::rows::{Counter, Floor, Rows};
-use pagefold_protocol::transaction::{Changes, Footprint, Patch};
+use pagefold_protocol::rows::{Counter, Floor, Guarantee, Rows};
+use pagefold_protocol::transaction::{Changes, Footprint, Patch, Position};
 
+use self::loose_ids::LooseIds;
 pub use self::precheck::Precheck;
 pub use self::proposal::{Effects, Proposal, Rejection, Repairs, Rewrite};
 pub use self::range_lock::RangeLock;
 pub use self::reach::Reach;
 use self::recent::Recent;
-use self::rows::{LooseIds, RowEdits};
+pub use self::reservations::RESERVATION_TIMEOUT;
+use self::reservations::{Reservations, Scope};
+use self::rows::RowEdits;
 pub use self::rows::{MOST_EDITED_BYTES, check_ranges};
 use self::space::Space;
 
@@ -88,10 +99,13 @@ pub struct Ledger {
     /// The newest content of pages that were written after `saved`.
     unsaved: HashMap<PageNo, Page>,
     loose_ids: LooseIds,
+    pub(crate) reservations: Reservations,
 }
 
-/// A proposal's rows, found to be valid in the newest version, and the pages that its changes make of that.
+/// A proposal's rows, found to be valid in the newest version and to break no reservation, and the pages that its
+/// changes make of that version.
 pub struct CheckedRows {
+    writer: WriterId,
     head: Version,
     edits: RowEdits,
 }
@@ -107,8 +121,8 @@ impl Ledger {
     /// Starts from a saved version.
     pub fn new(version: Version, shape: Shape, free: PageSet, checksum: Checksum) -> Self {
         let (space, recent) = (Space::new(shape, free), Recent::new(version));
-        let (unsaved, loose_ids) = Default::default();
-        Self { saved: version, last_gap: version, space, checksum, recent, unsaved, loose_ids }
+        let (unsaved, loose_ids, reservations) = Default::default();
+        Self { saved: version, last_gap: version, space, checksum, recent, unsaved, loose_ids, reservations }
     }
 
     /// The last version given out.
@@ -180,26 +194,85 @@ impl Ledger {
     }
 
     /// The number after which SQLite would put a table's next row in the newest version.
-    pub fn floor(
-        &mut self,
-        counter: &Counter,
-        is_for_loose_ids: bool,
-        past: &impl Past,
-    ) -> Result<i64, Rejection> {
-        let floor = rows::floor_of(counter, &mut Meter::FLOOR.on(self.newest_pages(past)))?;
-        if is_for_loose_ids {
-            self.loose_ids.observe(counter.table, floor);
-        }
-        Ok(floor)
+    pub fn floor(&self, counter: &Counter, past: &impl Past) -> Result<i64, Rejection> {
+        rows::floor_of(counter, &mut Meter::FLOOR.on(self.newest_pages(past)))
     }
 
-    /// Rules 7 to 10. Nothing may be committed between this and the commit that its result is for.
+    /// Sets aside loose ids, if there are any to be had. Returns the id before them, and how many they are.
+    pub fn issue_loose_ids(
+        &mut self,
+        counter: &Counter,
+        count: u32,
+        past: &impl Past,
+    ) -> Result<Option<(i64, u32)>, Rejection> {
+        let ticket = self.loose_ids.issue(counter, self.floor(counter, past)?, count);
+        if ticket.is_some() && self.loose_ids.is_due_to_forget() {
+            self.loose_ids.forget_old(self.reservations.floors());
+        }
+        Ok(ticket)
+    }
+
+    /// Gives a writer the exclusive lock, at the head. That has to be saved, or the writer could not read it.
+    pub fn lock(
+        &mut self,
+        writer: WriterId,
+        position: Option<&Position>,
+        past: &impl Past,
+        now: Instant,
+    ) -> Result<(), Rejection> {
+        assert_eq!(self.saved, self.head(), "the lock was to be granted at a version that is not the last");
+        self.reservations.check_request(writer, &Scope::Database)?;
+        position.map_or(Ok(()), |position| self.check_move_to_head(position, past))?;
+        self.reservations.grant(writer, Scope::Database, now);
+        Ok(())
+    }
+
+    /// Whether a running transaction could go on from the head as if it had begun there.
+    pub fn check_move_to_head(&self, position: &Position, past: &impl Past) -> Result<(), Rejection> {
+        let Position { snapshot, reads, ceiling, .. } = position;
+        if *snapshot != self.head() {
+            self.advance(*snapshot, reads, *ceiling, past).map_err(Rejection::Stale)?;
+        }
+        Ok(())
+    }
+
+    /// Validates a statement that is about to run, and keeps it valid until it commits.
+    pub fn guarantee(
+        &mut self,
+        writer: WriterId,
+        terms: &Guarantee,
+        past: &impl Past,
+        now: Instant,
+    ) -> Result<(), Rejection> {
+        let scope = Scope::Statement(Reach::of_statement(terms).ok_or(Rejection::Unreservable)?);
+        self.reservations.check_request(writer, &scope)?;
+        if let Some(page) = self.stale(terms.snapshot, &terms.reads, past).first() {
+            return Err(Rejection::Stale(*page));
+        }
+        self.edits_of(&terms.rows, &mut Precheck::default(), past)?;
+        self.reservations.grant(writer, scope, now);
+        Ok(())
+    }
+
+    /// Rules 7 to 11. Nothing may be committed or reserved between this and the commit that its result is for.
     pub fn check_rows(
+        &mut self,
+        writer: WriterId,
+        proposal: &mut Proposal,
+        past: &impl Past,
+    ) -> Result<CheckedRows, Rejection> {
+        self.reservations.check_commit(writer, &proposal.rows)?;
+        let edits = self.edits_of(&proposal.rows, &mut proposal.precheck, past)?;
+        Ok(CheckedRows { writer, head: self.head(), edits })
+    }
+
+    /// Rules 7 to 10.
+    fn edits_of(
         &mut self,
         rows: &Rows,
         precheck: &mut Precheck,
         past: &impl Past,
-    ) -> Result<CheckedRows, Rejection> {
+    ) -> Result<RowEdits, Rejection> {
         let since = precheck.version();
         precheck
             .keep_unchanged(|page| since < self.recent.horizon() || self.recent.changed_after(page, since));
@@ -208,12 +281,17 @@ impl Ledger {
         let edits =
             rows::check(rows, precheck, &mut loose_ids, self.newest_pages(past), page_size, vacancies);
         self.loose_ids = loose_ids;
-        Ok(CheckedRows { head: self.head(), edits: edits? })
+        edits
     }
 
-    /// Gives the proposal the next version, or leaves everything as it was.
-    pub fn commit(&mut self, mut proposal: Proposal, past: &impl Past) -> Result<Effects, Rejection> {
-        let rows = self.check_rows(&proposal.rows, &mut proposal.precheck, past)?;
+    /// Gives a writer's proposal the next version and ends its reservation, or leaves everything as it was.
+    pub fn commit(
+        &mut self,
+        writer: WriterId,
+        mut proposal: Proposal,
+        past: &impl Past,
+    ) -> Result<Effects, Rejection> {
+        let rows = self.check_rows(writer, &mut proposal, past)?;
         self.commit_checked(proposal, rows, past)
     }
 
@@ -266,16 +344,36 @@ impl Ledger {
             }
             self.last_gap = self.head().next();
         }
-        let floors = std::mem::take(&mut proposal.rows.floors);
+        let Rows { floors, changes, .. } = std::mem::take(&mut proposal.rows);
         let effects = self.apply(proposal, page_count, repairs);
-        for floor in floors {
-            if let Floor::Loose(counter, _) = floor
-                && let Ok(floor) = self.floor(&counter, false, past)
-            {
-                self.loose_ids.advance(counter.table, floor);
+        self.reservations.release(rows.writer);
+        for floor in &floors {
+            if let Floor::Loose(counter, ticket) = floor {
+                self.loose_ids.redeem(counter, ticket, self.floor(counter, past).ok());
             }
         }
+        self.loose_ids.note_changes(&changes);
+        if self.has_new_schema() {
+            self.loose_ids = LooseIds::default();
+        }
         Ok(effects)
+    }
+
+    /// Whether the last commit may have given a root page to another table. All that do so change page 1.
+    pub fn has_new_schema(&self) -> bool {
+        self.recent.changed_after(PageNo::FIRST, Version(self.head().0.saturating_sub(1)))
+    }
+
+    /// Panics if the ledger could break a promise. It is for tests, since it compares all guarantees with each other.
+    pub fn check_invariants(&self) {
+        assert!(self.saved <= self.head());
+        self.reservations.check_invariants();
+        self.loose_ids.check_invariants();
+        for floor in self.reservations.floors() {
+            if let Floor::Loose(counter, ticket) = floor {
+                assert!(self.loose_ids.is_open(counter, ticket), "a guaranteed ticket has been closed");
+            }
+        }
     }
 
     fn apply(&mut self, proposal: Proposal, page_count: u32, repairs: Repairs) -> Effects {

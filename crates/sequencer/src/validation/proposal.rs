@@ -4,8 +4,8 @@ use pagefold_format::{Checksum, Delta, Page, PageNo, PageSet, PageSize, Shape, V
 use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::Footprint;
 
-use super::Precheck;
 use super::rows::RowEdits;
+use super::{Precheck, WriterId};
 
 /// A transaction that asks to commit.
 #[derive(Clone, Debug)]
@@ -95,7 +95,7 @@ pub struct Repairs {
     pub is_from_rows: bool,
 }
 
-/// Why a proposal doesn't commit.
+/// Why a proposal doesn't commit, or a reservation isn't granted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rejection {
     /// Another commit got to this page first, or to rows of the tree whose root it is.
@@ -106,4 +106,10 @@ pub enum Rejection {
     Malformed(&'static str),
     /// It would grow the file past this many bytes.
     TooLarge(u64),
+    /// It might break this writer's reservation. It can be judged again once that has ended.
+    Reserved(WriterId),
+    /// What it asks to reserve is too wide, or too much is reserved already.
+    Unreservable,
+    /// No reservations are being granted, since the database is about to move.
+    Suspended,
 }

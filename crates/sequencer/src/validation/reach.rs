@@ -56,6 +56,11 @@ impl Reach {
         Self { is_unbounded: true, ..Self::default() }
     }
 
+    /// What its ids rest on.
+    pub fn floors(&self) -> &[Floor] {
+        &self.floors
+    }
+
     /// How many things it has to compare.
     pub fn parts(&self) -> usize {
         self.reads.len() + self.floors.len() + self.writes.len()
@@ -101,7 +106,12 @@ impl Reach {
             // Its own ticket has other ids, but the application may have given it one of these as well.
             Floor::Loose(counter, ticket) if is_loose_too(counter.table) => {
                 let last = ticket.floor.saturating_add(ticket.count.unwrap_or(0).into());
-                return self.writes_between(counter.table, after(ticket.floor), after(last), meter);
+                let is_same = |own: &Floor| match own {
+                    Floor::Loose(it, own) => (it.table, own.floor) == (counter.table, ticket.floor),
+                    _ => false,
+                };
+                return self.floors.iter().any(is_same)
+                    || self.writes_between(counter.table, after(ticket.floor), after(last), meter);
             }
             Floor::Loose(counter, ticket) => (counter.table, ticket.floor),
             Floor::Exactly(counter, highest) => (counter.table, *highest),

@@ -1,19 +1,13 @@
 //! Rules 7 to 10: validating a transaction by the rows that it read, and making its changes in the newest tree.
 
-use std::ops::RangeInclusive;
-
-use foldhash::HashMap;
 use pagefold_format::tree::{self, BTree, Draft, Edits, Meter, Pages, SequenceRow};
 use pagefold_format::{Page, PageNo, PageSet, PageSize};
 use pagefold_protocol::rows::{Counter, Floor, MOST_ROWS, RangeRead, Rows, Sequence};
 
-use super::{Precheck, Rejection, Rewrite};
+use super::{LooseIds, Precheck, Rejection, Rewrite};
 
 /// The most bytes of pages that one commit's changes may write and free.
 pub const MOST_EDITED_BYTES: usize = 8 << 20;
-/// Loose ids that others have used are remembered in this many runs for each table, and for this many tables.
-const MOST_RUNS: usize = 64;
-const MOST_TABLES: usize = 4096;
 
 /// The pages that some changes to rows write and free.
 #[derive(Clone, Debug, Default)]
@@ -101,10 +95,8 @@ fn check_floor(floor: &Floor, loose_ids: &mut LooseIds, pages: &mut impl Pages) 
         }
         Floor::AtLeast(sequence, value) => (sequence.root, value_of(sequence, pages)? >= Some(*value)),
         Floor::Loose(counter, ticket) => {
-            let ids = ticket.floor.saturating_add(1)
-                ..=ticket.floor.saturating_add(ticket.count.unwrap_or(0).into());
-            loose_ids.observe(counter.table, floor_of(counter, pages)?);
-            (counter.table, loose_ids.are_unused(counter.table, &ids))
+            loose_ids.observe(counter, floor_of(counter, pages)?);
+            (counter.table, loose_ids.is_open(counter, ticket))
         }
     };
     if holds { Ok(()) } else { Err(Rejection::Stale(root)) }
@@ -126,48 +118,5 @@ fn blame(root: PageNo) -> impl Fn(tree::Error) -> Rejection {
     move |error| match error {
         tree::Error::Missing(page) => Rejection::Missing(page),
         _ => Rejection::Stale(root),
-    }
-}
-
-/// The ids that commits without a loose ticket have used, in tables for which such tickets are out.
-///
-/// A writer that is validated by pages takes the floor plus one, as SQLite always does, though that id may be on a
-/// ticket. Its row could be deleted again before the ticket's holder commits, so looking for the row is not enough.
-#[derive(Default)]
-pub struct LooseIds(HashMap<PageNo, Used>);
-
-struct Used {
-    /// The floor when it was last looked at.
-    floor: i64,
-    by_others: Vec<RangeInclusive<i64>>,
-}
-
-impl LooseIds {
-    /// Notes a table's floor, to which only others can have raised it since the last call.
-    pub fn observe(&mut self, table: PageNo, floor: i64) {
-        if self.0.len() >= MOST_TABLES && !self.0.contains_key(&table) {
-            return;
-        }
-        let used = self.0.entry(table).or_insert(Used { floor, by_others: Vec::new() });
-        if floor > used.floor {
-            used.by_others.push(used.floor + 1..=floor);
-        }
-        if let [oldest, next, ..] = &used.by_others[..]
-            && used.by_others.len() > MOST_RUNS
-        {
-            let both = *oldest.start().min(next.start())..=*oldest.end().max(next.end());
-            used.by_others.splice(..2, [both]);
-        }
-        used.floor = floor;
-    }
-
-    /// Notes the floor that a commit with a loose ticket has left.
-    pub fn advance(&mut self, table: PageNo, floor: i64) {
-        self.0.entry(table).and_modify(|used| used.floor = floor);
-    }
-
-    fn are_unused(&self, table: PageNo, ids: &RangeInclusive<i64>) -> bool {
-        let is_apart = |run: &RangeInclusive<i64>| run.end() < ids.start() || ids.end() < run.start();
-        self.0.get(&table).is_some_and(|used| used.by_others.iter().all(is_apart))
     }
 }

@@ -91,6 +91,7 @@ impl Run {
         }
         self.sequencer.tick(self.now);
         self.poll();
+        self.sequencer.check_invariants();
     }
 
     /// Only traffic has patience that runs out: afterwards, the scheduler alone must end every wait.
@@ -171,7 +172,11 @@ impl Run {
                 Answer::Lost(_) => (None, writer.losses.saturating_add(1)),
                 Answer::Malformed(why) => panic!("{why}"),
                 Answer::TooLarge(limit) => panic!("the limit is {limit}"),
-                Answer::Acquired { .. } | Answer::Guaranteed | Answer::Missing(..) => {
+                Answer::Acquired { .. }
+                | Answer::Guaranteed
+                | Answer::Locked
+                | Answer::Suspended
+                | Answer::Missing(..) => {
                     panic!("no writer here has rows")
                 }
             };

@@ -1,10 +1,11 @@
 //! Each rule in a case of its own, among them those that SQLite reaches too rarely for the serial replay.
 
 use pagefold_format::{Page, PageNo, Version};
-use pagefold_sequencer::{Effects, Ledger, Past, Proposal, Rejection};
+use pagefold_sequencer::{Effects, Ledger, Past, Proposal, Rejection, WriterId};
 
 use crate::world::{Versions, interior, leaf};
 
+const ANYONE: WriterId = WriterId { link: 0, handle: 0 };
 const ROOT: u32 = 2;
 /// The leaf of another tree.
 const ELSEWHERE: u32 = 7;
@@ -33,7 +34,7 @@ impl World {
     }
 
     fn commit(&mut self, proposal: Proposal) -> Result<Effects, Rejection> {
-        let effects = self.ledger.commit(proposal, &self.past)?;
+        let effects = self.ledger.commit(ANYONE, proposal, &self.past)?;
         self.past.append(&effects);
         self.ledger.mark_saved(effects.version);
         Ok(effects)
@@ -101,7 +102,7 @@ fn an_unchanged_child_that_has_left_its_slot_is_a_conflict() {
 fn a_commit_is_judged_against_those_that_are_not_saved_yet() {
     let mut world = World::new();
     let append = world.early(&[], &[(ROOT, interior("3 d 4 h 5 m 6 q 100")), (NEW, leaf("r"))]);
-    world.ledger.commit(append, &world.past).unwrap();
+    world.ledger.commit(ANYONE, append, &world.past).unwrap();
     world.assert_loses(world.early_reader_of(&[ROOT, 6]), ROOT);
 }
 
@@ -241,9 +242,9 @@ fn a_snapshot_moves_only_past_no_changed_byte_and_within_its_ceiling() {
 fn only_one_commit_that_leaves_a_gap_is_on_its_way_to_the_log_at_a_time() {
     let (mut versions, mut ledger) = Versions::new([], 1);
     let root_at = |page, versions: &Versions| versions.propose(Version(0), &[], &[(page, leaf("a"))]);
-    let first = ledger.commit(root_at(500, &versions), &versions).unwrap();
-    assert!(matches!(ledger.commit(root_at(900, &versions), &versions), Err(Rejection::Stale(_))));
+    let first = ledger.commit(ANYONE, root_at(500, &versions), &versions).unwrap();
+    assert!(matches!(ledger.commit(ANYONE, root_at(900, &versions), &versions), Err(Rejection::Stale(_))));
     versions.append(&first);
     ledger.mark_saved(first.version);
-    ledger.commit(root_at(900, &versions), &versions).unwrap();
+    ledger.commit(ANYONE, root_at(900, &versions), &versions).unwrap();
 }

@@ -136,7 +136,8 @@ impl Visitor {
     fn pass_on(&self, arrival: Arrival) {
         match arrival.request {
             transaction::Request::Begin { at: At::Latest, .. }
-            | transaction::Request::BeginWriting { .. } => return self.door.enter(arrival),
+            | transaction::Request::BeginWriting { .. }
+            | transaction::Request::Lock { position: None, .. } => return self.door.enter(arrival),
             transaction::Request::GiveUp => self.door.withdraw(|caller| caller == arrival.caller),
             _ => {}
         }

@@ -149,6 +149,7 @@ impl Arrival {
                 | Request::BeginWriting { .. }
                 | Request::Acquire(_)
                 | Request::Guarantee(_)
+                | Request::Lock { .. }
         )
     }
 

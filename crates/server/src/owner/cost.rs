@@ -57,6 +57,9 @@ impl Owner {
             Request::Guarantee(terms) => {
                 listing(terms.reads.len()) + size_of_rows(&terms.rows) + size_of_val(&terms.writes[..])
             }
+            Request::Lock { seen, position } => {
+                seen.map_or(OPENING_BYTES, |_| 0) + position.as_ref().map_or(0, |it| listing(it.reads.len()))
+            }
             Request::Commit(commit) | Request::CommitRows(commit, _) => {
                 let edited = if let Request::CommitRows(_, rows) = request {
                     self.edited_size(rows) + size_of_rows(rows)

@@ -10,6 +10,7 @@ mod lookup;
 mod prefetch;
 mod prepare;
 mod read;
+mod reservations;
 mod rows;
 mod settings;
 mod stage;
@@ -33,6 +34,7 @@ use tokio::sync::Notify;
 
 use self::commit::Unsaved;
 pub use self::commit::{Acknowledgement, Batch};
+pub use self::reservations::Suspension;
 use self::settings::SettingsCache;
 use self::turns::{Cargo, Statement, Waiter, now};
 use crate::budget::Budget;
@@ -214,7 +216,8 @@ impl Owner {
                 self.submit_unless_behind(pagefold_sequencer::Request::Begin(standing), seen, waiter);
             }
             Request::Acquire(acquire) => self.acquire(caller, acquire, reply),
-            Request::Guarantee(terms) => self.guarantee(caller, terms, reply),
+            Request::Guarantee(terms) => self.guarantee(caller, limits, terms, reply),
+            Request::Lock { seen, position } => self.lock(caller, limits, seen, position, reply),
             Request::Resolve { id, snapshot, epoch } => self.resolve(id, snapshot, epoch, reply),
             Request::Renew => self.state.lock().sequencer.renew(caller.into(), now()),
             Request::Report(counts) => self.state.lock().validation.statements.add(&counts),
@@ -277,7 +280,8 @@ impl Owner {
         self.state.lock().phase == Phase::Stopped
     }
 
-    /// Lets the writers under way finish, turns new requests away, and waits until all commits are settled.
+    /// Lets the writers under way finish, turns new requests away, and waits until all commits are settled. Those who
+    /// have reservations get no longer than any other: see [`Suspension`].
     pub async fn drain(&self) {
         // Turns are not handed on, so writers that were queueing here would collide under the next owner.
         self.state.lock().is_closing = true;

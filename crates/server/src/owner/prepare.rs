@@ -2,6 +2,7 @@
 //! is about the commit's own snapshot.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use pagefold_format::{Checksum, PageNo, PageSet};
 use pagefold_history::{Pressure, Staged, Stored, offload};
@@ -51,22 +52,15 @@ impl Owner {
         if let Err(complaint) = check_size(&commit, &rows) {
             return reply.refuse(Refusal::Invalid(complaint.into()));
         }
-        // A guarantee outlasts a change of the settings, since its holder could not report a loss.
+        // A reservation outlasts a change of the settings, since its holder could not report a loss.
         if let Some(root) = self.first_lapsed(&rows, reply.version)
-            && !self.state.lock().sequencer.is_guaranteed(caller.into())
+            && !self.state.lock().sequencer.has_reservation(caller.into())
         {
             return reply.answer(Answer::Lost(Loss::Stale(root)));
         }
-        if let Err(refusal) = limits.check_history(self.history.usage().pack_bytes) {
-            return reply.refuse(refusal);
-        }
-        let pause = match self.history.pressure() {
-            Pressure::None => None,
-            Pressure::Slow(pause) => Some(pause),
-            Pressure::Refuse => {
-                let reason = "commits are refused until the pack store takes the log; see `pagefold status`";
-                return reply.refuse(Refusal::Unavailable(reason.into()));
-            }
+        let pause = match self.admit_commit(limits) {
+            Ok(pause) => pause,
+            Err(refusal) => return reply.refuse(refusal),
         };
         let bytes = self.unpacked_size(&commit) + self.edited_size(&rows);
         let growth = self.growth(&commit.footprint).saturating_add(self.edited_pages(&rows));
@@ -96,6 +90,18 @@ impl Owner {
                 Err(refusal) => reply.refuse(refusal),
             }
         });
+    }
+
+    /// Whether the history takes commits, and for how long each must pause first.
+    pub(super) fn admit_commit(&self, limits: Limits) -> Result<Option<Duration>, Refusal> {
+        limits.check_history(self.history.usage().pack_bytes)?;
+        match self.history.pressure() {
+            Pressure::None => Ok(None),
+            Pressure::Slow(pause) => Ok(Some(pause)),
+            Pressure::Refuse => Err(Refusal::Unavailable(
+                "commits are refused until the pack store takes the log; see `pagefold status`".into(),
+            )),
+        }
     }
 
     /// A tree in which a commit counts on terms that no longer hold: on rows being validated at all, or on a loose

@@ -77,12 +77,7 @@ impl Owner {
         advice: Option<Advice>,
         lookups: Vec<Lookup>,
     ) -> Result<Answer, Refusal> {
-        let (mut changes, mut first_pages) = (self.changes(seen, commit.version), Vec::new());
-        if seen.is_none() {
-            first_pages = Box::pin(self.first_pages(commit)).await;
-        } else if changes.from.is_none() {
-            changes = Box::pin(self.look_up_changes(seen, commit.version)).await;
-        }
+        let (changes, first_pages) = self.catch_up_to(commit, seen).await;
         let found = self.look_up(lookups, commit.version, Some(&changes)).await;
         // The snapshot is already chosen, so a pause before this point cannot make it stale unnoticed.
         self.lease.check()?;
@@ -94,6 +89,21 @@ impl Owner {
             first_pages,
             found: found.into_iter().map(Into::into).collect(),
         })
+    }
+
+    /// What brings a client's cache from `seen` to a commit, or the pages to start with if it has seen nothing.
+    pub(super) async fn catch_up_to(
+        &self,
+        commit: &Commit,
+        seen: Option<Version>,
+    ) -> (Changes, Vec<(PageNo, Fetched)>) {
+        let (mut changes, mut first_pages) = (self.changes(seen, commit.version), Vec::new());
+        if seen.is_none() {
+            first_pages = Box::pin(self.first_pages(commit)).await;
+        } else if changes.from.is_none() {
+            changes = Box::pin(self.look_up_changes(seen, commit.version)).await;
+        }
+        (changes, first_pages)
     }
 
     /// What brings a client's cache from `seen` to `to`, as far as memory tells.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use pagefold_format::btree::{Kind, Node};
 use pagefold_format::{CommitId, Page, PageNo, PageSet, Version};
 use pagefold_history::{History, Staged};
-use pagefold_protocol::rows::{self, Acquire, Guarantee, Needs, Terms};
+use pagefold_protocol::rows::{self, Acquire, Needs, Terms};
 use pagefold_protocol::transaction::{Advice, Answer, Claim, Lookup, Loss, Snapshot, Standing, Want};
 use pagefold_protocol::{DatabaseSettings, ProtocolVersion, Refusal, Validation};
 use pagefold_sequencer::{Acquisition, Answer as Decision, Past, Position, Request, WriterId};
@@ -73,6 +73,8 @@ pub struct Cargo {
 enum Due {
     Begin(Option<Advice>),
     Grant(Grant),
+    /// With whether the writer has company.
+    Locked(bool),
     /// With the snapshot that it may move to, if that is newer.
     Acquired(Option<Snapshot>, rows::Grant),
     Missing(PageNo, Version, Request<Cargo>),
@@ -136,15 +138,6 @@ impl Owner {
         self.submit_unless_behind(request, seen.map_or(snapshot, |seen| seen.max(snapshot)), waiter);
     }
 
-    /// Has a statement wait until it can be promised that it will meet no conflict.
-    pub(super) fn guarantee(self: &Arc<Self>, caller: Caller, terms: Box<Guarantee>, reply: Reply) {
-        if self.terms(reply.version).is_none() || self.first_lapsed(&terms.rows, reply.version).is_some() {
-            return reply.answer(Answer::Lost(Loss::NoTurn));
-        }
-        let snapshot = terms.snapshot;
-        self.submit_unless_behind(Request::Guarantee(terms), snapshot, Waiter::new(caller, reply, None));
-    }
-
     /// What writers are told about rows, unless they are to be validated by pages.
     ///
     /// A `client` before version 4 always is, since it can leave a change out of a commit of rows.
@@ -176,8 +169,9 @@ impl Owner {
             Ok(state) => state,
             Err(refusal) => return waiter.reply.refuse(refusal),
         };
-        if state.is_closing && matches!(request, Request::Begin(_)) {
-            return waiter.reply.refuse(Refusal::Later("the database is moving to another server".into()));
+        if state.is_closing && matches!(request, Request::Begin(_) | Request::Lock(_) | Request::Guarantee(_))
+        {
+            return waiter.reply.refuse(moving());
         }
         if matches!(&request, Request::Commit(_, cargo) if state.barred.contains(&cargo.id)) {
             return waiter.reply.answer(Answer::NotSaved(self.history.epoch()));
@@ -255,6 +249,8 @@ impl Owner {
                     Due::Acquired(Some(state.saved).filter(|saved| saved.version == newest), grant)
                 }
                 Decision::Guaranteed => Due::Verdict(Ok(Answer::Guaranteed)),
+                Decision::Locked => Due::Locked(state.sequencer.is_contended(now)),
+                Decision::Suspended => Due::Verdict(Err(moving())),
                 Decision::Missing(page, request) => Due::Missing(page, state.saved.version, request),
                 Decision::Proceed { want, from, to } => {
                     let to = (to > from).then_some(state.saved);
@@ -331,6 +327,10 @@ impl Owner {
             }
             Due::Missing(page, version, request) => {
                 drop(tokio::spawn(self.clone().load_and_submit(page, version, request, waiter)))
+            }
+            Due::Locked(has_company) => {
+                let terms = self.terms(waiter.reply.version).filter(|_| has_company);
+                self.promptly(waiter.reply, async move |owner| owner.locked(caller, seen, terms).await)
             }
             Due::Verdict(verdict) => waiter.reply.send(verdict),
         }
@@ -488,6 +488,10 @@ async fn give_way(throttle: Option<&Throttle>) {
     if let Some(throttle) = throttle {
         throttle.wait().await;
     }
+}
+
+fn moving() -> Refusal {
+    Refusal::Later("the database is moving to another server".into())
 }
 
 /// The runtime's clock, which a simulation can replace.

@@ -7,13 +7,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::time::Instant;
+
 use rustix::time::{ClockId, clock_gettime};
 
 use super::Title;
 use crate::members::Member;
 use crate::node::Node;
-use crate::owner::Owner;
+use crate::owner::{Owner, Suspension};
 
+/// How long one round waits for reservations in all. The server's next report to the cluster waits too.
+const HOLDERS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A gap smaller than this, in requests a second, is not worth a cold cache.
 const MIN_GAP: u64 = 2000;
 const MAX_MOVES: usize = 8;
@@ -49,10 +53,16 @@ impl Node {
         let heir = if is_busy && loads.len() > 1 { self.find_heir().await } else { None };
         *busy_beats = if heir.is_some() { *busy_beats + 1 } else { 0 };
         let Some(heir) = heir.filter(|_| *busy_beats >= BUSY_BEATS) else { return };
+        let deadline = Instant::now() + HOLDERS_TIMEOUT;
         for owner in moves(loads, heir.load) {
             *busy_beats = 0;
             let (database, title) =
                 (&owner.deed().listing.name, Title::Vacant { heir: Some(heir.address.clone()) });
+            let suspension = Suspension::of(&owner);
+            if !suspension.outlasts_holders(deadline.saturating_duration_since(Instant::now())).await {
+                tracing::info!(%database, "not handed over, since a transaction keeps its lock");
+                continue;
+            }
             match self.release(&owner, title).await {
                 Ok(true) => tracing::info!(%database, to = heir.address, "handed over"),
                 Ok(false) => {

@@ -21,7 +21,7 @@ use super::{LeaseId, release_requests};
 use crate::groups::Group;
 use crate::keys::Key;
 use crate::node::Node;
-use crate::owner::Owner;
+use crate::owner::{Owner, Suspension};
 use crate::pass::{allow, needed_to_manage};
 use crate::recovery::go_on_after_watermarks;
 use crate::refusal;
@@ -30,6 +30,8 @@ use crate::refusal;
 const RACES: usize = 3;
 /// How long an owner that is leaving waits for its commits to become durable.
 const DRAIN_LIMIT: Duration = Duration::from_secs(3);
+/// How long it waits before that for the writers that have reservations.
+const HOLDERS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The record of who owns a database. It exists for as long as the database does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -322,7 +324,16 @@ impl Node {
     }
 
     /// Stops owning a database, and leaves `title` on its deed. Says whether the deed was still ours.
+    ///
+    /// If it is only to move, it stays here rather than break a reservation.
     pub async fn release(&self, owner: &Arc<Owner>, title: Title) -> Result<bool, Refusal> {
+        let suspension = Suspension::of(owner);
+        if matches!(title, Title::Vacant { .. }) && !suspension.outlasts_holders(HOLDERS_TIMEOUT).await {
+            return Err(Refusal::Unavailable(format!(
+                "a transaction has kept its lock on {} for {HOLDERS_TIMEOUT:?}, so nothing was moved; try again once it has ended",
+                owner.deed().listing.name
+            )));
+        }
         let (deed, mut released) = (owner.deed(), false);
         let group = self.groups.of(deed.listing.id).await?;
         // Clients that are turned away come to claim it again. They wait for this, and then look afresh.
@@ -333,6 +344,15 @@ impl Node {
         };
         self.claims.share(deed.listing.id, work).await?;
         Ok(released)
+    }
+
+    /// Stops an owner whose server is leaving, and so can't wait for ever for those who have reservations.
+    pub async fn retire_for_shutdown(owner: &Owner) {
+        let suspension = Suspension::of(owner);
+        if !suspension.outlasts_holders(HOLDERS_TIMEOUT).await {
+            tracing::warn!(database = %owner.deed().listing.name, "left while a transaction still had its lock");
+        }
+        Self::retire(owner).await;
     }
 
     /// Lets an owner finish the commits that it has ordered, and stops it.

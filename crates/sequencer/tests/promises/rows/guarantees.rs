@@ -1,5 +1,7 @@
 use pagefold_protocol::rows::TicketKind::{Certain, Loose};
 
+use pagefold_sequencer::RESERVATION_TIMEOUT;
+
 use super::*;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -129,16 +131,35 @@ fn one_who_wants_to_be_alone_waits_for_guarantees_but_not_for_a_stream_of_them()
 }
 
 #[test]
-fn a_guarantee_lapses_in_silence_and_after_five_minutes_in_any_case() {
-    for (is_silent, kept, lost) in [(true, SECOND / 4, SECOND / 2), (false, 299 * SECOND, 2 * SECOND)] {
-        let (mut db, rows) = guaranteed(2);
-        db.silent.extend(is_silent.then_some(1));
-        assert_eq!(db.commit_pages(2, 1), Waiting);
-        db.pass(kept);
-        assert_eq!(db.outcome(2), Waiting);
-        db.pass(lost);
-        assert_eq!([db.outcome(2), db.commit(1, rows)], [Committed, Lost]);
+fn a_guarantee_lapses_in_silence_and_never_otherwise() {
+    let (mut db, rows) = guaranteed(2);
+    assert_eq!(db.commit_pages(2, 1), Waiting);
+    db.pass(400 * SECOND);
+    db.silent.insert(1);
+    db.pass(RESERVATION_TIMEOUT);
+    assert_eq!(db.outcome(2), Waiting);
+    db.pass(2 * STEP);
+    assert_eq!([db.outcome(2), db.commit(1, rows)], [Committed, Lost]);
+}
+
+#[test]
+fn a_guaranteed_loose_ticket_is_not_forgotten_however_many_others_are_abandoned() {
+    let mut db = Database::with(1..=3);
+    assert_eq!([1, 2].map(|writer| db.ticket(writer, EVENTS, Loose, Some(1))), [After(0), After(1)]);
+    assert_eq!(db.guarantee(1, &insert_loose(EVENTS, 0)), Guaranteed);
+    let ids =
+        vec![IdRequest { counter: Counter { table: EVENTS, sequence: None }, count: None, kind: Loose }];
+    let needs = Needs { ids, ..Needs::default() };
+    for _ in 0..40_000 {
+        let position = Position { snapshot: db.saved(), reads: PageSet::new(), ceiling: 0, losses: 0 };
+        let request = Request::Acquire(Acquisition::new(&needs, position, Epoch(1)).into());
+        db.sequencer.submit(id(3), request, 3, &db.past, db.now);
+        db.sequencer.poll(&db.past, db.now).unwrap();
     }
+    assert_eq!(
+        [db.commit(2, insert_loose(EVENTS, 1)), db.commit(1, insert_loose(EVENTS, 0))],
+        [Lost, Committed]
+    );
 }
 
 #[test]

@@ -1,9 +1,12 @@
 //! Writers that are validated by rows, in virtual time, on a few small tables.
 
+mod exclusive;
 mod guarantees;
 mod locks;
+mod precheck;
 mod random;
 mod tickets;
+mod validation;
 
 use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
@@ -16,7 +19,9 @@ use pagefold_protocol::rows::{
     Counter, Floor, Guarantee, IdRequest, LockMode, Need, Needs, RangeRead, Rows, Ticket, TicketKind,
 };
 use pagefold_protocol::transaction::{Claim, Route, Standing, Want};
-use pagefold_sequencer::{Acquisition, Answer, Effects, Past, Position, Request, Sequencer, WriterId};
+use pagefold_sequencer::{
+    Acquisition, Answer, Effects, Ledger, Past, Position, Proposal, Request, Sequencer, WriterId,
+};
 
 use self::Outcome::*;
 use crate::world::Versions;
@@ -42,6 +47,9 @@ enum Outcome {
     /// It may go on, with the ids after this.
     After(i64),
     Guaranteed,
+    Locked,
+    /// It is to ask again, since the database is about to move.
+    Suspended,
     Committed,
     Lost,
 }
@@ -64,9 +72,7 @@ fn id(writer: Writer) -> WriterId {
 impl Database {
     /// These writers have begun.
     fn with(writers: RangeInclusive<Writer>) -> Self {
-        let mut empty = vec![0; 512];
-        (empty[0], empty[5]) = (13, 2);
-        let (past, ledger) = Versions::new(vec![Page::from(empty); 4], EVENTS.0);
+        let (past, ledger) = empty_tables();
         let (log, outcomes, silent) = Default::default();
         let mut this = Self {
             sequencer: Sequencer::new(ledger, LEASE),
@@ -102,6 +108,7 @@ impl Database {
         while let Some((writer, answer)) = self.sequencer.poll(&self.past, self.now) {
             self.note(writer, answer);
         }
+        self.sequencer.check_invariants();
     }
 
     fn note(&mut self, writer: Writer, answer: Answer) {
@@ -109,6 +116,8 @@ impl Database {
             Answer::Begin(_) | Answer::Proceed { .. } => Granted,
             Answer::Acquired { grant, .. } => grant.tickets.first().map_or(Granted, |it| After(it.floor)),
             Answer::Guaranteed => Guaranteed,
+            Answer::Locked => Locked,
+            Answer::Suspended => Suspended,
             Answer::Save { effects, .. } => {
                 self.log.push(effects);
                 Committed
@@ -141,6 +150,16 @@ impl Database {
 
     fn begin(&mut self, writer: Writer, alone: bool) -> Outcome {
         self.ask(writer, Request::Begin(Standing { alone, ..Standing::default() }))
+    }
+
+    fn lock_database(&mut self, writer: Writer) -> Outcome {
+        self.ask(writer, Request::Lock(None))
+    }
+
+    /// Commits a new page 1, as a change of the schema does.
+    fn change_schema(&mut self, writer: Writer) -> Outcome {
+        let page = Page::from(vec![self.saved().0 as u8; 512]);
+        self.ask(writer, Request::Commit(self.past.propose(self.saved(), &[], &[(1, page)]).into(), ()))
     }
 
     fn roll_back(&mut self, writer: Writer) {
@@ -205,34 +224,52 @@ impl Database {
     }
 
     fn pages(&self) -> impl Pages {
-        tree::Meter::UNLIMITED.on(|number| self.past.page(number, self.saved()).ok_or(tree::Error::Malformed))
+        pages_of(&self.past, self.saved())
     }
 
     /// The durable rows of a table: each one's id and value.
     fn rows(&self, table: PageNo) -> Vec<(i64, i64)> {
-        let mut rows = Vec::new();
-        let all = KeyRange { low: Bound::START, high: Bound::END };
-        let visit = |entry: &tree::Entry, _: &mut _| match entry.row().values().collect::<Vec<_>>()[..] {
-            [Value::Integer(id), Value::Integer(value)] => {
-                rows.push((id, value));
-                Ok(())
-            }
-            _ => Err(tree::Error::Malformed),
-        };
-        BTree::table(table).each_in(&all, &mut self.pages(), visit).unwrap();
-        rows
+        rows_of(&self.past, self.saved(), table)
     }
 
     /// What it takes to read a durable count and add one to it.
     fn increment(&self, key: i64) -> Rows {
-        let (tree, range) = (BTree::table(COUNTS), KeyRange::rowid(key));
-        let digest = tree.digest(&range, false, &mut 1, &mut self.pages()).unwrap();
-        let value = self.rows(COUNTS)[key as usize - 1].1;
-        Rows {
-            ranges: vec![RangeRead { tree, range, keys_only: false, digest }],
-            floors: Vec::new(),
-            changes: vec![change(COUNTS, Action::Update, key, value + 1)],
+        increment(&self.past, self.saved(), key)
+    }
+}
+
+fn empty_tables() -> (Versions, Ledger) {
+    let mut empty = vec![0; 512];
+    (empty[0], empty[5]) = (13, 2);
+    Versions::new(vec![Page::from(empty); 4], EVENTS.0)
+}
+
+fn pages_of(past: &Versions, version: Version) -> impl Pages {
+    tree::Meter::UNLIMITED.on(move |number| past.page(number, version).ok_or(tree::Error::Malformed))
+}
+
+fn rows_of(past: &Versions, version: Version, table: PageNo) -> Vec<(i64, i64)> {
+    let mut rows = Vec::new();
+    let all = KeyRange { low: Bound::START, high: Bound::END };
+    let visit = |entry: &tree::Entry, _: &mut _| match entry.row().values().collect::<Vec<_>>()[..] {
+        [Value::Integer(id), Value::Integer(value)] => {
+            rows.push((id, value));
+            Ok(())
         }
+        _ => Err(tree::Error::Malformed),
+    };
+    BTree::table(table).each_in(&all, &mut pages_of(past, version), visit).unwrap();
+    rows
+}
+
+fn increment(past: &Versions, version: Version, key: i64) -> Rows {
+    let (tree, range) = (BTree::table(COUNTS), KeyRange::rowid(key));
+    let digest = tree.digest(&range, false, &mut 1, &mut pages_of(past, version)).unwrap();
+    let value = rows_of(past, version, COUNTS)[key as usize - 1].1;
+    Rows {
+        ranges: vec![RangeRead { tree, range, keys_only: false, digest }],
+        floors: Vec::new(),
+        changes: vec![change(COUNTS, Action::Update, key, value + 1)],
     }
 }
 

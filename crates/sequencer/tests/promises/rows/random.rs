@@ -10,12 +10,22 @@ const STEPS_TO_DRAIN: u32 = 100_000;
 
 #[test]
 fn nobody_waits_for_ever_no_guarantee_is_broken_and_no_exact_id_is_skipped() {
+    simulate(false);
+}
+
+#[test]
+fn the_same_holds_among_writers_that_take_the_lock_and_none_of_those_loses() {
+    simulate(true);
+}
+
+fn simulate(has_lockers: bool) {
     let seeds = std::env::var("FUZZ_SCALE").map_or(1, |text| text.parse().unwrap()) * 1000;
     let (mut commits, mut guarantees) = (0, 0);
     for seed in 0..seeds {
         let mut rng = Rng::with_seed(seed);
         let clients = (0..rng.usize(2..24)).map(|_| None).collect();
-        let mut run = Run { seed, rng, db: Database::with(0..=0), clients, increments: 0, guarantees: 0 };
+        let mut run =
+            Run { seed, rng, has_lockers, db: Database::with(0..=0), clients, increments: 0, guarantees: 0 };
         run.db.roll_back(0);
         (0..STEPS_OF_TRAFFIC).for_each(|_| run.step(true));
         let is_drained = (0..STEPS_TO_DRAIN).any(|_| {
@@ -43,6 +53,7 @@ fn nobody_waits_for_ever_no_guarantee_is_broken_and_no_exact_id_is_skipped() {
 struct Run {
     seed: u64,
     rng: Rng,
+    has_lockers: bool,
     db: Database,
     clients: Vec<Option<Transaction>>,
     /// How many have committed.
@@ -119,6 +130,17 @@ impl Run {
             35..45 => steps = vec![Step::Claim(tables[0]), Step::Claim(COUNTS), Step::CommitPages(keys[0])],
             _ => steps.push(Step::Commit),
         }
+        if self.has_lockers && rng.u8(..8) == 0 {
+            self.db.lock_database(writer);
+            let steps = vec![Step::CommitPages(keys[0]), Step::Claim(COUNTS)];
+            return Transaction {
+                asked: Step::Begin,
+                steps,
+                rows: Rows::default(),
+                is_guaranteed: false,
+                stalled_for: 0,
+            };
+        }
         steps.reverse();
         self.db.begin(writer, rng.u8(..200) == 0);
         Transaction { asked: Step::Begin, steps, rows: Rows::default(), is_guaranteed: false, stalled_for: 0 }
@@ -161,7 +183,7 @@ impl Run {
                 db.silent.insert(writer);
                 return Some(Transaction { stalled_for: self.rng.u32(..120), ..it });
             }
-            (Guaranteed, _) => it.is_guaranteed = true,
+            (Guaranteed | Locked, _) => it.is_guaranteed = true,
             (_, Step::Increment(key, _)) => it.rows = both(it.rows, db.increment(key)),
             (After(floor), Step::Insert(EVENTS, ..)) => it.rows = both(it.rows, insert_loose(EVENTS, floor)),
             (After(floor), Step::Insert(table, ..)) => it.rows = both(it.rows, insert(table, floor)),

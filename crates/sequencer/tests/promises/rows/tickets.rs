@@ -176,3 +176,16 @@ fn one_who_is_alone_waits_for_no_ticket() {
     assert_eq!([db.outcome(2), db.ticket(2, ORDERS, Certain, None)], [Granted; 2]);
     assert_eq!([1, 2].map(|writer| db.commit(writer, insert(ORDERS, 0))), [Waiting, Committed]);
 }
+
+#[test]
+fn a_change_of_the_schema_forgets_what_was_kept_by_root_page() {
+    let mut db = Database::with(1..=3);
+    assert_eq!(db.ticket(1, EVENTS, Loose, Some(1000)), After(0));
+    assert_eq!(
+        [db.ticket(1, ORDERS, InOrder, Some(1)), db.ticket(3, ORDERS, Certain, None)],
+        [After(0), Waiting]
+    );
+    assert_eq!(db.change_schema(2), Committed);
+    db.flush();
+    assert_eq!([db.outcome(3), db.ticket(2, EVENTS, Loose, Some(1))], [After(0); 2]);
+}

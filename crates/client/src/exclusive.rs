@@ -1,0 +1,108 @@
+//! The exclusive lock on the database. Its holder's commit meets no conflict.
+//!
+//! The owner enforces it, and says so when it grants it. It lasts for as long as this process's heartbeat reaches that
+//! owner. If it is lost, the commit is validated like any other.
+
+use pagefold_protocol::ProtocolVersion;
+use pagefold_protocol::transaction::{Answer, Loss, Position, Request, Standing};
+
+use crate::cache::{Head, Moment};
+use crate::{At, Connection, Error, Patience, Purpose};
+
+/// The nearest that a server before version 4 has to a lock.
+const ALONE: Standing = Standing { losses: 0, alone: true, tentative: false };
+
+impl Connection {
+    /// Waits for the lock, and takes a snapshot under it.
+    pub(crate) fn begin_locked(&mut self, patience: &mut dyn Patience) -> Result<(), Error> {
+        self.take_lock(None, patience)
+    }
+
+    /// Takes the lock for a transaction that has begun. It fails if what that has read has changed, or if anything has
+    /// and its snapshot can't move.
+    pub fn make_exclusive(&mut self, patience: &mut dyn Patience) -> Result<(), Error> {
+        if self.turn.is_exclusive() || self.read_only || self.stranded.is_some() {
+            return Ok(());
+        }
+        self.follow_fork()?;
+        let can_move = self.turn.can_move() && self.rows.is_none();
+        let position = Position {
+            snapshot: self.snapshot.version,
+            reads: if can_move { self.trail.reads().clone() } else { Default::default() },
+            ceiling: if can_move { self.view.shape().page_count } else { 0 },
+            losses: 0,
+        };
+        self.take_lock(Some(position), patience)
+    }
+
+    fn take_lock(&mut self, position: Option<Position>, patience: &mut dyn Patience) -> Result<(), Error> {
+        let is_running = position.is_some();
+        // During an upgrade the database can move between old and new servers at any time.
+        let result = loop {
+            let result = self.ask_for_lock(position.clone(), patience);
+            if result.is_ok() || !self.remote.is_before(ProtocolVersion::V4) {
+                break result;
+            }
+            let result = self.ask_to_be_alone(is_running, patience);
+            if result.is_err() || self.server_version() < ProtocolVersion::V4 {
+                break result;
+            }
+        };
+        match result {
+            Ok(()) => self.keep_exclusive(),
+            Err(_) => {
+                self.turn.note_request();
+                self.release_turn();
+                if !is_running {
+                    self.end();
+                }
+            }
+        }
+        result
+    }
+
+    fn ask_for_lock(&mut self, position: Option<Position>, patience: &mut dyn Patience) -> Result<(), Error> {
+        let (database, is_running) = (self.remote.database(), position.is_some());
+        let (seen, asked) = (self.process.cache.seen(database), Moment::now(database));
+        let (snapshot, epoch, changes, terms, first_pages) =
+            match self.await_turn(&Request::Lock { seen, position }, patience)? {
+                Answer::Locked { snapshot, epoch, changes, terms, first_pages } => {
+                    (snapshot, epoch, changes, terms, first_pages)
+                }
+                Answer::Lost(Loss::Stale(_)) => return Err(overtaken()),
+                Answer::Lost(_) => return Err(Error::no_turn()),
+                _ => return Err(Error::unexpected_answer()),
+            };
+        self.process.cache.advance(database, &changes);
+        self.process.cache.confirm(database, Head { snapshot, epoch, asked });
+        self.epoch = epoch;
+        if !is_running {
+            self.start(snapshot, Purpose::Exclusive, Some(ALONE), None);
+            self.learn_terms(terms);
+        } else if snapshot.version != self.snapshot.version {
+            self.adopt(snapshot);
+            self.stats.snapshot_moves += 1;
+        }
+        first_pages.into_iter().try_for_each(|(number, page)| self.receive_page(number, page).map(drop))
+    }
+
+    /// Asks an old server to keep other writers out. It usually does, but does not say.
+    fn ask_to_be_alone(&mut self, is_running: bool, patience: &mut dyn Patience) -> Result<(), Error> {
+        self.remote.keep_alive()?;
+        if !is_running {
+            return self.take_snapshot(At::Latest, Purpose::Exclusive, Some(ALONE), patience);
+        }
+        let seen = self.process.cache.seen(self.remote.database());
+        let request = Request::Begin { at: At::Latest, seen, standing: Some(ALONE), lookups: Vec::new() };
+        match self.await_turn(&request, patience)? {
+            Answer::Begun { snapshot, .. } if snapshot.version == self.snapshot.version => Ok(()),
+            Answer::Begun { .. } => Err(overtaken()),
+            Answer::Lost(_) => Err(Error::no_turn()),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+}
+
+fn overtaken() -> Error {
+    Error::Busy("another writer has committed since this one began".into())
+}

@@ -1,0 +1,93 @@
+//! Waiting for the holders of reservations.
+//!
+//! Validation grants those, and refuses whatever would break one. Here a writer that it has refused is put behind the
+//! holder. That wait is never passed over to end a deadlock, and it can't cause one, since a holder waits for nobody.
+
+use std::time::Instant;
+
+use pagefold_format::tree::Meter;
+use pagefold_protocol::rows::Rows;
+
+use super::writer::Wait;
+use super::{Scheduler, WriterId};
+use crate::validation::Reach;
+
+/// Each request for a guarantee is compared with all commits that wait. This limits that work.
+const MOST_PARTS: usize = 8192;
+
+/// Who has a reservation, as far as the scheduler has been told, and the commits that wait for one to end.
+#[derive(Default)]
+pub struct Reserved {
+    holders: usize,
+    waiting: Vec<(WriterId, Reach)>,
+}
+
+impl Reserved {
+    pub fn is_empty(&self) -> bool {
+        self.holders == 0
+    }
+}
+
+/// Whose turn it is, when a writer asks for a guarantee.
+pub enum Prospect {
+    /// Its own.
+    Clear,
+    /// This writer's.
+    Behind(WriterId),
+    /// That of one who wants the whole database. The writer should ask for the lock, and so join the same line.
+    Refused,
+}
+
+impl Scheduler {
+    /// Whether it would be fair to give a guarantee now.
+    pub fn prospect_of_guarantee(
+        &self,
+        id: WriterId,
+        reach: impl FnOnce() -> Option<Reach>,
+        now: Instant,
+    ) -> Prospect {
+        // Guarantees need not pass the door, so a stream of them could keep it shut.
+        if self.sole.is_some() || self.is_door_overdue(now) {
+            return Prospect::Refused;
+        }
+        // A commit that waits goes first, or a stream of guarantees would keep it out for ever.
+        let waiting = &self.reserved.waiting;
+        let Some(reach) = (!waiting.is_empty()).then(reach).flatten() else { return Prospect::Clear };
+        let meter = &mut { Meter::RANGES };
+        let first = waiting.iter().find(|(other, theirs)| *other != id && theirs.disturbs(&reach, meter));
+        first.map_or(Prospect::Clear, |(other, _)| Prospect::Behind(*other))
+    }
+
+    /// Has a request for a guarantee wait for another writer, unless that would be a deadlock.
+    pub fn queue_guarantee(&mut self, id: WriterId, other: WriterId, now: Instant) -> bool {
+        self.follow(id, other, Wait::Reservation, now)
+    }
+
+    /// Has a commit wait for the holder of a reservation that it might break.
+    pub fn queue_commit(&mut self, id: WriterId, rows: &Rows, holder: WriterId, now: Instant) {
+        self.end_reservation(id, now);
+        let parts: usize = self.reserved.waiting.iter().map(|(_, reach)| reach.parts()).sum();
+        let reach = if parts < MOST_PARTS { Reach::of_commit(rows) } else { Reach::unbounded() };
+        self.reserved.waiting.push((id, reach));
+        self.wait_behind(id, holder, Wait::Reservation, now);
+    }
+
+    /// A writer has been granted a reservation. Its turn now lasts until it is told to end.
+    pub fn note_reservation(&mut self, id: WriterId, now: Instant) {
+        let was_reserved = std::mem::replace(&mut self.writer(id, 0, now).is_reserved, true);
+        self.reserved.holders += usize::from(!was_reserved);
+    }
+
+    /// Those whom it takes to have a reservation.
+    pub fn reserved_writers(&self) -> Vec<WriterId> {
+        self.find(|_, writer| writer.is_reserved)
+    }
+
+    pub(super) fn end_reservation(&mut self, id: WriterId, now: Instant) {
+        self.reserved.waiting.retain(|(waiter, _)| *waiter != id);
+        if self.writers.get_mut(&id).is_some_and(|writer| std::mem::take(&mut writer.is_reserved)) {
+            self.reserved.holders -= 1;
+            self.wake_followers(id, |wait| wait == Wait::Reservation, now);
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! Rule 11: promises that a transaction's commit will meet no conflict.
+//!
+//! A *reservation* is either the exclusive lock on the database, or a *guarantee*: enforced predicate locks on what one
+//! statement will read. It is granted only if its holder could commit now, and from then on every commit that might
+//! change that is refused. Who is let ask, and whether a refused commit waits, is the scheduler's business.
+//!
+//! A reservation ends with its holder's transaction, or when its holder falls silent. Nothing else ends it.
+
+use std::time::{Duration, Instant};
+
+use pagefold_format::tree::Meter;
+use pagefold_protocol::rows::{Floor, Rows};
+
+use super::{Reach, Rejection, WriterId};
+
+/// A holder's process is heard from ten times a second. This is long enough for TCP to resend a packet three times.
+pub const RESERVATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// Timeouts are looked at every second. After a longer gap than this, it is the owner that has not been listening.
+const LONGEST_GAP: Duration = Duration::from_millis(1500);
+
+/// Each commit is compared with all guarantees that are out. These limit that work.
+const MOST_AT_ONCE: usize = 512;
+const MOST_PARTS: usize = 8192;
+
+/// What a reservation keeps as it is.
+#[derive(Debug)]
+pub enum Scope {
+    Database,
+    Statement(Reach),
+}
+
+#[derive(Debug)]
+struct Reservation {
+    holder: WriterId,
+    scope: Scope,
+    heard: Instant,
+}
+
+/// The reservations that are out: one lock, or any number of guarantees that can't disturb each other.
+#[derive(Default)]
+pub struct Reservations {
+    granted: Vec<Reservation>,
+    /// How many callers have asked that no more be granted.
+    suspensions: usize,
+    last_expiry: Option<Instant>,
+}
+
+impl Scope {
+    /// Yes, too, if the meter runs out.
+    fn excludes(&self, other: &Self, meter: &mut Meter) -> bool {
+        match (self, other) {
+            (Self::Statement(one), Self::Statement(other)) => {
+                one.disturbs(other, meter) || other.disturbs(one, meter)
+            }
+            _ => true,
+        }
+    }
+
+    fn reach(&self) -> Option<&Reach> {
+        if let Self::Statement(reach) = self { Some(reach) } else { None }
+    }
+}
+
+impl Reservations {
+    pub fn is_empty(&self) -> bool {
+        self.granted.is_empty()
+    }
+
+    pub fn is_held_by(&self, writer: WriterId) -> bool {
+        self.granted.iter().any(|it| it.holder == writer)
+    }
+
+    pub fn holders(&self) -> impl Iterator<Item = WriterId> {
+        self.granted.iter().map(|it| it.holder)
+    }
+
+    /// What the holders of guarantees count on for their ids.
+    pub(super) fn floors(&self) -> impl Iterator<Item = &Floor> {
+        self.reaches().flat_map(Reach::floors)
+    }
+
+    /// Whether a reservation could be granted beside those that are out.
+    pub(super) fn check_request(&self, writer: WriterId, scope: &Scope) -> Result<(), Rejection> {
+        if self.suspensions > 0 {
+            return Err(Rejection::Suspended);
+        }
+        let parts: usize = self.reaches().map(Reach::parts).sum();
+        if self.granted.len() >= MOST_AT_ONCE || parts >= MOST_PARTS || self.is_held_by(writer) {
+            return Err(Rejection::Unreservable);
+        }
+        let meter = &mut { Meter::RANGES };
+        refuse_for(self.granted.iter().find(|it| it.scope.excludes(scope, meter)))
+    }
+
+    /// Grants what has just been checked.
+    pub(super) fn grant(&mut self, holder: WriterId, scope: Scope, now: Instant) {
+        self.granted.push(Reservation { holder, scope, heard: now });
+    }
+
+    /// Whether a commit leaves every other writer's reservation whole. One with no changes to rows writes pages.
+    pub(super) fn check_commit(&self, writer: WriterId, rows: &Rows) -> Result<(), Rejection> {
+        let mut others = self.granted.iter().filter(|it| it.holder != writer).peekable();
+        // What a holder has foretold was compared with each of the others when the later of the two was granted.
+        let foretells = |own: &Reservation| own.scope.reach().is_some_and(|reach| reach.includes(rows));
+        if others.peek().is_none() || self.granted.iter().any(|it| it.holder == writer && foretells(it)) {
+            return Ok(());
+        }
+        let (commit, meter) = (Reach::of_commit(rows), &mut { Meter::RANGES });
+        refuse_for(others.find(|it| it.scope.reach().is_none_or(|theirs| commit.disturbs(theirs, meter))))
+    }
+
+    pub fn release(&mut self, writer: WriterId) {
+        self.granted.retain(|it| it.holder != writer);
+    }
+
+    /// A writer has been heard from.
+    pub fn renew(&mut self, writer: WriterId, now: Instant) {
+        self.granted.iter_mut().filter(|it| it.holder == writer).for_each(|it| it.heard = now);
+    }
+
+    /// Ends the reservations of those who have been silent for longer than `timeout`, and returns who they are.
+    pub fn expire(&mut self, timeout: Duration, now: Instant) -> Vec<WriterId> {
+        if self.last_expiry.replace(now).is_some_and(|last| now > last + LONGEST_GAP) {
+            self.granted.iter_mut().for_each(|it| it.heard = now);
+        }
+        self.granted.extract_if(.., |it| now > it.heard + timeout).map(|it| it.holder).collect()
+    }
+
+    /// Grants none until there has been a [`Reservations::resume`] for each call of this.
+    pub fn suspend(&mut self) {
+        self.suspensions += 1;
+    }
+
+    pub fn resume(&mut self) {
+        self.suspensions = self.suspensions.checked_sub(1).expect("granting was suspended");
+    }
+
+    /// Panics unless every holder could commit whatever the others do.
+    pub(super) fn check_invariants(&self) {
+        for (place, one) in self.granted.iter().enumerate() {
+            for other in &self.granted[..place] {
+                assert_ne!(one.holder, other.holder, "a writer has two reservations");
+                let clash = one.scope.excludes(&other.scope, &mut { Meter::UNLIMITED });
+                assert!(!clash, "{one:?} was granted beside {other:?}");
+            }
+        }
+    }
+
+    fn reaches(&self) -> impl Iterator<Item = &Reach> {
+        self.granted.iter().filter_map(|it| it.scope.reach())
+    }
+}
+
+fn refuse_for(obstacle: Option<&Reservation>) -> Result<(), Rejection> {
+    obstacle.map_or(Ok(()), |it| Err(Rejection::Reserved(it.holder)))
+}

@@ -1,0 +1,77 @@
+//! The exclusive lock: once a statement has handed out a row, no other writer and no planned stop can lose it.
+
+use std::thread;
+use std::time::Duration;
+
+use pagefold_tests::{Pagefold, Sql, is_busy};
+use rusqlite::Connection;
+use rustix::process::Signal;
+
+/// Longer than an owner lets the holder of a reservation be silent.
+const LONG_SILENCE: Duration = Duration::from_secs(4);
+
+fn shop() -> Pagefold {
+    let pagefold = Pagefold::serve();
+    pagefold.open("db").run("CREATE TABLE bookings(id INTEGER PRIMARY KEY, guest)");
+    pagefold
+}
+
+/// Books two guests, does something while the first id is out, and ignores how the statement ends. Returns that id.
+fn book(db: &Connection, meanwhile: impl FnOnce()) -> i64 {
+    let mut insert = db.prepare("INSERT INTO bookings(guest) VALUES ('Ann'), ('Cy') RETURNING id").unwrap();
+    let mut rows = insert.query([]).unwrap();
+    let id = rows.next().unwrap().unwrap().get(0).unwrap();
+    meanwhile();
+    id
+}
+
+fn guest(pagefold: &Pagefold, id: i64) -> String {
+    pagefold.open("db").text(&format!("SELECT guest FROM bookings WHERE id = {id}"))
+}
+
+fn book_bob(db: &Connection, timeout: Duration) -> rusqlite::Result<()> {
+    db.busy_timeout(timeout).unwrap();
+    db.execute_batch("INSERT INTO bookings(guest) VALUES ('Bob')")
+}
+
+#[test]
+fn a_row_that_is_out_survives_an_application_that_thinks_for_long() {
+    let pagefold = shop();
+    let rival = pagefold.open("db");
+    let id = book(&pagefold.open("db"), || assert!(is_busy(&book_bob(&rival, LONG_SILENCE).unwrap_err())));
+    assert_eq!(guest(&pagefold, id), "Ann");
+}
+
+#[test]
+fn a_lock_that_is_granted_while_the_busy_handler_sleeps_is_noticed_and_kept() {
+    let pagefold = shop();
+    let (first, mut db, rival) = (pagefold.open("db"), pagefold.open("db"), pagefold.open("db"));
+    db.busy_handler(Some(|calls| {
+        assert_eq!(calls, 0, "the answer had come");
+        thread::sleep(2 * LONG_SILENCE);
+        true
+    }))
+    .unwrap();
+    let id = thread::scope(|scope| {
+        let mut waiter = None;
+        book(&first, || {
+            waiter = Some(scope.spawn(move || book(&db, || ())));
+            thread::sleep(Duration::from_secs(1));
+        });
+        assert!(is_busy(&book_bob(&rival, LONG_SILENCE).unwrap_err()));
+        waiter.unwrap().join().unwrap()
+    });
+    assert_eq!((id, guest(&pagefold, id)), (3, "Ann".into()));
+}
+
+#[test]
+fn a_server_that_is_told_to_stop_waits_for_a_row_that_is_out() {
+    let mut pagefold = shop();
+    let id = book(&pagefold.open("db"), || {
+        pagefold.signal(Signal::TERM);
+        thread::sleep(Duration::from_secs(1));
+    });
+    pagefold.stop();
+    pagefold.start();
+    assert_eq!(guest(&pagefold, id), "Ann");
+}
