@@ -219,7 +219,11 @@ impl Owner {
             Request::Guarantee(terms) => self.guarantee(caller, limits, terms, reply),
             Request::Lock { seen, position } => self.lock(caller, limits, seen, position, reply),
             Request::Resolve { id, snapshot, epoch } => self.resolve(id, snapshot, epoch, reply),
-            Request::Renew => self.state.lock().sequencer.renew(caller.into(), now()),
+            Request::Renew => {
+                // Or an owner that hears only from the lock's holder would seem to be cut off, and be asked to leave.
+                self.lease.note_use();
+                self.state.lock().sequencer.renew(caller.into(), now());
+            }
             Request::Report(counts) => self.state.lock().validation.statements.add(&counts),
             Request::GiveUp => {
                 let mut state = self.state.lock();
