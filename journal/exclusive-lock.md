@@ -1,0 +1,58 @@
+# The exclusive lock, and reservations
+
+## The problem
+
+`INSERT … RETURNING id` outside a transaction hands out its id, and commits later, as it is reset. Most drivers ignore what a reset
+returns. So such a statement must not meet a conflict. In 9bf803e it asked to be *alone*, or for a guarantee. A review then lost its
+row in three ways that needed no fault:
+
+| what happened | why |
+| --- | --- |
+| A migration ran for five minutes. For the next five, racing inserts lost their rows. | Being alone has an allowance. Once that had run out, the owner let the writer in as an ordinary one, and sent the same answer. |
+| `pagefold move`, SIGTERM or rebalancing. | The owner left after 20 ms without a commit, and the next knew nothing of the promise. |
+| A busy handler that really sleeps. | The client called it in a loop and did not read its socket. The turn was granted, lapsed for want of a heartbeat, and was then taken for good. |
+
+They have one cause. A promise was kept by the scheduler, which is meant to be free to forget anything, and the client inferred the
+promise from an answer that did not state it. Loose ids had the same flaw: only a counter in the scheduler kept them unique, so
+validation would have let one ticket commit twice.
+
+## The rule
+
+A **reservation** is the exclusive lock or a guarantee. It lives in validation (`validation/reservations.rs`, rule 11), which refuses
+every commit that might break one. The scheduler decides only who asks next, and has a refused commit wait. The tests in
+`tests/promises/rows/validation.rs` use no scheduler at all.
+
+- It is granted by an answer that means nothing else: `Locked` or `Guaranteed`. `Standing::alone` stays as advice for large writers.
+- The heartbeat starts *before* the request is sent, so it does not matter when the application's thread reads the answer.
+- It ends with its transaction, with its socket, or after 3 s of silence. A gap in the owner's own ticks does not count as silence.
+- Its holder never waits for another writer, and `GiveUp` can't withdraw its commit. So it is in no deadlock.
+- Nothing is written to the store for it.
+
+## Options
+
+None of these was chosen by measuring speed. They differ in what they promise.
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| How does the client know? | A request and an answer of their own. | A flag in `Begun`. A released message never changes, and a client that forgets to look at a flag is back where we began. |
+| A time limit? | None. | Five minutes, as before. Any limit is a silent loss for somebody. The price is that a write token can keep its own database's writers out, as on a local file. It could also delete every row. |
+| How long a silence? | 3 s. | 500 ms, as before. TCP first resends after 200 ms and then doubles, so two lost packets were enough to lose a row. |
+| A planned move? | Stop granting, and wait up to 5 s. Then give the move up, unless the server is stopping. | Handing reservations to the next owner. They are tied to a socket, so each needs a token, a stored record, and a time in which the new owner lets nobody commit. |
+| Which loose ids are free? | Remember the tickets that are *open*, and close each as it is used. | Remember the ids that are *used*, as before. That list is bounded by merging old runs, which would swallow a slow guaranteed ticket once every commit added to it. |
+| What about root pages? | Forget loose ids and lines of tickets at each commit that changes page 1. Keep loose ids by root *and* sequence name. | Forgetting alone. A statement that was planned before the change can ask just after it, and would plant the old table's ids again. |
+
+**Fairness.** Requests for the lock stand in the line at the door with all other writers, in order. That alone was not enough. A
+request waits for those inside for 3 s at most, counted from its arrival, so in a long line each would be granted the instant that
+the one before ended, ahead of a commit that had just been woken. Such commits now go first.
+
+**The wait loop.** Each call of the busy handler is followed by a look at the socket. While the handler's own sleeps account for the
+time, that look does not block, since a blocking read takes 40 ms and would stretch the application's timeout.
+
+## What is still open
+
+- **A reservation does not survive a failover,** nor a server that stops more than 5 s after it began to wait. The commit is validated
+  by the next owner, and a loose ticket from the old one is refused.
+- Against a server of version 3 the client asks to be alone, as before, with the old risks.
+- A holder's commit can still be refused for a reason that is no conflict: the size limit, or a log that has filled up since the
+  reservation was granted. What is already so at the request is refused there.
+- The counts of waits and conflicts in `pagefold hot` are still kept by root page across a change of the schema. They decide nothing.
