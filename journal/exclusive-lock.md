@@ -48,6 +48,19 @@ the one before ended, ahead of a commit that had just been woken. Such commits n
 **The wait loop.** Each call of the busy handler is followed by a look at the socket. While the handler's own sleeps account for the
 time, that look does not block, since a blocking read takes 40 ms and would stretch the application's timeout.
 
+## `writers=one`
+
+It is the same lock, taken by every write. Three things had to be decided.
+
+- **A plain `BEGIN` that has read** asks for the lock with its read set, and its snapshot moves to the newest version if no page of that
+  has changed. SQLite must then not notice that the file has grown, which takes a padded view. Padding every such transaction was
+  rejected: `integrity_check` and a backup fail in a padded view, which would be worse than a local file for a program that is alone.
+  So it is padded only among other writers, and an exact view moves only to a version of the same shape.
+- **A holder that has lost the lock** sends `CommitLocked`, which fails unless it directly follows its snapshot. Validating it as usual
+  would be serializable, but a program that uses the lock as a mutex would never hear that another had been inside. A statement that
+  can't report a failure is validated as usual, since that saves it more often.
+- **No rows and no tickets.** A holder has nobody to conflict with, so it commits pages, and SQLite picks its ids.
+
 ## What is still open
 
 - **A reservation does not survive a failover,** nor a server that stops more than 5 s after it began to wait. The commit is validated

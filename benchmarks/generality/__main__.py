@@ -47,7 +47,8 @@ def count(application, programs, folder):
         (file.parent / "filled").touch()
     pagefold("import", file, application)
     extension = str(programs / "libpagefold.so")
-    run(application, "use", file, PAGEFOLD_EXTENSION=extension, PAGEFOLD_FILES=f"{file.name}={application}")
+    run(application, "use", file, PAGEFOLD_EXTENSION=extension, PAGEFOLD_FILES=f"{file.name}={application}",
+        PAGEFOLD_WRITERS="many")
     report = json.loads(pagefold("hot", application, "--statements", "--json"))
     report["page_commits"] -= 1  # The import.
     return report

@@ -58,7 +58,7 @@ def run_file(file):
     command = [file.parents[1] / "testfixture", HERE / "through_pagefold.tcl", file]
     log = WORK / "tcl" / f"{file.stem}.log"
     with tempfile.TemporaryDirectory(dir=WORK) as folder, open(log, "w") as out:
-        environment = os.environ | {"PAGEFOLD_FILES": f"*={prefix}*"}
+        environment = os.environ | {"PAGEFOLD_FILES": f"*={prefix}*", "PAGEFOLD_WRITERS": "many"}
         ended = subprocess.run(
             ["timeout", "600", *command], cwd=folder, env=environment, stdout=out, stderr=out
         )

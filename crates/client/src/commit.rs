@@ -5,6 +5,7 @@
 
 use pagefold_format::btree::Node;
 use pagefold_format::{CommitId, Delta, PageNo, PageSet};
+use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::{
     Answer, BATCH_BYTES, BATCH_PAGES, Batch, Changes, Commit, Fetched, Request,
@@ -179,6 +180,9 @@ impl Connection {
         };
         let Rows { ranges, floors, changes } = &plan.rows;
         let request = match ranges.is_empty() && floors.is_empty() && changes.is_empty() {
+            _ if self.turn.insists_on_lock && !self.remote.is_before(ProtocolVersion::V4) => {
+                Request::CommitLocked(commit, plan.rows.clone())
+            }
             true => Request::Commit(commit),
             false => Request::CommitRows(commit, plan.rows.clone()),
         };

@@ -21,7 +21,7 @@ use crate::stranded::Stranded;
 use crate::trail::Trail;
 use crate::turn::Turn;
 use crate::view::View;
-use crate::{At, Client, Error, Purpose, Stats};
+use crate::{At, Client, Error, Purpose, Stats, Writers};
 
 /// What to open.
 #[derive(Clone, Debug)]
@@ -47,6 +47,7 @@ pub struct Connection {
     /// Whether its name may have been dropped before it was opened, which its first snapshot will tell.
     pub(crate) is_unproven: bool,
     pub(crate) staleness: Duration,
+    pub(crate) writers: Writers,
     /// What the open transaction is for.
     pub(crate) purpose: Option<Purpose>,
     /// The version that it reads.
@@ -117,6 +118,7 @@ impl Connection {
             fixed,
             is_unproven: false,
             staleness: Duration::ZERO,
+            writers: Writers::Many,
             purpose: None,
             snapshot,
             epoch: Epoch::default(),

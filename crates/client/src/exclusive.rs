@@ -1,7 +1,9 @@
 //! The exclusive lock on the database. Its holder's commit meets no conflict.
 //!
 //! The owner enforces it, and says so when it grants it. It lasts for as long as this process's heartbeat reaches that
-//! owner. If it is lost, the commit is validated like any other.
+//! owner. If it is lost, the commit is validated like any other, unless the transaction has insisted on the lock.
+
+use std::str::FromStr;
 
 use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::transaction::{Answer, Loss, Position, Request, Standing};
@@ -12,7 +14,46 @@ use crate::{At, Connection, Error, Patience, Purpose};
 /// The nearest that a server before version 4 has to a lock.
 const ALONE: Standing = Standing { losses: 0, alone: true, tentative: false };
 
+/// How many connections may write a database beside this one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Writers {
+    /// Any number. A transaction may lose a conflict as it commits.
+    #[default]
+    Many,
+    /// None, as on a local file. A transaction takes the lock before it writes.
+    One,
+}
+
+impl FromStr for Writers {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        match text {
+            "many" => Ok(Self::Many),
+            "one" => Ok(Self::One),
+            _ => Err(Error::Invalid(format!("writers= and PAGEFOLD_WRITERS take one or many, not {text:?}"))),
+        }
+    }
+}
+
 impl Connection {
+    /// Chooses that, before the first transaction. With [`Writers::One`], one that is sure to write begins under the
+    /// lock, and any other has to call [`Connection::make_exclusive`] before it does.
+    pub fn set_writers(&mut self, writers: Writers) {
+        self.writers = writers;
+        self.last_terms.take_if(|_| writers == Writers::One);
+    }
+
+    /// What has been chosen.
+    pub fn writers(&self) -> Writers {
+        self.writers
+    }
+
+    /// Has the transaction fail if it loses the lock to another writer, even one that changes nothing that it has read.
+    pub fn insist_on_lock(&mut self) {
+        self.turn.insists_on_lock = true;
+    }
+
     /// Waits for the lock, and takes a snapshot under it.
     pub(crate) fn begin_locked(&mut self, patience: &mut dyn Patience) -> Result<(), Error> {
         self.take_lock(None, patience)
@@ -25,7 +66,10 @@ impl Connection {
             return Ok(());
         }
         self.follow_fork()?;
-        let can_move = self.turn.can_move() && self.rows.is_none();
+        // A view that is not padded fits another version only if that has the same length, and neither has a free list.
+        let may_fit =
+            self.writers == Writers::One && self.view.is_exact() && self.view.shape().free_count == 0;
+        let can_move = (self.turn.can_move() || may_fit && !self.turn.is_writing) && self.rows.is_none();
         let position = Position {
             snapshot: self.snapshot.version,
             reads: if can_move { self.trail.reads().clone() } else { Default::default() },
@@ -80,6 +124,9 @@ impl Connection {
             self.start(snapshot, Purpose::Exclusive, Some(ALONE), None);
             self.learn_terms(terms);
         } else if snapshot.version != self.snapshot.version {
+            if self.view.is_exact() && snapshot.shape != self.view.shape() {
+                return Err(overtaken());
+            }
             self.adopt(snapshot);
             self.stats.snapshot_moves += 1;
         }

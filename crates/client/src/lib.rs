@@ -42,6 +42,7 @@ pub use admin::Admin;
 pub use client::Client;
 pub use connection::{Connection, Target};
 pub use error::Error;
+pub use exclusive::Writers;
 pub use foresight::Statements;
 pub use habits::Purpose;
 pub use inspector::Inspector;

@@ -15,7 +15,7 @@ use crate::rows::{Opening, RowTransaction};
 use crate::stranded::Stranded;
 use crate::turn::Turn;
 use crate::view::View;
-use crate::{At, Connection, Error, Patience, Purpose};
+use crate::{At, Connection, Error, Patience, Purpose, Writers};
 
 impl Connection {
     /// Lets a reader take a snapshot that is up to this old, and so make no round trip. It still sees every
@@ -33,7 +33,7 @@ impl Connection {
             self.purpose = Some(Purpose::Read);
             return Ok(());
         }
-        let standing = self.streak.begin(purpose, &self.process.habits).filter(|_| !self.read_only);
+        let (purpose, standing) = self.standing_for(purpose);
         if standing.is_none()
             && !self.staleness.is_zero()
             && !self.is_unproven
@@ -44,8 +44,9 @@ impl Connection {
             return Ok(());
         }
         let is_locking = purpose == Purpose::Exclusive && standing.is_some();
+        let may_use_rows = self.writers == Writers::Many && !is_locking;
         let seen = self.process.cache.seen(self.remote.database());
-        if let Some((standing, seen)) = standing.zip(seen).filter(|_| !self.is_unproven && !is_locking)
+        if let Some((standing, seen)) = standing.zip(seen).filter(|_| !self.is_unproven && may_use_rows)
             && self.server_version() >= ProtocolVersion::V3
         {
             let begun = self.begin_writing(purpose, standing, seen, opening, patience);
@@ -69,11 +70,29 @@ impl Connection {
         }
         self.is_unproven = false;
         // A connection's first request can't ask for rows. Among other writers, those are worth a second one.
-        if was_new && self.turn.recent().is_some() && self.server_version() >= ProtocolVersion::V3 {
+        if was_new
+            && may_use_rows
+            && self.turn.recent().is_some()
+            && self.server_version() >= ProtocolVersion::V3
+        {
             self.purpose = None;
             return self.begin(purpose, patience);
         }
         Ok(())
+    }
+
+    /// What a transaction is to begin as, and what it tells the owner unless it begins as a reader.
+    fn standing_for(&mut self, purpose: Purpose) -> (Purpose, Option<Standing>) {
+        let (purpose, standing) = match (self.writers, purpose) {
+            (Writers::Many, _) => (purpose, self.streak.begin(purpose, &self.process.habits)),
+            (Writers::One, Purpose::Read) => (purpose, None),
+            // It waits for nobody, and among other writers is shown a view that can move when it takes the lock.
+            (Writers::One, Purpose::Unsure { .. }) => {
+                (purpose, Some(Standing { tentative: true, ..Standing::default() }))
+            }
+            (Writers::One, _) => (Purpose::Exclusive, Some(Standing::default())),
+        };
+        (purpose, standing.filter(|_| !self.read_only))
     }
 
     /// Drops the buffered writes and the snapshot.
@@ -245,7 +264,7 @@ impl Connection {
 
     /// Notes what the owner tells writers about rows, for the next transaction's sake.
     pub(crate) fn learn_terms(&mut self, terms: Option<Terms>) {
-        if std::mem::replace(&mut self.last_terms, terms) != terms {
+        if self.writers == Writers::Many && std::mem::replace(&mut self.last_terms, terms) != terms {
             self.process.known_terms.set(self.remote.database(), terms);
         }
     }

@@ -56,6 +56,7 @@ pub struct Turn {
     is_tentative: bool,
     /// The tree in which it lost.
     blamed: Option<PageNo>,
+    pub insists_on_lock: bool,
     pub is_writing: bool,
     pub is_large: bool,
     pub has_lost: bool,

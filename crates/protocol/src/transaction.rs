@@ -119,6 +119,8 @@ pub enum Request {
         /// Present if the transaction has begun already. Otherwise it begins once it has the lock.
         position: Option<Position>,
     },
+    /// As [`Request::CommitRows`], for a transaction that must fail if it has lost the lock and another has committed.
+    CommitLocked(Commit, Rows),
 }
 
 impl Request {

@@ -153,9 +153,13 @@ pub fn needed_to_transact(request: &transaction::Request) -> Access {
         Begin { .. } | Claim(..) | Stage(_) | Commit(_) | Resolve { .. } | Renew | GiveUp | End { .. } => {
             Access::Write
         }
-        BeginWriting { .. } | Acquire(_) | CommitRows(..) | Guarantee(_) | Report(_) | Lock { .. } => {
-            Access::Write
-        }
+        BeginWriting { .. }
+        | Acquire(_)
+        | CommitRows(..)
+        | Guarantee(_)
+        | Report(_)
+        | Lock { .. }
+        | CommitLocked(..) => Access::Write,
     }
 }
 

@@ -15,7 +15,7 @@ use std::ffi::c_int;
 use std::process;
 use std::time::{Duration, Instant};
 
-use pagefold_client::{Connection, Error, Purpose};
+use pagefold_client::{Connection, Error, Purpose, Writers};
 use pagefold_format::header::{self, Header};
 
 use crate::abort::{Abort, CHECK_EVERY_READ, Recovery, forget_savepoints, may_be_flushing};
@@ -200,7 +200,9 @@ impl Database {
             self.abort.end_emptied(&host)?;
             self.listen_for_pragmas(&host);
             if !self.connection.is_read_only() {
-                let is_retry = std::mem::take(&mut self.wants_exclusive) && purpose::needs_exclusive(&host);
+                let is_retry = std::mem::take(&mut self.wants_exclusive)
+                    && (purpose::needs_exclusive(&host)
+                        || purpose::asks_for_lock(&host, self.connection.writers()));
                 purpose = if is_retry { Purpose::Exclusive } else { purpose::guess(&host) };
             }
             self.cache_is_suspect |= self.cookie.begin(|| User::of(&host));
@@ -255,8 +257,17 @@ impl Database {
 
     fn begin_write(&mut self) -> Result<(), Error> {
         self.abort.reason().cloned().map_or(Ok(()), Err)?;
-        if self.host.as_ref().is_some_and(purpose::needs_exclusive) {
+        let (host, writers) = (self.host.as_ref(), self.connection.writers());
+        let needs_lock = host.is_some_and(purpose::needs_exclusive);
+        if needs_lock
+            || writers == Writers::One
+            || host.is_some_and(|host| purpose::asks_for_lock(host, writers))
+        {
             self.connection.make_exclusive(&mut self.waiter).inspect_err(|_| self.wants_exclusive = true)?;
+            // One that could not report a failure is better saved without the lock, if it can be.
+            if !needs_lock {
+                self.connection.insist_on_lock();
+            }
         }
         self.connection.begin_write()?;
         self.writer = process::id();

@@ -1,10 +1,11 @@
 //! From a file name and its URI parameters to an open database.
 
+use std::env;
 use std::ffi::{CStr, c_int};
 use std::path::Path;
 use std::time::Duration;
 
-use pagefold_client::{At, Client, Connection, Error, Settings, Target};
+use pagefold_client::{At, Client, Connection, Error, Settings, Target, Writers};
 use pagefold_format::{Timestamp, Version};
 
 use crate::database::Database;
@@ -38,16 +39,25 @@ pub fn stays_local(name: &str, parameters: &dyn Parameters, files: Option<&Files
     Ok(true)
 }
 
-/// Opens the Pagefold database `name`.
-pub fn database(name: &str, parameters: &dyn Parameters, flags: c_int) -> Result<Database, Failure> {
+/// Opens the Pagefold database `name`, with the `usual` writers unless the URI or the environment chooses.
+pub fn database(
+    name: &str,
+    parameters: &dyn Parameters,
+    flags: c_int,
+    usual: Writers,
+) -> Result<Database, Failure> {
     let open = || {
         let target = target(name, parameters, flags)?;
         let mut settings = Settings::from_env()?;
         settings.url = parameters.text(c"url").unwrap_or(settings.url);
         settings.token = parameters.text(c"token").or(settings.token);
         let staleness = staleness(parameters)?;
+        let from_environment = || env::var("PAGEFOLD_WRITERS").ok().filter(|text| !text.is_empty());
+        let writers =
+            parameters.text(c"writers").or_else(from_environment).map_or(Ok(usual), |text| text.parse())?;
         let mut connection = Connection::open_lazily(Client::shared(settings)?, target)?;
         connection.accept_staleness(staleness);
+        connection.set_writers(writers);
         Ok(Database::new(connection))
     };
     open().map_err(|error| {

@@ -3,7 +3,7 @@
 //! SQLite tells a file that it will write only after reading from it. The scheduler wants to know
 //! sooner. A wrong guess costs a wait or a conflict, and never a right answer.
 
-use pagefold_client::Purpose;
+use pagefold_client::{Purpose, Writers};
 
 use crate::host::{Host, Statement};
 use crate::sql;
@@ -48,6 +48,12 @@ pub fn needs_exclusive(host: &Host) -> bool {
         && (host.is_between_statements() || host.running().any(Statement::answers_before_it_ends))
 }
 
+/// Whether the application has asked for the lock, for a transaction that is about to write.
+pub fn asks_for_lock(host: &Host, writers: Writers) -> bool {
+    let is_begin_exclusive = |it: Statement<'_>| it.sql().and_then(of_writer) == Some(Purpose::Exclusive);
+    host.running().any(|it| it.writes() && (writers == Writers::One || is_begin_exclusive(it)))
+}
+
 /// Whether a transaction that is writing this file is now doing so in bulk.
 pub fn is_bulk(host: &Host) -> bool {
     let mut running = host.running().peekable();
@@ -67,7 +73,12 @@ fn of_writer(text: &[u8]) -> Option<Purpose> {
     let mut tokens = sql::tokens(text);
     let verb = tokens.next()?;
     if !is_bulk_verb(verb) {
-        return sql::is_any(verb, &["begin"]).then_some(Purpose::Write);
+        let is_exclusive = tokens.next().is_some_and(|kind| sql::is_any(kind, &["exclusive"]));
+        return sql::is_any(verb, &["begin"]).then_some(if is_exclusive {
+            Purpose::Exclusive
+        } else {
+            Purpose::Write
+        });
     }
     // Applications run `CREATE … IF NOT EXISTS` whenever they start, and it must not hold up others
     // each time. `CREATE TEMP` and `VACUUM INTO` write elsewhere. If one of these does write here
@@ -86,6 +97,7 @@ mod tests {
         assert_eq!(of("/* step 4 */ create index i on t(a)"), Some(Purpose::Bulk));
         assert_eq!(of("VACUUM;"), Some(Purpose::Bulk));
         assert_eq!(of("BEGIN IMMEDIATE"), Some(Purpose::Write));
+        assert_eq!(of("begin exclusive transaction"), Some(Purpose::Exclusive));
         assert_eq!(of("INSERT INTO created VALUES (1)"), None);
         for text in
             ["CREATE UNIQUE INDEX IF NOT EXISTS i ON t(a)", "VACUUM main INTO 'x'", "CREATE TEMP TABLE t(a)"]

@@ -6,6 +6,8 @@ use std::ptr;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use pagefold_client::Writers;
+
 use crate::api::{Api, optional};
 use crate::failure::Failure;
 use crate::ffi::{self, Vfs};
@@ -142,7 +144,9 @@ unsafe extern "C" fn open(
                 if open::stays_local(&name, &uri, files)? {
                     return open_locally();
                 }
-                let database = open::database(&unalias(&name), &uri, flags)?;
+                // Nobody has taught a program that comes in through `PAGEFOLD_FILES` to retry.
+                let writers = if files.is_some() { Writers::One } else { Writers::Many };
+                let database = open::database(&unalias(&name), &uri, flags, writers)?;
                 if database.connection.is_read_only() {
                     flags = flags & !(ffi::OPEN_READWRITE | ffi::OPEN_CREATE) | ffi::OPEN_READONLY;
                 }

@@ -28,7 +28,7 @@ fn scale(variable: &str, default: usize) -> usize {
 fn driver(pagefold: &Pagefold, program: &[&str], script: &str) -> Command {
     let mut command = pagefold.client(program[0]);
     command.args(&program[1..]).arg(repository().join("tests/tests/clients/drivers").join(script));
-    command.arg(extension()).env("PAGEFOLD_FILES", "hotel.db=hotel");
+    command.arg(extension()).env("PAGEFOLD_FILES", "hotel.db=hotel").env("PAGEFOLD_WRITERS", "many");
     command
 }
 

@@ -4,6 +4,7 @@ mod checks;
 mod exclusive;
 mod generality;
 mod guarantees;
+mod one_writer;
 mod programs;
 mod progress;
 mod row_hazards;

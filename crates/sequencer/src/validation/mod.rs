@@ -8,7 +8,7 @@
 //! 3. In an index, every entry of that page still exists, there or in a child. A seek can end on any of them.
 //! 4. If it rewrote such a page, it replaced other slots than the later commits did, and both edits fit.
 //! 5. Each of its new pages is free, or can be renumbered.
-//! 6. If it shrank the file, changed the page size or is a restore, there is no later version.
+//! 6. If it shrank the file, changed the page size, is a restore or counts on the exclusive lock, there is no later version.
 //!
 //! What a transaction has read as *rows* is not among its pages. For that:
 //!
@@ -307,7 +307,7 @@ impl Ledger {
         let footprint = &proposal.footprint;
         let stale = self.stale(footprint.snapshot, &footprint.reads, past);
         let is_alone = footprint.snapshot == self.head();
-        if footprint.reshapes && !is_alone {
+        if (footprint.reshapes || proposal.is_exclusive) && !is_alone {
             return Err(Rejection::Stale(PageNo::FIRST));
         }
         if stale.len() == MOST_STALE {

@@ -24,6 +24,8 @@ pub struct Proposal {
     pub precheck: Precheck,
     /// The most bytes to which it may grow the file.
     pub size_limit: u64,
+    /// Whether its application counts on the exclusive lock, and so on nobody having committed since its snapshot.
+    pub is_exclusive: bool,
 }
 
 impl Proposal {

@@ -248,3 +248,11 @@ fn only_one_commit_that_leaves_a_gap_is_on_its_way_to_the_log_at_a_time() {
     ledger.mark_saved(first.version);
     ledger.commit(ANYONE, root_at(900, &versions), &versions).unwrap();
 }
+
+#[test]
+fn one_who_counts_on_the_lock_loses_to_any_later_commit() {
+    let mut world = World::new();
+    world.write(&[(5, leaf("j k"))]);
+    world.assert_loses(Proposal { is_exclusive: true, ..world.early_reader_of(&[]) }, 1);
+    world.commit(world.early_reader_of(&[])).unwrap();
+}

@@ -58,6 +58,7 @@ impl Versions {
             staged: PageSet::new(),
             checksum_change: Checksum::default(),
             size_limit: u64::MAX,
+            is_exclusive: false,
         }
     }
 }

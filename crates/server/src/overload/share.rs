@@ -165,7 +165,7 @@ impl Arrival {
                 let bytes: usize = commit.writes.iter().map(|(_, delta)| delta.as_bytes().len()).sum();
                 (Work::Commits, if bytes < LARGE_COMMIT_BYTES { SMALL } else { LARGE })
             }
-            Request::CommitRows(commit, rows) => {
+            Request::CommitRows(commit, rows) | Request::CommitLocked(commit, rows) => {
                 let bytes: usize = commit.writes.iter().map(|(_, delta)| delta.as_bytes().len()).sum();
                 let items = rows.ranges.len() + rows.floors.len() + rows.changes.len();
                 let bytes = bytes + rows.changed_bytes() + items * BYTES_FOR_A_SEARCH;

@@ -60,8 +60,8 @@ impl Owner {
             Request::Lock { seen, position } => {
                 seen.map_or(OPENING_BYTES, |_| 0) + position.as_ref().map_or(0, |it| listing(it.reads.len()))
             }
-            Request::Commit(commit) | Request::CommitRows(commit, _) => {
-                let edited = if let Request::CommitRows(_, rows) = request {
+            Request::Commit(commit) | Request::CommitRows(commit, _) | Request::CommitLocked(commit, _) => {
+                let edited = if let Request::CommitRows(_, rows) | Request::CommitLocked(_, rows) = request {
                     self.edited_size(rows) + size_of_rows(rows)
                 } else {
                     0

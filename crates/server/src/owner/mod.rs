@@ -208,8 +208,9 @@ impl Owner {
                 let charge = reply.charge.take().expect("a batch is always charged");
                 self.later(reply, async move |owner| owner.stage(caller, limits, batch, charge).await)
             }
-            Request::Commit(commit) => self.commit(caller, limits, commit, Rows::default(), reply),
-            Request::CommitRows(commit, rows) => self.commit(caller, limits, commit, rows, reply),
+            Request::Commit(commit) => self.commit(caller, limits, commit, Rows::default(), false, reply),
+            Request::CommitRows(commit, rows) => self.commit(caller, limits, commit, rows, false, reply),
+            Request::CommitLocked(commit, rows) => self.commit(caller, limits, commit, rows, true, reply),
             Request::BeginWriting { seen, standing, lookups, needs } => {
                 let statement = Some(Statement::First { needs, standing, advice: None, terms: None });
                 let waiter = Waiter { lookups, statement, ..Waiter::new(caller, reply, Some(seen)) };

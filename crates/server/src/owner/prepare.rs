@@ -31,6 +31,7 @@ struct Context {
     bases: Vec<Option<Stored>>,
     staged: Option<Staged>,
     rows: Rows,
+    is_exclusive: bool,
 }
 
 impl Owner {
@@ -40,6 +41,7 @@ impl Owner {
         limits: Limits,
         commit: Commit,
         rows: Rows,
+        is_exclusive: bool,
         mut reply: Reply,
     ) {
         let (epoch, snapshot) = (self.history.epoch(), commit.footprint.snapshot);
@@ -73,14 +75,20 @@ impl Owner {
         if (commit.batches, pause, is_large) == (0, None, false)
             && let Some(bases) = replaced(&commit).map(|page| self.history.cached(page, snapshot)).collect()
         {
-            return self.propose(caller, limits, commit, Context { bases, staged: None, rows }, reply);
+            return self.propose(
+                caller,
+                limits,
+                commit,
+                Context { bases, staged: None, rows, is_exclusive },
+                reply,
+            );
         }
         let owner = self.clone();
         tokio::spawn(async move {
             if let Some(pause) = pause {
                 tokio::time::sleep(pause).await;
             }
-            match owner.load(caller, &commit, rows).await {
+            match owner.load(caller, &commit, Context { rows, is_exclusive, ..Context::default() }).await {
                 // If it panics, dropping the reply tells the client.
                 Ok(Some(context)) if is_large => {
                     _ = offload(move || owner.propose(caller, limits, commit, context, reply)).await;
@@ -119,8 +127,12 @@ impl Owner {
     }
 
     /// Does the I/O that a commit needs. `None` if its staged pages are not here.
-    async fn load(&self, caller: Caller, commit: &Commit, rows: Rows) -> Result<Option<Context>, Refusal> {
-        let mut context = Context { rows, ..Context::default() };
+    async fn load(
+        &self,
+        caller: Caller,
+        commit: &Commit,
+        mut context: Context,
+    ) -> Result<Option<Context>, Refusal> {
         if commit.batches > 0 {
             let Some(staged) = self.finish_upload(caller, commit).await? else { return Ok(None) };
             context.staged = Some(staged);
@@ -149,10 +161,11 @@ impl Owner {
         reply: Reply,
     ) {
         let (id, seen) = (commit.id, commit.seen);
-        let Context { bases, staged, rows } = context;
+        let Context { bases, staged, rows, is_exclusive } = context;
         let form = Form::of(&rows);
         match proposal(commit, bases, staged.as_ref(), rows, limits.database_size) {
             Ok(mut proposal) => {
+                proposal.is_exclusive = is_exclusive;
                 let head = self.history.head();
                 proposal.precheck = Precheck::new(
                     &proposal.rows,
@@ -229,6 +242,7 @@ fn proposal(
             rows,
             precheck: Precheck::default(),
             size_limit,
+            is_exclusive: false,
         });
     };
     // Pages that are cut off the end are not staged as freed. The new length says so.
@@ -244,5 +258,6 @@ fn proposal(
         rows,
         precheck: Precheck::default(),
         size_limit,
+        is_exclusive: false,
     })
 }

@@ -1,0 +1,190 @@
+//! `writers=one` and `BEGIN EXCLUSIVE`: a lock as on a local file, for programs that never retry.
+
+use std::io::{Read, Write};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread;
+use std::time::Duration;
+
+use pagefold_tests::{Pagefold, Sql, connect, extension, is_busy, output, retry};
+use rusqlite::Connection;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::waiting::shell;
+use crate::{bank, overlap};
+
+const DEPOSIT: &str = "UPDATE accounts SET balance = balance + 1 WHERE id = 1";
+const BALANCE: &str = "SELECT balance FROM accounts WHERE id = 1";
+const LETTER: &str = "INSERT INTO letters(body) VALUES ('hello')";
+/// It makes the file longer.
+const PARCEL: &str = "INSERT INTO letters(body) VALUES (zeroblob(20000))";
+
+fn open_one(pagefold: &Pagefold) -> Connection {
+    let db = connect(&format!("{}&writers=one", pagefold.uri("db"))).unwrap();
+    db.busy_timeout(Duration::from_secs(120)).unwrap();
+    db
+}
+
+fn is_kept_out(db: &Connection, sql: &str) -> bool {
+    db.busy_timeout(Duration::from_millis(200)).unwrap();
+    db.execute_batch(sql).is_err_and(|error| is_busy(&error))
+}
+
+#[test]
+fn a_holder_keeps_out_all_other_writers_and_no_reader() {
+    let pagefold = bank("50ms");
+    let (one, many) = (open_one(&pagefold), pagefold.open("db"));
+    let holds = [
+        (&one, "BEGIN IMMEDIATE"),
+        (&one, &format!("BEGIN; {BALANCE}; {DEPOSIT}")),
+        (&many, "BEGIN EXCLUSIVE"),
+    ];
+    for (holder, hold) in holds {
+        holder.run(hold);
+        for other in [open_one(&pagefold), pagefold.open("db")] {
+            assert!(is_kept_out(&other, LETTER) && is_kept_out(&other, "BEGIN IMMEDIATE"), "{hold}");
+            other.run(&format!("BEGIN; {BALANCE}; COMMIT"));
+        }
+        holder.run(&format!("{DEPOSIT}; COMMIT"));
+    }
+    assert_eq!(many.number(BALANCE), 4);
+}
+
+#[test]
+fn no_commit_fails_and_no_id_is_skipped_among_optimistic_writers_who_all_get_through() {
+    const ROUNDS: i64 = 40;
+    let pagefold = bank("50ms");
+    let is_in_section = AtomicBool::new(false);
+    thread::scope(|scope| {
+        for _ in 0..6 {
+            scope.spawn(|| {
+                let db = open_one(&pagefold);
+                for _ in 0..ROUNDS {
+                    db.run("BEGIN IMMEDIATE");
+                    assert!(!is_in_section.swap(true, SeqCst));
+                    let (balance, last) = (db.number(BALANCE), db.number("SELECT count(*) FROM letters"));
+                    db.run(&format!("UPDATE accounts SET balance = {balance} + 1 WHERE id = 1; {LETTER}"));
+                    assert_eq!(db.last_insert_rowid(), last + 1);
+                    is_in_section.store(false, SeqCst);
+                    db.run("COMMIT");
+                }
+            });
+            scope.spawn(|| {
+                let db = pagefold.open("db");
+                for _ in 0..ROUNDS {
+                    retry(&db, || {
+                        db.execute_batch(&format!("BEGIN; {BALANCE}; {DEPOSIT}; {LETTER}; COMMIT"))
+                    });
+                }
+            });
+        }
+    });
+    let db = pagefold.open("db");
+    assert_eq!([db.number(BALANCE), db.number("SELECT max(id) FROM letters")], [12 * ROUNDS; 2]);
+    db.check();
+}
+
+#[test]
+fn a_plain_begin_goes_on_at_its_first_write_if_what_it_has_read_is_unchanged() {
+    let pagefold = bank("50ms");
+    let (db, other) = (open_one(&pagefold), pagefold.open("db"));
+    for (letters, write) in [(1, LETTER), (2, PARCEL)] {
+        if write == PARCEL {
+            overlap(&other, &pagefold.open("db"));
+        }
+        db.run(&format!("BEGIN; {BALANCE}"));
+        other.run(write);
+        db.run(DEPOSIT);
+        assert_eq!(db.number("SELECT count(*) FROM letters WHERE length(body) > 0"), letters);
+        db.run("UPDATE accounts SET note = zeroblob(30000) WHERE id = 2; UPDATE accounts SET note = 0 WHERE id = 3; COMMIT");
+    }
+    assert_eq!(other.number(BALANCE), 2);
+    other.check();
+}
+
+#[test]
+fn a_plain_begin_fails_at_its_first_write_if_what_it_has_read_has_changed_and_then_holds_nothing() {
+    let pagefold = bank("60s");
+    let (db, other) = (open_one(&pagefold), open_one(&pagefold));
+    db.run(&format!("BEGIN; {BALANCE}"));
+    other.run(DEPOSIT);
+    assert!(is_busy(&db.execute_batch(LETTER).unwrap_err()));
+    assert!(!is_kept_out(&other, DEPOSIT));
+    assert_eq!(db.number(BALANCE), 0);
+}
+
+#[test]
+fn a_plain_begin_never_writes_into_a_file_of_another_shape_than_it_was_shown() {
+    for write in [PARCEL, "DELETE FROM accounts WHERE id BETWEEN 100 AND 150"] {
+        let pagefold = bank("50ms");
+        let (db, other) = (open_one(&pagefold), pagefold.open("db"));
+        retry(&db, {
+            let mut write = Some(write);
+            let (db, other) = (&db, &other);
+            move || {
+                db.run("BEGIN; PRAGMA user_version");
+                write.take().inspect(|write| other.run(write));
+                db.execute_batch(PARCEL)
+            }
+        });
+        db.check();
+        db.run("COMMIT");
+        other.check();
+    }
+}
+
+#[test]
+fn others_go_on_without_a_holder_that_is_frozen_and_its_commit_then_fails() {
+    let pagefold = bank("50ms");
+    let mut holder = shell(&pagefold, &format!("BEGIN EXCLUSIVE; {LETTER};"));
+    let pid = Pid::from_child(&holder);
+    kill_process(pid, Signal::STOP).unwrap();
+    let db = open_one(&pagefold);
+    let outcome = db.execute_batch(DEPOSIT);
+    kill_process(pid, Signal::CONT).unwrap();
+    holder.stdin.take().unwrap().write_all(b"COMMIT;\n").unwrap();
+    holder.stdout.take().unwrap().read_to_end(&mut Vec::new()).unwrap();
+    outcome.unwrap();
+    assert!(!holder.wait().unwrap().success());
+    assert_eq!(db.number("SELECT count(*) FROM letters"), 0);
+}
+
+#[test]
+fn a_holder_commits_under_the_next_owner_only_if_nobody_has_got_in_between() {
+    let mut pagefold = bank("50ms");
+    let db = open_one(&pagefold);
+    for is_overtaken in [false, true] {
+        db.run(&format!("BEGIN IMMEDIATE; {LETTER}"));
+        pagefold.kill();
+        pagefold.start();
+        if is_overtaken {
+            pagefold.open("db").run(DEPOSIT);
+        }
+        assert_eq!(db.execute_batch("COMMIT").is_err_and(|error| is_busy(&error)), is_overtaken);
+    }
+    assert_eq!(pagefold.open("db").number("SELECT count(*) FROM letters"), 1);
+}
+
+#[test]
+fn the_uri_decides_then_the_environment_and_then_the_way_in() {
+    const SCRIPT: &str = "
+import sqlite3, sys
+loader = sqlite3.connect(':memory:'); loader.enable_load_extension(True); loader.load_extension(sys.argv[1])
+first, second = (sqlite3.connect(sys.argv[2], uri=True, timeout=.2) for _ in 'ab')
+first.execute('BEGIN IMMEDIATE')
+try: second.execute('BEGIN IMMEDIATE'); print('many')
+except sqlite3.OperationalError: print('one')";
+    let pagefold = bank("50ms");
+    for (name, variable, expected) in [
+        ("file:db?vfs=pagefold", "", "many"),
+        ("file:db?vfs=pagefold", "one", "one"),
+        ("file:db?vfs=pagefold&writers=many", "one", "many"),
+        ("bank.db", "", "one"),
+        ("bank.db", "many", "many"),
+    ] {
+        let mut python = pagefold.client("/usr/bin/python3");
+        python.args(["-c", SCRIPT]).arg(extension()).arg(name);
+        python.env("PAGEFOLD_FILES", "bank.db=db").env("PAGEFOLD_WRITERS", variable);
+        assert_eq!(output(&mut python).trim(), expected, "{name} with {variable:?}");
+    }
+    assert!(connect(&format!("{}&writers=two", pagefold.uri("db"))).is_err());
+}
