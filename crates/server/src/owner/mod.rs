@@ -34,6 +34,7 @@ use tokio::sync::Notify;
 
 use self::commit::Unsaved;
 pub use self::commit::{Acknowledgement, Batch};
+use self::reservations::HolderThrottles;
 pub use self::reservations::Suspension;
 use self::settings::SettingsCache;
 use self::turns::{Cargo, Statement, Waiter, now};
@@ -82,6 +83,7 @@ struct State {
     /// Whether new writers are asked to wait for the next owner.
     is_closing: bool,
     sequencer: Sequencer<Waiter, Cargo>,
+    holder_throttles: HolderThrottles,
     /// Whether a task is letting the sequencer's leases run out.
     is_ticking: bool,
     /// Whether a task is due to go on with requests that there was no time to judge.
@@ -133,6 +135,7 @@ impl Owner {
             phase: Phase::Serving,
             is_closing: false,
             sequencer,
+            holder_throttles: HolderThrottles::default(),
             is_ticking: false,
             is_catching_up: false,
             throttle: None,
@@ -265,7 +268,8 @@ impl Owner {
     pub fn tick(&self) {
         // A change whose write had no known outcome may have been made since.
         self.settings.refresh(&self.history);
-        let State { pins, uploads, sequencer, .. } = &mut *self.state.lock();
+        let State { pins, uploads, sequencer, holder_throttles, .. } = &mut *self.state.lock();
+        holder_throttles.excuse(sequencer);
         pins.tick();
         // With nobody waiting, a writer's lease can run out late, and calls for no answers.
         if !sequencer.has_waiters() {

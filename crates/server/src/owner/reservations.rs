@@ -2,6 +2,7 @@
 //!
 //! Reservations are kept in memory alone, so the next owner knows nothing of them.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,14 +10,35 @@ use pagefold_format::Version;
 use pagefold_protocol::Refusal;
 use pagefold_protocol::rows::{Guarantee, Terms};
 use pagefold_protocol::transaction::{Answer, Loss, Position};
-use pagefold_sequencer::Request;
+use pagefold_sequencer::{Request, Sequencer, WriterId};
 
 use super::turns::{Waiter, now};
 use super::{Owner, snapshot_of};
 use crate::limits::Limits;
 use crate::reply::{Caller, Reply};
+use crate::throttle::Throttle;
 
 const POLL: Duration = Duration::from_millis(2);
+
+/// The throttles of the holders' tenants. While a tenant is held back, its sockets are not read, and so its silence
+/// says nothing.
+#[derive(Default)]
+pub struct HolderThrottles(HashMap<WriterId, Arc<Throttle>>);
+
+impl HolderThrottles {
+    /// A waiter has been granted a reservation.
+    pub fn note(&mut self, waiter: &Waiter) {
+        self.0.extend(waiter.reply.throttle.clone().map(|throttle| (waiter.caller.into(), throttle)));
+    }
+
+    /// Renews the reservations of those who can't be heard.
+    pub fn excuse<T, C>(&mut self, sequencer: &mut Sequencer<T, C>) {
+        self.0.retain(|holder, _| sequencer.has_reservation(*holder));
+        for (holder, _) in self.0.iter().filter(|(_, throttle)| throttle.delay().is_some()) {
+            sequencer.renew(*holder, now());
+        }
+    }
+}
 
 /// While this lives, an owner grants no reservations. All other writers go on as usual.
 pub struct Suspension<'a>(&'a Owner);
@@ -102,5 +124,44 @@ impl Owner {
             terms,
             first_pages,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagefold_format::{Page, PageNo, PageSet, Shape};
+    use pagefold_sequencer::{Ledger, Past, RESERVATION_TIMEOUT};
+
+    use super::*;
+
+    struct Empty;
+
+    impl Past for Empty {
+        fn page(&self, _: PageNo, _: Version) -> Option<Page> {
+            None
+        }
+
+        fn changed(&self, _: Version, _: Version) -> Option<PageSet> {
+            None
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_holder_whose_heartbeat_is_left_unread_keeps_its_lock() {
+        for is_held_back in [false, true] {
+            let ledger = Ledger::new(Version(0), Shape::default(), PageSet::new(), Default::default());
+            let mut sequencer = Sequencer::<()>::new(ledger, Duration::ZERO);
+            let (holder, throttle) = (WriterId { link: 0, handle: 0 }, Arc::new(Throttle::default()));
+            sequencer.submit(holder, Request::Lock(None), (), &Empty, now());
+            sequencer.poll(&Empty, now()).unwrap();
+            throttle.charge(Duration::from_secs(if is_held_back { 1000 } else { 0 }));
+            let mut throttles = HolderThrottles([(holder, throttle)].into());
+            for _ in 0..=RESERVATION_TIMEOUT.as_secs() {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                throttles.excuse(&mut sequencer);
+                sequencer.tick(now());
+            }
+            assert_eq!(sequencer.has_reservation(holder), is_held_back);
+        }
     }
 }

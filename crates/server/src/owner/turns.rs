@@ -205,6 +205,9 @@ impl Owner {
         while let Some((mut waiter, decision)) = measure(throttle.as_deref(), || {
             state.sequencer.poll_while(&InMemory(&self.history), now, has_time)
         }) {
+            if matches!(decision, Decision::Locked | Decision::Guaranteed) {
+                state.holder_throttles.note(&waiter);
+            }
             let answer = match decision {
                 Decision::Save { effects, is_awaited, cargo } => {
                     if is_awaited {
