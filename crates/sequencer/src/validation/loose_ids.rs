@@ -85,11 +85,11 @@ impl LooseIds {
         open.is_some_and(|open| open.floor == ticket.floor)
     }
 
-    /// Closes a ticket that has committed, and has left its table with this floor.
+    /// Closes a ticket that has committed, and has left its table with this floor, if that could be read.
     pub fn redeem(&mut self, counter: &Counter, ticket: &Ticket, floor: Option<i64>) {
         let Some(table) = self.table_mut(counter) else { return };
         table.open.remove(&last_id(ticket));
-        table.floor = floor.unwrap_or(table.floor);
+        table.floor = floor.unwrap_or(table.floor.max(last_id(ticket)));
     }
 
     /// Closes the tickets whose ids a commit has given to rows. The floor does not show an id below it.
