@@ -7,6 +7,7 @@ mod hostile;
 mod limits;
 mod raw;
 mod rows;
+mod staging;
 mod tenants;
 mod tls;
 mod tokens;

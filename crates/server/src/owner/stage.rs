@@ -3,7 +3,7 @@
 use pagefold_format::{CommitId, PageSize, Version};
 use pagefold_history::{Staged, Staging};
 use pagefold_protocol::Refusal;
-use pagefold_protocol::transaction::{Answer, BATCH_BYTES, Batch, Commit};
+use pagefold_protocol::transaction::{Answer, BATCH_BYTES, Batch, Commit, Footprint};
 
 use super::turns::now;
 use super::{Owner, behind};
@@ -94,9 +94,31 @@ impl Owner {
         let Some(upload) = self.take_upload(caller, &progress) else {
             return Ok(None);
         };
+        self.check_against_snapshot(footprint).await?;
         // The staging has a pin of its own, and a short transaction would never say that it has ended.
         self.state.lock().pins.release(&caller);
         upload.staging.finish(footprint.page_count).await.map(Some).map_err(|error| self.failed(error))
+    }
+
+    /// Staging takes out of the checksum whatever the snapshot had in its pages' places, and beyond the commit's length.
+    /// So the commit must really replace or drop all of that.
+    async fn check_against_snapshot(&self, footprint: &Footprint) -> Result<(), Refusal> {
+        let Footprint { snapshot, allocated, page_size, page_count, reshapes, .. } = footprint;
+        let shape = self.history.commit(*snapshot).await.map_err(|error| self.failed(error))?.shape;
+        let malformed = |why| Err(Refusal::Invalid(format!("the commit is malformed: {why}")));
+        if *page_size != shape.page_size {
+            return Ok(());
+        }
+        if *page_count < shape.page_count && !reshapes {
+            return malformed("it reshapes the file unsaid");
+        }
+        if allocated.min().is_some_and(|lowest| lowest <= shape.page_count) {
+            let free = self.history.free_pages(*snapshot).await.map_err(|error| self.failed(error))?;
+            if (allocated - &*free).min().is_some_and(|lowest| lowest <= shape.page_count) {
+                return malformed("a new page is in use");
+            }
+        }
+        Ok(())
     }
 
     /// Lets go of a caller's batches, when it will have to start again anyway.

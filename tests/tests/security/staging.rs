@@ -1,0 +1,43 @@
+//! Staged pages are hashed against their snapshot before they are validated, so the commit has to agree with that.
+
+use pagefold_format::{CommitId, PageNo, PageSet};
+use pagefold_protocol::admin::Manage;
+use pagefold_protocol::transaction::{Answer as Reply, Batch, Commit, Footprint, Request as Step};
+use pagefold_protocol::{Answer, At, Handle, Refusal, Request};
+use pagefold_tests::{Pagefold, Sql};
+
+use crate::raw::Raw;
+
+/// Stages one page of a file of five, has `meanwhile` committed, and then commits with a footprint that `forge` alters.
+fn keeps_its_checksum(page: u32, meanwhile: &str, forge: impl FnOnce(&mut Footprint)) {
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("db");
+    db.run("CREATE TABLE t(a); INSERT INTO t VALUES (zeroblob(14000))");
+    let mut client = Raw::connect(&pagefold, None);
+    let database = client.id_of("db");
+    let mut ask = |step| client.ask(&Request::Transaction(database, Handle(1), step));
+    let begun = ask(Step::Begin { at: At::Latest, seen: None, standing: None, lookups: Vec::new() });
+    let Ok(Answer::Transaction(Reply::Begun { snapshot, epoch, .. })) = begun else { panic!("{begun:?}") };
+    let (id, page_size, page_count) = (CommitId(1), snapshot.shape.page_size, snapshot.shape.page_count);
+    let (snapshot, pages) = (snapshot.version, vec![(PageNo(page), Some(vec![7; page_size.bytes()].into()))]);
+    ask(Step::Stage(Batch { attempt: id, number: 0, snapshot, page_size, pages })).unwrap();
+    db.run(meanwhile);
+    let mut footprint =
+        Footprint { snapshot, reads: [1].into(), page_size, page_count, ..Footprint::default() };
+    forge(&mut footprint);
+    let outcome =
+        ask(Step::Commit(Commit { id, epoch, seen: None, footprint, writes: Vec::new(), batches: 1 }));
+    let verdict = client.ask(&Request::Manage(database, Manage::Verify(At::Latest)));
+    assert!(!matches!(verdict, Err(Refusal::Damaged(_))), "{verdict:?}");
+    assert!(matches!(outcome, Err(Refusal::Invalid(_))), "{outcome:?}");
+}
+
+#[test]
+fn a_staged_commit_cannot_give_a_shorter_length_without_shortening_the_file() {
+    keeps_its_checksum(2, "", |footprint| (footprint.reads, footprint.page_count) = ([1, 2].into(), 3));
+}
+
+#[test]
+fn a_staged_page_that_had_content_in_the_snapshot_is_not_new_though_it_has_been_freed_since() {
+    keeps_its_checksum(4, "DELETE FROM t", |footprint| footprint.allocated = PageSet::from([4]));
+}
