@@ -16,6 +16,7 @@ mod mixed_load;
 mod ports;
 mod release;
 mod running;
+mod skip;
 mod sql;
 
 pub use built::{binary, extension, repository, rust_example};
@@ -23,4 +24,5 @@ pub use mixed_load::MixedLoad;
 pub use ports::Ports;
 pub use release::Release;
 pub use running::{Pagefold, files_in, output};
+pub use skip::skip;
 pub use sql::{Sql, code, connect, is_busy, retry};

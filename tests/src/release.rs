@@ -1,12 +1,11 @@
 //! The programs of this release, and of those before it.
 
-use std::io::{Write, stderr};
 use std::path::PathBuf;
 use std::process::Command;
 
 use pagefold_protocol::ProtocolVersion;
 
-use crate::{binary, extension, repository};
+use crate::{binary, extension, repository, skip};
 
 /// One release's programs.
 #[derive(Clone)]
@@ -34,8 +33,7 @@ impl Release {
             .output()
             .unwrap();
         if result.status.code() == Some(NO_HISTORY) {
-            // The test harness would hide what `eprintln!` says in a test that passes.
-            stderr().write_all(&result.stderr).unwrap();
+            skip("this checkout lacks the history from which earlier releases are built");
             return None;
         }
         assert!(result.status.success(), "{}", String::from_utf8_lossy(&result.stderr));

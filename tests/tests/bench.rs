@@ -86,7 +86,7 @@ fn the_same_work_runs_on_postgresql() {
 #[test]
 fn far_delays_the_link_between_replicas_too() {
     if !rustix::process::geteuid().is_root() {
-        return eprintln!("skipped: only root can make a network");
+        return pagefold_tests::skip("only root can make a network");
     }
     let mut far = Command::new(repository().join("scripts/far"));
     far.env("PAGEFOLD", binary()).env("ROUND_TRIP", "20ms").arg(binary());

@@ -86,7 +86,7 @@ fn a_server_whose_disk_fills_refuses_commits_serves_reads_and_recovers() {
             command
         };
         if !unshare().arg("true").status().is_ok_and(|status| status.success()) {
-            return eprintln!("skipped: this machine allows no mount namespace");
+            return pagefold_tests::skip("this machine allows no mount namespace");
         }
         binary();
         let disk = tempfile::tempdir().unwrap();

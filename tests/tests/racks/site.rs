@@ -244,7 +244,7 @@ fn run_again_in_own_network() {
         command
     };
     if !unshare().arg("true").status().is_ok_and(|status| status.success()) {
-        return eprintln!("skipped: this machine allows no network namespace");
+        return pagefold_tests::skip("this machine allows no network namespace");
     }
     let path = format!("{}:/usr/sbin:/sbin", env::var("PATH").unwrap_or_default());
     let mut again = unshare();
