@@ -6,9 +6,12 @@ use std::process::Command;
 use std::sync::LazyLock;
 
 /// Cargo builds neither for another package's tests, so this does, once for each test program.
-/// `PAGEFOLD_TEST_PROGRAMS` names a folder in which they have been built already.
-static FOLDER: LazyLock<PathBuf> =
-    LazyLock::new(|| env::var_os("PAGEFOLD_TEST_PROGRAMS").map_or_else(|| build(&[]), PathBuf::from));
+static FOLDER: LazyLock<PathBuf> = LazyLock::new(|| built_already().unwrap_or_else(|| build(&[])));
+
+/// `scripts/test` builds everything first, since each of its tests has a process of its own.
+fn built_already() -> Option<PathBuf> {
+    env::var_os("PAGEFOLD_TEST_PROGRAMS").map(PathBuf::from)
+}
 
 /// Builds in the profile of this test program, and returns that profile's folder.
 fn build(targets: &[&str]) -> PathBuf {
@@ -51,5 +54,5 @@ pub fn extension() -> PathBuf {
 
 /// A program from examples/ that is written in Rust.
 pub fn rust_example(name: &str) -> PathBuf {
-    build(&["--example", name]).join("examples").join(name)
+    built_already().unwrap_or_else(|| build(&["--example", name])).join("examples").join(name)
 }

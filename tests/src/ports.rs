@@ -1,7 +1,7 @@
 //! Ports that no other test will take, even while nothing listens on them.
 
 use std::net::{TcpListener, TcpStream};
-use std::sync::Mutex;
+use std::sync::{LazyLock, Mutex};
 
 /// Below the ports that Linux gives to outgoing connections.
 const RANGE: std::ops::Range<u16> = 12_000..32_000;
@@ -27,7 +27,11 @@ impl Ports {
             (ports.first..ports.first + Self::COUNT).all(is_free).then_some(ports)
         };
         // A process keeps what it has learned for each URL, so a test must not get that of one before it.
-        static NEXT: Mutex<u16> = Mutex::new(RANGE.start);
+        // Each process starts at a place of its own, or it would get the ports of the test that has just ended.
+        static NEXT: LazyLock<Mutex<u16>> = LazyLock::new(|| {
+            let runs = RANGE.len() / (usize::from(Ports::COUNT) + 1);
+            Mutex::new(RANGE.start + fastrand::u16(..runs as u16) * (Ports::COUNT + 1))
+        });
         let mut next = NEXT.lock().unwrap();
         let mut firsts = (*next..RANGE.end).chain(RANGE.start..*next).step_by(usize::from(Self::COUNT) + 1);
         let ports = firsts.find_map(claim).expect("no ports are free");

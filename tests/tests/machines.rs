@@ -4,11 +4,10 @@ use std::fs::{self, File};
 use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output};
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use pagefold_tests::{MixedLoad, Release, Sql, binary, connect, repository};
+use pagefold_tests::{MixedLoad, Ports, Release, Sql, binary, connect, repository};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -20,6 +19,7 @@ const ETCD_PORT: u16 = PORT + 210;
 struct Machines {
     /// The first three numbers of loopback addresses that only this test uses.
     network: String,
+    _ports: Ports,
     running: [Option<Child>; 3],
     folder: TempDir,
 }
@@ -27,11 +27,12 @@ struct Machines {
 impl Machines {
     /// Sets up the example that the documents give, with each machine on an address of its own.
     fn new() -> Self {
-        static MADE: AtomicU8 = AtomicU8::new(0);
-        let [low, high, ..] = std::process::id().to_le_bytes();
-        let high = high.wrapping_add(2 * MADE.fetch_add(1, Relaxed));
+        // Their number is one that no other test has, in this process or another.
+        let ports = Ports::claim();
+        let [low, high] = ports.first.to_le_bytes();
         let machines = Self {
-            network: format!("127.{}.{low}", high | 1),
+            network: format!("127.{high}.{low}"),
+            _ports: ports,
             running: [None, None, None],
             folder: TempDir::new().unwrap(),
         };
