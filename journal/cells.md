@@ -38,8 +38,8 @@ is no one's fault. Of the two ends of any other broken link, the one with more b
 the lists of third parties, so they need not talk. A link counts as working if the kernel accepts a connection, so a busy or paused
 machine is not mistaken for a broken link.
 
-Voters never withdraw: a group has none to spare, and one that stops can't start again without the other two. etcd copes by its pre-vote, and
-the monitors of a new cell elect by connectivity.
+Voters never withdraw: a group has none to spare, and one that stops can't start again without the other two. etcd's pre-vote, and elections
+by connectivity among the monitors of a new cell, keep a broken link from causing elections for ever. That was [not enough](leaders.md).
 
 The supervisor still restarts an OSD that has dropped out, which a clock that is set back can cause. Now it must have been down since the same epoch
 for three looks, and the neighbours must have agreed on their links for 30 s.

@@ -14,6 +14,7 @@ mod etcd;
 mod exchange;
 mod files;
 mod layout;
+mod leadership;
 mod links;
 mod local;
 mod node;

@@ -129,6 +129,12 @@ impl Links {
         self.latest.lock().as_ref().is_some_and(|round| round.mine.links.get(machine) == Some(&Link::Silent))
     }
 
+    /// Whether one neighbour says that it reaches another, and steadily.
+    pub fn is_up_between(&self, one: &str, other: &str) -> bool {
+        let link = |round: &Round| round.theirs.get(one)?.links.get(other).copied();
+        self.latest.lock().as_ref().and_then(link) == Some(Link::Up)
+    }
+
     /// Whether a neighbour is known to be of no use.
     pub fn is_absent(&self, machine: &str) -> bool {
         let has_withdrawn = |round: &Round| round.theirs.get(machine).is_some_and(|view| view.is_withdrawn);

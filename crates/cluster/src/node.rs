@@ -1,5 +1,6 @@
 //! One supervised node: waiting until it may start, starting it, and starting it again.
 
+use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,6 +51,11 @@ pub trait Service: Send + Sync {
     /// Why it needs a restart, if it runs but is of no use and shows no sign of mending.
     async fn restart_reason(&self, _node: &Node) -> Result<Option<&'static str>> {
         Ok(None)
+    }
+
+    /// Mends what needs no restart, for as long as the node's process runs.
+    async fn maintain(&self, _node: &Node) -> Infallible {
+        std::future::pending().await
     }
 
     /// Watches a running node for damage that it does not notice itself. Ends only on finding some.
@@ -241,6 +247,7 @@ impl Node {
                     Err(error) => (error.to_string(), is_on_probation()),
                 },
                 () = self.fails_to_settle() => ("it did not catch up in time".into(), true),
+                never = self.service.maintain(self) => match never {},
                 damage = self.service.find_damage(self) => (damage.into(), true),
                 reason = self.needs_restart() => (reason.into(), false),
                 () = self.needs_salvage() => ("it must copy the end of a damaged log".into(), false),
@@ -353,7 +360,7 @@ impl Node {
         Ok(false)
     }
 
-    /// Voters stay when their machine withdraws. They cope with a broken link, and their groups have none to spare.
+    /// Voters stay when their machine withdraws. Their groups have none to spare; see [`crate::leadership`].
     fn withdraws(&self) -> bool {
         !self.me.role.votes()
     }

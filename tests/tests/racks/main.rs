@@ -12,7 +12,7 @@ use pagefold_tests::{Sql, connect};
 use serde_json::Value;
 
 use crate::load::{Load, uri};
-use crate::site::{Site, until};
+use crate::site::{Site, host, until};
 
 fn scaled(racks: &[usize]) -> Vec<usize> {
     racks.repeat(env::var("PAGEFOLD_TEST_SCALE").map_or(1, |scale| scale.parse().unwrap()))
@@ -100,6 +100,29 @@ fn half_connected_and_flapping_machines_are_named_and_restart_nobody_else() {
             site.log(machine),
             site.complaints(machine)
         );
+    }
+}
+
+#[test]
+fn voters_that_start_late_and_cannot_reach_their_leaders_catch_up() {
+    let Some(mut site) = Site::new(&[0, 1, 2], 3) else { return };
+    start_all(&mut site);
+    // Only the third can lead them all. So after the first round m1 leads both groups, whoever led them before.
+    for (late, unreachable, third) in [(2, 0, 1), (0, 1, 2)] {
+        site.power_off(late);
+        site.set_link(unreachable, late, false);
+        site.power_on(late);
+        until(|| {
+            let status =
+                site.command(&["status", "--json", "--supervisor", &format!("{}:7434", host(third))]);
+            let mut rows: Vec<Value> = serde_json::from_slice(&status.stdout).unwrap_or_default();
+            rows.retain(|row| row["role"] == "mon" || row["role"] == "etcd");
+            if rows.iter().filter(|row| row["healthy"] == true).count() == 6 { Ok(()) } else { Err(rows) }
+        });
+        site.set_link(unreachable, late, true);
+    }
+    for log in site.all().map(|machine| site.log(machine)) {
+        assert!(!log.contains("-mon stopped (") && !log.contains("-etcd0 stopped ("), "{log}");
     }
 }
 

@@ -1,5 +1,6 @@
 //! Running Ceph, which is the pack store of a cell, through its own command-line tools.
 
+mod election;
 mod errand;
 mod gateway;
 mod guard;

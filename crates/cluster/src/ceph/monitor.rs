@@ -4,6 +4,7 @@
 //! rule admits them. One that starts empty copies another's store before it joins an election.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -15,7 +16,8 @@ use tokio::process::Command;
 use uuid::Uuid;
 
 use super::keys::restore_monitor_keyring;
-use super::{ASK_LIMIT, SETUP_LIMIT, ask, daemon, program, racks, tell};
+use super::{ASK_LIMIT, SETUP_LIMIT, ask, daemon, election, program, racks, tell};
+use crate::leadership::{self, Voter};
 use crate::node::{Node, Service};
 use crate::plan::Role;
 use crate::process::ToolFailure;
@@ -39,8 +41,8 @@ impl Service for Monitor {
         restore_monitor_keyring(node)?;
         let mut command = daemon(node, "ceph-mon");
         command.args(["--id", &node.me.name, "--mon-data"]).arg(node.folder());
-        // Without one it ignores `ceph tell`. The path is relative, since a socket's must be short.
-        command.arg(format!("--admin-socket=logs/{}.asok", node.me.name));
+        // Without one it ignores `ceph tell`.
+        command.arg(format!("--admin-socket={}", admin_socket(node)));
         Ok(command)
     }
 
@@ -62,6 +64,10 @@ impl Service for Monitor {
         Duration::from_secs(600)
     }
 
+    async fn maintain(&self, node: &Node) -> Infallible {
+        tokio::join!(leadership::keep_group_whole(node, self), election::drop_stale_reports(node)).0
+    }
+
     /// A forgotten election does no harm here: a leader commits nothing without all of its quorum.
     async fn disk(&self, node: &Node) -> Result<Disk> {
         let store = node.folder().join("store.db");
@@ -76,6 +82,22 @@ impl Service for Monitor {
             read => read,
         }
     }
+}
+
+#[async_trait]
+impl Voter for Monitor {
+    async fn leads(&self, node: &Node) -> Result<bool> {
+        election::leads_only_one(node).await
+    }
+
+    async fn step_down(&self, node: &Node) {
+        election::step_down(node).await;
+    }
+}
+
+/// Relative to its machine's folder, since a socket's path must be short.
+pub fn admin_socket(node: &Node) -> String {
+    format!("logs/{}.asok", node.me.name)
 }
 
 /// The last change that a store knows to be committed, and the last that it has accepted.

@@ -9,19 +9,23 @@ mod salvage;
 mod store;
 mod wal;
 
+use std::convert::Infallible;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
+use futures::future::select_all;
 use pagefold_store::etcd::MemberClient;
 use pagefold_store::{CommitStore, Etcd, MAX_WRITE_BYTES, MAX_WRITE_OPS, Write};
 use tokio::process::Command;
 use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
 
 use self::salvage::Receiver;
 pub use self::salvage::{Excerpt, excerpt};
 use self::wal::Tail;
+use crate::leadership::{self, Voter};
 use crate::node::{Node, Service};
 use crate::plan::{NodePlan, VOTERS};
 use crate::rejoin::{Admission, Disk, Position};
@@ -51,6 +55,10 @@ const SETTINGS: &[&str] = &[
 /// A write is a chain of some twenty short steps, which collecting garbage and waking idle threads delay.
 /// The environment overrides these.
 const GO_SETTINGS: [(&str, &str); 3] = [("GOGC", "400"), ("GOMEMLIMIT", "1GiB"), ("GOMAXPROCS", "4")];
+
+/// Several elections' worth.
+const STEP_DOWN_LIMIT: Duration = Duration::from_secs(3);
+const STEP_DOWN_POLL: Duration = Duration::from_millis(50);
 
 pub struct Member;
 
@@ -115,6 +123,10 @@ impl Service for Member {
         Duration::from_secs(120)
     }
 
+    async fn maintain(&self, node: &Node) -> Infallible {
+        leadership::keep_group_whole(node, self).await
+    }
+
     async fn find_damage(&self, node: &Node) -> &'static str {
         let members = [&node.me].into_iter().chain(node.plan.peers(&node.me));
         let clients: Result<Vec<_>> = members.map(|member| client(node, member)).collect();
@@ -157,6 +169,28 @@ impl Service for Member {
             tracing::warn!("{name} has copied the damaged log of {} up to entry {index}", source.name);
         }
         Ok(())
+    }
+}
+
+#[async_trait]
+impl Voter for Member {
+    async fn leads(&self, node: &Node) -> Result<bool> {
+        Ok(client(node, &node.me)?.leads().await?)
+    }
+
+    /// The others hold an election when its heartbeats stop. The one that was left out lacks entries, so it can't win.
+    async fn step_down(&self, node: &Node) {
+        let Some(pid) = node.state.borrow().pid else { return };
+        let has_successor =
+            select_all(node.plan.peers(&node.me).map(|peer| Box::pin(until_it_leads(node, peer))));
+        process::pause_during(pid, timeout(STEP_DOWN_LIMIT, has_successor)).await;
+    }
+}
+
+async fn until_it_leads(node: &Node, member: &NodePlan) {
+    let Ok(member) = client(node, member) else { return std::future::pending().await };
+    while !member.leads().await.unwrap_or(false) {
+        sleep(STEP_DOWN_POLL).await;
     }
 }
 

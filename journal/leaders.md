@@ -1,0 +1,53 @@
+# A leader that can't reach one of its voters
+
+**The problem.** The test of half-connected machines ([cells.md](cells.md)) once waited five minutes at its start. The link between m0 and m1 was
+broken, and m1's Ceph monitor never joined the quorum. Of three voters with one broken link, only the third can lead them all. We had trusted Ceph's
+election by connectivity to find that out, and had thought that etcd needed nothing but its pre-vote. Both were wrong.
+
+## Why the monitor stayed out
+
+We ran three monitors of Ceph 16.2.15 alone, with that link broken and `debug_mon = 10`. When they started together, m2 won, as it usually does in the
+test. In all ten trials in which one end of the link started at least a second after the other, one end was still outside after 40 s. The newcomer's first
+copy of the store, which we had suspected, took 10 ms. The logs, with Ceph's `ElectionLogic.cc` and `Elector.cc`, show three causes, each behind the one before:
+
+1. The newcomer calls for an election every second, and only the follower hears it. A follower ignores such a call unless the scores for connectivity
+   would change its vote. But it looks at the scores as they were at the last election, so they never do.
+2. A monitor reports on its links only once it has been in a quorum. Without the newcomer's report all three score 1, and the lowest rank wins again.
+3. A monitor keeps its reports across a restart, and pings a peer only once it has heard from it. So if the link broke while it was down, it vouches
+   for the unreachable leader for ever. That one then ties with the third, and wins if its rank is lower.
+
+## etcd has the same trouble, and it costs more
+
+Our first test of the cure restarted a machine behind a broken link, and showed its etcd member stuck too. A leader with a majority is never replaced, which is
+the purpose of the pre-vote, so the member got no entries. After two minutes its supervisor took it for damaged, removed it from the group and cleared its
+sound disk. It then could not join again, and the group had two voters. A monitor's store would have been cleared after ten minutes. The test of
+half-connected machines would have failed in this way whenever m0 won etcd's first election.
+
+## The options
+
+| option | outcome |
+| --- | --- |
+| `mon_elector_ignore_propose_margin = -1`, so that the follower ignores less | no change in two trials: the call is also dropped when the old scores favour the leader |
+| the newcomer's supervisor has the follower call an election | we expected this to do, knowing only the first cause. Of eight monitors that were left out, five joined at the first election, one at the second, and two at neither |
+| `ceph mon add disallowed_leader` | not tried. It is stored, so a supervisor that dies at the wrong moment leaves a monitor that can never lead |
+| the leader's supervisor restarts it | not tried. A voter that has stopped can't start again without the other two |
+| `status` calls such a voter well | not tried. It would hide every other reason for being left out |
+| **the leader steps down** | chosen. All eleven monitors that were left out joined, each after two steps |
+
+A leader steps down (`crates/cluster/src/leadership.rs`) if for 5 s its machine has not reached another voter's, the third voter's does, and the one that is
+missed runs and has a disk. Nothing is stored, each supervisor acts only on its own node, and to the others it looks like a short partition, which the
+[rule for starting](rejoin.md) allows for. While all links work, it costs nothing. If it does no good, it is tried ever less often, down to once in ten minutes.
+
+- **A monitor** leaves the quorum, waits until the other two have formed one, and returns. The newcomer may then lead, and steps down in turn. Both have
+  reported their links by then, so the third wins. The monitors were without a quorum for 3.3 s at the first step, and 2 s at the second.
+  That was all that the trials needed. In the real test the old leader won again five times in a row, which is how we found the third cause.
+  So a monitor also drops its stored reports when its supervisor first finds such a link.
+- **An etcd member** is paused until another leads. The one that was left out lacks entries and can't win, so one step is enough. etcd's `MoveLeader` would
+  spare the group that election's timeout of 0.3 to 0.6 s. Our client of etcd does not have that call yet.
+
+`voters_that_start_late_and_cannot_reach_their_leaders_catch_up` stages both, with the third at a lower and at a higher rank than the newcomer.
+
+## What is not solved
+
+- An etcd member with an empty disk has no vote until it has caught up, and needs both others to take it in. Behind a broken link it waits for that to mend.
+- Monitors that were founded without racks elect by rank, so stepping down would not help them, and they don't.
