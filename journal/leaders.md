@@ -46,6 +46,7 @@ missed runs and has a disk. Nothing is stored, each supervisor acts only on its 
   spare the group that election's timeout of 0.3 to 0.6 s. Our client of etcd does not have that call yet.
 
 `voters_that_start_late_and_cannot_reach_their_leaders_catch_up` stages both, with the third at a lower and at a higher rank than the newcomer.
+It fails with 9bf803e, and it failed both of two runs when only the dropping of reports was taken out.
 
 ## What is not solved
 

@@ -1,0 +1,44 @@
+# Running the tests side by side
+
+**The problem.** `cargo test` runs the 50 test programs one after another, which took 24 minutes on 32 cores. Each program started all its tests at
+once, however heavy, and then waited for its slowest. Each also called `cargo build`. There was no quick command, and fourteen tests passed in silence
+on a machine that could not run them.
+
+## The choice
+
+We measured each test's time and processor time. They add up to about 6,100 s and 5,500 s, but in different tests. One with Ceph keeps one to three cores
+busy for a minute or two, and one of `failed_requests` two or three. Those of `sqlite`, `writers` and `servers` mostly wait, and use a tenth of a core.
+
+| option | why not |
+| --- | --- |
+| several `cargo test` at once | nothing would keep all the heavy programs from starting together |
+| one program with all the tests | the same, and every change would link it all |
+| **cargo-nextest** | chosen: one queue for all tests, with weights, priorities and timeouts. Installing it takes three minutes, beside the build |
+
+Heavy tests take several slots and start first, and the light ones fill the gaps. Nothing is retried. Everything is compiled before the first test, since
+a compiler would take every core from clusters whose timeouts are a second. Lints, the previous release and the drivers are built at the same time as the tests.
+
+A process for each test broke two assumptions. Every process began its search for ports at the same place, and so would get those of a test that had just
+ended; it now begins at random. And `machines` made its addresses from its process's id and a counter, which could collide between processes.
+
+A test can't tell Rust's runners that it was skipped. A filter in `scripts/test` would give the right count in nextest's summary, but would need a second list of
+which test needs what, and that would go stale. So a test says so itself, and the script lists those at its end.
+
+## Measured
+
+All on 32 cores that other work kept busy. We have no figure from an idle machine.
+
+| | load average | time |
+| --- | --- | --- |
+| all 745 tests, with a first guess at the weights | 55 to 85 | 7.6 minutes |
+| `scripts/test` in a new clone, with nextest to install; all 746 passed | 50 to 115 | 17.2 minutes: 5.4 to build, 11.1 for the tests, 0.8 for the replay on the system's SQLite |
+| `scripts/test quick`, three runs | 80 to 170 | 21, 39 and 111 s for the tests |
+
+The run in the new clone used 170 minutes of processor time, so it got ten of the cores on average.
+
+## Not explained
+
+In the slowest quick run, `rows_under_locks_and_tickets_match_a_serial_run` failed in the round of seed 100, and its message was not kept. That is why failures are now repeated
+at the end of a run. Some 700 more rounds of that seed, some with the server or the clients paused, found nothing. Delaying `fsync` by up to 15 s does make rounds fail, with
+`SQLITE_IOERR_LOCK`, but all that are running at once, and here the two beside it passed. Its threads are not seeded, so it may be one of the rare failures that
+[replay-of-rows.md](replay-of-rows.md) lists.
