@@ -34,21 +34,22 @@ half-connected machines would have failed in this way whenever m0 won etcd's fir
 | `status` calls such a voter well | not tried. It would hide every other reason for being left out |
 | **the leader steps down** | chosen. All eleven monitors that were left out joined, each after two steps |
 
-A leader steps down (`crates/cluster/src/leadership.rs`) if for 5 s its machine has not reached another voter's, the third voter's does, and the one that is
-missed runs and has a disk. Nothing is stored, each supervisor acts only on its own node, and to the others it looks like a short partition, which the
+A leader steps down (`crates/cluster/src/leadership.rs`) if for 5 s its machine has not reached another voter's, and the third voter's does. For a monitor, the one that is
+missed must also run and have a disk. Nothing is stored, each supervisor acts only on its own node, and to the others it looks like an election or a short partition, which the
 [rule for starting](rejoin.md) allows for. While all links work, it costs nothing. If it does no good, it is tried ever less often, down to once in ten minutes.
 
 - **A monitor** leaves the quorum, waits until the other two have formed one, and returns. The newcomer may then lead, and steps down in turn. Both have
   reported their links by then, so the third wins. The monitors were without a quorum for 3.3 s at the first step, and 2 s at the second.
   That was all that the trials needed. In the real test the old leader won again five times in a row, which is how we found the third cause.
   So a monitor also drops its stored reports when its supervisor first finds such a link.
-- **An etcd member** is paused until another leads. The one that was left out lacks entries and can't win, so one step is enough. etcd's `MoveLeader` would
-  spare the group that election's timeout of 0.3 to 0.6 s. Our client of etcd does not have that call yet.
+- **An etcd member** hands over to the third with etcd's `MoveLeader`, and votes for it. At first we paused it until another led. That cost an election's
+  timeout, left the group without a majority if the one that was left out could not vote, and left the member paused for as long as its supervisor stalled.
 
 `voters_that_start_late_and_cannot_reach_their_leaders_catch_up` stages both, with the third at a lower and at a higher rank than the newcomer.
 It fails with 9bf803e, and it failed both of two runs when only the dropping of reports was taken out.
 
 ## What is not solved
 
-- An etcd member with an empty disk has no vote until it has caught up, and needs both others to take it in. Behind a broken link it waits for that to mend.
+- An etcd member with an empty disk needs both others to take it in. Behind a broken link it waits for that to mend.
+- A monitor's leader can't tell whether the one that it misses is paused or stuck. If so, each try leaves the monitors without a quorum for some 8 s.
 - Monitors that were founded without racks elect by rank, so stepping down would not help them, and they don't.

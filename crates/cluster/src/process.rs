@@ -84,15 +84,6 @@ pub fn is_paused(pid: u32) -> bool {
     fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| status.contains("\nState:\tT"))
 }
 
-/// Pauses a process until something has ended. If this is cancelled it stays paused, which [`stop`] allows for.
-pub async fn pause_during(pid: u32, wait: impl Future) {
-    let Some(pid) = pid.try_into().ok().and_then(Pid::from_raw) else { return };
-    // These fail only if it is gone already.
-    let _ = kill_process(pid, Signal::STOP);
-    wait.await;
-    let _ = kill_process(pid, Signal::CONT);
-}
-
 /// Whether a process ended by its own doing, as by an error or a failed assertion.
 pub fn gave_up(status: ExitStatus) -> bool {
     ![Signal::KILL, Signal::TERM, Signal::INT].iter().any(|signal| status.signal() == Some(signal.as_raw()))

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use super::monitor::admin_socket;
 use super::{ASK_LIMIT, program, tell};
-use crate::leadership::peer_behind_broken_link;
+use crate::leadership::broken_link;
 use crate::node::Node;
 use crate::process;
 
@@ -42,7 +42,7 @@ pub async fn step_down(node: &Node) {
 /// A monitor keeps its reports across a restart, and corrects one only after it has heard from that peer. So it would
 /// vouch for ever for a peer that it has not reached since. This waits for a broken link, and has it start afresh.
 pub async fn drop_stale_reports(node: &Node) {
-    while peer_behind_broken_link(node).is_none() {
+    while broken_link(node).is_none() {
         sleep(RETRY_INTERVAL).await;
     }
     insist(node, "connection scores reset").await;

@@ -17,11 +17,12 @@ use uuid::Uuid;
 
 use super::keys::restore_monitor_keyring;
 use super::{ASK_LIMIT, SETUP_LIMIT, ask, daemon, election, program, racks, tell};
-use crate::leadership::{self, Voter};
+use crate::leadership::{self, BrokenLink, Voter};
 use crate::node::{Node, Service};
 use crate::plan::Role;
 use crate::process::ToolFailure;
 use crate::rejoin::{Admission, Disk, Position, Remains};
+use crate::report;
 use crate::{files, process};
 
 pub struct Monitor;
@@ -86,12 +87,18 @@ impl Service for Monitor {
 
 #[async_trait]
 impl Voter for Monitor {
-    async fn leads(&self, node: &Node) -> Result<bool> {
-        election::leads_only_one(node).await
+    /// The third needs the peer's vote, so there is no point unless the peer can give it.
+    async fn should_step_down(&self, node: &Node, link: BrokenLink<'_>) -> Result<bool> {
+        if !election::leads_only_one(node).await? {
+            return Ok(false);
+        }
+        let peer = report::standing(&node.plan, link.peer).await?;
+        Ok(peer.running && peer.disk.position != Position::Empty)
     }
 
-    async fn step_down(&self, node: &Node) {
+    async fn step_down(&self, node: &Node, _: BrokenLink<'_>) -> Result<()> {
         election::step_down(node).await;
+        Ok(())
     }
 }
 

@@ -15,17 +15,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
-use futures::future::select_all;
 use pagefold_store::etcd::MemberClient;
 use pagefold_store::{CommitStore, Etcd, MAX_WRITE_BYTES, MAX_WRITE_OPS, Write};
 use tokio::process::Command;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
 
 use self::salvage::Receiver;
 pub use self::salvage::{Excerpt, excerpt};
 use self::wal::Tail;
-use crate::leadership::{self, Voter};
+use crate::leadership::{self, BrokenLink, Voter};
 use crate::node::{Node, Service};
 use crate::plan::{NodePlan, VOTERS};
 use crate::rejoin::{Admission, Disk, Position};
@@ -55,10 +53,6 @@ const SETTINGS: &[&str] = &[
 /// A write is a chain of some twenty short steps, which collecting garbage and waking idle threads delay.
 /// The environment overrides these.
 const GO_SETTINGS: [(&str, &str); 3] = [("GOGC", "400"), ("GOMEMLIMIT", "1GiB"), ("GOMAXPROCS", "4")];
-
-/// Several elections' worth.
-const STEP_DOWN_LIMIT: Duration = Duration::from_secs(3);
-const STEP_DOWN_POLL: Duration = Duration::from_millis(50);
 
 pub struct Member;
 
@@ -174,23 +168,16 @@ impl Service for Member {
 
 #[async_trait]
 impl Voter for Member {
-    async fn leads(&self, node: &Node) -> Result<bool> {
+    async fn should_step_down(&self, node: &Node, _: BrokenLink<'_>) -> Result<bool> {
         Ok(client(node, &node.me)?.leads().await?)
     }
 
-    /// The others hold an election when its heartbeats stop. The one that was left out lacks entries, so it can't win.
-    async fn step_down(&self, node: &Node) {
-        let Some(pid) = node.state.borrow().pid else { return };
-        let has_successor =
-            select_all(node.plan.peers(&node.me).map(|peer| Box::pin(until_it_leads(node, peer))));
-        process::pause_during(pid, timeout(STEP_DOWN_LIMIT, has_successor)).await;
-    }
-}
-
-async fn until_it_leads(node: &Node, member: &NodePlan) {
-    let Ok(member) = client(node, member) else { return std::future::pending().await };
-    while !member.leads().await.unwrap_or(false) {
-        sleep(STEP_DOWN_POLL).await;
+    /// The leader votes for its successor, so the group keeps its majority whatever state the peer is in.
+    async fn step_down(&self, node: &Node, link: BrokenLink<'_>) -> Result<()> {
+        let (me, url) = (client(node, &node.me)?, node.plan.peer_url(link.third));
+        let members = me.members().await?;
+        let third = members.iter().find(|member| member.peer_urls.contains(&url));
+        Ok(me.move_leader(third.context("the third is not a member")?.id).await?)
     }
 }
 

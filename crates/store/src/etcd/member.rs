@@ -8,7 +8,7 @@ use super::channel::Channel;
 use super::tls::Credentials;
 use super::wire::{
     HashRequest, Member, MemberAddRequest, MemberListRequest, MemberPromoteRequest, MemberRemoveRequest,
-    RangeRequest, Request, StatusRequest, StoreHash,
+    MoveLeaderRequest, RangeRequest, Request, StatusRequest, StoreHash,
 };
 use crate::StoreError;
 
@@ -36,6 +36,11 @@ impl MemberClient {
     pub async fn leads(&self) -> Result<bool, StoreError> {
         let status = self.call(StatusRequest {}).await?;
         Ok(status.header.is_some_and(|header| header.member_id == status.leader))
+    }
+
+    /// Has this member, which must lead, hand over to another voter. It goes on leading if that one can't catch up.
+    pub async fn move_leader(&self, target_id: u64) -> Result<(), StoreError> {
+        self.call(MoveLeaderRequest { target_id }).await
     }
 
     /// Succeeds only if a majority answers and this member has applied all that they had committed.

@@ -26,6 +26,7 @@ methods! {
     "KV/Txn": TxnRequest => TxnResponse,
     "Maintenance/Status": StatusRequest => StatusResponse,
     "Maintenance/HashKV": HashRequest => StoreHash,
+    "Maintenance/MoveLeader": MoveLeaderRequest => (),
     "Cluster/MemberList": MemberListRequest => MemberListResponse,
     "Cluster/MemberAdd": MemberAddRequest => MemberAddResponse,
     "Cluster/MemberRemove": MemberRemoveRequest => (),
@@ -172,6 +173,12 @@ pub struct StoreHash {
     /// The revision of the member's last compaction. Checksums compare only if these are equal.
     #[prost(int64, tag = 3)]
     pub compacted: i64,
+}
+
+#[derive(Message)]
+pub struct MoveLeaderRequest {
+    #[prost(uint64, tag = 1)]
+    pub target_id: u64,
 }
 
 /// One entry of a group's list of members.
