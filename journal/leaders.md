@@ -34,7 +34,7 @@ half-connected machines would have failed in this way whenever m0 won etcd's fir
 | `status` calls such a voter well | not tried. It would hide every other reason for being left out |
 | **the leader steps down** | chosen. All eleven monitors that were left out joined, each after two steps |
 
-A leader steps down (`crates/cluster/src/leadership.rs`) if for 5 s its machine has not reached another voter's, and the third voter's does. For a monitor, the one that is
+A leader steps down (`crates/cluster/src/leadership.rs`) if for 5 s its machine has not reached another voter's, and the third voter's reaches both. For a monitor, the one that is
 missed must also run and have a disk. Nothing is stored, each supervisor acts only on its own node, and to the others it looks like an election or a short partition, which the
 [rule for starting](rejoin.md) allows for. While all links work, it costs nothing. If it does no good, it is tried ever less often, down to once in ten minutes.
 

@@ -42,10 +42,7 @@ pub trait Voter: Sync {
 pub async fn keep_group_whole(node: &Node, voter: &impl Voter) -> Infallible {
     let (name, mut backoff) = (&node.me.name, SHORTEST_BACKOFF);
     loop {
-        // One probe that was lost is no reason for an election.
-        let was_broken = broken_link(node).is_some();
-        sleep(LOOK_INTERVAL).await;
-        let Some(link) = broken_link(node).filter(|_| was_broken) else {
+        let Some(link) = lasting_broken_link(node).await else {
             backoff = SHORTEST_BACKOFF;
             continue;
         };
@@ -60,11 +57,19 @@ pub async fn keep_group_whole(node: &Node, voter: &impl Voter) -> Infallible {
     }
 }
 
-/// Finds a voter whose machine this one does not reach, though the third voter's does.
-pub fn broken_link(node: &Node) -> Option<BrokenLink<'_>> {
+/// Looks twice. A lost probe looks like a broken link, and so does a machine that is off, until the third finds out.
+pub async fn lasting_broken_link(node: &Node) -> Option<BrokenLink<'_>> {
+    let before = broken_link(node);
+    sleep(LOOK_INTERVAL).await;
+    broken_link(node).filter(|now| before.is_some_and(|before| before.peer.name == now.peer.name))
+}
+
+/// The third must find no broken link of its own, or the lead would go round and round.
+fn broken_link(node: &Node) -> Option<BrokenLink<'_>> {
     let machine = |voter: &NodePlan| node.plan.machines[voter.machine].name.as_str();
     let peers = || node.plan.peers(&node.me);
     let peer = peers().find(|peer| node.links.is_silent(machine(peer)))?;
-    let third = peers().find(|third| node.links.is_up_between(machine(third), machine(peer)))?;
+    let reaches = |third, end| node.links.is_up_between(machine(third), machine(end));
+    let third = peers().find(|third| reaches(third, peer) && reaches(third, &node.me))?;
     Some(BrokenLink { peer, third })
 }

@@ -12,8 +12,9 @@ use tokio::time::sleep;
 
 use super::monitor::admin_socket;
 use super::{ASK_LIMIT, program, tell};
-use crate::leadership::broken_link;
+use crate::leadership::lasting_broken_link;
 use crate::node::Node;
+use crate::plan::NodePlan;
 use crate::process;
 
 /// Ceph's number for electing by connectivity. Under its other strategies the lowest rank wins every time.
@@ -22,11 +23,15 @@ const CONNECTIVITY: u8 = 3;
 const REPORTS_SPREAD: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Whether the monitor leads only one other, and an election could change that.
-pub async fn leads_only_one(node: &Node) -> Result<bool> {
+/// Whether the monitor leads this other one and no more, and an election could change that.
+pub async fn leads_only(node: &Node, follower: &NodePlan) -> Result<bool> {
     let status: Value = serde_json::from_slice(&tell_own_monitor(node, "mon_status").await?)?;
+    let mut monitors = status["monmap"]["mons"].as_array().into_iter().flatten();
+    let follower = monitors.find(|it| it["name"] == follower.name).context("the map lacks a monitor")?;
     Ok(status["state"] == "leader"
-        && status["quorum"].as_array().is_some_and(|quorum| quorum.len() == 2)
+        && status["quorum"]
+            .as_array()
+            .is_some_and(|ranks| ranks.len() == 2 && ranks.contains(&follower["rank"]))
         && status["monmap"]["election_strategy"] == CONNECTIVITY)
 }
 
@@ -42,9 +47,7 @@ pub async fn step_down(node: &Node) {
 /// A monitor keeps its reports across a restart, and corrects one only after it has heard from that peer. So it would
 /// vouch for ever for a peer that it has not reached since. This waits for a broken link, and has it start afresh.
 pub async fn drop_stale_reports(node: &Node) {
-    while broken_link(node).is_none() {
-        sleep(RETRY_INTERVAL).await;
-    }
+    while lasting_broken_link(node).await.is_none() {}
     insist(node, "connection scores reset").await;
 }
 

@@ -89,7 +89,7 @@ impl Service for Monitor {
 impl Voter for Monitor {
     /// The third needs the peer's vote, so there is no point unless the peer can give it.
     async fn should_step_down(&self, node: &Node, link: BrokenLink<'_>) -> Result<bool> {
-        if !election::leads_only_one(node).await? {
+        if !election::leads_only(node, link.third).await? {
             return Ok(false);
         }
         let peer = report::standing(&node.plan, link.peer).await?;
