@@ -8,13 +8,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use async_trait::async_trait;
 use futures::future::{join_all, try_join_all};
-use tokio::process::{Child, Command};
+use tokio::process::Command;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cell::Cell;
 use crate::links::Links;
 use crate::plan::{Machine, NodePlan, Plan, Role};
+use crate::process::Daemon;
 use crate::rejoin::{self, Admission, Disk, Position, Standing};
 use crate::{ceph, etcd, files, process, report, server};
 
@@ -133,13 +134,13 @@ impl Node {
 
     /// Keeps the node running until `stop` ends, and then stops it.
     pub async fn run(&self, stop: impl Future<Output = ()>) {
-        let mut child = None;
+        let mut daemon = None;
         tokio::select! {
-            () = self.keep_running(&mut child) => {}
+            () = self.keep_running(&mut daemon) => {}
             () = stop => {}
         }
-        if let Some(child) = &mut child {
-            process::stop(child, self.grace()).await;
+        if let Some(daemon) = &mut daemon {
+            process::stop(&mut daemon.child, self.grace()).await;
         }
         self.went_down();
     }
@@ -234,10 +235,10 @@ impl Node {
         Ok(try_join_all(asked).await?.try_into().expect("a plan's groups have three voters"))
     }
 
-    async fn keep_running(&self, slot: &mut Option<Child>) {
+    async fn keep_running(&self, slot: &mut Option<Daemon>) {
         let mut failures = 0;
         loop {
-            let child = slot.insert(self.start(failures).await);
+            let child = &mut slot.insert(self.start(failures).await).child;
             let began = Instant::now();
             let is_on_probation = || !self.state.borrow().settled || began.elapsed() < PROBATION;
             let mut grace = Duration::ZERO;
@@ -266,16 +267,16 @@ impl Node {
         }
     }
 
-    async fn start(&self, failures: u32) -> Child {
+    async fn start(&self, failures: u32) -> Daemon {
         let began = Instant::now();
         loop {
             match self.try_start(failures).await {
-                Ok(child) => {
-                    let pid = child.id();
+                Ok(daemon) => {
+                    let pid = daemon.child.id();
                     self.state.send_modify(|state| {
                         (state.pid, state.alive, state.admitted, state.waiting) = (pid, true, true, None);
                     });
-                    return child;
+                    return daemon;
                 }
                 Err(why) => {
                     // One that had leave to start may have a disk that cannot be written.
@@ -288,7 +289,7 @@ impl Node {
         }
     }
 
-    async fn try_start(&self, failures: u32) -> Result<Child> {
+    async fn try_start(&self, failures: u32) -> Result<Daemon> {
         if let Some(fault) = self.links.reason_to_wait().filter(|_| self.withdraws()) {
             bail!("machine {} {fault}", self.machine().name);
         }
@@ -297,7 +298,7 @@ impl Node {
         let mut command = self.service.prepare(self, failures).await?;
         files::remove(&self.override_mark())?;
         command.stderr(process::log_to(&self.log()));
-        command.spawn().context("it cannot be started")
+        Daemon::spawn(&mut command).context("it cannot be started")
     }
 
     /// Helps a new process to settle, and ends only if that takes too long.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::process::{Child, Command};
+use tokio::process::{Child, ChildStdin, Command};
 use tokio::time::timeout;
 
 use crate::plan::{Plan, Role};
@@ -55,6 +55,27 @@ pub fn command(program: impl AsRef<OsStr>) -> Command {
     // Ctrl-C then reaches only the supervisor, which stops the nodes in order.
     command.process_group(0);
     command
+}
+
+/// A node's process, which does not outlive this value or the supervisor.
+///
+/// [`command`] is not enough for that. Linux keeps the signal for one thread, and `ceph-mgr` starts afresh by calling
+/// `exec` from another. So a shell in the same process group waits for a pipe from us to close, and kills the group.
+pub struct Daemon {
+    pub child: Child,
+    _pipe: Option<ChildStdin>,
+}
+
+impl Daemon {
+    pub fn spawn(command: &mut Command) -> Result<Self> {
+        let child = command.process_group(0).spawn()?;
+        let group = child.id().expect("nobody has waited for it").try_into()?;
+        let mut shell = Command::new("/bin/sh");
+        // A group that has a paused member gets SIGHUP when its parent dies.
+        shell.args(["-c", "trap '' HUP; read _; kill -s KILL 0"]).process_group(group);
+        let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+        Ok(Self { child, _pipe: shell.stdin.take() })
+    }
 }
 
 /// The last words of a tool that ran, and by itself gave up.
@@ -111,5 +132,21 @@ pub fn trim_log(path: &Path) {
     if fs::metadata(path).is_ok_and(|log| log.len() > LOG_BYTES) {
         let _ = fs::copy(path, path.with_extension("old"));
         let _ = File::create(path);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_daemon_that_has_lost_its_death_signal_does_not_outlive_its_supervisor() {
+        let mut command = command("setpriv");
+        command.args("--pdeathsig clear sleep 600".split(' '));
+        let Daemon { mut child, _pipe: pipe } = Daemon::spawn(&mut command).unwrap();
+        // As the kernel does for a supervisor that is killed.
+        drop(pipe);
+        let status = timeout(Duration::from_secs(60), child.wait()).await.expect("it lives").unwrap();
+        assert_eq!(status.signal(), Some(Signal::KILL.as_raw()));
     }
 }
