@@ -121,8 +121,10 @@ fn voters_that_start_late_and_cannot_reach_their_leaders_catch_up() {
         });
         site.set_link(unreachable, late, true);
     }
-    for log in site.all().map(|machine| site.log(machine)) {
-        assert!(!log.contains("-mon stopped (") && !log.contains("-etcd0 stopped ("), "{log}");
+    let logs: String = site.all().map(|machine| site.log(machine)).collect();
+    for voter in ["-mon", "-etcd0"] {
+        assert!(!logs.contains(&format!("{voter} stopped (")), "{logs}");
+        assert!(logs.contains(&format!("{voter} steps down")), "no {voter} was ever left out: {logs}");
     }
 }
 
