@@ -47,6 +47,8 @@ missed must also run and have a disk. Nothing is stored, each supervisor acts on
 
 `voters_that_start_late_and_cannot_reach_their_leaders_catch_up` stages both, with the third at a lower and at a higher rank than the newcomer.
 It fails with 9bf803e, and it failed both of two runs when only the dropping of reports was taken out.
+Its late voters have been in their groups before. One that never has was staged by hand, by starting m1's monitor 8 s late in the test of
+half-connected machines. It joined after two steps. Without that delay, that test meets the case only by chance.
 
 ## What is not solved
 
