@@ -30,6 +30,7 @@ use crate::overload::Door;
 use crate::pass::Security;
 use crate::reply::Peer;
 use crate::tenant::{Tenant, Tenants};
+use crate::throttle::measure;
 
 /// Every client of a failed server arrives at once.
 const BACKLOG: u32 = 4096;
@@ -220,7 +221,9 @@ impl Inbox<'_> {
     /// Carries out the next request in its tenant's time, and says whether there was one.
     async fn handle_one(&mut self) -> io::Result<bool> {
         let slice = self.tenant.slice(self.lane).await;
-        let (known, frame) = (self.decoder.version(), self.decoder.frame());
+        let known = self.decoder.version();
+        // This is counted before the request is passed on, since another thread may answer that at once.
+        let frame = measure(self.tenant.throttle.as_deref(), || self.decoder.frame());
         let version = self.decoder.version();
         // A client of version 2 is sent no frame that it has not asked for.
         if known.is_none() && version > Some(ProtocolVersion::V2) {
