@@ -75,3 +75,18 @@ fn a_server_that_is_told_to_stop_waits_for_a_row_that_is_out() {
     pagefold.start();
     assert_eq!(guest(&pagefold, id), "Ann");
 }
+
+#[test]
+fn a_server_that_waits_for_one_database_before_it_stops_goes_on_serving_the_others() {
+    let mut pagefold = shop();
+    let other = pagefold.open("other");
+    other.run("CREATE TABLE t(a)");
+    let id = book(&pagefold.open("db"), || {
+        pagefold.signal(Signal::TERM);
+        thread::sleep(Duration::from_secs(1));
+        other.run("BEGIN EXCLUSIVE; INSERT INTO t VALUES (1); COMMIT");
+    });
+    pagefold.stop();
+    pagefold.start();
+    assert_eq!(guest(&pagefold, id), "Ann");
+}

@@ -345,7 +345,10 @@ impl Node {
         let hand_over = async {
             self.hand_over_active().await;
             let owners = self.owners();
-            join_all(self.seats().iter().map(|seat| Self::retire_for_shutdown(&seat.owner))).await;
+            Self::retire_for_shutdown(
+                &self.seats().iter().map(|seat| seat.owner.clone()).collect::<Vec<_>>(),
+            )
+            .await;
             (owners, join_all(self.groups.all().iter().map(|group| group.leases.surrender())).await)
         };
         let (left, (owners, surrendered)) = tokio::join!(leave, hand_over);

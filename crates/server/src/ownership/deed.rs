@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::join_all;
 use pagefold_access::Grant;
 use pagefold_format::{DatabaseId, PageSet, Timestamp};
 use pagefold_history::{DatabaseLabel, Dropped, Error, Follower, History};
@@ -346,13 +347,21 @@ impl Node {
         Ok(released)
     }
 
-    /// Stops an owner whose server is leaving, and so can't wait for ever for those who have reservations.
-    pub async fn retire_for_shutdown(owner: &Owner) {
-        let suspension = Suspension::of(owner);
-        if !suspension.outlasts_holders(HOLDERS_TIMEOUT).await {
-            tracing::warn!(database = %owner.deed().listing.name, "left while a transaction still had its lock");
-        }
-        Self::retire(owner).await;
+    /// Stops the owners of a server that is leaving, and so can't wait for ever for those who have reservations.
+    ///
+    /// Nobody can take a database over until the lease that they share is given up. So all of them go on serving while
+    /// any waits for a long transaction, and only then stop granting reservations together.
+    pub async fn retire_for_shutdown(owners: &[Arc<Owner>]) {
+        let wait = async |owner: &Arc<Owner>| Suspension::of(owner).outlasts_holders(HOLDERS_TIMEOUT).await;
+        let were_clear = join_all(owners.iter().map(wait)).await;
+        let suspensions: Vec<_> = owners.iter().map(|owner| Suspension::of(owner)).collect();
+        let wait_again = async |((owner, suspension), was_clear): ((&Arc<Owner>, &Suspension<'_>), bool)| {
+            if !suspension.outlasts_holders(if was_clear { HOLDERS_TIMEOUT } else { Duration::ZERO }).await {
+                tracing::warn!(database = %owner.deed().listing.name, "left while a transaction still had its lock");
+            }
+        };
+        join_all(owners.iter().zip(&suspensions).zip(were_clear).map(wait_again)).await;
+        join_all(owners.iter().map(|owner| Self::retire(owner))).await;
     }
 
     /// Lets an owner finish the commits that it has ordered, and stops it.
