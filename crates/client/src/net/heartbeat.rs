@@ -3,12 +3,16 @@
 //! The application may think for a long time between two calls, so this takes a thread, while there is need.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::io;
 use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
-use std::{io, thread};
 
+use pagefold_format::DatabaseId;
 use pagefold_protocol::{Handle, Request, frame, transaction};
 
+use super::link::Link;
 use super::route::Route;
 use crate::lock;
 
@@ -42,6 +46,7 @@ impl Heartbeat {
     }
 
     fn run(self) {
+        let mut sending = HashMap::<String, JoinHandle<()>>::new();
         loop {
             thread::sleep(PERIOD);
             let mut state = lock(&self.0);
@@ -51,13 +56,74 @@ impl Heartbeat {
             }
             let routes = state.routes.clone();
             drop(state);
-            for (handle, route) in routes {
-                if let Some(link) = route.current() {
-                    let renewal = Request::Transaction(route.id, handle, &transaction::Request::Renew);
-                    // A link that has broken has lost the turn already.
-                    let _ = link.send(frame::ONE_WAY, &renewal);
+            let mut due: Vec<_> = routes
+                .into_iter()
+                .filter_map(|(handle, route)| Some((route.current()?, route.id, handle)))
+                .collect();
+            due.sort_unstable_by(|one, other| one.0.address.cmp(&other.0.address));
+            // A write to a server that does not read can block for seconds, and must cost no reservation at another.
+            sending.retain(|_, thread| !thread.is_finished());
+            for renewals in due.chunk_by(|one, other| one.0.address == other.0.address) {
+                if let Entry::Vacant(entry) = sending.entry(renewals[0].0.address.clone()) {
+                    let owned = renewals.to_vec();
+                    match thread::Builder::new().name("pagefold".into()).spawn(move || renew(&owned)) {
+                        Ok(thread) => _ = entry.insert(thread),
+                        Err(_) => renew(renewals),
+                    }
                 }
             }
         }
+    }
+}
+
+fn renew(renewals: &[(Arc<Link>, DatabaseId, Handle)]) {
+    for (link, database, handle) in renewals {
+        // A link that has broken has lost the reservation already.
+        let _ = link
+            .send(frame::ONE_WAY, &Request::Transaction(*database, *handle, &transaction::Request::Renew));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+
+    use pagefold_protocol::admin::Destination;
+
+    use super::*;
+    use crate::Settings;
+    use crate::net::{Credentials, Network};
+
+    /// A route that is in use, and the server's end of its socket.
+    fn route() -> (Arc<Route>, TcpStream) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let credentials = Credentials::new(&Settings::new(&address)).unwrap();
+        let network = Network::new(vec![address.clone()], credentials, Duration::from_secs(120));
+        let route = Route::new("shop".parse().unwrap(), DatabaseId(1), true, Destination::Owner(address));
+        route.link(&network, &mut network.deadline()).unwrap();
+        let (mut socket, _) = listener.accept().unwrap();
+        socket.write_all(&frame::GREETING).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        (route.into(), socket)
+    }
+
+    #[test]
+    fn a_server_that_is_slow_to_read_costs_no_reservation_at_another() {
+        let ((slow, mut slow_end), (sound, mut sound_end)) = (route(), route());
+        let (link, heartbeat) = (slow.current().unwrap(), Heartbeat::default());
+        let upload = thread::spawn(move || drop(link.send(frame::ONE_WAY, &"x".repeat(15 << 20))));
+        slow_end.read_exact(&mut [0; 1024]).unwrap();
+        heartbeat.start(Handle(1), &slow).unwrap();
+        heartbeat.start(Handle(2), &sound).unwrap();
+        let (mut decoder, mut renewals) = (frame::Decoder::default(), 0);
+        while renewals < 3 {
+            let count = sound_end.read(decoder.space()).unwrap();
+            decoder.filled(count);
+            renewals += std::iter::from_fn(|| decoder.frame::<Request>().unwrap()).count();
+        }
+        assert!(!upload.is_finished(), "the renewals waited for the other server's link");
+        [1, 2].into_iter().for_each(|handle| heartbeat.stop(Handle(handle)));
     }
 }
