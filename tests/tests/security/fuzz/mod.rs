@@ -207,12 +207,22 @@ impl Forger {
         self.rng.choice(choices).unwrap()
     }
 
+    fn lock(&mut self) -> transaction::Request {
+        let Claim { snapshot, reads, ceiling, seen, losses, .. } = self.claim();
+        let position = self.rng.bool().then_some(transaction::Position { snapshot, reads, ceiling, losses });
+        transaction::Request::Lock { seen: seen.filter(|_| !self.rarely()), position }
+    }
+
     fn step(&mut self) -> transaction::Request {
         use transaction::Request::*;
         if self.rng.u16(..256) < self.row_steps {
             return self.row_step();
         }
         let snapshot = self.version();
+        // Seldom, since a holder keeps all others from committing until its own next commit or its end.
+        if self.rng.u8(..64) == 0 {
+            return self.lock();
+        }
         match self.rng.u8(..32) {
             0..4 => {
                 let standing =
@@ -248,7 +258,7 @@ impl Forger {
                 if commit.batches > 0 {
                     commit.id = self.staged_attempt();
                 }
-                Commit(commit)
+                if self.rng.u8(..8) == 0 { CommitLocked(commit, Default::default()) } else { Commit(commit) }
             }
             25 => {
                 Resolve { id: CommitId(self.rng.u128(..)), snapshot, epoch: Epoch(self.near(self.epoch.0)) }

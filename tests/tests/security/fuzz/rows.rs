@@ -39,6 +39,7 @@ impl Forger {
                 let (rows, writes) = (self.rows(changes), self.some(2, Self::need));
                 Request::Guarantee(Guarantee { snapshot, reads, rows, writes }.into())
             }
+            6 if self.rng.u8(..4) == 0 => self.lock(),
             6 => Request::End { blamed: None },
             _ => {
                 let mut commit = self.commit();
@@ -54,7 +55,11 @@ impl Forger {
                 }
                 let mut rows = self.rows(1);
                 rows.changes.push(self.change());
-                Request::CommitRows(commit, rows)
+                if self.rarely() {
+                    Request::CommitLocked(commit, rows)
+                } else {
+                    Request::CommitRows(commit, rows)
+                }
             }
         }
     }
