@@ -90,3 +90,32 @@ fn a_server_that_waits_for_one_database_before_it_stops_goes_on_serving_the_othe
     pagefold.start();
     assert_eq!(guest(&pagefold, id), "Ann");
 }
+
+#[test]
+fn no_row_is_handed_out_by_a_transaction_whose_ids_count_on_another_writer() {
+    let pagefold = Pagefold::serve_with(&["--turn-lease=60s"]);
+    let (db, rival) = (pagefold.open("db"), pagefold.open("db"));
+    db.run("CREATE TABLE bookings(id INTEGER PRIMARY KEY, guest); CREATE TABLE rooms(n); INSERT INTO rooms VALUES (1), (2)");
+    db.busy_timeout(Duration::from_secs(5)).unwrap();
+    let insert = "INSERT INTO bookings(guest) VALUES ('Bob')";
+    for _ in 0..8 {
+        for sql in ["BEGIN IMMEDIATE", "ROLLBACK"] {
+            [&db, &rival].iter().for_each(|it| it.run(sql));
+        }
+        [&db, &rival].iter().for_each(|it| it.run(&format!("BEGIN IMMEDIATE; {insert}; COMMIT")));
+    }
+    [&rival, &db].iter().for_each(|it| it.run(&format!("BEGIN IMMEDIATE; {insert}")));
+    assert_eq!(db.last_insert_rowid(), rival.last_insert_rowid() + 1);
+    // An open cursor carries the snapshot, and all that was read from it, beyond the rollback.
+    let mut rooms = db.prepare("SELECT n FROM rooms").unwrap();
+    let mut cursor = rooms.query([]).unwrap();
+    cursor.next().unwrap().unwrap();
+    [&rival, &db].iter().for_each(|it| it.run("ROLLBACK"));
+    let mut ann = db.prepare("INSERT INTO bookings(guest) VALUES ('Ann') RETURNING id").unwrap();
+    let mut rows = ann.query([]).unwrap();
+    let first = rows.next().map(drop);
+    drop((rows, cursor));
+    let saved = pagefold.open("db").number("SELECT count(*) FROM bookings WHERE guest = 'Ann'");
+    assert_eq!(saved, i64::from(first.is_ok()), "{first:?}");
+    assert!(first.err().is_none_or(|error| is_busy(&error)));
+}
