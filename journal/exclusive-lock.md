@@ -61,6 +61,16 @@ It is the same lock, taken by every write. Three things had to be decided.
   can't report a failure is validated as usual, since that saves it more often.
 - **No rows and no tickets.** A holder has nobody to conflict with, so it commits pages, and SQLite picks its ids.
 
+## What a second reader found
+
+Taking the time limit away made everything that a *waiting* commit holds unlimited too. Tests in `security/locks.rs` show both cases.
+
+| what happened | the rule now |
+| --- | --- |
+| 512 commits behind a lock in each of four databases filled the server's backlog, and every other tenant was told that it was overloaded. 700 behind one lock held all the room in the log. | A commit that may wait for another's transaction gives both back, and takes them again just before it is ordered. Taking the room without asking was rejected: a lock would then be a way round the log's limit. |
+| On SIGTERM the other databases stopped at once, but their shared lease was kept for up to 5 s for the sake of one holder. | All go on serving until that wait is over. |
+| One thread wrote every heartbeat, and a write to a server that does not read blocks for seconds. | Each server's heartbeats are written by a thread of their own. |
+
 ## What is still open
 
 - **A reservation does not survive a failover,** nor a server that stops more than 5 s after it began to wait. The commit is validated
@@ -68,4 +78,6 @@ It is the same lock, taken by every write. Three things had to be decided.
 - Against a server of version 3 the client asks to be alone, as before, with the old risks.
 - A holder's commit can still be refused for a reason that is no conflict: the size limit, or a log that has filled up since the
   reservation was granted. What is already so at the request is refused there.
+  At the size limit that is every statement that grows the file, and not a race.
+- A holder that is frozen keeps its reservation for as long as its tenant is held back without a break.
 - The counts of waits and conflicts in `pagefold hot` are still kept by root page across a change of the schema. They decide nothing.

@@ -97,6 +97,13 @@ pub struct Reservation {
     short: u64,
 }
 
+impl Reservation {
+    /// How much room it is. Reserving that many bytes gets the same again.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+}
+
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.archive.reserved.fetch_sub(self.bytes, Ordering::Relaxed);

@@ -112,6 +112,8 @@ pub enum Answer<C = ()> {
     Suspended,
     /// Bring this page of the saved version into the [`Past`], and then submit the request again.
     Missing(PageNo, Request<C>),
+    /// The commit's turn has come, but its caller has no room to save it. It may be submitted again.
+    NoRoom,
     /// Make this durable, and then call [`Sequencer::saved`].
     Save {
         /// What it does.
@@ -221,23 +223,24 @@ impl<T, C> Sequencer<T, C> {
 
     /// The next answer that is due. Call it until there is none, after every other call.
     pub fn poll(&mut self, past: &impl Past, now: Instant) -> Option<(T, Answer<C>)> {
-        self.poll_while(past, now, || true)
+        self.poll_while(past, now, || true, |_| true)
     }
 
     /// The same, but it asks before it judges each request whether there is time for that. Thousands may be due at
-    /// once. If it stops early, [`Sequencer::is_behind`] says so.
+    /// once. If it stops early, [`Sequencer::is_behind`] says so. And it asks for room before it orders a commit.
     pub fn poll_while(
         &mut self,
         past: &impl Past,
         now: Instant,
         mut has_time: impl FnMut() -> bool,
+        mut find_room: impl FnMut(&mut T) -> bool,
     ) -> Option<(T, Answer<C>)> {
         while self.scheduler.has_ready()
             && has_time()
             && let Some(id) = self.scheduler.next_ready()
         {
-            let Some((request, token)) = self.waiting.remove(&id) else { continue };
-            match self.answer(id, request, past, now) {
+            let Some((request, mut token)) = self.waiting.remove(&id) else { continue };
+            match self.answer(id, request, || find_room(&mut token), past, now) {
                 Ok(answer) => return Some((token, answer)),
                 Err(request) => drop(self.waiting.insert(id, (request, token))),
             }
@@ -258,6 +261,11 @@ impl<T, C> Sequencer<T, C> {
     /// Whether any writer has.
     pub fn has_reservations(&self) -> bool {
         !self.ledger.reservations.is_empty()
+    }
+
+    /// Whether a writer's commit may have to wait for another's transaction, which can take minutes or more.
+    pub fn may_wait_long(&self, id: WriterId) -> bool {
+        self.ledger.reservations.holders().any(|holder| holder != id) || self.scheduler.is_barred(id)
     }
 
     /// Grants no reservation until each call of this has had its [`Sequencer::resume_reservations`].
@@ -448,6 +456,7 @@ impl<T, C> Sequencer<T, C> {
         &mut self,
         id: WriterId,
         mut request: Request<C>,
+        find_room: impl FnOnce() -> bool,
         past: &impl Past,
         now: Instant,
     ) -> Result<Answer<C>, Request<C>> {
@@ -476,6 +485,9 @@ impl<T, C> Sequencer<T, C> {
             Request::Commit(proposal, _) => match self.prepare_commit(id, proposal, past, now) {
                 Ok(None) => return Err(request),
                 Ok(Some((rows, keys))) => {
+                    if !find_room() {
+                        return Ok(Answer::NoRoom);
+                    }
                     let Request::Commit(proposal, cargo) = request else {
                         unreachable!("it has just matched")
                     };

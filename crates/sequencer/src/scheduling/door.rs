@@ -72,9 +72,14 @@ impl Scheduler {
         self.wake(id, now);
     }
 
+    /// Whether another writer has the database to itself.
+    pub fn is_barred(&self, id: WriterId) -> bool {
+        self.sole.is_some_and(|sole| sole != id)
+    }
+
     /// Whether nobody else has the database to itself. Otherwise the writer has been made to wait for that one.
     pub fn may_exit(&mut self, id: WriterId, now: Instant) -> bool {
-        let is_barred = self.sole.is_some_and(|sole| sole != id);
+        let is_barred = self.is_barred(id);
         if is_barred {
             if !self.is_sole_for_lock {
                 self.allowance.start_spending(now);

@@ -176,6 +176,7 @@ impl Run {
                 | Answer::Guaranteed
                 | Answer::Locked
                 | Answer::Suspended
+                | Answer::NoRoom
                 | Answer::Missing(..) => {
                     panic!("no writer here has rows")
                 }

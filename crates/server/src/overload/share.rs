@@ -59,6 +59,8 @@ pub struct Debt {
     share: Arc<Share>,
     work: Work,
     weight: usize,
+    /// Whether it is left out of the count for now.
+    is_deferred: bool,
     on_answer: Option<oneshot::Sender<()>>,
 }
 
@@ -110,16 +112,33 @@ impl Share {
     }
 
     fn owe(self: &Arc<Self>, work: Work, weight: usize) -> Debt {
-        let before = self.owed[work as usize].fetch_add(weight, Relaxed);
-        self.backlog.count(work, before, before + weight);
-        Debt { share: self.clone(), work, weight, on_answer: None }
+        let mut debt = Debt { share: self.clone(), work, weight, is_deferred: true, on_answer: None };
+        debt.resume();
+        debt
+    }
+}
+
+impl Debt {
+    /// Takes it out of the backlog, for a request that may have to wait for another writer for any length of time.
+    pub fn defer(&mut self) {
+        if !std::mem::replace(&mut self.is_deferred, true) {
+            let before = self.share.owed[self.work as usize].fetch_sub(self.weight, Relaxed);
+            self.share.backlog.count(self.work, before, before - self.weight);
+        }
+    }
+
+    /// Sees to it that it is in the backlog.
+    pub fn resume(&mut self) {
+        if std::mem::take(&mut self.is_deferred) {
+            let before = self.share.owed[self.work as usize].fetch_add(self.weight, Relaxed);
+            self.share.backlog.count(self.work, before, before + self.weight);
+        }
     }
 }
 
 impl Drop for Debt {
     fn drop(&mut self) {
-        let before = self.share.owed[self.work as usize].fetch_sub(self.weight, Relaxed);
-        self.share.backlog.count(self.work, before, before - self.weight);
+        self.defer();
     }
 }
 
@@ -177,7 +196,10 @@ impl Arrival {
     }
 
     fn pace(mut self, mut debt: Debt) {
-        if self.share.owed[debt.work as usize].load(Relaxed) > MOST_LARGE * LARGE {
+        // The holder of a reservation may be unable to report a refusal.
+        if self.share.owed[debt.work as usize].load(Relaxed) > MOST_LARGE * LARGE
+            && !(matches!(debt.work, Work::Commits) && self.owner.has_reservation(self.caller))
+        {
             return match debt.work {
                 // A transaction can do without these pages, and a read must not fail.
                 Work::Reads => self.reply.answer(Answer::Pages(Vec::new())),

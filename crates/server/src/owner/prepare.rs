@@ -12,7 +12,7 @@ use pagefold_protocol::{Ids, ProtocolVersion, Refusal};
 use pagefold_sequencer::{Precheck, Proposal, Request, Rewrite};
 
 use super::activity::Form;
-use super::turns::{Cargo, InMemory, Waiter};
+use super::turns::{Cargo, InMemory, Waiter, log_is_full};
 use super::{Owner, behind};
 use crate::limits::Limits;
 use crate::reply::{Caller, Reply};
@@ -56,7 +56,7 @@ impl Owner {
         }
         // A reservation outlasts a change of the settings, since its holder could not report a loss.
         if let Some(root) = self.first_lapsed(&rows, reply.version)
-            && !self.state.lock().sequencer.has_reservation(caller.into())
+            && !self.has_reservation(caller)
         {
             return reply.answer(Answer::Lost(Loss::Stale(root)));
         }
@@ -68,8 +68,7 @@ impl Owner {
         let growth = self.growth(&commit.footprint).saturating_add(self.edited_pages(&rows));
         reply.reservation = self.history.reserve(bytes as u64, growth, commit.batches > 0);
         if reply.reservation.is_none() {
-            return reply
-                .refuse(Refusal::Later("the log has no room until the pack store takes some of it".into()));
+            return reply.refuse(log_is_full());
         }
         let is_large = bytes > LARGE_BYTES;
         if (commit.batches, pause, is_large) == (0, None, false)

@@ -69,6 +69,11 @@ impl Drop for Suspension<'_> {
 }
 
 impl Owner {
+    /// Whether a caller has the exclusive lock or a guarantee.
+    pub fn has_reservation(&self, caller: Caller) -> bool {
+        self.state.lock().sequencer.has_reservation(caller.into())
+    }
+
     /// Has a writer wait for the exclusive lock, unless its commit is already sure to be refused.
     pub(super) fn lock(
         self: &Arc<Self>,

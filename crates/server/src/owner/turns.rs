@@ -19,6 +19,7 @@ use super::rows::Walk;
 use super::{Owner, Phase, State, behind, snapshot_of, start_here};
 use crate::limits::too_large;
 use crate::log::Urgency;
+use crate::overload::Debt;
 use crate::reply::{Caller, Reply};
 use crate::throttle::{Throttle, measure};
 
@@ -42,6 +43,8 @@ pub struct Waiter {
     pub statement: Option<Statement>,
     /// How many pages have had to be read from packs to judge it.
     pub loads: u16,
+    /// The room in the log that its commit has given back for as long as it waits.
+    pub deferred_room: Option<u64>,
 }
 
 /// The statement for which a writer that is validated by rows is waiting.
@@ -58,7 +61,22 @@ pub enum Statement {
 
 impl Waiter {
     pub fn new(caller: Caller, reply: Reply, seen: Option<Version>) -> Self {
-        Self { caller, reply, seen, lookups: Vec::new(), statement: None, loads: 0 }
+        Self { caller, reply, seen, lookups: Vec::new(), statement: None, loads: 0, deferred_room: None }
+    }
+
+    /// Gives back what a commit has of the things that all databases share: room in the log, and in the backlog.
+    fn defer(&mut self) {
+        self.reply.debt.iter_mut().for_each(Debt::defer);
+        self.deferred_room = self.reply.reservation.take().map(|room| room.bytes()).or(self.deferred_room);
+    }
+
+    /// Takes them again, and says whether there was room in the log.
+    fn resume(&mut self, history: &History) -> bool {
+        self.reply.debt.iter_mut().for_each(Debt::resume);
+        self.deferred_room.take().is_none_or(|bytes| {
+            self.reply.reservation = history.reserve(bytes, 0, false);
+            self.reply.reservation.is_some()
+        })
     }
 }
 
@@ -164,7 +182,7 @@ impl Owner {
     }
 
     /// Hands a request to the sequencer.
-    pub(super) fn submit(self: &Arc<Self>, request: Request<Cargo>, waiter: Waiter) {
+    pub(super) fn submit(self: &Arc<Self>, request: Request<Cargo>, mut waiter: Waiter) {
         let mut state = match self.serving() {
             Ok(state) => state,
             Err(refusal) => return waiter.reply.refuse(refusal),
@@ -178,6 +196,9 @@ impl Owner {
         }
         if !state.sequencer.has_room_for(waiter.caller.into()) {
             return waiter.reply.refuse(Refusal::Later("the database has too many writers at once".into()));
+        }
+        if state.sequencer.may_wait_long(waiter.caller.into()) {
+            waiter.defer();
         }
         self.follow_history(&mut state);
         state.note_seen(waiter.caller, waiter.seen);
@@ -203,7 +224,7 @@ impl Owner {
         let has_time =
             || self::now() < now + SLICE && throttle.as_ref().is_none_or(|it| it.delay().is_none());
         while let Some((mut waiter, decision)) = measure(throttle.as_deref(), || {
-            state.sequencer.poll_while(&InMemory(&self.history), now, has_time)
+            state.sequencer.poll_while(&InMemory(&self.history), now, has_time, |it| it.resume(&self.history))
         }) {
             if matches!(decision, Decision::Locked | Decision::Guaranteed) {
                 state.holder_throttles.note(&waiter);
@@ -254,6 +275,7 @@ impl Owner {
                 Decision::Guaranteed => Due::Verdict(Ok(Answer::Guaranteed)),
                 Decision::Locked => Due::Locked(state.sequencer.is_contended(now)),
                 Decision::Suspended => Due::Verdict(Err(moving())),
+                Decision::NoRoom => Due::Verdict(Err(log_is_full())),
                 Decision::Missing(page, request) => Due::Missing(page, state.saved.version, request),
                 Decision::Proceed { want, from, to } => {
                     let to = (to > from).then_some(state.saved);
@@ -491,6 +513,10 @@ async fn give_way(throttle: Option<&Throttle>) {
     if let Some(throttle) = throttle {
         throttle.wait().await;
     }
+}
+
+pub fn log_is_full() -> Refusal {
+    Refusal::Later("the log has no room until the pack store takes some of it".into())
 }
 
 fn moving() -> Refusal {

@@ -102,7 +102,9 @@ fn requests_that_there_was_no_time_for_are_answered_later_however_late() {
         [Granted, Waiting, Waiting]
     );
     db.sequencer.end(id(1), None, db.now);
-    assert!(db.sequencer.poll_while(&db.past, db.now, || false).is_none() && db.sequencer.is_behind());
+    assert!(
+        db.sequencer.poll_while(&db.past, db.now, || false, |_| true).is_none() && db.sequencer.is_behind()
+    );
     db.now += 1000 * LEASE;
     db.pass(STEP);
     assert_eq!([2, 3].map(|writer| db.outcome(writer)), [Granted; 2]);

@@ -118,6 +118,7 @@ impl Database {
             Answer::Guaranteed => Guaranteed,
             Answer::Locked => Locked,
             Answer::Suspended => Suspended,
+            Answer::NoRoom => unreachable!("there is always room"),
             Answer::Save { effects, .. } => {
                 self.log.push(effects);
                 Committed
