@@ -63,12 +63,13 @@ It is the same lock, taken by every write. Three things had to be decided.
 
 ## What a second reader found
 
-Taking the time limit away made everything that a *waiting* commit holds unlimited too. Tests in `security/locks.rs` show both cases.
+Taking the time limit away made everything that a *waiting* commit holds unlimited too. `security/locks.rs` tests that.
 
 | what happened | the rule now |
 | --- | --- |
 | 512 commits behind a lock in each of four databases filled the server's backlog, and every other tenant was told that it was overloaded. 700 behind one lock held all the room in the log. | A commit that may wait for another's transaction gives both back, and takes them again just before it is ordered. Taking the room without asking was rejected: a lock would then be a way round the log's limit. |
 | On SIGTERM the other databases stopped at once, but their shared lease was kept for up to 5 s for the sake of one holder. | All go on serving until that wait is over. |
+| An open cursor kept a loose ticket beyond a rollback. After a move the transaction was given the lock, handed out a row, and was refused for that ticket. | A transaction whose ids rest on tickets does not ask for the lock, and is busy before its first row. |
 | One thread wrote every heartbeat, and a write to a server that does not read blocks for seconds. | Each server's heartbeats are written by a thread of their own. |
 
 ## What is still open

@@ -65,6 +65,10 @@ impl Connection {
         if self.turn.is_exclusive() || self.read_only || self.stranded.is_some() {
             return Ok(());
         }
+        // The lock vouches only for the snapshot. Ids outlast a rollback if a cursor stays open.
+        if self.rows.as_ref().is_some_and(|rows| rows.rests_on_tickets()) {
+            return Err(Error::Busy("a statement that was open at a rollback must be reset first".into()));
+        }
         self.follow_fork()?;
         // A view that is not padded fits another version only if that has the same length, and neither has a free list.
         let may_fit =

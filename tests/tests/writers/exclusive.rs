@@ -119,3 +119,32 @@ fn no_row_is_handed_out_by_a_transaction_whose_ids_count_on_another_writer() {
     assert_eq!(saved, i64::from(first.is_ok()), "{first:?}");
     assert!(first.err().is_none_or(|error| is_busy(&error)));
 }
+
+#[test]
+fn no_row_is_handed_out_by_a_transaction_that_has_a_loose_ticket_from_the_last_owner() {
+    let mut pagefold = Pagefold::serve();
+    let (db, rival) = (pagefold.open("db"), pagefold.open("db"));
+    db.run("CREATE TABLE bookings(id INTEGER PRIMARY KEY AUTOINCREMENT, guest); CREATE TABLE rooms(n); INSERT INTO rooms VALUES (1), (2)");
+    pagefold.command(&["set", "db", "ids", "loose"]);
+    let insert = "BEGIN IMMEDIATE; INSERT INTO bookings(guest) VALUES ('Bob')";
+    for _ in 0..8 {
+        for sql in ["BEGIN IMMEDIATE", "ROLLBACK"] {
+            [&db, &rival].iter().for_each(|it| it.run(sql));
+        }
+        db.run(&format!("{insert}; COMMIT"));
+    }
+    assert!(db.stat("row_commits") > 0);
+    db.run(insert);
+    let mut rooms = db.prepare("SELECT n FROM rooms").unwrap();
+    let mut cursor = rooms.query([]).unwrap();
+    cursor.next().unwrap().unwrap();
+    db.run("ROLLBACK");
+    pagefold.stop();
+    pagefold.start();
+    let mut ann = db.prepare("INSERT INTO bookings(guest) VALUES ('Ann') RETURNING id").unwrap();
+    let mut rows = ann.query([]).unwrap();
+    let first = rows.next().map(drop);
+    drop((rows, cursor));
+    let saved = pagefold.open("db").number("SELECT count(*) FROM bookings WHERE guest = 'Ann'");
+    assert_eq!(saved, i64::from(first.is_ok()), "{first:?}");
+}

@@ -81,6 +81,11 @@ impl IdState {
         self.has_gap
     }
 
+    /// Whether its ids can be found wrong even though nobody has committed since its snapshot.
+    pub fn rests_on_tickets(&self) -> bool {
+        self.has_gap || self.counts_on_others || self.floors.iter().any(|it| matches!(it, Floor::Loose(..)))
+    }
+
     /// A table in which others have by now taken its ids, or gone beyond them, if there is one.
     pub fn overtaken(&self, pages: &mut impl Pages) -> Option<PageNo> {
         self.floors.iter().find_map(|floor| match floor {

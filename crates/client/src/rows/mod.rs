@@ -182,6 +182,11 @@ impl RowTransaction {
         self.running.is_some()
     }
 
+    /// Whether its commit can be refused for its ids even though nobody has committed since its snapshot.
+    pub fn rests_on_tickets(&self) -> bool {
+        self.ids.rests_on_tickets()
+    }
+
     /// Whether SQLite's journal holds pages that no longer fit the rest.
     pub fn has_outlived_journal(&self) -> bool {
         self.rendering.generation() > 0
