@@ -1,7 +1,5 @@
 use pagefold_protocol::rows::TicketKind::{Certain, Loose};
 
-use pagefold_sequencer::RESERVATION_TIMEOUT;
-
 use super::*;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -136,7 +134,7 @@ fn a_guarantee_lapses_in_silence_and_never_otherwise() {
     assert_eq!(db.commit_pages(2, 1), Waiting);
     db.pass(400 * SECOND);
     db.silent.insert(1);
-    db.pass(RESERVATION_TIMEOUT);
+    db.pass(3 * SECOND);
     assert_eq!(db.outcome(2), Waiting);
     db.pass(2 * STEP);
     assert_eq!([db.outcome(2), db.commit(1, rows)], [Committed, Lost]);
