@@ -77,8 +77,8 @@ Taking the time limit away made everything that a *waiting* commit holds unlimit
 - **A reservation does not survive a failover,** nor a server that stops more than 5 s after it began to wait. The commit is validated
   by the next owner, and a loose ticket from the old one is refused.
 - Against a server of version 3 the client asks to be alone, as before, with the old risks.
-- A holder's commit can still be refused for a reason that is no conflict: the size limit, or a log that has filled up since the
-  reservation was granted. What is already so at the request is refused there.
-  At the size limit that is every statement that grows the file, and not a race.
+- A holder's commit can still be refused for a reason that is no conflict: a log that has filled up since the reservation
+  was granted, or one statement that takes the file more than 64 MiB past its limit on size. Without that margin, every statement
+  that grew a full database gave its row and lost it. What is already so at the request is refused before the first row.
 - A holder that is frozen keeps its reservation for as long as its tenant is held back without a break.
 - The counts of waits and conflicts in `pagefold hot` are still kept by root page across a change of the schema. They decide nothing.

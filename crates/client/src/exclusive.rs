@@ -54,6 +54,13 @@ impl Connection {
         self.turn.insists_on_lock = true;
     }
 
+    /// Fails if the lock's holder could not count on its commit being saved, because there is no room.
+    pub fn check_room(&self) -> Result<(), Error> {
+        const FULL: &str = "the database is over its limit, so no statement may give rows or open a blob before it \
+            commits; use a transaction, delete rows, or raise --max-database-size";
+        if self.turn.is_database_full { Err(Error::Invalid(FULL.into())) } else { Ok(()) }
+    }
+
     /// Waits for the lock, and takes a snapshot under it.
     pub(crate) fn begin_locked(&mut self, patience: &mut dyn Patience) -> Result<(), Error> {
         self.take_lock(None, patience)
@@ -112,10 +119,10 @@ impl Connection {
     fn ask_for_lock(&mut self, position: Option<Position>, patience: &mut dyn Patience) -> Result<(), Error> {
         let (database, is_running) = (self.remote.database(), position.is_some());
         let (seen, asked) = (self.process.cache.seen(database), Moment::now(database));
-        let (snapshot, epoch, changes, terms, first_pages) =
+        let (snapshot, epoch, changes, terms, first_pages, is_full) =
             match self.await_turn(&Request::Lock { seen, position }, patience)? {
-                Answer::Locked { snapshot, epoch, changes, terms, first_pages } => {
-                    (snapshot, epoch, changes, terms, first_pages)
+                Answer::Locked { snapshot, epoch, changes, terms, first_pages, is_full } => {
+                    (snapshot, epoch, changes, terms, first_pages, is_full)
                 }
                 Answer::Lost(Loss::Stale(_)) => return Err(overtaken()),
                 Answer::Lost(_) => return Err(Error::no_turn()),
@@ -134,6 +141,7 @@ impl Connection {
             self.adopt(snapshot);
             self.stats.snapshot_moves += 1;
         }
+        self.turn.is_database_full = is_full;
         first_pages.into_iter().try_for_each(|(number, page)| self.receive_page(number, page).map(drop))
     }
 

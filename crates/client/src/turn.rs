@@ -57,6 +57,8 @@ pub struct Turn {
     /// The tree in which it lost.
     blamed: Option<PageNo>,
     pub insists_on_lock: bool,
+    /// What the owner said as it granted the lock.
+    pub is_database_full: bool,
     pub is_writing: bool,
     pub is_large: bool,
     pub has_lost: bool,

@@ -460,6 +460,8 @@ pub enum Answer {
         terms: Option<Terms>,
         /// As in [`Answer::Begun`].
         first_pages: Vec<(PageNo, Fetched)>,
+        /// Whether the database is over its limit on size, so that a commit which grows it will be refused.
+        is_full: bool,
     },
 }
 

@@ -265,8 +265,9 @@ impl Database {
         {
             self.connection.make_exclusive(&mut self.waiter).inspect_err(|_| self.wants_exclusive = true)?;
             // One that could not report a failure is better saved without the lock, if it can be.
-            if !needs_lock {
-                self.connection.insist_on_lock();
+            match needs_lock {
+                true => self.connection.check_room()?,
+                false => self.connection.insist_on_lock(),
             }
         }
         self.connection.begin_write()?;

@@ -40,6 +40,19 @@ fn a_database_stops_growing_at_its_limit_and_stays_usable() {
 }
 
 #[test]
+fn at_the_limit_a_statement_fails_before_its_first_row_or_is_saved() {
+    let server = Guarded::start_with(&["--max-database-size=1MiB"]);
+    let db = server.open("ours/shop", &server.keys.token("ours/*", "write")).unwrap();
+    let add =
+        || db.query_row("INSERT INTO t VALUES (randomblob(300000)) RETURNING rowid", [], |row| row.get(0));
+    let given: Vec<i64> = (0..6).map_while(|_| add().ok()).collect();
+    assert_eq!(given.len(), 4);
+    assert_eq!(db.query_row("SELECT max(rowid) FROM t", [], |row| row.get(0)), Ok(given[3]));
+    db.run("DELETE FROM t");
+    add().unwrap();
+}
+
+#[test]
 fn a_history_that_is_over_its_limit_takes_no_more_commits() {
     let server = Guarded::start();
     let token = token_with(&server.keys, "--max-history-size=1MB");

@@ -3,7 +3,10 @@
 use pagefold_format::{PageNo, PageSet};
 
 use super::space::Space;
-use super::{Ledger, Proposal, Rewrite};
+use super::{Ledger, Proposal, Rewrite, WriterId};
+
+/// How far beyond its limit on size a reservation can take a database.
+const RESERVED_MARGIN_BYTES: u64 = 64 << 20;
 
 impl Ledger {
     /// Whether the proposal agrees with itself.
@@ -33,9 +36,14 @@ impl Ledger {
     }
 
     /// Whether the proposal may leave the file this long. One that is over the limit already can still be used.
-    pub(super) fn allows_length(&self, proposal: &Proposal, page_count: u32) -> bool {
+    ///
+    /// A reservation's holder may have handed out rows already, and so has a margin. One that counts on the exclusive
+    /// lock can be told of a failure, and has none.
+    pub(super) fn allows_length(&self, writer: WriterId, proposal: &Proposal, page_count: u32) -> bool {
+        let has_margin = self.reservations.is_held_by(writer) && !proposal.is_exclusive;
+        let limit = proposal.size_limit.saturating_add(if has_margin { RESERVED_MARGIN_BYTES } else { 0 });
         let size = u64::from(page_count) * proposal.footprint.page_size.bytes() as u64;
-        page_count < u32::MAX && (size <= proposal.size_limit || size <= self.space.shape().file_size())
+        page_count < u32::MAX && (size <= limit || size <= self.space.shape().file_size())
     }
 
     /// Whether the proposal, its reads being current, agrees with the database.

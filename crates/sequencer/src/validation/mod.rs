@@ -334,7 +334,7 @@ impl Ledger {
             return Err(Rejection::Stale(PageNo::FIRST));
         }
         self.check_space(&proposal, page_count).map_err(Rejection::Malformed)?;
-        if !self.allows_length(&proposal, page_count) {
+        if !self.allows_length(rows.writer, &proposal, page_count) {
             return Err(Rejection::TooLarge(proposal.size_limit));
         }
         // Each gap costs the history a pack, so they may not come faster than the log's back pressure can answer.

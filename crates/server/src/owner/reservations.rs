@@ -87,7 +87,8 @@ impl Owner {
             return reply.refuse(refusal);
         }
         let known = seen.max(position.as_ref().map(|position| position.snapshot)).unwrap_or_default();
-        self.submit_unless_behind(Request::Lock(position), known, Waiter::new(caller, reply, seen));
+        let waiter = Waiter { limits, ..Waiter::new(caller, reply, seen) };
+        self.submit_unless_behind(Request::Lock(position), known, waiter);
     }
 
     /// The same for a statement that wants a guarantee.
@@ -101,7 +102,11 @@ impl Owner {
         if let Err(refusal) = self.admit_commit(limits) {
             return reply.refuse(refusal);
         }
-        if self.terms(reply.version).is_none() || self.first_lapsed(&terms.rows, reply.version).is_some() {
+        let is_full = limits.is_exceeded_by(self.state.lock().sequencer.ledger().shape());
+        if is_full
+            || self.terms(reply.version).is_none()
+            || self.first_lapsed(&terms.rows, reply.version).is_some()
+        {
             return reply.answer(Answer::Lost(Loss::NoTurn));
         }
         let snapshot = terms.snapshot;
@@ -112,6 +117,7 @@ impl Owner {
     pub(super) async fn locked(
         &self,
         caller: Caller,
+        limits: Limits,
         seen: Option<Version>,
         terms: Option<Terms>,
     ) -> Result<Answer, Refusal> {
@@ -122,12 +128,14 @@ impl Owner {
             return Ok(Answer::Lost(Loss::NoTurn));
         }
         self.lease.check()?;
+        let snapshot = snapshot_of(&head);
         Ok(Answer::Locked {
-            snapshot: snapshot_of(&head),
+            snapshot,
             epoch: self.history.epoch(),
             changes,
             terms,
             first_pages,
+            is_full: limits.is_exceeded_by(snapshot.shape),
         })
     }
 }

@@ -17,7 +17,7 @@ use parking_lot::MutexGuard;
 use super::activity::Form;
 use super::rows::Walk;
 use super::{Owner, Phase, State, behind, snapshot_of, start_here};
-use crate::limits::too_large;
+use crate::limits::{Limits, too_large};
 use crate::log::Urgency;
 use crate::overload::Debt;
 use crate::reply::{Caller, Reply};
@@ -45,6 +45,8 @@ pub struct Waiter {
     pub loads: u16,
     /// The room in the log that its commit has given back for as long as it waits.
     pub deferred_room: Option<u64>,
+    /// What its token allows, if it asks for the lock.
+    pub limits: Limits,
 }
 
 /// The statement for which a writer that is validated by rows is waiting.
@@ -61,7 +63,8 @@ pub enum Statement {
 
 impl Waiter {
     pub fn new(caller: Caller, reply: Reply, seen: Option<Version>) -> Self {
-        Self { caller, reply, seen, lookups: Vec::new(), statement: None, loads: 0, deferred_room: None }
+        let (lookups, limits) = Default::default();
+        Self { caller, reply, seen, lookups, statement: None, loads: 0, deferred_room: None, limits }
     }
 
     /// Gives back what a commit has of the things that all databases share: room in the log, and in the backlog.
@@ -355,7 +358,9 @@ impl Owner {
             }
             Due::Locked(has_company) => {
                 let terms = self.terms(waiter.reply.version).filter(|_| has_company);
-                self.promptly(waiter.reply, async move |owner| owner.locked(caller, seen, terms).await)
+                self.promptly(waiter.reply, async move |owner| {
+                    owner.locked(caller, waiter.limits, seen, terms).await
+                })
             }
             Due::Verdict(verdict) => waiter.reply.send(verdict),
         }
