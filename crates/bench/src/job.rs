@@ -10,7 +10,7 @@ use crate::db::Db;
 use crate::postgres::Session;
 use crate::scenario::{Begin, Companion, Kind};
 use crate::scenarios::{quayline, schema_changes};
-use crate::{SCENARIOS, Scenario};
+use crate::{SCENARIOS, Scenario, generated};
 
 /// Who chooses the ids of new rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -70,7 +70,7 @@ impl Engine {
 /// One scenario, with every choice made.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Job {
-    /// The name of one of [`SCENARIOS`].
+    /// The name of one of [`SCENARIOS`], or of a [`generated`] one.
     pub scenario: String,
     /// What stores the databases.
     pub engine: Engine,
@@ -147,6 +147,7 @@ impl Job {
 
     pub(crate) fn scenario(&self) -> anyhow::Result<&'static Scenario> {
         let found = SCENARIOS.iter().find(|scenario| scenario.name == self.scenario);
+        let found = found.or_else(|| generated::scenario_named(&self.scenario));
         found.with_context(|| format!("no scenario is called {}", self.scenario))
     }
 

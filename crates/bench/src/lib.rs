@@ -10,6 +10,7 @@ mod cost;
 mod db;
 mod draw;
 mod driver;
+pub mod generated;
 mod ids;
 mod job;
 mod pool;

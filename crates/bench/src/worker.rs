@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::db::Db;
 use crate::draw::{Draw, Sizes, Writer};
 use crate::traffic::{Role, Traffic};
-use crate::{Job, postgres};
+use crate::{Job, generated, postgres};
 
 /// The exit status of a worker whose scenario made it die inside a transaction.
 pub(crate) const DIED_ON_PURPOSE: i32 = 86;
@@ -74,7 +74,7 @@ fn prepare(job: &Job, number: usize) -> anyhow::Result<Survey> {
 fn generate(job: &Job, number: usize) -> anyhow::Result<Db> {
     let db = Db::Sqlite(Connection::open("")?);
     db.script("PRAGMA page_size = 4096; PRAGMA cache_size = -262144; PRAGMA journal_mode = OFF; BEGIN")?;
-    let mut draw = Draw::new(number as u64, Sizes::default(), Writer::default());
+    let mut draw = Draw::new(number as u64, generated::initial_sizes(&job.scenario), Writer::default());
     (job.scenario()?.data.load)(&db, &mut draw, job.mb_of(number), job.keys)?;
     db.commit()?;
     Ok(db)

@@ -85,7 +85,7 @@ fn scenario_names() -> PossibleValuesParser {
     SCENARIOS.iter().map(|scenario| PossibleValue::new(scenario.name).help(scenario.about)).into()
 }
 
-fn positive(text: &str) -> anyhow::Result<f64> {
+pub fn positive(text: &str) -> anyhow::Result<f64> {
     let number = text.parse()?;
     ensure!((1e-3..1e9).contains(&number), "give a number between 0.001 and a billion");
     Ok(number)
@@ -95,7 +95,7 @@ fn spread(text: &str) -> anyhow::Result<f64> {
     Some(text.parse()?).filter(|sigma| (0.0..=3.0).contains(sigma)).context("give a number between 0 and 3")
 }
 
-fn seconds(text: &str) -> anyhow::Result<Duration> {
+pub fn seconds(text: &str) -> anyhow::Result<Duration> {
     let time = Duration::try_from_secs_f64(text.parse()?).ok();
     time.filter(|time| time.as_secs() <= 86_400).context("give a number between 0 and 86400")
 }

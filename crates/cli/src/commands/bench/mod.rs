@@ -1,4 +1,5 @@
 mod cold;
+mod generated;
 mod jobs;
 mod place;
 mod relay;
@@ -40,6 +41,7 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Tool {
     Cold(cold::Args),
+    Generated(generated::Args),
     /// Add up what several machines saved, and check at PAGEFOLD_URL any database that none has checked
     Merge {
         /// What --save wrote
@@ -103,6 +105,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Some(Tool::Merge { files, unchecked, show }) => merge(&files, unchecked, &show),
         Some(Tool::Relay(args)) => relay::run(args),
         Some(Tool::Cold(args)) => cold::run(args),
+        Some(Tool::Generated(args)) => generated::run(args),
         Some(Tool::Worker { extension, cold }) => {
             extension
                 .map_or_else(pagefold_sqlite::register, pagefold_sqlite::load)
