@@ -15,7 +15,8 @@ ONE_WAY = 0
 TRANSACTION = 0
 BEGIN, PREFETCH, LOOK_UP, CLAIM, COMMIT = 0, 2, 3, 5, 7
 BEGIN_WRITING, ACQUIRE, COMMIT_ROWS, GUARANTEE = 12, 13, 14, 15
-CAN_LOSE = (CLAIM, COMMIT, ACQUIRE, COMMIT_ROWS, GUARANTEE)
+LOCK, COMMIT_LOCKED = 17, 18
+CAN_LOSE = (CLAIM, COMMIT, ACQUIRE, COMMIT_ROWS, GUARANTEE, LOCK, COMMIT_LOCKED)
 NO_PAGES = bytes([0, 1, 2, 0])
 STALE = bytes([0, 1, 7, 0, 2])
 ABANDONED = bytes([1, 3])
@@ -62,10 +63,11 @@ class Proxy:
             client, _ = listener.accept()
             Link(self, client, socket.create_connection(self.server))
 
-    def decide(self, kind):
+    def decide(self, body):
         """Returns whether the server should get a request, and the answer to give in place of its own, if any."""
+        kind = kind_of(body)
         self.kinds.add(kind)
-        self.has_begun_again |= self.has_struck and kind in (BEGIN, BEGIN_WRITING)
+        self.has_begun_again |= self.has_struck and takes_snapshot(body)
         if self.refusals_left:
             self.refusals_left -= 1
             return False, UNAVAILABLE
@@ -99,7 +101,7 @@ class Link:
         for number, (request, body) in enumerate(frames(self.client, self.server)):
             is_victim |= number < 2 and VICTIM.encode() in body
             is_step = is_victim and request != ONE_WAY and body[0] == TRANSACTION
-            is_passed, answer = self.proxy.decide(kind_of(body)) if is_step else (True, None)
+            is_passed, answer = self.proxy.decide(body) if is_step else (True, None)
             if is_passed:
                 self.replacements[request] = answer
                 send(self.server, request, body)
@@ -119,6 +121,14 @@ def kind_of(body):
     """The variant of a transaction's request, which follows three numbers: its own, a database and a handle."""
     ends = [at for at, byte in enumerate(body[:32]) if byte < 0x80]
     return body[ends[3]]
+
+
+def takes_snapshot(body):
+    """A request for the lock does, if it has no position. That follows its variant and an optional version."""
+    if kind_of(body) != LOCK:
+        return kind_of(body) in (BEGIN, BEGIN_WRITING)
+    numbers = [byte for byte in body[:48] if byte < 0x80][4:]
+    return numbers[1 + numbers[0]] == 0
 
 
 def frames(source, destination):
