@@ -1,5 +1,6 @@
 //! Where the time comes from.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -34,14 +35,27 @@ pub struct Witness {
     clock: Arc<dyn Clock>,
     /// The last evidence, and the steady clock when it arrived.
     seen: Mutex<Option<(Timestamp, Duration)>>,
+    /// Whether another machine has given evidence.
+    is_seconded: AtomicBool,
 }
 
 impl Witness {
     pub(crate) fn new(clock: Arc<dyn Clock>) -> Self {
-        Self { clock, seen: Mutex::default() }
+        Self { clock, seen: Mutex::default(), is_seconded: false.into() }
     }
 
-    /// Takes a time that another machine's clock has shown, or that an earlier witness gave.
+    /// Takes a time that another machine's clock has shown.
+    pub fn second(&self, time: Timestamp) {
+        self.set(time);
+        self.is_seconded.store(true, Relaxed);
+    }
+
+    /// The wall clock, but no later than the other machines' clocks, if there are any.
+    pub fn agreed(&self) -> Timestamp {
+        self.now().filter(|_| self.is_seconded.load(Relaxed)).unwrap_or_else(|| self.clock.wall())
+    }
+
+    /// Takes a time that an earlier witness gave.
     pub fn set(&self, time: Timestamp) {
         *self.seen.lock() = Some((time.min(self.clock.wall()), self.clock.steady()));
     }

@@ -8,9 +8,11 @@ use crate::manifest::Manifest;
 use crate::{Archive, Checkpoint, DatabaseLabel, Dropped, Error, Folder, History, Standing};
 
 impl History {
-    /// The end of the hold, while there is one. A clock that jumps ahead does not end it.
+    /// The end of the hold, while there is one. It ends only by time that has been counted out on a steady clock, or
+    /// that two machines agree on.
     pub fn hold(&self) -> Option<Timestamp> {
-        self.manifest().extras.hold.filter(|until| self.believed().time() < *until)
+        let until = self.manifest().extras.hold;
+        until.filter(|until| self.believed().time().min(self.archive.witness().agreed()) < *until)
     }
 
     /// Places or lengthens a hold. When this succeeds, the hold would also survive a recovery.
@@ -18,7 +20,11 @@ impl History {
         if until <= self.archive.options.clock.wall() {
             return Err(Error::Invalid(format!("{} has passed; a hold must end later", words::time(until))));
         }
-        self.publish(|manifest| manifest.extras.hold = manifest.extras.hold.max(Some(until))).await?;
+        self.publish(|manifest| {
+            self.disbelieve_the_future();
+            manifest.extras.hold = manifest.extras.hold.max(Some(until));
+        })
+        .await?;
         self.checkpoint().await?;
         match self.manifest().extras.hold.filter(|held| *held > until) {
             Some(held) => Err(Error::Invalid(format!(

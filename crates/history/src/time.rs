@@ -22,7 +22,8 @@ const SETTLE_LIMIT: Duration = Duration::from_secs(10);
 /// It advances with the steady clock or the server's [`Witness`](crate::Witness), and never past the wall clock.
 /// A wall clock that is further ahead is never believed on its own word: nobody can tell a wrong clock from a long
 /// outage. An operator can vouch for it, but may be reading the same clock. So that counts only once the step
-/// has been doubted for a whole window, by when all that came before it has expired either way.
+/// has been doubted for a whole window, by when all that came before it has expired either way. Under a hold nothing
+/// expires, so then it does not count at all.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Believed {
     time: Timestamp,
@@ -135,6 +136,15 @@ impl History {
         self.timeline.lock().vouched = time;
     }
 
+    /// Forgets what was believed or vouched for while the wall clock was further ahead than it is now.
+    pub(crate) fn disbelieve_the_future(&self) {
+        let (wall, mut timeline) = (self.archive.options.clock.wall(), self.timeline.lock());
+        timeline.vouched = Timestamp(0);
+        if timeline.believed.time > wall {
+            timeline.believed = Believed::new(wall);
+        }
+    }
+
     /// The first and last times that can be opened.
     async fn window(&self) -> Result<(Timestamp, Timestamp), Error> {
         let wall = self.archive.options.clock.wall();
@@ -167,12 +177,16 @@ impl History {
     }
 
     pub(crate) fn believed(&self) -> Believed {
-        let (clock, retention) = (&self.archive.options.clock, self.retention());
+        let (retention, hold) = {
+            let manifest = &self.state.read().manifest;
+            (manifest.retention, manifest.extras.hold)
+        };
+        let clock = &self.archive.options.clock;
         let mut timeline = self.timeline.lock();
         // Whole microseconds, so that no remainder is lost however often this is called.
         let steady = Duration::from_micros(micros(clock.steady()));
         let elapsed = steady.saturating_sub(std::mem::replace(&mut timeline.believed_at, steady));
-        let vouched = timeline.vouched;
+        let vouched = if hold > Some(timeline.believed.time) { Timestamp(0) } else { timeline.vouched };
         let counted = Timestamp(timeline.believed.time.0 + micros(elapsed));
         let certain = counted.max(self.archive.witness().now().unwrap_or_default());
         timeline.believed.advance(certain, clock.wall(), vouched, retention);

@@ -26,7 +26,7 @@ impl Node {
             if let Some((before, latest)) = std::mem::replace(&mut last, latest).zip(latest)
                 && before != latest
             {
-                self.archive.witness().set(latest);
+                self.archive.witness().second(latest);
             }
             if let Err(refusal) = self.keep_tally().await {
                 tracing::debug!(%refusal, "could not note the time");

@@ -219,3 +219,30 @@ async fn a_clock_that_jumps_ahead_does_not_end_a_hold_and_an_idle_database_store
     db.history.collect_now().await.unwrap();
     assert!(matches!(db.history.commit(Version(1)).await, Err(Error::OutOfRange(_))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_operator_can_vouch_a_hold_away_whether_the_clock_jumped_before_it_or_after() {
+    for has_jumped_before in [false, true] {
+        let world = World::new();
+        let mut db = create(&world).await;
+        db.load(10).await;
+        db.history.set_retention(Duration::from_secs(1)).await.unwrap();
+        let jump_and_vouch = async || {
+            world.clock.jump(730 * DAY.as_micros() as i64);
+            for _ in 0..2 {
+                world.clock.pass(HOUR);
+                db.history.vouch_for(world.clock.wall());
+                db.history.collect_now().await.unwrap();
+            }
+        };
+        if has_jumped_before {
+            jump_and_vouch().await;
+            world.clock.jump(-730 * DAY.as_micros() as i64);
+        }
+        db.history.set_hold(Timestamp(world.clock.wall().0 + 365 * DAY.as_micros() as u64)).await.unwrap();
+        jump_and_vouch().await;
+        assert!(db.history.hold().is_some());
+        world.clock.pass(365 * DAY);
+        assert!(db.history.hold().is_none());
+    }
+}
