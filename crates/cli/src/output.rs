@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use comfy_table::{Table, presets};
 use indicatif::{ProgressBar, ProgressStyle};
-use pagefold_client::{Attested, Outcome};
+use pagefold_client::{Attested, Gap, Outcome};
 use pagefold_format::Version;
 use pagefold_format::words::is_printable;
 pub use pagefold_format::words::{duration, printable, time};
@@ -126,6 +126,15 @@ pub fn commit(commit: &Attested, last_recovered: Version) -> Value {
         "digest": commit.digest().map(|digest| digest.to_string()),
     });
     marked(object, entry.version <= last_recovered && entry.version > Version(0))
+}
+
+/// A line of the log. The first commit after a lost interval says so.
+pub fn commit_after(gaps: &[Gap], attested: &Attested, last_recovered: Version) -> Value {
+    let mut row = commit(attested, last_recovered);
+    if let Some(gap) = gaps.iter().find(|gap| gap.resumes == attested.entry.version) {
+        row["lost"] = json!({"after_version": gap.after, "from": time(gap.through), "to": time(gap.resumed)});
+    }
+    row
 }
 
 pub fn action(&Entry { action, is_recovered }: &Entry) -> Value {

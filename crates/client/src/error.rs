@@ -3,6 +3,9 @@
 use pagefold_format::PageNo;
 use pagefold_protocol::{BadName, Name, Refusal};
 
+/// What is said of a server that does not know a request.
+pub(crate) const TOO_OLD: &str = "runs an older release, which cannot do that; upgrade it";
+
 /// Why an operation failed. Only [`Error::Unknown`] leaves any doubt about what was saved.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -43,6 +46,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the request was not sent, because its server's release does not know it.
+    pub fn is_too_old(&self) -> bool {
+        matches!(self, Self::Unavailable(why) if why.ends_with(TOO_OLD))
+    }
+
     pub(crate) fn no_turn() -> Self {
         Self::Busy("other writers were ahead for longer than the busy timeout allows".into())
     }

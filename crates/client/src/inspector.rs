@@ -7,7 +7,7 @@ use pagefold_format::row::Chain;
 use pagefold_format::search::Cell;
 use pagefold_format::{Page, PageNo, PageSet, Timestamp, Version};
 use pagefold_protocol::admin::{self, MAX_ENTRIES, Manage};
-use pagefold_protocol::audit::{Finding, Inquiry};
+use pagefold_protocol::audit::{Finding, Gap, Inquiry};
 use pagefold_protocol::transaction::{self, Snapshot};
 use pagefold_protocol::{Answer, Name, ProtocolVersion};
 
@@ -145,6 +145,16 @@ impl Inspector {
     /// The last version at or before each time, or else the oldest that can be opened.
     pub fn timeline(&mut self, times: Vec<Timestamp>) -> Result<Vec<Version>, Error> {
         self.versions(Inquiry::Timeline(times))
+    }
+
+    /// The stretches of history that were lost, oldest first. An owner of an older release tells of none.
+    pub fn gaps(&mut self) -> Result<Vec<Gap>, Error> {
+        match self.inquire(Inquiry::Gaps) {
+            Ok(Finding::Gaps(gaps)) => Ok(gaps),
+            Ok(_) => Err(Error::unexpected_answer()),
+            Err(error) if error.is_too_old() => Ok(Vec::new()),
+            Err(error) => Err(error),
+        }
     }
 
     /// The last few versions that wrote a page, up to one that has it, oldest first.

@@ -35,6 +35,8 @@ pub enum Inquiry {
     Trace(Trace),
     /// Gives the last version that came in through a recovery, as all before it did, or else 0.
     LastRecovered,
+    /// Lists the stretches of history that were lost.
+    Gaps,
 }
 
 /// A row, and versions that all have the same schema.
@@ -69,6 +71,21 @@ pub enum Finding {
     /// For `Trace`: the row's cell, if any, and since when it was so, newest first. If the last of these is
     /// later than the oldest version asked for, the owner has done its share of work: ask for the rest.
     Trace(Vec<(Version, Option<Cell>)>),
+    /// For `Gaps`, oldest first.
+    Gaps(Vec<Gap>),
+}
+
+/// A stretch of history that is lost. Nobody knows how many commits it had, if any.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    /// The last version before it.
+    pub after: Version,
+    /// That version is known to have been the newest up to this time.
+    pub through: Timestamp,
+    /// The first version after it.
+    pub resumes: Version,
+    /// The time of that version.
+    pub resumed: Timestamp,
 }
 
 /// A commit, with who made it and its digests.

@@ -1,7 +1,8 @@
 use anyhow::bail;
-use pagefold_client::{Admin, At, Attested, Inspector, Name};
+use pagefold_client::{Admin, At, Attested, Gap, Inspector, Name};
 use pagefold_format::{Timestamp, Version};
 use pagefold_inspect::action_log::{ActionLog, Entry};
+use serde_json::Value;
 
 use crate::options::{When, admin, parse_moment};
 use crate::output::{self, Format};
@@ -37,12 +38,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let limit = args.limit.unwrap_or(if args.since.is_some() { usize::MAX } else { DEFAULT_LIMIT });
     let mut rows = match args.name.as_ref().filter(|_| !args.cluster) {
-        Some(name) => {
-            let mut inspector = admin()?.inspect(name.as_str())?;
-            let (commits, last_recovered) =
-                (commits(&mut inspector, &args, limit.saturating_add(1))?, inspector.last_recovered()?);
-            commits.iter().map(|commit| output::commit(commit, last_recovered)).collect()
-        }
+        Some(name) => commits(&mut admin()?.inspect(name.as_str())?, &args, limit.saturating_add(1))?,
         None => actions(&admin()?, &args)?,
     };
     let is_cut_short = rows.len() > limit && args.limit.is_none();
@@ -54,7 +50,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn commits(inspector: &mut Inspector, args: &Args, limit: usize) -> anyhow::Result<Vec<Attested>> {
+fn commits(inspector: &mut Inspector, args: &Args, limit: usize) -> anyhow::Result<Vec<Value>> {
     let head = inspector.info().head.version;
     let newest = match (args.until, args.from.at()) {
         (Some(At::Time(time)), _) => inspector.timeline(vec![time])?.pop().unwrap_or(head),
@@ -79,10 +75,24 @@ fn commits(inspector: &mut Inspector, args: &Args, limit: usize) -> anyhow::Resu
     {
         eprintln!("The commits before version {kept} have expired.");
     }
-    Ok(commits)
+    let (gaps, last_recovered) = (inspector.gaps()?, inspector.last_recovered()?);
+    let until = if let Some(At::Time(until)) = args.until { Some(until) } else { None };
+    let shown_from = commits.get(limit - 1).map_or(oldest.max(kept), |beyond| beyond.entry.version.next());
+    let is_in_view = |gap: &&Gap| {
+        (gap.resumes <= newest || Some(gap.through) < until)
+            && gap.resumes >= shown_from
+            && gap.resumed >= since
+    };
+    for Gap { after, through, resumes, resumed } in gaps.iter().rev().filter(is_in_view) {
+        let [from, to] = [*through, *resumed].map(output::time);
+        eprintln!("Any commits from {from} to {to}, between versions {after} and {resumes}, were lost.");
+    }
+    // A table has the same columns in each row.
+    let marked = if args.format.json { &gaps[..] } else { &[] };
+    Ok(commits.iter().map(|commit| output::commit_after(marked, commit, last_recovered)).collect())
 }
 
-fn actions(admin: &Admin, args: &Args) -> anyhow::Result<Vec<serde_json::Value>> {
+fn actions(admin: &Admin, args: &Args) -> anyhow::Result<Vec<Value>> {
     let time = |at: Option<At>, otherwise| match at {
         Some(At::Time(time)) => Ok(time),
         None | Some(At::Latest) => Ok(Timestamp(otherwise)),

@@ -8,7 +8,7 @@ use pagefold_format::{PageSet, Timestamp, Version};
 use pagefold_history::{Commit, Error, History, Summary};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::admin::{LogEntry, MAX_ENTRIES};
-use pagefold_protocol::audit::{Attested, Finding, Inquiry};
+use pagefold_protocol::audit::{Attested, Finding, Gap, Inquiry};
 
 use crate::refusal;
 
@@ -35,6 +35,7 @@ pub async fn answer(history: &History, inquiry: Inquiry) -> Result<Finding, Refu
         }
         Inquiry::LastRecovered => Ok(Finding::Versions(vec![history.last_recovered().unwrap_or_default()])),
         Inquiry::Trace(request) => return trace::follow(history, request).await.map(Finding::Trace),
+        Inquiry::Gaps => Ok(Finding::Gaps(history.gaps().into_iter().map(gap).collect())),
     }
     .map_err(refusal::of)
 }
@@ -87,6 +88,10 @@ async fn prove(history: &History, version: Version) {
     if let Ok(Err(error)) = tokio::time::timeout(PROOF_PATIENCE, history.prove(version)).await {
         tracing::debug!(%error, "listed commits without their digests");
     }
+}
+
+fn gap(pagefold_history::Gap { after, through, resumes, resumed }: pagefold_history::Gap) -> Gap {
+    Gap { after, through, resumes, resumed }
 }
 
 fn attested(summary: Summary) -> Attested {

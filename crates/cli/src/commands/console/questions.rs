@@ -60,10 +60,11 @@ impl Question {
             Self::Timeline { database, since, until } => timeline(inspect(database)?, since, until)?,
             Self::Commits { database, newest } => {
                 let mut inspector = inspect(database)?;
+                let gaps = inspector.gaps()?;
                 let last_recovered = inspector.last_recovered()?;
                 let commits = inspector.history(newest, Version(0)).take(COMMITS_ON_A_PAGE + 1);
                 commits
-                    .map(|commit| commit.map(|commit| output::commit(&commit, last_recovered)))
+                    .map(|commit| commit.map(|commit| output::commit_after(&gaps, &commit, last_recovered)))
                     .collect::<Result<_, _>>()?
             }
             Self::Actions { database } => {
@@ -116,7 +117,7 @@ fn timeline(
     let width = (last - first).div_ceil(BARS).max(1);
     let edges: Vec<_> = (0..=BARS).map(|bar| Timestamp(first + bar * width)).collect();
     let versions = inspector.timeline(edges.clone())?;
-    let mut bars = Vec::new();
+    let (gaps, mut bars) = (inspector.gaps()?, Vec::new());
     for (times, versions) in edges.windows(2).zip(versions.windows(2)) {
         let mut commits = versions[1].0.saturating_sub(versions[0].0);
         // Each commit takes a microsecond at least, so here the numbers have jumped, as they do in a recovery.
@@ -124,7 +125,14 @@ fn timeline(
             commits =
                 inspector.history(versions[1], versions[0].next()).take(usize::from(u16::MAX)).count() as u64;
         }
-        bars.push(json!({"start": times[0], "end": times[1], "commits": commits, "version": versions[1]}));
+        let mut bar = json!({"start": times[0], "end": times[1], "commits": commits, "version": versions[1]});
+        if let Some(gap) = gaps.iter().rfind(|gap| gap.through < times[1] && times[0] < gap.resumed) {
+            bar["lost"] = true.into();
+            if times[1] < gap.resumed {
+                bar["version"] = Value::Null;
+            }
+        }
+        bars.push(bar);
     }
     Ok(bars.into())
 }

@@ -201,12 +201,14 @@ function commitsTab({ database, version, fields, number }) {
   const line = (it) =>
     h("tr", null, slim(commitLink(it.version)), slim(time(it.time)), td(subject(it)), td(orDash(it.note)), numeric(it.pages_changed),
       slim(it.digest ? h("code", { title: it.digest }, `${it.digest.slice(0, 16)}…`) : orDash(null)));
+  const lost = ({ from, to }) => h("tr", null, h("td", { colspan: 6 }, h("span.badge.bad", null, `Any commits from ${from} to ${to} were lost`)));
+  const lines = (it) => (it.lost ? [line(it), lost(it.lost)] : [line(it)]);
   const result = (commits) => card(
     row(h("h2", null, "Commits"), quiet("Choose one to see what it changed."), spacer(),
       fields.has("older") && button({ older: null }, "Newest"),
       button(commits.length > COMMITS_ON_A_PAGE && { older: commits.at(-1).version }, "Older")),
     commits.length
-      ? table(["Version", "Time (UTC)", "Who", "Note", "#Pages", "Digest"], commits.slice(0, COMMITS_ON_A_PAGE).map(line))
+      ? table(["Version", "Time (UTC)", "Who", "Note", "#Pages", "Digest"], commits.slice(0, COMMITS_ON_A_PAGE).flatMap(lines))
       : message("Nothing has been committed yet."));
   return later(ask("commits", { database, newest: number("older") ?? version }).then(result));
 }

@@ -18,9 +18,11 @@ export function timeline(bars, marks, isZoomed) {
 
   const columns = bars.map((bar, index) => {
     const height = bar.commits && Math.max(3, (HEIGHT * bar.commits) / most);
-    const onpointerenter = () => (readout.textContent = `${plural(bar.commits, "commit")} from ${label(bar.start)} to ${label(bar.end)}`);
+    const known = plural(bar.commits, "commit");
+    const what = !bar.lost ? known : bar.commits ? `${known}, and lost history,` : "Lost history";
+    const onpointerenter = () => (readout.textContent = `${what} from ${label(bar.start)} to ${label(bar.end)}`);
     return h("g", { onpointerenter },
-      h("rect.column", { x: percent(index), width: percent(1), height: "100%" }),
+      h(bar.lost ? "rect.lost" : "rect.column", { x: percent(index), width: percent(1), height: "100%" }),
       h("rect.bar", { x: percent(index + 0.1), width: percent(0.8), y: `${HEIGHT - height}%`, height: `${height}%`, rx: 1 }));
   });
   const lines = Object.entries(marks).map(([name, time]) => {
@@ -54,7 +56,7 @@ export function timeline(bars, marks, isZoomed) {
       const [first, last] = dragged(event);
       anchor = null;
       if (first !== last) go({ since: bars[first].start, until: bars[last].end });
-      else go(event.shiftKey ? { view: "compare", from: bars[first].version } : { at: bars[first].version, older: null });
+      else if (bars[first].version !== null) go(event.shiftKey ? { view: "compare", from: bars[first].version } : { at: bars[first].version, older: null });
     },
   }, columns, selection, lines);
 
