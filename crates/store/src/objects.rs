@@ -20,6 +20,9 @@ use crate::endpoints::Endpoints;
 use crate::folder::Folder;
 use crate::pack::{PackEntry, PackError, PackStore};
 
+/// What S3 and `object_store` call a range that begins past the end. The crate has no kind of error for it.
+const PAST_THE_END: [&str; 2] = ["InvalidRange", "StartTooLarge"];
+
 /// Packs in a folder, in an S3 bucket or in memory.
 #[derive(Debug)]
 pub struct Objects {
@@ -119,11 +122,15 @@ impl PackStore for Objects {
         }
         let path = Path::from(name);
         let read = self.endpoints.call(|store| store.get_range(&path, range.clone()));
-        let bytes = read.await.map_err(|e| self.failed(name, e))?;
-        if bytes.len() as u64 != range.end - range.start {
-            return Err(unavailable(format!("{name} is shorter than {} bytes", range.end)));
+        let cut_short = || PackError::Missing(format!("{name}, as far as byte {},", range.end));
+        match read.await {
+            Ok(bytes) if bytes.len() as u64 == range.end - range.start => Ok(bytes),
+            Ok(_) => Err(cut_short()),
+            Err(error) if PAST_THE_END.iter().any(|word| format!("{error:?}").contains(word)) => {
+                Err(cut_short())
+            }
+            Err(error) => Err(self.failed(name, error)),
         }
-        Ok(bytes)
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {

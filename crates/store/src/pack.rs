@@ -28,7 +28,7 @@ impl PackEntry {
 /// Why the pack store gave no answer.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum PackError {
-    /// No pack has this name. Asking again will not help.
+    /// No pack has this name, or it is shorter than was asked for. Asking again will not help.
     #[error("the pack {0} does not exist")]
     Missing(String),
     /// Worth trying again later. A put or a delete may have been made, or may yet be.
@@ -49,7 +49,7 @@ pub trait PackStore: Send + Sync + 'static {
     /// Reads a whole pack.
     async fn get(&self, name: &str) -> Result<Bytes, PackError>;
 
-    /// Reads exactly a range of a pack. A range that reaches past its end is an error.
+    /// Reads exactly a range of a pack. A range that reaches past its end is missing.
     async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, PackError>;
 
     /// Lists, sorted by name, the packs whose names begin with the whole parts in `folder`.
