@@ -121,6 +121,8 @@ fn neither_a_drop_nor_a_shortened_window_reaches_it() {
     source.command(&["drop", "deleted", "--forever", "--yes"]);
     source.command(&["retention", "shortened", "1s"]);
     let unseen = record.add(&source, "shortened");
+    // Without garbage after it, it is not worth collecting once what came before it has been.
+    source.open("shortened").run("CREATE TABLE garbage AS SELECT randomblob(200000); DROP TABLE garbage");
     let last = record.add(&source, "shortened");
     sleep(Duration::from_secs(2));
     source.command(&["gc", "shortened"]);
