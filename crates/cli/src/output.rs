@@ -176,6 +176,11 @@ pub async fn showing<T>(doing: &'static str, progress: &Progress, work: impl Fut
         for tick in 1.. {
             tokio::time::sleep(TICK).await;
             let (done, all) = progress.databases();
+            if progress.is_asking() {
+                bar.finish_and_clear();
+                bar.reset();
+                continue;
+            }
             let line = format!("{doing}: {done} of {all} databases, {} copied", size(progress.copied()));
             if !bar.is_hidden() {
                 bar.set_message(line);
@@ -188,6 +193,16 @@ pub async fn showing<T>(doing: &'static str, progress: &Progress, work: impl Fut
         outcome = work => outcome,
         () = show => unreachable!("the ticks never end"),
     }
+}
+
+/// Says what an operator should know of a command that has not failed for it.
+pub fn warn(warnings: &[String]) {
+    warnings.iter().for_each(|warning| complain(harmless(warning)));
+}
+
+/// The items of an indented list.
+pub fn lines(items: &[String]) -> String {
+    items.iter().map(|item| harmless(item)).collect::<Vec<_>>().join("\n  ")
 }
 
 pub fn databases(count: usize) -> String {

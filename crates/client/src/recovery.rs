@@ -56,7 +56,7 @@ impl Admin {
         self.ask(Cluster::Dropped(Dropped::Purge(database))).map(drop)
     }
 
-    /// Frees the name of a database that is lost. Whatever the pack store has of it stays.
+    /// Drops a database for good that is lost. Its packs stay until they are released.
     pub fn forget_lost(&self, name: &str) -> Result<(), Error> {
         self.ask(Cluster::Dropped(Dropped::Forget(name.parse()?))).map(drop)
     }

@@ -7,9 +7,10 @@ use pagefold_format::{PageNo, Version, pages_above, truncate_set};
 
 use crate::layer::{Kind, Layer, LayerWriter, Scan, since_base};
 use crate::manifest::Manifest;
+use crate::read::BATCH_BYTES;
 use crate::record::{Footprint, Runs};
 use crate::revision::{Chain, Revision};
-use crate::{Error, History, Summary};
+use crate::{Commit, Error, History, Summary};
 
 /// Expired layers are flattened once they take this many times the space that is known to be needed.
 const WASTE: f64 = 1.2;
@@ -26,6 +27,9 @@ impl History {
     /// Whether flattening these layers would free enough to pay for itself.
     pub(crate) async fn is_wasteful(&self, layers: &[Layer]) -> Result<bool, Error> {
         let Some(last) = layers.last() else { return Ok(false) };
+        if self.has_damage_in(layers) {
+            return Ok(true);
+        }
         let flat = layers.iter().enumerate().filter(|(_, layer)| layer.kind != Kind::Changes);
         let Some((at, largest)) = flat.max_by_key(|(_, layer)| layer.bytes) else { return Ok(true) };
 
@@ -48,20 +52,11 @@ impl History {
             return Ok(());
         }
         let mut writer = LayerWriter::new(self);
-        let mut scan = Scan::new(&self.archive.packs, since_base(&layers, floor.version)).await?;
-        let (mut page, mut revisions) = (PageNo::FIRST, Vec::new());
-        while let Some(((next, version), revision)) = scan.next().await?
-            && next.0 <= floor.shape.page_count
-        {
-            if next != page {
-                write_image(&mut writer, page, &mut revisions).await?;
-                page = next;
-            } else if revision.stands_alone() {
-                revisions.clear();
-            }
-            revisions.push((version, revision));
+        if self.has_damage_in(&layers) {
+            self.write_by_page(&mut writer, &floor).await?;
+        } else {
+            self.write_by_scan(&mut writer, &layers, &floor).await?;
         }
-        write_image(&mut writer, page, &mut revisions).await?;
 
         // With nothing before it, the floor has written every page.
         let touched = Runs::of(&pages_above(0, floor.shape.page_count));
@@ -78,9 +73,49 @@ impl History {
                 return self.pins.restore_floor(manifest.floor.version);
             }
             manifest.layers.splice(manifest.place_of(&layers), [base]);
+            manifest.forget_old_damage();
             manifest.floor = floor;
         })
         .await
+    }
+
+    fn has_damage_in(&self, layers: &[Layer]) -> bool {
+        let manifest = self.manifest();
+        layers.iter().any(|layer| manifest.is_damaged(layer))
+    }
+
+    /// Writes the pages of `floor`, with which the layers end, by reading all that those have.
+    async fn write_by_scan(
+        &self,
+        writer: &mut LayerWriter,
+        layers: &[Layer],
+        floor: &Commit,
+    ) -> Result<(), Error> {
+        let mut scan = Scan::new(&self.archive.packs, since_base(layers, floor.version)).await?;
+        let (mut page, mut revisions) = (PageNo::FIRST, Vec::new());
+        while let Some(((next, version), revision)) = scan.next().await?
+            && next.0 <= floor.shape.page_count
+        {
+            if next != page {
+                write_image(writer, page, &mut revisions).await?;
+                page = next;
+            } else if revision.stands_alone() {
+                revisions.clear();
+            }
+            revisions.push((version, revision));
+        }
+        write_image(writer, page, &mut revisions).await
+    }
+
+    /// The same with many more requests, but it reads only what that version needs.
+    async fn write_by_page(&self, writer: &mut LayerWriter, floor: &Commit) -> Result<(), Error> {
+        let pages: Vec<_> = self.used_above(0, floor).await?.into_iter().map(PageNo).collect();
+        for batch in pages.chunks(BATCH_BYTES / floor.shape.page_size.bytes()) {
+            for (page, built) in self.build(&self.archive.packs, batch, floor.version).await? {
+                writer.push((page, built.stored.written), &Revision::Image(built.stored.page)).await?;
+            }
+        }
+        Ok(())
     }
 }
 

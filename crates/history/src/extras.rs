@@ -1,6 +1,6 @@
 //! The part of a manifest that can grow. It is stored as JSON, so a field with a default can be added at any time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pagefold_format::{DatabaseId, Timestamp, Version, words};
@@ -28,6 +28,9 @@ pub(crate) struct Extras {
     /// In a fork, the last of its versions that had come into its parent through a recovery.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub forked_from_recovered: Option<Version>,
+    /// The fingerprints of layers that are known to be damaged, and are kept for the versions that can still be read.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub damaged: BTreeSet<u64>,
 }
 
 /// When a database was dropped.
@@ -62,6 +65,11 @@ pub struct Gap {
 impl Gap {
     pub(crate) fn has_version(&self, version: Version) -> bool {
         self.after < version && version < self.resumes
+    }
+
+    /// Whether it ends with a recovery's own commit, which changes nothing. Only that has its time as its version.
+    pub(crate) fn is_recovery(&self) -> bool {
+        self.resumes.0 == self.resumed.0
     }
 
     pub(crate) fn has_time(&self, time: Timestamp) -> bool {

@@ -78,7 +78,11 @@ impl History {
         }
         self.reread(|| async {
             let mut stored = PageSet::new();
-            for layer in &self.manifest().layers {
+            let manifest = self.manifest();
+            if manifest.damaged_layers().next().is_some() {
+                return Ok(pages.clone());
+            }
+            for layer in &manifest.layers {
                 stored |= &self.archive.packs.root(layer).await?.pages & pages;
             }
             Ok(stored)

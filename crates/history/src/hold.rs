@@ -52,7 +52,12 @@ impl History {
     /// Records that the database is dropped, or is not, in the pack store too, along with all of its commits.
     pub async fn set_dropped(&self, dropped: Option<Dropped>) -> Result<(), Error> {
         self.fold().await?;
-        self.publish(|manifest| manifest.extras.dropped = dropped).await?;
+        self.publish(|manifest| {
+            manifest.extras.dropped = dropped;
+            // Its checkpoint says that nothing was committed up to the drop.
+            manifest.sealed = manifest.sealed.max(dropped.map(|it| it.at).unwrap_or_default());
+        })
+        .await?;
         self.checkpoint().await
     }
 
@@ -74,10 +79,12 @@ impl Archive {
         let manifest = manifest.unwrap_or(Manifest::new(now));
         let found = Folder::list(self.pack_store(), id).await?.read(self.pack_store()).await?;
         let until = found.checkpoints.iter().map(Checkpoint::hold).fold(manifest.extras.hold, Option::max);
-        match until.filter(|until| Some(*until) > self.witness().now()) {
-            Some(until) => Err(held(until)),
-            None => Ok(Dropped::for_window(now, manifest.retention)),
-        }
+        self.unless_held(until).map(|()| Dropped::for_window(now, manifest.retention))
+    }
+
+    /// Fails unless a hold on a database without an owner has certainly ended.
+    pub(crate) fn unless_held(&self, until: Option<Timestamp>) -> Result<(), Error> {
+        until.filter(|until| Some(*until) > self.witness().now()).map_or(Ok(()), |until| Err(held(until)))
     }
 
     /// The same as [`History::set_dropped`] for such a database, without the commits that are only in its log.

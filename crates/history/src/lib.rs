@@ -51,7 +51,10 @@ mod verify;
 
 pub use archive::{Archive, Options, Placement, Pressure, Reservation};
 pub use brief::Brief;
-pub use checkpoint::{Checkpoint, Damage, DatabaseLabel, Folder, Found, LayerFolder, Standing, Watermark};
+pub use checkpoint::{
+    Checkpoint, Copies, Damage, DatabaseLabel, Filled, Folder, Found, Has, LayerFolder, Now, Retired,
+    Standing, Supply, Watermark,
+};
 pub use clock::{Clock, SystemClock, Witness};
 pub use disk::DiskCache;
 pub use error::Error;

@@ -103,6 +103,20 @@ impl Manifest {
         copy
     }
 
+    pub fn is_damaged(&self, layer: &Layer) -> bool {
+        !self.extras.damaged.is_empty() && self.extras.damaged.contains(&layer.fingerprint())
+    }
+
+    /// The layers that are known to be damaged, oldest first.
+    pub fn damaged_layers(&self) -> impl Iterator<Item = &Layer> {
+        self.layers.iter().filter(|layer| self.is_damaged(layer))
+    }
+
+    /// Forgets the damage to layers that it has no more.
+    pub fn forget_old_damage(&mut self) {
+        self.extras.damaged = self.damaged_layers().map(Layer::fingerprint).collect();
+    }
+
     /// Leaves out of the layers all that comes after a commit.
     pub fn clip_layers(&mut self, last: &Commit) {
         self.layers.retain(|layer| layer.first <= last.version);

@@ -12,9 +12,9 @@ use crate::revision::{Built, Chain};
 use crate::{Commit, Error, History, Stored, Summary};
 
 /// How much a pass over many pages reads at a time.
-const BATCH_BYTES: usize = 8 << 20;
+pub(crate) const BATCH_BYTES: usize = 8 << 20;
 /// `verify` has a cache of its own, so that it really reads the packs.
-const VERIFY_CACHE_BYTES: u64 = 64 << 20;
+pub(crate) const VERIFY_CACHE_BYTES: u64 = 64 << 20;
 
 impl History {
     /// What [`read`](Self::read) would say, if the cache knows.
@@ -70,6 +70,7 @@ impl History {
         self.fold_through(version).await?;
         let Summary { commit, proof, .. } = self.summary(version).await?;
         let packs = Packs::new(self.archive.packs.store.clone(), None, VERIFY_CACHE_BYTES);
+        packs.expect_damage(self.manifest().damaged_layers());
         let (found, content) =
             self.hash(&packs, self.used_above(0, &commit).await?.into_iter(), &commit).await?;
         if found != commit.checksum {

@@ -154,6 +154,10 @@ impl Runs {
         self.0.is_empty()
     }
 
+    pub fn contains(&self, page: PageNo) -> bool {
+        self.ranges().any(|run| run.contains(&page.0))
+    }
+
     pub fn page_count(&self) -> u32 {
         self.0.iter().map(|(_, length)| length).sum()
     }

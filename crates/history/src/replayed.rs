@@ -62,6 +62,7 @@ impl Replayed {
 
     async fn of_manifest(archive: &Archive, stored: Bytes) -> Result<Self, Error> {
         let (manifest, claims) = decode_and_claim(&stored)?;
+        archive.packs.expect_damage(manifest.damaged_layers());
         let free = commits::free_in_layers(&archive.packs, &manifest, manifest.folded.version).await?;
         Ok(Self { stored, claims, state: State::new(Arc::new(manifest), free, archive.pages.new_shelf()) })
     }

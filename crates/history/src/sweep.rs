@@ -117,10 +117,12 @@ impl Archive {
     pub async fn release(&self, home: DatabaseId, stores: &[Arc<dyn CommitStore>]) -> Result<(), Error> {
         let (packs, keys) = (&*self.packs.store, Keys::of(home));
         let mut folder = Folder::list(packs, home).await?;
-        if folder.is_fenced() {
+        // A tombstone stays, since that is how a backup learns of a drop.
+        if !folder.read(packs).await?.checkpoints.first().is_some_and(|it| it.is_tombstone()) {
+            if !folder.is_fenced() {
+                return Ok(());
+            }
             folder.keep_last(packs, 0).await?;
-        } else if !folder.read(packs).await?.checkpoints.first().is_some_and(|it| it.is_tombstone()) {
-            return Ok(());
         }
         let mut holders = Vec::new();
         for store in stores {

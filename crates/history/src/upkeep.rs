@@ -148,7 +148,8 @@ impl History {
     }
 
     fn choose_merge(&self, manifest: &Manifest, skip: usize, most_bytes: u64) -> Option<Vec<Layer>> {
-        let damaged = *self.upkeep.damaged.lock();
+        let damaged =
+            manifest.damaged_layers().map(|layer| layer.last).max().max(*self.upkeep.damaged.lock());
         let skip = skip.max(manifest.layers.partition_point(|layer| Some(layer.last) <= damaged));
         merge::choose(manifest, skip, most_bytes, self.horizon())
     }

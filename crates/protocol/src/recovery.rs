@@ -14,6 +14,8 @@ use crate::admin::Listing;
 pub const READ_BYTES: u64 = 2 << 20;
 /// The most bytes in one [`Request::Upload`].
 pub const UPLOAD_BYTES: usize = 12 << 20;
+/// How long a [`Request::Lock`] lasts.
+pub const LOCK_TERM: Duration = Duration::from_secs(20);
 
 /// What can be done about databases that have lost their names.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,7 +31,7 @@ pub enum Dropped {
     Undo(DatabaseId),
     /// Deletes one for good.
     Purge(DatabaseId),
-    /// Frees the name of a database that was lost and cannot be recovered.
+    /// Drops a database for good that was lost, and frees its name.
     Forget(Name),
 }
 
@@ -103,6 +105,23 @@ pub enum Request {
         /// How long ago it began.
         age: Duration,
     },
+    /// Asks what time it is.
+    Time,
+    /// Keeps other clusters from recovering in this pack store for the next [`LOCK_TERM`], unless one is doing so.
+    Lock,
+    /// Ends that.
+    Unlock,
+    /// Like `Upload`, but puts back a pack that is damaged or missing. It must be just what its database says it was.
+    Mend {
+        /// The pack's whole name.
+        name: String,
+        /// How many parts came before.
+        part: u8,
+        /// Whether this completes it.
+        is_last: bool,
+        /// The part.
+        content: Bytes,
+    },
 }
 
 /// What those requests return.
@@ -128,6 +147,13 @@ pub enum Answer {
     Held(Option<Timestamp>),
     /// For [`Manage::Lend`](crate::admin::Manage::Lend).
     Checkpoint(Bytes),
+    /// For `Time`.
+    Time {
+        /// A time that has come even if a clock has jumped.
+        certain: Timestamp,
+        /// The server's clock, but no later than the other machines'.
+        agreed: Timestamp,
+    },
 }
 
 /// What a database's group says of it.

@@ -1,7 +1,7 @@
-//! One pass of a backup.
+//! One run of a backup.
 //!
-//! For each database it copies the packs that are new, then stores a checkpoint, and only then deletes the one before.
-//! Packs that no checkpoint lists go last of all. So whenever it stops, each database is there whole, old or new.
+//! For each database it copies the packs that are new, then stores a checkpoint, and only then deletes those that the
+//! new one covers. Packs that no checkpoint lists go last of all. So whenever it stops, each database is there whole.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,16 +11,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagefold_client::Listing;
-use pagefold_format::{DatabaseId, Timestamp};
-use pagefold_history::{Checkpoint, Clock, Folder, LayerFolder, SystemClock, Watermark};
+use pagefold_format::{DatabaseId, words};
+use pagefold_history::{Checkpoint, Copies, Damage, Folder, Has, LayerFolder, Now, Supply, Watermark};
 use pagefold_protocol::recovery::{Request, State};
-use pagefold_store::PackStore;
+use pagefold_store::{PackEntry, PackStore};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::xxh3_64;
 
+use crate::histories::describe;
 use crate::lock::{self, Activity, Lock};
+use crate::runs::Run;
+use crate::scrub::{Cursor, is_due};
 use crate::survey::{BACKUP_MARKER, Survey};
-use crate::{Cluster, Error, Progress, copy_shared};
+use crate::{Cluster, Error, Progress, SHARED_FOLDERS, copy_shared};
 
 const PARALLEL_DATABASES: usize = 16;
 const PARALLEL_DELETES: usize = 16;
@@ -36,6 +40,8 @@ pub struct BackedUp {
     pub databases: usize,
     /// What the backup lacks, in words. It is complete only if this is empty.
     pub problems: Vec<String>,
+    /// What else an operator should know.
+    pub warnings: Vec<String>,
 }
 
 struct Pass<'a> {
@@ -43,20 +49,30 @@ struct Pass<'a> {
     to: &'a dyn PackStore,
     lock: &'a Lock<'a>,
     /// What the backup had before.
-    before: Survey,
+    before: &'a Survey,
+    copies: Copies,
+    now: Now,
+    verify: bool,
+    /// The layers to read again that have not been found sound yet.
+    to_read: RefCell<BTreeSet<LayerFolder>>,
     /// Held while copying to a folder, so that what a database and its forks share is copied once.
     homes: RefCell<BTreeMap<DatabaseId, Arc<Mutex<()>>>>,
+    /// The first ids of the databases that the cluster has been seen to have.
+    seen: RefCell<BTreeSet<DatabaseId>>,
     progress: &'a Progress,
+    done: RefCell<BackedUp>,
 }
 
-/// Brings the backup in `to` up to date. `description` is what `pagefold status` will call it.
+/// Brings the backup in `to` up to date. `description` is what `pagefold status` will call it. With `verify` it reads
+/// all that the backup has, and otherwise a part.
 pub async fn backup(
     cluster: &Cluster,
     to: &dyn PackStore,
     description: &str,
+    verify: bool,
     progress: &Progress,
 ) -> Result<BackedUp, Error> {
-    let began = Instant::now();
+    let (began, now) = (Instant::now(), cluster.now().await?);
     let lock = Lock::take(to, Activity::Copying).await?;
     let copy = async {
         while lock.is_opposed().await? {
@@ -71,44 +87,83 @@ pub async fn backup(
         }
         to.put(BACKUP_MARKER, Bytes::from_static(b"This is a backup. `pagefold recover` reads it.\n"))
             .await?;
-        Pass { cluster, to, lock: &lock, before, homes: RefCell::default(), progress }.run().await
+        let pass = Pass {
+            cluster,
+            to,
+            lock: &lock,
+            before: &before,
+            copies: Copies::of(before.all()),
+            now,
+            verify,
+            to_read: RefCell::default(),
+            homes: RefCell::default(),
+            seen: RefCell::default(),
+            progress,
+            done: RefCell::default(),
+        };
+        pass.run().await.map(|()| pass.done.into_inner())
     };
-    let mut done = lock.during(copy).await?;
+    let done = lock.during(copy).await?;
     if done.problems.is_empty() {
         cluster.step(Request::NoteBackup { destination: description.into(), age: began.elapsed() }).await?;
     }
     let lock = Lock::take(to, Activity::Deleting).await?;
-    done.problems.extend(lock.during(prune(to, &lock)).await?);
+    lock.during(prune(to, &lock)).await?;
     Ok(done)
 }
 
 impl Pass<'_> {
-    async fn run(&self) -> Result<BackedUp, Error> {
+    async fn run(&self) -> Result<(), Error> {
         // In this order, a name without a database is one that is lost, or has been dropped for some minutes.
         let names = self.cluster.call(|admin| admin.list()).await?;
         let inventory = self.cluster.call(|admin| admin.inventory()).await?;
         let known: BTreeSet<_> = inventory.iter().map(|(listing, _)| listing.id).collect();
-        let lost = names.iter().filter(|listing| !known.contains(&listing.id));
-        let mut problems: Vec<_> =
-            lost.map(|it| format!("{} is lost; run `pagefold recover`", it.name)).collect();
-
+        let lost: Vec<_> = names.iter().filter(|listing| !known.contains(&listing.id)).collect();
+        lost.iter().for_each(|it| self.problem(format!("{} is lost; run `pagefold recover`", it.name)));
         let is_kept = |state: &State| matches!(state, State::Live | State::Dropped { .. });
         let databases: Vec<_> = inventory.into_iter().filter(|(_, state)| is_kept(state)).collect();
+        self.done.borrow_mut().databases = databases.len();
+
+        let (mut runs, began) = (self.before.runs.clone(), self.now.latest);
+        let mut scrubbed = runs.last().map_or(Cursor::new(began), |run| run.scrubbed);
+        let wanted = databases.iter().map(|(listing, _)| listing).chain(lost);
+        let wanted: Vec<_> = wanted.map(|it| (it.id, it.name.to_string())).collect();
+        runs.add(self.to, Run { began, is_complete: false, databases: wanted.clone(), scrubbed }).await?;
+        let layers = self.before.all().flat_map(Checkpoint::sized_layers);
+        self.to_read.replace(match self.verify {
+            true => layers.map(|(layer, _)| layer).collect(),
+            false => scrubbed.advance(layers, began),
+        });
+
         self.progress.expect(databases.len());
         let back_up = async |(listing, state): &(Listing, State)| {
-            let outcome = self.back_up(listing, *state).await;
+            if let Err(error) = self.back_up(listing, *state).await {
+                self.problem(format!("{}: {error}", listing.name));
+            }
             self.progress.finish_one();
-            outcome.err().map(|error| format!("{}: {error}", listing.name))
         };
-        let outcomes = stream::iter(&databases).map(back_up).buffer_unordered(PARALLEL_DATABASES);
-        problems.extend(outcomes.collect::<Vec<_>>().await.into_iter().flatten());
-
-        let kept: BTreeSet<_> = databases.iter().map(|(listing, _)| listing.id).collect();
-        let gone = self.before.newest().filter(|last| !kept.contains(&last.id) && !last.is_tombstone());
-        let gone = stream::iter(gone).map(|last| self.note_end(last)).buffer_unordered(PARALLEL_DATABASES);
-        gone.try_collect::<()>().await?;
+        stream::iter(&databases).for_each_concurrent(PARALLEL_DATABASES, back_up).await;
+        self.keep_the_rest(&databases.iter().map(|(listing, _)| listing.id).collect()).await?;
+        self.mend_shared().await?;
         copy_shared(self.cluster, self.to).await?;
-        Ok(BackedUp { databases: databases.len(), problems })
+
+        let after = Survey::of(self.to).await?;
+        for (id, name) in after.unreadable(false) {
+            self.problem(format!(
+                "the backup has no readable checkpoint of {name} ({id}), so deletes no pack. To give that database \
+                 up, delete checkpoints/{id}, backup/runs and watermarks there"
+            ));
+        }
+        let is_complete = self.done.borrow().problems.is_empty();
+        // By their first ids, which they keep whichever of their histories come and go.
+        let held: BTreeMap<_, _> = after.all().map(|it| (it.origin(), it.label.name.clone())).collect();
+        let databases = if is_complete { held.into_iter().collect() } else { wanted };
+        runs.add(self.to, Run { began, is_complete, databases, scrubbed }).await?;
+        if is_complete {
+            // The previous release left them in place of that record.
+            Watermark::delete_all(self.to).await?;
+        }
+        Ok(())
     }
 
     async fn back_up(&self, listing: &Listing, state: State) -> Result<(), Error> {
@@ -151,7 +206,7 @@ impl Pass<'_> {
             }
         };
         let outcome = tokio::select! {
-            outcome = self.copy(checkpoint.clone()) => outcome,
+            outcome = self.add(checkpoint) => outcome,
             () = keep_renewing => unreachable!("renewal never ends"),
         };
         renew(false).await;
@@ -162,7 +217,13 @@ impl Pass<'_> {
     async fn copy_dropped(&self, id: DatabaseId) -> Result<(), Error> {
         self.cluster.call(move |admin| admin.settle_drop(id)).await?;
         match self.in_cluster(id).await?.filter(|checkpoint| checkpoint.dropped().is_some()) {
-            Some(checkpoint) => self.copy(checkpoint).await,
+            Some(tombstone)
+                if tombstone.is_tombstone() && self.before.tips(tombstone.origin()).is_empty() =>
+            {
+                self.replace(tombstone.origin(), &[tombstone]).await
+            }
+            Some(tombstone) if tombstone.is_tombstone() => self.keep(tombstone.origin(), &[tombstone]).await,
+            Some(checkpoint) => self.add(&checkpoint).await,
             None => Err(pagefold_history::Error::Damaged(
                 "it has neither a name nor a record of its drop".into(),
             ))?,
@@ -174,70 +235,224 @@ impl Pass<'_> {
         Ok(Folder::list(self.cluster, id).await?.read(self.cluster).await?.checkpoints.into_iter().next())
     }
 
-    async fn copy(&self, checkpoint: Checkpoint) -> Result<(), Error> {
-        let last = self.before.newest_of(checkpoint.id);
-        let wanted = checkpoint.clone().for_backup(last, SystemClock.wall());
+    /// The checkpoints with data that the backup had of a database.
+    fn kept_of(&self, origin: DatabaseId) -> Vec<Checkpoint> {
+        self.before.tips(origin).into_iter().filter(|it| !it.is_tombstone()).cloned().collect()
+    }
+
+    /// Adds one of the cluster's checkpoints, and retires those of the same database that it does not cover.
+    async fn add(&self, source: &Checkpoint) -> Result<(), Error> {
+        let (origin, name) = (source.origin(), &source.label.name);
+        self.seen.borrow_mut().insert(origin);
+        let mut earlier = Vec::new();
+        for old in self.kept_of(origin) {
+            earlier.push((source.continues(self.cluster, &old).await?, old));
+        }
+        let (mut named, to_mend) = self.copies.name(source);
+        self.to_read.borrow_mut().extend(to_mend);
+        let is_continued = |has: Has| matches!(has, Has::Yes | Has::Collected);
+        // Older history that turns out to be damaged is put together with the new in another way.
+        let new = loop {
+            let continued = earlier.iter().filter(|(has, _)| is_continued(*has)).map(|(_, old)| old);
+            let mut new = named.clone().for_backup(continued, self.now);
+            let found = self.fill(&mut new, Some(source)).await?;
+            if let Some(damage) = found.iter().find(|it| source.is_unaware_of(it)) {
+                return Err(pagefold_history::Error::Damaged(damage.reason.clone()))?;
+            } else if found.is_empty() {
+                break new;
+            }
+            for damage in &found {
+                self.problem(format!("{name}: the backup has lost older history: {}", damage.reason));
+                earlier.iter_mut().map(|(_, old)| old).chain([&mut named]).for_each(|it| it.mark(damage));
+            }
+        };
+        earlier.retain(|(has, old)| !(is_continued(*has) && new.covers(old, self.now)));
+        let mut kept = vec![new];
+        for (has, mut old) in earlier {
+            old.retire(has == Has::No, self.now);
+            if old.kept_until() <= Some(self.now.certain) {
+                continue;
+            }
+            self.check(&mut old, Some(source)).await?;
+            if has == Has::No && !source.includes(self.cluster, &old).await? {
+                self.warn_of_other_history(&old);
+            }
+            kept.push(old);
+        }
+        self.replace(origin, &kept).await
+    }
+
+    /// Sees to the databases that the backup has and the cluster has not. `present` are the cluster's ids.
+    async fn keep_the_rest(&self, present: &BTreeSet<DatabaseId>) -> Result<(), Error> {
+        let is_absent = |origin: &DatabaseId| {
+            !self.seen.borrow().contains(origin)
+                && !self.before.ids_of(*origin).any(|id| present.contains(&id))
+        };
+        let absent: Vec<_> = self.before.origins().filter(is_absent).collect();
+        // A database may have been dropped under an id that the backup has never seen.
+        let mut source = Survey::default();
+        if absent.iter().any(|origin| self.kept_of(*origin).iter().any(|it| it.dropped().is_none())) {
+            source = Survey::of(self.cluster).await?;
+        }
+        let keep = async |origin| {
+            let tips: Vec<_> = source.tips(origin).into_iter().cloned().collect();
+            self.keep(origin, if tips.iter().all(Checkpoint::is_tombstone) { &tips } else { &[] }).await
+        };
+        stream::iter(absent).map(keep).buffer_unordered(PARALLEL_DATABASES).try_collect().await
+    }
+
+    /// Keeps a database that the cluster has not. Its window begins if the cluster has `tombstones` of it. One that is
+    /// just missing is kept for good, since the cluster may have lost it, or be another cluster.
+    async fn keep(&self, origin: DatabaseId, tombstones: &[Checkpoint]) -> Result<(), Error> {
+        let mut kept: Vec<_> =
+            self.before.tips(origin).into_iter().filter(|it| it.is_tombstone()).cloned().collect();
+        for mut old in self.kept_of(origin) {
+            match tombstones.iter().find(|tombstone| tombstone.ends(&old)) {
+                Some(tombstone) => old.end(tombstone, self.now),
+                None if !tombstones.is_empty() && old.dropped().is_none() => {
+                    old.retire(true, self.now);
+                    self.warn_of_other_history(&old);
+                }
+                None => {}
+            }
+            let may_go = old.dropped().is_some() || !tombstones.is_empty();
+            if may_go && old.kept_until() <= Some(self.now.certain) {
+                kept.push(old.expired(self.now));
+            } else {
+                self.check(&mut old, None).await?;
+                kept.push(old);
+            }
+        }
+        self.replace(origin, &kept).await
+    }
+
+    fn warn_of_other_history(&self, old: &Checkpoint) {
+        let until = words::time(old.kept_until().unwrap_or_default());
+        self.done.borrow_mut().warnings.push(format!(
+            "{} has two histories: the backup has one that this cluster lacks, and keeps both. That is {}. It stays \
+             until {until} at least",
+            old.label.name,
+            describe(old)
+        ));
+    }
+
+    /// Makes a checkpoint's layers whole, from `source` where they are not. Returns the damage that it has not marked.
+    async fn fill(
+        &self,
+        checkpoint: &mut Checkpoint,
+        source: Option<&Checkpoint>,
+    ) -> Result<Vec<Damage>, Error> {
         let mut turns = Vec::new();
         // In one order for all, so that none waits for ever.
-        for home in wanted.layers().map(|layer| layer.home()).collect::<BTreeSet<_>>() {
+        for home in checkpoint.layers().map(|layer| layer.home()).collect::<BTreeSet<_>>() {
             let folder = self.homes.borrow_mut().entry(home).or_default().clone();
             turns.push(folder.lock_owned().await);
         }
-        let copied = |bytes| self.progress.add_copied(bytes);
-        let lacks = async |it: &Checkpoint| it.copy(self.cluster, (self.to, it), &copied).await;
-        let Some(damage) = lacks(&wanted).await? else { return self.store(&wanted).await };
-        if wanted.is_damaged_only_beyond(&checkpoint, &damage) && lacks(&checkpoint).await?.is_none() {
-            // History that only the backup had must not keep it from taking new commits.
-            self.store(&wanted.without_older_history(&checkpoint)).await?;
-            return Err(Error::Refused(format!("the backup has lost older history: {}", damage.reason)));
+        let read: BTreeSet<_> = checkpoint.layers().filter(|it| self.to_read.borrow().contains(it)).collect();
+        let (copied, is_read) = (|bytes| self.progress.add_copied(bytes), |layer| read.contains(&layer));
+        let supply = Supply { store: self.cluster, checkpoints: source.as_slice(), copied: &copied };
+        let filled = checkpoint.fill(self.to, Some(supply), &is_read).await?;
+        checkpoint.unmark(&is_read, &filled.damage);
+        if filled.damage.is_empty() {
+            self.to_read.borrow_mut().retain(|layer| !read.contains(layer));
         }
-        Err(pagefold_history::Error::Damaged(damage.reason))?
+        let (new, mut known): (Vec<_>, Vec<_>) =
+            filled.damage.into_iter().partition(|it| checkpoint.is_unaware_of(it));
+        let (name, warnings) = (&checkpoint.label.name, &mut self.done.borrow_mut().warnings);
+        warnings.extend(
+            filled.mended.iter().map(|why| format!("{name}: in the backup {why}, and was copied again")),
+        );
+        if self.verify {
+            known.retain(|it| !self.before.all().any(|old| old.is_unaware_of(it)));
+            warnings.extend(known.iter().map(|it| format!("{name}: as was known, {}", it.reason)));
+        }
+        Ok(new)
     }
 
-    /// Starts or ends the wait of a database that the cluster has no more. One that is just missing is kept for good,
-    /// since the cluster may have lost it, or be another cluster.
-    async fn note_end(&self, last: &Checkpoint) -> Result<(), Error> {
-        let now = SystemClock.wall();
-        let noted = last.dropped().map(|dropped| dropped.at);
-        let ended = match self.in_cluster(last.id).await? {
-            Some(tombstone) if tombstone.is_tombstone() => tombstone.for_backup(Some(last), now),
-            _ if self.before.has_descendant(last) => last.ended(noted.unwrap_or(now), 0, now),
-            _ => return Ok(()),
-        };
-        self.store(&ended).await
+    /// The same for a checkpoint that the cluster has no more, in which damage is marked.
+    async fn check(&self, old: &mut Checkpoint, source: Option<&Checkpoint>) -> Result<(), Error> {
+        for damage in self.fill(old, source).await? {
+            self.problem(format!(
+                "{}: in the backup {}, and the cluster has no copy",
+                old.label.name, damage.reason
+            ));
+            old.mark(&damage);
+        }
+        Ok(())
     }
 
-    async fn store(&self, checkpoint: &Checkpoint) -> Result<(), Error> {
-        let mut folder = self.before.folder(checkpoint.id);
+    /// Makes these the backup's checkpoints of a database. None is deleted before all are stored.
+    async fn replace(&self, origin: DatabaseId, kept: &[Checkpoint]) -> Result<(), Error> {
         self.lock.check()?;
-        folder.store(self.to, checkpoint).await?;
-        Ok(folder.trim(self.to).await?)
+        for checkpoint in kept {
+            let mut folder = self.before.folder(checkpoint.id);
+            if self.is_due(&checkpoint.id.to_string()) || !folder.has(checkpoint) {
+                folder.store(self.to, checkpoint).await?;
+            }
+        }
+        let ancestors = kept.iter().flat_map(|it| it.ancestors().iter().chain([&it.id])).copied();
+        for id in self.before.ids_of(origin).chain(ancestors).collect::<BTreeSet<_>>() {
+            let found = self.before.found(id);
+            for object in found.damaged.iter().chain(&found.damaged_earlier) {
+                let warning =
+                    format!("the backup's {object} was damaged, so any history that only it had is lost");
+                self.done.borrow_mut().warnings.push(warning);
+            }
+            self.before.folder(id).retain(self.to, &kept.iter().collect::<Vec<_>>()).await?;
+        }
+        Ok(())
+    }
+
+    /// Reads the objects of the [`SHARED_FOLDERS`] that are due. Each has its hash in its name.
+    async fn mend_shared(&self) -> Result<(), Error> {
+        for folder in SHARED_FOLDERS {
+            let listed = self.to.list(folder).await?;
+            for PackEntry { name, size, .. } in
+                listed.iter().filter(|it| !it.is_unfinished() && self.is_due(&it.name))
+            {
+                let is_sound = |bytes: &Bytes| name.contains(&format!("-{:016x}", xxh3_64(bytes)));
+                if is_sound(&self.to.get_range(name, 0..*size).await?) {
+                    continue;
+                }
+                let original = match self.cluster.list(folder).await?.iter().find(|it| it.name == *name) {
+                    Some(original) => Some(self.cluster.get_range(name, 0..original.size).await?),
+                    None => None,
+                };
+                match original.filter(is_sound) {
+                    Some(original) => {
+                        self.to.put(name, original).await?;
+                        self.done
+                            .borrow_mut()
+                            .warnings
+                            .push(format!("the backup's {name} was damaged, and was copied again"));
+                    }
+                    None => {
+                        self.problem(format!("the backup's {name} is damaged, and the cluster has no copy"))
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether this run is to see to something small that does not change.
+    fn is_due(&self, name: &str) -> bool {
+        self.verify || self.before.runs.last().is_some_and(|last| is_due(name, last.began, self.now.latest))
+    }
+
+    fn problem(&self, problem: String) {
+        self.done.borrow_mut().problems.push(problem);
     }
 }
 
-/// Deletes the packs that no checkpoint lists, unless another backup is at work. Returns what is wrong with the rest.
-async fn prune(to: &dyn PackStore, lock: &Lock<'_>) -> Result<Vec<String>, Error> {
-    let is_opposed = lock.is_opposed().await?;
-    let survey = Survey::of(to).await?;
-    let watermark = |it: &Checkpoint| Watermark {
-        id: it.id,
-        name: it.label.name.clone(),
-        version: it.head().version,
-        through: Timestamp(0),
-        sequence: it.sequence(),
-    };
-    // They let a recovery name a database whose checkpoints are all gone.
-    let watermarks: Vec<_> = survey.newest().filter(|it| !it.is_tombstone()).map(watermark).collect();
-    let unreadable: BTreeMap<_, _> = survey.unreadable().collect();
-    if !unreadable.is_empty() {
-        let problem = |(id, name)| {
-            format!("the backup has no readable checkpoint of {name} ({id}), so deletes nothing")
-        };
-        return Ok(unreadable.into_iter().map(problem).collect());
+/// Deletes the packs that no checkpoint lists, unless another backup is at work or a checkpoint is missing.
+async fn prune(to: &dyn PackStore, lock: &Lock<'_>) -> Result<(), Error> {
+    if lock.is_opposed().await? {
+        return Ok(());
     }
-    Watermark::replace_all(to, &watermarks).await?;
-    if is_opposed {
-        return Ok(Vec::new());
+    let survey = Survey::of(to).await?;
+    if survey.unreadable(false).next().is_some() {
+        return Ok(());
     }
     let needed: BTreeSet<_> = survey.all().flat_map(Checkpoint::layers).collect();
     for home in to.folders().await?.iter().filter_map(|folder| folder.parse::<DatabaseId>().ok()) {
@@ -252,5 +467,5 @@ async fn prune(to: &dyn PackStore, lock: &Lock<'_>) -> Result<Vec<String>, Error
         };
         stream::iter(garbage).map(delete).buffer_unordered(PARALLEL_DELETES).try_collect::<()>().await?;
     }
-    Ok(Vec::new())
+    Ok(())
 }

@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use pagefold_client::{Admin, Error};
+use pagefold_history::{Clock, Now, SystemClock};
 use pagefold_protocol::recovery::{Answer, READ_BYTES, Request, UPLOAD_BYTES};
 use pagefold_store::{PackEntry, PackError, PackStore};
 use tokio::sync::Semaphore;
@@ -15,15 +16,35 @@ use tokio::sync::Semaphore;
 const BYTES_IN_FLIGHT: usize = 24 << 20;
 
 /// The cluster that is backed up, or recovered into.
+#[derive(Clone)]
 pub struct Cluster {
     admin: Arc<Admin>,
-    window: Semaphore,
+    window: Arc<Semaphore>,
+    /// Whether what is put replaces a damaged pack.
+    is_mending: bool,
 }
 
 impl Cluster {
     /// The one that `admin` manages.
     pub fn new(admin: Admin) -> Self {
-        Self { admin: Arc::new(admin), window: Semaphore::new(BYTES_IN_FLIGHT) }
+        Self { admin: Arc::new(admin), window: Semaphore::new(BYTES_IN_FLIGHT).into(), is_mending: false }
+    }
+
+    /// The same pack store, for putting back packs that are damaged or missing.
+    pub(crate) fn mending(&self) -> Self {
+        Self { is_mending: true, ..self.clone() }
+    }
+
+    /// The time by this machine's clock and the cluster's.
+    pub(crate) async fn now(&self) -> Result<Now, Error> {
+        let (answer, wall) = (self.step(Request::Time).await, SystemClock.wall());
+        match answer {
+            Ok(Answer::Time { certain, agreed }) => {
+                Ok(Now { certain: certain.min(wall), earliest: agreed.min(wall), latest: agreed.max(wall) })
+            }
+            Err(error) if !error.is_too_old() => Err(error),
+            _ => Ok(wall.into()),
+        }
     }
 
     /// Makes one of the client's blocking calls.
@@ -59,7 +80,11 @@ impl PackStore for Cluster {
         let parts = content.len().div_ceil(UPLOAD_BYTES);
         for (part, bytes) in (0..=u8::MAX).zip(content.chunks(UPLOAD_BYTES)) {
             let (is_last, content) = (usize::from(part) + 1 == parts, content.slice_ref(bytes));
-            self.transfer(bytes.len(), Request::Upload { name: name.into(), part, is_last, content }).await?;
+            let request = match self.is_mending {
+                true => Request::Mend { name: name.into(), part, is_last, content },
+                false => Request::Upload { name: name.into(), part, is_last, content },
+            };
+            self.transfer(bytes.len(), request).await?;
         }
         Ok(())
     }

@@ -6,18 +6,21 @@
 
 mod backup;
 mod cluster;
+mod histories;
 mod lock;
 mod recover;
 mod rescue;
+mod runs;
+mod scrub;
 mod survey;
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use pagefold_store::{PackError, PackStore};
 
 pub use crate::backup::{BackedUp, backup};
 pub use crate::cluster::Cluster;
-pub use crate::recover::{Options, Recovered, Report, recover};
+pub use crate::recover::{Choose, Options, Recovered, Report, recover};
 
 /// The folders of a pack store that belong to no database, and whose objects never change.
 const SHARED_FOLDERS: [&str; 1] = ["actions"];
@@ -48,6 +51,7 @@ pub struct Progress {
     databases: AtomicU64,
     done: AtomicU64,
     copied: AtomicU64,
+    is_asking: AtomicBool,
 }
 
 impl Progress {
@@ -59,6 +63,11 @@ impl Progress {
     /// How many bytes of packs have been copied.
     pub fn copied(&self) -> u64 {
         self.copied.load(Relaxed)
+    }
+
+    /// Whether it waits for the operator's answer, so that nothing else should be shown.
+    pub fn is_asking(&self) -> bool {
+        self.is_asking.load(Relaxed)
     }
 
     fn expect(&self, databases: usize) {

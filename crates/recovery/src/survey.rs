@@ -7,6 +7,7 @@ use pagefold_history::{Checkpoint, Folder, Found, Watermark};
 use pagefold_store::{PackError, PackStore};
 
 use crate::Error;
+use crate::runs::Runs;
 
 /// Tells a backup from a cluster's own pack store.
 pub const BACKUP_MARKER: &str = "backup/README";
@@ -20,7 +21,11 @@ pub struct Survey {
     homes: Vec<DatabaseId>,
     /// The ids that a later one has replaced.
     ancestors: BTreeSet<DatabaseId>,
+    /// The ids that the database with each first id has checkpoints under.
+    families: BTreeMap<DatabaseId, BTreeSet<DatabaseId>>,
     is_backup: bool,
+    /// What the runs of a backup have recorded.
+    pub runs: Runs,
 }
 
 impl Survey {
@@ -29,18 +34,26 @@ impl Survey {
             Err(PackError::Missing(_)) => false,
             marker => marker.map(|_| true)?,
         };
-        // In this order, whatever the first two mention has its checkpoint in the third.
+        // The checkpoints come last, so that whatever the others mention has one.
         let folders = if is_backup { Vec::new() } else { store.folders().await? };
         let homes = folders.iter().filter_map(|folder| folder.parse().ok()).collect();
         let watermarks = Watermark::read_all(store).await?;
+        let runs = if is_backup { Runs::read(store).await? } else { Runs::default() };
         let folders = Folder::read_all(store).await?;
-        let mut survey = Self { folders, watermarks, homes, ancestors: BTreeSet::new(), is_backup };
+        let mut survey = Self { folders, watermarks, homes, is_backup, runs, ..Self::default() };
         survey.ancestors = survey.all().flat_map(Checkpoint::ancestors).copied().collect();
+        for (origin, id) in survey.all().map(|it| (it.origin(), it.id)).collect::<Vec<_>>() {
+            survey.families.entry(origin).or_default().insert(id);
+        }
         Ok(survey)
     }
 
     pub fn is_empty(&self) -> bool {
         self.folders.is_empty() && self.homes.is_empty() && self.watermarks.is_empty()
+    }
+
+    pub fn is_backup(&self) -> bool {
+        self.is_backup
     }
 
     /// Whether a cluster keeps its packs here, or did.
@@ -60,24 +73,46 @@ impl Survey {
         self.folders.values().flat_map(|(_, found)| &found.checkpoints)
     }
 
-    /// Each id's newest checkpoint.
-    pub fn newest(&self) -> impl Iterator<Item = &Checkpoint> {
-        self.folders.values().filter_map(|(_, found)| found.checkpoints.first())
-    }
-
     pub fn newest_of(&self, id: DatabaseId) -> Option<&Checkpoint> {
         self.folders.get(&id)?.1.checkpoints.first()
     }
 
-    /// Each database's newest checkpoint under any of its ids, by the first of those.
-    pub fn tips(&self) -> BTreeMap<DatabaseId, &Checkpoint> {
-        let mut newest: Vec<_> = self.newest().collect();
-        newest.sort_by_key(|checkpoint| checkpoint.sequence());
-        newest.into_iter().map(|checkpoint| (checkpoint.origin(), checkpoint)).collect()
+    /// The first id of each database.
+    pub fn origins(&self) -> impl Iterator<Item = DatabaseId> {
+        self.families.keys().copied()
     }
 
-    pub fn has_descendant(&self, checkpoint: &Checkpoint) -> bool {
-        self.ancestors.contains(&checkpoint.id)
+    /// The ids under which a database has checkpoints.
+    pub fn ids_of(&self, origin: DatabaseId) -> impl Iterator<Item = DatabaseId> {
+        self.families.get(&origin).into_iter().flatten().copied()
+    }
+
+    /// The checkpoints in which a database's histories may end, tombstones included. In a backup, that is any. In a
+    /// pack store it is the newest of each id that no recovery has replaced.
+    pub fn tips(&self, origin: DatabaseId) -> Vec<&Checkpoint> {
+        if self.is_backup {
+            return self.ids_of(origin).flat_map(|id| &self.folders[&id].1.checkpoints).collect();
+        }
+        let mut tips: Vec<_> = self.ids_of(origin).filter_map(|id| self.newest_of(id)).collect();
+        let is_replaced = |it: &Checkpoint, by: &Checkpoint| {
+            // A recovery that chooses an earlier id's history counts the later id among its ancestors too.
+            by.ancestors().contains(&it.id) && by.sequence() > it.sequence()
+        };
+        let all = tips.clone();
+        tips.retain(|it| !all.iter().any(|by| is_replaced(it, by)));
+        // A fence alone may be that of a recovery which was interrupted.
+        let is_fenced = |it: &&Checkpoint| self.folders[&it.id].0.is_fenced() && !it.is_tombstone();
+        if tips.iter().any(|it| !is_fenced(it) && !it.is_tombstone()) {
+            tips.retain(|it| !is_fenced(it));
+        }
+        tips
+    }
+
+    /// Why a backup may lack more than the databases that are [`Self::unreadable`].
+    pub fn unfinished(&self) -> Option<&'static str> {
+        // Before runs were recorded, each that came to its end left watermarks.
+        let is_finished = !self.is_backup || self.runs.has_complete() || !self.watermarks.is_empty();
+        (!is_finished).then_some("the backup has no record that any run of it was completed")
     }
 
     pub fn watermarks(&self, id: DatabaseId) -> &[Watermark] {
@@ -85,15 +120,21 @@ impl Survey {
     }
 
     /// The databases of which there is a trace but no checkpoint that can be read, with their names if those are known.
-    pub fn unreadable(&self) -> impl Iterator<Item = (DatabaseId, String)> {
+    /// `with_begun` adds those that a run of a backup set out to copy.
+    pub fn unreadable(&self, with_begun: bool) -> impl Iterator<Item = (DatabaseId, String)> {
         let lenders: BTreeSet<_> =
             self.all().flat_map(Checkpoint::layers).map(|layer| layer.home()).collect();
         let damaged =
             self.folders.iter().filter(|(_, (_, found))| !found.damaged.is_empty()).map(|(id, _)| id);
         let homes = self.homes.iter().filter(|home| !lenders.contains(home));
         let mut ids: BTreeSet<_> = damaged.chain(self.watermarks.keys()).chain(homes).copied().collect();
+        let listed = self.runs.databases(with_begun);
+        ids.extend(listed.keys());
         ids.retain(|id| self.newest_of(*id).is_none() && !self.ancestors.contains(id));
-        let name = |id| self.watermarks(id).first().map_or("a database".into(), |it| it.name.clone());
+        let name = move |id| {
+            let marked = self.watermarks(id).first().map(|it| &*it.name);
+            marked.or(listed.get(&id).copied()).unwrap_or("a database").into()
+        };
         ids.into_iter().map(move |id| (id, name(id)))
     }
 }

@@ -19,6 +19,7 @@ use crate::node::Node;
 use crate::owner::Owner;
 use crate::ownership::{Deed, Title};
 use crate::pass::{Requester, allow};
+use crate::recovery::announce;
 use crate::refusal;
 
 impl Node {
@@ -67,7 +68,14 @@ impl Node {
             }
             recovery::Dropped::Forget(name) => {
                 allow(grant, &name, Access::Admin)?;
-                let forget = self.take_from_lost(&name, None);
+                let forget = async {
+                    let lost = self.listed(&name).await?.ok_or(Refusal::NoDatabase)?;
+                    if self.deed(lost).await?.is_none() {
+                        self.archive.drop_lost(lost).await.map_err(refusal::of)?;
+                        announce(self.archive.pack_store()).await?;
+                    }
+                    self.take_from_lost(&name, None).await
+                };
                 self.actions.record(grant, &name, "drop", "which was lost".into(), forget).await?;
             }
         }

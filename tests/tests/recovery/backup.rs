@@ -4,7 +4,7 @@ use std::process::{Child, Stdio};
 use std::thread::{self, sleep};
 use std::time::Duration;
 
-use pagefold_tests::{Pagefold, Sql, binary, connect};
+use pagefold_tests::{Pagefold, Sql, binary, connect, repository};
 
 use crate::record::Record;
 use crate::*;
@@ -176,4 +176,75 @@ fn a_name_that_has_been_taken_meanwhile_is_not_overwritten() {
     let spare = times.keys().next().unwrap();
     assert!(complaint.unwrap().contains(&format!("shop is recovered as {spare}")));
     assert_eq!([spare, "shop"].map(|name| new.open(name).text("SELECT x FROM t")), ["old", "new"]);
+}
+
+#[test]
+fn a_recovery_from_one_that_was_never_completed_says_what_is_missing() {
+    let source = Pagefold::serve();
+    for name in ["copied", "damaged"] {
+        source.open(name).run("CREATE TABLE t(x)");
+        source.command(&["gc", name]);
+    }
+    flip(&packs_in(&packs_of(&source).join(id_of(&source, "damaged")))[0]);
+    complaint(&source, &BACKUP);
+    let Recovery { times, complaint } =
+        try_to_recover(&Pagefold::serve(), &["--from", text(&source.path("backup"))]);
+    let complaint = complaint.expect("it looked whole");
+    assert!(complaint.contains("damaged is not recovered") && complaint.contains("no record"), "{complaint}");
+    assert!(times.keys().eq(["copied"]));
+}
+
+#[test]
+fn damage_in_it_is_mended_at_once_by_verify_and_in_time_by_any_run() {
+    let source = Pagefold::serve();
+    source.open("large").run("CREATE TABLE t AS SELECT randomblob(20000000) AS x");
+    source.command(&["retention", "large", "9d"]);
+    source.command(&BACKUP);
+    let spoiled =
+        [packs_in(&source.path("backup")).remove(0), files(&source.path("backup/actions")).remove(0)];
+    let read = || spoiled.each_ref().map(|file| fs::read(file).unwrap());
+    let sound = read();
+    spoiled.iter().for_each(|file| flip(file));
+    let (is_done, printed) = attempt(&source, &[&BACKUP[..], &["--verify"]].concat());
+    assert!(is_done && read() == sound && printed.contains("0.pack fails its checksum"), "{printed}");
+
+    let other = tempfile::tempdir().unwrap();
+    let small = Pagefold::serve();
+    small.open("shop").run("CREATE TABLE t(x)");
+    small.command(&["backup", "--to", text(other.path())]);
+    flip(&packs_in(other.path())[0]);
+    assert!(attempt(&small, &["backup", "--to", text(other.path())]).1.contains("copied again"));
+    recover(&Pagefold::serve(), &["--from", text(other.path())]);
+}
+
+#[test]
+fn a_drop_whose_time_is_up_does_not_keep_the_backups_copy_out() {
+    let source = Pagefold::serve();
+    let record = Record::new(&source, &["shop"]);
+    record.add(&source, "shop");
+    source.command(&BACKUP);
+    source.command(&["retention", "shop", "1s"]);
+    source.command(&["drop", "shop"]);
+    eventually("its time was up", || names(&source, &["--dropped"]).is_empty());
+    let times = recover(&source, &["--from", "backup"]);
+    source.command(&["undrop", "shop"]);
+    record.check(&source, "shop", "", &times["shop"]);
+}
+
+/// 9bf803e made it: `shop` with two rows and its fork `trial`, and then both again after a recovery and one more row.
+#[test]
+fn one_that_version_3_made_is_recovered_and_added_to() {
+    let new = Pagefold::serve();
+    let old = repository().join("tests/tests/recovery/backup-of-version-3");
+    output(Command::new("cp").arg("-r").arg(old).arg(new.path("backup")));
+    assert!(recover(&new, &["--from", "backup"]).keys().eq(["shop", "trial"]));
+    new.open("shop").run("INSERT INTO t(text) VALUES ('new')");
+    let (is_done, printed) = attempt(&new, &[&BACKUP[..], &["--verify"]].concat());
+    assert!(is_done && printed.lines().count() == 1, "{printed}");
+    let (newer, _) = restored(&new);
+    let rows = |uri: String| connect(&uri).unwrap().number("SELECT count(*) FROM t");
+    assert_eq!(
+        [newer.uri("shop"), newer.uri("trial"), newer.uri("shop") + "&version=2"].map(rows),
+        [4, 2, 1]
+    );
 }

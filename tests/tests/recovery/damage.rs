@@ -3,19 +3,12 @@
 use std::fs;
 use std::path::Path;
 
-use pagefold_tests::Pagefold;
+use pagefold_tests::{Pagefold, Sql};
 
 use crate::record::Record;
 use crate::*;
 
 const NAMES: [&str; 7] = ["whole", "flipped", "missing", "cut", "emptied", "one-copy", "undescribed"];
-
-fn flip(file: &Path) {
-    let mut bytes = fs::read(file).unwrap();
-    let middle = bytes.len() / 2;
-    bytes[middle] ^= 1;
-    fs::write(file, bytes).unwrap();
-}
 
 /// A stopped server whose databases each have three layers, with a backup, and the databases' ids.
 fn three_layers() -> (Pagefold, Record, [String; 7]) {
@@ -119,4 +112,72 @@ fn a_backup_that_has_lost_old_history_says_so_and_goes_on() {
     fs::remove_file(&packs_in(&source.path("backup"))[0]).unwrap();
     assert!(complaint(&source, &["backup", "--to", "backup"]).contains("lost older history"));
     source.command(&["backup", "--to", "backup"]);
+}
+
+#[test]
+fn damage_costs_only_the_versions_that_need_it_and_the_database_goes_on() {
+    type Harm = fn(&Path);
+    let cut: Harm = |pack| fs::File::options().write(true).open(pack).unwrap().set_len(20).unwrap();
+    let harms: [Harm; 3] = [flip, cut, |pack| fs::remove_file(pack).unwrap()];
+    std::thread::scope(|scope| {
+        for (harm, is_backup) in harms.into_iter().flat_map(|harm| [(harm, false), (harm, true)]) {
+            scope.spawn(move || damage_old_history(harm, is_backup));
+        }
+    });
+}
+
+fn damage_old_history(harm: fn(&Path), is_backup: bool) {
+    let mut old = Pagefold::serve();
+    let (record, db) = (Record::new(&old, &["shop"]), old.open("shop"));
+    let early = record.add(&old, "shop");
+    old.command(&["gc", "shop"]);
+    db.run("CREATE TABLE scratch AS SELECT randomblob(500000)");
+    let needy = db.version().to_string();
+    old.command(&["gc", "shop"]);
+    // Another page size has every page written anew, so that even a layer without its table of contents is not needed.
+    db.run("DROP TABLE scratch; PRAGMA page_size = 8192; VACUUM");
+    let last = record.add(&old, "shop");
+    old.command(&["backup", "--to", "backup"]);
+    old.kill();
+    let store = if is_backup { old.path("backup") } else { packs_of(&old) };
+    harm(&packs_in(&store)[1]);
+
+    let new = if is_backup { Pagefold::serve() } else { serve_on(&store) };
+    let Recovery { times, complaint: said } = try_to_recover(&new, &["--from", text(&store)]);
+    assert!(said.unwrap().contains("without the versions that need") && times["shop"] >= last.time);
+    let check = |pagefold: &Pagefold| {
+        for version in [early.version, last.version] {
+            pagefold.command(&["verify", "shop", "--version", &version.to_string()]);
+        }
+        assert!(complaint(pagefold, &["verify", "shop", "--version", &needy]).contains("was lost"));
+    };
+    check(&new);
+    record.add(&new, "shop");
+    new.command(&["backup", "--to", "backup"]);
+    let third = Pagefold::serve();
+    try_to_recover(&third, &["--from", text(&new.path("backup"))]);
+    check(&third);
+
+    // Collection gets past the damage, and then nothing is left of it.
+    third.command(&["retention", "shop", "1s"]);
+    sleep(Duration::from_secs(2));
+    third.command(&["gc", "shop"]);
+    third.command(&["backup", "--to", "backup"]);
+    recover(&Pagefold::serve(), &["--from", text(&third.path("backup"))]);
+}
+
+#[test]
+fn a_held_database_is_repaired_from_a_backup_and_keeps_its_id() {
+    let (mut old, record, ids) = three_layers();
+    old.start();
+    NAMES[..4].iter().for_each(|name| _ = old.command(&["hold", name, "--until", &in_seconds(3600)]));
+    let harmed = harm(&packs_of(&old), &ids);
+    let repair = ["recover", "--from", "backup", "--only", "flipped", "--only", "missing", "--only", "cut"];
+    assert!(complaint(&old, &[&repair[..], &["--dry-run"]].concat()).contains(&harmed[0]));
+    old.command(&repair);
+    for (name, id) in NAMES.iter().zip(ids).take(4) {
+        record.check(&old, name, "", &now());
+        assert_eq!(id_of(&old, name), id);
+    }
+    assert!(old.command(&["log", "--cluster"]).contains(&harmed[1]));
 }

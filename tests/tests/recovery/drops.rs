@@ -104,3 +104,32 @@ fn a_hold_ends() {
     eventually("the hold ended", || pagefold.command(&["hold", "shop"]).contains("not held"));
     pagefold.command(&["drop", "shop"]);
 }
+
+#[test]
+fn a_lost_database_that_is_dropped_for_good_stays_so_and_a_held_one_cannot_be() {
+    let mut pagefold = Pagefold::serve();
+    let record = Record::new(&pagefold, &["erased", "held"]);
+    let until = in_seconds(3600);
+    pagefold.command(&["hold", "held", "--until", &until]);
+    ["erased", "held"].into_iter().for_each(|name| _ = pagefold.command(&["gc", name]));
+    let erased = packs_of(&pagefold).join(id_of(&pagefold, "erased"));
+    lose_commit_store(&mut pagefold);
+    pagefold.open("other").run("CREATE TABLE t(x)");
+    pagefold.command(&["drop", "erased", "--forever", "--yes"]);
+    assert!(complaint(&pagefold, &["drop", "held", "--forever", "--yes"]).contains(&until));
+    assert!(recover(&pagefold, &["--release"]).keys().eq(["held"]));
+    assert!(packs_in(&erased).is_empty());
+    record.add(&pagefold, "held");
+}
+
+#[test]
+fn a_dropped_database_is_recovered_up_to_its_drop() {
+    let mut pagefold = Pagefold::serve();
+    let last = Record::new(&pagefold, &["shop"]).add(&pagefold, "shop");
+    let idle = now();
+    pagefold.command(&["drop", "shop"]);
+    lose_commit_store(&mut pagefold);
+    assert!(recover(&pagefold, &[])["shop"] > idle);
+    pagefold.command(&["undrop", "shop"]);
+    assert_eq!(connect(&format!("{}&at={idle}", pagefold.uri("shop"))).unwrap().version(), last.version);
+}

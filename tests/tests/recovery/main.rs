@@ -6,6 +6,7 @@ mod damage;
 mod drill;
 mod drops;
 mod groups;
+mod histories;
 mod pack_store;
 mod record;
 
@@ -16,7 +17,7 @@ use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use pagefold_tests::{Pagefold, binary, output};
+use pagefold_tests::{Pagefold, binary, extension, output};
 use serde_json::Value;
 
 /// Waits until something holds.
@@ -83,6 +84,54 @@ fn lose_commit_store(pagefold: &mut Pagefold) {
     pagefold.kill();
     output(Command::new("rm").arg("-r").arg(pagefold.data().join("commits")));
     pagefold.start();
+}
+
+/// A copy of a server's disk as it is now.
+fn copy_disk(pagefold: &mut Pagefold) -> tempfile::TempDir {
+    let copy = tempfile::tempdir().unwrap();
+    pagefold.stop();
+    output(Command::new("cp").arg("-aT").arg(pagefold.data()).arg(copy.path()));
+    pagefold.start();
+    copy
+}
+
+/// Puts that copy back, with the commits and the packs that it had.
+fn restore_disk(pagefold: &mut Pagefold, copy: &tempfile::TempDir) {
+    pagefold.kill();
+    fs::remove_dir_all(pagefold.data()).unwrap();
+    output(Command::new("cp").arg("-aT").arg(copy.path()).arg(pagefold.data()));
+    pagefold.start();
+}
+
+/// Runs SQL in a process of its own, since no cache can follow a disk that has been put back.
+fn shell(pagefold: &Pagefold, name: &str, sql: &str) -> Option<String> {
+    let (load, open) = (format!(".load {}", extension().display()), format!(".open {}", pagefold.uri(name)));
+    let result = pagefold.client("sqlite3").args(["-bail", ":memory:", &load, &open, sql]).output().unwrap();
+    (result.status.success() && result.stderr.is_empty())
+        .then(|| String::from_utf8(result.stdout).unwrap().trim().into())
+}
+
+/// Whether a command succeeds, and all that it prints.
+fn attempt(pagefold: &Pagefold, arguments: &[&str]) -> (bool, String) {
+    let result = pagefold.client(binary()).args(arguments).output().unwrap();
+    (result.status.success(), String::from_utf8([result.stdout, result.stderr].concat()).unwrap())
+}
+
+/// The histories that a command has offered.
+fn offered(printed: &str) -> Vec<String> {
+    printed.split("`--history ").skip(1).map(|rest| rest[..16].into()).collect()
+}
+
+/// Changes one bit of a file.
+fn flip_at(file: &Path, at: impl FnOnce(usize) -> usize) {
+    let mut bytes = fs::read(file).unwrap();
+    let at = at(bytes.len());
+    bytes[at] ^= 1;
+    fs::write(file, bytes).unwrap();
+}
+
+fn flip(file: &Path) {
+    flip_at(file, |length| length / 2);
 }
 
 fn packs_of(pagefold: &Pagefold) -> PathBuf {

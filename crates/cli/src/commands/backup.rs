@@ -10,7 +10,7 @@ use crate::output;
 /// Copy what is new of every database, with its history, to a folder or a bucket
 ///
 /// When it succeeds, the backup has every commit that was acknowledged before it began. It can be killed at any
-/// moment. What is dropped, or leaves a shortened window, stays in the backup until the old window has passed.
+/// moment. It only adds: whatever the source drops, loses or goes back on stays until its window has passed.
 #[derive(clap::Args)]
 pub struct Args {
     /// Where the backup is, as seen from this machine. Nothing else may write there
@@ -19,18 +19,22 @@ pub struct Args {
     /// Go on until stopped, and begin a backup this often, such as 1m
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     every: Option<Duration>,
+    /// Read the whole backup, name what is damaged, and copy that again if the source has it. Without this, each run
+    /// reads a part, and all is read once a week
+    #[arg(long)]
+    verify: bool,
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Args { to, every }: Args) -> Result<()> {
+pub async fn run(Args { to, every, mut verify }: Args) -> Result<()> {
     crate::daemon::allow_many_files();
     let (cluster, store) = (Cluster::new(admin()?), Objects::open(&to)?);
     // What follows a question mark may be a key.
     let description = to.split('?').next().unwrap_or_default();
-    let Some(every) = every else { return once(&cluster, &store, description).await };
+    let Some(every) = every else { return once(&cluster, &store, description, verify).await };
     loop {
         let began = Instant::now();
-        match once(&cluster, &store, description).await {
+        match once(&cluster, &store, description, std::mem::take(&mut verify)).await {
             Err(error) if !error.is::<output::Closed>() => output::complain(error),
             outcome => outcome?,
         }
@@ -38,11 +42,13 @@ pub async fn run(Args { to, every }: Args) -> Result<()> {
     }
 }
 
-async fn once(cluster: &Cluster, store: &Objects, description: &str) -> Result<()> {
+async fn once(cluster: &Cluster, store: &Objects, description: &str, verify: bool) -> Result<()> {
     let progress = Progress::default();
     let done =
-        output::showing("Backing up", &progress, backup(cluster, store, description, &progress)).await?;
-    ensure!(done.problems.is_empty(), "the backup is not complete:\n  {}", done.problems.join("\n  "));
+        output::showing("Backing up", &progress, backup(cluster, store, description, verify, &progress))
+            .await?;
+    output::warn(&done.warnings);
+    ensure!(done.problems.is_empty(), "the backup is not complete:\n  {}", output::lines(&done.problems));
     let (databases, copied) = (output::databases(done.databases), output::size(progress.copied()));
     output::print(format!("Backed up {databases} to {description}, of which {copied} was new."))
 }

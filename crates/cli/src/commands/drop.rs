@@ -1,6 +1,6 @@
 use std::io::IsTerminal;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use pagefold_client::{Admin, Error, Name};
 use pagefold_format::DatabaseId;
 
@@ -47,7 +47,10 @@ fn delete(admin: &Admin, name: &Name) -> Result<()> {
         Err(missing @ Error::NotFound(_)) => {
             Ok(admin.purge(find_dropped(admin, name, None).map_err(|_| missing)?.id)?)
         }
-        Err(damage @ Error::Damaged(_)) => Ok(admin.forget_lost(name.as_str()).map_err(|_| damage)?),
+        Err(damage @ Error::Damaged(_)) => match admin.forget_lost(name.as_str()) {
+            Err(why) => bail!("{damage}. It was not dropped: {why}"),
+            Ok(()) => Ok(()),
+        },
         outcome => Ok(outcome?),
     }
 }

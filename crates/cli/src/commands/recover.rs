@@ -1,8 +1,11 @@
+use std::io::IsTerminal;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use pagefold_recovery::{Cluster, Options, Progress, Recovered, recover};
+use pagefold_client::Name;
+use pagefold_recovery::{Choose, Cluster, Options, Progress, Recovered, recover};
 use pagefold_store::{Objects, PackStore};
 use serde_json::json;
 
@@ -15,13 +18,26 @@ const TO_START: Duration = Duration::from_secs(120);
 /// Bring back the databases that the cluster lacks or has lost
 ///
 /// It says up to what time each was recovered, and can be run again after an interruption. Databases that the cluster
-/// has are left alone. An etcd group whose three disks are empty is founded anew. If another cluster still uses this
-/// cluster's pack store, it loses the databases that are recovered here.
+/// has are left alone, or with --verify or --only have their damaged packs put back. An etcd group whose three disks are empty is founded anew. If another cluster still uses this
+/// cluster's pack store, it loses the databases that are recovered here, so at a terminal this asks first.
 #[derive(clap::Args)]
 pub struct Args {
     /// A backup, or a dead cluster's pack store, as seen from this machine [default: this cluster's pack store]
     #[arg(long, value_name = "PATH|s3://BUCKET")]
     from: Option<String>,
+    /// Only the database with this name. It can be given several times
+    #[arg(long, value_name = "NAME", conflicts_with = "release")]
+    only: Vec<Name>,
+    /// Say what would come back, and change nothing
+    #[arg(long, conflicts_with_all = ["release", "supervisor"])]
+    dry_run: bool,
+    /// Where a database has several histories, take this one, or `last` for whichever was backed up last. If the cluster
+    /// has another, it comes back beside that
+    #[arg(long, value_name = "ID|last", value_parser = parse_choice)]
+    history: Vec<Choose>,
+    /// Do not ask before taking databases from a cluster that may be alive
+    #[arg(long, short)]
+    yes: bool,
     /// Check every byte of the packs that stay in place, which takes as long as reading them
     #[arg(long)]
     verify: bool,
@@ -39,26 +55,52 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     crate::daemon::allow_many_files();
     let from = args.from.as_deref().map(open).transpose()?;
-    replace_lost_groups(args.supervisor).await?;
+    if !args.dry_run {
+        replace_lost_groups(args.supervisor).await?;
+    }
     let (cluster, progress) = (Cluster::new(admin()?), Progress::default());
-    let options = Options { verify: args.verify, release: args.release };
-    let from = from.as_ref().map(|store| store as &dyn PackStore);
+    let options = Options {
+        verify: args.verify,
+        release: args.release,
+        dry_run: args.dry_run,
+        only: args.only,
+        histories: args.history,
+        confirm: (!args.yes && std::io::stdin().is_terminal()).then_some(confirm),
+    };
     let report =
-        output::showing("Recovering", &progress, recover(&cluster, from, options, &progress)).await?;
+        output::showing("Recovering", &progress, recover(&cluster, from, &options, &progress)).await?;
 
     let row = |it: &Recovered| json!({"name": it.name, "recovered_to": output::time(it.through), "version": it.version, "dropped": it.is_dropped});
     args.format.rows(report.recovered.iter().map(row).collect())?;
     if !args.format.json {
+        let verb = if args.dry_run { "Would recover" } else { "Recovered" };
         let recovered = output::databases(report.recovered.len());
-        output::print(format!("Recovered {recovered}. The cluster had {} already.", report.present))?;
+        output::print(format!("{verb} {recovered}. The cluster had {} already.", report.present))?;
     }
-    ensure!(report.problems.is_empty(), "not all is recovered:\n  {}", report.problems.join("\n  "));
+    if !args.format.json && !report.recovered.is_empty() {
+        output::print(
+            "Any later commits are lost, and the ids that they gave to rows will be given again, AUTOINCREMENT too. \
+             Look at whatever has kept such ids.",
+        )?;
+    }
+    output::warn(&report.warnings);
+    ensure!(report.problems.is_empty(), "not all is recovered:\n  {}", output::lines(&report.problems));
     Ok(())
 }
 
-fn open(location: &str) -> Result<Objects> {
+fn parse_choice(text: &str) -> Result<Choose, &'static str> {
+    Ok(if text == "last" { Choose::Last } else { Choose::History(text.parse()?) })
+}
+
+fn confirm(question: &str) -> bool {
+    eprint!("{} Go on? [y/N] ", output::harmless(question));
+    let mut answer = String::new();
+    std::io::stdin().read_line(&mut answer).is_ok() && ["y", "yes"].contains(&answer.trim())
+}
+
+fn open(location: &str) -> Result<Arc<dyn PackStore>> {
     ensure!(location.contains("://") || Path::new(location).is_dir(), "there is no folder {location}");
-    Ok(Objects::open(location)?)
+    Ok(Arc::new(Objects::open(location)?))
 }
 
 /// Has the supervisors start each group afresh whose disks are all empty, and waits until the servers can use it.

@@ -11,6 +11,9 @@ use crate::keys::{self, Fence, Keys};
 use crate::manifest::Manifest;
 use crate::{Archive, Commit, Error, Gap, log};
 
+/// More manifests than an owner publishes in the seconds that it takes to hear of a fence.
+const LATE_CHECKPOINTS: u64 = 1_000_000;
+
 /// What the stores say of an id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
@@ -32,9 +35,10 @@ impl Archive {
         let folder = Folder::list(&*self.packs.store, id).await?;
         let sequence = Manifest::get(&*store, &keys).await?.map(|manifest| manifest.sequence);
         Ok(match keys::get(&*store, &keys.fence).await? {
-            None => Standing::Unused,
             Some(Fence::Dropped) => Standing::Destroyed,
-            Some(_) if folder.is_fenced() || folder.newest_sequence() > sequence => Standing::Stale,
+            _ if folder.is_fenced() => Standing::Stale,
+            None => Standing::Unused,
+            Some(_) if folder.newest_sequence() > sequence => Standing::Stale,
             Some(_) => Standing::Current,
         })
     }
@@ -94,7 +98,9 @@ impl Archive {
             resumes: commit.version,
             resumed: time,
         });
-        manifest.extras.ancestors.push(former);
+        if !manifest.extras.ancestors.contains(&former) {
+            manifest.extras.ancestors.push(former);
+        }
 
         let (store, keys) = ((self.placement)(id), Keys::of(id));
         let mut ops = manifest.borrow_layers(id);
@@ -133,6 +139,26 @@ impl Archive {
             (_, Some(Fence::Dropped)) => Err(Error::Dropped),
             _ => Err(Error::Invalid(format!("{} was not adopted; run `pagefold recover` again", label.name))),
         }
+    }
+
+    /// Drops a database for good that only the pack store knows, unless it is held. Another cluster may still have it,
+    /// so it is fenced, and its packs stay until they are released.
+    pub async fn drop_lost(&self, id: DatabaseId) -> Result<(), Error> {
+        let store = self.pack_store();
+        let newest_unless_held = async || {
+            let mut folder = Folder::list(store, id).await?;
+            let found = folder.read(store).await?.checkpoints;
+            self.unless_held(found.iter().filter_map(Checkpoint::hold).max())?;
+            Ok::<_, Error>((folder, found.into_iter().next()))
+        };
+        newest_unless_held().await?;
+        Folder::fence(store, id).await?;
+        let (mut folder, Some(mut last)) = newest_unless_held().await? else { return Ok(()) };
+        // Above any that an owner may store before it notices the fence.
+        let now = self.options.clock.wall();
+        last.manifest.sequence = last.sequence().saturating_add(LATE_CHECKPOINTS);
+        folder.store(store, &last.tombstone(now)).await?;
+        folder.trim(store).await
     }
 
     /// Replaces a database's checkpoints with one that says that it is gone. `manifest` is its last.

@@ -1,21 +1,25 @@
-//! What a backup keeps that its source has let go of.
+//! What a backup keeps.
 //!
-//! Whoever can shorten a window or drop a database must not thereby empty the backup. So a backup's checkpoint is
-//! made from the source's and from its own last one, and gives up history only as the old window would have.
+//! It only adds. A checkpoint leaves it in two ways: another is stored that [covers](Checkpoint::covers) it, or its own
+//! window passes, counted from when the backup saw that its source had dropped it or gone on without it. Nothing that
+//! a source says of its windows or its times shortens that.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pagefold_format::Timestamp;
+use pagefold_format::{Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
-use super::Checkpoint;
+use super::{Checkpoint, Damage, LayerFolder};
 use crate::clock::micros;
-use crate::layer::Kind;
-use crate::manifest::Manifest;
-use crate::{Dropped, Gap};
+use crate::layer::{Kind, Layer, LayerId, since_base};
+use crate::{Commit, Dropped, Gap};
 
-/// While a backup keeps what its source does not, nothing merges those layers. Past this many, it keeps the oldest.
+/// While a backup keeps what its source does not, nothing merges those layers. A checkpoint with more than this many is
+/// kept as it is, since a commit store could not take a manifest that is much longer.
 const MOST_KEPT_LAYERS: usize = 8192;
+/// A layer's serial number in a backup is its source's, followed by twelve digits of its fingerprint.
+const FINGERPRINT_DIGITS: u64 = 1_000_000_000_000;
 
 /// The windows that a backup still honours. It is empty in a cluster's own checkpoints.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -26,76 +30,226 @@ pub(super) struct Protection {
     former_windows: Vec<(Duration, Timestamp)>,
 }
 
+/// Says that a source has gone on without a checkpoint, which no other covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retired {
+    /// It is kept at least until then.
+    pub until: Timestamp,
+    /// Whether the source's history was seen not to continue it.
+    pub has_diverged: bool,
+}
+
+/// The time, by clocks that may disagree. A wait begins at the latest, and is over by the certain one.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    /// A time that has come even if all of them have jumped. It may be well behind.
+    pub certain: Timestamp,
+    /// What the slowest says.
+    pub earliest: Timestamp,
+    /// What the fastest says.
+    pub latest: Timestamp,
+}
+
+impl From<Timestamp> for Now {
+    fn from(time: Timestamp) -> Self {
+        Self { certain: time, earliest: time, latest: time }
+    }
+}
+
+/// The layers that a backup has, by their fingerprints: the name of each, and whether it is marked as damaged.
+#[derive(Default)]
+pub struct Copies(BTreeMap<u64, (LayerId, bool)>);
+
+impl Copies {
+    /// Those of these checkpoints.
+    pub fn of<'a>(checkpoints: impl Iterator<Item = &'a Checkpoint>) -> Self {
+        let mut copies = BTreeMap::new();
+        for manifest in checkpoints.map(|it| &it.manifest) {
+            for layer in &manifest.layers {
+                copies.entry(layer.fingerprint()).or_insert((layer.id, false)).1 |=
+                    manifest.is_damaged(layer);
+            }
+        }
+        Self(copies)
+    }
+
+    /// A source's checkpoint with the names that its layers have in the backup, or are to have. Two layers that differ
+    /// never get the same. Also those that are damaged in the backup, and may be had again from this source.
+    pub fn name(&self, source: &Checkpoint) -> (Checkpoint, Vec<LayerFolder>) {
+        let (mut named, mut to_mend) = (source.clone(), Vec::new());
+        let manifest = &mut named.manifest;
+        for layer in &mut manifest.layers {
+            let fingerprint = layer.fingerprint();
+            let Some(&(id, is_damaged)) = self.0.get(&fingerprint) else {
+                let serial = layer.id.serial.wrapping_mul(FINGERPRINT_DIGITS);
+                layer.id.serial = serial.wrapping_add(fingerprint % FINGERPRINT_DIGITS);
+                continue;
+            };
+            layer.id = id;
+            if !is_damaged {
+                manifest.extras.damaged.remove(&fingerprint);
+            } else if !manifest.extras.damaged.contains(&fingerprint) {
+                to_mend.push(LayerFolder(id));
+            }
+        }
+        (named, to_mend)
+    }
+}
+
 fn after(time: Timestamp, window: Duration) -> Timestamp {
     Timestamp(time.0.saturating_add(micros(window)))
 }
 
 impl Checkpoint {
-    /// What a backup should have instead of this checkpoint of its source's. `last` is what it has now.
-    pub fn for_backup(mut self, last: Option<&Self>, now: Timestamp) -> Self {
-        self.protection = Protection { source_window: self.retention(), former_windows: Vec::new() };
-        let Some(last) = last.filter(|last| !last.is_tombstone()) else { return self };
-        if self.is_tombstone() {
-            return last.ended(self.dropped().map_or(now, |dropped| dropped.at), self.sequence(), now);
+    /// What a backup should have for this checkpoint of its source's, which continues those in `earlier`.
+    pub fn for_backup<'a>(
+        mut self,
+        earlier: impl IntoIterator<Item = &'a Self>,
+        now: impl Into<Now>,
+    ) -> Self {
+        let (now, source_window) = (now.into(), self.retention());
+        let mut earlier: Vec<_> = earlier.into_iter().collect();
+        earlier.sort_by_key(|it| std::cmp::Reverse(it.head().version));
+        let mut former_windows = Vec::new();
+        for Protection { source_window: last, former_windows: former } in
+            earlier.iter().map(|it| &it.protection)
+        {
+            former_windows.extend(former);
+            if source_window < *last {
+                former_windows.push((*last, after(now.latest, *last)));
+            }
         }
-        let Protection { source_window, mut former_windows } = last.protection.clone();
-        if self.retention() < source_window {
-            former_windows.push((source_window, after(now, source_window)));
-        }
-        former_windows.retain(|(_, until)| now < *until);
-        let window = former_windows.iter().map(|(window, _)| *window).fold(self.retention(), Duration::max);
-        (self.manifest.retention, self.protection.former_windows) = (window, former_windows);
+        former_windows.retain(|(_, until)| now.certain < *until);
+        former_windows.sort_by_key(|it| std::cmp::Reverse(*it));
+        former_windows.dedup_by_key(|(window, _)| *window);
+        self.manifest.retention = former_windows.iter().map(|(it, _)| *it).fold(source_window, Duration::max);
+        self.protection = Protection { source_window, former_windows };
 
-        let extras = &mut self.manifest.extras;
-        extras.hold = extras.hold.max(last.manifest.extras.hold);
-        if let Some(dropped) = &mut extras.dropped {
-            dropped.until = dropped.until.max(Some(after(dropped.at, window)));
-        }
-        let is_needed = extras.hold > Some(now) || after(self.manifest.floor.time, window) > now;
-        if is_needed && self.manifest.floor.version > last.manifest.floor.version {
-            self.put_on_top_of(last);
+        for last in earlier {
+            let extras = &mut self.manifest.extras;
+            extras.hold = extras.hold.max(last.hold());
+            if let Some(dropped) = &mut extras.dropped {
+                let known = last.dropped().filter(|it| it.at == dropped.at).and_then(|it| it.until);
+                dropped.until = dropped.until.max(known.or(Some(after(now.latest, self.manifest.retention))));
+            }
+            // A recovery may have known less than the backup of how long this version stayed the newest.
+            for gap in extras.gaps.iter_mut().filter(|gap| gap.after == last.head().version) {
+                gap.through =
+                    gap.through.max(last.complete_through().min(Timestamp(gap.resumed.0.saturating_sub(1))));
+            }
+            if self.lacks_older_history_of(last, now) {
+                self.put_on_top_of(last);
+            }
         }
         self
     }
 
-    /// A backup's checkpoint of a database that its source has no more, since `at`. It can be brought back, as a
-    /// dropped one, until its window has passed. Then it becomes a tombstone.
-    pub fn ended(&self, at: Timestamp, sequence: u64, now: Timestamp) -> Self {
-        let until = after(at, self.retention()).max(self.manifest.extras.hold.unwrap_or_default());
-        let until = until.max(self.dropped().and_then(|dropped| dropped.until).unwrap_or_default());
-        let mut ended = self.clone();
-        ended.manifest.sequence = sequence.max(self.sequence());
-        ended.manifest.extras.dropped = Some(Dropped { at, until: Some(until) });
-        if until <= now { ended.tombstone(now) } else { ended }
+    /// Whether this, which continues `earlier`, has every version of it that is inside the window, and no worse.
+    pub fn covers(&self, earlier: &Self, now: Now) -> bool {
+        let (ours, theirs) = (&self.manifest, &earlier.manifest);
+        let has_any = |first: Version, last: Version| {
+            first <= last.min(theirs.folded.version)
+                && last >= theirs.floor.version
+                && !theirs.extras.gaps.iter().any(|gap| gap.after < first && last < gap.resumes)
+        };
+        let is_shared =
+            |layer: &Layer| theirs.layers.iter().any(|it| it.fingerprint() == layer.fingerprint());
+        let mut gaps = ours.extras.gaps.iter().filter(|gap| gap.resumes > ours.floor.version);
+        !self.lacks_older_history_of(earlier, now)
+            && !gaps.any(|gap| has_any(gap.after.next(), Version(gap.resumes.0 - 1)))
+            && !ours.damaged_layers().any(|layer| !is_shared(layer) && has_any(layer.first, layer.last))
     }
 
-    /// This backup's checkpoint with no more history than its `source` has.
-    pub fn without_older_history(mut self, source: &Self) -> Self {
-        let Manifest { floor, layers, extras, .. } = source.manifest.clone();
-        (self.manifest.floor, self.manifest.layers, self.manifest.extras.gaps) = (floor, layers, extras.gaps);
-        self
+    /// Whether `other` reaches further back, to versions that its window or a hold still protects.
+    pub fn lacks_older_history_of(&self, other: &Self, now: Now) -> bool {
+        let is_protected = self.hold().max(other.hold()) > Some(now.certain)
+            || after(self.manifest.floor.time, self.retention()) > now.earliest;
+        is_protected && self.manifest.floor.version > other.manifest.floor.version
+    }
+
+    /// Notes that its source has gone on without it. Its window begins when that is first seen.
+    pub fn retire(&mut self, has_diverged: bool, now: Now) {
+        let until = after(now.latest, self.retention());
+        self.retired.get_or_insert(Retired { until, has_diverged }).has_diverged |= has_diverged;
+    }
+
+    /// Notes that `tombstone` ends it. It can be brought back, as a dropped database, until its window has passed.
+    pub fn end(&mut self, tombstone: &Self, now: Now) {
+        let at = tombstone.dropped().map_or(now.latest, |dropped| dropped.at);
+        let until = Some(after(now.latest, self.retention()));
+        self.manifest.extras.dropped.get_or_insert(Dropped { at, until });
+    }
+
+    /// Until when a backup keeps it, if it is dropped or retired.
+    pub fn kept_until(&self) -> Option<Timestamp> {
+        let until = self.dropped().and_then(|it| it.until).max(self.retired.map(|it| it.until));
+        until.map(|until| until.max(self.hold().unwrap_or_default()))
+    }
+
+    /// What a backup keeps of a dropped database once its window has passed.
+    pub fn expired(&self, now: Now) -> Self {
+        self.tombstone(now.earliest)
+    }
+
+    /// Whether it lists a damaged layer, and does not say that it is damaged.
+    pub fn is_unaware_of(&self, damage: &Damage) -> bool {
+        let mut layers = self.manifest.layers.iter();
+        layers.any(|layer| layer.fingerprint() == damage.fingerprint && !self.manifest.is_damaged(layer))
+    }
+
+    /// Marks a layer as damaged, if it has it.
+    pub fn mark(&mut self, damage: &Damage) {
+        if self.is_unaware_of(damage) {
+            self.manifest.extras.damaged.insert(damage.fingerprint);
+        }
+    }
+
+    /// Takes the marks from those of its layers that have been `read`, and have none of this damage.
+    pub fn unmark(&mut self, read: &dyn Fn(LayerFolder) -> bool, damage: &[Damage]) {
+        for layer in self.manifest.layers.iter().filter(|layer| read(LayerFolder(layer.id))) {
+            if !damage.iter().any(|it| it.fingerprint == layer.fingerprint()) {
+                self.manifest.extras.damaged.remove(&layer.fingerprint());
+            }
+        }
     }
 
     /// Puts the history that `last` has from before this floor underneath it.
     fn put_on_top_of(&mut self, last: &Self) {
         let (floor, mut older) = (self.manifest.floor, last.manifest.clone());
         older.clip_layers(&floor);
-        let mut end = (older.folded.version, last.through);
         if older.layers.len() > MOST_KEPT_LAYERS {
-            older.layers.truncate(older.whole_commits(MOST_KEPT_LAYERS));
-            end = older.layers.last().map_or(end, |layer| (layer.last, layer.last_time));
+            return;
         }
-        let mut gaps = older.extras.gaps;
-        gaps.retain(|gap| gap.resumes <= end.0.min(floor.version));
-        if end.0 >= floor.version {
+        let end = older.folded.version;
+        older.extras.gaps.retain(|gap| gap.after < floor.version.min(end));
+        let gap_to_floor = older.extras.gaps.iter_mut().find(|gap| gap.resumes >= floor.version);
+        let gap_to_floor = gap_to_floor.map(|gap| {
+            let is_inside = gap.resumes > floor.version;
+            (gap.resumes, gap.resumed) = (floor.version, floor.time);
+            (gap.after, is_inside)
+        });
+        if end < floor.version {
+            // The source collected these commits before any backup saw them.
+            let through = last.complete_through().min(Timestamp(floor.time.0.saturating_sub(1)));
+            older.extras.gaps.push(Gap { after: end, through, resumes: floor.version, resumed: floor.time });
+        } else if gap_to_floor.is_some_and(|(_, is_inside)| is_inside)
+            || since_base(&older.layers, floor.version).iter().any(|layer| older.is_damaged(layer))
+        {
+            // The floor cannot be had from the older layers, so they end just before its base.
+            let version = gap_to_floor.map_or(Version(floor.version.0 - 1), |(after, _)| after);
+            older.clip_layers(&Commit { version, time: Timestamp(floor.time.0.saturating_sub(1)), ..floor });
+        } else {
             // The older layers lead up to the floor, so its base is not needed.
             self.manifest.layers.retain(|layer| layer.kind != Kind::Base || layer.first != floor.version);
-        } else {
-            // The source collected these commits before any backup saw them.
-            gaps.push(Gap { after: end.0, through: end.1, resumes: floor.version, resumed: floor.time });
         }
-        gaps.extend(self.manifest.extras.gaps.iter().filter(|gap| gap.after >= floor.version));
-        self.manifest.layers.splice(..0, older.layers);
-        (self.manifest.floor, self.manifest.extras.gaps) = (older.floor, gaps);
+        let manifest = &mut self.manifest;
+        manifest.extras.gaps.retain(|gap| gap.after >= floor.version);
+        manifest.extras.gaps.splice(..0, older.extras.gaps);
+        manifest.extras.damaged.extend(
+            older.layers.iter().map(Layer::fingerprint).filter(|it| older.extras.damaged.contains(it)),
+        );
+        manifest.layers.splice(..0, older.layers);
+        manifest.floor = older.floor;
+        manifest.forget_old_damage();
     }
 }

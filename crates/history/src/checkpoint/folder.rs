@@ -1,4 +1,4 @@
-//! Where checkpoints are kept: `checkpoints/<id>/<sequence>-<hash>.<copy>`, beside the fence if there is one.
+//! Where checkpoints are kept: `checkpoints/<id>/<sequence>-<hash>.<copy>`, beside any fence and claims.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +14,7 @@ use crate::Error;
 
 const ROOT: &str = "checkpoints";
 const FENCE: &str = "fence";
+const CLAIM: &str = "claim-";
 /// The newest checkpoint, and one to fall back on: a second copy, or the one before if that is still whole.
 const KEPT: usize = 2;
 /// An owner that is alive replaces its checkpoints while they are being read, but not this often.
@@ -27,6 +28,7 @@ pub struct Folder {
     /// Oldest first.
     entries: Vec<Entry>,
     is_fenced: bool,
+    claims: Vec<DatabaseId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,6 +46,8 @@ pub struct Found {
     pub checkpoints: Vec<Checkpoint>,
     /// The names of those that could not be read, and have no copy or successor that could.
     pub damaged: Vec<String>,
+    /// The same for those that do have a successor.
+    pub damaged_earlier: Vec<String>,
 }
 
 impl Entry {
@@ -62,7 +66,7 @@ impl Entry {
 impl Folder {
     /// That of a database which has no checkpoint yet.
     pub fn empty(id: DatabaseId) -> Self {
-        Self { id, entries: Vec::new(), is_fenced: false }
+        Self { id, entries: Vec::new(), is_fenced: false, claims: Vec::new() }
     }
 
     /// Lists one database's.
@@ -86,6 +90,7 @@ impl Folder {
             let Ok(id) = id.parse() else { continue };
             let folder = folders.entry(id).or_insert(Self::empty(id));
             folder.is_fenced |= file == FENCE;
+            folder.claims.extend(file.strip_prefix(CLAIM).and_then(|id| id.parse::<DatabaseId>().ok()));
             folder.entries.extend(Entry::parse(file, size));
         }
         folders.values_mut().for_each(|folder| folder.entries.sort());
@@ -101,6 +106,24 @@ impl Folder {
     /// Whether a recovery has taken its packs over.
     pub fn is_fenced(&self) -> bool {
         self.is_fenced
+    }
+
+    /// Says that a recovery means to bring back as `successor` the database whose first id is `origin`, and returns the
+    /// ids that others have claimed for it. Of two who do so at once, at least one hears of the other.
+    pub async fn claim(
+        store: &dyn PackStore,
+        origin: DatabaseId,
+        successor: DatabaseId,
+    ) -> Result<Vec<DatabaseId>, Error> {
+        store.put(&format!("{ROOT}/{origin}/{CLAIM}{successor}"), Bytes::new()).await?;
+        let mut claims = Self::list(store, origin).await?.claims;
+        claims.retain(|id| *id != successor);
+        Ok(claims)
+    }
+
+    /// The ids under which recoveries have set out to bring back the database whose first id this is.
+    pub fn claims(&self) -> &[DatabaseId] {
+        &self.claims
     }
 
     pub(crate) fn newest_sequence(&self) -> Option<u64> {
@@ -132,7 +155,7 @@ impl Folder {
             match checkpoint.filter(|checkpoint| checkpoint.id == self.id) {
                 Some(checkpoint) => found.checkpoints.push(checkpoint),
                 None if found.checkpoints.is_empty() => found.damaged.push(copies[0].name(self.id)),
-                None => {}
+                None => found.damaged_earlier.push(copies[0].name(self.id)),
             }
         }
         Ok(found)
@@ -157,6 +180,21 @@ impl Folder {
         self.entries.extend_from_slice(&new);
         let names: Vec<_> = new.iter().map(|entry| entry.name(self.id)).collect();
         try_join_all(names.iter().map(|name| store.put(name, bytes.clone()))).await?;
+        Ok(())
+    }
+
+    /// Whether it has listed both copies of a checkpoint.
+    pub fn has(&self, checkpoint: &Checkpoint) -> bool {
+        let hash = xxh3_64(&checkpoint.encode());
+        self.entries.iter().filter(|entry| entry.hash == hash).count() >= KEPT
+    }
+
+    /// Deletes the objects that it has listed, apart from those of these checkpoints.
+    pub async fn retain(&self, store: &dyn PackStore, kept: &[&Checkpoint]) -> Result<(), Error> {
+        let kept: Vec<_> = kept.iter().map(|checkpoint| xxh3_64(&checkpoint.encode())).collect();
+        for entry in self.entries.iter().filter(|entry| !kept.contains(&entry.hash)) {
+            store.delete(&entry.name(self.id)).await?;
+        }
         Ok(())
     }
 

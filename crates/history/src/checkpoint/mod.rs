@@ -12,24 +12,28 @@
 mod adopt;
 mod backup;
 mod folder;
+mod lineage;
 mod owner;
+mod salvage;
 mod transfer;
 mod watermark;
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use pagefold_format::{DatabaseId, Timestamp};
+use pagefold_format::{DatabaseId, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::adopt::Standing;
 use self::backup::Protection;
+pub use self::backup::{Copies, Now, Retired};
 pub use self::folder::{Folder, Found};
+pub use self::lineage::Has;
 pub(crate) use self::owner::Checkpointer;
-pub use self::transfer::{Damage, LayerFolder};
+pub use self::transfer::{Damage, Filled, LayerFolder, Supply};
 pub use self::watermark::Watermark;
 use crate::manifest::Manifest;
-use crate::{Commit, Dropped, Error};
+use crate::{Commit, Dropped, Error, keys};
 
 /// A checkpoint's first bytes. The last is the format's version.
 const MAGIC: &[u8; 8] = b"PGFCKPT1";
@@ -52,11 +56,13 @@ pub struct Checkpoint {
     pub label: DatabaseLabel,
     /// It has every commit up to this time.
     pub through: Timestamp,
+    /// In a backup: its source has gone on without it.
+    pub retired: Option<Retired>,
     manifest: Manifest,
     protection: Protection,
 }
 
-/// A checkpoint as it is stored.
+/// A checkpoint as it is stored. A [`Retired`] may follow it.
 #[derive(Serialize, Deserialize)]
 struct Encoded {
     id: DatabaseId,
@@ -69,24 +75,27 @@ struct Encoded {
 impl Checkpoint {
     fn new(id: DatabaseId, label: DatabaseLabel, manifest: &Manifest) -> Self {
         let (through, manifest) = (manifest.folded.time, manifest.unclaimed());
-        Self { id, label, through, manifest, protection: Protection::default() }
+        Self { id, label, through, retired: None, manifest, protection: Protection::default() }
     }
 
     /// The bytes that are stored or sent.
     pub fn encode(&self) -> Bytes {
-        let Self { id, label, through, manifest, protection } = self.clone();
+        let Self { id, label, through, retired, manifest, protection } = self.clone();
         let encoded = Encoded { id, label, through, manifest: manifest.encode(), protection };
-        postcard::to_extend(&encoded, MAGIC.to_vec()).expect("our own types can be encoded").into()
+        let mut bytes = postcard::to_extend(&encoded, MAGIC.to_vec()).expect("our own types can be encoded");
+        bytes.extend(retired.iter().flat_map(keys::encode));
+        bytes.into()
     }
 
     /// The reverse.
     pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
         let unreadable = || Error::Damaged("a checkpoint is unreadable, or from a later release".into());
-        let encoded = bytes.strip_prefix(MAGIC).and_then(|rest| postcard::from_bytes(rest).ok());
-        let Encoded { id, label, through, manifest, protection } = encoded.ok_or_else(unreadable)?;
+        let encoded = bytes.strip_prefix(MAGIC).and_then(|rest| postcard::take_from_bytes(rest).ok());
+        let (Encoded { id, label, through, manifest, protection }, rest) = encoded.ok_or_else(unreadable)?;
         let manifest =
             Some(Manifest::decode(&manifest)?).filter(Manifest::is_ordered).ok_or_else(unreadable)?;
-        Ok(Self { id, label, through, manifest, protection })
+        let retired = (!rest.is_empty()).then(|| keys::decode(rest)).transpose()?;
+        Ok(Self { id, label, through, retired, manifest, protection })
     }
 
     /// Of two checkpoints of one database, the later has the higher number, across recoveries too.
@@ -114,6 +123,12 @@ impl Checkpoint {
         // An earlier recovery's own commit may not have been folded.
         let unfolded = self.manifest.extras.gaps.iter().find(|gap| gap.resumes > self.head().version);
         unfolded.map_or(self.through, |gap| gap.through)
+    }
+
+    /// The last time at which it is known to have had an owner, or a recovery at work on it.
+    pub fn last_change(&self) -> Timestamp {
+        let recovered = self.manifest.extras.gaps.last().map(|gap| gap.resumed).unwrap_or_default();
+        self.through.max(self.manifest.believed.time()).max(recovered)
     }
 
     /// Whether it says that a watermark of its database is not to be believed.
@@ -146,29 +161,48 @@ impl Checkpoint {
         self.manifest.extras.dropped = dropped;
     }
 
-    /// Takes from a later checkpoint of the same database all but its commits, and never a weaker hold or window.
+    /// Takes from a later checkpoint of the same database all but its commits and its hold, and never a shorter window.
     pub fn catch_up_with(&mut self, later: &Self) {
         let (mine, theirs) = (&mut self.manifest, &later.manifest);
-        mine.extras.hold = mine.extras.hold.max(theirs.extras.hold);
         mine.sequence = mine.sequence.max(theirs.sequence);
         mine.sealed = mine.sealed.max(theirs.sealed).max(later.through);
         if !later.is_tombstone() {
             mine.retention = mine.retention.max(theirs.retention);
             mine.extras.settings = theirs.extras.settings.clone();
         }
-        let earlier = std::mem::take(&mut mine.extras.ancestors).into_iter().chain([self.id]);
-        for id in theirs.extras.ancestors.iter().copied().chain(earlier) {
-            if id != later.id && !mine.extras.ancestors.contains(&id) {
-                mine.extras.ancestors.push(id);
-            }
+        if later.id != self.id {
+            self.replace(later.ancestors().iter().copied().chain([self.id]));
         }
         (self.id, self.label) = (later.id, later.label.clone());
+    }
+
+    /// Lengthens its hold.
+    pub fn hold_until(&mut self, until: Option<Timestamp>) {
+        self.manifest.extras.hold = self.hold().max(until);
+    }
+
+    /// Counts these ids among those that the database has had.
+    pub fn replace(&mut self, ids: impl IntoIterator<Item = DatabaseId>) {
+        for id in ids {
+            // The first of all must stay the first.
+            for id in [self.origin(), id] {
+                if !self.ancestors().contains(&id) {
+                    self.manifest.extras.ancestors.push(id);
+                }
+            }
+        }
+    }
+
+    /// Makes it a database of its own with the same history, as a fork is.
+    pub fn detach(&mut self, id: DatabaseId) {
+        (self.id, self.manifest.extras) = (id, self.manifest.extras.for_fork(Version(u64::MAX)));
     }
 
     /// What is left to say once the data is deleted.
     fn tombstone(&self, now: Timestamp) -> Self {
         let mut manifest = Manifest { sequence: self.sequence() + 1, ..Manifest::new(now) };
         manifest.extras.ancestors = self.ancestors().to_vec();
+        manifest.extras.gaps = self.manifest.extras.gaps.clone();
         manifest.extras.dropped = Some(Dropped { at: self.dropped().map_or(now, |it| it.at), until: None });
         Self::new(self.id, self.label.clone(), &manifest)
     }
@@ -184,6 +218,9 @@ mod tests {
         crate::keys::check_samples::<Encoded>(3, "checkpoint");
         crate::keys::check_samples::<Vec<Watermark>>(3, "watermarks");
         let encode = |extras: &Extras| serde_json::to_vec(extras).unwrap();
-        pagefold_samples::check(3, "extras", encode, |bytes| serde_json::from_slice(bytes));
+        for version in [3, 4] {
+            pagefold_samples::check(version, "extras", encode, |bytes| serde_json::from_slice(bytes));
+        }
+        crate::keys::check_samples::<Retired>(4, "retired");
     }
 }

@@ -84,7 +84,10 @@ impl History {
         self.unless_superseded()?;
         let (mut folder, store) = (checkpointer.folder.lock().await, &*self.archive.packs.store);
         let folder = folder.as_mut().expect("it has just been listed");
-        let checkpoint = Checkpoint::new(self.id, checkpointer.label.clone(), &self.manifest());
+        let mut checkpoint = Checkpoint::new(self.id, checkpointer.label.clone(), &self.manifest());
+        if let Some(dropped) = checkpoint.dropped().filter(|_| checkpoint.head() == self.head()) {
+            checkpoint.through = checkpoint.through.max(dropped.at);
+        }
         let (outline, stored) = (Outline::of(&checkpoint.manifest), checkpointer.stored.lock().clone());
         if stored.as_ref() == Some(&outline) {
             return Ok(());

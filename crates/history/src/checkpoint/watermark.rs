@@ -50,12 +50,9 @@ impl Watermark {
         Ok(name)
     }
 
-    /// Stores some in place of those that were stored before.
-    pub async fn replace_all(store: &dyn PackStore, watermarks: &[Self]) -> Result<(), Error> {
-        let name = Self::store(store, watermarks).await?;
-        let own = store.list(ROOT).await?.into_iter().find(|object| object.name == name).map(|it| it.stored);
-        // Another writer's put may be under way.
-        Self::delete_if(store, |object| Some(object.stored) < own && !object.is_unfinished()).await
+    /// Deletes all of them.
+    pub async fn delete_all(store: &dyn PackStore) -> Result<(), Error> {
+        Self::delete_if(store, |_| true).await
     }
 
     /// Deletes those that were stored long ago.
@@ -83,7 +80,8 @@ impl Watermark {
             Ok(_) | Err(PackError::Missing(_)) => Ok(Vec::new()),
             Err(error) => Err(error),
         };
-        let reads: Vec<_> = store.list(ROOT).await?.into_iter().map(|object| read(object).boxed()).collect();
+        let listed = store.list(ROOT).await?.into_iter().filter(|object| !object.is_unfinished());
+        let reads: Vec<_> = listed.map(|object| read(object).boxed()).collect();
         let mut all = BTreeMap::<_, Vec<_>>::new();
         for watermark in stream::iter(reads).buffer_unordered(PARALLEL_READS).try_concat().await? {
             all.entry(watermark.id).or_default().push(watermark);

@@ -1,5 +1,6 @@
 //! Holding whole packs against the hashes that their layer has for them, without decompressing any page.
 
+use pagefold_format::Version;
 use pagefold_store::PackStore;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -7,8 +8,7 @@ use super::block::Block;
 use super::packs::decode;
 use super::write::MAGIC;
 use super::{CommitBlock, Directory, Extent, Layer, Root};
-use crate::Error;
-use crate::record::Footprint;
+use crate::{Commit, Error};
 
 pub(crate) struct Checker<'a> {
     layer: &'a Layer,
@@ -37,20 +37,20 @@ impl<'a> Checker<'a> {
         if let Some(extent) = extents.iter().find(|extent| !is_right(extent)) {
             return Err(damaged(self.layer, extent));
         }
-        if !content.starts_with(MAGIC) {
+        let end = extents.iter().map(|extent| extent.offset as usize + extent.length as usize).max();
+        if !content.starts_with(MAGIC) || end != Some(content.len()) {
             return Err(damaged(self.layer, &Extent { pack, offset: 0, ..self.layer.root }));
         }
         Ok(())
     }
 
-    /// The commit with which a layer ends.
-    pub async fn last_commit(store: &dyn PackStore, layer: &Layer) -> Result<Footprint, Error> {
+    /// One of a layer's commits.
+    pub async fn commit(store: &dyn PackStore, layer: &Layer, version: Version) -> Result<Commit, Error> {
         let root: Root = read(store, layer, &layer.root).await?;
-        let lacking = || Error::Damaged(format!("the layer {} lacks its last commit", layer.id));
-        let (.., extent) =
-            root.commits.iter().rfind(|(first, ..)| *first <= layer.last).ok_or_else(lacking)?;
+        let lacking = || Error::Damaged(format!("the layer {} lacks version {version}", layer.id));
+        let (.., extent) = root.commits.iter().rfind(|(first, ..)| *first <= version).ok_or_else(lacking)?;
         let block: CommitBlock = read(store, layer, extent).await?;
-        block.commits.into_iter().find(|each| each.commit.version == layer.last).ok_or_else(lacking)
+        block.commits.into_iter().map(|each| each.commit).find(|it| it.version == version).ok_or_else(lacking)
     }
 }
 

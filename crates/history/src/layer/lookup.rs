@@ -26,34 +26,43 @@ impl Packs {
         let mut open: Vec<PageNo> =
             chains.iter().filter(|(_, chain)| !chain.is_complete()).map(|(page, _)| *page).collect();
         // The roots say which layers a page needs, so the layers need not be read one after another.
-        let mut lookups = Vec::new();
         let layers: Vec<_> =
             since_base(layers, version).iter().rev().filter(|layer| layer.first <= version).collect();
-        for wave in layers.chunks(PARALLEL_LAYERS) {
+        let (mut lookups, mut unreadable) = (Vec::new(), None);
+        'waves: for wave in layers.chunks(PARALLEL_LAYERS) {
             if open.is_empty() {
                 break;
             }
-            let roots = futures::future::try_join_all(wave.iter().map(|layer| self.root(layer))).await?;
+            let roots = futures::future::join_all(wave.iter().map(|layer| self.root(layer))).await;
             for (layer, root) in wave.iter().zip(roots) {
+                let Ok(root) = root.map_err(|error| unreadable = Some(error)) else { break 'waves };
                 let version = version.min(layer.last);
                 let here: Vec<_> = open.iter().copied().filter(|page| root.pages.contains(page.0)).collect();
                 if root.newest <= version {
                     open.retain(|page| !root.replaced.contains(page.0));
                 }
                 if !here.is_empty() {
-                    lookups.push(self.look_up(layer, root, here, version).boxed());
+                    let lookup = self.look_up(layer, root.clone(), here, version);
+                    lookups.push(lookup.map(move |pieces| (*layer, root, pieces)).boxed());
                 }
             }
         }
+        // More is read than may be needed, and damage to that must not count.
         let mut found = stream::iter(lookups).buffered(PARALLEL_LAYERS);
-        while let Some(pieces) = found.try_next().await? {
-            for (page, piece) in pieces {
+        while let Some((layer, root, mut pieces)) = found.next().await {
+            if let Err(Error::Damaged(_)) = pieces {
+                let needed =
+                    chains.iter().filter(|(page, it)| !it.is_complete() && root.pages.contains(page.0));
+                let needed = needed.map(|(page, _)| *page).collect();
+                pieces = self.look_up(layer, root, needed, version.min(layer.last)).boxed().await;
+            }
+            for (page, piece) in pieces? {
                 if let Ok(at) = chains.binary_search_by_key(&page, |(page, _)| *page) {
                     chains[at].1.append(piece);
                 }
             }
         }
-        Ok(())
+        unreadable.filter(|_| chains.iter().any(|(_, chain)| !chain.is_complete())).map_or(Ok(()), Err)
     }
 
     async fn look_up(

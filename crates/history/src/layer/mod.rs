@@ -22,6 +22,7 @@ use std::fmt;
 
 use pagefold_format::{DatabaseId, Epoch, PageNo, PageSet, Timestamp, Version};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::block::Entry;
 pub(crate) use self::check::Checker;
@@ -91,6 +92,16 @@ impl Layer {
     /// The root is in the last one.
     pub fn pack_count(&self) -> u32 {
         self.root.pack.saturating_add(1)
+    }
+
+    /// Tells layers apart by what is in them. Their names do not: a copy has another, and a commit store that has
+    /// gone back gives the same out again.
+    pub fn fingerprint(&self) -> u64 {
+        xxh3_64(
+            [self.root.hash, self.bytes, self.first.0, self.first_time.0]
+                .map(u64::to_le_bytes)
+                .as_flattened(),
+        )
     }
 
     pub fn date(&mut self, first: &Commit, last: &Commit) {

@@ -2,10 +2,12 @@
 
 use std::any::Any;
 use std::cell::RefCell;
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use pagefold_store::{PackError, PackStore};
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::block::Block;
@@ -29,6 +31,8 @@ pub(crate) struct Packs {
     pub store: Arc<dyn PackStore>,
     disk: Option<Arc<DiskCache>>,
     blocks: Bounded<(LayerId, Extent), Cached>,
+    /// The layers that a recovery found damaged.
+    damaged: Mutex<HashSet<LayerId>>,
 }
 
 #[derive(Clone)]
@@ -55,7 +59,12 @@ impl Weighed for Cached {
 
 impl Packs {
     pub fn new(store: Arc<dyn PackStore>, disk: Option<Arc<DiskCache>>, cache_bytes: u64) -> Self {
-        Self { store, disk, blocks: bounded(cache_bytes, 32 << 10, 0.7) }
+        Self { store, disk, blocks: bounded(cache_bytes, 32 << 10, 0.7), damaged: Mutex::default() }
+    }
+
+    /// From now on, what cannot be read of these layers is refused as lost.
+    pub fn expect_damage<'a>(&self, layers: impl Iterator<Item = &'a Layer>) {
+        self.damaged.lock().extend(layers.map(|layer| layer.id));
     }
 
     pub async fn root(&self, layer: &Layer) -> Result<Arc<Root>, Error> {
@@ -100,8 +109,13 @@ impl Packs {
                 Err(_) => disk.forget(&name),
             }
         }
-        let bytes = self.store.get_range(&name, range).await?;
-        decode_span(&name, span, &bytes).await
+        let read = async { decode_span(&name, span, &self.store.get_range(&name, range).await?).await };
+        read.await.map_err(|error| match error {
+            Error::Damaged(why) if self.damaged.lock().contains(&layer) => {
+                Error::Damaged(format!("this version was lost before the database was recovered: {why}"))
+            }
+            error => error,
+        })
     }
 
     /// The same for a reader, who is likely to want more of the pack. A rewrite is about to replace it.

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use pagefold_format::{DatabaseId, Timestamp, Version};
-use pagefold_history::{Archive, Checkpoint, Clock, DatabaseLabel, Error, Folder};
+use pagefold_history::{Archive, Checkpoint, Clock, DatabaseLabel, Error, Folder, Supply};
 use pagefold_store::{Memory, Objects, PackStore};
 
 use crate::world::{DAY, Database, HOUR, World};
@@ -49,7 +49,7 @@ async fn check_recovery(
     checkpoint: Checkpoint,
     needed: &[Version],
 ) {
-    assert!(checkpoint.inspect(&*packs, u64::MAX).await.unwrap().is_none());
+    assert!(checkpoint.inspect(&*packs, u64::MAX, None).await.unwrap().damage.is_empty());
     let (commits, id, last) = (Arc::new(Memory::default()), DatabaseId(99), checkpoint.head());
     let server = Archive::new(Arc::new(move |_| commits.clone()), packs, world.options.clone());
     server.adopt(id, checkpoint, None).await.unwrap();
@@ -102,8 +102,8 @@ async fn whenever_the_commit_store_is_lost_each_database_and_fork_can_be_recover
             }
             let packs = freeze(&world).await;
             for db in &databases {
-                let damage = newest(&*packs, db.id).await.inspect(&*packs, 0).await.unwrap();
-                assert!(damage.is_none(), "seed {seed}: {damage:?}");
+                let damage = newest(&*packs, db.id).await.inspect(&*packs, 0, None).await.unwrap().damage;
+                assert!(damage.is_empty(), "seed {seed}: {damage:?}");
             }
         }
         let packs = freeze(&world).await;
@@ -177,9 +177,8 @@ async fn a_backup_keeps_all_that_it_has_seen_until_the_old_window_has_passed() {
             }
             let lent = db.history.lend().await.unwrap();
             let checkpoint = lent.clone().for_backup(last.as_ref(), world.clock.wall());
-            assert!(
-                checkpoint.copy(&*world.stores, (&*backup, &checkpoint), &|_| ()).await.unwrap().is_none()
-            );
+            let supply = Supply { store: &*world.stores, checkpoints: &[&lent], copied: &|_| () };
+            assert!(checkpoint.fill(&*backup, Some(supply), &|_| false).await.unwrap().damage.is_empty());
             db.history.renew_loan(lent.sequence(), false);
             seen.push(checkpoint.head().version);
             last = Some(Checkpoint::decode(&checkpoint.encode()).unwrap());

@@ -47,6 +47,7 @@ fn records_keep_their_bytes() {
     check_tagged::<pagefold_format::proof::Digest>(V4, "actions-head");
     check_tagged::<Renewal>(V4, "lease");
     check_tagged::<ReleaseRequest>(V4, "release-request");
+    check_tagged::<u64>(V4, "identity");
     pagefold_samples::check(4, "release", |marker: &Marker| MARKER_FORMAT.encode(marker), decode);
 }
 

@@ -2,9 +2,11 @@
 //! that whatever it asks, no database that the cluster has is harmed.
 
 mod backups;
+mod lock;
 mod packs;
 mod watch;
 
+use bytes::Bytes;
 use pagefold_access::Grant;
 use pagefold_format::{DatabaseId, words};
 use pagefold_history::{Checkpoint, Folder, Standing};
@@ -12,7 +14,8 @@ use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
 use pagefold_protocol::recovery::{Answer, Condition, Request, State};
 use pagefold_protocol::{Name, ProtocolVersion, Refusal};
 
-pub use self::watch::go_on_after_watermarks;
+use self::lock::Lock;
+pub use self::watch::{announce, go_on_after_watermarks};
 use crate::groups::{self, Group};
 use crate::keys::Key;
 use crate::node::Node;
@@ -46,7 +49,7 @@ impl Node {
             }
             Request::Publish(database) => return self.publish(database).await.map(Answer::Published),
             Request::Fence(database) => self.fence(database).await?,
-            Request::Announce => watch::announce(store).await?,
+            Request::Announce => announce(store).await?,
             Request::Upload { name, content, .. } if actions::is_object(&name) => {
                 self.actions.recover(grant, &name, &content).await?;
             }
@@ -61,6 +64,25 @@ impl Node {
             }
             Request::Release(database) => self.release_packs(database).await?,
             Request::NoteBackup { destination, age } => self.note_backup(destination, age).await?,
+            Request::Time => {
+                let witness = self.archive.witness();
+                return Ok(Answer::Time {
+                    certain: witness.now().unwrap_or_default(),
+                    agreed: witness.agreed(),
+                });
+            }
+            // A server of the previous release would not heed it.
+            Request::Lock | Request::Unlock if !self.upgrade.is_complete(ProtocolVersion::V4) => {}
+            Request::Lock => Lock::of(&self.groups.first(), store).await?.take().await?,
+            Request::Unlock => Lock::of(&self.groups.first(), store).await?.release().await?,
+            Request::Mend { name, part, is_last, content } => {
+                let home = name.split('/').next().and_then(|home| home.parse::<DatabaseId>().ok());
+                home.ok_or(Refusal::Invalid("that is not the name of a pack".into()))?;
+                if let Some(pack) = packs::assemble(store, &name, (part, is_last), content).await? {
+                    let mended = self.mend(grant, &name, pack).await;
+                    packs::delete_parts(store, &name, part).await.and(mended)?;
+                }
+            }
         }
         Ok(Answer::Done)
     }
@@ -171,16 +193,50 @@ impl Node {
         if deed.title != Title::Recovering {
             return Ok(());
         }
+        if checkpoint.has_damage() {
+            self.require_upgrade(ProtocolVersion::V4, "recovering around damage").await?;
+        }
+        if self.upgrade.is_complete(ProtocolVersion::V4) {
+            self.claim_for_recovery(checkpoint.origin(), database).await?;
+        }
         let (version, through) = (checkpoint.head().version, words::time(checkpoint.complete_through()));
         let detail = format!("from id {}, up to version {version} at {through}", checkpoint.id);
         let adopt = async { self.archive.adopt(database, checkpoint, copied_to).await.map_err(refusal::of) };
         self.actions.record(grant, &deed.listing.name, "recover", detail, adopt).await
     }
 
+    /// Fails unless every other id that was ever claimed for this database is fenced, gone, or this cluster's own attempt. Of two recoveries at
+    /// once, at least one sees the other's claim, so two histories never go on in one pack store.
+    async fn claim_for_recovery(&self, origin: DatabaseId, successor: DatabaseId) -> Result<(), Refusal> {
+        let store = self.archive.pack_store();
+        for rival in Folder::claim(store, origin, successor).await.map_err(refusal::of)? {
+            let is_fenced = Folder::list(store, rival).await.map_err(refusal::of)?.is_fenced();
+            let is_unpublished = async || {
+                Ok::<_, Refusal>(self.deed(rival).await?.is_some_and(|it| it.title == Title::Recovering))
+            };
+            if !is_fenced && self.examine(rival).await? != Condition::Destroyed && !is_unpublished().await? {
+                return Err(Refusal::Invalid(format!("another recovery has just taken it, as {rival}")));
+            }
+        }
+        Ok(())
+    }
+
+    async fn mend(&self, grant: &Grant, name: &str, content: Bytes) -> Result<(), Refusal> {
+        let store = self.archive.pack_store();
+        let folders = Folder::read_all(store).await.map_err(refusal::of)?;
+        let all: Vec<_> = folders.into_values().flat_map(|(_, found)| found.checkpoints).collect();
+        let mended = Checkpoint::mend_pack(store, &all, name, content).await.map_err(refusal::of)?;
+        let Some(database) = mended.and_then(|name| name.parse().ok()) else { return Ok(()) };
+        self.actions.record(grant, &database, "repair", format!("the pack {name}"), async { Ok(()) }).await
+    }
+
     async fn publish(&self, database: DatabaseId) -> Result<Name, Refusal> {
         let group = self.groups.of(database).await?;
         let key = Deed::key(&group, database);
         let deed = key.get().await?.ok_or(Refusal::NoDatabase)?;
+        if deed.title == Title::Recovering && self.examine(database).await? == Condition::Lost {
+            return Err(Refusal::Invalid("another recovery has just taken it".into()));
+        }
         let mut listing = deed.listing.clone();
         let checkpoint =
             self.archive.current_checkpoint(database, deed.label()).await.map_err(refusal::of)?;

@@ -27,7 +27,6 @@ pub async fn read(store: &dyn PackStore, name: &str, range: Range<u64>) -> Resul
     }
 }
 
-/// Nearly every pack comes in one part. The others' parts wait in the store, so any server can take the next.
 pub async fn upload(
     store: &dyn PackStore,
     name: &str,
@@ -39,18 +38,34 @@ pub async fn upload(
         // A fork may be using it already, so it is never replaced.
         present => return present.map(drop).map_err(later),
     }
-    let part_name = |part| format!("{name}.part{part}");
+    let Some(pack) = assemble(store, name, (part, is_last), content).await? else { return Ok(()) };
+    store.put(name, pack).await.map_err(later)?;
+    delete_parts(store, name, part).await
+}
+
+/// The whole pack, once its last part has come. Nearly every pack comes in one. The others' parts wait in the store,
+/// so any server can take the next.
+pub async fn assemble(
+    store: &dyn PackStore,
+    name: &str,
+    (part, is_last): (u8, bool),
+    content: Bytes,
+) -> Result<Option<Bytes>, Refusal> {
+    let name = checked(name)?;
     if !is_last {
-        return store.put(&part_name(part), content).await.map_err(later);
+        return store.put(&format!("{name}.part{part}"), content).await.map(|()| None).map_err(later);
     }
     let mut parts = Vec::new();
     for part in 0..part {
-        parts.push(store.get(&part_name(part)).await.map_err(later)?);
+        parts.push(store.get(&format!("{name}.part{part}")).await.map_err(later)?);
     }
     parts.push(content);
-    store.put(name, parts.concat().into()).await.map_err(later)?;
-    for part in 0..part {
-        store.delete(&part_name(part)).await.map_err(later)?;
+    Ok(Some(parts.concat().into()))
+}
+
+pub async fn delete_parts(store: &dyn PackStore, name: &str, count: u8) -> Result<(), Refusal> {
+    for part in 0..count {
+        store.delete(&format!("{name}.part{part}")).await.map_err(later)?;
     }
     Ok(())
 }

@@ -55,6 +55,7 @@ async fn raise_marked(group: &Group, time: Timestamp) -> Result<(), Refusal> {
     }
 }
 
+/// Has every server on the pack store look for new fences.
 pub async fn announce(store: &dyn PackStore) -> Result<(), Refusal> {
     store.put(&format!("{ANNOUNCEMENTS}/{:016x}", fastrand::u64(..)), Bytes::new()).await.map_err(later)
 }

@@ -3,17 +3,24 @@
 //! Every step is safe to repeat, and what is done can be told from the stores. So a recovery that was interrupted is
 //! completed by running another.
 
+mod plan;
+
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_client::{Listing, Name};
 use pagefold_format::{DatabaseId, Timestamp, Version};
-use pagefold_history::{Checkpoint, Clock, SystemClock};
-use pagefold_protocol::recovery::{Answer, Condition, Request, State};
+use pagefold_history::{Checkpoint, Now, Supply};
+use pagefold_protocol::recovery::{Answer, Condition, LOCK_TERM, Request, State};
 use pagefold_store::PackStore;
+use tokio::sync::Notify;
+use tokio::time::timeout;
 
-use crate::rescue::{Choice, Rescue, Source, salvage};
+use self::plan::Plan;
+use crate::histories::{Source, Tip};
+use crate::rescue::{Choice, Rescue, salvage};
 use crate::survey::Survey;
 use crate::{Cluster, Error, Progress, copy_shared};
 
@@ -24,9 +31,26 @@ const PARALLEL_COPIES: usize = 16;
 const READ_IN_ALL: u64 = 2 << 30;
 const READ_OF_EACH: u64 = 64 << 20;
 
+/// Which of a database's histories to bring back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Choose {
+    /// The one with this [`Checkpoint::history`].
+    History(DatabaseId),
+    /// The one that was last seen to be in use.
+    Last,
+}
+
 /// How to recover.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Options {
+    /// Whether to change nothing, and only report.
+    pub dry_run: bool,
+    /// The names of the databases, unless it is all of them.
+    pub only: Vec<Name>,
+    /// The operator's choices.
+    pub histories: Vec<Choose>,
+    /// Is asked before databases are taken from a cluster that may be alive. It may block.
+    pub confirm: Option<fn(&str) -> bool>,
     /// Whether to check every byte of the packs that stay in place.
     pub verify: bool,
     /// Whether the cluster that had these databases is gone for good, so that its packs may be deleted in time.
@@ -55,38 +79,70 @@ pub struct Report {
     pub present: usize,
     /// What is lost, or still to do, in words.
     pub problems: Vec<String>,
+    /// What else an operator should know.
+    pub warnings: Vec<String>,
 }
 
 struct Recovery<'a> {
     cluster: &'a Cluster,
+    options: &'a Options,
+    own: Source<'a>,
     inventory: BTreeMap<DatabaseId, (Listing, State)>,
+    now: Now,
     progress: &'a Progress,
     report: RefCell<Report>,
 }
 
-/// Each source's newest checkpoint of one database.
-type Tips<'a> = Vec<(Source<'a>, &'a Checkpoint)>;
+/// The sources' tips of one database.
+type Tips<'a> = Vec<Tip<'a>>;
 type Chosen<'a> = (Rescue<'a>, Choice<'a>);
 
 /// Brings back each database that `from` has and the cluster lacks, and those that it has lost. Without `from`, it
 /// brings back all that the cluster's own pack store has.
 pub async fn recover(
     cluster: &Cluster,
-    from: Option<&dyn PackStore>,
-    options: Options,
+    from: Option<Arc<dyn PackStore>>,
+    options: &Options,
     progress: &Progress,
 ) -> Result<Report, Error> {
-    let own_survey = Survey::of(cluster).await?;
+    let work = survey_and_recover(cluster, from.as_ref(), options, progress);
+    if options.dry_run {
+        return work.await;
+    }
+    match cluster.step(Request::Lock).await {
+        Err(error) if error.is_too_old() => return work.await,
+        locked => locked?,
+    };
+    let done = Notify::new();
+    // If the lock lapses, the worst is that two clusters each get some of the databases.
+    let renew = async {
+        while timeout(LOCK_TERM / 5, done.notified()).await.is_err() {
+            let _ = cluster.step(Request::Lock).await;
+        }
+    };
+    let (outcome, ()) = tokio::join!(work.inspect(|_| done.notify_one()), renew);
+    let _ = cluster.step(Request::Unlock).await;
+    outcome
+}
+
+async fn survey_and_recover(
+    cluster: &Cluster,
+    from: Option<&Arc<dyn PackStore>>,
+    options: &Options,
+    progress: &Progress,
+) -> Result<Report, Error> {
+    // In this order, a backup of this cluster is not ahead of it.
     let other_survey = match from {
-        Some(store) => Survey::of(store).await?,
+        Some(store) => Survey::of(&**store).await?,
         None => Survey::default(),
     };
-    if from.is_some() && other_survey.is_empty() {
+    if from.is_some() && other_survey.is_empty() && !other_survey.is_backup() {
         return Err(Error::Refused(
             "there is nothing to recover there: it is no backup and no pack store".into(),
         ));
     }
-    let own = Source { store: cluster, survey: &own_survey, is_own: true };
+    let (own_store, own_survey) = (Arc::new(cluster.clone()) as _, Survey::of(cluster).await?);
+    let own = Source { store: &own_store, survey: &own_survey, is_own: true };
     let other = from.map(|store| Source { store, survey: &other_survey, is_own: false });
 
     // In this order, a database that is in the first and not in the second has lost its name or been dropped.
@@ -94,25 +150,32 @@ pub async fn recover(
     let names = cluster.call(|admin| admin.list()).await?;
     let named: BTreeMap<_, _> = names.into_iter().map(|listing| (listing.id, listing.name)).collect();
     let inventory = inventory.into_iter().map(|entry| (entry.0.id, entry)).collect();
-    let recovery = Recovery { cluster, inventory, progress, report: RefCell::default() };
+    let now = cluster.now().await?;
+    let recovery = Recovery { cluster, options, own, inventory, now, progress, report: RefCell::default() };
 
     let mut databases = BTreeMap::<DatabaseId, Tips>::new();
     for source in other.into_iter().chain([own]) {
-        for (origin, tip) in source.survey.tips() {
+        for origin in source.survey.origins() {
+            let tips = source.survey.tips(origin);
             // With another source, the rest of the pack store may be some other cluster's.
-            let is_ours = named.contains_key(&tip.id) || recovery.inventory.contains_key(&tip.id);
+            let is_ours =
+                tips.iter().any(|it| named.contains_key(&it.id) || recovery.inventory.contains_key(&it.id));
             if !source.is_own || other.is_none() || is_ours || databases.contains_key(&origin) {
-                databases.entry(origin).or_default().push((source, tip));
+                databases.entry(origin).or_default().extend(tips.into_iter().map(|tip| (source, tip)));
             }
         }
     }
-    recovery.restore_names(&named).await;
-    recovery.bring_back(&databases, options).await?;
     recovery.note_unreadable(other.unwrap_or(own).survey, &databases, &named).await?;
-    if let Some(from) = from {
-        recovery.attempt("some of the cluster's log", copy_shared(from, cluster)).await;
+    databases.retain(|_, tips| tips.iter().any(|(_, tip)| options.includes(&tip.label.name)));
+    options.check_choices(&databases)?;
+    if !options.dry_run {
+        recovery.restore_names(&named).await;
     }
-    if options.release {
+    recovery.bring_back(&databases).await?;
+    if let Some(from) = from.filter(|_| !options.dry_run && options.only.is_empty()) {
+        recovery.attempt("some of the cluster's log", copy_shared(&**from, cluster)).await;
+    }
+    if options.release && !options.dry_run {
         recovery.release(&own_survey, &databases).await?;
     }
     let mut report = recovery.report.into_inner();
@@ -124,11 +187,39 @@ fn ids(tips: &Tips) -> impl Iterator<Item = DatabaseId> {
     tips.iter().flat_map(|(_, tip)| tip.ancestors().iter().copied().chain([tip.id]))
 }
 
+impl Options {
+    fn includes(&self, name: &str) -> bool {
+        self.only.is_empty() || self.only.iter().any(|only| only.as_str() == name)
+    }
+
+    fn names(&self, tip: &Checkpoint) -> bool {
+        !tip.is_tombstone() && self.histories.contains(&Choose::History(tip.history()))
+    }
+
+    /// Fails if they name what no source has.
+    fn check_choices(&self, databases: &BTreeMap<DatabaseId, Tips>) -> Result<(), Error> {
+        let tips = || databases.values().flatten().map(|(_, tip)| tip).filter(|it| !it.is_tombstone());
+        if let Some(name) = self.only.iter().find(|name| !tips().any(|it| it.label.name == name.as_str())) {
+            return Err(Error::Refused(format!(
+                "there is no readable checkpoint of a database named {name}"
+            )));
+        }
+        let is_unknown = |id: &DatabaseId| !tips().any(|it| it.history() == *id);
+        match self.histories.iter().find(|it| matches!(it, Choose::History(id) if is_unknown(id))) {
+            Some(Choose::History(id)) => Err(Error::Refused(format!(
+                "there is no history {id}. It may have gone on; --dry-run lists them"
+            ))),
+            _ => Ok(()),
+        }
+    }
+}
+
 impl Recovery<'_> {
     /// Puts back in the catalog the databases that outlived it.
     async fn restore_names(&self, named: &BTreeMap<DatabaseId, Name>) {
-        let is_nameless =
-            |(it, state): &&(Listing, State)| *state == State::Live && !named.contains_key(&it.id);
+        let is_nameless = |(it, state): &&(Listing, State)| {
+            *state == State::Live && !named.contains_key(&it.id) && self.options.includes(it.name.as_str())
+        };
         let restore = async |(listing, _): &(Listing, State)| {
             let restore = async {
                 if self.examine(listing.id).await? == Condition::Present {
@@ -142,18 +233,21 @@ impl Recovery<'_> {
         nameless.for_each_concurrent(PARALLEL_DATABASES, restore).await;
     }
 
-    async fn bring_back(
-        &self,
-        databases: &BTreeMap<DatabaseId, Tips<'_>>,
-        options: Options,
-    ) -> Result<(), Error> {
-        let fence = async |tips| self.attempt(&name_in(tips), self.fence_if_lacking(tips)).await.flatten();
-        let rescues = stream::iter(databases.values()).map(fence).buffered(PARALLEL_DATABASES);
-        let rescues: Vec<_> = rescues.filter_map(async |rescue| rescue).collect().await;
-        if rescues.is_empty() {
+    async fn bring_back(&self, databases: &BTreeMap<DatabaseId, Tips<'_>>) -> Result<(), Error> {
+        let plan = async |tips| self.attempt(&name_in(tips), self.plan(tips)).await.unwrap_or_default();
+        let plans: Vec<_> =
+            stream::iter(databases.values()).map(plan).buffered(PARALLEL_DATABASES).concat().await;
+        if plans.is_empty() {
             return Ok(());
         }
-        self.cluster.step(Request::Announce).await?;
+        self.confirm(&plans).await?;
+        let clear = async |plan: &Plan| self.attempt(&plan.rescue.latest.label.name, self.clear(plan)).await;
+        let cleared: Vec<_> = stream::iter(&plans).map(clear).buffered(PARALLEL_DATABASES).collect().await;
+        let rescues: Vec<_> =
+            plans.into_iter().zip(cleared).filter_map(|(plan, ok)| ok.and(Some(plan.rescue))).collect();
+        if !self.options.dry_run {
+            self.cluster.step(Request::Announce).await?;
+        }
         self.progress.expect(rescues.len());
 
         // Of two with one name, the later must have taken it from the other, in a drop that the source has missed.
@@ -163,8 +257,11 @@ impl Recovery<'_> {
                 newest.entry(rescue.latest.label.name.clone()).or_insert(rescue.latest.label.created);
             *created = rescue.latest.label.created.max(*created);
         }
-        let budget =
-            if options.verify { u64::MAX } else { READ_OF_EACH.min(READ_IN_ALL / rescues.len() as u64) };
+        let budget = if self.options.verify {
+            u64::MAX
+        } else {
+            READ_OF_EACH.min(READ_IN_ALL / rescues.len().max(1) as u64)
+        };
         let is_first = |it: &Rescue| newest.get(&it.latest.label.name) <= Some(&it.latest.label.created);
         let (first, second): (Vec<_>, Vec<_>) = rescues.into_iter().partition(is_first);
         for rescues in [first, second] {
@@ -177,43 +274,25 @@ impl Recovery<'_> {
         Ok(())
     }
 
-    async fn fence_if_lacking<'a>(&self, tips: &Tips<'a>) -> Result<Option<Rescue<'a>>, Error> {
-        let mut to_fence = BTreeSet::new();
-        for (listing, state) in
-            ids(tips).collect::<BTreeSet<_>>().iter().filter_map(|id| self.inventory.get(id))
-        {
-            match self.examine(listing.id).await? {
-                Condition::Present if *state == State::Recovering => {
-                    let (_, adopted) = tips.iter().find(|(_, tip)| tip.id == listing.id).unwrap_or(&tips[0]);
-                    return self.finish(listing.id, adopted).await.map(|()| None);
-                }
-                Condition::Present => {
-                    self.report.borrow_mut().present += 1;
-                    return Ok(None);
-                }
-                Condition::Lost => _ = to_fence.insert(listing.id),
-                Condition::Destroyed => {}
-            }
-        }
-        let latest =
-            tips.iter().map(|(_, tip)| tip).max_by_key(|tip| tip.sequence()).expect("a database has a tip");
-        let is_destroyed = !latest.is_tombstone() && self.examine(latest.id).await? == Condition::Destroyed;
-        let rescue = Rescue::new(tips, is_destroyed, SystemClock.wall());
-        to_fence.extend(rescue.iter().flat_map(Rescue::ids));
-        for id in to_fence {
-            self.cluster.step(Request::Fence(id)).await?;
-        }
-        Ok(rescue)
-    }
-
     /// Brings a database back if its packs can stay in place, and otherwise says what to copy.
     async fn start<'a>(&self, mut rescue: Rescue<'a>, budget: u64) -> Option<Chosen<'a>> {
         let name = rescue.latest.label.name.clone();
+        let mender = (!self.options.dry_run).then(|| self.cluster.mending());
         let start = async {
             if !rescue.look_again().await? {
                 return Ok(None);
             }
-            let choice = rescue.choose(budget).await?.map_err(nothing_left)?;
+            let choice = rescue.choose(budget, mender.as_ref()).await?.map_err(nothing_left)?;
+            choice
+                .mended
+                .iter()
+                .for_each(|why| self.warn(format!("{name} is repaired: {why}, and was put back")));
+            if self.options.dry_run {
+                let checkpoint = rescue.complete(choice.checkpoint);
+                self.note_losses(&checkpoint, &choice.losses);
+                self.note_recovered(name.parse().map_err(pagefold_client::Error::from)?, &checkpoint);
+                return Ok(None);
+            }
             if !choice.source.is_own {
                 return Ok(Some((rescue, choice)));
             }
@@ -239,9 +318,15 @@ impl Recovery<'_> {
     }
 
     async fn copy(&self, rescue: &Rescue<'_>, mut choice: Choice<'_>, home: DatabaseId) -> Result<(), Error> {
-        let Choice { source, checkpoint, losses } = &mut choice;
-        let (moved, copied) = (checkpoint.moved_to(home), |bytes| self.progress.add_copied(bytes));
-        if let Some(damage) = checkpoint.copy(source.store, (self.cluster, &moved), &copied).await? {
+        let Choice { source, checkpoint, losses, .. } = &mut choice;
+        // Damage is copied only once it has been marked.
+        loop {
+            let (moved, copied) = (checkpoint.moved_to(home), |bytes| self.progress.add_copied(bytes));
+            let supply = Supply { store: &**source.store, checkpoints: &[checkpoint], copied: &copied };
+            let damage = moved.fill(self.cluster, Some(supply), &|_| false).await?.damage;
+            if !damage.iter().any(|it| checkpoint.is_unaware_of(it)) {
+                break;
+            }
             let rest = salvage(*source, checkpoint, &damage, losses).await?;
             *checkpoint = rest.ok_or_else(|| nothing_left(losses.join("; ")))?;
         }
@@ -252,7 +337,11 @@ impl Recovery<'_> {
     async fn reserve(&self, rescue: &Rescue<'_>) -> Result<DatabaseId, Error> {
         let Checkpoint { id, label, .. } = &rescue.latest;
         let name = label.name.parse().map_err(pagefold_client::Error::from)?;
-        match self.cluster.step(Request::Reserve { name, created: label.created, lost: *id }).await? {
+        match self
+            .cluster
+            .step(Request::Reserve { name, created: label.created, lost: rescue.beside.unwrap_or(*id) })
+            .await?
+        {
             Answer::Reserved(id) => Ok(id),
             _ => Err(unexpected()),
         }
@@ -267,15 +356,31 @@ impl Recovery<'_> {
     ) -> Result<(), Error> {
         let checkpoint = rescue.complete(checkpoint);
         self.cluster.step(Request::Adopt { database, checkpoint: checkpoint.encode(), copied_to }).await?;
-        if !losses.is_empty() {
-            let (name, version) = (&checkpoint.label.name, checkpoint.head().version);
-            self.note(format!("{name} is recovered only up to version {version}: {}", losses.join("; ")));
-        }
+        self.note_losses(&checkpoint, &losses);
         self.finish(database, &checkpoint).await
+    }
+
+    fn note_losses(&self, checkpoint: &Checkpoint, losses: &[String]) {
+        let (name, version) = (&checkpoint.label.name, checkpoint.head().version);
+        let but =
+            if checkpoint.has_damage() { ", without the versions that need what is damaged" } else { "" };
+        if !losses.is_empty() {
+            self.note(format!("{name} is recovered up to version {version}{but}: {}", losses.join("; ")));
+        }
+    }
+
+    fn note_recovered(&self, name: Name, checkpoint: &Checkpoint) {
+        let (version, through) = (checkpoint.head().version, checkpoint.complete_through());
+        let recovered = Recovered { name, version, through, is_dropped: checkpoint.dropped().is_some() };
+        self.report.borrow_mut().recovered.push(recovered);
     }
 
     /// Names a database that has been adopted.
     async fn finish(&self, database: DatabaseId, checkpoint: &Checkpoint) -> Result<(), Error> {
+        if self.options.dry_run {
+            self.note_recovered(self.inventory[&database].0.name.clone(), checkpoint);
+            return Ok(());
+        }
         let name = self.publish(database).await?;
         if name.as_str() != checkpoint.label.name {
             self.note(format!(
@@ -283,9 +388,7 @@ impl Recovery<'_> {
                 checkpoint.label.name
             ));
         }
-        let (version, through) = (checkpoint.head().version, checkpoint.complete_through());
-        let recovered = Recovered { name, version, through, is_dropped: checkpoint.dropped().is_some() };
-        self.report.borrow_mut().recovered.push(recovered);
+        self.note_recovered(name, checkpoint);
         Ok(())
     }
 
@@ -295,11 +398,16 @@ impl Recovery<'_> {
         databases: &BTreeMap<DatabaseId, Tips<'_>>,
         named: &BTreeMap<DatabaseId, Name>,
     ) -> Result<(), Error> {
-        let mut lost: BTreeMap<_, _> = survey.unreadable().collect();
+        let mut lost: BTreeMap<_, _> = survey.unreadable(true).collect();
+        if let Some(why) = survey.unfinished().filter(|_| self.options.only.is_empty()) {
+            self.note(why.into());
+        }
         lost.extend(named.iter().map(|(id, name)| (*id, name.to_string())));
         let known: BTreeSet<_> =
             databases.values().flat_map(ids).chain(self.inventory.keys().copied()).collect();
-        for (id, name) in lost.into_iter().filter(|(id, _)| !known.contains(id)) {
+        for (id, name) in
+            lost.into_iter().filter(|(id, name)| !known.contains(id) && self.options.includes(name))
+        {
             // It may have been created since the inventory, and even dropped again.
             if named.contains_key(&id) && self.examine(id).await? != Condition::Lost {
                 continue;
@@ -339,6 +447,10 @@ impl Recovery<'_> {
     /// Does some work for one database, whose failure must not stop the others.
     async fn attempt<T>(&self, name: &str, work: impl Future<Output = Result<T, Error>>) -> Option<T> {
         work.await.inspect_err(|error| self.note(format!("{name} is not recovered: {error}"))).ok()
+    }
+
+    fn warn(&self, warning: String) {
+        self.report.borrow_mut().warnings.push(warning);
     }
 
     fn note(&self, problem: String) {

@@ -1,0 +1,132 @@
+//! Whether two checkpoints of one database are of one history.
+//!
+//! Ids, versions and sequence numbers cannot tell. A disk that is put back gives them all out again, and a drill
+//! makes a descendant of a database that goes on. So the one is asked whether it has the other's newest commit.
+
+use pagefold_format::{DatabaseId, Version};
+use pagefold_store::PackStore;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Checkpoint;
+use crate::layer::Checker;
+use crate::{Commit, Error};
+
+/// Whether a history has a commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Has {
+    /// It has.
+    Yes,
+    /// It has another in its place, or has lost it, or ends before it.
+    No,
+    /// It has collected that part, and nothing speaks against it.
+    Collected,
+    /// That part is damaged, and nothing speaks against it.
+    Unreadable,
+}
+
+impl Checkpoint {
+    /// What an operator chooses its history by. It is the same for all checkpoints with the same newest commit.
+    pub fn history(&self) -> DatabaseId {
+        let Commit { version, time, .. } = self.head();
+        DatabaseId(xxh3_64([self.origin().0, version.0, time.0].map(u64::to_le_bytes).as_flattened()))
+    }
+
+    /// Its newest version, not counting the commits that recoveries make, which change nothing.
+    pub fn last_write(&self) -> Version {
+        let recoveries = self.manifest.extras.gaps.iter().rev().filter(|gap| gap.is_recovery());
+        recoveries.fold(self.head().version, |last, gap| if gap.resumes == last { gap.after } else { last })
+    }
+
+    /// Whether this has `earlier`'s newest commit, and has taken its place. Its own packs are in `store`.
+    pub async fn continues(&self, store: &dyn PackStore, earlier: &Self) -> Result<Has, Error> {
+        if self.is_outlived_by(earlier) {
+            return Ok(Has::No);
+        }
+        let head = earlier.head();
+        self.has(store, earlier, head.version, |commit| *commit == head).await
+    }
+
+    /// Whether to recover this is to lose none of `other`'s writes, so that there is nothing to choose.
+    pub async fn includes(&self, store: &dyn PackStore, other: &Self) -> Result<bool, Error> {
+        let (head, written) = (other.head(), other.last_write());
+        if self.is_outlived_by(other) && self.last_write() > written {
+            return Ok(false);
+        }
+        let is_it = |commit: &Commit| {
+            if written == head.version { *commit == head } else { commit.checksum == head.checksum }
+        };
+        Ok(self.continues(store, other).await? != Has::No
+            || self.has(store, other, written, is_it).await? != Has::No)
+    }
+
+    /// Whether this is a tombstone of `other`'s history, and not of another that the database has had.
+    pub fn ends(&self, other: &Self) -> bool {
+        let is_later = match self.id == other.id {
+            true => self.sequence() >= other.sequence(),
+            false => self.ancestors().contains(&other.id) && !self.is_outlived_by(other),
+        };
+        self.is_tombstone() && is_later && !self.has_lost(other.head().version) && !other.has_diverged()
+    }
+
+    /// Whether its last recovery went on from this version.
+    pub fn was_recovered_at(&self, version: Version) -> bool {
+        self.manifest.extras.gaps.last().is_some_and(|gap| gap.is_recovery() && gap.after == version)
+    }
+
+    /// Whether `other` was still going on, idle or not, after this had been recovered from it.
+    fn is_outlived_by(&self, other: &Self) -> bool {
+        let mut recoveries = self.manifest.extras.gaps.iter().filter(|gap| gap.is_recovery());
+        self.id != other.id
+            && self.ancestors().contains(&other.id)
+            && recoveries
+                .find(|gap| gap.after >= other.head().version)
+                .is_some_and(|gap| other.through > gap.resumed)
+    }
+
+    fn has_lost(&self, version: Version) -> bool {
+        self.manifest.extras.gaps.iter().any(|gap| gap.is_recovery() && gap.has_version(version))
+    }
+
+    fn has_diverged(&self) -> bool {
+        self.retired.is_some_and(|retired| retired.has_diverged)
+    }
+
+    /// Whether this has the commit that made `version` in `other`.
+    async fn has(
+        &self,
+        store: &dyn PackStore,
+        other: &Self,
+        version: Version,
+        is_it: impl Fn(&Commit) -> bool,
+    ) -> Result<Has, Error> {
+        let (manifest, judge) = (&self.manifest, |commit| if is_it(&commit) { Has::Yes } else { Has::No });
+        let is_kin = self.id == other.id || self.ancestors().contains(&other.id);
+        let presumed = |has| if is_kin && !other.has_diverged() { has } else { Has::No };
+        if version > self.head().version || self.has_lost(version) {
+            return Ok(Has::No);
+        } else if version == Version(0) {
+            return Ok(Has::Yes);
+        } else if let Some(known) = [self.head(), manifest.floor].into_iter().find(|it| it.version == version)
+        {
+            return Ok(judge(known));
+        }
+        let layer_in = |it: &Self| {
+            it.manifest.layers.iter().rfind(|layer| (layer.first..=layer.last).contains(&version)).cloned()
+        };
+        let layer =
+            layer_in(self).filter(|_| !manifest.extras.gaps.iter().any(|gap| gap.has_version(version)));
+        let Some(layer) = layer else {
+            let next = manifest.layers.iter().find(|layer| layer.first > version);
+            let is_later = next.is_some_and(|next| next.first_time > other.through);
+            return Ok(if is_later { presumed(Has::Collected) } else { Has::No });
+        };
+        if layer_in(other).is_some_and(|theirs| theirs.fingerprint() == layer.fingerprint()) {
+            return Ok(Has::Yes);
+        }
+        match Checker::commit(store, &layer, version).await {
+            Ok(commit) => Ok(judge(commit)),
+            Err(Error::Damaged(_)) => Ok(presumed(Has::Unreadable)),
+            Err(error) => Err(error),
+        }
+    }
+}

@@ -1,0 +1,251 @@
+//! The first half of a recovery: what the cluster has of each database, and which history is to come back.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use pagefold_client::Listing;
+use pagefold_format::DatabaseId;
+use pagefold_history::{Checkpoint, Damage, Folder, Supply};
+use pagefold_protocol::recovery::{Condition, Request, State};
+
+use super::{Choose, Recovery, Tips, ids};
+use crate::Error;
+use crate::histories::{History, Tip, describe, histories};
+use crate::rescue::{Rescue, latest};
+
+/// A server that is alive stores its watermarks several times in this while.
+const SILENCE_OF_THE_DEAD: Duration = Duration::from_secs(120);
+/// How often a repair starts again because the database has rewritten the packs that were being read.
+const REPAIR_ATTEMPTS: usize = 3;
+
+/// A history to bring back, and what must be got out of its way.
+pub(super) struct Plan<'a> {
+    pub rescue: Rescue<'a>,
+    to_fence: BTreeSet<DatabaseId>,
+    /// Dropped databases whose time is up.
+    to_purge: Vec<DatabaseId>,
+}
+
+impl Recovery<'_> {
+    /// Finds out what the cluster has of one database, and what is to come back.
+    pub(super) async fn plan<'a>(&self, tips: &Tips<'a>) -> Result<Vec<Plan<'a>>, Error> {
+        let (mut to_fence, mut to_purge) = (BTreeSet::new(), Vec::new());
+        let others: Tips =
+            tips.iter().filter(|(source, it)| !source.is_own && !it.is_tombstone()).copied().collect();
+        for (listing, state) in
+            ids(tips).collect::<BTreeSet<_>>().iter().filter_map(|id| self.inventory.get(id))
+        {
+            match (self.examine(listing.id).await?, state) {
+                (Condition::Present, State::Recovering) => {
+                    let (_, adopted) = tips.iter().find(|(_, tip)| tip.id == listing.id).unwrap_or(&tips[0]);
+                    return self.finish(listing.id, adopted).await.map(|()| Vec::new());
+                }
+                // It cannot be undropped, and only waits for the patrol.
+                (Condition::Present, State::Dropped { until, .. })
+                    if *until <= self.now.earliest && !others.is_empty() =>
+                {
+                    to_purge.push(listing.id);
+                }
+                (Condition::Present, _) => {
+                    self.report.borrow_mut().present += 1;
+                    return self.plan_beside(listing, &others).await;
+                }
+                (Condition::Lost, _) => _ = to_fence.insert(listing.id),
+                (Condition::Destroyed, _) => {}
+            }
+        }
+        let mut tips = tips.clone();
+        tips.retain(|(source, tip)| !(source.is_own && to_purge.contains(&tip.id)));
+        let mut rescues = Vec::new();
+        for history in self.histories_to_choose_from(&tips).await? {
+            let latest = latest(&history);
+            let is_destroyed = to_purge.contains(&latest.id)
+                || (self
+                    .own
+                    .survey
+                    .newest_of(latest.id)
+                    .is_none_or(|it| !it.is_tombstone() || it.ends(latest))
+                    && self.examine(latest.id).await? == Condition::Destroyed);
+            rescues.extend(Rescue::new(&history, &tips, is_destroyed, self.now).map(|it| (it, history)));
+        }
+        if self.options.histories.contains(&Choose::Last) {
+            let seen = |(_, history): &(_, History)| history.iter().map(|(_, tip)| tip.through).max();
+            rescues = rescues.into_iter().max_by_key(seen).into_iter().collect();
+        }
+        if rescues.len() > 1 {
+            let list: Vec<_> = rescues.iter().map(|(_, history)| describe(history[0].1)).collect();
+            return Err(Error::Refused(format!(
+                "it has {} histories, so choose {}",
+                list.len(),
+                list.join("; or ")
+            )));
+        }
+        let Some((mut rescue, _)) = rescues.pop() else { return Ok(Vec::new()) };
+        rescue.replaces = tips.iter().filter(|(source, _)| source.is_own).map(|(_, tip)| tip.id).collect();
+        // Any recovery that set out before this one, and is not this cluster's own to go on with.
+        for claim in self.own.survey.folder(rescue.latest.origin()).claims() {
+            if self.examine(*claim).await? == Condition::Lost {
+                to_fence.insert(*claim);
+            }
+        }
+        to_fence.extend(rescue.ids().chain(rescue.replaces.iter().copied()));
+        Ok(vec![Plan { rescue, to_fence, to_purge }])
+    }
+
+    /// A database's histories, or just the one that the operator has named.
+    async fn histories_to_choose_from<'a>(&self, tips: &Tips<'a>) -> Result<Vec<History<'a>>, Error> {
+        let Some(&(source, named)) = tips.iter().find(|(_, tip)| self.options.names(tip)) else {
+            let histories = histories(tips).await?;
+            for history in &histories {
+                let is_best = |tip: &Checkpoint| tip.head() == history[0].1.head();
+                let has_more = |tip: &&Tip| {
+                    history
+                        .iter()
+                        .filter(|(_, it)| is_best(it))
+                        .all(|(_, it)| it.lacks_older_history_of(tip.1, self.now))
+                };
+                if let Some((_, older)) = history.iter().find(has_more) {
+                    let name = &older.label.name;
+                    self.warn(format!(
+                        "there is older history of {name} than comes back, in {}",
+                        describe(older)
+                    ));
+                }
+            }
+            return Ok(histories);
+        };
+        let mut history = vec![(source, named)];
+        for tip in tips.iter().filter(|(_, it)| !it.is_tombstone() && !std::ptr::eq(*it, named)) {
+            if tip.1.head().version <= named.head().version && named.includes(&**source.store, tip.1).await? {
+                history.push(*tip);
+            }
+        }
+        Ok(vec![history])
+    }
+
+    /// For a database that the cluster has: repairs it if asked to, and sees whether `others` have what it lacks.
+    async fn plan_beside<'a>(&self, listing: &Listing, others: &Tips<'a>) -> Result<Vec<Plan<'a>>, Error> {
+        if !others.is_empty() && (self.options.verify || !self.options.only.is_empty()) {
+            self.repair(listing, others).await?;
+        }
+        let mut plans = Vec::new();
+        let Some(ours) = self.own.survey.newest_of(listing.id) else { return Ok(plans) };
+        for &(source, tip) in others.iter().filter(|(_, tip)| self.options.names(tip)) {
+            // A recovery that is run again has brought the named history back already, in place or beside.
+            if ours.id != tip.id
+                && ours.was_recovered_at(tip.head().version)
+                && ours.includes(self.cluster, tip).await?
+            {
+                continue;
+            }
+            let is_repeated = self.own.survey.ids_of(tip.history()).any(|id| {
+                self.inventory
+                    .get(&id)
+                    .is_some_and(|(_, state)| matches!(state, State::Live | State::Dropped { .. }))
+            });
+            let rescue = Rescue::new(&vec![(source, tip)], &[], false, self.now).filter(|_| !is_repeated);
+            if let Some(mut rescue) = rescue.filter(|_| plans.is_empty()) {
+                rescue.put_beside(tip.history());
+                plans.push(Plan { rescue, to_fence: BTreeSet::new(), to_purge: Vec::new() });
+            }
+        }
+        if self.options.histories.is_empty() {
+            for history in histories(others).await? {
+                let is_beside = self.own.survey.ids_of(history[0].1.history()).next().is_some();
+                if !is_beside && !ours.includes(self.cluster, history[0].1).await? {
+                    self.note(format!(
+                        "the cluster has {}, but not all that the source has. To have that beside it, choose {}",
+                        listing.name,
+                        describe(history[0].1)
+                    ));
+                }
+            }
+        }
+        Ok(plans)
+    }
+
+    /// Reads all of a database that the cluster has, and puts back the damaged packs that `others` have. That changes no
+    /// version, so a hold has nothing against it.
+    async fn repair(&self, Listing { id, name, .. }: &Listing, others: &Tips<'_>) -> Result<(), Error> {
+        let newest = async || {
+            let found = Folder::list(self.cluster, *id).await?.read(self.cluster).await?;
+            Ok::<_, Error>(found.checkpoints.into_iter().next())
+        };
+        let checkpoints: Vec<_> = others.iter().map(|(_, tip)| *tip).collect();
+        let copied = |bytes| self.progress.add_copied(bytes);
+        let supply = Supply { store: &**others[0].0.store, checkpoints: &checkpoints, copied: &copied };
+        for attempt in 1..=REPAIR_ATTEMPTS {
+            let Some(ours) = newest().await? else { break };
+            let filled = ours
+                .inspect(&self.cluster.mending(), u64::MAX, (!self.options.dry_run).then_some(supply))
+                .await;
+            let is_clean = filled.as_ref().is_ok_and(|it| it.damage.is_empty());
+            if !is_clean
+                && attempt < REPAIR_ATTEMPTS
+                && newest().await?.is_none_or(|it| it.sequence() != ours.sequence())
+            {
+                continue;
+            }
+            let filled = filled?;
+            filled
+                .mended
+                .iter()
+                .for_each(|why| self.warn(format!("{name} is repaired: {why}, and was put back")));
+            let copies: Vec<_> = checkpoints.iter().map(|it| describe(it)).collect();
+            for Damage { reason, .. } in &filled.damage {
+                let copies = copies.join("; or ");
+                self.note(format!(
+                    "{name} is not repaired: {reason}. To have a copy beside it, choose {copies}"
+                ));
+            }
+            break;
+        }
+        Ok(())
+    }
+
+    /// Fails unless the operator agrees, if there is one and some of the databases were in use a moment ago.
+    pub(super) async fn confirm(&self, plans: &[Plan<'_>]) -> Result<(), Error> {
+        let last_seen = |id: &DatabaseId| {
+            let marks = self.own.survey.watermarks(*id).iter().map(|mark| mark.through);
+            let newest = self.own.survey.newest_of(*id).filter(|it| !it.is_tombstone())?;
+            let is_elsewhere = !self.inventory.contains_key(id) && !self.own.survey.folder(*id).is_fenced();
+            is_elsewhere.then(|| marks.fold(newest.last_change(), Ord::max))
+        };
+        let silence = |plan: &Plan| {
+            let seen = plan.to_fence.iter().filter_map(last_seen).max()?;
+            Some(Duration::from_micros(self.now.earliest.0.saturating_sub(seen.0)))
+                .filter(|it| *it < SILENCE_OF_THE_DEAD)
+        };
+        let in_use: Vec<_> =
+            plans.iter().filter_map(|it| Some((silence(it)?, &it.rescue.latest.label.name))).collect();
+        let Some((silence, name)) = in_use.iter().min() else { return Ok(()) };
+        let question = format!(
+            "A cluster was using {name} in this pack store {} s ago. If that is another cluster and is alive, it loses \
+             {} of its databases.",
+            silence.as_secs(),
+            in_use.len()
+        );
+        if self.options.dry_run {
+            self.warn(question);
+        } else if let Some(confirm) = self.options.confirm {
+            self.progress.is_asking.store(true, Relaxed);
+            let is_confirmed = tokio::task::spawn_blocking(move || confirm(&question)).await.unwrap_or(false);
+            self.progress.is_asking.store(false, Relaxed);
+            is_confirmed.then_some(()).ok_or(Error::Refused("nothing was recovered".into()))?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn clear(&self, Plan { to_fence, to_purge, .. }: &Plan<'_>) -> Result<(), Error> {
+        if !self.options.dry_run {
+            for id in to_purge.iter().copied() {
+                self.cluster.call(move |admin| admin.purge(id)).await?;
+            }
+            for id in to_fence {
+                self.cluster.step(Request::Fence(*id)).await?;
+            }
+        }
+        Ok(())
+    }
+}
