@@ -7,6 +7,7 @@ mod drill;
 mod drops;
 mod groups;
 mod histories;
+mod mixed;
 mod pack_store;
 mod record;
 
