@@ -139,7 +139,8 @@ async function thePageWorks(browser) {
   const marks = (selector) => page.$$eval(selector, (all) => all.map((it) => it.querySelector(".badge[title]")?.textContent ?? null));
   await page.goto(`${url}#db=theirs/old&view=commits`);
   await see("Choose one");
-  assert.deepEqual([await marks(".facts"), await marks("tbody tr")], [[null], [null, null, "recovered", "recovered"]]);
+  assert.deepEqual([await marks(".facts"), await marks("tbody tr")], [[null], [null, null, null, "recovered", "recovered"]]);
+  assert.match(await page.$eval("tbody tr:nth-child(3)", (row) => row.textContent), /^Any commits from .* were lost$/);
   await page.goto(`${url}#db=theirs/old&view=row&table=t&key=1`);
   await see("2 changes");
   assert.deepEqual(await marks("tbody tr"), [null, "recovered"]);
