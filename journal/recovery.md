@@ -71,6 +71,8 @@ warm standby does that a moment later instead, so that a failover still does not
 
 ## Backups
 
+[backup-only-adds.md](backup-only-adds.md) has what was changed when this design met sources that had gone wrong.
+
 The command does the copying, and not the servers. An attacker who holds the cluster then has no key to the backup, and
 an admin's token cannot make a server write to a path. All bytes pass through one server and one process, which limits
 the speed.

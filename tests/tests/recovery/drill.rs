@@ -1,23 +1,32 @@
-//! The drill in docs/operations.md, exactly as it is written there.
+//! The drill in docs/recovery.md, exactly as it is written there.
 
 use std::process::Command;
 
-use pagefold_tests::{Pagefold, Ports, Sql, binary, output, repository};
+use pagefold_tests::{Pagefold, Ports, Sql, binary, extension, output, repository};
+
+fn drill_in(page: &str) -> String {
+    let manual = std::fs::read_to_string(repository().join(page)).unwrap();
+    let (_, drill) = manual.split_once("## The drill").unwrap();
+    drill.split("```").nth(1).unwrap().strip_prefix("sh").unwrap().into()
+}
 
 #[test]
-fn the_operators_drill_works() {
-    let manual = std::fs::read_to_string(repository().join("docs/operations.md")).unwrap();
-    let (_, drill) = manual.split_once("### The drill").unwrap();
-    let script = drill.split("```").nth(1).unwrap().strip_prefix("sh").unwrap();
+fn the_operators_drill_works_twice_in_one_shell_and_folder() {
+    let drill = drill_in("docs/recovery.md");
+    assert_eq!(drill, drill_in("docs/operations.md"));
 
     let (pagefold, ports) = (Pagefold::serve(), Ports::claim());
     pagefold.open("shop").run("CREATE TABLE t AS SELECT 7 AS x");
     let path = format!("{}:{}", binary().parent().unwrap().display(), std::env::var("PATH").unwrap());
-    let script = format!(
-        "trap 'kill $(jobs -p) 2> /dev/null || true' EXIT\n{}",
-        script.replace("7533", &ports.first.to_string())
+    let drill = drill.replace("7533", &ports.first.to_string());
+    let write = format!(
+        "sqlite3 -bail :memory: '.load {}' '.open file:shop?vfs=pagefold' 'INSERT INTO t VALUES (8)'",
+        extension().display()
     );
     let mut shell: Command = pagefold.client("bash");
-    let printed = output(shell.env("PATH", path).args(["-eu", "-c", &script]));
-    assert!(printed.contains("Recovered 1 database") && printed.contains("Brought back shop"), "{printed}");
+    let printed = output(shell.env("PATH", path).args(["-eu", "-c", &[&*drill, &write, &drill].concat()]));
+    for step in ["Recovered 1 database", "Brought back shop"] {
+        assert_eq!(printed.matches(step).count(), 2, "{printed}");
+    }
+    assert_eq!(pagefold.open("shop").number("SELECT count(*) FROM t"), 2);
 }
