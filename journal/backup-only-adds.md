@@ -40,8 +40,10 @@ Three things followed that we had not expected.
   But the real one was seen later than the drill began, and says that nothing happened. So that counts as a choice.
 - **A recovery's own commit is no write.** Otherwise a recovery that was cut short would be a rival to the whole copy at once.
 
-One case can't be decided: a source that has collected everything up to and past the backup's head. It is taken to have gone on, unless
-it was seen to diverge before. The old commits are kept underneath, and can be opened by time.
+The commits cannot decide for a source that has collected everything up to and past the backup's head. At first it was taken to have gone
+on, so a restored disk's history was laid on top of the one that it had lost, and `recover` asked nothing. Digests don't help, since the
+links between are collected too, and nor do epochs. So the manifest now remembers the last 16 heads that it lent. A disk that is put back
+forgets them along with the commits. That costs one more write of the manifest for each database that has changed, in each run.
 
 ## Reading a backup again
 

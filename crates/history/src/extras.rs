@@ -31,6 +31,38 @@ pub(crate) struct Extras {
     /// The fingerprints of layers that are known to be damaged, and are kept for the versions that can still be read.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub damaged: BTreeSet<u64>,
+    #[serde(skip_serializing_if = "Loans::is_empty")]
+    pub lent: Loans,
+}
+
+/// The times of the last few heads that were lent to backups, oldest first. They outlast collection, and a disk that is
+/// put back forgets them. So they tell a backup whether its source still has the history that it copied.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Loans(Vec<Timestamp>);
+
+impl Loans {
+    const MOST: usize = 16;
+
+    fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn ends_with(&self, head: Timestamp) -> bool {
+        self.0.last() == Some(&head)
+    }
+
+    pub fn add(&mut self, head: Timestamp) {
+        if !self.ends_with(head) {
+            self.0.push(head);
+            self.0.drain(..self.0.len().saturating_sub(Self::MOST));
+        }
+    }
+
+    /// Whether these lack the last of `earlier`, and not just because later ones have pushed it out.
+    pub fn contradict(&self, earlier: &Self) -> bool {
+        let is_pushed_out = |head: &Timestamp| self.0.len() >= Self::MOST && *head < self.0[0];
+        earlier.0.last().is_some_and(|head| !self.0.contains(head) && !is_pushed_out(head))
+    }
 }
 
 /// When a database was dropped.
@@ -92,8 +124,8 @@ impl Extras {
     pub fn for_fork(&self, version: Version) -> Self {
         let gaps = self.gaps.iter().copied().filter(|gap| gap.resumes <= version).collect();
         let forked_from_recovered = self.last_recovered().map(|last| last.min(version));
-        let (hold, dropped, ancestors, watermarks_from) = Default::default();
-        Self { gaps, forked_from_recovered, hold, dropped, ancestors, watermarks_from, ..self.clone() }
+        let (hold, dropped, ancestors, watermarks_from, lent) = Default::default();
+        Self { gaps, forked_from_recovered, hold, dropped, ancestors, watermarks_from, lent, ..self.clone() }
     }
 
     /// Whatever a checkpoint says, the server that adopts it adds a gap after its last version.

@@ -158,7 +158,8 @@ impl Node {
                 admin::Answer::Recovery(recovery::Answer::Held(history.hold())).into()
             }
             Manage::Lend => {
-                let checkpoint = history.lend().await.map_err(refusal::of)?;
+                let remember = self.upgrade.is_complete(ProtocolVersion::V4);
+                let checkpoint = history.lend(remember).await.map_err(refusal::of)?;
                 admin::Answer::Recovery(recovery::Answer::Checkpoint(checkpoint.encode())).into()
             }
             Manage::RenewLoan { sequence, is_needed } => {

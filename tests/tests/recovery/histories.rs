@@ -69,6 +69,26 @@ fn a_source_that_has_gone_back_removes_nothing_though_it_uses_the_same_versions_
 }
 
 #[test]
+fn a_source_that_has_gone_back_is_another_history_even_if_it_has_collected_past_the_backups_head() {
+    let (mut source, folder) = (Pagefold::serve(), tempfile::tempdir().unwrap());
+    let backup = text(folder.path());
+    add(&source, "first");
+    let disk = copy_disk(&mut source);
+    add(&source, "lost");
+    back_up(&source, backup);
+
+    restore_disk(&mut source, &disk);
+    add(&source, "anew");
+    add(&source, "more");
+    source.command(&["retention", "shop", "1s"]);
+    sleep(Duration::from_secs(2));
+    source.command(&["gc", "shop"]);
+    assert_eq!(json(&source, &["log", "shop"]).as_array().unwrap().len(), 1);
+    assert!(back_up(&source, backup).contains("two histories"));
+    assert_eq!(choices(backup), ["first anew more", "first lost"]);
+}
+
+#[test]
 fn a_second_cluster_does_not_take_the_place_of_the_first_even_if_that_is_idle() {
     let (real, drill, folder) = (Pagefold::serve(), Pagefold::serve(), tempfile::tempdir().unwrap());
     let backup = text(folder.path());

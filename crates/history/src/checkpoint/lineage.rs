@@ -101,7 +101,9 @@ impl Checkpoint {
     ) -> Result<Has, Error> {
         let (manifest, judge) = (&self.manifest, |commit| if is_it(&commit) { Has::Yes } else { Has::No });
         let is_kin = self.id == other.id || self.ancestors().contains(&other.id);
-        let presumed = |has| if is_kin && !other.has_diverged() { has } else { Has::No };
+        let has_diverged =
+            other.has_diverged() || manifest.extras.lent.contradict(&other.manifest.extras.lent);
+        let presumed = |has| if is_kin && !has_diverged { has } else { Has::No };
         if version > self.head().version || self.has_lost(version) {
             return Ok(Has::No);
         } else if version == Version(0) {

@@ -182,11 +182,16 @@ impl History {
     }
 
     /// A checkpoint with every commit so far. Its packs are kept for a while: see [`Self::renew_loan`].
-    pub async fn lend(&self) -> Result<Checkpoint, Error> {
+    ///
+    /// With `remember`, the manifest records the loan, which a server of version 3 would forget.
+    pub async fn lend(&self, remember: bool) -> Result<Checkpoint, Error> {
         let checkpointer = self.checkpointer.as_ref().ok_or_else(|| unnamed(self.id))?;
         let now = self.archive.options.clock.wall();
         self.seal(now).await?;
         self.fold().await?;
+        if remember && !self.manifest().extras.lent.ends_with(self.manifest().folded.time) {
+            self.publish(|manifest| manifest.extras.lent.add(manifest.folded.time)).await?;
+        }
         self.checkpoint().await?;
         self.confirm_ownership().await?;
         let manifest = self.manifest();

@@ -175,7 +175,7 @@ async fn a_backup_keeps_all_that_it_has_seen_until_the_old_window_has_passed() {
                 db.history.collect_now().await.unwrap();
                 db.history.set_retention(if rng.bool() { 30 * DAY } else { HOUR }).await.unwrap();
             }
-            let lent = db.history.lend().await.unwrap();
+            let lent = db.history.lend(true).await.unwrap();
             let checkpoint = lent.clone().for_backup(last.as_ref(), world.clock.wall());
             let supply = Supply { store: &*world.stores, checkpoints: &[&lent], copied: &|_| () };
             assert!(checkpoint.fill(&*backup, Some(supply), &|_| false).await.unwrap().damage.is_empty());
@@ -188,9 +188,9 @@ async fn a_backup_keeps_all_that_it_has_seen_until_the_old_window_has_passed() {
         check_recovery(&world, backup, &db, kept.clone(), &seen).await;
 
         db.history.set_retention(HOUR).await.unwrap();
-        let noticed = db.history.lend().await.unwrap().for_backup(Some(&kept), world.clock.wall());
+        let noticed = db.history.lend(true).await.unwrap().for_backup(Some(&kept), world.clock.wall());
         world.clock.pass(31 * DAY);
-        let lent = db.history.lend().await.unwrap();
+        let lent = db.history.lend(true).await.unwrap();
         let later = lent.clone().for_backup(Some(&noticed), world.clock.wall());
         assert!(later.layers().eq(lent.layers()) && later.retention() == HOUR);
     }
