@@ -193,6 +193,8 @@ impl<'a> Rescue<'a> {
                 losses.push(format!("the checkpoint with versions up to {marked} is missing"));
             }
         }
+        let all = self.sources.iter().flat_map(|(.., found)| &found.checkpoints);
+        all.for_each(|other| checkpoint.defer_to(other));
     }
 
     /// What the cluster is to adopt, given the checkpoint that was chosen.

@@ -89,6 +89,29 @@ fn a_source_that_has_gone_back_is_another_history_even_if_it_has_collected_past_
 }
 
 #[test]
+fn a_source_that_has_gone_back_does_not_answer_for_the_time_of_commits_that_are_damaged() {
+    let (mut source, folder) = (Pagefold::serve(), tempfile::tempdir().unwrap());
+    let backup = text(folder.path());
+    add(&source, "first");
+    back_up(&source, backup);
+    let (disk, sound) = (copy_disk(&mut source), packs_in(folder.path()));
+    add(&source, "lost");
+    let moment = now();
+    back_up(&source, backup);
+    restore_disk(&mut source, &disk);
+    back_up(&source, backup);
+    packs_in(folder.path())
+        .iter()
+        .filter(|it| !sound.contains(it))
+        .for_each(|it| fs::remove_file(it).unwrap());
+
+    let new = Pagefold::serve();
+    complaint(&new, &["recover", "--from", backup]);
+    assert_eq!(rows(&new, "shop"), "first");
+    assert!(complaint(&new, &["verify", "shop", "--at", &moment]).contains("was lost"));
+}
+
+#[test]
 fn a_second_cluster_does_not_take_the_place_of_the_first_even_if_that_is_idle() {
     let (real, drill, folder) = (Pagefold::serve(), Pagefold::serve(), tempfile::tempdir().unwrap());
     let backup = text(folder.path());

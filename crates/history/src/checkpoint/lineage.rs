@@ -3,7 +3,7 @@
 //! Ids, versions and sequence numbers cannot tell. A disk that is put back gives them all out again, and a drill
 //! makes a descendant of a database that goes on. So the one is asked whether it has the other's newest commit.
 
-use pagefold_format::{DatabaseId, Version};
+use pagefold_format::{DatabaseId, Timestamp, Version};
 use pagefold_store::PackStore;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -66,6 +66,19 @@ impl Checkpoint {
             false => self.ancestors().contains(&other.id) && !self.is_outlived_by(other),
         };
         self.is_tombstone() && is_later && !self.has_lost(other.head().version) && !other.has_diverged()
+    }
+
+    /// Ends the time that it answers for where `longer`, which includes it, has a commit that it lacks. A source that
+    /// has gone back says that nothing happened in the time that it has lost.
+    pub fn defer_to(&mut self, longer: &Self) {
+        let head = self.head();
+        let next = longer.manifest.layers.iter().find(|layer| layer.last > head.version);
+        let Some(next) = next.filter(|_| longer.last_write() > head.version) else { return };
+        if next.first == head.version.next() {
+            self.through = self.through.min(Timestamp(next.first_time.0.saturating_sub(1))).max(head.time);
+        } else if next.last_time <= self.through {
+            self.through = head.time;
+        }
     }
 
     /// Whether its last recovery went on from this version.
