@@ -81,6 +81,9 @@ The pack store has no conditional write, so there are two devices, each a put fo
 hold of a year. Now nobody can vouch under a hold. We first meant to go by the server's witness alone. But on a single machine that
 lags by all the time for which it was ever down, so a hold until tomorrow could have lasted for months.
 
+A new cluster begins its count at whatever its clock says, so on a wrong clock a hold ended as it was recovered. Now a single machine that
+adopts a held database sets its count back to that database's, as if it had been down since. The price is that all its waits lag by as much.
+
 ## Figures
 
 4,000 small databases on one server, with the stores in memory, on a machine at a load average near 100. One run of each, side by side.

@@ -52,7 +52,17 @@ impl Witness {
 
     /// The wall clock, but no later than the other machines' clocks, if there are any.
     pub fn agreed(&self) -> Timestamp {
-        self.now().filter(|_| self.is_seconded.load(Relaxed)).unwrap_or_else(|| self.clock.wall())
+        self.now().filter(|_| !self.is_alone()).unwrap_or_else(|| self.clock.wall())
+    }
+
+    /// Whether it has only this machine's clock to go by.
+    pub(crate) fn is_alone(&self) -> bool {
+        !self.is_seconded.load(Relaxed)
+    }
+
+    /// Goes back to a time, if it is past it.
+    pub(crate) fn go_back_to(&self, time: Timestamp) {
+        self.set(self.now().map_or(time, |now| now.min(time)));
     }
 
     /// Takes a time that an earlier witness gave.

@@ -113,7 +113,7 @@ impl Archive {
     }
 }
 
-fn held(until: Timestamp) -> Error {
+pub(crate) fn held(until: Timestamp) -> Error {
     Error::Invalid(format!(
         "the database is held until {}, and cannot be dropped before then",
         words::time(until)

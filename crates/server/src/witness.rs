@@ -35,11 +35,12 @@ impl Node {
         }
     }
 
-    async fn keep_tally(&self) -> Result<(), Refusal> {
+    /// Reads the tally if that is still to do, and stores it.
+    pub async fn keep_tally(&self) -> Result<(), Refusal> {
         let (first, witness) = (self.groups.first(), self.archive.witness());
         let tally = Key::<Timestamp>::new(&first.records, "clock".into());
         if witness.now().is_none() {
-            // Only a new cluster has none, and it has no history to lose.
+            // Only a new cluster has none. If it recovers a held database, it goes back to that one's count.
             witness.set(tally.get().await?.unwrap_or_else(|| self.clock.wall()));
         }
         if self.members.home.number == first.number {

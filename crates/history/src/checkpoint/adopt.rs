@@ -7,6 +7,7 @@ use pagefold_format::{CommitId, DatabaseId, Epoch, Timestamp, Version};
 use pagefold_store::{Guard, Op, Write};
 
 use super::{Checkpoint, DatabaseLabel, Folder};
+use crate::hold::held;
 use crate::keys::{self, Fence, Keys};
 use crate::manifest::Manifest;
 use crate::{Archive, Commit, Error, Gap, log};
@@ -83,6 +84,10 @@ impl Archive {
         checkpoint: Checkpoint,
         copied_to: Option<DatabaseId>,
     ) -> Result<(), Error> {
+        if checkpoint.running_hold().is_some() && self.witness().is_alone() {
+            // This cluster began its count at whatever its clock said, so the hold is counted on from where it was.
+            self.witness().go_back_to(checkpoint.manifest.believed.time());
+        }
         let (through, last) = (checkpoint.complete_through(), checkpoint.head());
         let Checkpoint { id: former, label, mut manifest, .. } = checkpoint;
         manifest.extras.gaps.retain(|gap| gap.resumes <= last.version);
@@ -149,6 +154,11 @@ impl Archive {
             let mut folder = Folder::list(store, id).await?;
             let found = folder.read(store).await?.checkpoints;
             self.unless_held(found.iter().filter_map(Checkpoint::hold).max())?;
+            if let Some(until) = found.first().and_then(Checkpoint::running_hold)
+                && self.witness().is_alone()
+            {
+                return Err(held(until));
+            }
             Ok::<_, Error>((folder, found.into_iter().next()))
         };
         newest_unless_held().await?;

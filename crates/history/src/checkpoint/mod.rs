@@ -146,6 +146,11 @@ impl Checkpoint {
         self.manifest.extras.hold
     }
 
+    /// The same, unless its own cluster had counted that time out.
+    fn running_hold(&self) -> Option<Timestamp> {
+        self.hold().filter(|until| *until > self.manifest.believed.time())
+    }
+
     /// When it was dropped, if it was.
     pub fn dropped(&self) -> Option<Dropped> {
         self.manifest.extras.dropped

@@ -245,3 +245,20 @@ async fn no_operator_can_vouch_a_hold_away_whether_the_clock_jumped_before_it_or
         assert!(db.history.hold().is_none());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_cluster_whose_clock_is_wrong_from_the_start_does_not_end_a_hold() {
+    let world = World::new();
+    let mut db = create(&world).await;
+    db.load(10).await;
+    db.history.set_hold(Timestamp(world.clock.wall().0 + 365 * DAY.as_micros() as u64)).await.unwrap();
+    let (packs, commits, id) = (freeze(&world).await, Arc::new(Memory::default()), DatabaseId(99));
+    world.clock.jump(730 * DAY.as_micros() as i64);
+    let server = Archive::new(Arc::new(move |_| commits.clone()), packs.clone(), world.options.clone());
+    server.witness().set(world.clock.wall());
+    assert!(server.drop_lost(db.id).await.is_err());
+    server.adopt(id, newest(&*packs, db.id).await, None).await.unwrap();
+    assert!(server.drop_unopened(id).await.is_err());
+    world.clock.pass(366 * DAY);
+    server.drop_unopened(id).await.unwrap();
+}

@@ -201,8 +201,11 @@ impl Node {
         }
         let (version, through) = (checkpoint.head().version, words::time(checkpoint.complete_through()));
         let detail = format!("from id {}, up to version {version} at {through}", checkpoint.id);
+        let is_held = checkpoint.hold().is_some();
         let adopt = async { self.archive.adopt(database, checkpoint, copied_to).await.map_err(refusal::of) };
-        self.actions.record(grant, &deed.listing.name, "recover", detail, adopt).await
+        self.actions.record(grant, &deed.listing.name, "recover", detail, adopt).await?;
+        // A hold may have set it back, which a restart must not undo.
+        if is_held { self.keep_tally().await } else { Ok(()) }
     }
 
     /// Fails unless every other id that was ever claimed for this database is fenced, gone, or this cluster's own attempt. Of two recoveries at
