@@ -162,8 +162,10 @@ impl Checkpoint {
 
     /// Whether `other` reaches further back, to versions that its window or a hold still protects.
     pub fn lacks_older_history_of(&self, other: &Self, now: Now) -> bool {
+        // A source collects by time that it is sure of, but only the backup keeps to a window that it has given up.
+        let time = if self.protection.former_windows.is_empty() { now.earliest } else { now.certain };
         let is_protected = self.hold().max(other.hold()) > Some(now.certain)
-            || after(self.manifest.floor.time, self.retention()) > now.earliest;
+            || after(self.manifest.floor.time, self.retention()) > time;
         is_protected && self.manifest.floor.version > other.manifest.floor.version
     }
 

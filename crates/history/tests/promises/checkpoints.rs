@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use pagefold_format::{DatabaseId, Timestamp, Version};
-use pagefold_history::{Archive, Checkpoint, Clock, DatabaseLabel, Error, Folder, Supply};
+use pagefold_history::{Archive, Checkpoint, Clock, DatabaseLabel, Error, Folder, Now, Supply};
 use pagefold_store::{Memory, Objects, PackStore};
 
 use crate::world::{DAY, Database, HOUR, World};
@@ -261,4 +261,22 @@ async fn a_new_cluster_whose_clock_is_wrong_from_the_start_does_not_end_a_hold()
     assert!(server.drop_unopened(id).await.is_err());
     world.clock.pass(366 * DAY);
     server.drop_unopened(id).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_jumps_ahead_does_not_end_a_window_that_only_the_backup_keeps_to() {
+    let world = World::new();
+    let mut db = create(&world).await;
+    db.load(10).await;
+    let kept = db.history.lend(true).await.unwrap().for_backup(None, world.clock.wall());
+    db.history.set_retention(Duration::from_secs(1)).await.unwrap();
+    db.load(10).await;
+    world.clock.pass(HOUR);
+    db.history.collect_now().await.unwrap();
+    let (lent, certain) = (db.history.lend(true).await.unwrap(), world.clock.wall());
+    assert!(lent.lacks_older_history_of(&kept, Timestamp(0).into()));
+
+    let jumped = Timestamp(certain.0 + 730 * DAY.as_micros() as u64);
+    let new = lent.for_backup(Some(&kept), Now { certain, earliest: jumped, latest: jumped });
+    assert!(!new.lacks_older_history_of(&kept, certain.into()));
 }
