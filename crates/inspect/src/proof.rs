@@ -108,6 +108,7 @@ pub fn check_chain(
     let (head, mut times) =
         (inspector.info().head.version, Times::new(inspector.duplicate(), time.zip(asked)));
     let (mut chain, mut later, mut unproved) = (None::<Chain>, None, 0);
+    let mut broken = None;
     for commit in inspector.history(head, Version(0)) {
         let commit = commit?;
         let version = commit.entry.version;
@@ -119,7 +120,8 @@ pub fn check_chain(
         if let Some((later, _)) =
             later.replace((version, proof.previous)).filter(|(_, previous)| *previous != own)
         {
-            return Err(rewritten(format!("version {later} does not follow from version {version}")));
+            broken = Some((version, later));
+            break;
         }
         let skipped = std::mem::take(&mut unproved);
         match &mut chain {
@@ -132,6 +134,18 @@ pub fn check_chain(
         if let Some(chain) = chain.as_mut().filter(|chain| asked.unwrap_or(chain.version) == version) {
             chain.asked = Some(own);
         }
+    }
+    if let Some((version, later)) = broken {
+        let how = format!("version {later} does not follow from version {version}");
+        // Anyone who could rewrite the history could say so too, so it is no less of a failure.
+        let is_lost = inspector.gaps()?.iter().any(|it| (it.after, it.resumes) == (version, later));
+        return Err(match is_lost && version.next() < later {
+            true => Error::Disproved(format!(
+                "{how}. The cluster says that the commits between were lost, and without them nothing shows whether \
+                 the history has been rewritten"
+            )),
+            false => rewritten(how),
+        });
     }
     if let Some(chain) = &mut chain {
         times.finish()?;

@@ -142,6 +142,8 @@ fn neither_a_drop_nor_a_shortened_window_reaches_it() {
         assert_eq!(past.ok().map(|past| past.number("SELECT max(number) FROM ledger")), expected);
     }
     assert!(times["shortened"] > last.time);
+    let digest = json(&new, &["log", "shortened"])[0]["digest"].as_str().unwrap().to_owned();
+    assert!(complaint(&new, &["verify", "shortened", "--digest", &digest, "--all"]).contains("were lost"));
     assert_eq!(names(&new, &["--dropped"]), ["deleted"]);
     new.command(&["undrop", "deleted"]);
     record.check(&new, "deleted", "", &times["deleted"]);
