@@ -112,6 +112,26 @@ fn a_source_that_has_gone_back_does_not_answer_for_the_time_of_commits_that_are_
 }
 
 #[test]
+fn no_choice_puts_another_history_in_the_place_of_a_held_one() {
+    let (mut real, drill, folder) = (Pagefold::serve(), Pagefold::serve(), tempfile::tempdir().unwrap());
+    let backup = text(folder.path());
+    add(&real, "first");
+    back_up(&real, backup);
+    recover(&drill, &["--from", backup]);
+    add(&real, "held");
+    real.command(&["hold", "shop", "--until", &in_seconds(3600)]);
+    real.command(&["gc", "shop"]);
+    lose_commit_store(&mut real);
+    add(&drill, "drill");
+    back_up(&drill, backup);
+
+    let held = offered(&complaint(&real, &["recover", "--from", backup, "--history", "last", "--release"]));
+    recover(&real, &["--from", backup, "--history", &held[0]]);
+    assert_eq!(rows(&real, "shop"), "first held");
+    assert!(real.command(&["hold", "shop"]).contains("is held"));
+}
+
+#[test]
 fn a_second_cluster_does_not_take_the_place_of_the_first_even_if_that_is_idle() {
     let (real, drill, folder) = (Pagefold::serve(), Pagefold::serve(), tempfile::tempdir().unwrap());
     let backup = text(folder.path());

@@ -81,7 +81,17 @@ impl Recovery<'_> {
                 list.join("; or ")
             )));
         }
-        let Some((mut rescue, _)) = rescues.pop() else { return Ok(Vec::new()) };
+        let Some((mut rescue, history)) = rescues.pop() else { return Ok(Vec::new()) };
+        let is_held = |(source, tip): &&Tip| source.is_own && tip.hold() > Some(self.now.certain);
+        if let Some((_, held)) = tips.iter().find(is_held)
+            && !history.iter().any(|(source, _)| source.is_own)
+        {
+            return Err(Error::Refused(format!(
+                "this cluster's history of it is held, so no other can take its place. Choose {}. Then the other can \
+                 come back beside it",
+                describe(held)
+            )));
+        }
         rescue.replaces = tips.iter().filter(|(source, _)| source.is_own).map(|(_, tip)| tip.id).collect();
         // Any recovery that set out before this one, and is not this cluster's own to go on with.
         for claim in self.own.survey.folder(rescue.latest.origin()).claims() {
