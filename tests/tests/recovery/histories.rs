@@ -132,6 +132,23 @@ fn no_choice_puts_another_history_in_the_place_of_a_held_one() {
 }
 
 #[test]
+fn a_source_that_was_recovered_at_the_backups_head_and_has_collected_past_it_is_the_same_history() {
+    let (mut source, folder) = (Pagefold::serve(), tempfile::tempdir().unwrap());
+    let backup = text(folder.path());
+    add(&source, "first");
+    source.command(&["gc", "shop"]);
+    back_up(&source, backup);
+    lose_commit_store(&mut source);
+    recover(&source, &[]);
+    add(&source, "more");
+    source.command(&["retention", "shop", "1s"]);
+    sleep(Duration::from_secs(2));
+    source.command(&["gc", "shop"]);
+    assert_eq!(json(&source, &["log", "shop"]).as_array().unwrap().len(), 1);
+    assert!(!back_up(&source, backup).contains("two histories"));
+}
+
+#[test]
 fn a_second_cluster_does_not_take_the_place_of_the_first_even_if_that_is_idle() {
     let (real, drill, folder) = (Pagefold::serve(), Pagefold::serve(), tempfile::tempdir().unwrap());
     let backup = text(folder.path());

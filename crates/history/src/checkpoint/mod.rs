@@ -181,6 +181,11 @@ impl Checkpoint {
         (self.id, self.label) = (later.id, later.label.clone());
     }
 
+    /// Counts its head as lent. It may have been, since no checkpoint is stored just to say so.
+    pub fn presume_lent(&mut self) {
+        self.manifest.extras.lent.add(self.manifest.folded.time);
+    }
+
     /// Lengthens its hold.
     pub fn hold_until(&mut self, until: Option<Timestamp>) {
         self.manifest.extras.hold = self.hold().max(until);

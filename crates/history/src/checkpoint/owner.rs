@@ -10,6 +10,7 @@ use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Checkpoint, DatabaseLabel, Folder, Watermark};
+use crate::extras::Loans;
 use crate::layer::LayerId;
 use crate::manifest::Manifest;
 use crate::{Error, History};
@@ -35,14 +36,15 @@ pub(crate) struct Checkpointer {
 #[derive(Clone, PartialEq, Eq)]
 struct Outline {
     layers: Vec<LayerId>,
-    /// A hash of what is left without the layers, the commits and the clocks.
+    /// A hash of what is left without the layers, the commits, the clocks and the loans.
     rest: u64,
 }
 
 impl Outline {
     fn of(manifest: &Manifest) -> Self {
         let Manifest { sequence, sealed, believed, folded, layers, anchor, .. } = Manifest::new(Timestamp(0));
-        let rest = Manifest { sequence, sealed, believed, folded, layers, anchor, ..manifest.clone() };
+        let mut rest = Manifest { sequence, sealed, believed, folded, layers, anchor, ..manifest.clone() };
+        rest.extras.lent = Loans::default();
         Self { layers: manifest.layers.iter().map(|layer| layer.id).collect(), rest: xxh3_64(&rest.encode()) }
     }
 

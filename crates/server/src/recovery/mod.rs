@@ -183,7 +183,7 @@ impl Node {
         &self,
         grant: &Grant,
         database: DatabaseId,
-        checkpoint: Checkpoint,
+        mut checkpoint: Checkpoint,
         copied_to: Option<DatabaseId>,
     ) -> Result<(), Refusal> {
         if successor(&self.groups.first(), checkpoint.id).get().await? != Some(database) {
@@ -198,6 +198,7 @@ impl Node {
         }
         if self.upgrade.is_complete(ProtocolVersion::V4) {
             self.claim_for_recovery(checkpoint.origin(), database).await?;
+            checkpoint.presume_lent();
         }
         let (version, through) = (checkpoint.head().version, words::time(checkpoint.complete_through()));
         let detail = format!("from id {}, up to version {version} at {through}", checkpoint.id);
