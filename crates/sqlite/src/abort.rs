@@ -47,7 +47,7 @@ pub struct Abort {
     unreported: Option<Failure>,
     /// Why a transaction was rolled back, for as long as an empty one may be open in its place.
     emptied: Option<Error>,
-    /// Why SQLite has rolled back a transaction inside the statement that is being stepped.
+    /// Why SQLite has rolled back a transaction inside the statement that is being stepped or reset.
     lost: Option<Error>,
     interrupted: Option<Interrupted>,
     /// A write that has just failed its check of the schema, and how often it had been prepared. Its second run is part
@@ -114,6 +114,12 @@ impl Abort {
         let message = format!("a transaction was rolled back as a statement ended or was reset: {reason}");
         self.unreported.get_or_insert(Failure { message, ..abandoned(reason) });
         self.lost = can_reopen.then(|| reason.clone());
+    }
+
+    /// The same, as found after a reset. `reason` serves if no request has failed, as after an interruption.
+    pub fn note_rollback_at_reset(&mut self, reason: Error) {
+        let reason = self.lost.get_or_insert(reason);
+        self.unreported.get_or_insert_with(|| abandoned(reason));
     }
 
     /// [`Recovery::Reopen`] has been done, and the empty transaction takes over the telling. But if a cursor has kept

@@ -169,6 +169,11 @@ impl Database {
         None
     }
 
+    /// SQLite has rolled back as the trace callback reset a statement.
+    pub fn note_rollback_at_reset(&mut self, error: Error) {
+        self.abort.note_rollback_at_reset(error);
+    }
+
     /// [`Recovery::Reopen`] has been done.
     pub fn note_reopened(&mut self) {
         self.abort.note_reopened(self.is_locked());
@@ -505,8 +510,9 @@ impl Database {
         }
         let is_in_transaction = !host.autocommit() && host.running().any(Statement::writes);
         if is_in_transaction || self.being_reset(&host).next().is_some() {
-            let is_stepping = self.abort.will_hear_write_end(&host, self.stepping);
-            self.abort.note_unasked_rollback(is_in_transaction && is_stepping);
+            let will_hear =
+                self.tracker.is_resetting() || self.abort.will_hear_write_end(&host, self.stepping);
+            self.abort.note_unasked_rollback(is_in_transaction && will_hear);
         }
     }
 

@@ -115,7 +115,8 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
     let (recovery, Some(host)) = (database.hear(event, statement), database.host) else { return };
     drop(database);
     apply_pragmas(cell);
-    IdleFile { database: cell, host }.hear(event, statement, recovery.is_some());
+    let idle = IdleFile { database: cell, host };
+    idle.hear(event, statement, recovery.is_some());
     apply_pragmas(cell);
     match recovery {
         Some(Recovery::RollBackAndInterrupt) => {
@@ -123,13 +124,8 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
             host.interrupt();
         }
         Some(Recovery::RollBack) => host.execute(c"ROLLBACK"),
-        Some(Recovery::Reopen) if host.autocommit() => {
-            host.execute(c"BEGIN");
-            if let (false, Ok(mut database)) = (host.autocommit(), cell.try_lock()) {
-                database.note_reopened();
-            }
-        }
-        Some(Recovery::Reopen) | None => {}
+        Some(Recovery::Reopen) => _ = idle.reopen(),
+        None => {}
     }
 }
 

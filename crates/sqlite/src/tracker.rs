@@ -50,7 +50,8 @@ pub struct Tracker {
     being_reset: Option<(usize, u32)>,
     /// The statement that is about to find that the schema has changed.
     stale: Option<usize>,
-    is_resetting: bool,
+    /// The statement that the trace callback is resetting.
+    resetting: Option<usize>,
     /// Whether the trace callback has been asked for each row.
     hears_rows: bool,
     /// Why SQLite must be shown no more of this transaction, until the file has taken that over.
@@ -98,7 +99,7 @@ impl<'a> IdleFile<'a> {
     /// Takes an event of the trace callback. Nothing is planned for a statement that `is_stopped`.
     pub fn hear(self, event: Event, statement: Statement<'_>, is_stopped: bool) -> Option<()> {
         if event == Event::End {
-            self.reset_if_marked(statement)?;
+            self.reset_early(statement)?;
         }
         let events = self.enter()?.tracker.hints.events(event);
         for event in events.into_iter().flatten() {
@@ -123,23 +124,46 @@ impl<'a> IdleFile<'a> {
         Some(())
     }
 
-    /// SQLite tells of a reset beforehand, while the statement's cursors keep its pages in the cache. If a mark is among
-    /// those, it must go before anything else runs, so the reset is done here and now. SQLite's own then finds nothing
-    /// left to do. `None` for the event that this causes.
-    fn reset_if_marked(self, statement: Statement<'_>) -> Option<()> {
-        let mut database = self.enter().filter(|database| !database.tracker.is_resetting)?;
+    /// SQLite tells of a reset beforehand, and of nothing afterwards. Inside a transaction two things can't wait for the
+    /// next event: a mark among the pages that the statement's cursors keep in the cache, and a rollback because a
+    /// module has failed to flush. So the reset is done here and now, and SQLite's own then finds nothing left to do.
+    /// `None` for the event that this causes.
+    fn reset_early(self, statement: Statement<'_>) -> Option<()> {
+        let mut database = self.enter().filter(|it| it.tracker.resetting != Some(statement.id()))?;
         let is_marked = database.connection.has_cached_mark()
             && database.tracker.run.as_ref().is_some_and(|run| run.statement == statement.id());
-        if !is_marked || self.host.autocommit() || !statement.is_running() || !statement.may_be_at_a_row() {
+        let may_flush = statement.answers_before_it_ends() && statement.sql().is_some();
+        if !(is_marked || may_flush)
+            || self.host.autocommit()
+            || !statement.is_running()
+            || !statement.may_be_at_a_row()
+        {
             return Some(());
         }
-        database.tracker.is_resetting = true;
+        let outer = database.tracker.resetting.replace(statement.id());
         drop(database);
         let has_succeeded = statement.reset();
-        let tracker = &mut self.enter()?.tracker;
-        tracker.is_resetting = false;
-        if !has_succeeded {
-            tracker.fatal = Some(Error::Busy("a statement failed as it was reset".into()));
+        let mut database = self.enter()?;
+        database.tracker.resetting = outer;
+        if has_succeeded {
+            return Some(());
+        }
+        // The application's own reset will succeed, so its transaction has to tell of this.
+        let error = Error::Busy("a statement failed as it was reset".into());
+        if self.host.autocommit() {
+            database.note_rollback_at_reset(error);
+            drop(database);
+            return self.reopen();
+        }
+        database.tracker.fatal = Some(error);
+        Some(())
+    }
+
+    /// Does [`Recovery::Reopen`](crate::abort::Recovery::Reopen), if SQLite has rolled back.
+    pub fn reopen(self) -> Option<()> {
+        if self.host.autocommit() {
+            self.host.execute(c"BEGIN");
+            self.enter().filter(|_| !self.host.autocommit())?.note_reopened();
         }
         Some(())
     }
@@ -393,6 +417,11 @@ impl Tracker {
     /// Whether no setting, and no other file's transaction, stands in the way of a fence.
     fn may_fence(&self, host: &Host) -> bool {
         !self.may_not_spill && host.idle_others().is_some()
+    }
+
+    /// Whether the trace callback is resetting a statement, and so will know what becomes of the transaction.
+    pub fn is_resetting(&self) -> bool {
+        self.resetting.is_some()
     }
 
     fn is_being_reset(&self, statement: Statement<'_>) -> bool {

@@ -256,6 +256,37 @@ def a_failed_flush_at_a_reset_never_lets_the_commit_succeed():
                     assert other.execute(HALVES).fetchall() == [(1, 0)], f"{kind}, {fault}: nothing was saved"
 
 
+def commit_after_a_refused_reset(kind):
+    """No wait cures this refusal, as none cures damage. Asserts that `commit()` fails unless all is saved."""
+    template, has_failed = SCENARIOS["flushes"]().template, False
+    for query, following in itertools.product((NOTHING, ALL_ORDERS), ([], [HALVES], [FIRST_HALF])):
+        for k in every_k() if sqlite3.sqlite_version_info < (3, 41) else [0]:
+            with clients(template, kind) as (db, other):
+                with closing(db.execute(query)):
+                    assert failure_of(db, "BEGIN", FIRST_HALF) == 0
+                    cursor = db.execute(f"{ADD_ORDERS} RETURNING id")
+                    proxy.arm(DENIED, k)
+                    cursor.close()
+                    proxy.disarm()
+                    has_failed |= proxy.has_struck
+                    if not failure_of(db, *following):
+                        with suppress(sqlite3.Error):
+                            db.commit()
+                            assert other.execute(HALVES).fetchall() != [(0, 0)], "nothing was saved"
+                    assert not proxy.has_struck or other.execute(HALVES).fetchall() == [(0, 0)]
+                db.rollback()
+                assert succeeds_soon(db, "BEGIN", FIRST_HALF, "COMMIT"), (query, following, k)
+    assert has_failed or sqlite3.sqlite_version_info >= (3, 41), "the flush read nothing"
+
+
+def a_flush_at_a_reset_that_fails_for_good_fails_the_commit():
+    commit_after_a_refused_reset(Kind.PLAIN)
+
+
+def so_it_does_if_the_application_has_taken_the_trace_callback():
+    commit_after_a_refused_reset(Kind.TRACED)
+
+
 def a_release_that_has_failed_cannot_be_repeated():
     """SQLite rolls back, but keeps the savepoint and an empty transaction."""
     template = scenarios.in_memory(scenarios.ORDERS)
