@@ -1,11 +1,14 @@
 //! Writers of two releases on the same databases, and the check of all that they were told.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
+
+use tempfile::NamedTempFile;
 
 use crate::{Release, Sql, connect};
 
@@ -31,6 +34,8 @@ struct Acknowledged {
 /// One process, since a process can load only one release's extension.
 struct Writers {
     child: Child,
+    /// Its standard error.
+    errors: NamedTempFile,
     listener: JoinHandle<()>,
     commits: Arc<Mutex<Vec<Acknowledged>>>,
 }
@@ -39,6 +44,8 @@ impl Writers {
     fn start(release: &Release, name: &str, url: &str, databases: &[&str]) -> Self {
         let mut python = Command::new("/usr/bin/python3");
         python.args(["-c", include_str!("mixed_load.py")]).arg(&release.extension).arg(name).args(databases);
+        let errors = NamedTempFile::with_prefix(format!("{name}-writers")).unwrap();
+        python.stderr(errors.reopen().unwrap());
         let mut child =
             python.env("PAGEFOLD_URL", url).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let (lines, commits) =
@@ -51,7 +58,12 @@ impl Writers {
                 heard.lock().unwrap().push(Acknowledged { database, token, number, version, began, ended });
             }
         });
-        Self { child, listener, commits }
+        Self { child, errors, listener, commits }
+    }
+
+    /// What the process has complained of, after the name of its file, which says whose it is.
+    fn errors(&self) -> String {
+        format!("{}: {}", self.errors.path().display(), fs::read_to_string(&self.errors).unwrap())
     }
 
     /// Waits until a transaction that began after all those so far has committed in every database.
@@ -65,14 +77,14 @@ impl Writers {
             if later.map(|commit| &commit.database).collect::<BTreeSet<_>>().len() == databases {
                 return;
             }
-            assert!(self.child.try_wait().unwrap().is_none(), "a writer failed");
-            assert!(Instant::now() < deadline, "commits did not go on");
+            assert!(self.child.try_wait().unwrap().is_none(), "a writer failed: {}", self.errors());
+            assert!(Instant::now() < deadline, "commits did not go on: {}", self.errors());
         }
     }
 
     fn finish(mut self) -> Vec<Acknowledged> {
         // Waiting closes its standard input, which tells it to stop.
-        assert!(self.child.wait().unwrap().success(), "a writer failed");
+        assert!(self.child.wait().unwrap().success(), "a writer failed: {}", self.errors());
         self.listener.join().unwrap();
         self.commits.lock().unwrap().clone()
     }
