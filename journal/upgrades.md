@@ -85,5 +85,12 @@ owner that offers no rows, as under `validation pages`. So the offer now depends
 The test of three releases failed once, with a writer that met an error other than a busy one. Its words were not kept, and
 14 more runs did not show it again. Reading found a way for it to happen: a server that is stopped leaves the list of members
 *before* it hands over its databases, so the others could shut it out while it still answered clients, whom it would then
-tell of damage. The older test kills its last old server, and so never met this. A server that has seen an old release now
-waits 20 s after the last of it has left. The last server to be upgraded has seen none, and still completes at once.
+tell of damage. The older test kills its last old server, and so never met this. So servers now wait 20 s after the last of an old release has left.
+
+At first only a server that had *seen* the old release waited. We then slowed a server of version 3 as it stopped, and started
+a new one at that moment. The old one logged "a record in the commit store is damaged" in six runs of six, and in two a writer got
+that as an I/O error. Version 2 showed it in none of ten, since it turns clients away before it reads a deed. Now every server
+waits, unless the cluster has no database or its store is embedded, and it starts again if it has not looked for 15 s.
+
+A wait is no proof, but the old releases store nothing as they exit, and can't be changed. One that takes over 20 s to stop still
+gives that error. Nothing is lost by it.

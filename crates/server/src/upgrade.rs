@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use crate::groups::Groups;
 use crate::keys::{Marker, Upgrade};
 use crate::members::{Member, Members};
+use crate::ownership::Deed;
 
 /// How often a server looks whether the upgrade has been completed, until it has.
 const POLL_EVERY: Duration = Duration::from_millis(500);
@@ -28,31 +29,31 @@ const POLLS_BETWEEN_TRIES: u32 = 4;
 /// A server that is stopping leaves the list of members first, and answers clients for less than this afterwards.
 const STOPPING: Duration = Duration::from_secs(20);
 
-/// The oldest release that may still be running, as one server has followed it.
+/// Looks at the list that are further apart than this may have missed an old server that came and went.
+const LONGEST_GAP: Duration = Duration::from_secs(15);
+
+/// Which releases one server has found to be gone from the list of members, and for how long.
 ///
 /// To shut out a server that is still handing over its databases would have it tell its clients that they are damaged.
-/// One that has just started has seen nobody leave, so the last to be upgraded completes the upgrade at once.
+/// An old release stores no sign of having stopped, so all that can be done is to give it time. No data rests on that.
 #[derive(Default)]
 pub struct OldestRunning(Mutex<Option<Sighting>>);
 
 struct Sighting {
-    running: ProtocolVersion,
-    /// The oldest among the members, and since when.
+    /// The oldest release among the members.
     listed: ProtocolVersion,
-    since: Instant,
+    first: Instant,
+    last: Instant,
 }
 
 impl OldestRunning {
-    /// Takes the oldest release among the members, and returns the oldest that may be running.
-    fn update(&self, listed: ProtocolVersion) -> ProtocolVersion {
-        let (mut last, now) = (self.0.lock(), Instant::now());
-        let seen = last.get_or_insert(Sighting { running: listed, listed, since: now });
-        if seen.listed != listed {
-            *seen = Sighting { running: seen.running.min(listed), listed, since: now };
-        } else if now >= seen.since + STOPPING {
-            seen.running = listed;
-        }
-        seen.running
+    /// Takes the oldest release among the members, and says whether any older server has had time to stop.
+    fn has_settled(&self, listed: ProtocolVersion) -> bool {
+        let (mut seen, now) = (self.0.lock(), Instant::now());
+        let unbroken = seen.take().filter(|seen| seen.listed == listed && now <= seen.last + LONGEST_GAP);
+        let first = unbroken.map_or(now, |seen| seen.first);
+        *seen = Some(Sighting { listed, first, last: now });
+        now >= first + STOPPING
     }
 }
 
@@ -68,8 +69,7 @@ pub struct Upgrader<'a> {
 impl Upgrader<'_> {
     /// Goes on until this server's home says that the upgrade is complete, since that is where its crew looks.
     ///
-    /// The last server to be upgraded usually completes it as it starts. This is for when the last old server was
-    /// removed instead, or a store was down.
+    /// Only a cluster that has no database yet, or no other server, completes it as it starts.
     pub async fn keep_trying(&self) {
         loop {
             match self.poll().await {
@@ -114,7 +114,7 @@ impl Upgrader<'_> {
         self.groups.refresh().await?;
         let groups = self.groups.all();
         for release in releases_after(self.members.home.records.learn_stage().await?) {
-            if self.upgrade.oldest_admitted() < release && self.oldest_running().await? < release {
+            if self.upgrade.oldest_admitted() < release && self.may_run_before(release).await? {
                 break;
             }
             try_join_all(groups.iter().map(|group| group.records.mark(Marker::fencing(release)))).await?;
@@ -125,9 +125,21 @@ impl Upgrader<'_> {
         Ok(())
     }
 
-    async fn oldest_running(&self) -> Result<ProtocolVersion, Refusal> {
+    /// Whether a server of an earlier release than this is a member, or may still be answering clients as it stops.
+    async fn may_run_before(&self, release: ProtocolVersion) -> Result<bool, Refusal> {
         let listed = self.old_servers().await?.iter().map(|member| member.version).min();
-        Ok(self.oldest.update(listed.unwrap_or(ProtocolVersion::CURRENT)))
+        let listed = listed.unwrap_or(ProtocolVersion::CURRENT);
+        let has_settled = self.oldest.has_settled(listed) || self.groups.are_private();
+        Ok(listed < release || !has_settled && self.has_databases().await?)
+    }
+
+    async fn has_databases(&self) -> Result<bool, Refusal> {
+        for group in self.groups.all() {
+            if !Deed::key(&group, group.database_id(0)).following(1).await?.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The servers of earlier releases that have neither left nor been forgotten.
@@ -155,12 +167,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_release_counts_as_running_until_its_last_server_has_had_time_to_stop() {
-        let [v2, v3, v4] = [ProtocolVersion::V2, ProtocolVersion::V3, ProtocolVersion::V4];
-        assert_eq!(OldestRunning::default().update(v4), v4);
-        let oldest = OldestRunning::default();
-        for (listed, running) in [(v2, v2), (v3, v2), (v4, v2), (v4, v2), (v4, v4), (v3, v3)] {
-            assert_eq!(oldest.update(listed), running);
+        let (v3, v4, oldest) = (ProtocolVersion::V3, ProtocolVersion::V4, OldestRunning::default());
+        for (listed, has_settled) in [(v3, false), (v3, false), (v4, false), (v4, false), (v4, true)] {
+            assert_eq!(oldest.has_settled(listed), has_settled);
             tokio::time::sleep(STOPPING / 2).await;
         }
+        tokio::time::sleep(LONGEST_GAP).await;
+        assert!(!oldest.has_settled(v4), "an old server may have come back, and be leaving again");
     }
 }

@@ -5,6 +5,7 @@ use std::fs;
 use pagefold_tests::{MixedLoad, Pagefold, Release, Sql, connect, output, repository};
 use serde_json::Value;
 
+use crate::rolling::wait_until_upgraded;
 use crate::{assert_cannot_start, is_upgraded};
 
 /// The protocol versions whose folders are checked in.
@@ -136,5 +137,5 @@ fn a_local_cluster_of_an_earlier_release_starts_again_under_this_one(previous: R
     cluster.stop();
     cluster.start_release(&Release::current());
     assert_eq!(cluster.open("shop").number("SELECT x FROM t"), 7);
-    assert!(is_upgraded(&cluster));
+    wait_until_upgraded(&cluster);
 }

@@ -82,7 +82,7 @@ fn url_of(servers: &[&Pagefold]) -> String {
     format!("pagefold://{}", Vec::from_iter(addresses).join(","))
 }
 
-fn wait_until_upgraded(server: &Pagefold) {
+pub fn wait_until_upgraded(server: &Pagefold) {
     wait_until("the upgrade is complete", || is_upgraded(server));
 }
 
@@ -125,6 +125,7 @@ fn three_releases_run_side_by_side_and_each_is_shut_out_once_its_last_server_has
 pagefold_tests::test_earlier_releases!(
     servers_are_upgraded_one_at_a_time_under_old_and_new_clients,
     an_old_server_that_was_given_up_for_dead_can_own_nothing_when_it_wakes,
+    a_server_that_starts_after_an_old_one_has_left_gives_it_time_to_stop,
     a_client_knows_what_its_server_understands,
     tokens_and_tls_work_between_the_releases,
     an_old_extension_is_held_to_the_limit_on_size,
@@ -210,6 +211,17 @@ fn an_old_server_that_was_given_up_for_dead_can_own_nothing_when_it_wakes(previo
         assert_eq!(new.open(name).number("SELECT x FROM t"), value);
         assert_eq!(new.open(name).number("SELECT count(*) FROM sqlite_schema"), 1);
     }
+}
+
+/// The new server can't tell that the old one has exited: it would find the same while that still answered clients.
+fn a_server_that_starts_after_an_old_one_has_left_gives_it_time_to_stop(previous: Release) {
+    let stores = Stores::start();
+    let mut old = stores.serve(&previous, 0);
+    old.open("shop").run("CREATE TABLE t(x)");
+    old.stop();
+    let left = Instant::now();
+    wait_until_upgraded(&stores.serve(&Release::current(), 0));
+    assert!(left.elapsed() >= Duration::from_secs(20));
 }
 
 fn a_client_knows_what_its_server_understands(previous: Release) {
