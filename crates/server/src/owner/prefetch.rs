@@ -13,6 +13,27 @@ use super::{Owner, behind};
 /// What a process is sent when it opens a database.
 pub const OPENING_BYTES: usize = 192 << 10;
 
+/// A request may read ahead this many pages for each that it asks for.
+const READ_AHEAD_FACTOR: usize = 8;
+
+/// How many more pages a request may read on a guess. A chain that runs backwards makes each guess wrong, and would
+/// otherwise cost the square of its length.
+struct ReadAhead(usize);
+
+impl ReadAhead {
+    fn of(chains: &[Chain]) -> Self {
+        Self(READ_AHEAD_FACTOR * chains.iter().map(|chain| chain.length as usize).sum::<usize>())
+    }
+
+    /// The pages that the chains have if they lie in file order, as far as they may be read.
+    fn take(&mut self, chains: &[Chain]) -> Vec<PageNo> {
+        let likely = |chain: &Chain| (chain.first.0..chain.first.0.saturating_add(chain.length)).map(PageNo);
+        let pages = Vec::from_iter(chains.iter().flat_map(likely).take(self.0));
+        self.0 -= pages.len();
+        pages
+    }
+}
+
 impl Owner {
     /// Follows all the chains side by side, so that reads from the packs go out together.
     pub(super) async fn prefetch(
@@ -30,9 +51,9 @@ impl Owner {
             room -= chain.length;
             chain.length > 0
         });
-        let mut found = Vec::new();
+        let (mut found, mut read_ahead) = (Vec::new(), ReadAhead::of(&chains));
         while !chains.is_empty() {
-            self.warm_up(&chains, snapshot).await;
+            self.warm_up(&chains, snapshot, &mut read_ahead).await;
             let pages = self.read_some(chains.iter().map(|chain| chain.first).collect(), snapshot).await;
             let rest = chains.iter().zip(&pages).filter_map(|(chain, page)| {
                 let first = Chain::next(&page.as_ref()?.1.content)?;
@@ -45,12 +66,11 @@ impl Owner {
     }
 
     /// Following a chain through the packs would wait once for each link. Most chains lie in file order.
-    async fn warm_up(&self, chains: &[Chain], snapshot: Version) {
+    async fn warm_up(&self, chains: &[Chain], snapshot: Version, read_ahead: &mut ReadAhead) {
         let is_cold =
             |chain: &Chain| chain.length > 1 && self.history.cached(chain.first, snapshot).is_none();
-        let likely = |chain: &Chain| (chain.first.0..chain.first.0.saturating_add(chain.length)).map(PageNo);
         if chains.iter().any(is_cold) {
-            self.read_some(chains.iter().flat_map(likely).collect(), snapshot).await;
+            self.read_some(read_ahead.take(chains), snapshot).await;
         }
     }
 
@@ -82,5 +102,18 @@ impl Owner {
         let fetched =
             |(page, stored): (PageNo, Option<_>)| Some((page, self.fetched(page, snapshot, stored?)));
         pages.into_iter().zip(stored).map(fetched).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_chain_that_runs_backwards_costs_no_more_than_a_few_times_its_length() {
+        let rest = |length| [Chain { first: PageNo(length + 1), length }];
+        let mut read_ahead = ReadAhead::of(&rest(4096));
+        let read = Vec::from_iter((1..=4096).rev().map(|length| read_ahead.take(&rest(length)).len()));
+        assert_eq!((read[0], read.iter().sum()), (4096, READ_AHEAD_FACTOR * 4096));
     }
 }
