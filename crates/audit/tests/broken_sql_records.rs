@@ -7,7 +7,7 @@ use pagefold_audit::sql::record::{Exchange, Record, Reply, Session};
 use rusqlite::Connection;
 use rusqlite::ffi::{
     SQLITE_ABORT, SQLITE_BUSY, SQLITE_BUSY_SNAPSHOT, SQLITE_CONSTRAINT_CHECK, SQLITE_CORRUPT_VTAB,
-    SQLITE_INTERRUPT, SQLITE_IOERR_FSYNC, SQLITE_IOERR_READ,
+    SQLITE_ERROR, SQLITE_INTERRUPT, SQLITE_IOERR_FSYNC, SQLITE_IOERR_READ,
 };
 use tempfile::TempDir;
 
@@ -374,6 +374,20 @@ fn only_a_write_in_a_traced_transaction_is_aborted_and_only_by_an_outage() {
     Story::new().traced().begin().sum(0).fails(SQLITE_ABORT).during_fault().breaks(&[ERRORS]);
     Story::new().traced().write(ONE).fails(SQLITE_ABORT).during_fault().breaks(&[ERRORS]);
     Story::new().begin().write(ONE).fails(SQLITE_ABORT).during_fault().breaks(&[ERRORS]);
+}
+
+#[test]
+fn only_a_blob_may_fail_with_no_reason_and_only_in_an_outage() {
+    let story = |kind, text: &str| {
+        let (mut story, error) = (Story::new(), Some(Error { code: SQLITE_ERROR, text: text.into() }));
+        story.call(kind, ONE, Output { error, ..Output::default() });
+        story
+    };
+    let blob = Kind::Blob { row: 1, offset: 0, bytes: 0 };
+    story(blob, "SQL logic error").during_fault().breaks(&[]);
+    story(blob, "SQL logic error").breaks(&[ERRORS]);
+    story(blob, "no such table: files").during_fault().breaks(&[ERRORS]);
+    story(Kind::Write, "SQL logic error").during_fault().breaks(&[ERRORS]);
 }
 
 #[test]
