@@ -249,8 +249,10 @@ impl Abort {
 /// Whether a read may be a module's as a write of an open transaction ends. SQLite rolls back if that fails.
 ///
 /// Nothing tells the end from the middle, so this holds for any statement that runs inside or beside such a write.
+/// While `SAVEPOINT` runs, any write is a module's own.
 pub fn may_be_flushing(host: &Host) -> bool {
     !host.autocommit()
+        && !host.running().filter_map(Statement::verb).any(|verb| sql::is_any(verb, &["savepoint"]))
         && host.running().any(|it| it.writes() && it.sql().is_some())
         && host.running().filter(|it| !it.is_waiting_query()).nth(1).is_some()
 }

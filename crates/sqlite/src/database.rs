@@ -41,6 +41,8 @@ const OUTLIVED: &str =
 pub const RESERVED: &str =
     "a statement with RETURNING is open outside a transaction, and must be reset first";
 const OUTDATED_SCHEMA: &str = "a read failed as a statement was prepared; run the transaction again";
+const WAITING_FOR_REPAIR: &str =
+    "a statement with RETURNING is being reset, and waits until a page can be read";
 const NOT_SAVED: &str = "SQLite ended a commit that Pagefold did not recognize; nothing was saved";
 const ALREADY_SAVED: &str = "the last commit is saved, but SQLite has not ended its transaction: \
     either an attached file failed to commit with it, or locking_mode is EXCLUSIVE";
@@ -313,6 +315,16 @@ impl Database {
         let is_resetting = || has_written && self.being_reset(host).any(|it| it.sql().is_some());
         matches!(error, Error::Unavailable(_) | Error::Busy(_))
             && (is_serializing(host) || host.is_checking_integrity() || is_resetting())
+    }
+
+    /// Whether a read must not fail at all: a module is reading as a write is reset, and the trace callback is not
+    /// doing that reset. SQLite would roll back, nothing of ours would run afterwards, and `commit()` would succeed.
+    fn must_not_fail(&self) -> bool {
+        let is_at_risk = self.lock >= ffi::LOCK_RESERVED && !self.tracker.is_resetting();
+        let Some(host) = self.host.filter(|host| is_at_risk && !host.autocommit()) else { return false };
+        let Some(reset) = self.being_reset(&host).find(|it| it.sql().is_some()) else { return false };
+        let others = || host.running().filter(|it| it.id() != reset.id() && !it.is_waiting_query());
+        others().next().is_some() && others().all(|it| it.sql().is_none() || it.looks_like_a_modules())
     }
 
     /// The statements that have given the application a result, and may now be ending where it does not listen.
@@ -696,6 +708,16 @@ impl Contents for Database {
                 Err(_) if was_guaranteed && !self.connection.is_guaranteed() => return Err(self.run_again()),
                 Err(error) if began.elapsed() < LONGEST_OUTAGE && self.must_wait_out(&error) => {
                     std::thread::sleep(Duration::from_millis(20));
+                }
+                // Only a page that the cluster has refused can come later.
+                Err(error)
+                    if !matches!(error, Error::Busy(_) | Error::Conflict { .. }) && self.must_not_fail() =>
+                {
+                    self.host
+                        .inspect(|host| host.log(ffi::IOERR_READ, &format!("{WAITING_FOR_REPAIR}: {error}")));
+                    std::thread::sleep(
+                        began.elapsed().clamp(Duration::from_millis(1), Duration::from_secs(10)),
+                    );
                 }
                 Err(error) => {
                     // A busy handler may be what hears of this, and it counts only the time that it has slept.

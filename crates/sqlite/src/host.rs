@@ -142,6 +142,10 @@ impl Host {
         unsafe { self.api.exec(self.db(), sql.as_ptr(), null_mut(), null_mut(), null_mut()) };
     }
 
+    pub fn log(&self, code: c_int, text: &str) {
+        self.api.log(code, text);
+    }
+
     /// Makes every statement fail, until none is running.
     pub fn interrupt(&self) {
         // SAFETY: the connection is open.

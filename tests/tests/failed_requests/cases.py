@@ -227,6 +227,18 @@ def a_failed_flush_at_commit_leaves_the_transaction_open():
     assert codes == {0, SQLITE_BUSY} and k > 1, "the flush read nothing"
 
 
+def a_failed_flush_at_a_savepoint_leaves_the_transaction_open():
+    template, codes = SCENARIOS["flushes"]().template, set()
+    for kind in (Kind.PLAIN, Kind.TRACED):
+        for k in every_k():
+            with clients(template, kind) as (db, _):
+                assert failure_of(db, "BEGIN", "INSERT INTO notes VALUES ('one more')") == 0
+                proxy.arm(Fault.REFUSAL, k)
+                codes.add(failure_of(db, "SAVEPOINT s") & 0xFF)
+                assert db.in_transaction
+    assert codes == {0, SQLITE_BUSY}, codes
+
+
 def a_failed_flush_is_made_up_for_in_a_statement_that_is_prepared_again():
     """SQLite tells the trace callback of no second start."""
     template = SCENARIOS["flushes"]().template
@@ -283,7 +295,7 @@ def a_flush_at_a_reset_that_fails_for_good_fails_the_commit():
     commit_after_a_refused_reset(Kind.PLAIN)
 
 
-def so_it_does_if_the_application_has_taken_the_trace_callback():
+def a_flush_at_a_reset_waits_if_the_application_has_taken_the_trace_callback():
     commit_after_a_refused_reset(Kind.TRACED)
 
 

@@ -86,9 +86,8 @@ scenarios! {
 }
 
 macro_rules! cases {
-    ($($(#[$attribute:meta])* $test:ident,)*) => {mod cases {$(
+    ($($test:ident,)*) => {mod cases {$(
         #[test]
-        $(#[$attribute])*
         fn $test() {
             super::run_in_every_way("cases.py", stringify!($test));
         }
@@ -109,9 +108,8 @@ cases! {
     a_failed_flush_is_made_up_for_in_a_statement_that_is_prepared_again,
     a_failed_flush_at_a_reset_never_lets_the_commit_succeed,
     a_flush_at_a_reset_that_fails_for_good_fails_the_commit,
-    // The open case of promise 8.
-    #[should_panic]
-    so_it_does_if_the_application_has_taken_the_trace_callback,
+    a_flush_at_a_reset_waits_if_the_application_has_taken_the_trace_callback,
+    a_failed_flush_at_a_savepoint_leaves_the_transaction_open,
     a_release_that_has_failed_cannot_be_repeated,
     a_guaranteed_row_that_is_lost_after_the_trace_callback_was_taken_fails_the_next_use,
 }
