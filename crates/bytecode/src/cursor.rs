@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use bytes::Bytes;
 use pagefold_format::tree::{self, BTree, Bound, Direction, Entry, KeyRange, Pages, Scan};
-use pagefold_format::{PageNo, record};
+use pagefold_format::{PageNo, record, row};
 
 use crate::budget::{Budget, VALUE};
 use crate::footprint::BlindCheck;
@@ -372,7 +372,8 @@ impl<'a, P: Pages> Cursors<'a, P> {
         }
     }
 
-    /// The highest rowid of a table, or 0. This is not noted as a read: new rowids have rules of their own.
+    /// The highest rowid of a table, or 0. A positive one is not noted as a read: new rowids have rules of their own.
+    /// Those take an empty table for one whose highest rowid is 0, so what lies at or below that is read as any row is.
     pub fn last_rowid(&mut self, id: CursorId) -> Result<Value, Unsupported> {
         let Some(tree) = self.tree(id) else {
             let last = self.store(id).beyond(&[], true, Direction::Backward)?;
@@ -385,6 +386,12 @@ impl<'a, P: Pages> Cursors<'a, P> {
             Ok(stored) => stored,
             Err(error) => return self.give_up(error.into()).map(|()| Value::Unknown),
         };
+        if stored.is_none_or(|highest| highest <= 0) {
+            let at = |rowid, is_after| Bound::new([row::Value::Integer(rowid)], is_after);
+            let range = KeyRange { low: stored.map_or(Bound::START, |it| at(it, false)), high: at(0, true) };
+            let read = Read { is_empty: stored.is_none(), ..Read::absence(tree.clone(), range) };
+            self.footprint.reads.extend(self.tracked_tree(id).map(|_| read));
+        }
         let written =
             self.store(id).beyond(&[], true, Direction::Backward)?.and_then(|row| row.key[0].integer());
         Ok(Value::Integer(stored.max(written).unwrap_or(0)))

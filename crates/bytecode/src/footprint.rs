@@ -173,7 +173,7 @@ impl Footprint {
 }
 
 impl Read {
-    fn absence(tree: BTree, range: KeyRange) -> Self {
+    pub(crate) fn absence(tree: BTree, range: KeyRange) -> Self {
         Self { tree, range, keys_only: true, is_empty: true, leads_to: None }
     }
 

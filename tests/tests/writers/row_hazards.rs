@@ -424,3 +424,26 @@ fn a_statement_that_sqlite_prepares_again_is_validated_by_the_rows_of_its_new_pr
         assert!(db.execute_batch("COMMIT").is_err_and(|error| is_busy(&error)), "its triggers read that row");
     }
 }
+
+#[test]
+fn a_new_id_tells_an_empty_table_from_one_whose_ids_are_not_positive() {
+    let cases = [
+        ("", "INSERT INTO t VALUES (-5), (NULL)", "INSERT INTO t VALUES (0)"),
+        (
+            "INSERT INTO t VALUES (0)",
+            "INSERT INTO t VALUES (-5); INSERT INTO t VALUES (NULL)",
+            "DELETE FROM t WHERE id = 0",
+        ),
+        (
+            "INSERT INTO t VALUES (0)",
+            "DELETE FROM t WHERE id = 0; INSERT INTO t VALUES (NULL)",
+            "INSERT INTO t VALUES (-5)",
+        ),
+    ];
+    for (rows, mine, theirs) in cases {
+        let (_pagefold, db, other) = two_writers(&format!("CREATE TABLE t(id INTEGER PRIMARY KEY); {rows}"));
+        db.run(&format!("BEGIN IMMEDIATE; {mine}"));
+        other.run(theirs);
+        assert!(db.execute_batch("COMMIT").is_err_and(|error| is_busy(&error)), "{mine}");
+    }
+}
