@@ -194,6 +194,8 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             },
             ResultRow => {
                 self.values(p1..p1 + p2);
+                // The application has the connection now, and may set this.
+                self.frame.last_insert_rowid = Value::Unknown;
                 self.may_fail()
             }
             FkCheck => self.may_fail(),
@@ -465,6 +467,9 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         // It might open a blob. While a query runs, every use of a page is heard of, but not while a write does.
         if function.origin == Origin::Arbitrary && self.program.written_trees().next().is_some() {
             return Err(crate::Unsupported::Feature(format!("the application's function {}", function.name)));
+        }
+        if function.origin == Origin::Arbitrary {
+            self.frame.last_insert_rowid = Value::Unknown;
         }
         // A function that compares is told its collation by the instruction before it.
         let (collation, skip_flag) = match self.instruction(self.frame.address.wrapping_sub(1))? {

@@ -411,6 +411,12 @@ impl<'a> Statement<'a> {
         layout.map_or(Value::Unknown, |layout| unsafe { layout.binding(self.api, self.raw, index) })
     }
 
+    /// How many of its values are NULL. While it runs none can be bound, but `sqlite3_clear_bindings` still works.
+    pub fn null_parameters(self) -> usize {
+        // SAFETY: the statement exists, and SQLite holds its connection's mutex.
+        Internals::of(self.api).layout().map_or(0, |it| unsafe { it.null_bindings(self.api, self.raw) })
+    }
+
     /// Whether it is `COMMIT`, or a `RELEASE` that may be one.
     pub fn commits(self) -> bool {
         self.verb().is_some_and(|verb| sql::is_any(verb, &["commit", "end", "release"]))

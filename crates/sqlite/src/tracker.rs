@@ -63,6 +63,7 @@ struct Run {
     statement: usize,
     compiled: Arc<Compiled>,
     kind: Kind,
+    null_parameters: usize,
     /// Its counts from earlier runs.
     reprepares: u32,
     runs_before: u32,
@@ -232,6 +233,7 @@ impl<'a> IdleFile<'a> {
             statement: statement.id(),
             compiled,
             kind: Kind::Opening,
+            null_parameters: statement.null_parameters(),
             reprepares: statement.reprepares(),
             runs_before: statement.runs(),
             steps_before: tracker.hints.steps(statement),
@@ -369,12 +371,13 @@ impl<'a> IdleFile<'a> {
 }
 
 impl Run {
-    /// Whether all that a statement has done since is one run of the program that was followed.
+    /// Whether all that a statement has done since is one run of the program that was followed, with the same values.
     fn is_one_run_of(&self, statement: Statement<'_>) -> bool {
         let runs = statement.runs().wrapping_sub(self.runs_before);
         (self.statement, self.reprepares) == (statement.id(), statement.reprepares())
             && (runs == 1 || runs > 1 && self.compiled.program.has_routines())
             && self.compiled.is_program_of(statement)
+            && self.null_parameters == statement.null_parameters()
     }
 }
 

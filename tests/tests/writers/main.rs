@@ -5,6 +5,7 @@ mod exclusive;
 mod generality;
 mod guarantees;
 mod one_writer;
+mod open_statements;
 mod programs;
 mod progress;
 mod row_hazards;

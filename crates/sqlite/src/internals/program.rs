@@ -138,6 +138,16 @@ impl Layout {
         }
     }
 
+    /// How many of a statement's bound values are NULL. The contract is that of [`Layout::listing`].
+    pub unsafe fn null_bindings(&self, api: Api, statement: *mut ffi::Stmt) -> usize {
+        // SAFETY: the statement has that many values.
+        unsafe {
+            let first = (*statement.cast::<Vdbe>()).bindings;
+            let is_null = |at: &usize| api.value_type(first.byte_add(self.value_size * at)) == ffi::NULL;
+            (0..api.bind_parameter_count(statement) as usize).filter(is_null).count()
+        }
+    }
+
     pub(super) fn instruction(&self, first: *mut VdbeOp, address: usize) -> *mut VdbeOp {
         first.wrapping_byte_add(address * self.instruction_size)
     }

@@ -1,0 +1,50 @@
+//! What an application may do to a statement after its dry run, without starting another.
+
+use std::ptr::null_mut;
+
+use pagefold_tests::{Sql, is_busy};
+use rusqlite::{Connection, ffi};
+
+use crate::row_hazards::{COUNTERS, two_writers};
+
+/// Has `db` write, step to a query's first row, call `between`, and read the rest. Then `other` changes row 2 of `t`.
+fn assert_depends_on_second_row(sql: &str, between: impl Fn(&Connection)) {
+    let (_pagefold, db, other) = two_writers(&format!(
+        "{COUNTERS}; UPDATE t SET n = -id; CREATE TABLE two(id INTEGER PRIMARY KEY); INSERT INTO two VALUES (1), (2)"
+    ));
+    db.run("BEGIN IMMEDIATE; UPDATE u SET n = 1");
+    set_last_insert_rowid(&db, 1);
+    let mut query = db.prepare(sql).unwrap();
+    (1..=query.parameter_count()).for_each(|index| query.raw_bind_parameter(index, 0).unwrap());
+    let mut rows = query.raw_query();
+    assert_eq!(rows.next().unwrap().unwrap().get(0), Ok(-1));
+    between(&db);
+    assert_eq!(rows.next().unwrap().unwrap().get(0), Ok(-2));
+    drop(rows);
+    other.run("UPDATE t SET n = (SELECT n FROM u) WHERE id = 2");
+    assert!(db.execute_batch("COMMIT").is_err_and(|error| is_busy(&error)));
+}
+
+#[allow(unsafe_code)]
+fn set_last_insert_rowid(db: &Connection, id: i64) {
+    // SAFETY: the connection is open.
+    unsafe { ffi::sqlite3_set_last_insert_rowid(db.handle(), id) }
+}
+
+#[test]
+fn a_query_depends_on_the_row_that_a_new_last_insert_rowid_leads_it_to() {
+    assert_depends_on_second_row("SELECT n FROM two CROSS JOIN t WHERE t.id = last_insert_rowid()", |db| {
+        set_last_insert_rowid(db, 2);
+    });
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn a_query_depends_on_the_row_that_its_cleared_values_lead_it_to() {
+    const QUERY: &str =
+        "SELECT n FROM two CROSS JOIN t WHERE t.id = 1 + (typeof(CASE WHEN two.id THEN ?1 END) = 'null')";
+    // SAFETY: the connection is open, and the query is the last statement that it has prepared.
+    assert_depends_on_second_row(QUERY, |db| unsafe {
+        ffi::sqlite3_clear_bindings(ffi::sqlite3_next_stmt(db.handle(), null_mut()));
+    });
+}
