@@ -12,9 +12,17 @@ use crate::trace::Event;
 /// While a kind of hint is being falsified, one in so many is wrong.
 const ONE_IN: u32 = 4;
 
+/// Far more pages than a statement that goes as rows can use.
+const LEAP: u32 = 1 << 24;
+
 /// The tracker's only way to these signals.
 #[derive(Default)]
-pub struct Hints(Option<Falsifier>);
+pub struct Hints {
+    falsifier: Option<Falsifier>,
+    /// SQLite's counts at the last look, and how often one of them has been found to have fallen.
+    hits_and_misses: [u32; 2],
+    falls: u32,
+}
 
 struct Falsifier {
     rng: Rng,
@@ -33,13 +41,13 @@ enum Kind {
 
 impl Hints {
     pub fn falsify(&mut self, seed: u64) {
-        self.0 = Some(Falsifier { rng: Rng::with_seed(seed), kind: Kind::Events });
+        self.falsifier = Some(Falsifier { rng: Rng::with_seed(seed), kind: Kind::Events });
     }
 
     /// A transaction has ended, so the next may have another kind of hint wrong.
     pub fn shuffle(&mut self) {
         use Kind::*;
-        if let Some(Falsifier { rng, kind }) = &mut self.0 {
+        if let Some(Falsifier { rng, kind }) = &mut self.falsifier {
             *kind = rng
                 .choice([Events, Events, Verbs, Steps, PageAccesses, CacheSize, Changes])
                 .unwrap_or(Events);
@@ -69,9 +77,14 @@ impl Hints {
         statement.steps().wrapping_add_signed(self.lie(Kind::Steps).map_or(0, |rng| rng.i32(-3..=3)))
     }
 
-    /// The connection's count of the times that it has used a page.
+    /// The connection's count of the times that it has used a page. It leaps if SQLite's statistics have been reset
+    /// since the last look, so that later uses can't make up the old number.
     pub fn page_accesses(&mut self, host: &Host) -> u32 {
-        host.page_accesses()
+        let [hits, misses] = host.hits_and_misses();
+        let [hits_before, misses_before] = std::mem::replace(&mut self.hits_and_misses, [hits, misses]);
+        self.falls = self.falls.wrapping_add((hits < hits_before || misses < misses_before).into());
+        hits.wrapping_add(misses)
+            .wrapping_add(self.falls.wrapping_mul(LEAP))
             .wrapping_add_signed(self.lie(Kind::PageAccesses).map_or(0, |rng| rng.i32(-3..=3)))
     }
 
@@ -86,11 +99,11 @@ impl Hints {
     }
 
     fn lie(&mut self, about: Kind) -> Option<&mut Rng> {
-        let Falsifier { rng, kind } = self.0.as_mut()?;
+        let Falsifier { rng, kind } = self.falsifier.as_mut()?;
         (*kind == about && rng.u32(..ONE_IN) == 0).then_some(rng)
     }
 
     fn pick<T, const N: usize>(&mut self, choices: [T; N]) -> Option<T> {
-        self.0.as_mut()?.rng.choice(choices)
+        self.falsifier.as_mut()?.rng.choice(choices)
     }
 }

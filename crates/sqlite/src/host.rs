@@ -114,9 +114,9 @@ impl Host {
         self.status(ffi::DBSTATUS_CACHE_USED)
     }
 
-    /// A count that rises whenever SQLite uses a page, be it one from its cache.
-    pub fn page_accesses(&self) -> u32 {
-        self.status(ffi::DBSTATUS_CACHE_HIT).wrapping_add(self.status(ffi::DBSTATUS_CACHE_MISS)) as u32
+    /// How often SQLite has found a page in its cache, and how often not. The application may set either back to 0.
+    pub fn hits_and_misses(&self) -> [u32; 2] {
+        [ffi::DBSTATUS_CACHE_HIT, ffi::DBSTATUS_CACHE_MISS].map(|which| self.status(which) as u32)
     }
 
     /// Whether the transaction has broken a foreign key and not yet mended it.

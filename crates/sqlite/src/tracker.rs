@@ -446,6 +446,10 @@ impl Tracker {
     /// If the application has taken the trace callback, nothing will empty the cache again. A rollback to a savepoint
     /// could then leave outdated pages there, and the next write would get a less helpful error than this one.
     pub fn check_read(&mut self, host: &Host, connection: &Connection) -> Result<(), Error> {
+        if self.run.as_ref().is_some_and(|run| !matches!(run.kind, Kind::Write(None))) {
+            // A count that is reset must be seen to fall, though it may have risen again by the statement's end.
+            self.hints.page_accesses(host);
+        }
         let is_accounted_for = match self.run.as_ref().map(|run| &run.kind) {
             None | Some(Kind::Write(None) | Kind::Query(_)) => connection.is_in_statement(),
             Some(_) => false,

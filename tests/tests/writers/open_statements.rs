@@ -48,3 +48,23 @@ fn a_query_depends_on_the_row_that_its_cleared_values_lead_it_to() {
         ffi::sqlite3_clear_bindings(ffi::sqlite3_next_stmt(db.handle(), null_mut()));
     });
 }
+
+#[test]
+#[allow(unsafe_code)]
+fn a_blob_is_validated_though_the_application_resets_the_statistics_of_the_cache() {
+    let (_pagefold, db, other) = two_writers(&format!(
+        "{COUNTERS}; CREATE TABLE files(id INTEGER PRIMARY KEY, data); INSERT INTO files VALUES (1, 'a'), (2, 'b')"
+    ));
+    // SAFETY: the connection is open.
+    let reset = |which| unsafe { ffi::sqlite3_db_status(db.handle(), which, &mut 0, &mut 0, 1) };
+    let take_statistics = || [ffi::SQLITE_DBSTATUS_CACHE_HIT, ffi::SQLITE_DBSTATUS_CACHE_MISS].map(reset);
+    db.run("BEGIN IMMEDIATE; UPDATE u SET n = 1");
+    take_statistics();
+    db.query_row("SELECT data FROM files WHERE id = 1", [], |_| Ok(())).unwrap();
+    take_statistics();
+    let mut seen = [0];
+    db.blob_open("main", "files", "data", 2, false).unwrap().read_at_exact(&mut seen, 0).unwrap();
+    assert_eq!(&seen, b"b");
+    other.run("UPDATE files SET data = (SELECT n FROM u) WHERE id = 2");
+    assert!(db.execute_batch("COMMIT").is_err_and(|error| is_busy(&error)));
+}
