@@ -14,6 +14,8 @@ use crate::{ffi, sql};
 
 /// Makes SQLite call `xFetch`, which can fail, for each page that a query reads from its cache.
 pub const CHECK_EVERY_READ: &str = "mmap_size = 1";
+const FORBID_WRITES: &str = "query_only = 1";
+const ALLOW_WRITES: &str = "query_only = 0";
 
 const ABANDONED: &str =
     "a transaction that had failed was left open, and has now been rolled back; this statement has not run";
@@ -182,9 +184,16 @@ impl Abort {
             pragmas.push(if now.reads { CHECK_EVERY_READ } else { "mmap_size = 0" });
         }
         if was.writes != now.writes {
-            pragmas.push(if now.writes { "query_only = 1" } else { "query_only = 0" });
+            pragmas.push(if now.writes { FORBID_WRITES } else { ALLOW_WRITES });
         }
         pragmas
+    }
+
+    /// SQLite has not taken one of those.
+    pub fn put_back_pragma(&mut self, pragma: &str) {
+        if matches!(pragma, FORBID_WRITES | ALLOW_WRITES) {
+            self.applied.writes = pragma == ALLOW_WRITES;
+        }
     }
 
     /// Says why, if a statement that is starting shows that the application is not going to roll back. The caller

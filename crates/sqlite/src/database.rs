@@ -792,6 +792,11 @@ impl Contents for Database {
         }
         self.host.filter(|_| !pragmas.is_empty()).map(|host| (host, pragmas))
     }
+
+    fn put_back_pragma(&mut self, pragma: &'static str) {
+        self.needs_every_read |= pragma == CHECK_EVERY_READ;
+        self.abort.put_back_pragma(pragma);
+    }
 }
 
 /// Fails an integrity check that is running, which would otherwise call a page damaged that it was only refused.

@@ -28,6 +28,8 @@ pub trait Contents {
     fn take_pragmas(&mut self) -> Option<(Host, Vec<&'static str>)> {
         None
     }
+    /// One of those could not be applied, and is due again.
+    fn put_back_pragma(&mut self, _: &'static str) {}
 }
 
 /// Our subclass of `sqlite3_file`.
@@ -97,10 +99,8 @@ unsafe fn enter<T: Contents>(
                 contents.failed(failure);
             }
         }
-        if let Some((host, pragmas)) = contents.take_pragmas() {
-            drop(contents);
-            pragmas.into_iter().for_each(|pragma| host.set_pragma(pragma));
-        }
+        drop(contents);
+        apply_pragmas(&open.contents);
         code
     })
 }
@@ -129,10 +129,10 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
     }
 }
 
-fn apply_pragmas(cell: &Mutex<Database>) {
-    let due = cell.try_lock().ok().and_then(|mut database| database.take_pragmas());
-    if let Some((host, pragmas)) = due {
-        pragmas.into_iter().for_each(|pragma| host.set_pragma(pragma));
+fn apply_pragmas(cell: &Mutex<impl Contents>) {
+    let Some((host, pragmas)) = cell.try_lock().ok().and_then(|mut it| it.take_pragmas()) else { return };
+    for pragma in pragmas.into_iter().filter(|pragma| !host.set_pragma(pragma)) {
+        cell.try_lock().iter_mut().for_each(|contents| contents.put_back_pragma(pragma));
     }
 }
 

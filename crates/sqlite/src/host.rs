@@ -227,14 +227,18 @@ impl Host {
 
     /// Applies a pragma to this file's database, of the kind that acts as it is prepared. The file must not be
     /// in use, since this comes back to it.
-    pub fn set_pragma(&self, pragma: &str) {
+    ///
+    /// False if it is worth trying again: after `sqlite3_interrupt`, SQLite prepares nothing while a statement is running.
+    pub fn set_pragma(&self, pragma: &str) -> bool {
+        let (statement, code) = self.prepare_pragma(pragma);
         // SAFETY: the statement is ours alone, and SQLite takes a null one.
-        unsafe { self.api.finalize(self.prepare_pragma(pragma)) };
+        unsafe { self.api.finalize(statement) };
+        code != ffi::INTERRUPT
     }
 
     /// Runs a pragma in the same way. An error shows again in the connection's next read.
     pub fn run_pragma(&self, pragma: &str) {
-        let statement = self.prepare_pragma(pragma);
+        let (statement, _) = self.prepare_pragma(pragma);
         // SAFETY: the statement is ours alone, and SQLite takes a null one.
         unsafe {
             self.api.step(statement);
@@ -242,17 +246,17 @@ impl Host {
         }
     }
 
-    fn prepare_pragma(&self, pragma: &str) -> *mut ffi::Stmt {
-        let mut statement = null_mut();
+    fn prepare_pragma(&self, pragma: &str) -> (*mut ffi::Stmt, c_int) {
+        let (mut statement, mut code) = (null_mut(), ffi::OK);
         if let Some(schema) = self.schemas().find(Schema::is_this_file) {
             let sql = format!("PRAGMA \"{}\".{pragma}", schema.name.to_string_lossy().replace('"', "\"\""));
             let length = sql.len() as c_int;
             // SAFETY: the connection is open.
-            unsafe {
+            code = unsafe {
                 self.api.prepare_v2(self.db(), sql.as_ptr().cast(), length, &mut statement, null_mut())
             };
         }
-        statement
+        (statement, code)
     }
 
     /// Sees to it that `PRAGMA locking_mode=EXCLUSIVE` is refused from now on. False if that can't be done.

@@ -3,9 +3,9 @@
 use std::ptr::null_mut;
 
 use pagefold_tests::{Sql, is_busy};
-use rusqlite::{Connection, ffi};
+use rusqlite::{Connection, ErrorCode, ffi};
 
-use crate::row_hazards::{COUNTERS, two_writers};
+use crate::row_hazards::{COUNTERS, line_for_ids, two_writers};
 
 /// Has `db` write, step to a query's first row, call `between`, and read the rest. Then `other` changes row 2 of `t`.
 fn assert_depends_on_second_row(sql: &str, between: impl Fn(&Connection)) {
@@ -67,4 +67,16 @@ fn a_blob_is_validated_though_the_application_resets_the_statistics_of_the_cache
     assert_eq!(&seen, b"b");
     other.run("UPDATE files SET data = (SELECT n FROM u) WHERE id = 2");
     assert!(db.execute_batch("COMMIT").is_err_and(|error| is_busy(&error)));
+}
+
+#[test]
+fn a_connection_can_write_again_after_an_insert_has_been_interrupted() {
+    let (_pagefold, first, mut second) = line_for_ids("60s");
+    let handle = second.get_interrupt_handle();
+    second.update_hook(Some(move |_, _: &str, _: &str, _| handle.interrupt())).unwrap();
+    let outcome = second.execute_batch("BEGIN IMMEDIATE; INSERT INTO t(n) VALUES (0), (0)");
+    assert_eq!(outcome.unwrap_err().sqlite_error_code(), Some(ErrorCode::OperationInterrupted));
+    second.update_hook(None::<fn(_, &str, &str, _)>).unwrap();
+    first.run("COMMIT");
+    second.run("UPDATE t SET n = 1 WHERE id = 1");
 }
