@@ -681,8 +681,22 @@ impl Database {
                 self.abort.defer(error);
                 Ok(())
             }
-            result => result.map_err(|error| Failure::of(&error, During::Write)),
+            Err(error) => Err(Failure::of(&error, During::Write)),
+            Ok(()) => self.check_playback(),
         }
+    }
+
+    /// Fails a `ROLLBACK TO` that leaves outdated pages in SQLite's cache. This may be the last chance to say busy: if the
+    /// cache can't be emptied, the next write is stopped by `query_only`, whose error no application retries.
+    fn check_playback(&mut self) -> Result<(), Failure> {
+        let is_playback = |host: Host| host.running().any(Statement::rolls_back_to_savepoint);
+        if !self.connection.has_inconsistent_cache() || !self.host.is_some_and(is_playback) {
+            return Ok(());
+        }
+        self.connection.check_readable().map_err(|error| {
+            self.abort.seal(error.clone(), true);
+            Failure::of(&error, During::Nested)
+        })
     }
 }
 

@@ -431,6 +431,12 @@ impl<'a> Statement<'a> {
         self.verb().is_some_and(|verb| sql::is_any(verb, &["rollback"]))
     }
 
+    /// Whether it is `ROLLBACK TO`.
+    pub fn rolls_back_to_savepoint(self) -> bool {
+        let mut tokens = sql::tokens(self.sql().unwrap_or_default());
+        self.rolls_back() && tokens.any(|token| sql::is_any(token, &["to"]))
+    }
+
     /// Its first word.
     pub fn verb(self) -> Option<&'a [u8]> {
         sql::tokens(self.sql()?).next()
