@@ -220,6 +220,18 @@ fn a_loose_id_is_not_saved_once_another_has_picked_it() {
 }
 
 #[test]
+fn a_loose_id_is_not_saved_once_the_holder_of_another_ticket_has_gone_on_to_pick_it() {
+    let (pagefold, db, mut other) = two_writers(SEQUENCE);
+    pagefold.command(&["set", "db", "ids", "loose"]);
+    other.run("BEGIN IMMEDIATE; INSERT INTO t VALUES (NULL)");
+    db.run("BEGIN IMMEDIATE; INSERT INTO t VALUES (NULL)");
+    other.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
+    other.run("INSERT INTO t VALUES (NULL); COMMIT; DELETE FROM t WHERE id > 5");
+    assert_eq!(db.last_insert_rowid(), other.last_insert_rowid());
+    assert_loses(&db);
+}
+
+#[test]
 fn a_loose_id_is_not_saved_under_the_next_owner() {
     let (mut pagefold, db, _) = two_writers(SEQUENCE);
     pagefold.command(&["set", "db", "ids", "loose"]);

@@ -85,7 +85,7 @@ impl LooseIds {
         open.is_some_and(|open| open.floor == ticket.floor)
     }
 
-    /// Closes a ticket that has committed, and has left its table with this floor, if that could be read.
+    /// Closes a ticket that has committed, and has left its table with this floor, if all ids up to that are accounted for.
     pub fn redeem(&mut self, counter: &Counter, ticket: &Ticket, floor: Option<i64>) {
         let Some(table) = self.table_mut(counter) else { return };
         table.open.remove(&last_id(ticket));

@@ -349,7 +349,9 @@ impl Ledger {
         self.reservations.release(rows.writer);
         for floor in &floors {
             if let Floor::Loose(counter, ticket) = floor {
-                self.loose_ids.redeem(counter, ticket, self.floor(counter, past).ok());
+                // Pages don't say which ids they hold. Any beyond the ticket's are left for `observe` to find.
+                let floor = self.floor(counter, past).ok().filter(|_| !changes.is_empty());
+                self.loose_ids.redeem(counter, ticket, floor);
             }
         }
         self.loose_ids.note_changes(&changes);
