@@ -41,8 +41,9 @@ fn a_query_depends_on_the_row_that_a_new_last_insert_rowid_leads_it_to() {
 #[test]
 #[allow(unsafe_code)]
 fn a_query_depends_on_the_row_that_its_cleared_values_lead_it_to() {
+    // It takes as many steps to row 2, with NULL, as to row 1 with an integer.
     const QUERY: &str =
-        "SELECT n FROM two CROSS JOIN t WHERE t.id = 1 + (typeof(CASE WHEN two.id THEN ?1 END) = 'null')";
+        "SELECT n FROM two CROSS JOIN t WHERE t.id = (10 - length(typeof(CASE WHEN two.id THEN ?1 END))) / 3";
     // SAFETY: the connection is open, and the query is the last statement that it has prepared.
     assert_depends_on_second_row(QUERY, |db| unsafe {
         ffi::sqlite3_clear_bindings(ffi::sqlite3_next_stmt(db.handle(), null_mut()));
