@@ -39,7 +39,10 @@ impl Rerun {
         self.began = host.filter(|host| host.autocommit()).and_then(|host| {
             let statement = host.only_running()?.id();
             Some(match self.next.take() {
-                Some(last) if last.statement == statement => {
+                // A rerun may fail before it has a snapshot. The connection may have done anything since.
+                Some(last)
+                    if last.statement == statement && host.counters().is_no_later_than(last.counters) =>
+                {
                     host.restore_counters(last.counters);
                     Run { reruns: last.reruns + 1, ..last }
                 }

@@ -1,8 +1,11 @@
 //! What an application may do to a statement after its dry run, without starting another.
 
 use std::ptr::null_mut;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use pagefold_tests::{Sql, is_busy};
+use rusqlite::hooks::{AuthContext, Authorization};
 use rusqlite::{Connection, ErrorCode, ffi};
 
 use crate::row_hazards::{COUNTERS, line_for_ids, two_writers};
@@ -80,4 +83,32 @@ fn a_connection_can_write_again_after_an_insert_has_been_interrupted() {
     second.update_hook(None::<fn(_, &str, &str, _)>).unwrap();
     first.run("COMMIT");
     second.run("UPDATE t SET n = 1 WHERE id = 1");
+}
+
+#[test]
+fn a_rerun_that_never_came_about_does_not_put_old_counters_back_later() {
+    const ADD: &str = "UPDATE t SET n = n + 1 WHERE id = 1";
+    let (_pagefold, mut db, other) = two_writers(COUNTERS);
+    let [has_conflicted, refuses] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
+    let [in_hook, in_authorizer] = [(); 2].map(|()| refuses.clone());
+    let conflict_once = move |_, _: &str, _: &str, _| {
+        if !has_conflicted.swap(true, Relaxed) {
+            other.run(ADD);
+            in_hook.store(true, Relaxed);
+        }
+    };
+    // This stops the rerun before it has a snapshot, as a wait for its turn may.
+    let authorize = move |_: AuthContext<'_>| match in_authorizer.load(Relaxed) {
+        true => Authorization::Deny,
+        false => Authorization::Allow,
+    };
+    db.update_hook(Some(conflict_once)).unwrap();
+    db.authorizer(Some(authorize)).unwrap();
+    let mut add = db.prepare(ADD).unwrap();
+    assert!(add.execute([]).is_err());
+    refuses.store(false, Relaxed);
+    db.run("BEGIN; INSERT INTO u VALUES (70, 0); COMMIT");
+    let before = db.total_changes();
+    add.execute([]).unwrap();
+    assert_eq!((db.last_insert_rowid(), db.total_changes()), (70, before + 1));
 }

@@ -62,6 +62,11 @@ impl Counters {
         self.last_insert_rowid
     }
 
+    /// Whether no row has been changed since the others were taken or put back. A rollback sets only `changes`.
+    pub fn is_no_later_than(self, other: Self) -> bool {
+        (self.last_insert_rowid, self.changes[1]) == (other.last_insert_rowid, other.changes[1])
+    }
+
     /// Puts them back. The caller must hold the connection's mutex.
     pub unsafe fn restore(self, api: Api, db: *mut ffi::Db) {
         // SAFETY: all connections of one SQLite have one layout, and the place has been proved.
