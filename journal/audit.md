@@ -13,10 +13,10 @@ and no hole was found in the six rules. The faults were all around them:
 | A commit lost 12,288 of its 15,000 updates, and succeeded. | The process had forked inside it, and the child merely exited. Its rollback wrote the old pages into the temporary file that it shared with its parent. The test of `fork` was too small to spill. | A child writes neither to that file nor to the journal. |
 | Replacing a 1.5 MB value 100 times beside one small writer took the file from 369 pages to 6,246,584. At that rate SQLite's limit was 16,000 commits away. | The owner can't renumber staged pages, so they stayed behind the padding, and the padding grew with the size of commits. | 2,070 pages. The client moves them into holes (`client/relocate.rs`). |
 | With reserved bytes, 122 pages of rows were in a file of 184,429 after four seconds. | Such pages are not renumbered either. | Their writers get exact views, and so take no turns and conflict more. |
-| A copy into a temporary table failed busy, and 992 of its 2,000 rows stayed. | A connection that was stranded by an open cursor could not read on, and SQLite undoes half a statement only for an I/O error. | That one case is an I/O error. |
-| A statement with a bound value of 200 MB took 9.2 s and 400 MB more. | Foresight had SQLite print the value before it looked at its length. | 0.18 s. |
+| A copy into a temporary table failed busy, and 992 of its 2,000 rows stayed. | A connection that was left in its post-commit state by an open cursor could not read on, and SQLite undoes half a statement only for an I/O error. | That one case is an I/O error. |
+| A statement with a bound value of 200 MB took 9.2 s and 400 MB more. | Statement prefetch had SQLite print the value before it looked at its length. | 0.18 s. |
 | `import` accepted the name `../x`, which SQLite can't open. | | Refused. |
-| One test failed whenever it got the port of the test before it. | A process keeps its habits for each URL. | No test gets such a port. |
+| One test failed whenever it got the port of the test before it. | A process keeps its predictions for each URL. | No test gets such a port. |
 
 For the growth we also considered refusing such a commit once, so that its retry would run alone in an exact view. That is
 shorter, but a large transaction must commit on its first try. It is what we do for a root, which nobody can move: creating and
@@ -72,15 +72,15 @@ The rounds of the fault check had found none of these. Each was found by reading
 | A reset connection ended a live reader's snapshot, 2 times of 2. | Pins were dropped with the socket. | They run their time (f005b6a). 0 of 2. |
 | A reader with `staleness=` missed its own process's commit. | It had another token, and so another cache. | Fixed in 951b431. |
 | With a window of 10 s, a time 100 s old was opened after an idle spell and a restart. | The window ran from the time in the last manifest. | Changed in c2e4bf6; promises.md states what remains. Not tried again. |
-| Not reproduced: a takeover could overwrite the end of the log. | It trusted a plain read, and a paused etcd member is known to give a stale one (etcd's issue 20418). | Reads have a floor on their revision (86b7b44). |
+| Not reproduced: a takeover could overwrite the end of the log. | It trusted a plain read, and a paused etcd member is known to give a stale one (etcd's issue 20418). | Reads have a lower bound on their revision (86b7b44). |
 | After a restart of everything, four commits were called unknown after 7 to 11 s, and not the promised 60. Sixteen other transactions got a final error. Seen in the record of seed 70202. | By reading: a server that lost a race for a database said "not the owner", and a client that was asking for the way took that as final. | Fixed in 633e784, and the check now flags it. Not seen in the 19 rounds of the last check. |
 
 The first took three tries to show. With Ceph's gateway paused it did not appear in 21 runs; it took a pack store that held
 one read. The recorded check still can't reach it, since the two transactions need one snapshot and its databases are never
 that quiet. `pages_staged_for_one_attempt_never_end_up_in_another` guards it.
 
-Nothing was found in the six rules of validation, in the lease and its resignation, in deeds, in resolving a lost answer,
-in sealing a time, or in the sweep.
+Nothing was found in the six rules of validation, in the lease and its resignation, in ownership records, in resolving a lost answer,
+in closing a time, or in the sweep.
 
 ### Where the checks were wrong
 
@@ -128,7 +128,7 @@ constant, and kept them in another 366 faults and 6,240,057 transactions.
 Nothing was found in the newest code for these reasons:
 
 - **Merged reads of etcd** stay linearizable. A read leaves the waiting list before it is sent, also when its first caller has gone.
-- **Giving a restarted server its databases back** only picks a candidate. The deed and the lease still decide.
+- **Giving a restarted server its databases back** only picks a candidate. The ownership record and the lease still decide.
 - **Sending a writer fewer changes** can't leave a stale page. Changes name the version that they start from, and a cache that is behind it is dropped.
 - **A commit that overload holds back** still meets the list of barred ids when it goes on.
 
@@ -173,11 +173,11 @@ server, so its refusals were not recorded under faults; they rest on `tests/test
 | --- | --- |
 | 0698006, no test gets the ports of the one before | Yes. Only the choice of ports differs. |
 | c2e4bf6, a clock that jumps forward | Stricter, with four cases for two and a bound on space, but for one thing that changed on purpose: commits stamped by the wrong clock now expire only once somebody vouches for the time. |
-| c2e4bf6, a clock that is wrong for long | Yes. The old case is the first of three, now with a witness. |
+| c2e4bf6, a clock that is wrong for long | Yes. The old case is the first of three, now with a trusted clock. |
 | ce9509a, a lost pack | Stricter. |
 | 04aba97 and 68f08f2, etcd's conformance starts over | Slightly weaker. A wrong answer still fails at once, but up to three false timeouts or "gone silent" pass. |
 | 637b8ba, partitions that don't leak | Stricter. |
 | 951b431, staleness | Yes. A writer in the same process is now always seen, so the stale cases need another. |
-| 0e5200f, a stranded read's error | Yes. It names one extended code, as before. |
+| 0e5200f, a post-commit read's error | Yes. It names one extended code, as before. |
 | fadc00f, the fuzzer | Stricter, by one kind of request. |
 | 0455b2c, `tcl_differences.txt` | Weaker. Five files about the shared cache are excused whole, where one had four tests named and the others none. |

@@ -78,7 +78,7 @@ The pack store has no conditional write, so there are two devices, each a put fo
 ## Holds
 
 `gc` vouches for the server's clock with the operator's, which counts once a jump is a window old. With a window of one second, that ended a
-hold of a year. Now nobody can vouch under a hold. We first meant to go by the server's witness alone. But on a single machine that
+hold of a year. Now nobody can vouch under a hold. We first meant to go by the server's trusted clock alone. But on a single machine that
 lags by all the time for which it was ever down, so a hold until tomorrow could have lasted for months.
 
 A new cluster begins its count at whatever its clock says, so on a wrong clock a hold ended as it was recovered. Now a single machine that

@@ -28,8 +28,8 @@ So patching each signal was not enough. We wanted checks that would have caught 
 Only the third was built. It runs whenever the list is about to be used, so before a move of the snapshot as well as before the commit.
 
 Our first version compared only the trees that the list names, and took any other written page for a lost change. That refused about
-one attempt in a hundred in rounds of the replay with loose ids: showing SQLite a ticket rewrites the page of `sqlite_sequence`, and taking
-it back leaves the same rows in other bytes. Now every tree that was opened for writing is compared. A wrong name there can only add work.
+one attempt in a hundred in rounds of the replay with loose ids: showing SQLite a rowid allocation rewrites the page of `sqlite_sequence`, and
+taking it back leaves the same rows in other bytes. Now every tree that was opened for writing is compared. A wrong name there can only add work.
 
 The check found one bug that nobody knew of, once in 30,000 attempts. SQLite can give a long index entry the overflow page of the one that it
 replaces. The two cells are then the same bytes, and the list had an update of a key that did not exist.
@@ -53,35 +53,35 @@ another page. If two places then fit the playback, we don't choose.
 
 This also closed the open case of promise 3. A playback of pages from an older snapshot always comes through the file, even when it goes
 into the cache too. We can't fail that write, since it looks just like a rollback of the whole transaction, which must succeed. So the
-transaction is sealed at that moment instead.
+transaction is poisoned at that moment instead.
 
 ## The cache
 
-A fence used to be believed if the caches' memory was no more than at the start. It was even skipped then. That figure covers all of a
+A cache flush used to be believed if the caches' memory was no more than at the start. It was even skipped then. That figure covers all of a
 connection's files, so another that shrank could hide a dirty page of ours. Now SQLite is always asked to empty its cache, we know of no
 reason why it would not, and the figure must be equal. If all of that is fooled, the page gives itself away when it is written, since
-SQLite has not read it since the fence.
+SQLite has not read it since the cache flush.
 
 ## A mark in the cache
 
-To make SQLite pick a ticket's id in a table without `AUTOINCREMENT`, we show it an empty row below that id for one statement. With
+To make SQLite pick a rowid allocation's id in a table without `AUTOINCREMENT`, we show it an empty row below that id for one statement. With
 `RETURNING` that statement can be left open, and the next one then met the row in SQLite's cache, where the file can't stop a write.
 
-Never marking such a statement would make `INSERT … RETURNING` take a whole round trip and log write for each row, which is what tickets
-are there to avoid. So it is marked only once it has been seen to end before the next begins, and `query_only` is set for as long as the mark
-is in the cache. That left the driver that takes one row and resets: SQLite tells of a reset beforehand, while the cursors still hold their
-pages. We tried on paper to lift `query_only` then, which leaves a hole, and to keep it, which fails an innocent blob. So in that one case the
-callback does the reset itself, and then removes the mark.
+Never marking such a statement would make `INSERT … RETURNING` take a whole round trip and log write for each row, which is what rowid
+allocations are there to avoid. So it is marked only once it has been seen to end before the next begins, and `query_only` is set for as long as
+the mark is in the cache. That left the driver that takes one row and resets: SQLite tells of a reset beforehand, while the cursors still hold
+their pages. We tried on paper to lift `query_only` then, which leaves a hole, and to keep it, which fails an innocent blob. So in that one case
+the callback does the reset itself, and then removes the mark.
 
 ## `RETURNING` beside another statement
 
-A guarantee covers what one statement will read. A second statement used to break it, and both were lost, though the first had given its id.
+A predicate lock covers what one statement will read. A second statement used to break it, and both were lost, though the first had given its id.
 
 | option | what came of it |
 | --- | --- |
-| Always take the whole database. | About 100 such inserts a second with 1 ms on every link (study), where guarantees give thousands. |
+| Always take the whole database. | About 100 such inserts a second with 1 ms on every link (study), where predicate locks give thousands. |
 | Commit at the first row. | A commit hook, a deferred key or a later `BEGIN` can still undo the statement. And nothing can stop a row if that commit fails. |
-| Turn the guarantee into the whole database when the second statement comes. | The snapshot can't move under an open cursor, so this fails whenever anyone has committed, which is when guarantees are used. |
+| Turn the predicate lock into the whole database when the second statement comes. | The snapshot can't move under an open cursor, so this fails whenever anyone has committed, which is when predicate locks are used. |
 | **Refuse the second statement its pages.** | Chosen. It fails alone, once, and the process then takes the whole database for the first. |
 
 We had also guessed a statement's size from a list of functions that inflate. `x || x || …` was not on it. It is now a list of those that don't.
@@ -89,8 +89,8 @@ We had also guessed a statement's size from a list of functions that inflate. `x
 ## Showing it
 
 `false_hints_cost_attempts_and_never_an_answer` plays the replay of rows while each transaction has one kind of hint wrong in a quarter of
-its uses. Changes are also dropped from the list, as a mistake in the comparison of pages would do, except under a guarantee, where the row has
-already been given and such a mistake can only be reported. Its first run showed that a mark could still be met if two events in a row were lost,
-which is why `query_only` is set with the mark and not when the next statement is heard.
+its uses. Changes are also dropped from the list, as a mistake in the comparison of pages would do, except under a predicate lock, where the row
+has already been given and such a mistake can only be reported. Its first run showed that a mark could still be met if two events in a row were
+lost, which is why `query_only` is set with the mark and not when the next statement is heard.
 
 One kind at a time is a real limit. If a cursor's pages stay in the cache and the figure for memory lies as well, nothing at the file can tell.

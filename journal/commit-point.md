@@ -55,7 +55,7 @@ at 0 and at 16. The machine was overloaded, so only the errors mean much.
 | It has no result columns, and has SQL text. | `RETURNING` has handed out its rows already. A blob commits on closing, where no loop runs. |
 | No other database of the connection is being written. | A local file in WAL mode or without a journal would get the change twice. |
 | `last_insert_rowid()`, `changes()` and `total_changes()` are put back. | `INSERT INTO child VALUES (last_insert_rowid())` would store the failed run's own rowid. [failed-operations.md](failed-operations.md) says how the other two are. |
-| At most 16 times, and within the busy handler's patience. | The application would see `SQLITE_SCHEMA`. SQLite stops at 50, but Debian's build at 25. |
+| At most 16 times, and within the busy handler's timeout. | The application would see `SQLITE_SCHEMA`. SQLite stops at 50, but Debian's build at 25. |
 
 Triggers, `AUTOINCREMENT` and FTS5 live in the database and roll back with it; tests confirm that. The
 application's own functions and hooks run again, as they do in any retry.

@@ -63,15 +63,15 @@ as a failed read, so the cure belongs to the dry run, and not to the cookie.
 
 The obvious cure is to have SQLite roll back at the lost `COMMIT`, which any extended busy code does. But then Python's
 second `commit()` finds no transaction and reports success, a second `RELEASE` does too, and every careful program's
-`ROLLBACK` is an error. So it stays open, and is **sealed** (`abort.rs`). SQLite needs no call to the file for a page
-that it has cached and journaled, so two of its own settings do the sealing: `query_only` stops writes, and `mmap_size`
+`ROLLBACK` is an error. So it stays open, and is **poisoned** (`abort.rs`). SQLite needs no call to the file for a page
+that it has cached and journaled, so two of its own settings do the poisoning: `query_only` stops writes, and `mmap_size`
 makes it call `xFetch` for every page that a query reads. Both are undone at the rollback.
 
 If the application starts another statement instead of rolling back, the trace callback rolls back for it and fails that
 one statement. The code matters. A program may answer a busy `COMMIT` by inserting more and committing later, as it
 can on a local file. If that insert were merely busy, it would retry it, and the second half of its transaction would be
 saved. So the code is one after which SQLite is documented to roll back: `SQLITE_INTERRUPT`, or after an outage perhaps an
-I/O error. An application that has its own trace callback stays sealed until it rolls back.
+I/O error. An application that has its own trace callback stays poisoned until it rolls back.
 
 At first only the file failed that statement. But a query of a virtual table comes to the file from inside the module, where
 the code had to be a busy one. Now the statement is always interrupted, before any module has run. The file still fails it
@@ -93,7 +93,7 @@ statement was busy or, if it was resetting a statement with `RETURNING`, nothing
 | **Never fail that read.** | Done for a reset with the application's own callback. It waits without limit, even for a repair. We would rather have refused the combination before its first row, but a write whose pages are all cached makes no call to the file. |
 | Give an I/O error or `SQLITE_INTERRUPT`, which are known to roll back. | They roll back in the module's own statement already. In the middle of a write, R-tree swallows that, which is the bug that this page began with. |
 | Write another code into the statement's memory. | It needs one more of SQLite's private fields. |
-| **Give `SQLITE_ABORT_ROLLBACK`.** | Done if the application has its own trace callback. SQLite documents it as "the transaction was rolled back", so nobody retries one statement on it, and yet it rolls nothing back by itself. It is true at the end of a write, and in the middle it leaves the transaction sealed. SQLite often passes on only `SQLITE_ABORT`. |
+| **Give `SQLITE_ABORT_ROLLBACK`.** | Done if the application has its own trace callback. SQLite documents it as "the transaction was rolled back", so nobody retries one statement on it, and yet it rolls nothing back by itself. It is true at the end of a write, and in the middle it leaves the transaction poisoned. SQLite often passes on only `SQLITE_ABORT`. |
 
 The last row holds for every release and module, since any module may read in `xRelease`. Its price is that an application with its own callback
 gets that code, and not a busy one, whenever an outage hits a virtual table inside a write of an open transaction.
@@ -102,7 +102,7 @@ The tests for this found two more losses. A reset waited out an outage but not a
 tells of no second start when it prepares a statement again, so such a write was taken for one that the callback doesn't hear.
 
 `PRAGMA integrity_check` swallows a failed read too, and reports the page as damage. It waits as `sqlite3_serialize` does, and is
-interrupted if the read fails all the same. Sealing would come too late, since the complaint is its very next row.
+interrupted if the read fails all the same. Poisoning would come too late, since the complaint is its very next row.
 
 A round of the fault check then saw that pragma answer "ok", and end its transaction. As it is prepared it connects each module,
 whose statements run alone, and so got an I/O error that rolled back. The schema was stale too, so SQLite prepared the pragma
@@ -115,7 +115,7 @@ the check could be given a writer's padded view, and said that pages were never 
 `RETURNING` has given its first row before the file hears anything of a commit, and nothing can veto a row. So a conflict
 has to be impossible by then. Such a statement, a blob opened for writing outside a transaction, and a backup therefore
 have the database to themselves, as they would have a local file. A thread keeps that turn while the process lives.
-Turns of under 100 ms no longer count against the allowance for being alone, or a steady stream of them would have
+Turns of under 100 ms no longer count against the budget for being alone, or a steady stream of them would have
 used it up in five minutes. If the owner fails meanwhile and the commit loses all the same, the next use fails.
 
 ## Counting a statement once
@@ -159,9 +159,9 @@ The first cure passed its own tests and the reproductions, and these still found
 | --- | --- | --- |
 | An R-tree with an auxiliary column lost writes for the rest of the connection's life. | It reads `sqlite_stat1` while the application's statement is being prepared, so its statement runs alone and has a text. It then overwrites the error, and keeps null statements. | A statement that names its database in single quotes, as modules do, counts as one whose errors may be hidden. |
 | After a lost `COMMIT` that had changed the schema, the next statement was rolled back for, and succeeded. | SQLite forgets an interruption when it prepares a statement again. | The file fails the statement too. |
-| Half of an FTS statement could be read after an overloaded server refused a page. | A busy error undoes nothing. | A writer is sealed after any busy read. |
-| Writes succeeded and were never saved after a `RELEASE` whose outcome was unknown. | SQLite rolls back, and then turns autocommit off again. | That empty transaction is ended like a sealed one. Without the trace callback, an I/O error at its first lock ends it. |
-| `sqlite3_serialize` returned garbage, from beyond the end of SQLite's own pages. | It takes the page size before it reads anything, and a database is opened without reading its header. No fault is needed, but Python calls it twice, which hid this until the first call failed. | That call fails, and the next one works. It also fails in a sealed transaction, and waits out an overload. |
+| Half of an FTS statement could be read after an overloaded server refused a page. | A busy error undoes nothing. | A writer is poisoned after any busy read. |
+| Writes succeeded and were never saved after a `RELEASE` whose outcome was unknown. | SQLite rolls back, and then turns autocommit off again. | That empty transaction is ended like a poisoned one. Without the trace callback, an I/O error at its first lock ends it. |
+| `sqlite3_serialize` returned garbage, from beyond the end of SQLite's own pages. | It takes the page size before it reads anything, and a database is opened without reading its header. No fault is needed, but Python calls it twice, which hid this until the first call failed. | That call fails, and the next one works. It also fails in a poisoned transaction, and waits out an overload. |
 | Beside an unfinished query, a backup repeated its commit for ever, and a late report was never taken as heard. | Both went by the number of running statements. | A query that waits at a row doesn't count, and a first lock is always the application's own. |
 | Under `--turn-lease 0`, Drizzle, PDO and Python still lost rows through `RETURNING` and blobs. | Nobody could have the database to itself. | Whoever needs it, and has not merely lost, can. |
 

@@ -18,10 +18,10 @@ holder writes both into each renewal.
   waits it out. If renewals are slow, the term grows to four times the second slowest of the last sixteen, or a slow store
   could never grant a lease that was still good when its answer came. A holder that shortens its term obeys the new one before
   it sends it, since the write may land unheard.
-- The **patience** is 400 ms, and is counted only while the watcher's own writes to etcd go through. During an election they
+- The **grace period** is 400 ms, and is counted only while the watcher's own writes to etcd go through. During an election they
   do not, so the holder has nearly all of it left to find the new leader. A server measures how late its own threads run, and
   asks for four times the worst recent delay, up to 2 s. So a starved server is given longer than a healthy one.
-- A **refused connection** is no proof of death, since a firewall can refuse too. But it is good enough to skip the patience,
+- A **refused connection** is no proof of death, since a firewall can refuse too. But it is good enough to skip the grace period,
   on which no promise rests. That is the difference between a killed owner and a paused one.
 
 | option | why not |
@@ -34,7 +34,7 @@ holder writes both into each renewal.
 These were weighed on paper. The price of the short term is 16 small writes a second for each server that is in use, where
 there were 2.5, and that reads now pause during an election in etcd, as writes always did.
 
-Short terms are used only once the upgrade is complete, and a record without terms means 2 s. So servers of the previous release
+Short terms are used only once the upgrade is complete, and a record without durations means 2 s. So servers of the previous release
 never see one, and are waited for as long as they expect. An old extension takes 0.4 s longer to suspect its owner.
 
 ## The cold start: a standby
@@ -48,14 +48,14 @@ never see one, and are waited for as long as they expect. An old extension takes
 
 The log and the manifest are facts, whoever owns the database, so they can be read without a fence. A takeover is now the last
 step of following, and a cold one is the same code with nothing read yet. When the manifest changes, the follower reads the
-short log after it again instead of cutting its tail in two, and keeps its cached pages. After a merge it keeps its tail too.
+short log after it again instead of cutting its memtable in two, and keeps its cached pages. After a merge it keeps its memtable too.
 
 A standby that only copied what the manifest names would lack the newest layer for a moment after each fold, and every read
 that misses the cache needs that layer's root. So the owner announces a layer first, and gives the standby a second to copy it.
 It does not wait if fold is falling behind, or for the packs of a large commit.
 
 A planned move uses the same parts. The old owner appoints the new one as standby, serves until that is warm, lets the writers
-under way finish, and gives up the deed.
+under way finish, and gives up the ownership record.
 
 ## Measured
 
@@ -81,7 +81,7 @@ A kill should have cost the term and a takeover, 0.33 s, and did with a 20 MB da
 process's memory before it closes its sockets, so that a larger server's clients hear of its death later. I did not time that. The
 standby now reads its owner's lease six times in a term, and revokes it unasked if the term has ended and connections are refused.
 It does not do so for mere silence, which would leave a starved server less time than it has now. For the slow move I suspected
-a replay of the whole tail after a merge. That is now avoided, and a standby follows closely just before a move.
+a replay of the whole memtable after a merge. That is now avoided, and a standby follows closely just before a move.
 
 The second round has those changes, and faults that lasted 1 s instead of up to 2 s. Its virtual machine waited ten times as much
 for its host's processors, and it has no run without a fault to hold the bystanders against. In four tries of kills, moves and lost machines their

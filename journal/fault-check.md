@@ -131,7 +131,7 @@ Tests that had been changed were compared with what they replaced:
 | change | as strict? |
 | --- | --- |
 | 02878c6, a snapshot may move under a cursor | Slightly weaker: any move forward passed, counted or not. 7d8c930 replaced it. |
-| 7d8c930, a connection is held to the version that it committed | Stricter on which rows are seen. Weaker in that any read beside a cursor may end busy, stranded or not. The cursor's own rows have never been compared. |
+| 7d8c930, a connection is held to the version that it committed | Stricter on which rows are seen. Weaker in that any read beside a cursor may end busy, after a commit or not. The cursor's own rows have never been compared. |
 | a0513b2, a read that was cut short is a subset | Weaker: a repeated or skipped row passed. 96cfbbd refuses a repeated one. A skipped one can't be seen in sorted rows, so the replay now compares with the first rows of the right answer. |
 | 09df40c, a jump of the clock | It only adds a case, but does not bring back the one that fe68225 changed: small commits and no second clock. That case fails today, at its last assertion alone. The versions expire, but their space is not collected, probably because they are under the share of waste that collection waits for. |
 | 5a806f1, a full disk under a cluster's log | It fails when the fix is taken out. `pagefold serve` shares that fix, and no longer has a test of it. |
@@ -181,7 +181,7 @@ SQLite ended unasked, does not know where its transactions begin. So the record 
 **A module's own tables are not compared.** When a full-text index flushes depends on statements that failed, so its layout may
 rightly differ. Its rows, its ranks and its own integrity check must agree.
 
-**An attempt that does not commit is held to its snapshot exactly, but for a higher id.** A ticket may give it one that counts on
+**An attempt that does not commit is held to its snapshot exactly, but for a higher id.** A rowid allocation may give it one that counts on
 commits still to come. The replay then runs that insert with the id written out, so all that follows from it must still agree.
 The same serves for loose ids, in commits too. A lower id, or a higher one in an exact commit, is a violation as before.
 

@@ -19,26 +19,26 @@ second, on a shared machine) showed two things, and neither was our own code bei
 
 So the work was to do less often, not faster.
 
-## Round trips: foresight
+## Round trips: statement prefetch
 
 SQLite asks for a page only when it has read the parent, so a cold lookup costs a round trip for each level of each
 tree. Prefetch does not help: a short transaction has no course to follow. [hand-over.md](hand-over.md) took its
 misses to be unforeseeable, because the keys aren't known until the application binds them. But by the time that SQLite
 reads, they *are* bound, and `sqlite3_expanded_sql` shows them.
 
-So a process learns, for each statement, which of its values make a key in which tree (`client/foresight`). It tries
+So a process learns, for each statement, which of its values make a key in which tree (`client/statement_prefetch`). It tries
 values against the pages that a transaction really read, and keeps scores. It reads no schema and understands no SQL.
 On a miss it follows every good key as far as its cache reaches, and the owner goes on from there
-(`server/owner/lookup.rs`). The lookups travel with a request that was being made anyway: the snapshot, a claim, or the miss.
+(`server/owner/lookup.rs`). The lookups travel with a request that was being made anyway: the snapshot, a page lock, or the miss.
 
 | round trips, on a 4 MB database that is mostly not cached | before | after |
 | --- | --- | --- |
 | search: a resource and its slots | 2 | 1, or 2 if the day is in another leaf |
 | history: a customer, the index, and *n* bookings | 3 + *n* | 1 |
-| book, from the claim of the slots to the commit | 5 | 3 |
+| book, from the page lock of the slots to the commit | 5 | 3 |
 
 A later statement's leaves are foreseen too, if an earlier one has their keys, and so are the rows that an index leaf
-names. A writer with company is given its turn on all of a statement's leaves or on none, since holding one while
+names. A concurrent writer is given its turn on all of a statement's leaves or on none, since holding one while
 waiting for another would invite a cycle.
 
 What was weighed and not built:
@@ -51,7 +51,7 @@ What was weighed and not built:
 | begin a write without a round trip | Its first reads could be stale. |
 
 **Limits.** There is one guess for each tree, so a statement that looks up two keys in one tree gets one. Keys are
-compared in the default order. Lessons are kept by root page for all of a process's databases, so where schemas differ
+compared in the default order. Key models are kept by root page for all of a process's databases, so where schemas differ
 the scores fall and nothing is foreseen. A transaction teaches nothing if SQLite kept its cache for it. SQLite
 writes out a bound blob at 45 ms for each megabyte, and won't tell its length first: with the first version, storing
 200 MB took 9.2 s instead of 0.2. Now a statement is looked into only after two short transactions in a row, and never
@@ -154,6 +154,6 @@ was within 3%.
   to 3.8.
 - **The run of 4 MB above collapsed, with processors to spare,** and I have not found why. Its busiest database, which has
   only 40 resources, must have taken about 290 commits a second where 540 were offered: one for each write to etcd. It
-  also had the fewest aborts. That fits a mistaken gate, which lasts 60 s ([scheduling.md](scheduling.md)), but I did
+  also had the fewest aborts. That fits a mistaken escalated lock, which lasts 60 s ([scheduling.md](scheduling.md)), but I did
   not see one. It may also be what ailed the other runs of 4 MB that were seconds behind.
 - 10,000 transactions a second for each core would be 100 µs for each, which is about what 2.3 round trips cost alone.

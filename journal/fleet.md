@@ -23,7 +23,7 @@ recovered only when the load ended. Its followers had each been asked for their 
 
 - Every call slower than 100 ms watched for an election by itself, polling three members every 25 ms. So a slow group got 120 more
   calls a second for each call that it was late with. All slow calls of a client now share one survey, which slows down as it lasts.
-- Every application thread that was kept waiting had some server read a deed. A client of etcd now has 16 reads under way at most,
+- Every application thread that was kept waiting had some server read an ownership record. A client of etcd now has 16 reads under way at most,
   and equal ones merge while they wait. Joining a read that is already sent would merge more, but could miss a write made before
   the caller asked.
 
@@ -63,7 +63,7 @@ back, and that the client doesn't suspect, now gets its own again.
 - The busiest database bounds the fleet, with little room at a 2 ms round trip. After a stall its backlog drains slowly.
 - A new owner reads from S3 until its disk fills. For a planned move it could copy the packs first.
 - A small database can fall to a quarter of its capacity under a fixed rate: 335 writes a second in one run of `peak --mb 3.9`,
-  where `hot` does 1,571 on 4 MB. Logging the scheduler showed that windows drift down to 1 or 2 there, because every loss shrinks
-  one and it grows only while it has a line. One backlog that I did log had no gate: a burst of losses had taken the windows to 2.6 and 1.9, with 220 writers in line. A shut window
-  also allows a gate of 60 s, which would fit the worst runs, but I never saw one. Next I would stop shrinking a window where that does
-  not reduce its losses, and start a gate's sentence short, checking both against `fts5`.
+  where `hot` does 1,571 on 4 MB. Logging the scheduler showed that concurrency limits drift down to 1 or 2 there, because every loss shrinks
+  one and it grows only while it has a line. One backlog that I did log had no escalated lock: a burst of losses had taken the concurrency limits to 2.6 and 1.9, with 220 writers
+  in line. A shut concurrency limit also allows an escalated lock of 60 s, which would fit the worst runs, but I never saw one. Next I would stop shrinking a concurrency limit
+  where that does not reduce its losses, and start an escalated lock's duration short, checking both against `fts5`.

@@ -35,10 +35,10 @@ about 40 µs and the sleeper 50 µs more, and the owner's lock is held for about
 | threads that read sockets (32) | mean wait for the owner's lock | commits/s |
 | --- | --- | --- |
 | tokio's shared runtime, 32 workers | 397 µs | 2,876 |
-| 16 lanes, each polling its own sockets | 248 µs | 2,988 |
-| 4 lanes | 55 µs | 3,298 |
-| 4 lanes that never sleep | 57 µs | 3,277 |
-| 10 lanes, and locks that spin for 200 µs first | | 4,478, 4,998 |
+| 16 reactors, each polling its own sockets | 248 µs | 2,988 |
+| 4 reactors | 55 µs | 3,298 |
+| 4 reactors that never sleep | 57 µs | 3,277 |
+| 10 reactors, and locks that spin for 200 µs first | | 4,478, 4,998 |
 | the same, with the feed of changes in flat lists; a polling client; windows steered by overall losses | | 7,108, 8,094 |
 
 The last row changed three things at once. Its client alone is measured below. Appending to the history also moved
@@ -46,7 +46,7 @@ out of the owner's lock, since it took 30 µs for each commit, mostly in cache m
 
 ## A client that polls
 
-A writer with company polls for 200 µs before it sleeps, if it has seen an answer come that fast. That gave 7,108 and
+A concurrent writer polls for 200 µs before it sleeps, if it has seen an answer come that fast. That gave 7,108 and
 8,094 against 6,726 and 5,847 without, for about 2 more cores of client CPU. It switches itself off on a network.
 
 ## Companions

@@ -5,7 +5,7 @@ They take no room in the stores, but every export and backup copies them.
 
 ## The cause
 
-A writer that has company is shown a file that is padded at its end, so SQLite numbers its new pages behind the padding. The
+A concurrent writer is shown a file that is padded at its end, so SQLite numbers its new pages behind the padding. The
 owner renumbers those of a small commit. It cannot alter a staged commit, which is any of more than 896 KB: with pages of
 64 KB, 15 pages are enough. The client moved a staged commit's pages, but only into holes, and only into those beyond as many
 as the padding, which it left to other writers. So the first such commit left the padding behind it as holes, and the second

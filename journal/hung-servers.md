@@ -10,14 +10,14 @@ cut off, or waiting for etcd: that would turn one fault into a cluster of cold s
 | option | why not |
 | --- | --- |
 | run a transaction | fails whenever etcd is down or the server sheds load, and the supervisor has no token |
-| `/healthz` | is optional, and is served by the shared runtime alone, while requests are read by other threads, the lanes |
-| connect to the clients' port | tries only the least busy lane, and so misses one that is stuck |
+| `/healthz` | is optional, and is served by the shared runtime alone, while requests are read by other threads, the reactors |
+| connect to the clients' port | tries only the least busy reactor, and so misses one that is stuck |
 | watch the leases | they also lapse when the server is cut off |
-| **connect to the clients' port, and have every lane take a turn** | chosen |
+| **connect to the clients' port, and have every reactor take a turn** | chosen |
 
 These were weighed on paper. The second half goes over a Unix socket whose name the supervisor makes up, so it needs no token and no
-change to the protocol. The server answers from its shared runtime, after each lane has run an empty task and it has taken the locks by which a request finds its database.
-An overloaded lane still comes round to that task, since it takes only a few requests from each connection at a time.
+change to the protocol. The server answers from its shared runtime, after each reactor has run an empty task and it has taken the locks by which a request finds its
+database. An overloaded reactor still comes round to that task, since it takes only a few requests from each connection at a time.
 
 Only silence counts. A connection that cannot be made says that a firewall is in the way, and `status` reports it without a restart. A
 server that was stopped by a signal is left alone, as whoever stopped it means to resume it; the fault check does, to see what an owner does when it wakes.

@@ -8,38 +8,38 @@ Nearly every framework lets SQLite pick ids, and SQLite picks the highest plus o
 the table's last leaf, and holds it until its commit is durable: 240 commits a second with 1 ms on every link, where PostgreSQL
 makes 14,945 (a study's figures). Validating by rows does not help by itself, since two writers really do pick the same id.
 
-## Tickets
+## Rowid allocations
 
 The owner can't renumber a row at its commit, because the application may have seen the id, and put it in other rows. So the id has
-to be right when SQLite picks it. The owner hands out the next ids as a *ticket*, and holders commit in the order of their tickets.
+to be right when SQLite picks it. The owner hands out the next ids as a *rowid allocation*, and holders commit in the order of their rowid allocations.
 Safety does not rest on that order. A commit says which highest id it took for granted, and is refused if the table has another.
 
-**How SQLite is made to pick the ticket's id.**
+**How SQLite is made to pick the rowid allocation's id.**
 
 | | |
 | --- | --- |
 | Let it pick its own, then rewrite the id in the changes, and call `sqlite3_set_last_insert_rowid`. The study's way. | Wrong as soon as the statement itself uses the id: `RETURNING`, a trigger, an index on it, a `CHECK`. ORMs use the first in every insert. |
 | **Show it a mark for one statement:** a higher value in `sqlite_sequence`, or else an empty row just below the id. | SQLite does everything itself, with the final id. The dry run shows whether the statement would see the mark for any other reason. If so, that kind of transaction waits for all earlier ids instead. |
 
-The mark is taken out again at the statement's end. Pages can be changed like that because they are only a rendering of the list of
+The mark is taken out again at the statement's end. Pages can be changed like that because they are only a materialization of the list of
 changes. It also means that a savepoint, or a read of the transaction's own new row, needs nothing special.
 
 **AUTOINCREMENT without gaps.** The studies allowed gaps there. But its row of `sqlite_sequence` is only another place where the
-highest id is kept, so the same tickets serve. The change to that row is sent as "raise it to at least this", which conflicts with nobody.
+highest id is kept, so the same rowid allocations serve. The change to that row is sent as "raise it to at least this", which conflicts with nobody.
 
-**A ticket that is given back** would make all who are behind it wrong. It goes to the next writer who asks. If
-none comes in 5 ms, the last in line is made to lose, so that its retry takes the vacancy; then four, then sixteen.
+**A rowid allocation that is given back** would make all who are behind it wrong. It goes to the next writer who asks. If
+none comes in 5 ms, the last in line is made to lose, so that its retry takes the released allocation; then four, then sixteen.
 
 ## What held the line up
 
-A line of tickets moves at the pace of its slowest holder, so whatever delays one delays all.
+A line of rowid allocations moves at the pace of its slowest holder, so whatever delays one delays all.
 
-- **Not knowing how many ids a transaction takes.** The next ticket can't be given until that is known. At first a process had to see
-  the same count three times, and until then took a ticket with no limit. With 200 new processes that is 600 transactions one at a time,
+- **Not knowing how many ids a transaction takes.** The next rowid allocation can't be given until that is known. At first a process had to see
+  the same count three times, and until then took a rowid allocation with no limit. With 200 new processes that is 600 transactions one at a time,
   and a short run saw little else: `slow` made 441 to 906 commits a second. Now the first guess is what the first statement takes. A
   wrong guess costs one attempt in each process.
-- **Tickets that are not used.** With a page missing, a dry run guesses that an upsert inserts. Most don't, and each left a vacancy. A
-  ticket is now asked for ahead of the pages only for a statement that has always used it.
+- **Rowid allocations that are not used.** With a page missing, a dry run guesses that an upsert inserts. Most don't, and each left a released allocation. A
+  rowid allocation is now asked for ahead of the pages only for a statement that has always used it.
 - **A holder that waits for a lock.** If the lock's holder was itself in line for a busy row, every insert into the table waited too: a
   tenth of payments took 200 ms. A holder with others behind it now waits only for one who is running or saving.
 
@@ -56,9 +56,9 @@ callback can't turn a row into an error. So the owner validates the statement's 
 touch them wait (81e1695). That is the prepare phase of a two-phase commit, for reads. It holds only if the statement goes as rows from
 start to end, so a process first watches it twice with the whole database.
 
-A guarantee is weaker than the whole database in one way. It covers one statement, and the application can add to that statement's
+A predicate lock is weaker than the whole database in one way. It covers one statement, and the application can add to that statement's
 transaction after its row is out. An outside check did so with a blob and with a replaced trace callback, neither of which can be stopped,
-and in one case nothing ever reported the loss. Every failed commit under a guarantee now fails the connection's next use.
+and in one case nothing ever reported the loss. Every failed commit under a predicate lock now fails the connection's next use.
 
 With exact ids, such a statement must also wait until every earlier id is durable, since an earlier holder could die. So those still go one
 at a time, though only in their own table. We see no way round that under promise 8.
@@ -67,19 +67,19 @@ at a time, though only in their own table. We see no way round that under promis
 
 If transactions take varying times between their insert and their commit, each waits for the slowest before it. With a log-normal 20 ms,
 an early build made 78 commits a second with exact ids and 3,775 with loose ones, beside 2,838 with random keys. (The first figure
-includes the fault above with unlimited tickets, and has not been measured since.) If the *number* of ids varies, as with an order's
-items, the next transaction can't have its ticket until this one commits. `pagefold hot` suggests `ids loose` in both cases.
+includes the fault above with unlimited rowid allocations, and has not been measured since.) If the *number* of ids varies, as with an order's
+items, the next transaction can't have its rowid allocation until this one commits. `pagefold hot` suggests `ids loose` in both cases.
 
 ## What is open
 
-**A guarantee is not airtight.** A blob that is written beside a guaranteed statement, or a write after the trace callback has been
-replaced, succeeds and is lost with it, with no fault at all. Only the connection's next use says so. And after a failover, a guaranteed
+**A predicate lock is not airtight.** A blob that is written beside a predicate-locked statement, or a write after the trace callback has been
+replaced, succeeds and is lost with it, with no fault at all. Only the connection's next use says so. And after a failover, a predicate-locked
 statement whose own step reported its conflict has it reported again, as an I/O error. Sparing it that (7fda2bf) lost a row in silence.
 
 **The fault check's checker of ids** knows only those of acknowledged commits. A loose id from a commit of unknown outcome could be
 deleted and given again unnoticed.
 
-**Varying numbers of ids.** Each process has to learn for itself that a transaction's number of ids varies, and learns it by losing. Its tickets then come back, and
-others lose with it. In a three-second run of `scripts/bench-orders django` with 48 new processes and exact ids, 58% of attempts were
+**Varying numbers of ids.** Each process has to learn for itself that a transaction's number of ids varies, and learns it by losing. Its rowid allocations then come
+back, and others lose with it. In a three-second run of `scripts/bench-orders django` with 48 new processes and exact ids, 58% of attempts were
 lost, at 38 commits a second; with loose ids it was 0.2% and 560, on the same crowded machine. The owner sees every shortfall, and could
-give unlimited tickets for that table to all processes from the first one on.
+give unlimited rowid allocations for that table to all processes from the first one on.

@@ -85,7 +85,8 @@ they cause.
 ### What they take from goodput
 
 `hot` with 200 writers at c71b385, on a quiet 32-core machine with Ceph, after `pagefold retention NAME 10s`. Runs alternate, each
-on a new cluster, and count 30 s after 10. "Off" is a build whose `History::start_upkeep` spawns no loops and whose `log_bytes` is 1 TB.
+on a new cluster, and count 30 s after 10. "Off" is a build whose `History::start_maintenance` spawns no loops and whose `log_bytes`
+is 1 TB.
 
 | | off | on |
 | --- | --- | --- |
@@ -102,12 +103,12 @@ they are not all that starts a fold. That is why these runs watch `stored`.
 
 ## Deleting
 
-A pack is deleted when no value in its owner's memory claims its layer, the owner has then confirmed its
-epoch, and neither the home manifest nor a fork's hold lists it. Layers carry their epoch, so a sweep for
+A pack is deleted when no value in its owner's memory references its layer, the owner has then confirmed its
+epoch, and neither the home manifest nor a fork's reference lists it. Layers carry their epoch, so a sweep for
 orphans leaves a successor's alone. The tests fail fold, collection and drop at every store operation in turn.
 
 **A fork could delete a layer under its parent's reader.** The model test once failed with "the pack does not
-exist". Claims stop only an owner's own sweep. When parent and fork had both rewritten a shared layer, the fork
+exist". References stop only an owner's own sweep. When parent and fork had both rewritten a shared layer, the fork
 found it in no manifest and deleted it, while a read that had begun before the parent's merge still wanted it.
 Nothing was lost, but the read failed, and as damage. So did reads on a deposed owner. With the stores delayed
 at random in simulated time, 3 of 400 seeds showed it; with the fix, none of 1,000.
@@ -121,9 +122,9 @@ at random in simulated time, 3 of 400 seeds showed it; with the fix, none of 1,0
 Two leaks were found by killing a real server. `object_store` hides the file of a put that was cut short, and
 it leaves empty folders; a folder of packs is now listed and emptied directly.
 
-Two more were found by reading. A server could die between making a fork and naming it, and the fork's holds then
-kept its parent's packs for good. A put could land after its database's drop. Both now leave a deed, `Unnamed` or
-`Dropped`, which the patrol follows up ten minutes later. A server that is paused for longer than that in the middle of a
+Two more were found by reading. A server could die between making a fork and naming it, and the fork's references then
+kept its parent's packs for good. A put could land after its database's drop. Both now leave an ownership record, `Unnamed` or
+`Dropped`, which the orphan scan follows up ten minutes later. A server that is paused for longer than that in the middle of a
 put, while the database is dropped, can still leave one fold's packs.
 
 ## Thousands of lukewarm databases

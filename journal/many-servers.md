@@ -8,7 +8,7 @@ What one node costs must not grow with the number of nodes. Reading the code wit
 | what | why it would grow | now |
 | --- | --- | --- |
 | Every server reported to the first group | That group would get 1.3 calls a second from each. | A server reports in its *home* group. |
-| A server had databases of every group | It kept a lease and a log writer in each, and its commits shared no writes. | A group's databases go to its *crew*, the servers at home there. |
+| A server had databases of every group | It kept a lease and a log writer in each, and its commits shared no writes. | A group's databases go to its *server pool*, the servers at home there. |
 | Each process looked each name up | That is 1.2 million times three reads, one of them in the first group. With that down, no new name opened. | A name picks a group, which has a copy of its entry, and a server, which remembers the answer for 10 s. |
 | Every starting server wrote the list of groups | It is servers times groups. | It writes only what differs. |
 
@@ -17,11 +17,11 @@ servers or fifteen where it should have ten. Servers that even this out among th
 Both were dropped on paper. With under eight servers for each group, all have the first as home and serve every group.
 
 **Names** stay in one catalog, since creating one must be exclusive however many groups are added. The copy needs no
-transaction across groups, because it only leads to a deed, and the deed says if the database is being dropped.
+transaction across groups, because it only leads to an ownership record, which says if the database is being dropped.
 
 **Moving** a database costs a stall and a cold cache. A server moves one only after three heartbeats on which it used over
-half a core and most of a crew had a third less to do. The half core came from a run on separate machines, where a rule
-that only compared servers made 23 moves in two minutes between servers that were mostly idle.
+half a core and most of a server pool had a third less to do. The half core came from a run on separate machines, where a
+rule that only compared servers made 23 moves in two minutes between servers that were mostly idle.
 
 ## Measured
 
@@ -46,8 +46,8 @@ without the program. The last column ran on 12 of the cores, and with the later 
 | how many servers they went to | 3 | 8 | 30 | 119 |
 | p99 of a write to the others meanwhile | 18 ms | 60 ms | 52 ms | 14 ms |
 
-By the first two columns an idle database takes 26 KB and causes no calls. A group's load follows its crew, so groups
-have to be added along with servers.
+By the first two columns an idle database takes 26 KB and causes no calls. A group's load follows its server pool, so
+groups have to be added along with servers.
 
 In the second column the 399 went out in shares of 14 to 110. They were placed in one instant, and all followed the same
 differences of a few databases. Differences under a sixteenth are now ignored; that column was not run again.
@@ -57,4 +57,4 @@ differences of a few databases. Differences under a sixteenth are now ignored; t
 - The 1,000 were processes on one machine, and nearly idle.
 - A server keeps idle connections to every group that it has looked into. That grows with the groups, not the servers.
 - Nothing evens out idle databases, so a new server gets only new ones, orphans, and those of busy servers.
-- An heir does not fill its caches before it takes over.
+- A successor does not fill its caches before it takes over.

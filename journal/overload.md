@@ -8,9 +8,9 @@ Writes took a second, a busy error two, and no reader was ever refused. One data
 
 ## The design
 
-Transactions under way go first, and new ones wait at a *door*: a lane lets 16 begin between two looks at its sockets,
-and none while too many reads or commits are unanswered. Those who have waited 0.25 s are refused. The door counts and does not
-time the server, so a slow machine alone refuses nobody, and writers that wait for each other are not counted at all.
+Transactions under way go first, and new ones wait in an *admission queue*: a reactor lets 16 begin between two looks at its sockets,
+and none while too many reads or commits are unanswered. Those who have waited 0.25 s are refused. The admission queue counts and does
+not time the server, so a slow machine alone refuses nobody, and writers that wait for each other are not counted at all.
 
 ## Goodput
 
@@ -29,7 +29,7 @@ with the C measured just before it. Runs marked * were not surges, but 5 or 6 s 
 
 | | goodput at 2C, of C | p99 of a busy error |
 | --- | --- | --- |
-| no door | 89%; 105%*, 93%*, 85%* | 1.9 to 2.0 s |
+| no admission queue | 89%; 105%*, 93%*, 85%* | 1.9 to 2.0 s |
 | equal turns for all databases, 0.1 s (e05ec2d) | 52%* | 0.21 s |
 | in order of arrival (f5ae93e) | 68%* | 0.22 s |
 | and a refused connection keeps away for 0.2 s (d3a1367) | 58% (disturbed by other work), 70% | 0.19 s |
@@ -37,20 +37,20 @@ with the C measured just before it. Runs marked * were not surges, but 5 or 6 s 
 | four lines, and no probes while the server is heard (d8fa517) | 87%, 69%, 71% | 0.27 s |
 | **and refusals share one write** (9bff16d) | **78%, 82%** | **0.27 s** |
 
-**The aim of 80% is met only just, and not in every run.** No door at all keeps more, because refusing costs something.
+**The aim of 80% is met only just, and not in every run.** No admission queue at all keeps more, because refusing costs something.
 We pay that for prompt errors and for latency: over a whole run, p99 was 0.33 s for writes and 0.27 s for reads, against 1.8 and 0.9 s.
 In both final runs goodput was back at the offered rate in the first second after the surge. The server's peak memory was 760
-and 781 MB, against 611 and 630 MB after loading, and 805 MB with no door. No run had an I/O error or a wrong answer.
+and 781 MB, against 611 and 630 MB after loading, and 805 MB with no admission queue. No run had an I/O error or a wrong answer.
 
 What I got wrong, as far as profiles and counts show:
 
-- I expected a collapse without a door, and there was none.
+- I expected a collapse without an admission queue, and there was none.
 - Equal turns are fair and slow. They turn Zipf's law into a uniform one, which no cache suits. So only a database or a process with
   over a quarter of the queue is set apart.
 - A connection that keeps away does the same, since pools hand out the busy databases' connections again at once.
-- I took refusals to be free. The lane was the bottleneck, and each refused caller also sent it a probe.
+- I took refusals to be free. The reactor was the bottleneck, and each refused caller also sent it a probe.
 
-`hot` loses nothing: 7,313 and 9,453 commits a second with the door (d8fa517), and 6,250 and 6,166 without, alternating on a busy
+`hot` loses nothing: 7,313 and 9,453 commits a second with the admission queue (d8fa517), and 6,250 and 6,166 without, alternating on a busy
 machine, all with 2.5 to 2.9% aborts. The difference is noise, and not a gain.
 
 ## Neighbours
@@ -69,7 +69,7 @@ reads and writes one row while another is abused. Times are p50 / p99 in ms.
 | 256 write small rows | 4.1 / 14 | 1.8 / 22 | 16 / 53 | 11 / 49 | 12,614, 9,489 |
 
 Large reads and commits of a database with active neighbours go one at a time for every four cores, with rests. The log's
-allowance counts a database's own tail half as much again, so one database can fill two thirds of it and no more. At first that
+allowance counts a database's own memtable half as much again, so one database can fill two thirds of it and no more. At first that
 cut what a lone database could commit without its pack store from 256 MiB to 171, which the test of that outage caught. The
 neighbours' third now comes on top.
 

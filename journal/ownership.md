@@ -63,23 +63,23 @@ Without a move they get no busy error.
 | --- | --- |
 | finish the ordered commits, and go | 4 |
 | first let the writers under way finish, for up to 0.5 s | 5 |
-| instead, have the new owner assume that writers have company | 2 |
+| instead, have the new owner assume that there are several writers | 2 |
 | **both** | **0** |
 
 I had guessed that the losers were writers whose turns were not handed on. Their timing pointed to the first writer to reach the
-new owner, which took itself to be alone and claimed nothing.
+new owner, which took itself to be alone and locked nothing.
 
 ## What went wrong
 
-- **The epoch and the deed are two writes.** A server that pauses between them can wake and raise the epoch above
-  the rightful owner's. So a server reads its deed again after raising the epoch, and serves only if it is still
+- **The epoch and the ownership record are two writes.** A server that pauses between them can wake and raise the epoch above
+  the rightful owner's. So a server reads its ownership record again after raising the epoch, and serves only if it is still
   its own. The rightful owner is merely fenced, and starts again.
-- **A fenced owner with a good deed** has to stop on whichever request finds that out. At first only commits and
+- **A fenced owner with a good ownership record** has to stop on whichever request finds that out. At first only commits and
   page reads stopped it, and `gc` went round for ever. One seed in 10,000 of the [simulation](simulation.md) found it.
 - **A deposed owner called its successor's collection damage**, when a pack that it wanted was gone. It now
   checks its lease before it believes that.
 - **Nobody asks for an idle database**, so nobody took one over, and it was never collected again. Each server now
-  looks at 32 deeds every 10 s. Its first version started at a random key and did not wrap round, so it hardly
+  looks at 32 ownership records every 10 s. Its first version started at a random key and did not wrap round, so it hardly
   ever saw the lowest ids.
 - **A full disk killed the supervisor's tasks.** The logging library reported that it could not write to standard
   error by writing to standard error, which panics. This was found by really filling a disk.

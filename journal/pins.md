@@ -7,20 +7,21 @@ snapshot, while one that ran a query twice a second lost it.
 
 ## The two causes
 
-**Use reset the hold's age.** So that short transactions cost no message, the thread renews only holds that it has seen in
-two rounds. Each statement on a connection with `at=` or `version=` set the hold again, as a new one, so it never came due.
-A writer whose snapshot moved forward at least every 2 seconds had the same fault. A hold now keeps its age until it ends.
+**Use reset the open snapshot's age.** So that short transactions cost no message, the thread renews only open snapshots
+that it has seen in two rounds. Each statement on a connection with `at=` or `version=` registered its snapshot again, as a
+new one, so it never came due. A writer whose snapshot moved forward at least every 2 seconds had the same fault. An open
+snapshot now keeps its age until it ends.
 
 **The pin shared a handle with the writer's turns.** `End` makes the owner drop all that a handle holds, and a staged commit
 drops its pin too. But a cursor can stay open across a `ROLLBACK` or a commit. Its snapshot was then unpinned until the next
 round, and collection could take it in those 2 seconds. We found this by reading every place that releases a pin. The pin
-now has a handle of its own, which is made when the hold first comes due and is never used again. That also keeps a late
+now has a handle of its own, which is made when the snapshot first comes due and is never used again. That also keeps a late
 `End` of one transaction from releasing the next one's pin.
 
 A new message that ends only the turns would have done as well, but only with new servers. Another handle needs no change
 to the protocol.
 
-An export and a long transaction that only reads set their hold once, and were not affected.
+An export and a long transaction that only reads register their snapshot once, and were not affected.
 
 ## Why the tests missed it
 

@@ -21,7 +21,7 @@ There is no window to grow or reset. Each guess counts the pages behind it that 
 eighths as far ahead, up to 1 MB. It is made in the client because only the client knows what it has: after
 one row changes, a warm scan asks for one page.
 
-A prefetched page enters the read set when SQLite reads it, like any other. A writer still claims a leaf that
+A prefetched page enters the read set when SQLite reads it, like any other. A writer still locks a leaf that
 was written in the last second.
 
 ## The figures

@@ -5,9 +5,9 @@
 When an etcd group lost its three disks, its databases were gone. Nearly all of their bytes were still in the pack
 store, but only the manifest in etcd said which packs made up which database. A cold copy of etcd did not help, because
 merges soon delete the packs that it lists. Reading the code for this showed something worse. A server that found a
-name without a deed took it for an unfinished drop, and deleted the packs. So starting an empty group in place of a
-lost one would have destroyed the only copy. A name without a deed now means that the database is lost, and nothing is
-deleted.
+name without an ownership record took it for an unfinished drop, and deleted the packs. So starting an empty group in place of a
+lost one would have destroyed the only copy. A name without an ownership record now means that the database is lost, and nothing
+is deleted.
 
 [docs/recovery.md](../docs/recovery.md) says what users get. This entry says why it is built as it is. The alternatives
 below were weighed by counting requests, and were not built.
@@ -79,7 +79,7 @@ the speed.
 
 To outlast a shortened window, the backup puts the layers that it has underneath the source's. Keeping several whole
 checkpoints would have been less code, but the operator would then have to guess which to recover. The rule looks at the
-source's floor and not at its window, because an attacker can shorten the window, collect, and lengthen it again between
+source's GC horizon and not at its window, because an attacker can shorten the window, collect, and lengthen it again between
 two backups.
 
 ## What went wrong on the way

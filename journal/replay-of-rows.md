@@ -2,17 +2,17 @@
 
 ## The problem
 
-Validation by rows trusts a dry run of each statement's bytecode, a comparison of pages between two fences, and pages
-that the client renders behind SQLite's back. A mistake in any of them loses a write or gives a stale answer, and the
+Validation by rows trusts a dry run of each statement's bytecode, a comparison of pages between two cache flushes, and pages
+that the client materializes behind SQLite's back. A mistake in any of them loses a write or gives a stale answer, and the
 file stays sound. The [serial replay](serial-replay.md) hardly reaches that code: its connections replace a collation and
 call a function of their own, so their statements fall back to pages. And its judge allows no id to differ, though an
-attempt that fails may have had its ids from a ticket.
+attempt that fails may have had its ids from a rowid allocation.
 
 ## What it does
 
 `tests/tests/replay/rows` shares the first replay's pauses, counts and seeds. It has a generator and a judge of its own.
-The server runs with the hidden option `--force-rows` (or `PAGEFOLD_FORCE_ROWS=1`), which treats a lone writer as one that
-has company, and keeps clients from giving up on rows. A round draws a schema, and 2 to 7 connections make 1,000 attempts.
+The server runs with the hidden option `--force-rows` (or `PAGEFOLD_FORCE_ROWS=1`), which treats a lone writer as a concurrent
+one, and keeps clients from giving up on rows. A round draws a schema, and 2 to 7 connections make 1,000 attempts.
 
 - **Schemas** have plain, AUTOINCREMENT and hidden rowids and WITHOUT ROWID, every affinity, NOCASE and RTRIM, generated
   columns, partial, expression and descending indexes, foreign keys with every action, deferred or not, triggers that
@@ -26,14 +26,14 @@ has company, and keeps clients from giving up on rows. A round draws a schema, a
   authorizer, replace a function or a collation of their own, or turn off `cache_spill` or `mmap_size`.
 
 It runs in three ways: one connection at a time with no leases, so that validation meets every collision; free threads
-under the usual locks and tickets; and the same while the server is killed every 4 s and `validation` is switched every
+under the usual locks and rowid allocations; and the same while the server is killed every 4 s and `validation` is switched every
 150 ms. The first two fail unless most commits went as rows.
 
 The judge is the same SQLite, so it has the same plans, and rows are compared in their order. So are extended error codes,
 what the update hook heard, both counts of changes, `last_insert_rowid` and whether a transaction is still open. One version
 in a hundred is compared whole. After a failure every version is, which names the commit that first went wrong.
 
-### How the judge allows for tickets
+### How the judge allows for rowid allocations
 
 Every insert that leaves its id to SQLite has a comment in its text, such as `/*[new_id('t0', false),]*/`. The judge can take
 the comment's marks away, and so *dictate* the ids that the attempt's update hook heard. All else must then be the same. It
@@ -42,7 +42,8 @@ a `COMMIT` that succeeded, even one that changed nothing. For loose ids it also 
 and that no sequence falls between the versions that it compares.
 
 Two other ways were rejected on paper. Raising the judge's sequence can't give a loose id below the highest. A row at the
-ticket's floor is what the client itself uses, so the judge would share its mistakes, and would see that row in indexes too.
+rowid allocation's maximum rowid is what the client itself uses, so the judge would share its mistakes, and would see that row in indexes
+too.
 
 The first draft tried its own ids first, and dictated only after a difference. That was wrong: a lone statement had by then
 committed in the judge's database.
@@ -51,12 +52,12 @@ committed in the judge's database.
 
 | fault | found by | cure |
 | --- | --- | --- |
-| An ordinary statement's writes were lost if the next statement went as rows and moved the snapshot. | 4 of the first 24 rounds, and by others at the same time | The fence before a statement can send the transaction to pages, so that is asked again after it. |
+| An ordinary statement's writes were lost if the next statement went as rows and moved the snapshot. | 4 of the first 24 rounds, and by others at the same time | The cache flush before a statement can send the transaction to pages, so that is asked again after it. |
 | A snapshot moved to a version in which another had taken an id that this transaction had been given and had undone. It then found a stranger's row under its own id. | 2 of those rounds | It loses instead of moving. |
-| **A commit succeeded without some of its writes** if the connection had a temporary table. SQLite has one figure for all of a connection's caches, and the temporary database's shrank by as much as hid a dirty page from the fence. | the first run in which connections had such a table | No fence is trusted while another of the connection's databases is in a transaction. |
+| **A commit succeeded without some of its writes** if the connection had a temporary table. SQLite has one figure for all of a connection's caches, and the temporary database's shrank by as much as hid a dirty page from the cache flush. | the first run in which connections had such a table | No cache flush is trusted while another of the connection's databases is in a transaction. |
 | After the application took the trace callback, `ROLLBACK TO` could bring back pages of an older snapshot. The commit was refused, but reads before it were wrong. | reading | The cache is emptied after every statement of such a transaction, and the first use of a page by a statement that was not heard to start fails it. |
 | A savepoint that was opened inside an application's function was unknown, so rolling back to it dropped the changes from before it. | reading | Such a transaction goes as pages. |
-| An insert failed on a key to its own table, only because a ticket had given it a later id than SQLite would have. It had written nothing, so `COMMIT` succeeded with nothing validated. | 1 round, outside the long run | A statement that looks between the highest id and its exact ticket loses, with AUTOINCREMENT too. |
+| An insert failed on a key to its own table, only because a rowid allocation had given it a later id than SQLite would have. It had written nothing, so `COMMIT` succeeded with nothing validated. | 1 round, outside the long run | A statement that looks between the highest id and its exact allocation loses, with AUTOINCREMENT too. |
 | The first cure for the trace callback failed lone statements with `RETURNING` that were reset early. | the replay, before it was on main | It applies only inside a transaction. |
 
 It also met a fault of SQLite 3.40.1's own. With `INTEGER PRIMARY KEY ON CONFLICT REPLACE` and a deferred key to the same
@@ -88,12 +89,13 @@ interruption that had ended its transaction, which it now takes for the end of i
 
 Of 35 rules that were taken out one at a time, the replay noticed 16 within 40 rounds. That is fewer than expected. Its
 transactions collide so often that a conflict on one rule is usually a conflict on another too. So 15 more, and the epoch of
-a loose ticket, have directed tests in `tests/tests/writers/row_hazards.rs`. `scripts/break-rules` has all of these. No test
+a loose allocation, have directed tests in `tests/tests/writers/row_hazards.rs`. `scripts/break-rules` has all of these. No test
 notices the other four:
 
 - **The program's schema is the snapshot's.** SQLite prepares such a statement again, which is noticed too.
-- **A sequence equals the floor,** where the highest rowid does. No case is known in which the commit would differ.
-- **A ticket has enough ids.** The floor is validated anyway. With loose ids the client has asked for more before it gets there.
+- **A sequence equals the maximum rowid,** where the highest rowid does. No case is known in which the commit would differ.
+- **A rowid allocation has enough ids.** The maximum rowid is validated anyway. With loose ids the client has asked for more before it
+  gets there.
 - **Pages that the client allocated are not committed as pages.** A directed test was written for it, and passes without it.
 
 ## What it can't see
@@ -103,4 +105,4 @@ notices the other four:
 - There is one server, so a failover is a restart, and no outcome stays unknown. The fault check has the rest.
 - It has no virtual tables, attached files, views, `changes()` in SQL, statements inside functions, or builds of SQLite with
   other options, such as `SQLITE_TRACE_SIZE_LIMIT`.
-- A seed nearly fixes a run of the first kind, but tickets lapse by the clock.
+- A seed nearly fixes a run of the first kind, but rowid allocations lapse by the clock.

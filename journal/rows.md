@@ -48,10 +48,10 @@ conflict. It costs 16 bytes a range.
 
 A transaction that has waited for a lock must move to a later snapshot, or it has waited in vain. With pages that is possible only
 if not a byte that it read has changed. With rows, its own pages are thrown away between two statements, when SQLite's cache is
-empty, and made again from its changes (`client/rows/rendering.rs`). The same b-tree code then serves the owner and the client.
+empty, and made again from its changes (`client/rows/write_overlay.rs`). The same b-tree code then serves the owner and the client.
 
-This made the worst bug of the work. An ordinary statement's dirty pages reach the file only at the next fence. The statement after
-that fence had already been picked to go as rows, and when its snapshot moved, the pages were made again without the ordinary
+This made the worst bug of the work. An ordinary statement's dirty pages reach the file only at the next cache flush. The statement after
+that cache flush had already been picked to go as rows, and when its snapshot moved, the pages were made again without the ordinary
 statement's writes. Every benchmark's checks passed, since none mixes the two kinds in one transaction. The fault check lost 41
 acknowledged writes in twelve seconds with no faults at all (173a931, fixed in 8437e34). A move now asserts that it may happen.
 
@@ -75,8 +75,8 @@ on a crowded machine, so only their size means anything.
 | `queue` lost 9%, and 32% with plain `BEGIN`; `blobs` 7 to 12% | A scan whose first page was missing had passed no key. It locked an empty range, and then took itself to hold the real one. | Empty ranges are not locked. 0%, 0% and 0.8%. |
 | Half of `queue` went as pages | After a loss a transaction's later statements are ordinary, and that was taken for a sign that its kind needs pages. Writers of pages ignore range locks, which made more losses. | What follows a loss teaches nothing. |
 | One counter lost 43% under a change of schema every half second | SQLite prepares each statement again without telling the trace callback, so it ran once as an ordinary one on every connection. | The failed run's end is heard, and the new program is planned then. 16%. |
-| The same, still 16% | A change of schema inside `BEGIN` committed ahead of the 100 who were waiting, and they all lost. | It closes the door, lets them finish, and moves its snapshot. 0%. |
-| After one busy error inside a statement, a third of that connection's transactions failed for ever after | Sealing a transaction has SQLite load the schema again, with the same cookie. Each statement was then prepared again unheard, which looked like a replaced trace callback, and sealed the next transaction. | A run that ends at its check of the schema is taken back and planned again, whatever the cookie. |
+| The same, still 16% | A change of schema inside `BEGIN` committed ahead of the 100 who were waiting, and they all lost. | It closes the entry queue, lets them finish, and moves its snapshot. 0%. |
+| After one busy error inside a statement, a third of that connection's transactions failed for ever after | Poisoning a transaction has SQLite load the schema again, with the same cookie. Each statement was then prepared again unheard, which looked like a replaced trace callback, and poisoned the next transaction. | A run that ends at its check of the schema is taken back and planned again, whatever the cookie. |
 | Some writers made no commit in five seconds | A process knows nothing of a statement the first time, and locked what it read in case a write followed. So 200 new processes queued for rows of a table that nobody writes. | Such a lock counts only in a tree that has lately been changed. |
 | AUTOINCREMENT had a p99 of 1.5 to 2 s on separate machines | When the page of `sqlite_sequence` was missing, SQLite's look at it counted as a read, and was locked. | It never is. 67 to 163 ms, though on a larger database. |
 
@@ -90,24 +90,25 @@ transactions. `hot` with random keys then went from a p99 of 300 ms to between 5
 
 **Dividing leaves is gone** (49887cd). It helped only rows that are updated in place, which is what rows do best.
 
-**Windows and gates stay**, for transactions that fall back. A gate used to close when a window had been shut for 128 attempts, and
-then stayed for a minute whatever happened. Now a page is a gate only if it has cost attempts *and* a tenth of the last commits have
-rewritten it, and it stops being one as soon as they don't. All settings are in `scheduling/tuning.rs`.
+**Concurrency limits and escalated locks stay**, for transactions that fall back. An escalated lock used to close when a concurrency limit
+had been shut for 128 attempts, and then stayed for a minute whatever happened. Now a page has an escalated lock only if it has cost
+attempts *and* a tenth of the last commits have rewritten it, and it stops being one as soon as they don't. All settings are in
+`scheduling/tuning.rs`.
 
-**Tried and removed: claims for transactions that may only read.** In `fts5` with plain `BEGIN`, a delete begins with the same
-query as a search. It reads the index's structure with no claim, and then always loses, which is 26% of all attempts. In 6f3005b such
-transactions claimed pages from the start, ahead of the line. Aborts fell only to between 12% and 20%, commits fell by a third, and the
+**Tried and removed: page locks for transactions that may only read.** In `fts5` with plain `BEGIN`, a delete begins with the same
+query as a search. It reads the index's structure with no page lock, and then always loses, which is 26% of all attempts. In 6f3005b such
+transactions locked pages from the start, ahead of the line. Aborts fell only to between 12% and 20%, commits fell by a third, and the
 median read went from 0.8 ms to between 2 and 5. It also made readers wait. That case is still open.
 
 ## What is open
 
-**Writers of pages pass writers of rows.** An intent on a leaf does not wait for the range locks or tickets in it. Where the two kinds
-share only a page, that is right, and nobody loses. Where they want the same row or the same next id, the writer of pages wins. With 2
+**Writers of pages pass writers of rows.** A page lock on a leaf does not wait for the range locks or rowid allocations in it. Where the two
+kinds share only a page, that is right, and nobody loses. Where they want the same row or the same next id, the writer of pages wins. With 2
 of 40 processes held to pages by a trace callback, the other 38 lost about half of their attempts, both on one counter and on plain inserts.
-Commits a second were about those of page validation. The study's cure is to have a claim on a leaf lock the keys between its dividers,
-and a claim on a last leaf would also have to take a ticket. Turning rows off for the whole database while this happens would be simpler,
-but one ordinary insert a second would then keep it off for good. Until that is built, `validation pages` suits a database whose busy
-rows are also written by extensions of the previous release.
+Commits a second were about those of page validation. The study's cure is to have a page lock on a leaf lock the keys between its dividers,
+and a page lock on a last leaf would also have to take a rowid allocation. Turning rows off for the whole database while this happens would
+be simpler, but one ordinary insert a second would then keep it off for good. Until that is built, `validation pages` suits a database whose
+busy rows are also written by extensions of the previous release.
 
 **`fts5` with plain `BEGIN`**, as above, and **the owner's lock.**
 

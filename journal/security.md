@@ -10,8 +10,8 @@ make tokens. A table of tokens in etcd would allow revoking one, but it would be
 on a transaction's path. So a signature is checked once for a connection, and again when the keyring changes; each
 request costs a look at the clock and a comparison of prefixes. The price is that only keys can be revoked.
 
-**One door.** Requests name databases by id, and an id is no secret. Every request passes `Visitor::admit`, and the
-matches in `pass.rs` have no wildcard, so a new kind of request does not compile until someone says what it needs.
+**One way in.** Requests name databases by id, and an id is no secret. Every request passes `ClientSession::admit`, and the
+matches in `authorization.rs` have no wildcard, so a new kind of request does not compile until someone says what it needs.
 Taking a turn counts as writing, or an auditor could hold writers up.
 
 **TLS turns bytes into bytes.** Both ends write to a socket from whichever thread has an answer, which a TLS stream
@@ -24,7 +24,7 @@ extension is 5.0 MB stripped.
 **Being alone is charged to the database.** Each writer could be alone for an hour, "and those who waited go next". But
 those who wait give up after their busy timeout and rejoin at the back, so two hostile connections could hold a database
 for ever. A shorter limit for each has the same flaw. Asking for proof of work fails because a sort or a generated insert
-shows the owner nothing for minutes. So all share one allowance (`scheduling/allowance.rs`). The price: a transaction that
+shows the owner nothing for minutes. So all share one budget (`scheduling/exclusive_budget.rs`). The price: a transaction that
 holds other writers up for longer than that loses its protection, and may need them stopped.
 
 ## What TLS costs

@@ -43,7 +43,7 @@ Nothing differed. The ordinary tests play 40 rounds.
 | attempts under an open cursor | 47,916 | 48,230 | 47,660 | 143,806 |
 | `VACUUM`s | 327 | 905 | 94 | 1,326 |
 
-The long run was repeated after overlapping log writes, leaf division and the rule for stranded cursors had landed:
+The long run was repeated after overlapping log writes, leaf division and the rule for post-commit cursors had landed:
 1,031,258 attempts, 465,843 of them commits, with no difference.
 
 ## What it found
@@ -56,7 +56,7 @@ None of these was in a rule of validation. The first three came in the first 40 
    never used.
 3. A change of page size took the old pages out of the checksum twice, so `verify` called a sound database damaged.
 4. The scheduler's random test (`crates/sequencer/tests`) found a deadlock. A writer that had the database to itself
-   queued for a seat, and those with the seats waited for it to commit.
+   queued for a permit, and those with the permits waited for it to commit.
 
 One report was the replay's own fault, in the 460th round of the first long run. It assumed that an open cursor fixes
 the snapshot. The snapshot may still move until the first write, and the replay now follows it.
@@ -74,7 +74,7 @@ But a *new* statement saw the same, and no version need have been in that state:
 
 A VFS can't tell the two statements' reads apart. Refusing the commit would have made every forgotten cursor a
 conflict, and refusing all reads would have broken the loop that drains one. Now a further page is given only if it is
-the same in the old snapshot and in the new version, and is a busy error otherwise (`client/src/stranded.rs`). The
+the same in the old snapshot and in the new version, and is a busy error otherwise (`client/src/post_commit.rs`). The
 replay holds such reads to the version that the connection committed.
 
 ## Does it catch a broken rule?

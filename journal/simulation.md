@@ -38,7 +38,7 @@ To see what it can catch, I broke one line at a time and ran 1,000 seeds.
 | a commit is taken under a later epoch | 8 | saved, though said not to be |
 | the lease is counted from after its renewal | 3 | a stale snapshot |
 | a write in doubt for 5 s is called refused | **0** | |
-| the deed is not read again after a takeover | **0** | |
+| the ownership record is not read again after a takeover | **0** | |
 
 The first miss now has a test of its own, `a_write_that_stays_in_doubt_is_never_called_lost`, which that broken line
 fails. The second needs a server to pause between two writes, and then a client to commit through it without a new

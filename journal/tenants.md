@@ -15,7 +15,7 @@ memory and stored bytes grow with, and made each either bounded or charged to th
 
 **Empty pages are runs.** The history had an index entry for each page that entered the file unwritten. A limit on size
 alone would not have helped, since a sensible limit still allows 500 million small pages. Refusing such commits would not
-have opened the databases that already have one in their log. Now more than 256 such pages start a segment of the tail,
+have opened the databases that already have one in their log. Now more than 256 such pages start a segment of the memtable,
 which keeps them as a set, and fold writes a "free" revision only where an older layer has the page. The stored format is
 the same. We had the first release run the attack until it was killed at 3 GB; this one opened that database in 2.3 s and
 19 MB, and collected and dropped it.
@@ -24,8 +24,8 @@ the same. We had the first release run the attack until it was killed at 3 GB; t
 sharp line at which to refuse. In 100 s the attack now leaves 3 MiB in etcd.
 
 **A commit reserves its room in the log.** Back pressure looked at the log as a commit arrived. But 4,096 empty pages of
-64 KB are a message of 50 KB and 256 MB in the tail, and two can be under way at once. A sixteenth of the log is also kept
-for databases with short tails, so that a wrong estimate costs only the tenant that caused it.
+64 KB are a message of 50 KB and 256 MB in the memtable, and two can be under way at once. A sixteenth of the log is also kept
+for databases with short memtables, so that a wrong estimate costs only the tenant that caused it.
 
 **Time is shared by turns, not by a rate.** A limit on a tenant's processor time would slow an honest tenant on an idle
 server, and on a crowded machine would count time that the scheduler took. Instead a tenant's connections on one thread
@@ -35,8 +35,8 @@ rate limit.
 **Leases have their own thread and connection.** That alone would let a hung server keep its databases for ever, so the
 renewing stops when the shared threads have run nothing for 5 s.
 
-**Strangers share nothing.** Any pool that new connections draw on can be emptied, and every client starts as a stranger.
-So each has a small budget of its own, and the newest pushes out the oldest of the busiest address.
+**Unauthenticated peers share nothing.** Any pool that new connections draw on can be emptied, and every client starts as an
+unauthenticated peer. So each has a small budget of its own, and the newest pushes out the oldest of the busiest address.
 
 **A database that can't be opened keeps its server.** We considered a mark in the commit store, which would also survive a
 crash during the opening. It would be a new record that the previous release can't read, and an operator would have to
@@ -65,8 +65,8 @@ Our first fixes left these holes, which this and a second reading found:
 
 - Cutting a set of pages took 25 ms of the log writer's time, and a neighbour's median commit 98 ms. The library's
   `remove_range` removes containers one at a time. An intersection does the same in linear time.
-- We then made empty pages weigh more in the tail, and forgot to reserve that weight. The neighbour lost 727 of 1,543
-  commits. That is why short tails are now counted apart, and don't depend on the estimate.
+- We then made empty pages weigh more in the memtable, and forgot to reserve that weight. The neighbour lost 727 of 1,543
+  commits. That is why short memtables are now counted apart, and don't depend on the estimate.
 - Requests that waited for their turn at the catalog held 948 MB, being charged for less than their futures' size.
 - Renumbering gives a page a new delta. One of 25 bytes can become 64 KB, so a short commit could exceed what etcd takes in
   one write, and fail the other databases' commits in it. Such a commit is now a conflict.
@@ -83,57 +83,58 @@ in the same way, and wrote a random scheduler that checks that every wait ends w
 **Work is counted in bytes, and not in pages.** The first limit was 65,536 page reads for a commit. But pages that the commit
 had itself written were free, so one key of 400 KB followed by a thousand short ones was put together and compared a thousand
 times. A limit on the length of keys would have sent honest long keys to pages, and would not have covered texts full of
-trailing spaces or records of a million NULLs. So each piece of work on a tree says what it is about to cost (`tree::Meter`).
-The weights are estimates from the code, and not measurements. We did not use a clock, because the sequencer has none, and
-because a commit must not lose for being on a crowded machine.
+trailing spaces or records of a million NULLs. So each piece of work on a tree says what it is about to cost
+(`tree::WorkBudget`). The weights are estimates from the code, and not measurements. We did not use a clock, because the
+sequencer has none, and because a commit must not lose for being on a crowded machine.
 
 **A limit for each request is not enough.** Requests can be parked behind one lock and then released together. So an owner
 judges and answers for 10 ms at a time. That does use a clock, but only to decide when to go on, and never what to answer.
 
 **Changes can't come with staged pages.** A staged commit's record takes its freed pages from its batches. One with an empty
-batch and a change that frees overflow pages would have left the log and the ledger disagreeing about which pages are free.
+batch and a change that frees overflow pages would have left the log and the validator disagreeing about which pages are free.
 
-**Two deadlocks needed no hostile client.** A writer behind a vacant ticket counted as waiting for nobody, which hid any cycle
-through the holder before that vacancy. The random scheduler met that with its first seed. With seed 812 a writer that had the
-database to itself waited for the ticket of one who was waiting for it to finish.
+**Two deadlocks needed no hostile client.** A writer behind a released allocation counted as waiting for nobody, which hid any
+cycle through the holder before that released allocation. The random scheduler met that with its first seed. With seed 812 a
+writer that had the database to itself waited for the rowid allocation of one who was waiting for it to finish.
 
-**Guarantees had gaps**, which we found by reading. A holder could ask for a lock and so wait, and a waiting writer never
-lapses. A stream of guarantees could keep out one who wanted to be alone. A holder with over 64 changes or a long key was taken
-to have gone beyond its guarantee, and could lose. So could one whose loose id another gave explicitly, one that was open while
-`ids` was set, and one whose `zeroblob(?)` was suddenly too long to go as rows. Statements that call such functions now take the
-whole database, as they did before there were guarantees.
+**Predicate locks had gaps**, which we found by reading. A holder could ask for a lock and so wait, and a waiting writer never
+lapses. A stream of predicate locks could keep out one who wanted to be alone. A holder with over 64 changes or a long key was
+taken to have gone beyond its predicate lock, and could lose. So could one whose loose id another gave explicitly, one that was
+open while `ids` was set, and one whose `zeroblob(?)` was suddenly too long to go as rows. Statements that call such functions
+now take the whole database, as they did before there were predicate locks.
 
 What is left: a request that needs pages from packs is judged again for each, up to 512 times, and the memory of locks and
-tickets is bounded for each database but is not charged to the tenant.
+rowid allocations is bounded for each database but is not charged to the tenant.
 
 ## Why each new request brought a new attack
 
 A check of the second release found three more. `blame` with a key of 4 MB kept a worker for minutes, with a read token.
-Keys of 500 bytes that differ only at their ends made each request for a guarantee take a large part of a second. And a
+Keys of 500 bytes that differ only at their ends made each request for a predicate lock take a large part of a second. And a
 false complaint had quiet servers give up all their databases.
 
 The first two had one cause. Counting was something that the author of a request had to remember: `Pages::spend` did
 nothing unless overridden, any function was a source of pages, and the search behind `blame` and the comparison of ranges
-had no meter at all. We changed the default in two ways, since neither is enough alone.
+had no work budget at all. We changed the default in two ways, since neither is enough alone.
 
-**Work can't be done without a meter.** Both traits for sources of pages require `spend`, and a function becomes one only
-through `Meter::on`. Clippy bans the plain comparisons of keys and ranges in the server and the sequencer. Running out has a
-safe meaning in each place: `blame` answers in part, a lock (which is advice) is granted unchecked, and a guarantee or a
-commit is taken to overlap and waits. Deltas have no meter, since applying one is linear in bytes that are already charged.
+**Work can't be done without a work budget.** Both traits for sources of pages require `spend`, and a function becomes one only
+through `WorkBudget::on`. Clippy bans the plain comparisons of keys and ranges in the server and the sequencer. Running out has
+a safe meaning in each place: `blame` answers in part, a lock (which is advice) is granted unchecked, and a predicate lock or a
+commit is taken to overlap and waits. Deltas have no work budget, since applying one is linear in bytes that are already
+charged.
 
-We considered two other ways for ranges, and built neither. A limit at the door on a request's bytes times the locks that
-are held would refuse honest requests that the ranks tell apart for nothing. Keys encoded once, to be compared by `memcmp`,
+We considered two other ways for ranges, and built neither. A limit in the admission queue on a request's bytes times the locks
+that are held would refuse honest requests that the ranks tell apart for nothing. Keys encoded once, to be compared by `memcmp`,
 would still leave half a million comparisons for a request, and add a second definition of the order.
 
-**Time is measured for every request** (`server/src/throttle.rs`). A meter bounds one request to some hundredths of a
+**Time is measured for every request** (`server/src/throttle.rs`). A work budget bounds one request to some hundredths of a
 second, and a tenant can send those back to back. It also misses whatever nobody thought of, such as decoding a message of
 14 MB. Above we rejected a limit on a tenant's rate, for two reasons, and this one avoids both. It counts only requests of
 over 2 ms, so no number of ordinary ones is slowed. And it counts the thread's processor time, so a crowded machine
 throttles nobody. With a scoped token, 300 commits of 800 KB, one of 240 MB, `gc`, `export` and `verify` had 6 requests
 counted. Prefetches and uploads are left out after they have been read, since honest ones are all long.
 
-Our first version measured only where a request is read. That missed transactions that wait at the door, and requests that
-are parked behind a lock and then judged on the log's thread. It also forgot a tenant's account when its last connection
+Our first version measured only where a request is read. That missed transactions that wait in the admission queue, and requests
+that are parked behind a lock and then judged on the log's thread. It also forgot a tenant's account when its last connection
 closed.
 
 A neighbour committed in a loop for 15 to 20 s, while a client of version 4 attacked over 16 connections. These are single
@@ -141,7 +142,7 @@ runs of a development build, on a machine with three times as many busy threads 
 
 | attack | before: neighbour's commits, median, slowest | after |
 | --- | --- | --- |
-| guarantees on long keys | 22; 821 ms; 2.0 s | 4,303; 2 ms; 0.16 s |
+| predicate locks on long keys | 22; 821 ms; 2.0 s | 4,303; 2 ms; 0.16 s |
 | messages of 14 MB, with two workers | 334; 39 ms; 0.24 s | 20,725; under 1 ms; 0.13 s |
 | the dearest commits of rows, to 16 databases | 4,869; 1 ms; 0.08 s | 15,524; 1 ms; 0.06 s |
 
@@ -173,7 +174,7 @@ to the owner, to see whether it is refused. It now sends one byte, on which the 
 but a supervisor makes one all the time, and an idle server should cost nothing.
 
 The price: each database of an owner that really is cut off needs its own client's complaint. And releasing takes a shared
-thread, where resigning took only the lease's, so a server on which both lanes and workers hang keeps its databases for the
+thread, where resigning took only the lease's, so a server on which both reactors and workers hang keeps its databases for the
 5 s after which it stops renewing.
 
 What is left: the threads that read packs are not shared out, large commits are prepared on threads of their own with no

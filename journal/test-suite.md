@@ -38,7 +38,7 @@ The run in the new clone used 170 minutes of processor time, so it got ten of th
 
 ## Not explained
 
-In the slowest quick run, `rows_under_locks_and_tickets_match_a_serial_run` failed in the round of seed 100, and its message was not kept. That is why failures are now repeated
-at the end of a run. Some 700 more rounds of that seed, some with the server or the clients paused, found nothing. Delaying `fsync` by up to 15 s does make rounds fail, with
-`SQLITE_IOERR_LOCK`, but all that are running at once, and here the two beside it passed. Its threads are not seeded, so it may be one of the rare failures that
+In the slowest quick run, `rows_under_locks_and_rowid_allocations_match_a_serial_run` failed in the round of seed 100, and its message was not kept. That is why failures are
+now repeated at the end of a run. Some 700 more rounds of that seed, some with the server or the clients paused, found nothing. Delaying `fsync` by up to 15 s does make rounds
+fail, with `SQLITE_IOERR_LOCK`, but all that are running at once, and here the two beside it passed. Its threads are not seeded, so it may be one of the rare failures that
 [replay-of-rows.md](replay-of-rows.md) lists.

@@ -35,7 +35,7 @@ the clock came back, the true present fell in the gap before the first wrongly s
 predecessor had been collected, and 1,666 reads of "now" were refused as expired.
 
 Any rule that ever believes a lone clock fails for a mistake that lasts long enough. So each server has a
-*witness*: the earlier of its own time and the latest in the heartbeats of servers on other hosts, carried forward
+*trusted clock*: the earlier of its own time and the latest in the heartbeats of servers on other hosts, carried forward
 by the steady clock. In a cluster that is a few seconds behind, and a new owner counts an outage at once. One
 machine has only a tally of the time that it has seen pass, which it saves every ten seconds. Without that, each
 restart would lose all the time since an idle database's last fold.

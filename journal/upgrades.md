@@ -39,14 +39,14 @@ A flag that says "all servers are new" means nothing to the old program. We look
   before it serves. That is the marker, `group/release`.
 - **Neither stops a server that is already running:** one that was paused until it was forgotten, or that passed the
   check just before the marker was put. It could take over a database and ignore what is new about it. But it can't
-  renew a lease or claim a deed that it can't decode. So completing an upgrade rewrites all the server's records in a
+  renew a lease or take an ownership record that it can't decode. So completing an upgrade rewrites all the server's records in a
   tagged format, and only then lets new features be used. That also gives each of them its version.
 
-We would have liked to put the version after each value from the start, where old servers ignore it. But they change a
-deed or a lease by encoding the value that they read and comparing bytes, so with a trailing byte they could never
+We would have liked to put the version after each value from the start, where old servers ignore it. But they change an
+ownership record or a lease by encoding the value that they read and comparing bytes, so with a trailing byte they could never
 take over from a new server. Only the member record, which they delete that way and otherwise overwrite, has one.
 
-A new server that has not yet seen the marker could write a deed in the old format after the rewriting had passed it.
+A new server that has not yet seen the marker could write an ownership record in the old format after the rewriting had passed it.
 So each write in the old format is guarded by the marker's absence, in the same group.
 
 The list of members decides only *when* to complete. If it is wrong, an old server is shut out early, and no promise is
@@ -63,7 +63,7 @@ have been checked by the compiler, but many stored types have private fields, an
 
 The first version stopped working on the upgrade as soon as it knew that it was complete. In the simulation, 1 seed of
 2,000 had a server mark one group complete and lose its write to the other. It then rested, and the other server of that
-group waited for ever, since it leaves the work to the first of its crew. A server now goes on until its own group's
+group waited for ever, since it leaves the work to the first of its server pool. A server now goes on until its own group's
 marker says so. 3,000 seeds then passed.
 
 ## The second upgrade
@@ -72,7 +72,7 @@ Version 4 had to run beside both 2 and 3, and one flag no longer said enough: th
 servers are replaced. So the marker's pair of version and stage is now an order, and each feature names its release.
 
 A cluster that goes straight from 2 to 4 still completes 3 first, and rewrites its records twice. We considered skipping
-that. But then a server that starts and finds "fencing for 4" could not tell whether 3 had ever been complete, and would
+that. But then a server that starts and finds "shutting out for 4" could not tell whether 3 had ever been complete, and would
 have to turn its features off for a moment. The second pass costs a few writes for each 256 databases.
 
 Two things did not carry over from the first upgrade. A write in an old format was guarded by the marker's absence, and is
@@ -89,7 +89,7 @@ tell of damage. The older test kills its last old server, and so never met this.
 
 At first only a server that had *seen* the old release waited. We then slowed a server of version 3 as it stopped, and started
 a new one at that moment. The old one logged "a record in the commit store is damaged" in six runs of six, and in two a writer got
-that as an I/O error. Version 2 showed it in none of ten, since it turns clients away before it reads a deed. Now every server
+that as an I/O error. Version 2 showed it in none of ten, since it turns clients away before it reads an ownership record. Now every server
 waits, unless the cluster has no database or its store is embedded, and it starts again if it has not looked for 15 s.
 
 A wait is no proof, but the old releases store nothing as they exit, and can't be changed. One that takes over 20 s to stop still

@@ -31,12 +31,12 @@ usable. A reservation doesn't get around this, and it can run out, or leak.
 So there are two views, chosen at `xLock(SHARED)` from a hint:
 
 - Readers and lone writers get the **exact** file. Its free list is laid out from a bitmap on demand. It never moves.
-- A writer with company gets an **open** one: padded at the end, with no free pages. SQLite extends the file, as far
+- A concurrent writer gets an **open** one: padded at the end, with no free pages. SQLite extends the file, as far
   as it likes, and at commit the owner moves each new page to the lowest free number and mends the one link to it.
 
 Nothing is reserved, so nothing leaks or runs out, and a new owner has nothing to rebuild but the free set. What it costs:
 
-- `integrity_check` inside a write transaction with company is busy once. The retry gets an exact view.
+- `integrity_check` inside a write transaction beside other writers is busy once. The retry gets an exact view.
 - A root's number is a value in the schema, so it can't move. A schema change that begins its transaction runs alone, in
   an exact view. A later one leaves a gap, or conflicts once if the file has too many.
 - The owner can't mend staged pages, so other writers wait for a very large transaction, and its client moves its new
@@ -51,7 +51,7 @@ comparison that validates a read already yields the hunks that a merge needs (`v
 
 ## What each part gives
 
-The parts of validation were written together and landed in 90ef5ae, with intents and windows, so there is no
+The parts of validation were written together and landed in 90ef5ae, with page locks and concurrency limits, so there is no
 measurement of each alone. [serial-replay.md](serial-replay.md) shows that each rule is needed for a right answer, and
 [scheduling.md](scheduling.md) and [hand-over.md](hand-over.md) measure the later parts one by one.
 

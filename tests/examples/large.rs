@@ -48,14 +48,14 @@ fn main() {
     ] {
         let done = AtomicBool::new(false);
         thread::scope(|scope| {
-            let company = |count, sql: &'static str| -> Vec<_> {
+            let other_writers = |count, sql: &'static str| -> Vec<_> {
                 let (pagefold, done) = (&pagefold, &done);
                 (0..count).map(|_| scope.spawn(move || longest_stall(pagefold, sql, done))).collect()
             };
             let threads = [
-                company(8, "UPDATE big SET hits = hits + 1 WHERE id = ?"),
-                company(8, "UPDATE other SET hits = hits + 1 WHERE id = ?"),
-                company(1, "SELECT hits FROM big WHERE id = ?"),
+                other_writers(8, "UPDATE big SET hits = hits + 1 WHERE id = ?"),
+                other_writers(8, "UPDATE other SET hits = hits + 1 WHERE id = ?"),
+                other_writers(1, "SELECT hits FROM big WHERE id = ?"),
             ];
             thread::sleep(Duration::from_secs(1));
             let start = Instant::now();

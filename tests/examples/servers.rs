@@ -16,7 +16,7 @@ use pagefold_tests::{Pagefold, Sql, binary, connect};
 use tempfile::TempDir;
 
 const WATCH: Duration = Duration::from_secs(20);
-/// Long enough for every tail to be folded, and every lease to lapse.
+/// Long enough for every memtable to be folded, and every lease to lapse.
 const SETTLE: Duration = Duration::from_secs(75);
 const CLIENTS: usize = 32;
 
@@ -97,11 +97,15 @@ fn main() {
         spread(stalls)
     );
     println!("meanwhile, a write to each of the others: {}", spread(latencies));
-    let mut heirs = BTreeMap::<_, usize>::new();
+    let mut successors = BTreeMap::<_, usize>::new();
     for owner in each(&orphans, CLIENTS, |at| admin.info(&names[*at]).unwrap().owner) {
-        *heirs.entry(owner).or_default() += 1;
+        *successors.entry(owner).or_default() += 1;
     }
-    println!("they went to {} servers, which got: {}", heirs.len(), spread(heirs.into_values().collect()));
+    println!(
+        "they went to {} servers, which got: {}",
+        successors.len(),
+        spread(successors.into_values().collect())
+    );
 }
 
 impl Fleet {

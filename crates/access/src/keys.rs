@@ -12,7 +12,7 @@ use crate::Grant;
 
 const SECRET: &str = "pagefold-secret-";
 const PUBLIC: &str = "pagefold-public-";
-/// Far above any token of ours. It bounds what a stranger can make a server parse.
+/// Far above any token of ours. It bounds what an unauthenticated peer can make a server parse.
 const MAX_TOKEN_BYTES: usize = 2048;
 
 /// Text that is not the key that was wanted. It never repeats the text, which may be a secret.

@@ -44,7 +44,7 @@ impl Identity {
         self.0.clone()
     }
 
-    /// Starts a server's side. The handshake happens as bytes are opened and sealed.
+    /// Starts a server's side. The handshake happens as bytes are decrypted and encrypted.
     pub fn accept(&self) -> io::Result<Session> {
         Ok(Session::new(ServerConnection::new(self.0.clone()).map_err(io::Error::other)?.into()))
     }
@@ -104,17 +104,17 @@ impl Session {
     }
 
     /// The bytes to send for `plain`, after any that TLS has to send of its own.
-    pub fn seal(&mut self, plain: &[u8]) -> io::Result<Vec<u8>> {
+    pub fn encrypt(&mut self, plain: &[u8]) -> io::Result<Vec<u8>> {
         self.0.writer().write_all(plain)?;
-        let mut sealed = Vec::new();
+        let mut ciphertext = Vec::new();
         while self.0.wants_write() {
-            self.0.write_tls(&mut sealed)?;
+            self.0.write_tls(&mut ciphertext)?;
         }
-        Ok(sealed)
+        Ok(ciphertext)
     }
 
     /// Takes bytes that were received, and hands on what they say.
-    pub fn open(&mut self, mut sealed: &[u8], mut plain: impl FnMut(&[u8])) -> io::Result<()> {
+    pub fn open(&mut self, mut ciphertext: &[u8], mut plain: impl FnMut(&[u8])) -> io::Result<()> {
         loop {
             self.0.process_new_packets().map_err(io::Error::other)?;
             let mut reader = self.0.reader();
@@ -123,10 +123,10 @@ impl Session {
                 let length = chunk.len();
                 reader.consume(length);
             }
-            if sealed.is_empty() {
+            if ciphertext.is_empty() {
                 return Ok(());
             }
-            if self.0.read_tls(&mut sealed)? == 0 {
+            if self.0.read_tls(&mut ciphertext)? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
         }

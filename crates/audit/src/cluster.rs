@@ -13,7 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 
 /// How long a cluster may take to start, to stop, or to recover once all faults are lifted.
-pub const PATIENCE: Duration = Duration::from_secs(180);
+pub const TIMEOUT: Duration = Duration::from_secs(180);
 
 /// Polls until `done` or the deadline, and says which came first.
 pub fn wait_until(limit: Duration, mut done: impl FnMut() -> bool) -> bool {
@@ -139,7 +139,7 @@ impl Cluster {
             .with_context(|| format!("cannot run pagefold from {}; build it first", self.build.display()))?;
         let supervisor = self.supervisor.insert(process);
         let mut url = None;
-        wait_until(PATIENCE, || {
+        wait_until(TIMEOUT, || {
             let said = fs::read_to_string(&output).unwrap_or_default();
             url = said
                 .split_once("PAGEFOLD_URL=")
@@ -158,14 +158,14 @@ impl Cluster {
         nodes.iter().for_each(|node| node.signal(Signal::KILL));
         _ = supervisor.kill();
         _ = supervisor.wait();
-        wait_until(PATIENCE, || !nodes.iter().any(Node::is_alive));
+        wait_until(TIMEOUT, || !nodes.iter().any(Node::is_alive));
     }
 
     /// Asks the supervisor to stop everything.
     pub fn stop(&mut self) -> Result<()> {
         let (supervisor, nodes) = (self.supervisor(), self.nodes());
         supervisor.signal(Signal::TERM);
-        let stopped = wait_until(PATIENCE, || !supervisor.is_alive() && !nodes.iter().any(Node::is_alive));
+        let stopped = wait_until(TIMEOUT, || !supervisor.is_alive() && !nodes.iter().any(Node::is_alive));
         ensure!(stopped, "the cluster did not stop on SIGTERM");
         self.supervisor.take().map(|mut supervisor| supervisor.wait()).transpose()?;
         Ok(())
@@ -210,7 +210,7 @@ impl Cluster {
     /// A `pagefold` subcommand that runs for a bounded time.
     pub fn subcommand(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new("timeout");
-        command.arg(PATIENCE.as_secs().to_string()).arg(self.build.join("pagefold")).args(arguments);
+        command.arg(TIMEOUT.as_secs().to_string()).arg(self.build.join("pagefold")).args(arguments);
         command.env("PAGEFOLD_URL", &self.url);
         command
     }

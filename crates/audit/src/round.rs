@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use crate::client::pool::Pool;
 use crate::client::{DATABASES, Subject};
-use crate::cluster::{Cluster, PATIENCE, wait_until};
+use crate::cluster::{Cluster, TIMEOUT, wait_until};
 use crate::fault::Injector;
 use crate::fault::isolation::Isolation;
 use crate::fault::schedule::{Action, Fault, Schedule};
@@ -62,7 +62,7 @@ pub struct Options {
     /// Leave out the faults that need root: partitions, wrong clocks and full disks
     #[arg(long)]
     pub unprivileged: bool,
-    /// Have the servers validate by rows wherever they can, even a writer that has no company
+    /// Have the servers validate by rows wherever they can, even a writer that is the only one
     #[arg(long)]
     pub force_rows: bool,
     /// The clients, and where their record goes.
@@ -135,7 +135,7 @@ impl Round {
 
     /// Waits for full health, so that the next episode's faults are the only ones in force.
     fn recover(&mut self, since: Micros) -> Result<()> {
-        recover(&self.injector.cluster, &mut self.injector.clients, since, PATIENCE)
+        recover(&self.injector.cluster, &mut self.injector.clients, since, TIMEOUT)
     }
 
     /// Reads everything from the stores alone: after a crash of the whole cluster, and with no server's cache.
@@ -147,7 +147,7 @@ impl Round {
             fs::remove_dir_all(&server.data)?;
         }
         cluster.start().context("after the last crash")?;
-        let healthy = wait_until(PATIENCE, || cluster.command(&["status"]).is_ok());
+        let healthy = wait_until(TIMEOUT, || cluster.command(&["status"]).is_ok());
         survey(cluster, clients)?;
         ensure!(healthy, "the cluster is not healthy after the last crash");
         Ok(())
@@ -189,10 +189,10 @@ pub(crate) fn recover(
     cluster: &Cluster,
     clients: &mut Pool,
     since: Micros,
-    patience: Duration,
+    time_limit: Duration,
 ) -> Result<()> {
     let (mut crash, mut health) = (Ok(()), Ok(()));
-    wait_until(patience, || {
+    wait_until(time_limit, || {
         crash = clients.replace_killed();
         health = match clients.idle_since(since).as_slice() {
             [] => cluster.command(&["status"]).map(drop),
@@ -201,7 +201,7 @@ pub(crate) fn recover(
         crash.is_err() || health.is_ok()
     });
     crash?;
-    health.with_context(|| format!("no recovery in {patience:?}"))
+    health.with_context(|| format!("no recovery in {time_limit:?}"))
 }
 
 /// Has every database folded and collected in the background, so that the next faults interrupt that.

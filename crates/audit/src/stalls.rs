@@ -16,7 +16,7 @@ use rusqlite::Connection;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::cluster::{Cluster, Node, PATIENCE, wait_until};
+use crate::cluster::{Cluster, Node, TIMEOUT, wait_until};
 use crate::fault::isolation::{Direction, Isolation};
 
 const BYSTANDERS: usize = 12;
@@ -116,16 +116,13 @@ pub fn run(options: &Options) -> Result<()> {
 
 impl Trial<'_> {
     fn measure(&mut self, fault: Fault) -> Result<()> {
-        ensure!(
-            wait_until(PATIENCE, || self.cluster.command(&["status"]).is_ok()),
-            "the cluster is not well"
-        );
+        ensure!(wait_until(TIMEOUT, || self.cluster.command(&["status"]).is_ok()), "the cluster is not well");
         let names: Vec<_> = (0..BYSTANDERS).map(|number| format!("bystander{number}")).collect();
         let writers = names.iter().map(|name| self.open(name)).collect::<Result<Vec<_>>>()?;
         let idle = self.place(&self.loaded)?.version;
         let (mut bench, seconds) = (self.bench(), (BEFORE.as_secs() + 2 * self.options.lasts).to_string());
         let bench = bench.args(["--warmup", "2", "--seconds", &seconds]).stdout(Stdio::piped()).spawn()?;
-        wait_until(PATIENCE, || self.place(&self.loaded).is_ok_and(|place| place.version > idle + 100));
+        wait_until(TIMEOUT, || self.place(&self.loaded).is_ok_and(|place| place.version > idle + 100));
         sleep(BEFORE);
 
         let target = self.place(&self.loaded)?;

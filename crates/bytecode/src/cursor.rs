@@ -6,11 +6,11 @@ use bytes::Bytes;
 use pagefold_format::tree::{self, BTree, Bound, Direction, Entry, KeyRange, Pages, Scan};
 use pagefold_format::{PageNo, record, row};
 
+use crate::access_set::BlindCheck;
 use crate::budget::{Budget, VALUE};
-use crate::footprint::BlindCheck;
 use crate::sorting::Sorting;
 use crate::store::{Store, Stored, Values};
-use crate::{Footprint, LONGEST_VALUE, Program, Read, Unsupported, Value, Write, limits};
+use crate::{AccessSet, LONGEST_VALUE, Program, Read, Unsupported, Value, Write, limits};
 
 /// A place among a [`Cursors`]' cursors.
 pub type CursorId = usize;
@@ -20,7 +20,7 @@ pub struct Cursors<'a, P> {
     program: &'a Program,
     pages: &'a mut P,
     budget: &'a Budget,
-    pub footprint: &'a mut Footprint,
+    pub access_set: &'a mut AccessSet,
     /// What has been written to each of the program's trees, and then the temporary tables.
     stores: Vec<Store<'a>>,
     all: Vec<Cursor>,
@@ -31,7 +31,7 @@ pub struct Cursors<'a, P> {
     tallies: Vec<Tally>,
 }
 
-/// What a path has done in one tree, as far as [`Footprint::late_reads`] needs to know.
+/// What a path has done in one tree, as far as [`AccessSet::late_reads`] needs to know.
 #[derive(Clone, Default)]
 struct Tally {
     /// The length of the keys that have been taken to be new without a look, if any have.
@@ -108,13 +108,13 @@ impl<'a, P: Pages> Cursors<'a, P> {
         reads_overflow: bool,
         budget: &'a Budget,
         pages: &'a mut P,
-        footprint: &'a mut Footprint,
+        access_set: &'a mut AccessSet,
     ) -> Self {
         Self {
             program,
             pages,
             budget,
-            footprint,
+            access_set,
             stores: program.trees.iter().map(|tree| Store::new((&tree.order).into(), budget)).collect(),
             all: Vec::new(),
             rows_left: limits::ROWS,
@@ -143,7 +143,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
     pub fn close_all(mut self) -> Result<(), Unsupported> {
         for (tree, &Tally { checked_columns, rows }) in self.program.trees.iter().zip(&self.tallies) {
             let Some(columns) = checked_columns else { continue };
-            let known = &mut self.footprint.blind_checks;
+            let known = &mut self.access_set.blind_checks;
             match known.iter_mut().find(|other| other.tree == *tree && other.columns == columns) {
                 Some(other) => other.rows = other.rows.max(rows),
                 None => known.push(BlindCheck { tree: tree.clone(), columns, rows }),
@@ -206,7 +206,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
         Ok(found)
     }
 
-    /// Takes a unique key of so many columns to be new, though it is not known. [`Footprint::late_reads`] will check.
+    /// Takes a unique key of so many columns to be new, though it is not known. [`AccessSet::late_reads`] will check.
     pub fn assume_new(&mut self, id: CursorId, columns: usize) -> Result<(), Unsupported> {
         self.tracked_tree(id).ok_or(Unsupported::UnknownKey)?;
         self.park(id)?;
@@ -233,7 +233,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
     pub fn step(&mut self, id: CursorId, direction: Direction) -> Found {
         match self.all[id].row {
             Row::None => return Ok(Some(false)),
-            Row::Unknown if self.footprint.is_complete => return Err(Unsupported::Malformed),
+            Row::Unknown if self.access_set.is_complete => return Err(Unsupported::Malformed),
             Row::Unknown => return Ok(Some(false)),
             Row::Stored(_) | Row::Written(_) => {}
         }
@@ -321,7 +321,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
         default: &Value,
     ) -> Result<Value, Unsupported> {
         let Some(Overflow { last }) = &mut self.overflow else {
-            self.footprint.lacks_overflow = true;
+            self.access_set.lacks_overflow = true;
             return Ok(Value::Unknown);
         };
         let whole = match last.as_ref().filter(|(known, _)| std::ptr::eq(known.body(), entry.body())) {
@@ -329,7 +329,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
             None => match entry.record(self.pages) {
                 Ok(whole) => last.insert((entry.clone(), whole)).1.clone(),
                 Err(error) => {
-                    self.footprint.lacks_overflow = true;
+                    self.access_set.lacks_overflow = true;
                     return self.give_up(error.into()).map(|()| Value::Unknown);
                 }
             },
@@ -390,7 +390,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
             let at = |rowid, is_after| Bound::new([row::Value::Integer(rowid)], is_after);
             let range = KeyRange { low: stored.map_or(Bound::START, |it| at(it, false)), high: at(0, true) };
             let read = Read { is_empty: stored.is_none(), ..Read::absence(tree.clone(), range) };
-            self.footprint.reads.extend(self.tracked_tree(id).map(|_| read));
+            self.access_set.reads.extend(self.tracked_tree(id).map(|_| read));
         }
         let written =
             self.store(id).beyond(&[], true, Direction::Backward)?.and_then(|row| row.key[0].integer());
@@ -406,7 +406,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
         };
         let is_empty = matches!(&self.all[id], Cursor { passage: Some(Passage { limit: Some(_), .. }), .. });
         let range = KeyRange { low, high };
-        self.footprint.reads.push(Read {
+        self.access_set.reads.push(Read {
             tree: tree.clone(),
             range,
             keys_only: false,
@@ -435,7 +435,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
                 self.give_up(error.into())?;
             }
             let place = if known.len() == key.len() { KeyRange::prefix(known) } else { KeyRange::at(after) };
-            self.footprint.writes.push(Write { tree: tree.clone(), place });
+            self.access_set.writes.push(Write { tree: tree.clone(), place });
             let is_counted = self.checked_columns(id, &key).is_some();
             self.tallies[self.all[id].store].rows += usize::from(record.is_some() && !is_counted);
             self.all[id].has_checked = false;
@@ -503,9 +503,9 @@ impl<'a, P: Pages> Cursors<'a, P> {
     fn give_up(&mut self, stop: Stop) -> Result<(), Unsupported> {
         match stop {
             Stop::Unsupported(Unsupported::TooLong) => return Err(Unsupported::TooLong),
-            Stop::Unsupported(reason) if self.footprint.is_complete => return Err(reason),
+            Stop::Unsupported(reason) if self.access_set.is_complete => return Err(reason),
             Stop::Unsupported(_) => {}
-            Stop::Missing => self.footprint.is_complete = false,
+            Stop::Missing => self.access_set.is_complete = false,
         }
         Ok(())
     }
@@ -662,10 +662,10 @@ impl<'a, P: Pages> Cursors<'a, P> {
         };
         let (low, high) = if is_forward { (start, end) } else { (end, start) };
         // AUTOINCREMENT's own reads are of interest only as pages to fetch.
-        let tree = if self.footprint.is_complete { self.tracked_tree(id) } else { self.tree(id) };
+        let tree = if self.access_set.is_complete { self.tracked_tree(id) } else { self.tree(id) };
         if let Some(tree) = tree.filter(|tree| tree.order.compare_bounds(&low, &high).is_le()) {
             let range = KeyRange { low, high };
-            self.footprint.reads.push(Read { tree: tree.clone(), range, keys_only, is_empty, leads_to });
+            self.access_set.reads.push(Read { tree: tree.clone(), range, keys_only, is_empty, leads_to });
         }
         Ok(())
     }

@@ -12,16 +12,16 @@
 //!
 //! To read it, start with `program`, which turns a `listing` into instructions. `machine` follows one of the `paths`
 //! through them, with a `frame` for each routine, and `value` and `function` say what can be known of their results.
-//! `cursor` moves over the stored rows and those in a `store` of the run's own, and fills in the `footprint`.
+//! `cursor` moves over the stored rows and those in a `store` of the run's own, and fills in the `access_set`.
 //! `foreign_keys` and `rowids` each keep one piece of SQLite's state, and all work is paid for from one `budget`. The tests
 //! against real SQLite are in crates/sqlite/src/differential.
 //!
 //! This crate does no I/O and never calls SQLite. journal/rows.md says why it reads bytecode and not SQL, and
 //! journal/generality.md how much of real applications it follows.
 
+mod access_set;
 mod budget;
 mod cursor;
-mod footprint;
 mod foreign_keys;
 mod frame;
 mod function;
@@ -39,8 +39,8 @@ mod value;
 use pagefold_format::PageNo;
 use pagefold_format::tree::Pages;
 
+pub use self::access_set::{AccessSet, Assignment, Read, Sequence, Write};
 use self::budget::{Budget, Metered};
-pub use self::footprint::{Assignment, Footprint, Read, Sequence, Write};
 pub use self::function::{Function, Origin};
 pub use self::listing::{Listed, P4, StrictColumn};
 use self::machine::{Machine, Setup};
@@ -102,45 +102,46 @@ pub enum Unsupported {
     Malformed,
 }
 
-/// Follows a program over some pages. For each table in `floors`, new rowids start above that one at least.
+/// Follows a program over some pages. For each table in `max_rowids`, new rowids start above that one at least.
 ///
 /// If a page is missing, the run goes on as best it can, to name as many as possible of the keys that will be
-/// needed. The footprint then says that it is not complete.
+/// needed. The access set then says that it is not complete.
 pub fn dry_run(
     program: &Program,
     environment: &mut impl Environment,
-    floors: &[(PageNo, i64)],
+    max_rowids: &[(PageNo, i64)],
     pages: &mut impl Pages,
-) -> Result<Footprint, Unsupported> {
+) -> Result<AccessSet, Unsupported> {
     let budget = &Budget::new();
     let pages = &mut Metered { pages, budget };
-    let setup = Setup { program, floors, budget, reads_overflow: false };
-    let mut footprint = Footprint::new();
-    let mut outcome = follow_every_path(setup, environment, pages, &mut footprint);
+    let setup = Setup { program, max_rowids, budget, reads_overflow: false };
+    let mut access_set = AccessSet::new();
+    let mut outcome = follow_every_path(setup, environment, pages, &mut access_set);
     // Most statements only pass a long row's later columns on, so those are first taken for unknown.
-    if footprint.lacks_overflow && matches!(outcome, Err(Unsupported::UnknownKey | Unsupported::TooManyPaths))
+    if access_set.lacks_overflow
+        && matches!(outcome, Err(Unsupported::UnknownKey | Unsupported::TooManyPaths))
     {
-        footprint = Footprint::new();
+        access_set = AccessSet::new();
         outcome =
-            follow_every_path(Setup { reads_overflow: true, ..setup }, environment, pages, &mut footprint);
+            follow_every_path(Setup { reads_overflow: true, ..setup }, environment, pages, &mut access_set);
     } else {
-        footprint.lacks_overflow = false;
+        access_set.lacks_overflow = false;
     }
     budget.check().and(outcome)?;
-    if footprint.bound_bytes() > limits::BOUND_BYTES { Err(Unsupported::TooLong) } else { Ok(footprint) }
+    if access_set.bound_bytes() > limits::BOUND_BYTES { Err(Unsupported::TooLong) } else { Ok(access_set) }
 }
 
 fn follow_every_path(
     setup: Setup<'_>,
     environment: &mut impl Environment,
     pages: &mut impl Pages,
-    footprint: &mut Footprint,
+    access_set: &mut AccessSet,
 ) -> Result<(), Unsupported> {
     let mut paths = Paths::default();
     for _ in 0..limits::PATHS {
-        Machine::new(setup, environment, pages, &mut paths, footprint).run()?;
-        if !footprint.is_complete || !paths.advance() {
-            return footprint.simplify(setup.budget);
+        Machine::new(setup, environment, pages, &mut paths, access_set).run()?;
+        if !access_set.is_complete || !paths.advance() {
+            return access_set.simplify(setup.budget);
         }
     }
     Err(Unsupported::TooManyPaths)

@@ -18,7 +18,7 @@ use crate::program::{Instruction, Operand};
 use crate::rowids::NewRowids;
 use crate::store::Values;
 use crate::value::{NUMERIC, REAL, Register, TEXT};
-use crate::{Assignment, Environment, Footprint, Value, limits};
+use crate::{AccessSet, Assignment, Environment, Value, limits};
 
 type Outcome<T = Flow> = Result<T, crate::Unsupported>;
 const MALFORMED: crate::Unsupported = crate::Unsupported::Malformed;
@@ -40,7 +40,7 @@ const OE_IGNORE: i32 = 4;
 pub struct Setup<'a> {
     pub program: &'a crate::Program,
     /// For some tables, the rowid above which new ones start.
-    pub floors: &'a [(PageNo, i64)],
+    pub max_rowids: &'a [(PageNo, i64)],
     pub budget: &'a Budget,
     /// Whether columns that lie on overflow pages are read, or are taken for unknown.
     pub reads_overflow: bool,
@@ -50,7 +50,7 @@ pub struct Setup<'a> {
 pub struct Machine<'a, E, P> {
     program: &'a crate::Program,
     environment: &'a mut E,
-    floors: &'a [(PageNo, i64)],
+    max_rowids: &'a [(PageNo, i64)],
     budget: &'a Budget,
     paths: &'a mut Paths,
     cursors: Cursors<'a, P>,
@@ -72,18 +72,18 @@ enum Flow {
 
 impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
     pub fn new(
-        Setup { program, floors, budget, reads_overflow }: Setup<'a>,
+        Setup { program, max_rowids, budget, reads_overflow }: Setup<'a>,
         environment: &'a mut E,
         pages: &'a mut P,
         paths: &'a mut Paths,
-        footprint: &'a mut Footprint,
+        access_set: &'a mut AccessSet,
     ) -> Self {
         Self {
             program,
-            floors,
+            max_rowids,
             budget,
             paths,
-            cursors: Cursors::new(program, reads_overflow, budget, pages, footprint),
+            cursors: Cursors::new(program, reads_overflow, budget, pages, access_set),
             frame: Frame::new(0, None, Value::Integer(environment.last_insert_rowid())),
             callers: Vec::new(),
             steps: 0,
@@ -94,7 +94,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         }
     }
 
-    /// Runs to the end of the path, and adds what it finds to the footprint.
+    /// Runs to the end of the path, and adds what it finds to the access set.
     pub fn run(mut self) -> Outcome<()> {
         loop {
             self.budget.spend(budget::INSTRUCTION)?;
@@ -109,7 +109,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             }
         }
         self.may_stop();
-        self.rowids.add_to(&mut self.cursors.footprint.assignments);
+        self.rowids.add_to(&mut self.cursors.access_set.assignments);
         self.cursors.close_all()
     }
 
@@ -123,12 +123,12 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
 
     /// Whether a page has been missing, so that all that is left to do is to guess at the next keys.
     fn is_guessing(&self) -> bool {
-        !self.cursors.footprint.is_complete
+        !self.cursors.access_set.is_complete
     }
 
     /// Notes that SQLite's count of steps may stop here.
     fn may_stop(&mut self) {
-        if let Some(stops) = &mut self.cursors.footprint.stops {
+        if let Some(stops) = &mut self.cursors.access_set.stops {
             stops.push(self.steps);
         }
     }
@@ -239,7 +239,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
 
     /// Passes by a short cut that leaves the result as it is. We then read more than SQLite, never less.
     fn take_long_way(&mut self) -> Outcome {
-        self.cursors.footprint.stops = None;
+        self.cursors.access_set.stops = None;
         Ok(Flow::Next)
     }
 
@@ -788,7 +788,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             return Err(MALFORMED);
         };
         self.rowids.note_counter(register - 1, name.clone());
-        let sequences = &mut self.cursors.footprint.sequences;
+        let sequences = &mut self.cursors.access_set.sequences;
         let sequence = crate::Sequence { root, name };
         if !sequences.contains(&sequence) {
             sequences.push(sequence);
@@ -854,9 +854,9 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
     }
 
     fn new_rowid(&mut self, cursor: CursorId, register: i32, counter: i32) -> Outcome {
-        let mut floor = self.cursors.last_rowid(cursor)?.integer();
+        let mut max_rowid = self.cursors.last_rowid(cursor)?.integer();
         let Some(tree) = self.cursors.tree_index(cursor) else {
-            let id = floor.and_then(|floor| floor.checked_add(1));
+            let id = max_rowid.and_then(|max_rowid| max_rowid.checked_add(1));
             return self.set(register, id.map_or(Value::Unknown, Value::Integer));
         };
         let sequence = self.rowids.counted_in(counter);
@@ -866,13 +866,13 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         }
         let table = self.program.trees[tree].root;
         if counter != 0 {
-            floor = floor.zip(self.counter(counter)).map(|(last, counted)| last.max(counted));
+            max_rowid = max_rowid.zip(self.counter(counter)).map(|(last, counted)| last.max(counted));
         }
-        if let Some((_, least)) = self.floors.iter().find(|(root, _)| *root == table) {
-            floor = floor.map(|floor| floor.max(*least));
+        if let Some((_, least)) = self.max_rowids.iter().find(|(root, _)| *root == table) {
+            max_rowid = max_rowid.map(|max_rowid| max_rowid.max(*least));
         }
         // After the highest rowid there is, SQLite picks at random.
-        let id = floor.and_then(|floor| floor.checked_add(1));
+        let id = max_rowid.and_then(|max_rowid| max_rowid.checked_add(1));
         if id.is_none() && !self.is_guessing() {
             return Err(UNKNOWN_KEY);
         }

@@ -1,6 +1,7 @@
 //! The rowids that SQLite picks on one path, and whether each can make a difference.
 //!
-//! An upsert picks one before it knows that it will end as an update. That needs no ticket, unless something looks at it.
+//! An upsert picks one before it knows that it will end as an update. That needs no rowid allocation, unless something
+//! looks at it.
 
 use bytes::Bytes;
 

@@ -2,7 +2,7 @@
 
 use crate::opcode::Opcode;
 use crate::program::Operand;
-use crate::{Environment, Footprint, Program, Value};
+use crate::{AccessSet, Environment, Program, Value};
 
 /// No number, date or time is longer than this, with its place in a record's header.
 const SHORT: usize = 64;
@@ -59,9 +59,9 @@ impl Program {
 
 impl SizeBound {
     /// The most bytes that a run's changes can have, if no row that it reads is longer than `longest_row`.
-    pub fn of(self, footprint: &Footprint, longest_row: usize) -> usize {
-        let writes_in = |root| footprint.writes.iter().filter(|write| write.tree.root == root).count();
-        let rows = footprint.writes.iter().map(|write| writes_in(write.tree.root)).max().unwrap_or(0);
+    pub fn of(self, access_set: &AccessSet, longest_row: usize) -> usize {
+        let writes_in = |root| access_set.writes.iter().filter(|write| write.tree.root == root).count();
+        let rows = access_set.writes.iter().map(|write| writes_in(write.tree.root)).max().unwrap_or(0);
         rows * self.columns * (SHORT + self.longest_value.max(longest_row))
     }
 }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use pagefold_client::{Admin, At, Client, Patience};
+use pagefold_client::{Admin, At, BusyHandler, Client};
 use pagefold_format::{Timestamp, Version};
 
 /// The cluster that the environment names.
@@ -12,7 +12,7 @@ pub fn admin() -> anyhow::Result<Admin> {
 }
 
 /// Waits a minute for a turn, which is as long as a person at a terminal will.
-pub fn patience() -> impl Patience {
+pub fn busy_handler() -> impl BusyHandler {
     let deadline = Instant::now() + Duration::from_secs(60);
     move || deadline.checked_duration_since(Instant::now())
 }

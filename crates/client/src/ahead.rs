@@ -7,7 +7,7 @@ use pagefold_format::row::Chain;
 use pagefold_format::{Key, Page, PageNo, Version};
 use pagefold_protocol::transaction::{Answer, Fetched, Lookup, PREFETCH_BYTES, Request};
 
-use crate::foresight::Occasion;
+use crate::statement_prefetch::Occasion;
 use crate::{Connection, Error};
 
 /// A process's connections share its sockets. When more than this many prefetch at once, their batches shrink.
@@ -56,7 +56,7 @@ impl Connection {
             let found = ahead.get(page, snapshot).or_else(|| process.cache.peek(database, page, snapshot));
             found.map(|(_, content)| content)
         };
-        if at_hand(number).is_some() || self.trail.page(number).is_some() {
+        if at_hand(number).is_some() || self.read_set.page(number).is_some() {
             return Ok(());
         }
         let window = most / 2 * SIDE_BY_SIDE / SIDE_BY_SIDE.max(process.prefetches.load(Relaxed) + 1);

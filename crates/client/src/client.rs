@@ -7,10 +7,10 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use pagefold_format::CommitId;
 
 use crate::cache::Cache;
-use crate::foresight::Lessons;
-use crate::habits::Habits;
 use crate::net::{Credentials, Network};
-use crate::rows::{KnownTerms, RowHabits};
+use crate::rows::{KnownValidationModes, StatementStats};
+use crate::statement_prefetch::KeyModels;
+use crate::write_predictor::WritePredictor;
 use crate::{Error, Settings};
 
 /// How many different settings a process keeps clients for, beyond those that are in use.
@@ -31,10 +31,10 @@ pub(crate) struct Process {
     pid: u32,
     pub network: Arc<Network>,
     pub cache: Cache,
-    pub habits: Habits,
-    pub row_habits: RowHabits,
-    pub known_terms: KnownTerms,
-    pub lessons: Lessons,
+    pub write_predictor: WritePredictor,
+    pub statement_stats: StatementStats,
+    pub known_validation_modes: KnownValidationModes,
+    pub key_models: KeyModels,
     /// How many prefetches are under way.
     pub prefetches: AtomicUsize,
     random: u128,
@@ -93,10 +93,10 @@ impl Process {
             pid: std::process::id(),
             network: Network::new(settings.servers()?, Credentials::new(settings)?, settings.timeout),
             cache: Cache::new(settings.cache_bytes),
-            habits: Habits::default(),
-            row_habits: RowHabits::default(),
-            known_terms: KnownTerms::default(),
-            lessons: Lessons::default(),
+            write_predictor: WritePredictor::default(),
+            statement_stats: StatementStats::default(),
+            known_validation_modes: KnownValidationModes::default(),
+            key_models: KeyModels::default(),
             prefetches: AtomicUsize::new(0),
             random: u128::from_le_bytes(random),
             commits: AtomicU64::new(0),

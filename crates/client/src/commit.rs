@@ -11,11 +11,11 @@ use pagefold_protocol::transaction::{
     Answer, BATCH_BYTES, BATCH_PAGES, Batch, Changes, Commit, Fetched, Request,
 };
 
-use crate::buffer::Buffer;
 use crate::net::{Deadline, Outcome};
 use crate::plan::Plan;
-use crate::stranded::Stranded;
-use crate::{Connection, Error, Patience, cache};
+use crate::post_commit::PostCommitCursor;
+use crate::write_set::WriteSet;
+use crate::{BusyHandler, Connection, Error, cache};
 
 /// How many interior pages a staged commit keeps back, in case the owner has to merge them.
 const MERGEABLE: usize = 8;
@@ -32,15 +32,17 @@ impl Connection {
     ///
     /// SQLite keeps its cache across a commit while a cursor is open. If the commit directly followed its
     /// snapshot, that cache is the new version, and the connection carries on from there. Otherwise it is
-    /// *stranded* until the cursor closes: it can't write, and reads only what the others left alone.
-    pub fn commit(&mut self, patience: &mut dyn Patience) -> Result<(), Error> {
-        if self.buffer.blocks.is_empty() {
+    /// in its *post-commit* state until the cursor closes: it can't write, and reads only what the others left alone.
+    pub fn commit(&mut self, busy_handler: &mut dyn BusyHandler) -> Result<(), Error> {
+        if self.write_set.blocks.is_empty() {
             return Ok(());
         }
         let result = match &self.failure {
             Some(failure) => Err(failure.clone()),
-            None if self.stranded.is_some() => Err(Stranded::error()),
-            None => self.follow_fork().and_then(|()| self.plan()).and_then(|plan| self.save(plan, patience)),
+            None if self.post_commit.is_some() => Err(PostCommitCursor::error()),
+            None => {
+                self.follow_fork().and_then(|()| self.plan()).and_then(|plan| self.save(plan, busy_handler))
+            }
         };
         result.inspect_err(|error| {
             if let Error::Conflict { page, .. } = error {
@@ -50,14 +52,14 @@ impl Connection {
                 && !std::mem::replace(&mut self.turn.has_lost, true)
             {
                 self.stats.conflicts += 1;
-                self.streak.lost(purpose, self.turn.is_large);
+                self.retry_state.lost(purpose, self.turn.is_large);
             }
             self.failure = Some(error.clone());
         })
     }
 
     /// Commits the write buffer.
-    pub(crate) fn save(&mut self, mut plan: Plan, patience: &mut dyn Patience) -> Result<(), Error> {
+    pub(crate) fn save(&mut self, mut plan: Plan, busy_handler: &mut dyn BusyHandler) -> Result<(), Error> {
         let parcel = self.pack(&mut plan)?;
         let has_changes = !plan.rows.changes.is_empty();
         if parcel.inline.is_empty()
@@ -75,7 +77,7 @@ impl Connection {
         let (network, mut retries) = (self.process.network.clone(), None);
         let mut retry = |reason: &str| retries.get_or_insert_with(|| network.deadline()).retry(reason);
         loop {
-            match self.attempt(&plan, &parcel, patience)? {
+            match self.attempt(&plan, &parcel, busy_handler)? {
                 Outcome::Answered(Answer::Saved { snapshot, changes, altered, read_no_stale_page }) => {
                     self.stats.commits += 1;
                     self.stats.row_commits += u64::from(has_changes);
@@ -92,8 +94,12 @@ impl Connection {
                     if is_successor {
                         self.adopt(snapshot);
                     } else {
-                        self.stranded =
-                            Some(Stranded { saved: snapshot, writes, read_no_stale_page, has_changes });
+                        self.post_commit = Some(PostCommitCursor {
+                            saved: snapshot,
+                            writes,
+                            read_no_stale_page,
+                            has_changes,
+                        });
                     }
                     return Ok(());
                 }
@@ -130,7 +136,7 @@ impl Connection {
         let Plan { footprint, written, .. } = &*plan;
         let is_mergeable = |page: &u32| {
             let read = self
-                .trail
+                .read_set
                 .page(PageNo(*page))
                 .filter(|_| !drops_pages && !footprint.allocated.contains(*page));
             read.is_some_and(|content| Node::guess(PageNo(*page), content).is_interior())
@@ -163,7 +169,7 @@ impl Connection {
         &mut self,
         plan: &Plan,
         parcel: &Parcel,
-        patience: &mut dyn Patience,
+        busy_handler: &mut dyn BusyHandler,
     ) -> Result<Outcome, Error> {
         let id = self.process.commit_id();
         let batches = match self.stage(id, plan, &parcel.staged) {
@@ -178,15 +184,15 @@ impl Connection {
             writes: parcel.inline.clone(),
             batches,
         };
-        let Rows { ranges, floors, changes } = &plan.rows;
-        let request = match ranges.is_empty() && floors.is_empty() && changes.is_empty() {
+        let Rows { ranges, max_rowids, changes } = &plan.rows;
+        let request = match ranges.is_empty() && max_rowids.is_empty() && changes.is_empty() {
             _ if self.turn.insists_on_lock && !self.remote.is_before(ProtocolVersion::V4) => {
                 Request::CommitLocked(commit, plan.rows.clone())
             }
             true => Request::Commit(commit),
             false => Request::CommitRows(commit, plan.rows.clone()),
         };
-        match self.await_once(&request, patience, &mut self.process.network.deadline()) {
+        match self.await_once(&request, busy_handler, &mut self.process.network.deadline()) {
             Outcome::Lost(_) => self.resolve(id).map(Outcome::Answered),
             outcome => Ok(outcome),
         }
@@ -235,15 +241,15 @@ impl Connection {
     }
 
     /// Leaves things right for a cursor that stays open, and so keeps SQLite's cache. Returns the writes.
-    fn carry_on(&mut self, plan: Plan) -> Buffer {
+    fn carry_on(&mut self, plan: Plan) -> WriteSet {
         self.study();
         if let Some(rows) = self.rows.take() {
             rows.learn(self);
         }
         self.finish_turn();
-        self.streak.end();
+        self.retry_state.end();
         self.view.keep(&plan.header, plan.first_page, plan.free_list);
-        self.trail.keep(plan.footprint.reads | plan.written);
-        std::mem::replace(&mut self.buffer, Buffer::over(self.view.shape()))
+        self.read_set.keep(plan.footprint.reads | plan.written);
+        std::mem::replace(&mut self.write_set, WriteSet::over(self.view.shape()))
     }
 }

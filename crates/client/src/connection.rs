@@ -5,22 +5,22 @@ use std::time::Duration;
 
 use pagefold_format::{Epoch, Label};
 use pagefold_protocol::ProtocolVersion;
-use pagefold_protocol::rows::Terms;
+use pagefold_protocol::rows::ValidationMode;
 use pagefold_protocol::transaction::{Request, Snapshot};
 
 use crate::ahead::Ahead;
-use crate::buffer::Buffer;
 use crate::client::Process;
 use crate::fallbacks::Fallbacks;
-use crate::foresight::Foresight;
-use crate::habits::Streak;
 use crate::net::Remote;
+use crate::post_commit::PostCommitCursor;
 use crate::prefetch::Predictor;
+use crate::read_set::ReadSet;
 use crate::rows::{Opening, RowTransaction};
-use crate::stranded::Stranded;
-use crate::trail::Trail;
+use crate::statement_prefetch::StatementPrefetcher;
 use crate::turn::Turn;
 use crate::view::View;
+use crate::write_predictor::RetryState;
+use crate::write_set::WriteSet;
 use crate::{At, Client, Error, Purpose, Stats, Writers};
 
 /// What to open.
@@ -54,24 +54,24 @@ pub struct Connection {
     pub(crate) snapshot: Snapshot,
     pub(crate) epoch: Epoch,
     pub(crate) view: View,
-    pub(crate) trail: Trail,
+    pub(crate) read_set: ReadSet,
     pub(crate) predictor: Predictor,
-    pub(crate) foresight: Foresight,
+    pub(crate) statement_prefetcher: StatementPrefetcher,
     pub(crate) ahead: Ahead,
-    pub(crate) buffer: Buffer,
+    pub(crate) write_set: WriteSet,
     pub(crate) turn: Turn,
     /// Present if the open transaction may be validated by rows.
     pub(crate) rows: Option<Box<RowTransaction>>,
     /// What the owner last told a writer of this connection, or at first of this process, about rows.
-    pub(crate) last_terms: Option<Terms>,
+    pub(crate) last_validation_mode: Option<ValidationMode>,
     /// Whether rows have failed the last transaction, so that the next one does without.
     pub(crate) retries_by_pages: bool,
     pub(crate) opening: Option<Opening>,
     pub(crate) fallbacks: Fallbacks,
-    pub(crate) stranded: Option<Stranded>,
+    pub(crate) post_commit: Option<PostCommitCursor>,
     /// Why this transaction can no longer commit.
     pub(crate) failure: Option<Error>,
-    pub(crate) streak: Streak,
+    pub(crate) retry_state: RetryState,
     pub(crate) quickest_answer: Duration,
     /// Whether the next transaction needs the file's true length and free list.
     pub(crate) wants_exact_view: bool,
@@ -109,7 +109,8 @@ impl Connection {
     }
 
     fn new(client: Client, process: Arc<Process>, remote: Remote, fixed: bool, read_only: bool) -> Self {
-        let (snapshot, last_terms) = (Snapshot::default(), process.known_terms.get(remote.database()));
+        let (snapshot, last_validation_mode) =
+            (Snapshot::default(), process.known_validation_modes.get(remote.database()));
         Self {
             client,
             process,
@@ -123,20 +124,20 @@ impl Connection {
             snapshot,
             epoch: Epoch::default(),
             view: View::exact(snapshot.shape, 0),
-            trail: Trail::default(),
+            read_set: ReadSet::default(),
             predictor: Predictor::default(),
-            foresight: Foresight::default(),
+            statement_prefetcher: StatementPrefetcher::default(),
             ahead: Ahead::default(),
-            buffer: Buffer::over(snapshot.shape),
+            write_set: WriteSet::over(snapshot.shape),
             turn: Turn::default(),
             rows: None,
-            last_terms,
+            last_validation_mode,
             retries_by_pages: false,
             opening: None,
             fallbacks: Fallbacks::default(),
-            stranded: None,
+            post_commit: None,
             failure: None,
-            streak: Streak::default(),
+            retry_state: RetryState::default(),
             quickest_answer: Duration::MAX,
             wants_exact_view: false,
             stats: Stats::default(),
@@ -169,7 +170,7 @@ impl Connection {
             self.process = self.client.process()?;
             self.remote = self.remote.reopen(&self.process.network);
             self.process.cache.start_at(self.remote.database(), self.latest().version);
-            self.remote.hold((self.fixed || self.purpose.is_some()).then_some(self.snapshot.version));
+            self.remote.pin_snapshot((self.fixed || self.purpose.is_some()).then_some(self.snapshot.version));
         }
         Ok(())
     }
@@ -182,7 +183,7 @@ impl Drop for Connection {
             self.fallbacks.report(&mut self.remote);
         }
         if self.fixed && self.process.is_current() {
-            self.remote.hold(None);
+            self.remote.pin_snapshot(None);
             self.remote.tell(&Request::End { blamed: None });
         }
     }

@@ -6,13 +6,13 @@
 use std::str::FromStr;
 
 use pagefold_protocol::ProtocolVersion;
-use pagefold_protocol::transaction::{Answer, Loss, Position, Request, Standing};
+use pagefold_protocol::transaction::{AbortReason, Answer, Position, Request, WriterHints};
 
 use crate::cache::{Head, Moment};
-use crate::{At, Connection, Error, Patience, Purpose};
+use crate::{At, BusyHandler, Connection, Error, Purpose};
 
 /// The nearest that a server before version 4 has to a lock.
-const ALONE: Standing = Standing { losses: 0, alone: true, tentative: false };
+const ALONE: WriterHints = WriterHints { losses: 0, alone: true, tentative: false };
 
 /// How many connections may write a database beside this one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,7 +41,7 @@ impl Connection {
     /// lock, and any other has to call [`Connection::make_exclusive`] before it does.
     pub fn set_writers(&mut self, writers: Writers) {
         self.writers = writers;
-        self.last_terms.take_if(|_| writers == Writers::One);
+        self.last_validation_mode.take_if(|_| writers == Writers::One);
     }
 
     /// What has been chosen.
@@ -62,18 +62,18 @@ impl Connection {
     }
 
     /// Waits for the lock, and takes a snapshot under it.
-    pub(crate) fn begin_locked(&mut self, patience: &mut dyn Patience) -> Result<(), Error> {
-        self.take_lock(None, patience)
+    pub(crate) fn begin_locked(&mut self, busy_handler: &mut dyn BusyHandler) -> Result<(), Error> {
+        self.take_lock(None, busy_handler)
     }
 
     /// Takes the lock for a transaction that has begun. It fails if what that has read has changed, or if anything has
     /// and its snapshot can't move.
-    pub fn make_exclusive(&mut self, patience: &mut dyn Patience) -> Result<(), Error> {
-        if self.turn.is_exclusive() || self.read_only || self.stranded.is_some() {
+    pub fn make_exclusive(&mut self, busy_handler: &mut dyn BusyHandler) -> Result<(), Error> {
+        if self.turn.is_exclusive() || self.read_only || self.post_commit.is_some() {
             return Ok(());
         }
         // The lock vouches only for the snapshot. Ids outlast a rollback if a cursor stays open.
-        if self.rows.as_ref().is_some_and(|rows| rows.rests_on_tickets()) {
+        if self.rows.as_ref().is_some_and(|rows| rows.rests_on_allocations()) {
             return Err(Error::Busy("a statement that was open at a rollback must be reset first".into()));
         }
         self.follow_fork()?;
@@ -83,22 +83,26 @@ impl Connection {
         let can_move = (self.turn.can_move() || may_fit && !self.turn.is_writing) && self.rows.is_none();
         let position = Position {
             snapshot: self.snapshot.version,
-            reads: if can_move { self.trail.reads().clone() } else { Default::default() },
+            reads: if can_move { self.read_set.reads().clone() } else { Default::default() },
             ceiling: if can_move { self.view.shape().page_count } else { 0 },
             losses: 0,
         };
-        self.take_lock(Some(position), patience)
+        self.take_lock(Some(position), busy_handler)
     }
 
-    fn take_lock(&mut self, position: Option<Position>, patience: &mut dyn Patience) -> Result<(), Error> {
+    fn take_lock(
+        &mut self,
+        position: Option<Position>,
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<(), Error> {
         let is_running = position.is_some();
         // During an upgrade the database can move between old and new servers at any time.
         let result = loop {
-            let result = self.ask_for_lock(position.clone(), patience);
+            let result = self.ask_for_lock(position.clone(), busy_handler);
             if result.is_ok() || !self.remote.is_before(ProtocolVersion::V4) {
                 break result;
             }
-            let result = self.ask_to_be_alone(is_running, patience);
+            let result = self.ask_to_be_alone(is_running, busy_handler);
             if result.is_err() || self.server_version() < ProtocolVersion::V4 {
                 break result;
             }
@@ -116,15 +120,19 @@ impl Connection {
         result
     }
 
-    fn ask_for_lock(&mut self, position: Option<Position>, patience: &mut dyn Patience) -> Result<(), Error> {
+    fn ask_for_lock(
+        &mut self,
+        position: Option<Position>,
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<(), Error> {
         let (database, is_running) = (self.remote.database(), position.is_some());
         let (seen, asked) = (self.process.cache.seen(database), Moment::now(database));
-        let (snapshot, epoch, changes, terms, first_pages, is_full) =
-            match self.await_turn(&Request::Lock { seen, position }, patience)? {
-                Answer::Locked { snapshot, epoch, changes, terms, first_pages, is_full } => {
-                    (snapshot, epoch, changes, terms, first_pages, is_full)
+        let (snapshot, epoch, changes, validation_mode, first_pages, is_full) =
+            match self.await_turn(&Request::Lock { seen, position }, busy_handler)? {
+                Answer::Locked { snapshot, epoch, changes, validation_mode, first_pages, is_full } => {
+                    (snapshot, epoch, changes, validation_mode, first_pages, is_full)
                 }
-                Answer::Lost(Loss::Stale(_)) => return Err(overtaken()),
+                Answer::Lost(AbortReason::Stale(_)) => return Err(overtaken()),
                 Answer::Lost(_) => return Err(Error::no_turn()),
                 _ => return Err(Error::unexpected_answer()),
             };
@@ -133,7 +141,7 @@ impl Connection {
         self.epoch = epoch;
         if !is_running {
             self.start(snapshot, Purpose::Exclusive, Some(ALONE), None);
-            self.learn_terms(terms);
+            self.learn_terms(validation_mode);
         } else if snapshot.version != self.snapshot.version {
             if self.view.is_exact() && snapshot.shape != self.view.shape() {
                 return Err(overtaken());
@@ -146,14 +154,14 @@ impl Connection {
     }
 
     /// Asks an old server to keep other writers out. It usually does, but does not say.
-    fn ask_to_be_alone(&mut self, is_running: bool, patience: &mut dyn Patience) -> Result<(), Error> {
+    fn ask_to_be_alone(&mut self, is_running: bool, busy_handler: &mut dyn BusyHandler) -> Result<(), Error> {
         self.remote.keep_alive()?;
         if !is_running {
-            return self.take_snapshot(At::Latest, Purpose::Exclusive, Some(ALONE), patience);
+            return self.take_snapshot(At::Latest, Purpose::Exclusive, Some(ALONE), busy_handler);
         }
         let seen = self.process.cache.seen(self.remote.database());
-        let request = Request::Begin { at: At::Latest, seen, standing: Some(ALONE), lookups: Vec::new() };
-        match self.await_turn(&request, patience)? {
+        let request = Request::Begin { at: At::Latest, seen, writer_hints: Some(ALONE), lookups: Vec::new() };
+        match self.await_turn(&request, busy_handler)? {
             Answer::Begun { snapshot, .. } if snapshot.version == self.snapshot.version => Ok(()),
             Answer::Begun { .. } => Err(overtaken()),
             Answer::Lost(_) => Err(Error::no_turn()),

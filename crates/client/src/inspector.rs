@@ -44,18 +44,18 @@ impl Inspector {
 
     /// The version that `at` means. It stays readable for as long as this lives.
     pub fn locate(&mut self, at: At) -> Result<Snapshot, Error> {
-        let request = transaction::Request::Begin { at, seen: None, standing: None, lookups: Vec::new() };
+        let request = transaction::Request::Begin { at, seen: None, writer_hints: None, lookups: Vec::new() };
         let transaction::Answer::Begun { snapshot, .. } = self.remote.ask(&request)? else {
             return Err(Error::unexpected_answer());
         };
-        self.hold(snapshot.version);
+        self.pin_snapshot(snapshot.version);
         Ok(snapshot)
     }
 
     /// Keeps a version, and all after it, from being collected.
-    pub fn hold(&mut self, version: Version) {
+    pub fn pin_snapshot(&mut self, version: Version) {
         self.held = Some(self.held.map_or(version, |held| held.min(version)));
-        self.remote.hold(self.held);
+        self.remote.pin_snapshot(self.held);
     }
 
     /// A page as it is stored, and the version that wrote it. `None` if it is free or past the end.
@@ -229,7 +229,7 @@ impl Inspector {
 impl Drop for Inspector {
     fn drop(&mut self) {
         if self.held.is_some() {
-            self.remote.hold(None);
+            self.remote.pin_snapshot(None);
             self.remote.tell(&transaction::Request::End { blamed: None });
         }
     }

@@ -32,10 +32,10 @@ impl Connection {
         let header = Header::parse(&start).ok_or_else(|| damaged("page 1 has no SQLite header"))?;
         // SQLite shrinks the file only after the commit, so the header knows the size better than we do.
         let (page_size, page_count) = (header.page_size, header.page_count);
-        if page_count == 0 || u64::from(page_count - 1) * page_size.bytes() as u64 >= self.buffer.size {
+        if page_count == 0 || u64::from(page_count - 1) * page_size.bytes() as u64 >= self.write_set.size {
             return Err(damaged("the page count in the header does not fit the file"));
         }
-        let first_page = self.buffer.page(PageNo::FIRST, page_size)?;
+        let first_page = self.write_set.page(PageNo::FIRST, page_size)?;
         if self.tracks_rows() && self.changes_more_than_stamp(&first_page)? {
             self.go_as_pages();
         }
@@ -54,22 +54,26 @@ impl Connection {
 
         // The view's pages keep their meaning up to here.
         let inherited = if is_resized { 0 } else { shape.page_count };
-        let mut written = self.buffer.blocks.numbers().clone();
-        written.insert_range(if is_resized { 1..=page_count } else { self.buffer.inherited + 1..=inherited });
+        let mut written = self.write_set.blocks.numbers().clone();
+        written.insert_range(if is_resized {
+            1..=page_count
+        } else {
+            self.write_set.inherited + 1..=inherited
+        });
         written.remove_range(page_count.saturating_add(1)..);
         written.remove(page_size.lock_page().0);
 
         let has_same_list = (header.first_trunk, header.free_count) == (shape.first_free, shape.free_count);
         if reshapes
             || !has_same_list
-            || written.range(..=inherited).any(|page| !self.trail.reads().contains(page))
+            || written.range(..=inherited).any(|page| !self.read_set.reads().contains(page))
         {
             self.load_free_pages()?;
         }
         let (mut allocated, mut freed, mut free_list) = (PageSet::new(), PageSet::new(), None);
         if let Some(was_free) = self.view.free_pages() {
             let read_written = |page: PageNo| {
-                written.contains(page.0).then(|| self.buffer.page(page, page_size)).transpose()
+                written.contains(page.0).then(|| self.write_set.page(page, page_size)).transpose()
             };
             let list = self.view.read_free_list(&header, &written, read_written)?;
             let list = free_list.insert(list.ok_or_else(|| damaged("the free list is malformed"))?);
@@ -87,7 +91,10 @@ impl Connection {
 
         let footprint = Footprint {
             snapshot: self.snapshot.version,
-            reads: (&written - &allocated) | &freed | self.trail.reads() | PageSet::from([PageNo::FIRST.0]),
+            reads: (&written - &allocated)
+                | &freed
+                | self.read_set.reads()
+                | PageSet::from([PageNo::FIRST.0]),
             allocated,
             freed,
             page_size,
@@ -111,7 +118,7 @@ impl Connection {
         let shape = self.snapshot.shape;
         let footprint = Footprint {
             snapshot: self.snapshot.version,
-            reads: self.trail.reads() | PageSet::from([PageNo::FIRST.0]),
+            reads: self.read_set.reads() | PageSet::from([PageNo::FIRST.0]),
             page_size: shape.page_size,
             page_count: shape.page_count,
             ..Footprint::default()
@@ -135,7 +142,7 @@ impl Connection {
             header::unstamp(&mut page);
             page.into()
         } else {
-            self.buffer.page(origin, plan.header.page_size)?
+            self.write_set.page(origin, plan.header.page_size)?
         };
         Ok(match &plan.relocation {
             Some(relocation) => relocation.mend(number, &page, PageNo(plan.header.page_count)),

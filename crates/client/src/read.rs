@@ -5,12 +5,12 @@ use std::sync::Arc;
 use pagefold_format::{Page, PageNo};
 use pagefold_protocol::transaction::{Answer, Fetched, Request};
 
-use crate::{Connection, Error, Patience, Purpose};
+use crate::{BusyHandler, Connection, Error, Purpose};
 
 impl Connection {
     /// The file's length, as this transaction sees it.
     pub fn size(&self) -> u64 {
-        self.buffer.size
+        self.write_set.size
     }
 
     /// Reads from the file, and returns how many bytes it had. The rest of `buffer` is zeroed.
@@ -21,14 +21,14 @@ impl Connection {
         &mut self,
         buffer: &mut [u8],
         offset: u64,
-        patience: &mut dyn Patience,
+        busy_handler: &mut dyn BusyHandler,
     ) -> Result<usize, Error> {
         if self.purpose.is_some() {
             self.follow_fork()?;
-            return self.read_file(buffer, offset, patience);
+            return self.read_file(buffer, offset, busy_handler);
         }
         self.start(self.snapshot, Purpose::Read, None, None);
-        let result = self.read_file(buffer, offset, patience);
+        let result = self.read_file(buffer, offset, busy_handler);
         self.end();
         result
     }
@@ -38,16 +38,17 @@ impl Connection {
         &mut self,
         buffer: &mut [u8],
         mut offset: u64,
-        patience: &mut dyn Patience,
+        busy_handler: &mut dyn BusyHandler,
     ) -> Result<usize, Error> {
-        let length = self.buffer.size.saturating_sub(offset).min(buffer.len() as u64) as usize;
+        let length = self.write_set.size.saturating_sub(offset).min(buffer.len() as u64) as usize;
         let (mut wanted, past_end) = buffer.split_at_mut(length);
         past_end.fill(0);
         while !wanted.is_empty() {
-            let (number, start) = self.buffer.locate(offset).ok_or_else(Error::too_large)?;
-            let (part, rest) = wanted.split_at_mut(wanted.len().min(self.buffer.block_size.bytes() - start));
+            let (number, start) = self.write_set.locate(offset).ok_or_else(Error::too_large)?;
+            let (part, rest) =
+                wanted.split_at_mut(wanted.len().min(self.write_set.block_size.bytes() - start));
             // SQLite does not always undo a statement whose read failed, so the commit must fail too.
-            match self.block(number, patience).inspect_err(|error| self.failure = Some(error.clone()))? {
+            match self.block(number, busy_handler).inspect_err(|error| self.failure = Some(error.clone()))? {
                 Some(block) => part.copy_from_slice(&block[start..][..part.len()]),
                 None => part.fill(0),
             }
@@ -57,23 +58,23 @@ impl Connection {
     }
 
     /// What the file holds at a page's place; `None` for zeros.
-    fn block(&mut self, number: PageNo, patience: &mut dyn Patience) -> Result<Option<Page>, Error> {
+    fn block(&mut self, number: PageNo, busy_handler: &mut dyn BusyHandler) -> Result<Option<Page>, Error> {
         if number != PageNo::FIRST && self.rows.is_some() {
             self.check_readable()?;
             self.rows.iter_mut().for_each(|rows| rows.note_read(number));
         }
-        if let Some(block) = self.buffer.blocks.get(number)? {
+        if let Some(block) = self.write_set.blocks.get(number)? {
             if number != PageNo::FIRST {
                 self.with_rows(|rows, connection| rows.note_own_read(connection, number));
             }
             return Ok(Some(block));
         }
-        if let Some(stranded) = &self.stranded
-            && let Some(block) = stranded.writes.blocks.get(number)?
+        if let Some(post_commit) = &self.post_commit
+            && let Some(block) = post_commit.writes.blocks.get(number)?
         {
             return Ok(Some(block));
         }
-        if number.0 > self.buffer.inherited || number == self.buffer.block_size.lock_page() {
+        if number.0 > self.write_set.inherited || number == self.write_set.block_size.lock_page() {
             return Ok(None);
         }
         self.predictor.approach(number);
@@ -93,13 +94,13 @@ impl Connection {
         }
         self.keep_turn();
         self.prefetch(number)?;
-        self.check_if_stranded(number)?;
-        let page = match self.claim_page(number, patience)? {
+        self.check_post_commit_read(number)?;
+        let page = match self.acquire_page_lock(number, busy_handler)? {
             Some(page) => Some(page),
             None => self.stored_page(number)?,
         };
         let Some(page) = page else { return self.page_without_content(number) };
-        self.trail.add(number, &page);
+        self.read_set.add(number, &page);
         self.predictor.add(number, &page);
         self.stats.prefetch_hits += u64::from(self.ahead.remove(number));
         Ok(Some(if number == PageNo::FIRST { self.view.first_page(&page) } else { page }))
@@ -132,7 +133,7 @@ impl Connection {
 
     /// A page of the snapshot, if that takes no round trip.
     pub(crate) fn page_at_hand(&self, number: PageNo) -> Option<Page> {
-        self.trail.page(number).cloned().or_else(|| self.cached(number).map(|(_, page)| page))
+        self.read_set.page(number).cloned().or_else(|| self.cached(number).map(|(_, page)| page))
     }
 
     pub(crate) fn receive_page(&mut self, number: PageNo, fetched: Fetched) -> Result<Page, Error> {

@@ -95,7 +95,7 @@ impl Connection {
         match self.remote.ask(&Request::Begin {
             at: At::Latest,
             seen,
-            standing: None,
+            writer_hints: None,
             lookups: Vec::new(),
         })? {
             Answer::Begun { snapshot, .. } => Ok(snapshot),

@@ -8,7 +8,7 @@ use pagefold_format::{Label, PageNo, PageSet, Version, free_list, header};
 use pagefold_protocol::admin::{self, Manage};
 use pagefold_protocol::{Answer, ProtocolVersion};
 
-use crate::{Admin, At, Connection, Error, Patience, Purpose, Target};
+use crate::{Admin, At, BusyHandler, Connection, Error, Purpose, Target};
 
 /// How long a restore waits for other writers.
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
@@ -36,18 +36,18 @@ impl Admin {
             is_upgraded.then(|| Label::truncated(&format!("restore to version {}", past.version()))),
         );
         let (mut searched, deadline) = (live.version(), Instant::now() + LONGEST_WAIT);
-        let mut patience = || deadline.checked_duration_since(Instant::now());
+        let mut busy_handler = || deadline.checked_duration_since(Instant::now());
         loop {
-            live.begin(Purpose::Bulk, &mut patience)?;
+            live.begin(Purpose::Bulk, &mut busy_handler)?;
             pages |= match live.server_version() >= ProtocolVersion::V3 {
                 true => inspector.changed(searched, live.version())?,
                 false => self.differences(name, searched, live.version())?,
             };
             searched = live.version();
             let outcome = live.overwrite(&mut past, pages.clone());
-            match outcome.and_then(|()| live.save_directly_after(searched, &mut patience)) {
+            match outcome.and_then(|()| live.save_directly_after(searched, &mut busy_handler)) {
                 // Its turn lapsed, or the owner changed, and another writer got in.
-                Err(Error::Conflict { .. } | Error::Busy(_)) if patience().is_some() => {}
+                Err(Error::Conflict { .. } | Error::Busy(_)) if busy_handler().is_some() => {}
                 outcome => return outcome.map(|()| live.version()),
             }
         }
@@ -64,14 +64,18 @@ impl Admin {
 
 impl Connection {
     /// A restore reads only the pages that differ, yet a commit to any other page would spoil it too.
-    fn save_directly_after(&mut self, version: Version, patience: &mut dyn Patience) -> Result<(), Error> {
+    fn save_directly_after(
+        &mut self,
+        version: Version,
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<(), Error> {
         self.failure.clone().map_or(Ok(()), Err)?;
         let mut plan = self.plan()?;
         if plan.footprint.snapshot != version {
             return Err(Error::no_turn());
         }
         plan.footprint.reshapes = true;
-        self.save(plan, patience)
+        self.save(plan, busy_handler)
     }
 
     /// Makes this file the same as `past`, from which it differs only in `pages` and in what is not stored.

@@ -1,6 +1,6 @@
 //! Taking turns with other writers. Nothing here affects what may commit.
 //!
-//! A writer that has company *claims* a page before it reads it. The owner makes it wait for those ahead of it,
+//! A concurrent writer *locks* a page before it reads it. The owner makes it wait for those ahead of it,
 //! and then moves its snapshot forward, if nothing that it has read has changed. If something has, the
 //! transaction has lost, but reads on from the snapshot that it had and fails only at its commit: SQLite can't
 //! cleanly undo a statement that gets a busy error from a read.
@@ -10,27 +10,27 @@ use std::time::{Duration, Instant};
 use pagefold_format::btree::{Kind, Node};
 use pagefold_format::{Page, PageNo, Version, schema};
 use pagefold_protocol::transaction::{
-    Advice, Answer, Claim, Fetched, Loss, RENEW_AFTER, Request, Standing, Want,
+    AbortReason, AdvisoryLock, Answer, Fetched, LockHints, RENEW_AFTER, Request, Want, WriterHints,
 };
 
-use crate::foresight::Occasion;
 use crate::net::{Deadline, Outcome};
+use crate::statement_prefetch::Occasion;
 use crate::{Connection, Error};
 
 /// An answer that comes this soon doesn't trouble the application's busy handler.
 const GRACE: Duration = Duration::from_millis(40);
-/// How long a writer with company polls for an answer before it sleeps, if answers can come that soon.
+/// How long a concurrent writer polls for an answer before it sleeps, if answers can come that soon.
 const STAY_AWAKE: Duration = Duration::from_micros(200);
 /// A writer that has read or written this many pages has too much to lose.
 const LARGE: usize = 1024;
 
 /// How long the caller will wait for a turn.
-pub trait Patience {
+pub trait BusyHandler {
     /// Asked once a wait has lasted a while: how much longer from when it returns, or `None` to stop waiting.
     fn more(&mut self) -> Option<Duration>;
 }
 
-impl<F: FnMut() -> Option<Duration>> Patience for F {
+impl<F: FnMut() -> Option<Duration>> BusyHandler for F {
     fn more(&mut self) -> Option<Duration> {
         self()
     }
@@ -42,17 +42,17 @@ pub struct Turn {
     /// When the owner last heard from it, if the owner counts it as a writer.
     heard: Option<Instant>,
     losses: u8,
-    /// Present for as long as it should claim pages.
-    advice: Option<Advice>,
+    /// Present for as long as it should lock pages.
+    lock_hints: Option<LockHints>,
     class: Option<PageNo>,
-    /// Pages that came with one that it claimed.
+    /// Pages that came with one that it locked.
     handed: Vec<PageNo>,
     /// How many pages it has read or written.
     touched: usize,
     is_protected: bool,
-    /// Whether it has a reservation: the exclusive lock, or a guarantee.
+    /// Whether it has a reservation: the exclusive lock, or a predicate lock.
     is_exclusive: bool,
-    /// Whether it claims nothing until it writes.
+    /// Whether it locks nothing until it writes.
     is_tentative: bool,
     /// The tree in which it lost.
     blamed: Option<PageNo>,
@@ -65,13 +65,13 @@ pub struct Turn {
 }
 
 impl Turn {
-    pub fn new(standing: Option<Standing>, advice: Option<Advice>) -> Self {
-        let Standing { losses, alone, tentative } = standing.unwrap_or_default();
+    pub fn new(writer_hints: Option<WriterHints>, lock_hints: Option<LockHints>) -> Self {
+        let WriterHints { losses, alone, tentative } = writer_hints.unwrap_or_default();
         Self {
-            heard: standing.filter(|_| !tentative).map(|_| Instant::now()),
+            heard: writer_hints.filter(|_| !tentative).map(|_| Instant::now()),
             is_tentative: tentative,
             losses,
-            advice,
+            lock_hints,
             is_protected: alone,
             ..Self::default()
         }
@@ -85,9 +85,9 @@ impl Turn {
         self.losses
     }
 
-    /// The version after which a leaf counts as lately written, while it has company.
+    /// The version after which a leaf counts as lately written, while there are other writers.
     pub fn recent(&self) -> Option<Version> {
-        self.advice.as_ref().map(|advice| advice.recent)
+        self.lock_hints.as_ref().map(|lock_hints| lock_hints.recent)
     }
 
     /// From now on the owner counts it as a writer.
@@ -95,9 +95,9 @@ impl Turn {
         self.heard.get_or_insert_with(Instant::now);
     }
 
-    /// Whether it should claim this interior page before reading it.
-    pub fn is_gate(&self, page: PageNo) -> bool {
-        self.advice.as_ref().is_some_and(|advice| advice.gates.contains(&page))
+    /// Whether it should lock this interior page before reading it.
+    pub fn is_escalated(&self, page: PageNo) -> bool {
+        self.lock_hints.as_ref().is_some_and(|lock_hints| lock_hints.escalated_locks.contains(&page))
     }
 
     pub fn is_exclusive(&self) -> bool {
@@ -106,12 +106,12 @@ impl Turn {
 
     /// Whether its view was made to fit later snapshots, and still may.
     pub fn can_move(&self) -> bool {
-        self.advice.is_some()
+        self.lock_hints.is_some()
     }
 
     /// From now on the snapshot must not move.
     pub fn stay(&mut self) {
-        self.advice = None;
+        self.lock_hints = None;
     }
 
     fn finish(&mut self) {
@@ -121,20 +121,20 @@ impl Turn {
 
 impl Connection {
     /// Waits for a page's turn if that is worthwhile, and then returns it.
-    pub(crate) fn claim_page(
+    pub(crate) fn acquire_page_lock(
         &mut self,
         number: PageNo,
-        patience: &mut dyn Patience,
+        busy_handler: &mut dyn BusyHandler,
     ) -> Result<Option<Page>, Error> {
         let is_new =
-            number != PageNo::FIRST && !self.trail.reads().contains(number.0) && self.trail.is_short();
-        let Some(advice) = self.turn.advice.as_ref().filter(|_| is_new) else { return Ok(None) };
-        let (recent, is_gate) = (advice.recent, self.turn.is_gate(number));
+            number != PageNo::FIRST && !self.read_set.reads().contains(number.0) && self.read_set.is_short();
+        let Some(lock_hints) = self.turn.lock_hints.as_ref().filter(|_| is_new) else { return Ok(None) };
+        let (recent, is_escalated) = (lock_hints.recent, self.turn.is_escalated(number));
         if self.turn.class.is_none() {
             self.turn.class = Some(number);
-            if advice.crowded.contains(&number) && !self.turn.is_tentative && !self.has_read_rows() {
-                self.claim(Want::Admission, patience)?;
-                return self.claim_page(number, patience);
+            if lock_hints.crowded.contains(&number) && !self.turn.is_tentative && !self.has_read_rows() {
+                self.advisory_lock(Want::Admission, busy_handler)?;
+                return self.acquire_page_lock(number, busy_handler);
             }
         }
         if self.turn.is_tentative && !self.turn.is_writing {
@@ -143,13 +143,13 @@ impl Connection {
         let cached = self.cached(number);
         if let Some((written, page)) = &cached {
             let is_leaf = matches!(Node::guess(number, page).kind(), Kind::Leaf(_));
-            if !(is_gate || is_leaf && *written > recent && !self.turn.handed.contains(&number)) {
+            if !(is_escalated || is_leaf && *written > recent && !self.turn.handed.contains(&number)) {
                 self.stats.cache_hits += 1;
                 return Ok(Some(page.clone()));
             }
         }
-        let want = Want::Page { route: self.trail.route(number), is_cached: cached.is_some() };
-        match self.claim(want, patience)? {
+        let want = Want::Page { route: self.read_set.route(number), is_cached: cached.is_some() };
+        match self.advisory_lock(want, busy_handler)? {
             Some(fetched) => self.receive_page(number, fetched).map(Some),
             None => Ok(None),
         }
@@ -176,8 +176,8 @@ impl Connection {
     pub(crate) fn protect(&mut self) {
         if self.failure.is_none() && !std::mem::replace(&mut self.turn.is_protected, true) {
             // If the owner can't be reached, the commit will say so.
-            let mut patience = Some(self.process.network.timeout);
-            if let Err(error) = self.claim(Want::Protection, &mut || patience.take()) {
+            let mut busy_handler = Some(self.process.network.timeout);
+            if let Err(error) = self.advisory_lock(Want::Protection, &mut || busy_handler.take()) {
                 self.failure = Some(error);
             }
         }
@@ -187,7 +187,7 @@ impl Connection {
     pub(crate) fn keep_exclusive(&mut self) {
         (self.turn.is_exclusive, self.turn.is_protected) = (true, true);
         self.turn.note_request();
-        // Nobody can get ahead of it now, so there is nothing to claim.
+        // Nobody can get ahead of it now, so there is nothing to lock.
         if self.rows.is_none() {
             self.turn.stay();
         }
@@ -210,10 +210,10 @@ impl Connection {
     }
 
     /// Notes that the transaction can't commit, and says why in the user's terms.
-    pub(crate) fn lose(&mut self, loss: Loss) -> Error {
-        (self.turn.advice, self.turn.heard) = (None, Some(Instant::now()));
-        let Loss::Stale(page) = loss else { return Error::no_turn() };
-        let tree = *self.turn.blamed.insert(self.trail.route(page).tree);
+    pub(crate) fn lose(&mut self, loss: AbortReason) -> Error {
+        (self.turn.lock_hints, self.turn.heard) = (None, Some(Instant::now()));
+        let AbortReason::Stale(page) = loss else { return Error::no_turn() };
+        let tree = *self.turn.blamed.insert(self.read_set.route(page).tree);
         let what = match page {
             // It stands for the schema, but also for a file that has outgrown the view, or for changes too old to tell apart.
             PageNo::FIRST => Some("the database".into()),
@@ -226,16 +226,16 @@ impl Connection {
     pub(crate) fn await_turn(
         &mut self,
         request: &Request,
-        patience: &mut dyn Patience,
+        busy_handler: &mut dyn BusyHandler,
     ) -> Result<Answer, Error> {
         // A reservation is kept from the moment at which it is granted, whenever this thread gets to read of that.
-        let is_for_reservation = matches!(request, Request::Lock { .. } | Request::Guarantee(_));
+        let is_for_reservation = matches!(request, Request::Lock { .. } | Request::PredicateLock(_));
         if is_for_reservation {
             self.remote.keep_alive()?;
         }
         let mut deadline = self.process.network.deadline();
         let answer = loop {
-            match self.await_once(request, patience, &mut deadline) {
+            match self.await_once(request, busy_handler, &mut deadline) {
                 Outcome::Answered(answer) => break Ok(answer),
                 Outcome::Again(reason) | Outcome::Lost(reason) => match deadline.retry(&reason) {
                     Ok(()) => {}
@@ -244,20 +244,20 @@ impl Connection {
                 Outcome::Failed(error) => break Err(error),
             }
         };
-        if is_for_reservation && !matches!(answer, Ok(Answer::Locked { .. } | Answer::Guaranteed)) {
+        if is_for_reservation && !matches!(answer, Ok(Answer::Locked { .. } | Answer::PredicateLocked)) {
             self.remote.stop_keeping_alive();
         }
         answer
     }
 
-    /// Sends a request once. When patience runs out, it has the owner answer at once.
+    /// Sends a request once. When the busy handler gives up, it has the owner answer at once.
     ///
-    /// Patience bounds the wait for other writers, and the deadline the wait for the cluster. Neither uses up
+    /// The busy handler bounds the wait for other writers, and the deadline the wait for the cluster. Neither uses up
     /// the other, or a long line would be reported as an outage.
     pub(crate) fn await_once(
         &mut self,
         request: &Request,
-        patience: &mut dyn Patience,
+        busy_handler: &mut dyn BusyHandler,
         deadline: &mut Deadline,
     ) -> Outcome {
         let mut call = match self.remote.send(request, deadline) {
@@ -268,12 +268,12 @@ impl Connection {
         // Others may be queueing behind this writer, and going to sleep costs as much as a nearby server does.
         let is_prompt = matches!(
             request,
-            Request::Claim(Claim { want: Want::Page { .. }, .. }, _) | Request::Begin { .. }
+            Request::AdvisoryLock(AdvisoryLock { want: Want::Page { .. }, .. }, _) | Request::Begin { .. }
         );
         if is_prompt && self.quickest_answer < STAY_AWAKE && !self.view.is_exact() {
             call.link.watch(STAY_AWAKE);
         }
-        // When to ask for more patience, unless that has run out.
+        // When to ask the busy handler for more time, unless that has run out.
         let mut allowed = Some(sent + GRACE);
         loop {
             // Every call of the busy handler, which may sleep for any time, is followed by a look for the answer.
@@ -297,7 +297,7 @@ impl Connection {
             };
             let asked = Instant::now();
             if until <= asked {
-                allowed = patience.more().map(|more| until + asked.elapsed() + more);
+                allowed = busy_handler.more().map(|more| until + asked.elapsed() + more);
                 if allowed.is_none() {
                     self.remote.tell(&Request::GiveUp);
                 }
@@ -306,23 +306,29 @@ impl Connection {
         }
     }
 
-    /// A claim says nothing of ranges, so it must not move a snapshot from which any has been read.
+    /// A request for a lock says nothing of ranges, so it must not move a snapshot from which any has been read.
     fn has_read_rows(&self) -> bool {
         self.rows.as_ref().is_some_and(|rows| rows.has_begun())
     }
 
-    fn claim(&mut self, want: Want, patience: &mut dyn Patience) -> Result<Option<Fetched>, Error> {
+    fn advisory_lock(
+        &mut self,
+        want: Want,
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<Option<Fetched>, Error> {
         let database = self.remote.database();
         let lookups = match want {
-            Want::Page { route, .. } => self.lookups(Occasion::Claim(route.page), self.snapshot.version),
-            Want::Admission => self.lookups(Occasion::Claim(PageNo::FIRST), self.snapshot.version),
+            Want::Page { route, .. } => {
+                self.lookups(Occasion::AdvisoryLock(route.page), self.snapshot.version)
+            }
+            Want::Admission => self.lookups(Occasion::AdvisoryLock(PageNo::FIRST), self.snapshot.version),
             Want::Protection => Vec::new(),
         };
-        let claim = Claim {
+        let advisory_lock = AdvisoryLock {
             want,
             snapshot: self.snapshot.version,
-            reads: self.trail.reads().clone(),
-            ceiling: if self.turn.advice.is_some() && !self.has_read_rows() {
+            reads: self.read_set.reads().clone(),
+            ceiling: if self.turn.lock_hints.is_some() && !self.has_read_rows() {
                 self.view.shape().page_count
             } else {
                 0
@@ -332,10 +338,10 @@ impl Connection {
             losses: self.turn.losses,
         };
         self.turn.note_request();
-        match self.await_turn(&Request::Claim(claim, lookups), patience)? {
-            Answer::Granted { moved, page, companions, gates } => {
-                if let Some(advice) = &mut self.turn.advice {
-                    advice.gates = gates;
+        match self.await_turn(&Request::AdvisoryLock(advisory_lock, lookups), busy_handler)? {
+            Answer::Granted { moved, page, piggybacked_pages, escalated_locks } => {
+                if let Some(lock_hints) = &mut self.turn.lock_hints {
+                    lock_hints.escalated_locks = escalated_locks;
                 }
                 if let Some((snapshot, changes)) = moved {
                     self.process.cache.advance(database, &changes);
@@ -343,8 +349,8 @@ impl Connection {
                     self.rows.iter_mut().for_each(|rows| rows.forget_pages());
                     self.stats.snapshot_moves += 1;
                 }
-                self.turn.handed.extend(companions.iter().map(|(number, _)| *number));
-                self.keep_ahead(companions)?;
+                self.turn.handed.extend(piggybacked_pages.iter().map(|(number, _)| *number));
+                self.keep_ahead(piggybacked_pages)?;
                 Ok(page)
             }
             Answer::Lost(loss) => {

@@ -2,8 +2,8 @@
 
 use pagefold_format::{Page, PageNo};
 
-use crate::buffer::Buffer;
-use crate::stranded::Stranded;
+use crate::post_commit::PostCommitCursor;
+use crate::write_set::WriteSet;
 use crate::{Connection, Error};
 
 impl Connection {
@@ -11,10 +11,10 @@ impl Connection {
     pub fn begin_write(&mut self) -> Result<(), Error> {
         match (self.read_only, self.purpose) {
             (true, _) => Err(Error::ReadOnly),
-            _ if self.stranded.is_some() => Err(Stranded::error()),
+            _ if self.post_commit.is_some() => Err(PostCommitCursor::error()),
             (_, None) => Err(Error::Invalid("a write needs a transaction; do not turn locking off".into())),
             _ => {
-                self.turn.is_large |= !self.turn.is_writing && self.streak.needs_protection();
+                self.turn.is_large |= !self.turn.is_writing && self.retry_state.needs_protection();
                 self.turn.is_writing = true;
                 Ok(())
             }
@@ -33,9 +33,9 @@ impl Connection {
         if !self.is_in_statement() {
             self.keep_turn();
         }
-        let block_size = self.buffer.block_size.bytes();
+        let block_size = self.write_set.block_size.bytes();
         while !bytes.is_empty() {
-            let (number, start) = self.buffer.locate(offset).ok_or_else(Error::too_large)?;
+            let (number, start) = self.write_set.locate(offset).ok_or_else(Error::too_large)?;
             let (part, rest) = bytes.split_at(bytes.len().min(block_size - start));
             let mut block = vec![0; block_size];
             if part.len() < block_size {
@@ -44,7 +44,7 @@ impl Connection {
             block[start..][..part.len()].copy_from_slice(part);
             self.write_block(number, block.into()).inspect_err(|error| self.failure = Some(error.clone()))?;
             (bytes, offset) = (rest, offset + part.len() as u64);
-            self.buffer.size = self.buffer.size.max(offset);
+            self.write_set.size = self.write_set.size.max(offset);
         }
         Ok(())
     }
@@ -54,7 +54,7 @@ impl Connection {
             || self
                 .with_rows(|rows, connection| rows.note_write(connection, number, &block))
                 .unwrap_or(Ok(true))?;
-        if is_buffered { self.buffer.blocks.insert(number, block) } else { Ok(()) }
+        if is_buffered { self.write_set.blocks.insert(number, block) } else { Ok(()) }
     }
 
     /// Buffers a change of the file's length.
@@ -63,13 +63,13 @@ impl Connection {
         if size < self.view.shape().file_size() {
             self.go_as_pages();
         }
-        self.buffer.truncate(size);
+        self.write_set.truncate(size);
         Ok(())
     }
 
     /// Drops the buffered writes, and keeps the snapshot and the read set.
     pub fn rollback(&mut self) {
-        self.buffer = Buffer::over(self.view.shape());
+        self.write_set = WriteSet::over(self.view.shape());
         self.rows.iter_mut().for_each(|rows| rows.roll_back());
         // A conflict stands for as long as the snapshot does.
         self.failure.take_if(|failure| !matches!(failure, Error::Conflict { .. }));

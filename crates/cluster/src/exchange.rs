@@ -1,6 +1,6 @@
 //! A question to a supervisor and its answer: one line of JSON each way, over TCP.
 //!
-//! A forged answer could admit a replica that should wait. So between supervisors both carry a seal, and an
+//! A forged answer could admit a replica that should wait. So between supervisors both carry a MAC, and an
 //! answer's covers the question too. Only what is [`Encrypted`] is secret.
 
 use std::time::Duration;
@@ -25,7 +25,8 @@ pub type Key = [u8; 32];
 #[derive(Serialize, Deserialize)]
 struct Line {
     body: String,
-    seal: Option<[u8; 32]>,
+    #[serde(rename = "seal")]
+    mac: Option<[u8; 32]>,
 }
 
 /// Users' data in an answer.
@@ -77,10 +78,10 @@ pub async fn ask_over<T: DeserializeOwned>(
 ) -> Result<T> {
     let exchange = async {
         let body = serde_json::to_string(&(Uuid::new_v4(), question))?;
-        let question = Line { seal: key.map(|key| seal(&key, &body, "").into()), body };
+        let question = Line { mac: key.map(|key| mac(&key, &body, "").into()), body };
         question.send(&mut socket).await?;
         let answer = Line::receive(&mut socket, ANSWER_BYTES).await?;
-        let genuine = key.is_none_or(|key| answer.bears(seal(&key, &question.body, &answer.body)));
+        let genuine = key.is_none_or(|key| answer.bears(mac(&key, &question.body, &answer.body)));
         ensure!(genuine, "it has another cluster's name or secret");
         serde_json::from_str::<Result<T, String>>(&answer.body)?.map_err(|why| anyhow!(why))
     };
@@ -98,14 +99,14 @@ impl Call {
     }
 
     /// Whether it comes from one of this cluster's supervisors.
-    pub fn is_sealed(&self) -> bool {
-        self.question.bears(seal(&self.key, &self.question.body, ""))
+    pub fn is_authentic(&self) -> bool {
+        self.question.bears(mac(&self.key, &self.question.body, ""))
     }
 
     pub async fn answer(mut self, answer: Result<impl Serialize>) -> Result<()> {
         let body = serde_json::to_string(&answer.map_err(|why| format!("{why:#}")))?;
-        let seal = self.is_sealed().then(|| seal(&self.key, &self.question.body, &body).into());
-        Line { body, seal }.send(&mut self.socket).await
+        let mac = self.is_authentic().then(|| mac(&self.key, &self.question.body, &body).into());
+        Line { body, mac }.send(&mut self.socket).await
     }
 }
 
@@ -124,9 +125,9 @@ impl Encrypted {
 }
 
 impl Line {
-    fn bears(&self, seal: blake3::Hash) -> bool {
+    fn bears(&self, mac: blake3::Hash) -> bool {
         // A hash compares in constant time.
-        self.seal.is_some_and(|borne| seal == borne)
+        self.mac.is_some_and(|borne| mac == borne)
     }
 
     async fn send(&self, socket: &mut TcpStream) -> Result<()> {
@@ -140,6 +141,6 @@ impl Line {
     }
 }
 
-fn seal(key: &Key, question: &str, answer: &str) -> blake3::Hash {
+fn mac(key: &Key, question: &str, answer: &str) -> blake3::Hash {
     blake3::keyed_hash(key, format!("{question}\n{answer}").as_bytes())
 }

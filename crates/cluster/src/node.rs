@@ -16,7 +16,7 @@ use crate::cell::Cell;
 use crate::links::Links;
 use crate::plan::{Machine, NodePlan, Plan, Role};
 use crate::process::Daemon;
-use crate::rejoin::{self, Admission, Disk, Position, Standing};
+use crate::rejoin::{self, Admission, Disk, Position, ReplicaPosition};
 use crate::{ceph, etcd, files, process, report, server};
 
 const PROOF_LIMIT: Duration = Duration::from_secs(3);
@@ -24,7 +24,7 @@ const PROOF_LIMIT: Duration = Duration::from_secs(3);
 const CHECK_LIMIT: Duration = Duration::from_secs(8);
 const RESTART_DELAY: Duration = Duration::from_millis(500);
 const LONGEST_DELAY: Duration = Duration::from_secs(4);
-const UPKEEP_INTERVAL: Duration = Duration::from_secs(10);
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(10);
 const DAMAGED_PEER_INTERVAL: Duration = Duration::from_secs(3);
 /// A process that crashes sooner than this has failed to start, even if it had caught up. Some damage is met late.
 const PROBATION: Duration = Duration::from_secs(60);
@@ -45,7 +45,7 @@ pub trait Service: Send + Sync {
     }
 
     /// How long it may take to settle before the start counts as failed.
-    fn patience(&self) -> Duration {
+    fn time_limit(&self) -> Duration {
         Duration::MAX
     }
 
@@ -88,7 +88,7 @@ pub struct State {
     pub settled: bool,
     /// Whether its last start failed, and no later one has caught up.
     pub failing: bool,
-    /// See [`Standing::salvaged`].
+    /// See [`ReplicaPosition::salvaged`].
     pub salvaged: Position,
     /// What it is waiting for.
     pub waiting: Option<String>,
@@ -160,11 +160,11 @@ impl Node {
         }
     }
 
-    pub async fn standing(&self) -> Result<Standing> {
+    pub async fn replica_position(&self) -> Result<ReplicaPosition> {
         let disk = self.service.disk(self).await?;
         let State { admitted: running, failing, salvaged, .. } = *self.state.borrow();
         let founded = self.founded_mark().exists();
-        Ok(Standing { name: self.me.name.clone(), disk, running, founded, failing, salvaged })
+        Ok(ReplicaPosition { name: self.me.name.clone(), disk, running, founded, failing, salvaged })
     }
 
     /// Applies the rule of [`rejoin`] to a voter. `covered` proves that the group works without it.
@@ -216,22 +216,22 @@ impl Node {
         if worth_asking && let Ok(Ok(())) = timeout(PROOF_LIMIT, covered()).await {
             return Ok(Admission::Covered);
         }
-        let others = (self.standings_of_peers().await)
+        let others = (self.positions_of_peers().await)
             .context("its disk may be old and its group has no majority, so all three must be present")?;
-        let mut me = self.standing().await?;
+        let mut me = self.replica_position().await?;
         if let Some(source) = rejoin::salvage_source(&me, others.each_ref()) {
             if let Some(peer) = self.plan.peers(&self.me).find(|peer| peer.name == source.name) {
                 let salvaged = self.service.salvage(self, peer).await;
                 salvaged.with_context(|| format!("it must copy the end of {}'s damaged log", peer.name))?;
             }
             self.state.send_modify(|state| state.salvaged = source.disk.reach());
-            me = self.standing().await?;
+            me = self.replica_position().await?;
         }
         rejoin::admit(&me, others.each_ref())
     }
 
-    async fn standings_of_peers(&self) -> Result<[Standing; 2]> {
-        let asked = self.plan.peers(&self.me).map(|peer| report::standing(&self.plan, peer));
+    async fn positions_of_peers(&self) -> Result<[ReplicaPosition; 2]> {
+        let asked = self.plan.peers(&self.me).map(|peer| report::replica_position(&self.plan, peer));
         Ok(try_join_all(asked).await?.try_into().expect("a plan's groups have three voters"))
     }
 
@@ -310,7 +310,7 @@ impl Node {
                 sleep(self.backoff(began)).await;
             }
         };
-        if timeout(self.service.patience(), settle).await.is_ok() {
+        if timeout(self.service.time_limit(), settle).await.is_ok() {
             self.state
                 .send_modify(|state| (state.settled, state.failing, state.waiting) = (true, false, None));
             tracing::info!("{} is up", self.me.name);
@@ -322,7 +322,7 @@ impl Node {
     async fn needs_restart(&self) -> &'static str {
         let mut was_suspect = false;
         loop {
-            sleep(UPKEEP_INTERVAL).await;
+            sleep(MAINTENANCE_INTERVAL).await;
             process::trim_log(&self.log());
             let reason =
                 if self.is_paused() { None } else { self.service.restart_reason(self).await.ok().flatten() };
@@ -351,10 +351,10 @@ impl Node {
     async fn lacks_what_a_damaged_peer_has(&self) -> Result<bool> {
         for peer in self.plan.peers(&self.me) {
             if !report::is_settled(&self.plan, peer).await?
-                && report::standing(&self.plan, peer).await?.is_damaged()
+                && report::replica_position(&self.plan, peer).await?.is_damaged()
             {
-                let others = self.standings_of_peers().await?;
-                let me = self.standing().await?;
+                let others = self.positions_of_peers().await?;
+                let me = self.replica_position().await?;
                 return Ok(rejoin::salvage_source(&me, others.each_ref()).is_some());
             }
         }

@@ -16,8 +16,8 @@ use crate::secret::Secret;
 /// How many members vote in an etcd group, or among Ceph's monitors.
 pub const VOTERS: usize = 3;
 
-/// With fewer servers than this for each group, a dead one's databases would have too few heirs in its own.
-const SMALLEST_CREW: usize = 8;
+/// With fewer servers than this for each group, a dead one's databases would have too few successors in its own.
+const SMALLEST_SERVER_POOL: usize = 8;
 
 /// Any server leads to the rest, so applications are told of no more than this.
 const SERVERS_IN_URL: usize = 16;
@@ -196,7 +196,7 @@ impl Plan {
         let cell = self.cell(server.machine);
         let (servers, groups) = (cell.with_role(Role::Server).count(), cell.groups());
         let place = cell.with_role(Role::Server).take_while(|other| other.name != server.name).count();
-        let shared = if servers >= SMALLEST_CREW * groups.len() { groups.len().max(1) } else { 1 };
+        let shared = if servers >= SMALLEST_SERVER_POOL * groups.len() { groups.len().max(1) } else { 1 };
         groups.get(place % shared).copied().unwrap_or(0)
     }
 

@@ -50,7 +50,7 @@ pub struct Remains {
 
 /// What a supervisor knows of one of its voters, without that voter's help.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Standing {
+pub struct ReplicaPosition {
     pub name: String,
     #[serde(flatten)]
     pub disk: Disk,
@@ -86,7 +86,7 @@ impl Disk {
     }
 }
 
-impl Standing {
+impl ReplicaPosition {
     /// Whether it may have entries that it will never offer to its group.
     pub fn is_damaged(&self) -> bool {
         self.failing || self.disk.has_gap()
@@ -124,7 +124,10 @@ pub enum Admission {
 }
 
 /// The damaged voter, perhaps this one itself, whose log this one must salvage before it starts.
-pub fn salvage_source<'a>(me: &'a Standing, others: [&'a Standing; 2]) -> Option<&'a Standing> {
+pub fn salvage_source<'a>(
+    me: &'a ReplicaPosition,
+    others: [&'a ReplicaPosition; 2],
+) -> Option<&'a ReplicaPosition> {
     let group = [others[0], others[1], me];
     let source = group.into_iter().max_by_key(|voter| voter.disk.reach())?;
     let reach = source.disk.reach();
@@ -134,7 +137,7 @@ pub fn salvage_source<'a>(me: &'a Standing, others: [&'a Standing; 2]) -> Option
 }
 
 /// Decides for a voter whose group does not work without it. An error says what it waits for.
-pub fn admit(me: &Standing, others: [&Standing; 2]) -> Result<Admission> {
+pub fn admit(me: &ReplicaPosition, others: [&ReplicaPosition; 2]) -> Result<Admission> {
     let group = [me, others[0], others[1]];
     if me.disk.position == Position::Empty {
         let is_blank = |disk: Disk| disk.reach() <= Position::Founding && disk.remains.committed.is_none();
@@ -167,10 +170,11 @@ pub fn admit(me: &Standing, others: [&Standing; 2]) -> Result<Admission> {
     Ok(needed)
 }
 
-fn why_none_is_complete(group: [&Standing; 3]) -> String {
-    let has_more = |voter: &&Standing| !group.iter().any(|other| other.disk.has_commits_of(&voter.disk));
+fn why_none_is_complete(group: [&ReplicaPosition; 3]) -> String {
+    let has_more =
+        |voter: &&ReplicaPosition| !group.iter().any(|other| other.disk.has_commits_of(&voter.disk));
     match group.into_iter().find(has_more) {
-        Some(Standing { name, .. }) => format!(
+        Some(ReplicaPosition { name, .. }) => format!(
             "the damaged disk of {name} shows commits that the other two lack, so one of those is old as well; \
              see \"A lost majority\" in docs/operations.md"
         ),
@@ -185,15 +189,15 @@ mod tests {
     const POSITIONS: [Position; 4] =
         [Position::Empty, Position::At(2, 9), Position::At(3, 5), Position::At(3, 7)];
 
-    fn voter(name: &str, position: Position) -> Standing {
+    fn voter(name: &str, position: Position) -> ReplicaPosition {
         let disk = Disk { position, term: 3, remains: Remains::default() };
-        Standing { name: name.into(), disk, founded: true, ..Standing::default() }
+        ReplicaPosition { name: name.into(), disk, founded: true, ..ReplicaPosition::default() }
     }
 
     /// Every group of three in which some voter has data, with each choice of who is running.
-    fn groups() -> impl Iterator<Item = [Standing; 3]> {
+    fn groups() -> impl Iterator<Item = [ReplicaPosition; 3]> {
         let all = (0..512_usize).map(|bits| {
-            [0, 1, 2].map(|n| Standing {
+            [0, 1, 2].map(|n| ReplicaPosition {
                 running: (bits >> (3 * n)) & 4 != 0,
                 ..voter(&n.to_string(), POSITIONS[(bits >> (3 * n)) & 3])
             })
@@ -201,15 +205,15 @@ mod tests {
         all.filter(|group| group.iter().any(|voter| voter.disk.position != Position::Empty))
     }
 
-    fn others(group: &[Standing; 3], n: usize) -> [&Standing; 2] {
+    fn others(group: &[ReplicaPosition; 3], n: usize) -> [&ReplicaPosition; 2] {
         [&group[(n + 1) % 3], &group[(n + 2) % 3]]
     }
 
-    fn admitted(group: &[Standing; 3], n: usize) -> bool {
+    fn admitted(group: &[ReplicaPosition; 3], n: usize) -> bool {
         !group[n].running && admit(&group[n], others(group, n)).is_ok()
     }
 
-    fn votes(group: &[Standing; 3], n: usize) -> bool {
+    fn votes(group: &[ReplicaPosition; 3], n: usize) -> bool {
         admitted(group, n) || group[n].running && group[n].disk.position != Position::Empty
     }
 
@@ -235,17 +239,17 @@ mod tests {
     }
 
     /// Every stopped group whose first voter is damaged. Its log reached index 5, and it knew 3 to be committed.
-    fn damaged_groups() -> impl Iterator<Item = [Standing; 3]> {
+    fn damaged_groups() -> impl Iterator<Item = [ReplicaPosition; 3]> {
         let at = |index| if index == 0 { Position::Empty } else { Position::At(3, index) };
         (0..6 * 7 * 7).map(move |n| {
-            let mut damaged = Standing { failing: n % 6 == 5, ..voter("damaged", at(n % 6)) };
+            let mut damaged = ReplicaPosition { failing: n % 6 == 5, ..voter("damaged", at(n % 6)) };
             damaged.disk.remains = Remains { reach: at(5), committed: Some((3, 3)) };
             [damaged, voter("a", at(1 + n / 6 % 7)), voter("b", at(1 + n / 42))]
         })
     }
 
     /// Lets the sound voters try to start, in some order. Returns the furthest log if both do.
-    fn start_sound(mut group: [Standing; 3], order: [usize; 2], can_copy: bool) -> Option<Position> {
+    fn start_sound(mut group: [ReplicaPosition; 3], order: [usize; 2], can_copy: bool) -> Option<Position> {
         for n in order.repeat(2) {
             if let Some(reach) =
                 salvage_source(&group[n], others(&group, n)).map(|source| source.disk.reach())
@@ -302,7 +306,7 @@ mod tests {
 
     #[test]
     fn a_group_is_founded_only_once() {
-        let new = |name: &str, position| Standing { founded: false, ..voter(name, position) };
+        let new = |name: &str, position| ReplicaPosition { founded: false, ..voter(name, position) };
         let (a, b) = (new("a", Position::Empty), new("b", Position::Empty));
         assert_eq!(admit(&a, [&b, &new("c", Position::Founding)]).unwrap(), Admission::Founding);
         assert!(admit(&a, [&b, &new("c", Position::At(2, 4))]).is_err());
@@ -310,13 +314,13 @@ mod tests {
     }
 
     #[test]
-    fn the_previous_release_and_this_one_understand_each_others_standings() {
+    fn the_previous_release_and_this_one_understand_each_others_replica_positions() {
         let old = serde_json::json!(
             {"name": "a", "position": {"At": [3, 7]}, "term": 3, "running": true, "founded": true}
         );
-        let standing: Standing = serde_json::from_value(old.clone()).unwrap();
-        assert!(!standing.is_damaged());
-        let new = serde_json::to_value(standing).unwrap();
+        let replica_position: ReplicaPosition = serde_json::from_value(old.clone()).unwrap();
+        assert!(!replica_position.is_damaged());
+        let new = serde_json::to_value(replica_position).unwrap();
         assert!(old.as_object().unwrap().iter().all(|(field, value)| new[field] == *value));
     }
 }

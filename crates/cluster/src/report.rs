@@ -18,14 +18,14 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::ceph::{Errand, Errands};
+use crate::ceph::{CephQueries, CephQuery};
 use crate::etcd::generation;
 use crate::etcd::{self, Excerpt};
 use crate::exchange::{self, Call, Encrypted, Unreachable};
 use crate::links::{Links, View};
 use crate::node::Node;
 use crate::plan::{NodePlan, Plan, Role};
-use crate::rejoin::Standing;
+use crate::rejoin::ReplicaPosition;
 
 const KEY: &str = "supervisors";
 const EXCERPT_KEY: &str = "excerpts";
@@ -40,21 +40,23 @@ const RELAYS: usize = 4;
 const MACHINE_LIMIT: Duration = Duration::from_secs(10);
 const CLUSTER_LIMIT: Duration = Duration::from_secs(25);
 /// A change of the guard is several of Ceph's commands in a row, and may have to wait for another.
-const ERRAND_LIMIT: Duration = Duration::from_secs(60);
+const SLOW_QUESTION_LIMIT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Serialize, Deserialize)]
 enum Question {
     /// Whether a node has caught up since it started.
     Settled(String),
-    /// A voter's [`Standing`].
-    Standing(String),
+    /// A voter's [`ReplicaPosition`].
+    #[serde(rename = "Standing")]
+    ReplicaPosition(String),
     /// An etcd member's log from an index on, encrypted.
     Excerpt(String, u64),
-    /// The outcome of an errand, from a monitor's supervisor.
-    Errand(Errand),
+    /// The outcome of a Ceph query, from a monitor's supervisor.
+    #[serde(rename = "Errand")]
+    CephQuery(CephQuery),
     /// The [`Health`] of the supervisor's own nodes.
     Machine,
-    /// The [`Health`] of every node. It needs no seal.
+    /// The [`Health`] of every node. It needs no MAC.
     Cluster,
     /// Has each etcd group that has lost all its disks founded anew. Anyone on the supervisor's machine may ask.
     Refound,
@@ -99,7 +101,7 @@ pub async fn survey(supervisor: &str) -> Result<Vec<Health>> {
 
 /// Has a supervisor on this machine found each etcd group anew whose three disks are empty. Returns their numbers.
 pub async fn refound(supervisor: &str) -> Result<Vec<usize>> {
-    exchange::ask(supervisor, None, &Question::Refound, ERRAND_LIMIT).await
+    exchange::ask(supervisor, None, &Question::Refound, SLOW_QUESTION_LIMIT).await
 }
 
 /// Tells a member's supervisor of its group's new generation.
@@ -114,9 +116,9 @@ pub async fn refound_member(
 }
 
 /// Asks a voter's supervisor, which may be this one, about it.
-pub async fn standing(plan: &Plan, voter: &NodePlan) -> Result<Standing> {
+pub async fn replica_position(plan: &Plan, voter: &NodePlan) -> Result<ReplicaPosition> {
     let answer =
-        ask_any_way(plan, voter.machine, Question::Standing(voter.name.clone()), MACHINE_LIMIT).await;
+        ask_any_way(plan, voter.machine, Question::ReplicaPosition(voter.name.clone()), MACHINE_LIMIT).await;
     answer.with_context(|| format!("there is no word of {}", voter.name))
 }
 
@@ -134,15 +136,15 @@ pub async fn view(plan: &Plan, machine: usize) -> Result<Option<View>> {
 /// Asks an etcd member's supervisor for its log from an index on.
 pub async fn excerpt(plan: &Plan, member: &NodePlan, index: u64) -> Result<Excerpt> {
     let question = Question::Excerpt(member.name.clone(), index);
-    let answer: Encrypted = ask_any_way(plan, member.machine, question, ERRAND_LIMIT).await?;
+    let answer: Encrypted = ask_any_way(plan, member.machine, question, SLOW_QUESTION_LIMIT).await?;
     Ok(Excerpt::decode(&*answer.decrypt(&plan.key(EXCERPT_KEY))?)?)
 }
 
-/// Asks a monitor's supervisor to run an errand.
-pub async fn errand(plan: &Plan, monitor: &NodePlan, errand: Errand) -> Result<Value> {
+/// Asks a monitor's supervisor to run a Ceph query.
+pub async fn ceph_query(plan: &Plan, monitor: &NodePlan, ceph_query: CephQuery) -> Result<Value> {
     // One that is paused would otherwise hold us up for the whole limit.
     is_settled(plan, monitor).await?;
-    ask(plan, monitor.machine, Question::Errand(errand), ERRAND_LIMIT).await
+    ask(plan, monitor.machine, Question::CephQuery(ceph_query), SLOW_QUESTION_LIMIT).await
 }
 
 /// Goes through a neighbour if the direct link is broken. Otherwise one such link could keep a whole group from starting.
@@ -179,15 +181,15 @@ async fn ask<T: DeserializeOwned>(
 
 /// Answers questions for ever.
 pub async fn answer_all(listener: TcpListener, plan: Arc<Plan>, nodes: Arc<[Node]>, links: Arc<Links>) {
-    let (surveys, errands) = (Semaphore::new(MAX_SURVEYS), Errands::default());
-    let reporter = Arc::new(Reporter { plan, nodes, links, surveys, errands });
+    let (surveys, ceph_queries) = (Semaphore::new(MAX_SURVEYS), CephQueries::default());
+    let reporter = Arc::new(Reporter { plan, nodes, links, surveys, ceph_queries });
     let mut callers = JoinSet::new();
     loop {
         let accepted = listener.accept().await;
         while callers.try_join_next().is_some() {}
         match accepted {
             Ok((socket, _)) if callers.len() < MAX_CALLERS => {
-                callers.spawn(timeout(ERRAND_LIMIT, reporter.clone().answer(socket)));
+                callers.spawn(timeout(SLOW_QUESTION_LIMIT, reporter.clone().answer(socket)));
             }
             Ok(_) => {}
             Err(_) => sleep(Duration::from_millis(100)).await,
@@ -200,7 +202,7 @@ struct Reporter {
     nodes: Arc<[Node]>,
     links: Arc<Links>,
     surveys: Semaphore,
-    errands: Errands,
+    ceph_queries: CephQueries,
 }
 
 impl Reporter {
@@ -211,19 +213,21 @@ impl Reporter {
         match call.question()? {
             Question::Cluster => call.answer(self.cluster_health().await).await,
             Question::Refound => call.answer(self.refound(is_local).await).await,
-            _ if !call.is_sealed() => {
+            _ if !call.is_authentic() => {
                 call.answer(Err::<(), _>(anyhow!("only a supervisor may ask that"))).await
             }
             Question::Settled(name) => {
                 call.answer(self.node(&name).map(|it| it.state.borrow().settled)).await
             }
-            Question::Standing(name) => call.answer(async { self.node(&name)?.standing().await }.await).await,
+            Question::ReplicaPosition(name) => {
+                call.answer(async { self.node(&name)?.replica_position().await }.await).await
+            }
             Question::Excerpt(name, index) => call.answer(self.excerpt(&name, index).await).await,
             Question::RefoundMember(name, generation, may_start) => {
                 let refound = async { generation::refound(self.node(&name)?, &generation, may_start).await };
                 call.answer(refound.await).await
             }
-            Question::Errand(errand) => call.answer(self.errand(errand).await).await,
+            Question::CephQuery(ceph_query) => call.answer(self.ceph_query(ceph_query).await).await,
             Question::Machine => call.answer(Ok(self.own_health().await)).await,
             Question::View => call.answer(Ok(self.links.view())).await,
             Question::Relay(name, question) => call.answer(self.relay(&name, *question).await).await,
@@ -249,9 +253,9 @@ impl Reporter {
         Encrypted::new(&self.plan.key(EXCERPT_KEY), excerpt.encode_to_vec())
     }
 
-    async fn errand(&self, errand: Errand) -> Result<Value> {
+    async fn ceph_query(&self, ceph_query: CephQuery) -> Result<Value> {
         let monitor = self.nodes.iter().find(|node| node.me.role == Role::Mon);
-        self.errands.run(errand, monitor.context("its configuration has no monitor")?).await
+        self.ceph_queries.run(ceph_query, monitor.context("its configuration has no monitor")?).await
     }
 
     async fn own_health(&self) -> Vec<Health> {
@@ -268,7 +272,7 @@ impl Reporter {
     async fn relay(&self, name: &str, question: Question) -> Result<Value> {
         ensure!(!self.links.is_silent(name), "it is silent here too");
         let machine = self.plan.machines.iter().position(|machine| machine.name == name);
-        ask(&self.plan, machine.context("no such machine")?, question, ERRAND_LIMIT).await
+        ask(&self.plan, machine.context("no such machine")?, question, SLOW_QUESTION_LIMIT).await
     }
 
     async fn cluster_health(&self) -> Result<Vec<Health>> {

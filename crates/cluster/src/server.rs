@@ -133,7 +133,7 @@ impl Service for Server {
     }
 
     /// It gives up by itself on stores that do not answer, so only a hang takes this long.
-    fn patience(&self) -> Duration {
+    fn time_limit(&self) -> Duration {
         Duration::from_secs(300)
     }
 

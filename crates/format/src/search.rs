@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::btree::{Kind, Node, Tree, read_u32};
 use crate::row::{Chain, Row, Value};
-use crate::tree::meter::{PAGE, ROW, VALUE};
+use crate::tree::work_budget::{PAGE, ROW, VALUE};
 use crate::{Page, PageNo};
 
 /// SQLite refuses a deeper tree.
@@ -31,7 +31,7 @@ pub trait Pages {
     /// A page that is in use, without its reserved bytes.
     fn page(&mut self, number: PageNo) -> Result<Page, Self::Error>;
 
-    /// Is told of work that is about to be done, and may forbid it. See [`Meter`](crate::tree::Meter).
+    /// Is told of work that is about to be done, and may forbid it. See [`WorkBudget`](crate::tree::WorkBudget).
     fn spend(&mut self, steps: usize) -> Result<(), Self::Error>;
 }
 

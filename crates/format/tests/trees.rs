@@ -5,8 +5,8 @@ use std::collections::HashSet;
 use bytes::Bytes;
 use pagefold_format::header::{self, Header};
 use pagefold_format::tree::{
-    Action, BTree, Bound, Change, Collation, Column, Difference, Direction, Draft, Error, KeyRange, Meter,
-    Versions,
+    Action, BTree, Bound, Change, Collation, Column, Difference, Direction, Draft, Error, KeyRange, Versions,
+    WorkBudget,
 };
 use pagefold_format::{Page, PageNo, PageSet, PageSize, Shape, free_list};
 use rusqlite::{Connection, MAIN_DB};
@@ -51,7 +51,7 @@ impl File {
     fn apply(&mut self, changes: &[Change]) -> Result<(), Error> {
         let vacancies = self.free.iter().chain(self.pages.len() as u32 + 1..).map(PageNo);
         let mut draft =
-            Draft::new(Meter::UNLIMITED.on(|number| self.page(number)), self.page_size(), vacancies);
+            Draft::new(WorkBudget::UNLIMITED.on(|number| self.page(number)), self.page_size(), vacancies);
         changes.iter().try_for_each(|change| draft.apply(change))?;
         let edits = draft.finish();
         for (number, (_, page)) in edits.written {
@@ -154,7 +154,7 @@ fn changes_between(before: &File, after: &File) -> Vec<Change> {
 }
 
 fn digests(file: &File) -> Vec<Vec<Bytes>> {
-    let pages = &mut Meter::UNLIMITED.on(|number| file.page(number));
+    let pages = &mut WorkBudget::UNLIMITED.on(|number| file.page(number));
     let records = |tree: BTree| {
         let mut all = Vec::new();
         let whole = KeyRange { low: Bound::START, high: Bound::END };
@@ -238,7 +238,7 @@ fn damaged_pages_and_invented_changes_give_errors_and_no_panic() {
                     &change[0].key(),
                     false,
                     &mut 100,
-                    &mut Meter::UNLIMITED.on(|number| file.page(number)),
+                    &mut WorkBudget::UNLIMITED.on(|number| file.page(number)),
                 );
                 outcomes.insert(format!("{:?}", file.apply(change)));
             }

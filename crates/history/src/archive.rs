@@ -15,13 +15,13 @@ use crate::checkpoint::Checkpointer;
 use crate::keys::{self, Fence, Head, Keys};
 use crate::layer::Packs;
 use crate::log::Log;
+use crate::maintenance::Maintenance;
 use crate::manifest::{Manifest, Publisher};
 use crate::pins::Pins;
 use crate::proof::{Anchor, Prover};
 use crate::replayed::Replayed;
 use crate::time::Timeline;
-use crate::upkeep::Upkeep;
-use crate::{Clock, DatabaseLabel, DiskCache, Error, Follower, History, SystemClock, Witness};
+use crate::{Clock, DatabaseLabel, DiskCache, Error, Follower, History, SystemClock, TrustedClock};
 
 /// The longest that one commit is held back before commits are refused altogether.
 const LONGEST_DELAY: Duration = Duration::from_millis(200);
@@ -30,10 +30,10 @@ const CONCURRENT_FOLDS: usize = 8;
 const CONCURRENT_REWRITES: usize = 2;
 const CONCURRENT_SCANS: usize = 1;
 
-/// A tail is short while it is below one part in this many of the log.
-const SHORT_TAILS: u64 = 256;
-/// One part in this many of the log is only for short tails, so that no number of long ones can shut them out.
-const KEPT_FOR_SHORT_TAILS: u64 = 16;
+/// A memtable is short while it is below one part in this many of the log.
+const SHORT_MEMTABLES: u64 = 256;
+/// One part in this many of the log is only for short memtables, so that no number of long ones can shut them out.
+const KEPT_FOR_SHORT_MEMTABLES: u64 = 16;
 
 /// Which commit store holds a database's keys.
 pub type Placement = Arc<dyn Fn(DatabaseId) -> Arc<dyn CommitStore> + Send + Sync>;
@@ -45,14 +45,14 @@ pub struct Options {
     pub cache_bytes: u64,
     /// Where to keep copies of the packs that are read.
     pub disk: Option<Arc<DiskCache>>,
-    /// A tail is folded once it is this large. It bounds what a takeover has to replay.
+    /// A memtable is folded once it is this large. It bounds what a takeover has to replay.
     pub fold_bytes: u64,
-    /// A smaller tail is folded after this long at most, and three quarters of it at least. It bounds what a
+    /// A smaller memtable is folded after this long at most, and three quarters of it at least. It bounds what a
     /// recovery loses.
     pub fold_after: Duration,
-    /// Commits slow down, those of long tails first, so that all tails together stay below this size.
+    /// Commits slow down, those of long memtables first, so that all memtables together stay below this size.
     pub log_bytes: u64,
-    /// A database whose tail turns out to be larger than this is not opened.
+    /// A database whose memtable turns out to be larger than this is not opened.
     pub replay_bytes: u64,
     /// Collection waits this long after a takeover, for readers to pin their versions again.
     pub pin_grace: Duration,
@@ -93,7 +93,7 @@ pub enum Pressure {
 pub struct Reservation {
     archive: Arc<Archive>,
     bytes: u64,
-    /// The same if it is for a short tail, and otherwise 0.
+    /// The same if it is for a short memtable, and otherwise 0.
     short: u64,
 }
 
@@ -117,12 +117,12 @@ pub struct Archive {
     pub(crate) packs: Packs,
     pub(crate) pages: PageCache,
     pub(crate) options: Options,
-    witness: Witness,
+    trusted_clock: TrustedClock,
     /// The weight of all that this server's databases have not folded yet.
     unfolded: AtomicU64,
     /// The most that the commits on their way to the log can add to that.
     reserved: AtomicU64,
-    /// The part of both that belongs to short tails.
+    /// The part of both that belongs to short memtables.
     short: AtomicU64,
     pub(crate) folds: Semaphore,
     pub(crate) rewrites: Semaphore,
@@ -139,7 +139,7 @@ impl Archive {
             placement,
             packs: Packs::new(packs, options.disk.clone(), block_bytes),
             pages: PageCache::new(options.cache_bytes - block_bytes),
-            witness: Witness::new(options.clock.clone()),
+            trusted_clock: TrustedClock::new(options.clock.clone()),
             options,
             unfolded: AtomicU64::new(0),
             reserved: AtomicU64::new(0),
@@ -157,8 +157,8 @@ impl Archive {
     }
 
     /// What lets collection count the time for which a database had no owner, or was idle under another.
-    pub fn witness(&self) -> &Witness {
-        &self.witness
+    pub fn trusted_clock(&self) -> &TrustedClock {
+        &self.trusted_clock
     }
 
     /// How many rounds of background work have failed on damaged data. No caller gets their errors.
@@ -196,7 +196,7 @@ impl Archive {
             return Err(Error::Deposed);
         }
         let history = Arc::new(opened?);
-        history.start_upkeep();
+        history.start_maintenance();
         Ok(history)
     }
 
@@ -236,7 +236,7 @@ impl Archive {
             _ => None,
         };
         Replayed::catch_up(&mut replayed, self, &*store, &keys, Log::Fenced).await?;
-        let Replayed { stored, claims, state } = replayed.expect("it has caught up");
+        let Replayed { stored, layer_refs, state } = replayed.expect("it has caught up");
         let checkpointer = label.map(|label| Checkpointer::new(label, folder, &state.manifest));
 
         self.recount(0, state.unfolded);
@@ -250,15 +250,19 @@ impl Archive {
             timeline: Mutex::new(Timeline::new(&state.manifest, &state.head, self)),
             publisher: tokio::sync::Mutex::new(Publisher { stored, unsettled: None }),
             prover: Prover::after(&state.manifest).into(),
-            pins: Pins::above(state.manifest.floor.version),
-            claims: claims.into(),
-            upkeep: Upkeep::new(if epoch > Epoch(1) { self.options.pin_grace } else { Duration::ZERO }),
+            pins: Pins::above(state.manifest.gc_horizon.version),
+            layer_refs: layer_refs.into(),
+            maintenance: Maintenance::new(if epoch > Epoch(1) {
+                self.options.pin_grace
+            } else {
+                Duration::ZERO
+            }),
             checkpointer,
-            state: crate::Brief::new(RwLock::new(state)),
+            state: crate::SpinThenPark::new(RwLock::new(state)),
         })
     }
 
-    /// Follows a change in the weight of one tail. One that came too long from another server counts for no more
+    /// Follows a change in the weight of one memtable. One that came too long from another server counts for no more
     /// than it could have grown to here, so that it stops nobody else.
     pub(crate) fn recount(&self, before: u64, after: u64) {
         let [was_short, is_short] =
@@ -269,21 +273,21 @@ impl Archive {
     }
 
     fn is_short(&self, weight: u64) -> bool {
-        weight < self.options.log_bytes / SHORT_TAILS
+        weight < self.options.log_bytes / SHORT_MEMTABLES
     }
 
-    /// Whether a tail of this weight may grow whatever the long ones hold.
+    /// Whether a memtable of this weight may grow whatever the long ones hold.
     fn is_spared(&self, weight: u64) -> bool {
         self.is_short(weight)
-            && self.short.load(Ordering::Relaxed) < self.options.log_bytes / KEPT_FOR_SHORT_TAILS
+            && self.short.load(Ordering::Relaxed) < self.options.log_bytes / KEPT_FOR_SHORT_MEMTABLES
     }
 
     /// What it weighs to start a segment. That costs a pack and a manifest, however little is in it.
     pub(crate) fn segment_weight(&self) -> u64 {
-        (self.options.fold_bytes / 16).min(self.options.log_bytes / SHORT_TAILS)
+        (self.options.fold_bytes / 16).min(self.options.log_bytes / SHORT_MEMTABLES)
     }
 
-    /// For a database whose own tail has the weight `own`. Pressure alone would come too late: a short message can
+    /// For a database whose own memtable has the weight `own`. Pressure alone would come too late: a short message can
     /// stand for hundreds of megabytes of pages, and many can be under way.
     pub(crate) fn reserve(self: &Arc<Self>, own: u64, bytes: u64) -> Option<Reservation> {
         let log = self.options.log_bytes;
@@ -292,9 +296,9 @@ impl Archive {
         let reservation =
             Reservation { archive: self.clone(), bytes, short: if is_short { bytes } else { 0 } };
         self.short.fetch_add(reservation.short, Ordering::Relaxed);
-        let room = if is_short { log } else { log - log / KEPT_FOR_SHORT_TAILS };
+        let room = if is_short { log } else { log - log / KEPT_FOR_SHORT_MEMTABLES };
         // However large a commit is, a log that is nearly empty takes it.
-        (is_spared || taken + bytes <= room || taken <= log / KEPT_FOR_SHORT_TAILS).then_some(reservation)
+        (is_spared || taken + bytes <= room || taken <= log / KEPT_FOR_SHORT_MEMTABLES).then_some(reservation)
     }
 
     /// The share of its allowance that the log has used.
@@ -302,8 +306,9 @@ impl Archive {
         self.unfolded.load(Ordering::Relaxed) as f64 / self.options.log_bytes as f64
     }
 
-    /// For a database whose own tail has this weight. That counts for half as much again, so one database can
-    /// fill no more than two thirds of the log, and those with short tails feel nothing until their own part is full too.
+    /// For a database whose own memtable has this weight. That counts for half as much again, so one database can
+    /// fill no more than two thirds of the log, and those with short memtables feel nothing until their own part is full
+    /// too.
     pub(crate) fn pressure(&self, own: u64) -> Pressure {
         const SLOW_FROM: f64 = 2.0 / 3.0;
         match self.fullness() + own as f64 / 2.0 / self.options.log_bytes as f64 {

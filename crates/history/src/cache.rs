@@ -14,15 +14,15 @@ const OVERHEAD: u64 = 160;
 
 /// One database's part of the cache. Moving to a new one forgets all of its pages at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Shelf(u64);
+pub(crate) struct CacheGeneration(u64);
 
 /// Live pages and superseded ones are kept apart, or a busy page's past would push the rest out.
 pub(crate) struct PageCache {
     /// Only ever a page's newest version.
-    live: Bounded<(Shelf, PageNo), Built>,
+    live: Bounded<(CacheGeneration, PageNo), Built>,
     /// By the version that replaced them.
-    superseded: Bounded<(Shelf, PageNo, Version), Built>,
-    shelves: AtomicU64,
+    superseded: Bounded<(CacheGeneration, PageNo, Version), Built>,
+    cache_generations: AtomicU64,
 }
 
 impl PageCache {
@@ -31,32 +31,32 @@ impl PageCache {
             live: bounded(bytes / 8 * 7, 4096, 0.9),
             // These are wanted for a moment after they arrive and never again, which calls for a queue.
             superseded: bounded(bytes / 8, 4096, 0.05),
-            shelves: AtomicU64::new(0),
+            cache_generations: AtomicU64::new(0),
         }
     }
 
-    pub fn new_shelf(&self) -> Shelf {
-        Shelf(self.shelves.fetch_add(1, Ordering::Relaxed))
+    pub fn new_cache_generation(&self) -> CacheGeneration {
+        CacheGeneration(self.cache_generations.fetch_add(1, Ordering::Relaxed))
     }
 
-    pub fn live(&self, shelf: Shelf, page: PageNo) -> Option<Built> {
-        self.live.get(&(shelf, page))
+    pub fn live(&self, cache_generation: CacheGeneration, page: PageNo) -> Option<Built> {
+        self.live.get(&(cache_generation, page))
     }
 
-    pub fn set_live(&self, shelf: Shelf, page: PageNo, built: Built) {
-        self.live.insert((shelf, page), built);
+    pub fn set_live(&self, cache_generation: CacheGeneration, page: PageNo, built: Built) {
+        self.live.insert((cache_generation, page), built);
     }
 
-    pub fn forget_live(&self, shelf: Shelf, page: PageNo) {
-        self.live.remove(&(shelf, page));
+    pub fn forget_live(&self, cache_generation: CacheGeneration, page: PageNo) {
+        self.live.remove(&(cache_generation, page));
     }
 
-    pub fn superseded(&self, shelf: Shelf, page: PageNo, by: Version) -> Option<Stored> {
-        self.superseded.get(&(shelf, page, by)).map(|built| built.stored)
+    pub fn superseded(&self, cache_generation: CacheGeneration, page: PageNo, by: Version) -> Option<Stored> {
+        self.superseded.get(&(cache_generation, page, by)).map(|built| built.stored)
     }
 
-    pub fn set_superseded(&self, shelf: Shelf, page: PageNo, by: Version, built: Built) {
-        self.superseded.insert((shelf, page, by), built);
+    pub fn set_superseded(&self, cache_generation: CacheGeneration, page: PageNo, by: Version, built: Built) {
+        self.superseded.insert((cache_generation, page, by), built);
     }
 }
 

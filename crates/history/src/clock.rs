@@ -31,7 +31,7 @@ impl Clock for SystemClock {
 }
 
 /// A time that has come even if this machine's wall clock is wrong.
-pub struct Witness {
+pub struct TrustedClock {
     clock: Arc<dyn Clock>,
     /// The last evidence, and the steady clock when it arrived.
     seen: Mutex<Option<(Timestamp, Duration)>>,
@@ -39,7 +39,7 @@ pub struct Witness {
     is_seconded: AtomicBool,
 }
 
-impl Witness {
+impl TrustedClock {
     pub(crate) fn new(clock: Arc<dyn Clock>) -> Self {
         Self { clock, seen: Mutex::default(), is_seconded: false.into() }
     }
@@ -65,7 +65,7 @@ impl Witness {
         self.set(self.now().map_or(time, |now| now.min(time)));
     }
 
-    /// Takes a time that an earlier witness gave.
+    /// Takes a time that an earlier trusted clock gave.
     pub fn set(&self, time: Timestamp) {
         *self.seen.lock() = Some((time.min(self.clock.wall()), self.clock.steady()));
     }

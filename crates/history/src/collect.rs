@@ -8,7 +8,7 @@ use pagefold_format::{PageNo, Version, pages_above, truncate_set};
 use crate::layer::{Kind, Layer, LayerWriter, Scan, since_base};
 use crate::manifest::Manifest;
 use crate::read::BATCH_BYTES;
-use crate::record::{Footprint, Runs};
+use crate::record::{CommitMetadata, Runs};
 use crate::revision::{Chain, Revision};
 use crate::{Commit, Error, History, Summary};
 
@@ -47,34 +47,35 @@ impl History {
 
     /// Replaces the oldest layers with a base of their last version, unless a reader has come for an older one.
     pub(crate) async fn flatten(&self, layers: Vec<Layer>) -> Result<(), Error> {
-        let floor = self.commit(layers[layers.len() - 1].last).await?;
-        if self.hold().is_some() || !self.pins.raise_floor(floor.version) {
+        let gc_horizon = self.commit(layers[layers.len() - 1].last).await?;
+        if self.hold().is_some() || !self.pins.raise_gc_horizon(gc_horizon.version) {
             return Ok(());
         }
         let mut writer = LayerWriter::new(self);
         if self.has_damage_in(&layers) {
-            self.write_by_page(&mut writer, &floor).await?;
+            self.write_by_page(&mut writer, &gc_horizon).await?;
         } else {
-            self.write_by_scan(&mut writer, &layers, &floor).await?;
+            self.write_by_scan(&mut writer, &layers, &gc_horizon).await?;
         }
 
-        // With nothing before it, the floor has written every page.
-        let touched = Runs::of(&pages_above(0, floor.shape.page_count));
-        let Summary { author, proof, .. } = self.summary(floor.version).await?;
+        // With nothing before it, the GC horizon has written every page.
+        let touched = Runs::of(&pages_above(0, gc_horizon.shape.page_count));
+        let Summary { author, proof, .. } = self.summary(gc_horizon.version).await?;
         let proof = proof.map(Into::into).unwrap_or_default();
-        let footprint = Footprint { commit: floor, touched, flipped: Runs::default(), author, proof };
-        writer.push_commits(&*self.free_pages(floor.version).await?, &[footprint]).await?;
+        let metadata =
+            CommitMetadata { commit: gc_horizon, touched, flipped: Runs::default(), author, proof };
+        writer.push_commits(&*self.free_pages(gc_horizon.version).await?, &[metadata]).await?;
         let (mut base, _) = writer.finish(Kind::Base).await?;
-        base.date(&floor, &floor);
+        base.date(&gc_horizon, &gc_horizon);
         self.announce(&base).await;
         self.publish(|manifest| {
             if self.hold().is_some() {
                 // It was placed while the base was being written.
-                return self.pins.restore_floor(manifest.floor.version);
+                return self.pins.restore_gc_horizon(manifest.gc_horizon.version);
             }
             manifest.layers.splice(manifest.place_of(&layers), [base]);
             manifest.forget_old_damage();
-            manifest.floor = floor;
+            manifest.gc_horizon = gc_horizon;
         })
         .await
     }
@@ -84,17 +85,17 @@ impl History {
         layers.iter().any(|layer| manifest.is_damaged(layer))
     }
 
-    /// Writes the pages of `floor`, with which the layers end, by reading all that those have.
+    /// Writes the pages of `gc_horizon`, with which the layers end, by reading all that those have.
     async fn write_by_scan(
         &self,
         writer: &mut LayerWriter,
         layers: &[Layer],
-        floor: &Commit,
+        gc_horizon: &Commit,
     ) -> Result<(), Error> {
-        let mut scan = Scan::new(&self.archive.packs, since_base(layers, floor.version)).await?;
+        let mut scan = Scan::new(&self.archive.packs, since_base(layers, gc_horizon.version)).await?;
         let (mut page, mut revisions) = (PageNo::FIRST, Vec::new());
         while let Some(((next, version), revision)) = scan.next().await?
-            && next.0 <= floor.shape.page_count
+            && next.0 <= gc_horizon.shape.page_count
         {
             if next != page {
                 write_image(writer, page, &mut revisions).await?;
@@ -108,10 +109,10 @@ impl History {
     }
 
     /// The same with many more requests, but it reads only what that version needs.
-    async fn write_by_page(&self, writer: &mut LayerWriter, floor: &Commit) -> Result<(), Error> {
-        let pages: Vec<_> = self.used_above(0, floor).await?.into_iter().map(PageNo).collect();
-        for batch in pages.chunks(BATCH_BYTES / floor.shape.page_size.bytes()) {
-            for (page, built) in self.build(&self.archive.packs, batch, floor.version).await? {
+    async fn write_by_page(&self, writer: &mut LayerWriter, gc_horizon: &Commit) -> Result<(), Error> {
+        let pages: Vec<_> = self.used_above(0, gc_horizon).await?.into_iter().map(PageNo).collect();
+        for batch in pages.chunks(BATCH_BYTES / gc_horizon.shape.page_size.bytes()) {
+            for (page, built) in self.build(&self.archive.packs, batch, gc_horizon.version).await? {
                 writer.push((page, built.stored.written), &Revision::Image(built.stored.page)).await?;
             }
         }

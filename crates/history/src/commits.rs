@@ -7,7 +7,7 @@ use pagefold_format::{CommitId, PageSet, Timestamp, Version};
 
 use crate::layer::{CommitBlock, Layer, Packs};
 use crate::manifest::Manifest;
-use crate::record::Footprint;
+use crate::record::CommitMetadata;
 use crate::{Commit, Error, History, Summary};
 
 /// Past this many commits in one layer, `changed` answers with all that the layer changed.
@@ -44,7 +44,7 @@ impl History {
         let (from, to) = (Version(versions.start().0.saturating_sub(1)), *versions.end());
         self.reread(|| async {
             let (mut older, mut newer) = (Vec::new(), Vec::new());
-            let (manifest, to) = self.visit_tail(from, to, |each| newer.push(each.summary()));
+            let (manifest, to) = self.visit_memtable(from, to, |each| newer.push(each.summary()));
             for layer in &manifest.layers {
                 visit_layer(&self.archive.packs, layer, from, to, |each| older.push(each.summary())).await?;
             }
@@ -58,16 +58,16 @@ impl History {
     pub async fn find(&self, id: CommitId, after: Version) -> Result<Option<Commit>, Error> {
         self.reread(|| async {
             let mut found = None;
-            let mut check = |each: &Footprint| {
+            let mut check = |each: &CommitMetadata| {
                 if each.commit.id == id {
                     found = Some(each.commit);
                 }
             };
-            let (manifest, to) = self.visit_tail(after, Version(u64::MAX), &mut check);
+            let (manifest, to) = self.visit_memtable(after, Version(u64::MAX), &mut check);
             for layer in &manifest.layers {
                 visit_layer(&self.archive.packs, layer, after, to, &mut check).await?;
             }
-            if found.is_none() && after < manifest.floor.version {
+            if found.is_none() && after < manifest.gc_horizon.version {
                 Err(self.no_such_version(after))
             } else {
                 Ok(found)
@@ -79,9 +79,9 @@ impl History {
     /// What [`changed`](Self::changed) would say, exactly, if that takes no I/O.
     pub fn changed_lately(&self, from: Version, to: Version) -> Option<PageSet> {
         let state = self.state.read();
-        state.tail.covers(from).then(|| {
+        state.memtable.covers(from).then(|| {
             let mut pages = PageSet::new();
-            state.tail.commits(from, to).for_each(|each| each.touched.add_to(&mut pages));
+            state.memtable.commits(from, to).for_each(|each| each.touched.add_to(&mut pages));
             pages
         })
     }
@@ -94,8 +94,8 @@ impl History {
         }
         self.reread(|| async {
             let mut pages = PageSet::new();
-            let (manifest, to) = self.visit_tail(from, to, |each| each.touched.add_to(&mut pages));
-            if from < manifest.floor.version {
+            let (manifest, to) = self.visit_memtable(from, to, |each| each.touched.add_to(&mut pages));
+            if from < manifest.gc_horizon.version {
                 return Ok(None);
             }
             for layer in manifest.layers.iter().filter(|layer| layer.last > from && layer.first <= to) {
@@ -117,10 +117,10 @@ impl History {
         self.reread(|| async {
             let manifest = {
                 let state = self.state.read();
-                if state.has(version) && state.tail.covers(version) {
+                if state.has(version) && state.memtable.covers(version) {
                     let mut free = state.free.clone();
                     for each in state
-                        .tail
+                        .memtable
                         .commits(version, state.head.version)
                         .filter(|each| !each.flipped.is_empty())
                     {
@@ -146,7 +146,7 @@ impl History {
         self.reread(|| async {
             let manifest = {
                 let state = self.state.read();
-                if let Some(commit) = state.tail.last_commit(is_early) {
+                if let Some(commit) = state.memtable.last_commit(is_early) {
                     return Ok(Some(commit).filter(|commit| state.has(commit.version)));
                 }
                 state.manifest.clone()
@@ -154,30 +154,30 @@ impl History {
             if is_early(&manifest.folded) {
                 return Ok(Some(manifest.folded));
             }
-            // Times rise by at least a microsecond, so this spares a read when the floor itself is asked for.
-            let floor = Some(manifest.floor).filter(is_early);
-            if !early(manifest.floor.version.next(), Timestamp(manifest.floor.time.0 + 1)) {
-                return Ok(floor);
+            // Times rise by at least a microsecond, so this spares a read when the GC horizon itself is asked for.
+            let gc_horizon = Some(manifest.gc_horizon).filter(is_early);
+            if !early(manifest.gc_horizon.version.next(), Timestamp(manifest.gc_horizon.time.0 + 1)) {
+                return Ok(gc_horizon);
             }
             let Some((block, count)) = block_with_last(&self.archive.packs, &manifest, &early).await? else {
-                return Ok(floor);
+                return Ok(gc_horizon);
             };
             Ok(block.commits[..count].last().map(|each| each.commit))
         })
         .await
     }
 
-    /// Shows `visit` the tail's commits after `from`, up to `to`. Returns where the others are, and the
+    /// Shows `visit` the memtable's commits after `from`, up to `to`. Returns where the others are, and the
     /// last of them to look at.
-    fn visit_tail(
+    fn visit_memtable(
         &self,
         from: Version,
         to: Version,
-        visit: impl FnMut(&Footprint),
+        visit: impl FnMut(&CommitMetadata),
     ) -> (Arc<Manifest>, Version) {
         let state = self.state.read();
-        let in_layers = state.tail.start().max(state.manifest.floor.version);
-        state.tail.commits(from.max(in_layers), to).for_each(visit);
+        let in_layers = state.memtable.start().max(state.manifest.gc_horizon.version);
+        state.memtable.commits(from.max(in_layers), to).for_each(visit);
         (state.manifest.clone(), to.min(in_layers))
     }
 }
@@ -222,7 +222,7 @@ async fn visit_layer(
     layer: &Layer,
     from: Version,
     to: Version,
-    mut visit: impl FnMut(&Footprint),
+    mut visit: impl FnMut(&CommitMetadata),
 ) -> Result<(), Error> {
     let to = to.min(layer.last);
     if from >= to || layer.first > to {

@@ -1,11 +1,11 @@
-//! Fold: rewriting the tail as layers, so that the log can be trimmed.
+//! Fold: rewriting the memtable as layers, so that the log can be trimmed.
 
 use pagefold_format::{PageNo, PageSet, Version};
 
 use crate::layer::{Kind, Layer, LayerWriter};
+use crate::memtable::Segment;
 use crate::offload::offload;
 use crate::revision::Revision;
-use crate::tail::Segment;
 use crate::{Error, History};
 
 impl History {
@@ -16,7 +16,7 @@ impl History {
 
     pub(crate) async fn fold_through(&self, version: Version) -> Result<(), Error> {
         self.start_chain_if_small().await?;
-        let _folding = self.upkeep.folding.lock().await;
+        let _folding = self.maintenance.folding.lock().await;
         loop {
             drop(self.settled().await?);
             let folded = self.manifest().folded.version;
@@ -27,10 +27,10 @@ impl History {
             // Sealing as late as possible keeps an outage from leaving a small segment for each attempt.
             let segment = {
                 let mut state = self.state.write();
-                if state.tail.sealed_after(folded).is_none() {
-                    state.tail.seal();
+                if state.memtable.sealed_after(folded).is_none() {
+                    state.memtable.seal();
                 }
-                state.tail.sealed_after(folded).expect("what is not folded is in the tail")
+                state.memtable.sealed_after(folded).expect("what is not folded is in the memtable")
             };
             let (first, last) =
                 (segment.commits[0].commit, segment.commits[segment.commits.len() - 1].commit);
@@ -46,7 +46,7 @@ impl History {
                 (manifest.folded, manifest.anchor) = (last, anchor);
             })
             .await?;
-            self.forget_tail_through(folded).await?;
+            self.forget_memtable_through(folded).await?;
         }
     }
 
@@ -91,8 +91,8 @@ impl History {
     }
 
     /// Frees the memory of commits that are folded.
-    pub(crate) async fn forget_tail_through(&self, version: Version) -> Result<(), Error> {
-        let segments = self.state.write().tail.drain_through(version);
+    pub(crate) async fn forget_memtable_through(&self, version: Version) -> Result<(), Error> {
+        let segments = self.state.write().memtable.drain_through(version);
         if !segments.is_empty() {
             // That takes milliseconds, for which commits should not wait.
             offload(move || drop(segments)).await?;

@@ -103,18 +103,18 @@ impl Follower {
         };
         let (head, mut written) = (state.head, PageSet::new());
         state
-            .tail
+            .memtable
             .commits(self.built_through, head.version)
             .for_each(|each| each.touched.add_to(&mut written));
         // One commit can touch a billion pages.
         let written = written.iter().take(16 * MOST_TO_BUILD).map(PageNo);
-        let missing = written.filter(|page| cache.live(state.shelf, *page).is_none());
+        let missing = written.filter(|page| cache.live(state.cache_generation, *page).is_none());
         let missing: Vec<_> = missing.take(MOST_TO_BUILD).collect();
         let mut chains = state.chains(&missing, head.version, head.shape.page_count);
         self.archive.packs.complete(&state.layers(), head.version, &mut chains).await?;
         for (page, chain) in chains {
             if let Some(built) = chain.build()? {
-                cache.set_live(state.shelf, page, built);
+                cache.set_live(state.cache_generation, page, built);
             }
             tokio::task::consume_budget().await;
         }
@@ -173,13 +173,13 @@ async fn copy_patiently(archive: Arc<Archive>, layer: Layer, fits: bool) {
 impl History {
     /// Says whether a follower is keeping up, and so is worth waiting for.
     pub fn set_followed(&self, is_followed: bool) {
-        self.upkeep.is_followed.store(is_followed, Relaxed);
+        self.maintenance.is_followed.store(is_followed, Relaxed);
     }
 
     /// Gives the follower time to copy a layer that is about to be published, unless fold is falling behind.
     pub(crate) async fn announce(&self, layer: &Layer) {
         let is_behind = self.state.read().unfolded > 2 * self.archive.options.fold_bytes;
-        if is_behind || !self.upkeep.is_followed.load(Relaxed) {
+        if is_behind || !self.maintenance.is_followed.load(Relaxed) {
             return;
         }
         let key = self.keys.announcement(layer.id.serial);

@@ -18,7 +18,7 @@ impl History {
         self.fold_through(version).await?;
         let anchor = self.anchor_for_fork(&commit).await?;
 
-        // No layer can leave this manifest, and so none can be deleted, until the holds are in place.
+        // No layer can leave this manifest, and so none can be deleted, until the fork's references are in place.
         let _settled = self.settled().await?;
         let mut manifest = Manifest {
             folded: commit,
@@ -30,7 +30,7 @@ impl History {
         manifest.extras = manifest.extras.for_fork(version);
         let mut ops = manifest.borrow_layers(child);
 
-        // In one write, so that no hold can outlive a child that was dropped half made. The second guard is
+        // In one write, so that no reference can outlive a child that was dropped half made. The second guard is
         // because a successor could have retired those layers already.
         let Keys { fence, manifest: key, .. } = Keys::of(child);
         let guards = vec![Guard { key: fence.clone(), value: None }, self.keys.owned_in(self.epoch)];

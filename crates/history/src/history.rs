@@ -9,24 +9,24 @@ use pagefold_format::{
 use pagefold_store::CommitStore;
 use parking_lot::{Mutex, RwLock};
 
-use crate::cache::{PageCache, Shelf};
+use crate::cache::{CacheGeneration, PageCache};
 use crate::checkpoint::Checkpointer;
-use crate::claims::Claims;
 use crate::keys::Keys;
+use crate::layer_refs::LayerRefs;
+use crate::maintenance::Maintenance;
 use crate::manifest::{Manifest, Publisher};
+use crate::memtable::Memtable;
 use crate::pins::Pins;
 use crate::proof::Prover;
-use crate::record::{Footprint, Runs, flip};
+use crate::record::{CommitMetadata, Runs, flip};
 use crate::revision::{Built, Revision};
-use crate::tail::Tail;
 use crate::time::Timeline;
-use crate::upkeep::Upkeep;
 use crate::{Archive, Change, Commit, Error, Pin, Pressure, Record, Reservation, Staged, Stored};
 
-/// The memory that a page's place in the tail's index takes.
+/// The memory that a page's place in the memtable's index takes.
 const INDEX_WEIGHT: usize = 256;
 
-/// Pages that enter the file unwritten take next to no memory, but each question about the tail spends time on them.
+/// Pages that enter the file unwritten take next to no memory, but each question about the memtable spends time on them.
 const UNWRITTEN_PAGES_IN_A_BYTE: u64 = 16;
 
 /// More of them than this in one commit start a segment, which keeps them as a set.
@@ -45,13 +45,13 @@ pub struct History {
     /// The head when this epoch began.
     pub(crate) inherited: Version,
     /// Held for microseconds, and never across I/O.
-    pub(crate) state: crate::Brief<RwLock<State>>,
+    pub(crate) state: crate::SpinThenPark<RwLock<State>>,
     pub(crate) timeline: Mutex<Timeline>,
     pub(crate) publisher: tokio::sync::Mutex<Publisher>,
     pub(crate) prover: tokio::sync::Mutex<Option<Prover>>,
     pub(crate) pins: Arc<Pins>,
-    pub(crate) claims: Arc<Claims>,
-    pub(crate) upkeep: Upkeep,
+    pub(crate) layer_refs: Arc<LayerRefs>,
+    pub(crate) maintenance: Maintenance,
     /// A database without a name has no checkpoints.
     pub(crate) checkpointer: Option<Checkpointer>,
 }
@@ -81,17 +81,17 @@ impl History {
     /// Makes a durable record the head. `images` are the new contents of its changed pages.
     pub fn append(&self, record: Record, images: Vec<(PageNo, Page)>) {
         if record.staged.is_some() {
-            self.claims.settle_offers(record.commit.version);
+            self.layer_refs.settle_offers(record.commit.version);
         }
         let mut state = self.state.write();
         let weight = state.append(record, images, &self.archive);
         self.archive.recount(state.unfolded - weight, state.unfolded);
         let limit = self.archive.options.fold_bytes;
         if state.unfolded == weight || (limit..limit + weight).contains(&state.unfolded) {
-            self.upkeep.fold_soon();
+            self.maintenance.fold_soon();
         }
         drop(state);
-        self.upkeep.prove_soon();
+        self.maintenance.prove_soon();
     }
 
     /// Keeps a version from being collected, if it has not been yet.
@@ -126,7 +126,7 @@ impl History {
     /// What the database takes up.
     pub fn usage(&self) -> Usage {
         let state = self.state.read();
-        let unfolded = state.tail.segments_after(state.manifest.folded.version);
+        let unfolded = state.memtable.segments_after(state.manifest.folded.version);
         Usage {
             layers: state.manifest.layers.len(),
             pack_bytes: state.manifest.layers.iter().map(|layer| layer.bytes).sum(),
@@ -136,7 +136,7 @@ impl History {
 
     /// Stops the background work.
     pub fn close(&self) {
-        self.upkeep.stop();
+        self.maintenance.stop();
     }
 
     pub(crate) fn manifest(&self) -> Arc<Manifest> {
@@ -147,9 +147,9 @@ impl History {
         if let Some(gap) = self.gaps().iter().find(|gap| gap.has_version(version)) {
             return gap.refuse(&format!("version {version}"));
         }
-        let (floor, head) = (self.pins.floor(), self.head().version);
+        let (gc_horizon, head) = (self.pins.gc_horizon(), self.head().version);
         let why = if version > head { "is in the future" } else { "has expired" };
-        Error::OutOfRange(format!("version {version} {why}; versions {floor} to {head} are kept"))
+        Error::OutOfRange(format!("version {version} {why}; versions {gc_horizon} to {head} are kept"))
     }
 }
 
@@ -165,10 +165,10 @@ pub(crate) struct State {
     pub head: Commit,
     /// The head's free pages.
     pub free: Arc<PageSet>,
-    pub tail: Tail,
+    pub memtable: Memtable,
     pub manifest: Arc<Manifest>,
-    pub shelf: Shelf,
-    /// The last commit that replaced or dropped pages without a revision in the tail for each.
+    pub cache_generation: CacheGeneration,
+    /// The last commit that replaced or dropped pages without a revision in the memtable for each.
     pub reshaped: Version,
     /// The page size has been the head's since this version at least.
     resized: Version,
@@ -177,11 +177,11 @@ pub(crate) struct State {
 }
 
 impl State {
-    pub fn new(manifest: Arc<Manifest>, free: PageSet, shelf: Shelf) -> Self {
+    pub fn new(manifest: Arc<Manifest>, free: PageSet, cache_generation: CacheGeneration) -> Self {
         let head = manifest.folded;
-        let tail = Tail::after(head.version);
+        let memtable = Memtable::after(head.version);
         let (reshaped, resized) = (Version(0), head.version);
-        Self { head, free: free.into(), tail, manifest, shelf, reshaped, resized, unfolded: 0 }
+        Self { head, free: free.into(), memtable, manifest, cache_generation, reshaped, resized, unfolded: 0 }
     }
 
     /// The version of the record after the head.
@@ -191,7 +191,7 @@ impl State {
     }
 
     pub fn has(&self, version: Version) -> bool {
-        (self.manifest.floor.version..=self.head.version).contains(&version)
+        (self.manifest.gc_horizon.version..=self.head.version).contains(&version)
     }
 
     /// Returns the weight that the record adds. An image that is left out is not cached; it may be left
@@ -221,11 +221,11 @@ impl State {
         let starts_segment = staged.is_some() || !unwritten.is_empty();
         if starts_segment {
             staged.iter_mut().for_each(|staged| staged.layer.date(&commit, &commit));
-            self.tail.seal();
-            (self.tail.open.staged, self.tail.open.unwritten) = (staged.clone(), unwritten.clone());
+            self.memtable.seal();
+            (self.memtable.open.staged, self.memtable.open.unwritten) = (staged.clone(), unwritten.clone());
         }
-        if self.tail.open.commits.is_empty() {
-            self.tail.open.free = self.free.clone();
+        if self.memtable.open.commits.is_empty() {
+            self.memtable.open.free = self.free.clone();
         }
 
         let inline = changes.iter().map(|(page, _)| page.0);
@@ -238,12 +238,12 @@ impl State {
             (Runs::from_sorted(inline), PageSet::new())
         };
         let flipped = self.update_free(after, &changes, flipped);
-        let footprint = Footprint { commit, touched, flipped, author, proof: Default::default() };
-        let mut weight = footprint.weight();
+        let metadata = CommitMetadata { commit, touched, flipped, author, proof: Default::default() };
+        let mut weight = metadata.weight();
         if starts_segment {
             weight += (segment_weight + unwritten.len() / UNWRITTEN_PAGES_IN_A_BYTE) as usize;
         }
-        self.tail.open.commits.push(footprint);
+        self.memtable.open.commits.push(metadata);
         for (page, change) in changes {
             let image = images.binary_search_by_key(&page, |(page, _)| *page).ok().map(|at| &images[at].1);
             let logged = change.weight();
@@ -251,9 +251,9 @@ impl State {
             // A commit can free thousands of pages for a few bytes, so what indexes them has to count.
             let in_memory = if matches!(revision, Revision::Free) { INDEX_WEIGHT } else { revision.weight() };
             weight += in_memory.max(logged);
-            self.tail.open.pages.entry(page).or_default().push((commit.version, revision));
+            self.memtable.open.pages.entry(page).or_default().push((commit.version, revision));
         }
-        self.tail.open.weight += weight as u64;
+        self.memtable.open.weight += weight as u64;
         self.unfolded += weight as u64;
         self.head = commit;
         weight as u64
@@ -269,7 +269,7 @@ impl State {
         image: Option<&Page>,
         cache: &PageCache,
     ) -> Revision {
-        let old = cache.live(self.shelf, page);
+        let old = cache.live(self.cache_generation, page);
         let (revision, chain) = match (change, image) {
             (Change::Free, _) => (Revision::Free, None),
             (Change::Delta(delta), None) => (Revision::Delta(delta), None),
@@ -291,15 +291,15 @@ impl State {
         match image.cloned().zip(chain) {
             Some((image, chain)) => {
                 cache.set_live(
-                    self.shelf,
+                    self.cache_generation,
                     page,
                     Built { stored: Stored { written: version, page: image }, chain },
                 );
             }
-            None => cache.forget_live(self.shelf, page),
+            None => cache.forget_live(self.cache_generation, page),
         }
         if let Some(old) = old {
-            cache.set_superseded(self.shelf, page, version, old);
+            cache.set_superseded(self.cache_generation, page, version, old);
         }
         revision
     }
@@ -309,9 +309,9 @@ impl State {
         replaced |= pages_above(kept, self.head.shape.page_count);
         truncate_set(&mut replaced, self.head.shape.page_count);
         if replaced.len() > MOST_PAGES_TO_FORGET {
-            self.shelf = cache.new_shelf();
+            self.cache_generation = cache.new_cache_generation();
         } else {
-            replaced.iter().for_each(|page| cache.forget_live(self.shelf, PageNo(page)));
+            replaced.iter().for_each(|page| cache.forget_live(self.cache_generation, PageNo(page)));
         }
     }
 

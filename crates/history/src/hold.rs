@@ -5,14 +5,14 @@ use pagefold_store::{Op, Write};
 
 use crate::keys::{self, Keys};
 use crate::manifest::Manifest;
-use crate::{Archive, Checkpoint, DatabaseLabel, Dropped, Error, Folder, History, Standing};
+use crate::{Archive, Checkpoint, DatabaseLabel, Dropped, Error, Folder, History, Presence};
 
 impl History {
     /// The end of the hold, while there is one. It ends only by time that has been counted out on a steady clock, or
     /// that two machines agree on.
     pub fn hold(&self) -> Option<Timestamp> {
         let until = self.manifest().extras.hold;
-        until.filter(|until| self.believed().time().min(self.archive.witness().agreed()) < *until)
+        until.filter(|until| self.believed().time().min(self.archive.trusted_clock().agreed()) < *until)
     }
 
     /// Places or lengthens a hold. When this succeeds, the hold would also survive a recovery.
@@ -55,7 +55,7 @@ impl History {
         self.publish(|manifest| {
             manifest.extras.dropped = dropped;
             // Its checkpoint says that nothing was committed up to the drop.
-            manifest.sealed = manifest.sealed.max(dropped.map(|it| it.at).unwrap_or_default());
+            manifest.closed_time = manifest.closed_time.max(dropped.map(|it| it.at).unwrap_or_default());
         })
         .await?;
         self.checkpoint().await
@@ -84,7 +84,9 @@ impl Archive {
 
     /// Fails unless a hold on a database without an owner has certainly ended.
     pub(crate) fn unless_held(&self, until: Option<Timestamp>) -> Result<(), Error> {
-        until.filter(|until| Some(*until) > self.witness().now()).map_or(Ok(()), |until| Err(held(until)))
+        until
+            .filter(|until| Some(*until) > self.trusted_clock().now())
+            .map_or(Ok(()), |until| Err(held(until)))
     }
 
     /// The same as [`History::set_dropped`] for such a database, without the commits that are only in its log.
@@ -96,8 +98,8 @@ impl Archive {
     ) -> Result<(), Error> {
         let (store, keys) = ((self.placement)(id), Keys::of(id));
         let epoch = self.raise_fence(&*store, &keys).await?;
-        let mut manifest = match (Manifest::get(&*store, &keys).await, self.standing(id).await) {
-            (Ok(Some(manifest)), Ok(Standing::Current)) => manifest,
+        let mut manifest = match (Manifest::get(&*store, &keys).await, self.presence(id).await) {
+            (Ok(Some(manifest)), Ok(Presence::Current)) => manifest,
             (Err(error @ Error::Unavailable(_)), _) | (_, Err(error @ Error::Unavailable(_))) => {
                 return Err(error);
             }

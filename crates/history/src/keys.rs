@@ -61,7 +61,7 @@ impl Keys {
     }
 
     /// The key that lists which of this database's layers `holder` needs.
-    pub fn hold(&self, holder: DatabaseId) -> Bytes {
+    pub fn fork_ref(&self, holder: DatabaseId) -> Bytes {
         format!("db/{}/hold/{holder}", self.id).into()
     }
 
@@ -70,7 +70,7 @@ impl Keys {
         format!("db/{}/released", self.id).into()
     }
 
-    pub fn holds(&self) -> Range<Bytes> {
+    pub fn fork_refs(&self) -> Range<Bytes> {
         format!("db/{}/hold/", self.id).into()..format!("db/{}/hold0", self.id).into()
     }
 

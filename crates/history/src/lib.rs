@@ -3,21 +3,19 @@
 //! ```text
 //!   oldest                                                                        newest
 //!   [ base ][      layer      ][  layer  ][ layer ][ ][ ]  |  [ segment ][ segment ...
-//!   `---------- packs, listed by the manifest ----------'     `-- the log, and the tail --'
+//!   `---------- packs, listed by the manifest ----------'     `-- the log and memtable ---'
 //! ```
 //!
-//! A commit is first a record in the *log*, in the commit store, and in the *tail*, which is the log's
-//! copy in memory. *Fold* rewrites the tail as a *layer*: every page version in a range of commits,
+//! A commit is first a record in the *log*, in the commit store, and in the *memtable*, which is the log's
+//! copy in memory. *Fold* rewrites the memtable as a *layer*: every page version in a range of commits,
 //! sorted by page. Neighbouring layers are merged so that they stay few. *Collection* flattens the layers
 //! that have left the window into a *base* with one image of each page, and the *sweep* deletes the packs
 //! that nobody needs any more. A *checkpoint* copies the manifest to the pack store, for recovery.
 //! `docs/formats.md` has every byte.
 
 mod archive;
-mod brief;
 mod cache;
 mod checkpoint;
-mod claims;
 mod clock;
 mod collect;
 mod commits;
@@ -31,8 +29,11 @@ mod history;
 mod hold;
 mod keys;
 mod layer;
+mod layer_refs;
 mod log;
+mod maintenance;
 mod manifest;
+mod memtable;
 mod merge;
 mod offload;
 mod pins;
@@ -42,20 +43,18 @@ mod record;
 mod replayed;
 mod reread;
 mod revision;
+mod spin_then_park;
 mod stage;
 mod sweep;
-mod tail;
 mod time;
-mod upkeep;
 mod verify;
 
 pub use archive::{Archive, Options, Placement, Pressure, Reservation};
-pub use brief::Brief;
 pub use checkpoint::{
-    Checkpoint, Copies, Damage, DatabaseLabel, Filled, Folder, Found, Has, LayerFolder, Now, Retired,
-    Standing, Supply, Watermark,
+    Checkpoint, Copies, Damage, DatabaseLabel, Filled, Folder, Found, Has, LayerFolder, Now, Presence,
+    Retired, Supply, Watermark,
 };
-pub use clock::{Clock, SystemClock, Witness};
+pub use clock::{Clock, SystemClock, TrustedClock};
 pub use disk::DiskCache;
 pub use error::Error;
 pub use extras::{Dropped, Gap, Settings};
@@ -64,4 +63,5 @@ pub use history::{History, Usage};
 pub use offload::offload;
 pub use pins::Pin;
 pub use record::{Change, Commit, MAX_INLINE_BYTES, Record, Stored, Summary};
+pub use spin_then_park::SpinThenPark;
 pub use stage::{Staged, Staging};

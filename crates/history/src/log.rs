@@ -7,10 +7,10 @@ use pagefold_format::{Author, Page, PageNo, Version};
 use pagefold_store::{CommitStore, Guard, Op, Write};
 use serde::{Deserialize, Serialize};
 
-use crate::claims::Claims;
 use crate::history::State;
 use crate::keys::{self, Head, Keys};
 use crate::layer::Layer;
+use crate::layer_refs::LayerRefs;
 use crate::revision::Built;
 use crate::{Archive, Change, Commit, Error, History, Record, Staged};
 
@@ -41,7 +41,7 @@ impl History {
         for Record { commit, changes, staged, .. } in records {
             let staged = staged.as_ref().map(|staged| &staged.layer);
             if let Some(layer) = staged {
-                self.claims.offer(commit.version, layer.claim.clone());
+                self.layer_refs.offer(commit.version, layer.reference.clone());
             }
             logged.push(Logged {
                 commit: *commit,
@@ -89,7 +89,7 @@ pub(crate) async fn replay(
     archive: &Archive,
     store: &dyn CommitStore,
     keys: &Keys,
-    claims: &Claims,
+    layer_refs: &LayerRefs,
     state: &mut State,
     last: Version,
     log: Log,
@@ -116,13 +116,14 @@ pub(crate) async fn replay(
                     return Err(Error::Damaged(format!("the log lacks version {expected}")));
                 }
                 let staged = match staged.map(Cow::into_owned) {
-                    Some(layer) => {
-                        Some(Staged::recover(Layer { claim: claims.claim(&layer), ..layer }, archive).await?)
-                    }
+                    Some(layer) => Some(
+                        Staged::recover(Layer { reference: layer_refs.add(&layer), ..layer }, archive)
+                            .await?,
+                    ),
                     None => None,
                 };
                 let record = Record { commit, changes: changes.into_owned(), staged, author };
-                let images = expand_images(&record, |page| archive.pages.live(state.shelf, page))?;
+                let images = expand_images(&record, |page| archive.pages.live(state.cache_generation, page))?;
                 state.append(record, images, archive);
                 if state.unfolded > archive.options.replay_bytes {
                     return Err(Error::Invalid(format!(

@@ -10,10 +10,10 @@ use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_store::{CommitStore, Guard, Op, Write};
 use serde::{Deserialize, Serialize};
 
-use crate::claims::Claim;
 use crate::extras::Extras;
 use crate::keys::{self, Fence, Keys};
 use crate::layer::{Layer, LayerId};
+use crate::layer_refs::LayerRef;
 use crate::proof::Anchor;
 use crate::time::Believed;
 use crate::{Commit, Error, History};
@@ -30,10 +30,12 @@ pub(crate) struct Manifest {
     pub sequence: u64,
     pub retention: Duration,
     /// A time up to this one may have been answered, so every later commit gets a later one.
-    pub sealed: Timestamp,
+    #[serde(rename = "sealed")]
+    pub closed_time: Timestamp,
     pub believed: Believed,
     /// The oldest commit that is kept.
-    pub floor: Commit,
+    #[serde(rename = "floor")]
+    pub gc_horizon: Commit,
     /// The last commit in the layers. The log has the rest.
     pub folded: Commit,
     /// Oldest first.
@@ -53,9 +55,9 @@ impl Manifest {
         Self {
             sequence: 0,
             retention: DEFAULT_RETENTION,
-            sealed: created,
+            closed_time: created,
             believed: Believed::new(created),
-            floor: creation,
+            gc_horizon: creation,
             folded: creation,
             layers: Vec::new(),
             lenders: Vec::new(),
@@ -89,17 +91,17 @@ impl Manifest {
     /// Whether it has the order that all code takes for granted, as one from outside may not.
     pub fn is_ordered(&self) -> bool {
         let spans = self.layers.iter().flat_map(|it| [(it.first, it.first_time), (it.last, it.last_time)]);
-        let (floor, folded) =
-            ((self.floor.version, self.floor.time), (self.folded.version, self.folded.time));
-        let all: Vec<_> = [floor].into_iter().chain(spans).chain([folded]).collect();
+        let (gc_horizon, folded) =
+            ((self.gc_horizon.version, self.gc_horizon.time), (self.folded.version, self.folded.time));
+        let all: Vec<_> = [gc_horizon].into_iter().chain(spans).chain([folded]).collect();
         all.is_sorted_by(|a, b| a.0 <= b.0 && a.1 <= b.1)
             && self.extras.gaps.iter().all(|it| it.after < it.resumes)
     }
 
     /// A copy that does not keep its layers from the sweep.
-    pub fn unclaimed(&self) -> Self {
+    pub fn unreferenced(&self) -> Self {
         let mut copy = self.clone();
-        copy.layers.iter_mut().for_each(|layer| layer.claim = Claim::default());
+        copy.layers.iter_mut().for_each(|layer| layer.reference = LayerRef::default());
         copy
     }
 
@@ -138,14 +140,14 @@ impl Manifest {
 
     /// Makes this the manifest of `holder`, and returns the writes that keep others' layers for it.
     pub fn borrow_layers(&mut self, holder: DatabaseId) -> Vec<Op> {
-        let mut holds = BTreeMap::<DatabaseId, Vec<LayerId>>::new();
+        let mut fork_refs = BTreeMap::<DatabaseId, Vec<LayerId>>::new();
         for layer in self.layers.iter().filter(|layer| layer.id.home != holder) {
-            holds.entry(layer.id.home).or_default().push(layer.id);
+            fork_refs.entry(layer.id.home).or_default().push(layer.id);
         }
-        self.lenders = holds.keys().copied().collect();
-        holds
+        self.lenders = fork_refs.keys().copied().collect();
+        fork_refs
             .iter()
-            .map(|(home, layers)| Op::Put(Keys::of(*home).hold(holder), keys::encode(layers)))
+            .map(|(home, layers)| Op::Put(Keys::of(*home).fork_ref(holder), keys::encode(layers)))
             .collect()
     }
 
@@ -160,7 +162,7 @@ impl Manifest {
 /// The manifest as the commit store has it.
 pub(crate) struct Publisher {
     pub stored: Bytes,
-    /// A manifest whose write has no known outcome yet. It keeps its layers claimed, and is written again
+    /// A manifest whose write has no known outcome yet. It keeps its layers referenced, and is written again
     /// before any other is.
     pub unsettled: Option<Arc<Manifest>>,
 }
@@ -203,14 +205,14 @@ impl History {
 
         let mut state = self.state.write();
         let weight_after = |manifest: &Manifest| -> u64 {
-            state.tail.segments_after(manifest.folded.version).map(|segment| segment.weight).sum()
+            state.memtable.segments_after(manifest.folded.version).map(|segment| segment.weight).sum()
         };
         let folded = weight_after(&state.manifest) - weight_after(&manifest);
         state.unfolded -= folded;
         state.manifest = manifest;
         self.archive.recount(state.unfolded + folded, state.unfolded);
-        self.upkeep.fold_soon();
-        self.upkeep.tidy_soon();
+        self.maintenance.fold_soon();
+        self.maintenance.tidy_soon();
         Ok(())
     }
 

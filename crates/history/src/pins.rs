@@ -13,7 +13,7 @@ pub(crate) struct Pins(Mutex<Inner>);
 struct Inner {
     readers: BTreeMap<Version, u32>,
     /// Collection may have begun on anything older.
-    floor: Version,
+    gc_horizon: Version,
 }
 
 /// Keeps a version, and all later ones, readable until it is dropped.
@@ -23,39 +23,39 @@ pub struct Pin {
 }
 
 impl Pins {
-    pub fn above(floor: Version) -> Arc<Self> {
-        Arc::new(Self(Mutex::new(Inner { readers: BTreeMap::new(), floor })))
+    pub fn above(gc_horizon: Version) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(Inner { readers: BTreeMap::new(), gc_horizon })))
     }
 
     pub fn pin(self: &Arc<Self>, version: Version) -> Option<Pin> {
         let mut inner = self.0.lock();
-        (version >= inner.floor).then(|| {
+        (version >= inner.gc_horizon).then(|| {
             *inner.readers.entry(version).or_default() += 1;
             Pin { pins: self.clone(), version }
         })
     }
 
-    pub fn floor(&self) -> Version {
-        self.0.lock().floor
+    pub fn gc_horizon(&self) -> Version {
+        self.0.lock().gc_horizon
     }
 
     pub fn oldest(&self) -> Option<Version> {
         self.0.lock().readers.keys().next().copied()
     }
 
-    /// Gives up every version before `floor`, unless one is pinned.
-    pub fn raise_floor(&self, floor: Version) -> bool {
+    /// Gives up every version before `gc_horizon`, unless one is pinned.
+    pub fn raise_gc_horizon(&self, gc_horizon: Version) -> bool {
         let mut inner = self.0.lock();
-        let unread = inner.readers.range(..floor).next().is_none();
+        let unread = inner.readers.range(..gc_horizon).next().is_none();
         if unread {
-            inner.floor = inner.floor.max(floor);
+            inner.gc_horizon = inner.gc_horizon.max(gc_horizon);
         }
         unread
     }
 
     /// Takes back the versions that a collection has given up, and then not collected after all.
-    pub fn restore_floor(&self, floor: Version) {
-        self.0.lock().floor = floor;
+    pub fn restore_gc_horizon(&self, gc_horizon: Version) {
+        self.0.lock().gc_horizon = gc_horizon;
     }
 }
 

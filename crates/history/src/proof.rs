@@ -1,7 +1,7 @@
 //! The chain of digests.
 //!
 //! A version's digests are a function of what has been logged, so any owner arrives at the same ones, and no
-//! commit waits for them. The *prover* follows the tail a moment behind the head. Fold waits for it, stores the
+//! commit waits for them. The *prover* follows the memtable a moment behind the head. Fold waits for it, stores the
 //! digests beside the commits, and puts the *anchor* in the manifest, from which the next owner goes on.
 
 use std::collections::{HashMap, VecDeque};
@@ -65,7 +65,7 @@ impl Prover {
     }
 }
 
-/// Consecutive commits of one segment, copied out of the tail.
+/// Consecutive commits of one segment, copied out of the memtable.
 struct Round {
     starts_segment: bool,
     commits: Vec<(Commit, Author)>,
@@ -82,7 +82,8 @@ enum Changes {
 impl State {
     /// The next commits after `from`, of which there must be one.
     fn round(&self, from: Version) -> Round {
-        let segment = self.tail.segments_after(from).next().expect("what is not proved is in the tail");
+        let segment =
+            self.memtable.segments_after(from).next().expect("what is not proved is in the memtable");
         let start = segment.commits.partition_point(|each| each.commit.version <= from);
         let staged = segment.staged.as_ref().filter(|_| start == 0);
         let (mut commits, mut changes, mut room) = (Vec::new(), Vec::new(), ROUND_PAGES);
@@ -161,7 +162,7 @@ impl History {
             manifest.anchor.is_none() && manifest.folded.shape.file_size() <= SMALL_BYTES
         };
         if is_due() && self.needs_chain() {
-            let _folding = self.upkeep.folding.lock().await;
+            let _folding = self.maintenance.folding.lock().await;
             drop(self.settled().await?);
             if is_due() {
                 Box::pin(self.set_anchor(Content::Due)).await?;
@@ -178,7 +179,7 @@ impl History {
         let _pin = self.pin(at.version)?;
         let mut content = self.hash_whole(&at).await?;
         self.catch_up(&mut content, &mut at).await?;
-        let _folding = self.upkeep.folding.lock().await;
+        let _folding = self.maintenance.folding.lock().await;
         drop(self.settled().await?);
         self.catch_up(&mut content, &mut at).await?;
         if self.needs_chain() { self.set_anchor(Content::Known(content)).await } else { Ok(()) }
@@ -241,8 +242,8 @@ impl History {
         };
         let proofs: Vec<_> = commits.iter().zip(contents).map(link).collect();
         let (first, last) = (commits[0].0.version, commits[commits.len() - 1].0.version);
-        for (footprint, proof) in self.state.read().tail.commits(Version(first.0 - 1), last).zip(proofs) {
-            assert_eq!(*footprint.proof.get_or_init(|| proof), proof, "a digest never changes");
+        for (metadata, proof) in self.state.read().memtable.commits(Version(first.0 - 1), last).zip(proofs) {
+            assert_eq!(*metadata.proof.get_or_init(|| proof), proof, "a digest never changes");
         }
         digest
     }

@@ -1,4 +1,4 @@
-//! Reading pages as of any version: from the cache, else from the tail and the layers.
+//! Reading pages as of any version: from the cache, else from the memtable and the layers.
 
 use std::collections::VecDeque;
 
@@ -24,11 +24,13 @@ impl History {
             return None;
         }
         let old_enough = |stored: &Stored| stored.written <= version;
-        if let Some(live) = cache.live(state.shelf, page).map(|built| built.stored).filter(old_enough) {
+        if let Some(live) =
+            cache.live(state.cache_generation, page).map(|built| built.stored).filter(old_enough)
+        {
             return Some(Some(live));
         }
-        match state.tail.next_change(page, version) {
-            Some(by) => cache.superseded(state.shelf, page, by).filter(old_enough).map(Some),
+        match state.memtable.next_change(page, version) {
+            Some(by) => cache.superseded(state.cache_generation, page, by).filter(old_enough).map(Some),
             None => {
                 let absent = page.0 > state.head.shape.page_count || state.free.contains(page.0);
                 (absent && state.is_quiet_since(version)).then_some(None)
@@ -54,8 +56,8 @@ impl History {
         let built = Box::pin(self.build(&self.archive.packs, &missing, version)).await?;
         for (page, built) in &built {
             let state = self.state.read();
-            if state.is_quiet_since(version) && state.tail.next_change(*page, version).is_none() {
-                self.archive.pages.set_live(state.shelf, *page, built.clone());
+            if state.is_quiet_since(version) && state.memtable.next_change(*page, version).is_none() {
+                self.archive.pages.set_live(state.cache_generation, *page, built.clone());
             }
         }
         let find = |page| {
@@ -170,21 +172,23 @@ impl History {
 }
 
 impl State {
-    /// The manifest's layers and those that are staged in the tail, oldest first.
+    /// The manifest's layers and those that are staged in the memtable, oldest first.
     pub fn layers(&self) -> Vec<Layer> {
-        let unfolded = self.tail.segments_after(self.manifest.folded.version);
+        let unfolded = self.memtable.segments_after(self.manifest.folded.version);
         let staged = unfolded.filter_map(|segment| segment.staged.as_ref()).map(|staged| &staged.layer);
         self.manifest.layers.iter().chain(staged).cloned().collect()
     }
 
-    /// What the tail has of those of `pages` that are inside the file, which has this length at `version`.
+    /// What the memtable has of those of `pages` that are inside the file, which has this length at `version`.
     pub fn chains(&self, pages: &[PageNo], version: Version, page_count: u32) -> Vec<(PageNo, Chain)> {
         let in_file = pages.iter().filter(|page| (1..=page_count).contains(&page.0));
-        in_file.map(|page| (*page, self.tail.chain(*page, version, self.manifest.folded.version))).collect()
+        in_file
+            .map(|page| (*page, self.memtable.chain(*page, version, self.manifest.folded.version)))
+            .collect()
     }
 
-    /// Whether the tail has a revision for every change to a page since `version`.
+    /// Whether the memtable has a revision for every change to a page since `version`.
     fn is_quiet_since(&self, version: Version) -> bool {
-        self.tail.covers(version) && self.reshaped <= version
+        self.memtable.covers(version) && self.reshaped <= version
     }
 }

@@ -95,7 +95,7 @@ impl Summary {
 
 /// All that is kept of a commit apart from its pages' contents, which are filed by page.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Footprint {
+pub(crate) struct CommitMetadata {
     pub commit: Commit,
     /// The pages that it wrote, freed or dropped.
     pub touched: Runs,
@@ -109,7 +109,7 @@ pub(crate) struct Footprint {
     pub proof: OnceLock<Proof>,
 }
 
-impl Footprint {
+impl CommitMetadata {
     pub fn summary(&self) -> Summary {
         Summary {
             commit: self.commit,

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use pagefold_format::Version;
 use pagefold_store::CommitStore;
 
-use crate::claims::Claims;
 use crate::history::State;
 use crate::keys::Keys;
+use crate::layer_refs::LayerRefs;
 use crate::log::{self, Log};
 use crate::manifest::Manifest;
 use crate::{Archive, Error, commits};
@@ -18,7 +18,7 @@ use crate::{Archive, Error, commits};
 pub(crate) struct Replayed {
     /// The manifest's bytes.
     pub stored: Bytes,
-    pub claims: Claims,
+    pub layer_refs: LayerRefs,
     pub state: State,
 }
 
@@ -40,38 +40,44 @@ impl Replayed {
         if slot.as_ref().is_none_or(|old| old.stored != stored) {
             let mut new = Self::of_manifest(archive, stored).await?;
             if let Some(Self { state: old, .. }) = slot {
-                log::replay(archive, store, keys, &new.claims, &mut new.state, old.head.version, log).await?;
+                log::replay(archive, store, keys, &new.layer_refs, &mut new.state, old.head.version, log)
+                    .await?;
                 if new.state.head == old.head {
-                    new.state.shelf = old.shelf;
+                    new.state.cache_generation = old.cache_generation;
                 }
             }
             *slot = Some(new);
         }
-        let Self { claims, state, .. } = slot.as_mut().expect("it has just been filled");
-        log::replay(archive, store, keys, claims, state, Version(u64::MAX), log).await
+        let Self { layer_refs, state, .. } = slot.as_mut().expect("it has just been filled");
+        log::replay(archive, store, keys, layer_refs, state, Version(u64::MAX), log).await
     }
 
-    /// Puts another manifest under the same tail, if it fits there and the tail has no layers of its own.
+    /// Puts another manifest under the same memtable, if it fits there and the memtable has no layers of its own.
     fn replace_manifest(&mut self, stored: &Bytes) -> Result<(), Error> {
-        let ((manifest, claims), old) = (decode_and_claim(stored)?, &self.state.manifest);
+        let ((manifest, layer_refs), old) = (decode_with_refs(stored)?, &self.state.manifest);
         if manifest.folded == old.folded && self.state.layers().len() == old.layers.len() {
-            (self.stored, self.claims, self.state.manifest) = (stored.clone(), claims, Arc::new(manifest));
+            (self.stored, self.layer_refs, self.state.manifest) =
+                (stored.clone(), layer_refs, Arc::new(manifest));
         }
         Ok(())
     }
 
     async fn of_manifest(archive: &Archive, stored: Bytes) -> Result<Self, Error> {
-        let (manifest, claims) = decode_and_claim(&stored)?;
+        let (manifest, layer_refs) = decode_with_refs(&stored)?;
         archive.packs.expect_damage(manifest.damaged_layers());
         let free = commits::free_in_layers(&archive.packs, &manifest, manifest.folded.version).await?;
-        Ok(Self { stored, claims, state: State::new(Arc::new(manifest), free, archive.pages.new_shelf()) })
+        Ok(Self {
+            stored,
+            layer_refs,
+            state: State::new(Arc::new(manifest), free, archive.pages.new_cache_generation()),
+        })
     }
 }
 
-fn decode_and_claim(stored: &[u8]) -> Result<(Manifest, Claims), Error> {
-    let (mut manifest, claims) = (Manifest::decode(stored)?, Claims::default());
+fn decode_with_refs(stored: &[u8]) -> Result<(Manifest, LayerRefs), Error> {
+    let (mut manifest, layer_refs) = (Manifest::decode(stored)?, LayerRefs::default());
     for layer in &mut manifest.layers {
-        layer.claim = claims.claim(layer);
+        layer.reference = layer_refs.add(layer);
     }
-    Ok((manifest, claims))
+    Ok((manifest, layer_refs))
 }

@@ -1,6 +1,6 @@
 //! Reads that lose a race with the deletion of a pack.
 //!
-//! A reader's claims stop only this owner's sweep. A fork that lets go of a layer, a successor and a drop
+//! A reader's references stop only this owner's sweep. A fork that lets go of a layer, a successor and a drop
 //! all go by what the commit store says, so each may delete a layer that a reader here is still using.
 //! That is not damage: the layer has been rewritten, or the database is no longer this owner's.
 

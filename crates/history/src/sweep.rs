@@ -1,6 +1,6 @@
 //! Deleting packs that nobody needs.
 //!
-//! A layer is needed while its home's owner claims it, or while a fork *holds* it: a key beside the home's
+//! A layer is needed while its home's owner references it, or while a fork has a *reference* to it: a key beside the home's
 //! own lists the layers that each fork uses. Whoever lets go of a layer looks for other users afterwards,
 //! so of two that let go at once at least one finds none.
 //!
@@ -14,15 +14,15 @@ use pagefold_format::{DatabaseId, Version};
 use pagefold_store::{CommitStore, Guard, Op, Write};
 
 use crate::checkpoint::Checkpointer;
-use crate::claims::PackCount;
 use crate::keys::{self, Fence, Keys, only};
 use crate::layer::LayerId;
+use crate::layer_refs::PackCount;
 use crate::manifest::Manifest;
 use crate::{Archive, Checkpoint, DatabaseLabel, Error, Folder, History};
 
 const PARALLEL_DELETES: usize = 8;
 /// More forks of one database than this would make its sweep wrong, so it stops instead.
-const MOST_HOLDS: usize = 100_000;
+const MOST_FORK_REFS: usize = 100_000;
 
 impl History {
     /// Looks in the stores for what earlier owners left behind, and marks it for the sweep.
@@ -33,15 +33,15 @@ impl History {
         for lender in &self.manifest().lenders {
             layers.extend(self.archive.held(*lender, self.id).await?);
         }
-        layers.into_iter().for_each(|layer| self.claims.discover(layer));
+        layers.into_iter().for_each(|layer| self.layer_refs.discover(layer));
         Ok(())
     }
 
     /// Deletes the layers that this owner has finished with, unless a fork or their home needs them.
     pub(crate) async fn sweep(&self) -> Result<(), Error> {
-        let _sweeping = self.upkeep.sweeping.lock().await;
+        let _sweeping = self.maintenance.sweeping.lock().await;
         self.checkpointer.iter().for_each(Checkpointer::end_old_loans);
-        let abandoned = self.claims.abandoned();
+        let abandoned = self.layer_refs.abandoned();
         if abandoned.is_empty() {
             return Ok(());
         }
@@ -59,7 +59,7 @@ impl History {
                 self.archive.give_back(home, self.id, &layers).await?;
             }
         }
-        self.claims.forget(abandoned.into_keys());
+        self.layer_refs.forget(abandoned.into_keys());
         Ok(())
     }
 }
@@ -76,7 +76,7 @@ impl Archive {
         let mut emptied = Manifest::new(self.options.clock.wall());
         let fence = store.get(keys.fence.clone()).await?;
         let old = match Manifest::get(&*store, &keys).await {
-            // Its holds on other databases' packs are then left, which costs only space.
+            // Its references to other databases' packs are then left, which costs only space.
             Err(Error::Damaged(_)) => None,
             old => old?,
         };
@@ -131,9 +131,9 @@ impl Archive {
             if folder.is_fenced() {
                 keys::write(&**store, Write { guards: Vec::new(), ops }).await?;
             }
-            holders.extend(store.scan(keys.holds(), 1).await?.first().map(|_| store));
+            holders.extend(store.scan(keys.fork_refs(), 1).await?.first().map(|_| store));
         }
-        // Holds are only ever compared within one group. A family is split only if groups were added meanwhile.
+        // Fork references are only ever compared within one group. A family is split only if groups were added meanwhile.
         let store = match holders[..] {
             [] => &stores[0],
             [store] => store,
@@ -150,20 +150,20 @@ impl Archive {
     }
 
     async fn held(&self, home: DatabaseId, holder: DatabaseId) -> Result<BTreeSet<LayerId>, Error> {
-        Ok(keys::get(&*(self.placement)(holder), &Keys::of(home).hold(holder)).await?.unwrap_or_default())
+        Ok(keys::get(&*(self.placement)(holder), &Keys::of(home).fork_ref(holder)).await?.unwrap_or_default())
     }
 
-    /// Ends a hold on some layers, and deletes those for which it was the last use.
+    /// Ends a fork's reference to some layers, and deletes those for which it was the last use.
     async fn give_back(
         &self,
         home: DatabaseId,
         holder: DatabaseId,
         layers: &BTreeMap<LayerId, PackCount>,
     ) -> Result<(), Error> {
-        // Once the hold is gone nothing remembers these layers, so a crash then must find them deleted.
+        // Once the reference is gone nothing remembers these layers, so a crash then must find them deleted.
         let store = (self.placement)(holder);
         self.delete_unused(&*store, home, self.spared_by(&*store, home, layers).await?, Some(holder)).await?;
-        let (key, mut rest) = (Keys::of(home).hold(holder), self.held(home, holder).await?);
+        let (key, mut rest) = (Keys::of(home).fork_ref(holder), self.held(home, holder).await?);
         rest.retain(|layer| !layers.contains_key(layer));
         let op = if rest.is_empty() { Op::Delete(only(&key)) } else { Op::Put(key, keys::encode(&rest)) };
         keys::write(&*store, Write { guards: Vec::new(), ops: vec![op] }).await?;
@@ -191,7 +191,7 @@ impl Archive {
         Ok(spared)
     }
 
-    /// Deletes those of `layers` that neither their home's manifest nor a hold lists, `holder`'s aside.
+    /// Deletes those of `layers` that neither their home's manifest nor a fork's reference lists, `holder`'s aside.
     async fn delete_unused(
         &self,
         store: &dyn CommitStore,
@@ -200,19 +200,20 @@ impl Archive {
         holder: Option<DatabaseId>,
     ) -> Result<(), Error> {
         let keys = Keys::of(home);
-        // In this order: a new hold is only ever on a layer that the manifest or another hold lists.
+        // In this order: a new reference is only ever to a layer that the manifest or another reference lists.
         for layer in Manifest::get(store, &keys).await?.iter().flat_map(|manifest| &manifest.layers) {
             unused.remove(&layer.id);
         }
-        let holds = store.scan_confirmed(keys.holds(), MOST_HOLDS).await?;
-        if holds.len() == MOST_HOLDS {
+        let fork_refs = store.scan_confirmed(keys.fork_refs(), MOST_FORK_REFS).await?;
+        if fork_refs.len() == MOST_FORK_REFS {
             return Err(Error::Invalid(format!(
-                "packs cannot be deleted while a database has {MOST_HOLDS} forks"
+                "packs cannot be deleted while a database has {MOST_FORK_REFS} forks"
             )));
         }
-        for (_, hold) in holds.iter().filter(|(key, _)| holder.is_none_or(|holder| *key != keys.hold(holder)))
+        for (_, fork_ref) in
+            fork_refs.iter().filter(|(key, _)| holder.is_none_or(|holder| *key != keys.fork_ref(holder)))
         {
-            let held: BTreeSet<LayerId> = keys::decode(hold)?;
+            let held: BTreeSet<LayerId> = keys::decode(fork_ref)?;
             unused.retain(|layer, _| !held.contains(layer));
         }
         let mut names = Vec::new();

@@ -19,7 +19,7 @@ const SETTLE_LIMIT: Duration = Duration::from_secs(10);
 
 /// The time as far as collection believes it.
 ///
-/// It advances with the steady clock or the server's [`Witness`](crate::Witness), and never past the wall clock.
+/// It advances with the steady clock or the server's [`TrustedClock`](crate::TrustedClock), and never past the wall clock.
 /// A wall clock that is further ahead is never believed on its own word: nobody can tell a wrong clock from a long
 /// outage. An operator can vouch for it, but may be reading the same clock. So that counts only once the step
 /// has been doubted for a whole window, by when all that came before it has expired either way. Under a hold nothing
@@ -71,10 +71,10 @@ pub(crate) struct Timeline {
 
 impl Timeline {
     pub fn new(manifest: &Manifest, head: &Commit, archive: &Archive) -> Self {
-        let (spent, mut believed) = (manifest.sealed.max(head.time), manifest.believed);
+        let (spent, mut believed) = (manifest.closed_time.max(head.time), manifest.believed);
         let (vouched, clock) = (Timestamp::default(), &archive.options.clock);
         believed.advance(
-            archive.witness().now().unwrap_or_default(),
+            archive.trusted_clock().now().unwrap_or_default(),
             clock.wall(),
             vouched,
             manifest.retention,
@@ -99,7 +99,7 @@ impl History {
         if !(start..=end).contains(&time) {
             let why = match time > end {
                 true => "is in the future",
-                false if start == self.manifest().floor.time && self.pins.floor() == Version(0) => {
+                false if start == self.manifest().gc_horizon.time && self.pins.gc_horizon() == Version(0) => {
                     "is before the database was created"
                 }
                 false => "has expired",
@@ -112,7 +112,7 @@ impl History {
         if let Some(gap) = self.gaps().iter().find(|gap| gap.has_time(time)) {
             return Err(gap.refuse(&format!("what happened at {}", words::time(time))));
         }
-        self.seal(time).await?;
+        self.close_time(time).await?;
         let commit = self.last_commit(|_, at| at <= time).await?;
         commit.ok_or_else(|| Error::OutOfRange(format!("{} has just expired", words::time(time))))
     }
@@ -120,7 +120,7 @@ impl History {
     /// The oldest commit that the window lets a user open.
     pub async fn oldest(&self) -> Result<Commit, Error> {
         let (start, _) = self.window().await?;
-        Ok(self.last_commit(|_, at| at <= start).await?.unwrap_or_else(|| self.manifest().floor))
+        Ok(self.last_commit(|_, at| at <= start).await?.unwrap_or_else(|| self.manifest().gc_horizon))
     }
 
     /// Sets how long a version stays open to users after it has been superseded.
@@ -150,10 +150,12 @@ impl History {
         let wall = self.archive.options.clock.wall();
         let now = wall.0.min(self.believed().time.0 + micros(SMALL_STEP));
         let start = self.start_of_window(Timestamp(now));
-        let floor = self.pins.floor();
-        let floor =
-            self.last_commit(|version, _| version <= floor).await?.unwrap_or_else(|| self.manifest().floor);
-        Ok((start.max(floor.time), wall.max(self.timeline.lock().spent)))
+        let gc_horizon = self.pins.gc_horizon();
+        let gc_horizon = self
+            .last_commit(|version, _| version <= gc_horizon)
+            .await?
+            .unwrap_or_else(|| self.manifest().gc_horizon);
+        Ok((start.max(gc_horizon.time), wall.max(self.timeline.lock().spent)))
     }
 
     /// Collection need not keep what was superseded at or before this time.
@@ -188,13 +190,13 @@ impl History {
         let elapsed = steady.saturating_sub(std::mem::replace(&mut timeline.believed_at, steady));
         let vouched = if hold > Some(timeline.believed.time) { Timestamp(0) } else { timeline.vouched };
         let counted = Timestamp(timeline.believed.time.0 + micros(elapsed));
-        let certain = counted.max(self.archive.witness().now().unwrap_or_default());
+        let certain = counted.max(self.archive.trusted_clock().now().unwrap_or_default());
         timeline.believed.advance(certain, clock.wall(), vouched, retention);
         timeline.believed
     }
 
     /// Makes sure that every commit at or before `time` has been appended, under any owner, for ever.
-    pub(crate) async fn seal(&self, time: Timestamp) -> Result<(), Error> {
+    pub(crate) async fn close_time(&self, time: Timestamp) -> Result<(), Error> {
         let stamped = self.spend(time);
         // Polling keeps this rare question off the path of every commit.
         let settled = async {
@@ -205,8 +207,8 @@ impl History {
         tokio::time::timeout(SETTLE_LIMIT, settled).await.map_err(|_| {
             Error::Unavailable("commits made before that time are still being saved; try again".into())
         })?;
-        if self.head().time < time && self.manifest().sealed < time {
-            self.publish(|manifest| manifest.sealed = manifest.sealed.max(time)).await?;
+        if self.head().time < time && self.manifest().closed_time < time {
+            self.publish(|manifest| manifest.closed_time = manifest.closed_time.max(time)).await?;
         }
         Ok(())
     }

@@ -31,9 +31,9 @@ impl History {
         let manifest = self.manifest();
         let forged =
             |what| Error::Damaged(format!("the history has been rewritten: its manifest has {what}"));
-        for copy in [manifest.floor, manifest.folded].into_iter().filter(|it| it.version > Version(0)) {
+        for copy in [manifest.gc_horizon, manifest.folded].into_iter().filter(|it| it.version > Version(0)) {
             let listed = self.commits(copy.version..=copy.version).await?.pop();
-            let is_collected = copy.version < self.manifest().floor.version;
+            let is_collected = copy.version < self.manifest().gc_horizon.version;
             if !is_collected && listed.is_none_or(|listed| listed.commit != copy) {
                 return Err(forged(format!("a false copy of commit {}", copy.version)));
             }
@@ -48,8 +48,8 @@ impl History {
 
     /// Whether a gap lies between two neighbouring commits, or before all that are kept.
     async fn hides_nothing(&self, gap: &Gap, manifest: &Manifest) -> Result<bool, Error> {
-        if gap.after < manifest.floor.version {
-            return Ok(gap.resumes <= manifest.floor.version && gap.resumed <= manifest.floor.time);
+        if gap.after < manifest.gc_horizon.version {
+            return Ok(gap.resumes <= manifest.gc_horizon.version && gap.resumed <= manifest.gc_horizon.time);
         }
         let before = self.commit_up_to(Version(gap.resumes.0 - 1)).await?;
         let after = self.commit_up_to(gap.resumes).await?;

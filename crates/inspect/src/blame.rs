@@ -64,7 +64,7 @@ pub fn blame(
 ) -> Result<Blame, Error> {
     let (newest, oldest) = (inspector.locate(until)?.version, inspector.info().oldest);
     let oldest = oldest.min(newest);
-    inspector.hold(oldest);
+    inspector.pin_snapshot(oldest);
     let mut reader = Reader::open(inspector, newest)?;
     let mut walk = |is_text, limit| {
         let (name, states, other_reading) = (table, Vec::new(), OtherReading::None);

@@ -247,7 +247,7 @@ fn misdated(time: Timestamp, answer: Version, truth: Version) -> Error {
 /// `diff` and `blame` take on trust: each commit's list of pages, the free pages, and which version wrote each page.
 pub fn check_pages(inspector: Inspector, chain: &Chain, mut progress: impl FnMut(u64)) -> Result<u64, Error> {
     let mut log = inspector.duplicate();
-    log.hold(chain.oldest);
+    log.pin_snapshot(chain.oldest);
     let (mut content, mut expected, mut count) = (Content::new(inspector), chain.digest, 0);
     for commit in log.history(chain.version, chain.oldest) {
         let commit = commit?;

@@ -16,7 +16,7 @@ use crate::ProtocolVersion;
 pub const MAGIC: [u8; 9] = *b"pagefold\x02";
 
 /// A frame that wants no response, up to its last byte, which is the sender's [`ProtocolVersion`]. To a server
-/// of version 2 it is a hold on no database, and to such a client a refusal of no request. Both ignore it.
+/// of version 2 it is a pin on no database, and to such a client a refusal of no request. Both ignore it.
 const HELLO: [u8; 17] = *b"\x0a\0\0\0\0\0\0\0\x01\0\0\0hello";
 
 /// What each side sends first: the framing's name and number, and a frame with its protocol version.

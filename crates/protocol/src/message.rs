@@ -27,7 +27,8 @@ pub enum Request<T = transaction::Request> {
     /// To a database's owner: one step of a transaction.
     Transaction(DatabaseId, Handle, T),
     /// To a database's owner: keep this handle's snapshot readable for a while longer.
-    Hold(DatabaseId, Handle, Version),
+    #[serde(rename = "Hold")]
+    Pin(DatabaseId, Handle, Version),
     /// To a database's owner: look after the database.
     Manage(DatabaseId, admin::Manage),
     /// To any server.

@@ -17,12 +17,12 @@ pub const MOST_ROWS: usize = 4096;
 pub const MOST_CHANGED_BYTES: usize = 512 << 10;
 /// The most [`Need`]s in one list. An owner ignores any more.
 pub const MOST_NEEDS: usize = 64;
-/// The most tables in which one transaction takes ids by ticket.
+/// The most tables in which one transaction is allocated ids.
 pub const MOST_COUNTERS: usize = 16;
 
 /// What an owner tells a writer that may have its transaction validated by rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Terms {
+pub struct ValidationMode {
     /// What is promised of AUTOINCREMENT's ids.
     pub ids: Ids,
     /// For tests: whether to try rows even where they have lately been of no use.
@@ -68,7 +68,7 @@ pub enum LockMode {
     Speculative,
 }
 
-/// Where SQLite finds the number after which a table's next rowid comes. We call that number the *floor*.
+/// Where SQLite finds the number after which a table's next rowid comes. We call that number the *maximum rowid*.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counter {
     /// The table's root.
@@ -87,13 +87,13 @@ pub struct Sequence {
 }
 
 impl Sequence {
-    /// Whether its name is short enough for an owner to keep, as it must for a ticket or a guarantee.
+    /// Whether its name is short enough for an owner to keep, as it must for a rowid allocation or a predicate lock.
     pub fn is_short(&self) -> bool {
         self.name.len() <= 256
     }
 }
 
-/// A request for a [`Ticket`].
+/// A request for a [`RowidAllocation`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IdRequest {
     /// For which table.
@@ -101,13 +101,13 @@ pub struct IdRequest {
     /// How many ids the transaction will take there. If it can't say, the next writer has to wait for its commit.
     pub count: Option<u32>,
     /// How they are to be given out.
-    pub kind: TicketKind,
+    pub kind: AllocationKind,
 }
 
-/// What a [`Ticket`] may count on.
+/// What a [`RowidAllocation`] may count on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum TicketKind {
-    /// That those who hold earlier tickets will commit.
+pub enum AllocationKind {
+    /// That those who hold earlier rowid allocations will commit.
     InOrder,
     /// Nothing: it waits until every earlier id is durable.
     Certain,
@@ -117,11 +117,12 @@ pub enum TicketKind {
 
 /// Some ids that are set aside for one transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ticket {
+pub struct RowidAllocation {
     /// The table's root.
     pub table: PageNo,
     /// They come after this.
-    pub floor: i64,
+    #[serde(rename = "floor")]
+    pub max_rowid: i64,
     /// How many there are, if there is a limit.
     pub count: Option<u32>,
     /// For loose ids, the epoch of the owner that issued them.
@@ -153,7 +154,7 @@ pub struct Acquire {
 
 /// All that a statement is about to do, which is also all that its transaction will.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Guarantee {
+pub struct PredicateLock {
     /// The version that it reads.
     pub snapshot: Version,
     /// The pages that it has read as pages.
@@ -167,9 +168,10 @@ pub struct Guarantee {
 
 /// What comes with a writer's locks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Grant {
+pub struct GrantedLocks {
     /// One for each [`IdRequest`] that could be met.
-    pub tickets: Vec<Ticket>,
+    #[serde(rename = "tickets")]
+    pub allocations: Vec<RowidAllocation>,
     /// Those of [`Needs::cached`] that are unchanged.
     pub kept: Vec<PageNo>,
     /// The root of a tree in which it had to wait for a lock.
@@ -189,15 +191,15 @@ pub struct RangeRead {
     pub digest: Digest,
 }
 
-/// What must be so of a table's floor for the ids that a transaction took to be right.
+/// What must be so of a table's maximum rowid for the ids that a transaction took to be right.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Floor {
+pub enum MaxRowid {
     /// It is this, so the ids are those that one SQLite would have picked.
     Exactly(Counter, i64),
     /// The sequence is at least this, so it was right to leave it alone for a lower id that the application gave.
     AtLeast(Sequence, i64),
     /// Nobody else has been given these ids.
-    Loose(Counter, Ticket),
+    Loose(Counter, RowidAllocation),
 }
 
 /// The part of a commit that is about rows.
@@ -208,7 +210,8 @@ pub struct Rows {
     pub ranges: Vec<RangeRead>,
     /// What its new rowids rest on.
     #[serde(deserialize_with = "crate::bounded::list")]
-    pub floors: Vec<Floor>,
+    #[serde(rename = "floors")]
+    pub max_rowids: Vec<MaxRowid>,
     /// What it changes, in order. A commit that has any writes no pages.
     #[serde(deserialize_with = "crate::bounded::list")]
     pub changes: Vec<Change>,

@@ -9,7 +9,7 @@ use pagefold_format::{
 use serde::{Deserialize, Serialize};
 
 use crate::At;
-use crate::rows::{Acquire, Grant, Guarantee, Needs, Rows, Terms};
+use crate::rows::{Acquire, GrantedLocks, Needs, PredicateLock, Rows, ValidationMode};
 
 /// The most bytes of pages in one message. A commit of more is staged.
 pub const BATCH_BYTES: usize = 896 << 10;
@@ -29,7 +29,7 @@ pub const RENEW_AFTER: Duration = Duration::from_millis(15);
 /// What a client asks of an owner.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// Takes a snapshot, which stays readable until the client has had time to ask for a hold.
+    /// Takes a snapshot, which stays readable until the client has had time to ask for a pin.
     Begin {
         /// Which.
         at: At,
@@ -37,7 +37,8 @@ pub enum Request {
         /// is behind it refuses, so that seeing one's own commits does not rest on a lease.
         seen: Option<Version>,
         /// Present if the transaction expects to write.
-        standing: Option<Standing>,
+        #[serde(rename = "standing")]
+        writer_hints: Option<WriterHints>,
         /// What its first statement is likely to read.
         #[serde(deserialize_with = "crate::bounded::list")]
         lookups: Vec<Lookup>,
@@ -69,7 +70,8 @@ pub enum Request {
     FreePages(Version),
     /// Waits for a writer's turn, and moves its snapshot forward if it can't tell the difference.
     /// It also gets the leaves of those lookups for which it need not wait.
-    Claim(Claim, #[serde(deserialize_with = "crate::bounded::list")] Vec<Lookup>),
+    #[serde(rename = "Claim")]
+    AdvisoryLock(AdvisoryLock, #[serde(deserialize_with = "crate::bounded::list")] Vec<Lookup>),
     /// Sends part of a commit ahead of it.
     Stage(Batch),
     /// Saves a transaction, unless its reads are stale. It must never be sent twice with one id.
@@ -87,7 +89,7 @@ pub enum Request {
     Renew,
     /// Has a request that waits for its turn answered at once. It needs no answer of its own.
     GiveUp,
-    /// Gives up a writer's turns, its hold and anything staged. It needs no answer.
+    /// Gives up a writer's turns, its pin and anything staged. It needs no answer.
     End {
         /// The root of the tree in which it lost, if it did.
         blamed: Option<PageNo>,
@@ -97,19 +99,21 @@ pub enum Request {
         /// As in [`Request::Begin`].
         seen: Version,
         /// What it says of itself.
-        standing: Standing,
+        #[serde(rename = "standing")]
+        writer_hints: WriterHints,
         /// As in [`Request::Begin`].
         #[serde(deserialize_with = "crate::bounded::list")]
         lookups: Vec<Lookup>,
         /// What its first statement will use, as far as the pages of `seen` tell.
         needs: Box<Needs>,
     },
-    /// Waits for a statement's locks and tickets, and brings its pages. It may move the snapshot forward.
+    /// Waits for a statement's locks and rowid allocations, and brings its pages. It may move the snapshot forward.
     Acquire(Box<Acquire>),
     /// As [`Request::Commit`], for a transaction that has read or changed rows as such.
     CommitRows(Commit, Rows),
     /// Validates a statement before it runs, and keeps it valid until it commits.
-    Guarantee(Box<Guarantee>),
+    #[serde(rename = "Guarantee")]
+    PredicateLock(Box<PredicateLock>),
     /// Says how the connection's statements have been validated since it last said so. It needs no answer.
     Report(crate::fallbacks::StatementCounts),
     /// Waits for the exclusive lock on the database. Only [`Answer::Locked`] grants it.
@@ -134,12 +138,12 @@ impl Request {
                 | Prefetch { .. }
                 | LookUp { .. }
                 | FreePages(_)
-                | Claim(..)
+                | AdvisoryLock(..)
                 | Stage(_)
                 | Resolve { .. }
                 | BeginWriting { .. }
                 | Acquire(_)
-                | Guarantee(_)
+                | PredicateLock(_)
                 | Report(_)
                 | Lock { .. }
         )
@@ -186,7 +190,7 @@ pub struct Table {
 
 /// What a writer says of itself.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Standing {
+pub struct WriterHints {
     /// How many attempts in a row it has lost.
     pub losses: u8,
     /// Whether it would like other writers to wait for it. That is advice, and it is not told whether they will.
@@ -195,22 +199,23 @@ pub struct Standing {
     pub tentative: bool,
 }
 
-/// What an owner tells a writer that has company.
+/// What an owner tells a concurrent writer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Advice {
+pub struct LockHints {
     /// How many pages the file may grow by while the transaction runs.
     pub headroom: u32,
-    /// Leaves written after this version are worth claiming even if they are cached.
+    /// Leaves written after this version are worth locking even if they are cached.
     pub recent: Version,
     /// The classes that should ask for admission.
     pub crowded: Vec<PageNo>,
-    /// The interior pages that are worth claiming.
-    pub gates: Vec<PageNo>,
+    /// The interior pages that are worth locking.
+    #[serde(rename = "gates")]
+    pub escalated_locks: Vec<PageNo>,
 }
 
 /// A writer's request for a turn. It says all that the owner needs, so that any owner can answer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Claim {
+pub struct AdvisoryLock {
     /// What for.
     pub want: Want,
     /// The version that it reads.
@@ -223,11 +228,11 @@ pub struct Claim {
     pub seen: Option<Version>,
     /// The root of the first tree that it read. Transactions that start alike tend to collide alike.
     pub class: PageNo,
-    /// As in [`Standing`].
+    /// As in [`WriterHints`].
     pub losses: u8,
 }
 
-/// What a writer can claim.
+/// What a writer can ask for.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Want {
     /// To start reading.
@@ -361,7 +366,7 @@ pub struct Fetched {
 
 /// Why a transaction can't commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Loss {
+pub enum AbortReason {
     /// Another commit got to this page first.
     Stale(PageNo),
     /// It gave up waiting.
@@ -380,7 +385,8 @@ pub enum Answer {
         /// Up to the snapshot.
         changes: Changes,
         /// Absent for a reader, and for a writer that has the database to itself.
-        advice: Option<Advice>,
+        #[serde(rename = "advice")]
+        lock_hints: Option<LockHints>,
         /// The schema and the roots that it names, for a process that has seen nothing yet.
         first_pages: Vec<(PageNo, Fetched)>,
         /// What its lookups led to.
@@ -398,10 +404,12 @@ pub enum Answer {
         moved: Option<(Snapshot, Changes)>,
         /// The page that it wanted, unless that has no content or its own copy is still right.
         page: Option<Fetched>,
-        /// Pages that it will probably want next, and need not claim.
-        companions: Vec<(PageNo, Fetched)>,
-        /// Replaces [`Advice::gates`].
-        gates: Vec<PageNo>,
+        /// Pages that it will probably want next, and need not lock.
+        #[serde(rename = "companions")]
+        piggybacked_pages: Vec<(PageNo, Fetched)>,
+        /// Replaces [`LockHints::escalated_locks`].
+        #[serde(rename = "gates")]
+        escalated_locks: Vec<PageNo>,
     },
     /// The batch was taken.
     Staged,
@@ -417,7 +425,7 @@ pub enum Answer {
         read_no_stale_page: bool,
     },
     /// The transaction will never be saved.
-    Lost(Loss),
+    Lost(AbortReason),
     /// The commit will never be saved, but a new attempt under this epoch may be.
     NotSaved(Epoch),
     /// A writer's transaction has begun.
@@ -429,13 +437,15 @@ pub enum Answer {
         /// Up to the snapshot.
         changes: Changes,
         /// Absent if it has the database to itself.
-        advice: Option<Advice>,
+        #[serde(rename = "advice")]
+        lock_hints: Option<LockHints>,
         /// Present if it is to be validated by rows where it can be.
-        terms: Option<Terms>,
+        #[serde(rename = "terms")]
+        validation_mode: Option<ValidationMode>,
         /// What its lookups and needs led to.
         pages: Vec<(PageNo, Fetched)>,
         /// For its needs.
-        grant: Grant,
+        grant: GrantedLocks,
     },
     /// A statement has what it asked for.
     Acquired {
@@ -444,10 +454,11 @@ pub enum Answer {
         /// Those that hold its keys.
         pages: Vec<(PageNo, Fetched)>,
         /// The rest.
-        grant: Grant,
+        grant: GrantedLocks,
     },
     /// Its commit will meet no conflict, as long as this owner lasts and the writer is heard from.
-    Guaranteed,
+    #[serde(rename = "Guaranteed")]
+    PredicateLocked,
     /// Nobody else commits before it does, as long as this owner lasts and the writer is heard from.
     Locked {
         /// What it sees from now on: the newest version, in which all that it has read is unchanged.
@@ -457,7 +468,8 @@ pub enum Answer {
         /// Up to the snapshot.
         changes: Changes,
         /// What a writer without the lock would have been told.
-        terms: Option<Terms>,
+        #[serde(rename = "terms")]
+        validation_mode: Option<ValidationMode>,
         /// As in [`Answer::Begun`].
         first_pages: Vec<(PageNo, Fetched)>,
         /// Whether the database is over its limit on size, so that a commit which grows it will be refused.

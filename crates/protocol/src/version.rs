@@ -10,8 +10,8 @@ use std::borrow::Borrow;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::{Finding, Inquiry};
-use crate::rows::Floor;
-use crate::transaction::{self, Claim, Loss, Want};
+use crate::rows::MaxRowid;
+use crate::transaction::{self, AbortReason, AdvisoryLock, Want};
 use crate::{Answer, Ids, Refusal, Request, Setting, Validation, admin, recovery};
 
 /// A version of the protocol. Each release that adds a message or a stored record has a new one.
@@ -52,7 +52,7 @@ impl<T: Borrow<transaction::Request>> Request<T> {
             Self::Noted(_, _, _, request) => request.borrow().since().max(V3),
             Self::Manage(_, request) => request.since(),
             Self::Cluster(request) => request.since(),
-            Self::Hold(..) | Self::Probe(_) | Self::Authenticate(_) => V2,
+            Self::Pin(..) | Self::Probe(_) | Self::Authenticate(_) => V2,
             _ => NEW,
         }
     }
@@ -66,19 +66,22 @@ impl transaction::Request {
             | Self::Prefetch { .. }
             | Self::LookUp { .. }
             | Self::FreePages(_)
-            | Self::Claim(Claim { want: Want::Admission | Want::Page { .. } | Want::Protection, .. }, _)
+            | Self::AdvisoryLock(
+                AdvisoryLock { want: Want::Admission | Want::Page { .. } | Want::Protection, .. },
+                _,
+            )
             | Self::Stage(_)
             | Self::Commit(_)
             | Self::Resolve { .. }
             | Self::Renew
             | Self::GiveUp
             | Self::End { .. } => V2,
-            Self::BeginWriting { .. } | Self::Acquire(_) | Self::Guarantee(_) | Self::Report(_) => V3,
-            Self::CommitRows(_, rows) => v3_if(
-                rows.floors
-                    .iter()
-                    .all(|it| matches!(it, Floor::Exactly(..) | Floor::AtLeast(..) | Floor::Loose(..))),
-            ),
+            Self::BeginWriting { .. } | Self::Acquire(_) | Self::PredicateLock(_) | Self::Report(_) => V3,
+            Self::CommitRows(_, rows) => {
+                v3_if(rows.max_rowids.iter().all(|it| {
+                    matches!(it, MaxRowid::Exactly(..) | MaxRowid::AtLeast(..) | MaxRowid::Loose(..))
+                }))
+            }
             _ => NEW,
         }
     }
@@ -181,9 +184,9 @@ impl transaction::Answer {
             | Self::Granted { .. }
             | Self::Staged
             | Self::Saved { .. }
-            | Self::Lost(Loss::Stale(_) | Loss::NoTurn)
+            | Self::Lost(AbortReason::Stale(_) | AbortReason::NoTurn)
             | Self::NotSaved(_) => V2,
-            Self::BegunWriting { .. } | Self::Acquired { .. } | Self::Guaranteed => V3,
+            Self::BegunWriting { .. } | Self::Acquired { .. } | Self::PredicateLocked => V3,
             _ => NEW,
         }
     }

@@ -15,23 +15,23 @@ use pagefold_format::btree::{Kind, Node, Tree};
 use pagefold_format::tree::Action;
 use pagefold_format::{Epoch, PageNo, PageSet, Version};
 use pagefold_protocol::rows::{
-    Floor, Grant, Guarantee, IdRequest, LockMode, MOST_COUNTERS, MOST_NEEDS, Needs, Rows, Sequence, Ticket,
-    TicketKind,
+    AllocationKind, GrantedLocks, IdRequest, LockMode, MOST_COUNTERS, MOST_NEEDS, MaxRowid, Needs,
+    PredicateLock, RowidAllocation, Rows, Sequence,
 };
 pub use pagefold_protocol::transaction::Position;
-use pagefold_protocol::transaction::{Advice, Claim, Loss, Standing, TreeReport, Want};
+use pagefold_protocol::transaction::{AbortReason, AdvisoryLock, LockHints, TreeReport, Want, WriterHints};
 
 pub use self::scheduling::Gauges;
 use self::scheduling::tuning::exclusive::FEW_READS;
 use self::scheduling::{Prospect, Scheduler};
 pub use self::validation::{
-    Effects, Ledger, MOST_EDITED_BYTES, Past, Precheck, Proposal, RESERVATION_TIMEOUT, Rejection, Repairs,
-    Rewrite, WriterId, check_ranges,
+    Effects, MOST_EDITED_BYTES, Past, Precheck, Proposal, RESERVATION_TIMEOUT, Rejection, Repairs, Rewrite,
+    Validator, WriterId, check_ranges,
 };
 
-use self::validation::{CheckedRows, RangeLock, Reach};
+use self::validation::{CheckedRows, PredicateSet, RangeLock};
 
-/// How many changed pages the ledger remembers while there are writers, and how many in between.
+/// How many changed pages the validator remembers while there are writers, and how many in between.
 const BUSY_MEMORY: usize = 128 * 1024;
 const IDLE_MEMORY: usize = 512;
 
@@ -39,35 +39,35 @@ const IDLE_MEMORY: usize = 512;
 #[derive(Debug)]
 pub enum Request<C = ()> {
     /// To start a transaction.
-    Begin(Standing),
+    Begin(WriterHints),
     /// To go on with one.
-    Claim {
+    AdvisoryLock {
         /// What it wants, and what it has read.
-        claim: Claim,
+        advisory_lock: AdvisoryLock,
         /// Whether it wants a leaf.
         is_leaf: bool,
     },
     /// To run a statement whose keys are known.
     Acquire(Box<Acquisition>),
     /// To run a statement that must not meet a conflict.
-    Guarantee(Box<Guarantee>),
+    PredicateLock(Box<PredicateLock>),
     /// For the exclusive lock, with which to start a transaction or to go on with one.
     Lock(Option<Position>),
     /// To finish a transaction. The `C` comes back if it is to be saved.
     Commit(Box<Proposal>, C),
 }
 
-/// A statement's request for range locks and tickets, and how far it has got.
+/// A statement's request for range locks and rowid allocations, and how far it has got.
 #[derive(Debug)]
 pub struct Acquisition {
     locks: Vec<RangeLock>,
     ids: Vec<IdRequest>,
     position: Position,
-    /// That of the owner, which loose tickets carry.
+    /// That of the owner, which loose allocations carry.
     epoch: Epoch,
     /// Since when it has had to wait for its locks, and in which tree.
     queued: Option<(Instant, PageNo)>,
-    tickets: Vec<Ticket>,
+    allocations: Vec<RowidAllocation>,
 }
 
 impl Acquisition {
@@ -79,7 +79,7 @@ impl Acquisition {
         let is_short =
             |request: &&IdRequest| request.counter.sequence.as_ref().is_none_or(Sequence::is_short);
         let ids = needs.ids.iter().take(MOST_COUNTERS).filter(is_short).rev().cloned().collect();
-        Self { locks, ids, position, epoch, queued: None, tickets: Vec::new() }
+        Self { locks, ids, position, epoch, queued: None, allocations: Vec::new() }
     }
 }
 
@@ -87,7 +87,7 @@ impl Acquisition {
 #[derive(Debug)]
 pub enum Answer<C = ()> {
     /// Start at the saved version.
-    Begin(Option<Advice>),
+    Begin(Option<LockHints>),
     /// Go on.
     Proceed {
         /// What the writer wanted.
@@ -101,11 +101,11 @@ pub enum Answer<C = ()> {
     Acquired {
         /// The newest snapshot that its pages allow. Its ranges are yet to be checked there.
         newest: Version,
-        /// Its tickets, and whether it has waited.
-        grant: Grant,
+        /// Its rowid allocations, and whether it has waited.
+        grant: GrantedLocks,
     },
     /// Run it: it is valid, and will be kept so.
-    Guaranteed,
+    PredicateLocked,
     /// Go on at the saved version. Nobody else commits meanwhile.
     Locked,
     /// No reservation is granted for now. Ask again later, and perhaps elsewhere.
@@ -124,16 +124,16 @@ pub enum Answer<C = ()> {
         cargo: C,
     },
     /// The transaction can't commit.
-    Lost(Loss),
+    Lost(AbortReason),
     /// The commit makes no sense.
     Malformed(&'static str),
     /// The commit would grow the file past this many bytes.
     TooLarge(u64),
 }
 
-/// One database's ledger and scheduler, and the requests that wait on them. A `T` says whom to answer.
+/// One database's validator and scheduler, and the requests that wait on them. A `T` says whom to answer.
 pub struct Sequencer<T, C = ()> {
-    ledger: Ledger,
+    validator: Validator,
     scheduler: Scheduler,
     waiting: HashMap<WriterId, (Request<C>, T)>,
     decided: VecDeque<(T, Answer<C>)>,
@@ -145,9 +145,9 @@ pub struct Sequencer<T, C = ()> {
 
 impl<T, C> Sequencer<T, C> {
     /// Starts with nobody writing. A writer that is silent for `lease` loses its turns.
-    pub fn new(ledger: Ledger, lease: Duration) -> Self {
+    pub fn new(validator: Validator, lease: Duration) -> Self {
         Self {
-            ledger,
+            validator,
             scheduler: Scheduler::new(lease),
             waiting: HashMap::default(),
             decided: VecDeque::new(),
@@ -156,14 +156,14 @@ impl<T, C> Sequencer<T, C> {
         }
     }
 
-    /// Treats even a lone writer as one that has company, so that tests reach what only such writers do.
-    pub fn always_expect_company(&mut self) {
-        self.scheduler.always_expect_company();
+    /// Treats even a lone writer as a concurrent one, so that tests reach what only such writers do.
+    pub fn always_expect_other_writers(&mut self) {
+        self.scheduler.always_expect_other_writers();
     }
 
     /// What has been ordered so far.
-    pub fn ledger(&self) -> &Ledger {
-        &self.ledger
+    pub fn validator(&self) -> &Validator {
+        &self.validator
     }
 
     /// Takes a request. Each gets exactly one answer from [`Sequencer::poll`], now or later.
@@ -171,51 +171,62 @@ impl<T, C> Sequencer<T, C> {
         self.withdraw(id, now);
         match &request {
             // Either is the start of something new, which must not rest on what was reserved for the old.
-            Request::Begin(_) | Request::Lock(_) => self.ledger.reservations.release(id),
-            _ => self.ledger.reservations.renew(id, now),
+            Request::Begin(_) | Request::Lock(_) => self.validator.reservations.release(id),
+            _ => self.validator.reservations.renew(id, now),
         }
         match &request {
-            Request::Begin(Standing { tentative: true, .. }) => {
+            Request::Begin(WriterHints { tentative: true, .. }) => {
                 self.scheduler.end(id, now);
-                return self.decided.push_back((token, Answer::Begin(self.advice(id, now))));
+                return self.decided.push_back((token, Answer::Begin(self.lock_hints(id, now))));
             }
-            Request::Begin(standing) => self.scheduler.begin(id, *standing, now),
+            Request::Begin(writer_hints) => self.scheduler.begin(id, *writer_hints, now),
             // It would wait in vain.
             Request::Lock(Some(position))
-                if let Err(stale) = self.ledger.check_move_to_head(position, past) =>
+                if let Err(stale) = self.validator.check_move_to_head(position, past) =>
             {
-                self.scheduler.expect_company(now);
+                self.scheduler.expect_other_writers(now);
                 let answer = self.reject(id, stale, now);
                 return self.decided.push_back((token, answer));
             }
             Request::Lock(_) => self.scheduler.queue_for_lock(id, now),
             Request::Commit(..) => self.scheduler.ask_to_commit(id, now),
             // Others wait for a reservation's holder whatever it waits for, so it must not wait at all.
-            Request::Claim { claim, .. } if self.has_reservation(id) => {
-                let answer = Answer::Proceed { want: claim.want, from: claim.snapshot, to: claim.snapshot };
+            Request::AdvisoryLock { advisory_lock, .. } if self.has_reservation(id) => {
+                let answer = Answer::Proceed {
+                    want: advisory_lock.want,
+                    from: advisory_lock.snapshot,
+                    to: advisory_lock.snapshot,
+                };
                 return self.decided.push_back((token, answer));
             }
             Request::Acquire(acquisition) if self.has_reservation(id) => {
-                let answer =
-                    Answer::Acquired { newest: acquisition.position.snapshot, grant: Grant::default() };
+                let answer = Answer::Acquired {
+                    newest: acquisition.position.snapshot,
+                    grant: GrantedLocks::default(),
+                };
                 return self.decided.push_back((token, answer));
             }
             Request::Acquire(acquisition) => self.scheduler.enrol(id, acquisition.position.losses, now),
-            Request::Guarantee(_) => self.scheduler.enrol(id, 0, now),
-            Request::Claim { claim, is_leaf } => match claim.want {
-                Want::Admission => self.scheduler.admit(id, claim.class, claim.losses, now),
+            Request::PredicateLock(_) => self.scheduler.enrol(id, 0, now),
+            Request::AdvisoryLock { advisory_lock, is_leaf } => match advisory_lock.want {
+                Want::Admission => self.scheduler.admit(id, advisory_lock.class, advisory_lock.losses, now),
                 // It would only keep others waiting.
-                _ if let Err(page) = self.snapshot_for(claim, *is_leaf, past) => {
+                _ if let Err(page) = self.snapshot_for(advisory_lock, *is_leaf, past) => {
                     self.scheduler.lose(id, page, now);
-                    return self.decided.push_back((token, Answer::Lost(Loss::Stale(page))));
+                    return self.decided.push_back((token, Answer::Lost(AbortReason::Stale(page))));
                 }
-                Want::Page { route, .. } => {
-                    self.scheduler.claim(id, claim.class, claim.losses, route, *is_leaf, now)
+                Want::Page { route, .. } => self.scheduler.advisory_lock(
+                    id,
+                    advisory_lock.class,
+                    advisory_lock.losses,
+                    route,
+                    *is_leaf,
+                    now,
+                ),
+                Want::Protection if self.can_afford_to_wait(advisory_lock) => {
+                    self.scheduler.protect_after_drain(id, advisory_lock.losses, now)
                 }
-                Want::Protection if self.can_afford_to_wait(claim) => {
-                    self.scheduler.protect_after_drain(id, claim.losses, now)
-                }
-                Want::Protection => self.scheduler.protect(id, claim.losses, now),
+                Want::Protection => self.scheduler.protect(id, advisory_lock.losses, now),
             },
         }
         self.waiting.insert(id, (request, token));
@@ -255,36 +266,36 @@ impl<T, C> Sequencer<T, C> {
 
     /// Whether a writer has been promised that its commit will meet no conflict.
     pub fn has_reservation(&self, id: WriterId) -> bool {
-        self.ledger.reservations.is_held_by(id)
+        self.validator.reservations.is_held_by(id)
     }
 
     /// Whether any writer has.
     pub fn has_reservations(&self) -> bool {
-        !self.ledger.reservations.is_empty()
+        !self.validator.reservations.is_empty()
     }
 
     /// Whether a writer's commit may have to wait for another's transaction, which can take minutes or more.
     pub fn may_wait_long(&self, id: WriterId) -> bool {
-        self.ledger.reservations.holders().any(|holder| holder != id) || self.scheduler.is_barred(id)
+        self.validator.reservations.holders().any(|holder| holder != id) || self.scheduler.is_barred(id)
     }
 
     /// Grants no reservation until each call of this has had its [`Sequencer::resume_reservations`].
     pub fn suspend_reservations(&mut self) {
-        self.ledger.reservations.suspend();
+        self.validator.reservations.suspend();
     }
 
     /// Undoes one [`Sequencer::suspend_reservations`].
     pub fn resume_reservations(&mut self) {
-        self.ledger.reservations.resume();
+        self.validator.reservations.resume();
     }
 
     /// Panics if a promise could be broken, or a writer could wait for a reservation that has ended. It is for tests,
     /// once there is nothing more to poll.
     pub fn check_invariants(&self) {
-        self.ledger.check_invariants();
+        self.validator.check_invariants();
         let scheduled = self.scheduler.reserved_writers();
-        assert_eq!(scheduled.len(), self.ledger.reservations.holders().count());
-        for holder in self.ledger.reservations.holders() {
+        assert_eq!(scheduled.len(), self.validator.reservations.holders().count());
+        for holder in self.validator.reservations.holders() {
             assert!(scheduled.contains(&holder), "the scheduler has forgotten {holder:?}");
             assert!(!self.waiting.contains_key(&holder), "{holder:?} has a reservation, and waits");
         }
@@ -292,18 +303,18 @@ impl<T, C> Sequencer<T, C> {
 
     /// Every version up to this one is durable, and in the [`Past`].
     pub fn saved(&mut self, version: Version, now: Instant) {
-        self.ledger.mark_saved(version);
-        self.ledger.trim(BUSY_MEMORY);
+        self.validator.mark_saved(version);
+        self.validator.trim(BUSY_MEMORY);
         self.scheduler.saved(version, now);
     }
 
     /// A writer is still at work.
     pub fn renew(&mut self, id: WriterId, now: Instant) {
-        self.ledger.reservations.renew(id, now);
+        self.validator.reservations.renew(id, now);
         self.scheduler.renew(id, now);
     }
 
-    /// A writer has run out of patience. If it still waits for others, it loses.
+    /// A writer has run out of time. If it still waits for others, it loses.
     pub fn give_up(&mut self, id: WriterId, now: Instant) {
         // One that has a reservation waits only for this owner to find the time.
         if !self.has_reservation(id) {
@@ -315,13 +326,13 @@ impl<T, C> Sequencer<T, C> {
     fn withdraw(&mut self, id: WriterId, now: Instant) {
         if let Some((_, token)) = self.waiting.remove(&id) {
             self.release(id, now);
-            self.decided.push_back((token, Answer::Lost(Loss::NoTurn)));
+            self.decided.push_back((token, Answer::Lost(AbortReason::NoTurn)));
         }
     }
 
     /// Passes on all that a writer has.
     fn release(&mut self, id: WriterId, now: Instant) {
-        self.ledger.reservations.release(id);
+        self.validator.reservations.release(id);
         self.scheduler.end(id, now);
     }
 
@@ -348,15 +359,15 @@ impl<T, C> Sequencer<T, C> {
 
     /// Takes their turns from writers that have fallen silent. Call it every few milliseconds while any wait.
     pub fn tick(&mut self, now: Instant) {
-        for id in self.ledger.reservations.expire(self.reservation_timeout, now) {
+        for id in self.validator.reservations.expire(self.reservation_timeout, now) {
             self.end(id, None, now);
         }
-        self.scheduler.tick(self.ledger.shape().file_size(), now);
+        self.scheduler.tick(self.validator.shape().file_size(), now);
     }
 
     /// Has the next writers take turns, without waiting to see two of them overlap.
-    pub fn expect_company(&mut self, now: Instant) {
-        self.scheduler.expect_company(now);
+    pub fn expect_other_writers(&mut self, now: Instant) {
+        self.scheduler.expect_other_writers(now);
     }
 
     /// Whether two writers have lately overlapped.
@@ -381,24 +392,24 @@ impl<T, C> Sequencer<T, C> {
 
     /// Gives back memory, for a database that has been idle a while.
     pub fn shrink(&mut self) {
-        self.ledger.trim(IDLE_MEMORY);
+        self.validator.trim(IDLE_MEMORY);
     }
 
-    /// The interior pages that writers should claim before they read them.
-    pub fn gates(&self) -> Vec<PageNo> {
-        self.scheduler.gates()
+    /// The interior pages that writers should lock before they read them.
+    pub fn escalated_locks(&self) -> Vec<PageNo> {
+        self.scheduler.escalated_locks()
     }
 
     /// The pages that the holder of this one will probably need too, and that nobody else is changing.
-    pub fn companions(&self, page: PageNo) -> Vec<PageNo> {
-        let is_settled = |page: &PageNo| !self.ledger.lately_changed(*page, self.ledger.saved());
-        self.scheduler.companions(page).iter().copied().filter(is_settled).collect()
+    pub fn piggybacked_pages(&self, page: PageNo) -> Vec<PageNo> {
+        let is_settled = |page: &PageNo| !self.validator.lately_changed(*page, self.validator.saved());
+        self.scheduler.piggybacked_pages(page).iter().copied().filter(is_settled).collect()
     }
 
     /// Gives a writer its turn on some leaves, each with its tree's root, that it is about to read as of
     /// `snapshot`. It gets none if it would have to wait for any.
     pub fn take_if_free(&mut self, id: WriterId, leaves: &[(PageNo, PageNo)], snapshot: Version) -> bool {
-        leaves.iter().all(|(leaf, _)| !self.ledger.lately_changed(*leaf, snapshot))
+        leaves.iter().all(|(leaf, _)| !self.validator.lately_changed(*leaf, snapshot))
             && self.scheduler.take_if_free(id, leaves)
     }
 
@@ -414,7 +425,7 @@ impl<T, C> Sequencer<T, C> {
 
     /// Every request that still waits, for an owner that is stopping.
     pub fn abandon(&mut self) -> impl Iterator<Item = T> {
-        self.scheduler.reserved_writers().into_iter().for_each(|id| self.ledger.reservations.release(id));
+        self.scheduler.reserved_writers().into_iter().for_each(|id| self.validator.reservations.release(id));
         self.scheduler = Scheduler::default();
         self.waiting
             .drain()
@@ -423,32 +434,37 @@ impl<T, C> Sequencer<T, C> {
     }
 
     /// Whether a transaction is likely to be able to move its snapshot past those that are under way.
-    fn can_afford_to_wait(&self, Claim { reads, ceiling, .. }: &Claim) -> bool {
-        let is_quiet = |page| !self.ledger.lately_changed(PageNo(page), self.scheduler.recent());
+    fn can_afford_to_wait(&self, AdvisoryLock { reads, ceiling, .. }: &AdvisoryLock) -> bool {
+        let is_quiet = |page| !self.validator.lately_changed(PageNo(page), self.scheduler.recent());
         *ceiling > 0 && reads.len() <= FEW_READS && reads.iter().skip_while(|page| *page == 1).all(is_quiet)
     }
 
     /// Nobody reads a commit that isn't durable, so one who needs it has to wait.
     fn needs_log(&self, id: WriterId, request: &Request<C>) -> bool {
-        let saved = self.ledger.saved();
+        let saved = self.validator.saved();
         match request {
-            Request::Begin(_) | Request::Claim { claim: Claim { want: Want::Protection, .. }, .. } => {
-                self.scheduler.is_sole(id) && saved < self.ledger.head()
+            Request::Begin(_)
+            | Request::AdvisoryLock { advisory_lock: AdvisoryLock { want: Want::Protection, .. }, .. } => {
+                self.scheduler.is_sole(id) && saved < self.validator.head()
             }
-            Request::Lock(_) => saved < self.ledger.head(),
-            Request::Claim { claim: Claim { want: Want::Page { route, .. }, .. }, is_leaf } => {
-                self.ledger.lately_changed(route.page, saved)
-                    && (*is_leaf || self.scheduler.is_shaken(route.page))
+            Request::Lock(_) => saved < self.validator.head(),
+            Request::AdvisoryLock {
+                advisory_lock: AdvisoryLock { want: Want::Page { route, .. }, .. },
+                is_leaf,
+            } => {
+                self.validator.lately_changed(route.page, saved)
+                    && (*is_leaf || self.scheduler.is_dirty_interior(route.page))
             }
-            Request::Claim { .. } | Request::Acquire(_) | Request::Guarantee(_) | Request::Commit(..) => {
-                false
-            }
+            Request::AdvisoryLock { .. }
+            | Request::Acquire(_)
+            | Request::PredicateLock(_)
+            | Request::Commit(..) => false,
         }
     }
 
     /// Advice brings a padded view, and new pages that stayed behind the padding would lengthen the file for ever.
-    fn advice(&self, id: WriterId, now: Instant) -> Option<Advice> {
-        self.scheduler.advice(id, self.ledger.shape().page_size, now).filter(|_| !self.is_opaque)
+    fn lock_hints(&self, id: WriterId, now: Instant) -> Option<LockHints> {
+        self.scheduler.lock_hints(id, self.validator.shape().page_size, now).filter(|_| !self.is_opaque)
     }
 
     /// Answers a request, or gives it back if its writer has been made to wait again.
@@ -465,20 +481,21 @@ impl<T, C> Sequencer<T, C> {
             return Err(request);
         }
         let outcome = match &mut request {
-            Request::Begin(_) => Ok(Answer::Begin(self.advice(id, now))),
-            Request::Claim { claim, is_leaf } => {
-                let proceed = |to| Answer::Proceed { want: claim.want, from: claim.snapshot, to };
-                self.snapshot_for(claim, *is_leaf, past).map(proceed).map_err(Rejection::Stale)
+            Request::Begin(_) => Ok(Answer::Begin(self.lock_hints(id, now))),
+            Request::AdvisoryLock { advisory_lock, is_leaf } => {
+                let proceed =
+                    |to| Answer::Proceed { want: advisory_lock.want, from: advisory_lock.snapshot, to };
+                self.snapshot_for(advisory_lock, *is_leaf, past).map(proceed).map_err(Rejection::Stale)
             }
             Request::Acquire(acquisition) => match self.acquire(id, acquisition, past, now).transpose() {
                 Some(outcome) => outcome,
                 None => return Err(request),
             },
-            Request::Guarantee(terms) => match self.guarantee(id, terms, past, now).transpose() {
+            Request::PredicateLock(wanted) => match self.predicate_lock(id, wanted, past, now).transpose() {
                 Some(outcome) => outcome,
                 None => return Err(request),
             },
-            Request::Lock(position) => self.ledger.lock(id, position.as_ref(), past, now).map(|()| {
+            Request::Lock(position) => self.validator.lock(id, position.as_ref(), past, now).map(|()| {
                 self.scheduler.note_reservation(id, now);
                 Answer::Locked
             }),
@@ -505,11 +522,11 @@ impl<T, C> Sequencer<T, C> {
     }
 
     fn reject(&mut self, id: WriterId, rejection: Rejection, now: Instant) -> Answer<C> {
-        self.ledger.reservations.release(id);
+        self.validator.reservations.release(id);
         match rejection {
             Rejection::Stale(page) | Rejection::Missing(page) => {
                 self.scheduler.lose(id, page, now);
-                Answer::Lost(Loss::Stale(page))
+                Answer::Lost(AbortReason::Stale(page))
             }
             Rejection::Malformed(complaint) => {
                 self.scheduler.end(id, now);
@@ -521,7 +538,7 @@ impl<T, C> Sequencer<T, C> {
             }
             Rejection::Reserved(_) | Rejection::Unreservable => {
                 self.scheduler.end(id, now);
-                Answer::Lost(Loss::NoTurn)
+                Answer::Lost(AbortReason::NoTurn)
             }
             Rejection::Suspended => {
                 self.scheduler.end(id, now);
@@ -530,7 +547,7 @@ impl<T, C> Sequencer<T, C> {
         }
     }
 
-    /// Grants a statement's locks and then its tickets. `None` if it has been made to wait for one.
+    /// Grants a statement's locks and then its rowid allocations. `None` if it has been made to wait for one.
     fn acquire(
         &mut self,
         id: WriterId,
@@ -538,34 +555,41 @@ impl<T, C> Sequencer<T, C> {
         past: &impl Past,
         now: Instant,
     ) -> Result<Option<Answer<C>>, Rejection> {
-        let Acquisition { locks, ids, position, epoch, queued, tickets } = acquisition;
+        let Acquisition { locks, ids, position, epoch, queued, allocations } = acquisition;
         if !locks.is_empty() && !self.scheduler.lock_ranges(id, locks, queued, now) {
             return Ok(None);
         }
         locks.clear();
         while let Some(request) = ids.last() {
-            let (table, is_loose) = (request.counter.table, request.kind == TicketKind::Loose);
+            let (table, is_loose) = (request.counter.table, request.kind == AllocationKind::Loose);
             let taken = if is_loose {
-                let issued = self.ledger.issue_loose_ids(&request.counter, request.count.unwrap_or(1), past);
-                unless_missing(issued)?.flatten().map(|(floor, count)| (floor, Some(count)))
+                let issued =
+                    self.validator.issue_loose_ids(&request.counter, request.count.unwrap_or(1), past);
+                unless_missing(issued)?.flatten().map(|(max_rowid, count)| (max_rowid, Some(count)))
             } else {
-                if !self.scheduler.may_take_ticket(id, table, now) {
+                if !self.scheduler.may_take_allocation(id, table, now) {
                     return Ok(None);
                 }
-                let floor = unless_missing(self.ledger.floor(&request.counter, past))?;
-                let taken = floor
-                    .map(|floor| self.scheduler.take_ticket(id, request, floor, self.ledger.saved(), now));
+                let max_rowid = unless_missing(self.validator.max_rowid(&request.counter, past))?;
+                let taken = max_rowid.map(|max_rowid| {
+                    self.scheduler.take_allocation(id, request, max_rowid, self.validator.saved(), now)
+                });
                 let Ok(taken) = taken.transpose() else { return Ok(None) };
                 taken.flatten()
             };
             let loose = is_loose.then_some(*epoch);
-            tickets.extend(taken.map(|(floor, count)| Ticket { table, floor, count, loose }));
+            allocations.extend(taken.map(|(max_rowid, count)| RowidAllocation {
+                table,
+                max_rowid,
+                count,
+                loose,
+            }));
             ids.pop();
         }
         let Position { snapshot, reads, ceiling, .. } = position;
         let newest = self.newest_snapshot(*snapshot, reads, *ceiling, past).map_err(Rejection::Stale)?;
-        let grant = Grant {
-            tickets: std::mem::take(tickets),
+        let grant = GrantedLocks {
+            allocations: std::mem::take(allocations),
             kept: Vec::new(),
             waited_in: queued.map(|(_, root)| root),
         };
@@ -573,34 +597,35 @@ impl<T, C> Sequencer<T, C> {
     }
 
     /// Validates a statement that is about to run, and keeps it valid. `None` if it has been made to wait.
-    fn guarantee(
+    fn predicate_lock(
         &mut self,
         id: WriterId,
-        terms: &Guarantee,
+        wanted: &PredicateLock,
         past: &impl Past,
         now: Instant,
     ) -> Result<Option<Answer<C>>, Rejection> {
-        let obstacle = match self.scheduler.prospect_of_guarantee(id, || Reach::of_statement(terms), now) {
-            Prospect::Refused => return Err(Rejection::Unreservable),
-            Prospect::Behind(other) => other,
-            Prospect::Clear => match self.ledger.guarantee(id, terms, past, now) {
-                Ok(()) => {
-                    self.check_tickets(id, &terms.rows)?;
-                    self.scheduler.note_reservation(id, now);
-                    return Ok(Some(Answer::Guaranteed));
-                }
-                Err(Rejection::Reserved(holder)) => holder,
-                Err(rejection) => return Err(rejection),
-            },
-        };
-        let may_wait = !self.has_reservation(id) && self.scheduler.queue_guarantee(id, obstacle, now);
+        let obstacle =
+            match self.scheduler.prospect_of_predicate_lock(id, || PredicateSet::of_statement(wanted), now) {
+                Prospect::Refused => return Err(Rejection::Unreservable),
+                Prospect::Behind(other) => other,
+                Prospect::Clear => match self.validator.predicate_lock(id, wanted, past, now) {
+                    Ok(()) => {
+                        self.check_allocations(id, &wanted.rows)?;
+                        self.scheduler.note_reservation(id, now);
+                        return Ok(Some(Answer::PredicateLocked));
+                    }
+                    Err(Rejection::Reserved(holder)) => holder,
+                    Err(rejection) => return Err(rejection),
+                },
+            };
+        let may_wait = !self.has_reservation(id) && self.scheduler.queue_predicate_lock(id, obstacle, now);
         if may_wait { Ok(None) } else { Err(Rejection::Unreservable) }
     }
 
-    /// Refuses one who would take an id that is on another's ticket, and so make all who have one lose.
-    fn check_tickets(&self, id: WriterId, rows: &Rows) -> Result<(), Rejection> {
-        rows.floors.iter().try_for_each(|floor| match floor {
-            Floor::Exactly(counter, _) if self.scheduler.would_trespass(id, counter.table) => {
+    /// Refuses one who would take an id that is on another's rowid allocation, and so make all who have one lose.
+    fn check_allocations(&self, id: WriterId, rows: &Rows) -> Result<(), Rejection> {
+        rows.max_rowids.iter().try_for_each(|max_rowid| match max_rowid {
+            MaxRowid::Exactly(counter, _) if self.scheduler.would_trespass(id, counter.table) => {
                 Err(Rejection::Stale(counter.table))
             }
             _ => Ok(()),
@@ -624,12 +649,12 @@ impl<T, C> Sequencer<T, C> {
             if !self.scheduler.may_exit(id, now) || !self.scheduler.may_commit_rows(id, &keys, now) {
                 return Ok(None);
             }
-            self.check_tickets(id, &proposal.rows)?;
+            self.check_allocations(id, &proposal.rows)?;
         }
-        let rows = match self.ledger.check_rows(id, proposal, past) {
+        let rows = match self.validator.check_rows(id, proposal, past) {
             Err(Rejection::Reserved(holder)) => {
-                // One that has gone beyond its own guarantee gives that up, so that no holder ever waits.
-                self.ledger.reservations.release(id);
+                // One that has gone beyond its own predicate lock gives that up, so that no holder ever waits.
+                self.validator.reservations.release(id);
                 self.scheduler.queue_commit(id, &proposal.rows, holder, now);
                 return Ok(None);
             }
@@ -652,7 +677,7 @@ impl<T, C> Sequencer<T, C> {
         // One large commit says nothing of how fast the file grows while writers wait for each other.
         let is_typical = proposal.staged.is_empty();
         let is_of_pages = proposal.rows.changes.is_empty();
-        let effects = self.ledger.commit_checked(proposal, rows, past)?;
+        let effects = self.validator.commit_checked(proposal, rows, past)?;
         let new_pages =
             effects.writes.iter().filter(|write| is_typical && write.before.is_none()).count() as u64;
         for write in effects.writes.iter().filter(|write| changes_an_entry(write)) {
@@ -665,21 +690,26 @@ impl<T, C> Sequencer<T, C> {
         let wrote: Vec<PageNo> = effects.writes.iter().map(|write| write.number).collect();
         let is_awaited = self.scheduler.is_awaited(id);
         self.scheduler.sequenced(id, effects.version, &wrote, new_pages, now);
-        let floor_of = |counter: &_| self.ledger.floor(counter, past).ok();
-        self.scheduler.rows_sequenced(id, effects.version, keys, floor_of, now);
-        if self.ledger.has_new_schema() {
+        let max_rowid_of = |counter: &_| self.validator.max_rowid(counter, past).ok();
+        self.scheduler.rows_sequenced(id, effects.version, keys, max_rowid_of, now);
+        if self.validator.has_new_schema() {
             self.scheduler.forget_tables(now);
         }
         Ok((effects, is_awaited))
     }
 
     /// The newest snapshot that a writer can go on at, or the page to blame if it is sure to lose.
-    fn snapshot_for(&self, claim: &Claim, is_leaf: bool, past: &impl Past) -> Result<Version, PageNo> {
-        let Claim { snapshot, reads, ceiling, want, .. } = claim;
+    fn snapshot_for(
+        &self,
+        advisory_lock: &AdvisoryLock,
+        is_leaf: bool,
+        past: &impl Past,
+    ) -> Result<Version, PageNo> {
+        let AdvisoryLock { snapshot, reads, ceiling, want, .. } = advisory_lock;
         match (self.newest_snapshot(*snapshot, reads, *ceiling, past)?, want) {
             (Ok(newest), _) => Ok(newest),
             (Err(obstacle), Want::Page { route, .. })
-                if is_leaf && self.ledger.lately_changed(route.page, *snapshot) =>
+                if is_leaf && self.validator.lately_changed(route.page, *snapshot) =>
             {
                 Err(if obstacle == PageNo::FIRST { route.page } else { obstacle })
             }
@@ -696,20 +726,21 @@ impl<T, C> Sequencer<T, C> {
         ceiling: u32,
         past: &impl Past,
     ) -> Result<Result<Version, PageNo>, PageNo> {
-        let newest = self.ledger.advance(snapshot, reads, ceiling, past);
+        let newest = self.validator.advance(snapshot, reads, ceiling, past);
         // Behind changed interior pages it stays where it is, and may well commit all the same.
         let is_hopeless = |page: &PageNo| {
             let content = past.page(*page, snapshot);
             *page == PageNo::FIRST
                 || content.is_some_and(|content| !Node::guess(*page, &content).is_interior())
         };
-        let hopeless =
-            newest.err().and_then(|_| self.ledger.stale(snapshot, reads, past).into_iter().find(is_hopeless));
+        let hopeless = newest
+            .err()
+            .and_then(|_| self.validator.stale(snapshot, reads, past).into_iter().find(is_hopeless));
         hopeless.map_or(Ok(newest), Err)
     }
 }
 
-/// A table that can't be read gets no ticket, unless a page only has to be loaded.
+/// A table that can't be read gets no rowid allocation, unless a page only has to be loaded.
 fn unless_missing<T>(result: Result<T, Rejection>) -> Result<Option<T>, Rejection> {
     match result {
         Err(missing @ Rejection::Missing(_)) => Err(missing),

@@ -25,9 +25,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use self::batches::{Batches, FOLDER};
+use crate::authorization::subject_of;
 use crate::groups::Groups;
 use crate::keys::{Key, Records};
-use crate::pass::subject_of;
 
 /// The most memory that one call of [`Actions::read`] takes.
 pub const READING_BYTES: usize = 16 << 20;

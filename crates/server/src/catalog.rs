@@ -1,7 +1,7 @@
 //! Names. The catalog says which database a name stands for, and nothing else.
 //!
-//! A database's deed is made before its name and removed after it, so a name always leads somewhere. One that does not
-//! belongs to a database that was lost with its group, and stays taken until that is recovered.
+//! A database's ownership record is made before its name and removed after it, so a name always leads somewhere. One that
+//! does not belongs to a database that was lost with its group, and stays taken until that is recovered.
 
 use std::collections::BTreeMap;
 
@@ -14,12 +14,12 @@ use pagefold_protocol::recovery::Condition;
 use pagefold_protocol::{Name, ProtocolVersion, Refusal};
 use serde::{Deserialize, Serialize};
 
+use crate::authorization::Requester;
 use crate::groups::{self, Group};
 use crate::keys::Key;
 use crate::limits::too_many;
 use crate::node::Node;
-use crate::ownership::{Deed, Title, label};
-use crate::pass::Requester;
+use crate::ownership::{OwnershipRecord, OwnershipState, label};
 
 /// A scope with fewer databases than this is counted afresh for each that is added.
 const QUICK_TO_COUNT: u64 = 256;
@@ -52,23 +52,34 @@ impl Node {
         if self.owner(listing.id).is_some() {
             return Ok(Some(listing.id));
         }
-        let Some(mut deed) = self.deed(listing.id).await? else { return Err(lost(name)) };
+        let Some(mut ownership) = self.ownership(listing.id).await? else { return Err(lost(name)) };
         let group = self.groups.of(listing.id).await?;
-        let key = Deed::key(&group, listing.id);
-        if let Title::Unnamed | Title::Discarding(_) | Title::Discarded(_) = deed.title {
-            match deed.title {
-                Title::Discarding(dropped) | Title::Discarded(dropped) => {
-                    self.reconcile(&group, &deed, dropped).await?;
+        let key = OwnershipRecord::key(&group, listing.id);
+        if let OwnershipState::Unnamed | OwnershipState::Discarding(_) | OwnershipState::Discarded(_) =
+            ownership.state
+        {
+            match ownership.state {
+                OwnershipState::Discarding(dropped) | OwnershipState::Discarded(dropped) => {
+                    self.reconcile(&group, &ownership, dropped).await?;
                 }
-                // A patrol that looked before the name was there may be about to drop it. This settles who wins.
-                _ => _ = key.swap(Some(&deed), Some(&deed.with(Title::Vacant { heir: None }))).await?,
+                // An orphan scan that looked before the name was there may be about to drop it. This settles who wins.
+                _ => {
+                    _ = key
+                        .swap(
+                            Some(&ownership),
+                            Some(&ownership.with(OwnershipState::Vacant { successor: None })),
+                        )
+                        .await?
+                }
             }
             let Some(settled) = key.get().await? else { return Ok(None) };
-            deed = settled;
+            ownership = settled;
         }
-        match deed.title {
-            Title::Dropping | Title::Dropped(_) => self.finish_drop(&listing).await.map(|()| None),
-            Title::Discarding(_) | Title::Discarded(_) => Ok(None),
+        match ownership.state {
+            OwnershipState::Dropping | OwnershipState::Dropped(_) => {
+                self.finish_drop(&listing).await.map(|()| None)
+            }
+            OwnershipState::Discarding(_) | OwnershipState::Discarded(_) => Ok(None),
             _ => Ok(Some(listing.id)),
         }
     }
@@ -85,23 +96,23 @@ impl Node {
         if registered == Ok(true) {
             return Ok(id);
         }
-        Deed::key(&group, id).set(None).await?;
+        OwnershipRecord::key(&group, id).set(None).await?;
         registered?;
         self.look_up(name)
             .await?
             .ok_or_else(|| Refusal::Later("the name is being created and dropped".into()))
     }
 
-    /// Makes the deed of a new id, by which all that is then stored for it can be found.
+    /// Makes the ownership record of a new id, by which all that is then stored for it can be found.
     pub async fn reserve(&self, name: &Name, group: &Group, id: DatabaseId) -> Result<Listing, Refusal> {
         group.check_number().await?;
         self.seeding.share((), self.seed()).await?;
         let listing = Listing { name: name.clone(), id, group: group.number, created: self.clock.wall() };
-        let deed = Deed { listing, title: Title::Unnamed };
-        if !Deed::key(group, id).swap(None, Some(&deed)).await? {
+        let ownership = OwnershipRecord { listing, state: OwnershipState::Unnamed };
+        if !OwnershipRecord::key(group, id).swap(None, Some(&ownership)).await? {
             return Err(Refusal::Later("two databases drew the same id".into()));
         }
-        Ok(deed.listing)
+        Ok(ownership.listing)
     }
 
     /// Gives a reserved id its name, and says whether the name was free. After the inner error the id certainly
@@ -165,8 +176,10 @@ impl Node {
         if self.listed(&listing.name).await?.is_some() {
             return Ok(());
         }
-        let is_due = match self.deed(listing.id).await? {
-            Some(deed) => matches!(deed.title, Title::Vacant { .. } | Title::Held { .. }),
+        let is_due = match self.ownership(listing.id).await? {
+            Some(ownership) => {
+                matches!(ownership.state, OwnershipState::Vacant { .. } | OwnershipState::Held { .. })
+            }
             None => self.examine(listing.id).await? == Condition::Lost,
         };
         if is_due {
@@ -187,15 +200,15 @@ impl Node {
         Ok(())
     }
 
-    /// Takes a name from a database that is lost, and gives it to `heir` if there is one.
-    pub async fn take_from_lost(&self, name: &Name, heir: Option<&Listing>) -> Result<(), Refusal> {
+    /// Takes a name from a database that is lost, and gives it to `successor` if there is one.
+    pub async fn take_from_lost(&self, name: &Name, successor: Option<&Listing>) -> Result<(), Refusal> {
         let first = self.groups.first();
         let key = key(&first, name.as_str());
         let named = key.get().await?.ok_or(Refusal::NoDatabase)?;
-        if self.deed(named.id).await?.is_some() {
+        if self.ownership(named.id).await?.is_some() {
             return Err(Refusal::Invalid(format!("{name} is not lost")));
         }
-        key.swap(Some(&named), heir).await.map(drop)
+        key.swap(Some(&named), successor).await.map(drop)
     }
 
     /// Adds a name unless it is taken, or its creator's scope has `limit` of them. The errors are as above.
@@ -262,11 +275,11 @@ impl Node {
     }
 
     pub async fn name_of(&self, database: DatabaseId) -> Result<Name, Refusal> {
-        let deed = Deed::key(&*self.groups.of(database).await?, database).get().await?;
-        Ok(deed.ok_or(Refusal::NoDatabase)?.listing.name)
+        let ownership = OwnershipRecord::key(&*self.groups.of(database).await?, database).get().await?;
+        Ok(ownership.ok_or(Refusal::NoDatabase)?.listing.name)
     }
 
-    /// Deletes a database that is being dropped, or will never be named. Whoever finds such a deed calls this.
+    /// Deletes a database that is being dropped, or will never be named. Whoever finds such an ownership record calls this.
     pub async fn finish_drop(&self, listing: &Listing) -> Result<(), Refusal> {
         let (first, group) = (self.groups.first(), self.groups.of(listing.id).await?);
         self.archive.destroy(listing.id, Some(label(listing))).await.map_err(crate::refusal::of)?;
@@ -275,8 +288,9 @@ impl Node {
             self.post(&listing.name, None).await;
             key.swap(Some(&named), None).await?;
         }
-        let deed = Deed { listing: listing.clone(), title: Title::Dropped(self.clock.wall()) };
-        Deed::key(&group, listing.id).set(Some(&deed)).await
+        let ownership =
+            OwnershipRecord { listing: listing.clone(), state: OwnershipState::Dropped(self.clock.wall()) };
+        OwnershipRecord::key(&group, listing.id).set(Some(&ownership)).await
     }
 }
 

@@ -1,10 +1,10 @@
 //! Drops that can be undone.
 //!
-//! Such a drop changes the deed, frees the name, and tells the pack store. The database keeps its id and its history
-//! until the patrol finds that its time is up.
+//! Such a drop changes the ownership record, frees the name, and tells the pack store. The database keeps its id and its
+//! history until the orphan scan finds that its time is up.
 //!
-//! The deed and the name are in different groups, so neither change is atomic with the other. Each drop therefore
-//! frees the name exactly once. If the catalog has the name after that, someone has undone the drop.
+//! The ownership record and the name are in different groups, so neither change is atomic with the other. Each drop
+//! therefore frees the name exactly once. If the catalog has the name after that, someone has undone the drop.
 
 use std::sync::Arc;
 
@@ -14,26 +14,26 @@ use pagefold_history::{Dropped, Error};
 use pagefold_protocol::recovery::{self, Answer, State};
 use pagefold_protocol::{ProtocolVersion, Refusal};
 
+use crate::authorization::{Requester, allow};
 use crate::groups::Group;
 use crate::node::Node;
 use crate::owner::Owner;
-use crate::ownership::{Deed, Title};
-use crate::pass::{Requester, allow};
+use crate::ownership::{OwnershipRecord, OwnershipState};
 use crate::recovery::announce;
 use crate::refusal;
 
 impl Node {
-    /// Takes a database from its owner and leaves `title` on its deed, unless it is held.
-    pub async fn give_up(&self, owner: &Arc<Owner>, title: Title) -> Result<(), Refusal> {
-        let released = owner.history().unless_held(self.release(owner, title)).await.map_err(refusal::of)?;
-        // A write that timed out may have marked the deed all the same.
+    /// Takes a database from its owner and leaves `state` on its ownership record, unless it is held.
+    pub async fn give_up(&self, owner: &Arc<Owner>, state: OwnershipState) -> Result<(), Refusal> {
+        let released = owner.history().unless_held(self.release(owner, state)).await.map_err(refusal::of)?;
+        // A write that timed out may have marked the ownership record all the same.
         released.map_err(|_| Refusal::Abandoned)?.then_some(()).ok_or(Refusal::NotOwner)
     }
 
     /// Drops a database so that it can be brought back.
     pub async fn discard(&self, owner: &Arc<Owner>) -> Result<(), Refusal> {
         self.require_upgrade(ProtocolVersion::V3, "a drop that can be undone").await?;
-        self.give_up(owner, Title::Discarding(owner.history().drop_now())).await
+        self.give_up(owner, OwnershipState::Discarding(owner.history().drop_now())).await
     }
 
     pub async fn answer_for_dropped(
@@ -44,33 +44,34 @@ impl Node {
         let grant = &*requester.grant;
         let find = async |database| {
             let group = self.groups.of(database).await?;
-            let deed = Deed::key(&group, database).get().await?.ok_or(Refusal::NoDatabase)?;
-            allow(grant, &deed.listing.name, Access::Admin).map(|()| (group, deed))
+            let ownership = OwnershipRecord::key(&group, database).get().await?.ok_or(Refusal::NoDatabase)?;
+            allow(grant, &ownership.listing.name, Access::Admin).map(|()| (group, ownership))
         };
         match request {
             recovery::Dropped::List { after } => return self.list_dropped(grant, after).await,
             recovery::Dropped::Settle(database) => {
-                let (group, deed) = find(database).await?;
-                self.settle_drop(&group, deed).await?;
+                let (group, ownership) = find(database).await?;
+                self.settle_drop(&group, ownership).await?;
             }
             recovery::Dropped::Undo(database) => {
-                let (group, deed) = find(database).await?;
-                let undo =
-                    async { self.undrop(requester, self.settle_drop(&group, deed.clone()).await?).await };
+                let (group, ownership) = find(database).await?;
+                let undo = async {
+                    self.undrop(requester, self.settle_drop(&group, ownership.clone()).await?).await
+                };
                 self.actions
-                    .record(grant, &deed.listing.name, "undrop", format!("id {database}"), undo)
+                    .record(grant, &ownership.listing.name, "undrop", format!("id {database}"), undo)
                     .await?;
             }
             recovery::Dropped::Purge(database) => {
-                let (group, deed) = find(database).await?;
-                let (detail, purge) = (format!("id {database}, for good"), self.purge(&group, &deed));
-                self.actions.record(grant, &deed.listing.name, "drop", detail, purge).await?;
+                let (group, ownership) = find(database).await?;
+                let (detail, purge) = (format!("id {database}, for good"), self.purge(&group, &ownership));
+                self.actions.record(grant, &ownership.listing.name, "drop", detail, purge).await?;
             }
             recovery::Dropped::Forget(name) => {
                 allow(grant, &name, Access::Admin)?;
                 let forget = async {
                     let lost = self.listed(&name).await?.ok_or(Refusal::NoDatabase)?;
-                    if self.deed(lost).await?.is_none() {
+                    if self.ownership(lost).await?.is_none() {
                         self.archive.drop_lost(lost).await.map_err(refusal::of)?;
                         announce(self.archive.pack_store()).await?;
                     }
@@ -91,79 +92,95 @@ impl Node {
         Ok(Answer::Databases(databases, next))
     }
 
-    /// Takes the steps of a drop that follow the first, and returns the deed as it then is.
-    pub async fn settle_drop(&self, group: &Group, deed: Deed) -> Result<Deed, Refusal> {
-        let Title::Discarding(dropped) = deed.title else { return Ok(deed) };
-        self.free_name_once(&deed.listing, dropped.at).await?;
-        let key = Deed::key(group, deed.listing.id);
-        let opened = self.archive.take_over(deed.listing.id, Some(deed.label())).await;
+    /// Takes the steps of a drop that follow the first, and returns the ownership record as it then is.
+    pub async fn settle_drop(
+        &self,
+        group: &Group,
+        ownership: OwnershipRecord,
+    ) -> Result<OwnershipRecord, Refusal> {
+        let OwnershipState::Discarding(dropped) = ownership.state else { return Ok(ownership) };
+        self.free_name_once(&ownership.listing, dropped.at).await?;
+        let key = OwnershipRecord::key(group, ownership.listing.id);
+        let opened = self.archive.take_over(ownership.listing.id, Some(ownership.label())).await;
         opened.iter().for_each(|history| history.close());
         // From here on, whoever undoes the drop fences this out.
-        if key.get().await?.as_ref() == Some(&deed) {
+        if key.get().await?.as_ref() == Some(&ownership) {
             let marked = match async { opened?.set_dropped(Some(dropped)).await }.await {
                 Err(Error::Damaged(_) | Error::Invalid(_) | Error::Superseded(_)) => {
-                    self.archive.mark_unopened(deed.listing.id, deed.label(), dropped).await
+                    self.archive.mark_unopened(ownership.listing.id, ownership.label(), dropped).await
                 }
                 marked => marked,
             };
             marked.map_err(refusal::of)?;
-            key.swap(Some(&deed), Some(&deed.with(Title::Discarded(dropped)))).await?;
+            key.swap(Some(&ownership), Some(&ownership.with(OwnershipState::Discarded(dropped)))).await?;
         }
         key.get().await?.ok_or(Refusal::NoDatabase)
     }
 
-    async fn undrop(&self, requester: &Requester, deed: Deed) -> Result<(), Refusal> {
-        let name = &deed.listing.name;
-        match deed.title {
-            Title::Discarded(dropped) if dropped.until > Some(self.clock.wall()) => {}
-            Title::Vacant { .. } | Title::Held { .. } => return Ok(()),
+    async fn undrop(&self, requester: &Requester, ownership: OwnershipRecord) -> Result<(), Refusal> {
+        let name = &ownership.listing.name;
+        match ownership.state {
+            OwnershipState::Discarded(dropped) if dropped.until > Some(self.clock.wall()) => {}
+            OwnershipState::Vacant { .. } | OwnershipState::Held { .. } => return Ok(()),
             _ => return Err(Refusal::Invalid(format!("it is too late to bring {name} back"))),
         }
         // This also frees the name from another database that is being dropped.
-        if self.look_up(name).await? != Some(deed.listing.id)
-            && !self.register(&deed.listing, requester).await??
+        if self.look_up(name).await? != Some(ownership.listing.id)
+            && !self.register(&ownership.listing, requester).await??
         {
             return Err(Refusal::Invalid(format!(
                 "another database is named {name} now; --replace drops that one first, which can be undone too"
             )));
         }
-        let is_back = self.look_up(name).await? == Some(deed.listing.id);
+        let is_back = self.look_up(name).await? == Some(ownership.listing.id);
         is_back.then_some(()).ok_or(Refusal::Later(format!("{name} is being dropped")))
     }
 
-    /// For a deed that the catalog leads to, though it says that the database is dropped: frees the name, or else
-    /// completes the undoing of the drop.
-    pub async fn reconcile(&self, group: &Group, deed: &Deed, dropped: Dropped) -> Result<(), Refusal> {
-        self.free_name_once(&deed.listing, dropped.at).await?;
-        if self.listed(&deed.listing.name).await? == Some(deed.listing.id) {
-            let vacant = deed.with(Title::Vacant { heir: None });
-            Deed::key(group, deed.listing.id).swap(Some(deed), Some(&vacant)).await?;
+    /// For an ownership record that the catalog leads to, though it says that the database is dropped: frees the name, or
+    /// else completes the undoing of the drop.
+    pub async fn reconcile(
+        &self,
+        group: &Group,
+        ownership: &OwnershipRecord,
+        dropped: Dropped,
+    ) -> Result<(), Refusal> {
+        self.free_name_once(&ownership.listing, dropped.at).await?;
+        if self.listed(&ownership.listing.name).await? == Some(ownership.listing.id) {
+            let vacant = ownership.with(OwnershipState::Vacant { successor: None });
+            OwnershipRecord::key(group, ownership.listing.id).swap(Some(ownership), Some(&vacant)).await?;
         }
         Ok(())
     }
 
     /// Deletes a dropped database for good.
-    async fn purge(&self, group: &Group, deed: &Deed) -> Result<(), Refusal> {
-        match deed.title {
-            Title::Discarding(_) | Title::Discarded(_) => {
-                if !Deed::key(group, deed.listing.id)
-                    .swap(Some(deed), Some(&deed.with(Title::Dropping)))
+    async fn purge(&self, group: &Group, ownership: &OwnershipRecord) -> Result<(), Refusal> {
+        match ownership.state {
+            OwnershipState::Discarding(_) | OwnershipState::Discarded(_) => {
+                if !OwnershipRecord::key(group, ownership.listing.id)
+                    .swap(Some(ownership), Some(&ownership.with(OwnershipState::Dropping)))
                     .await?
                 {
                     return Err(Refusal::Later("the drop is being completed or undone".into()));
                 }
             }
-            Title::Dropping | Title::Dropped(_) => {}
-            _ => return Err(Refusal::Invalid(format!("{} is not dropped", deed.listing.name))),
+            OwnershipState::Dropping | OwnershipState::Dropped(_) => {}
+            _ => return Err(Refusal::Invalid(format!("{} is not dropped", ownership.listing.name))),
         }
-        self.finish_drop(&deed.listing).await
+        self.finish_drop(&ownership.listing).await
     }
 
     /// Does what is due for a dropped database. `now` must be a time that has certainly come.
-    pub async fn tidy_dropped(&self, group: &Group, deed: &Deed, now: Timestamp) -> Result<(), Refusal> {
-        match deed.title {
-            Title::Discarding(_) => self.settle_drop(group, deed.clone()).await.map(drop),
-            Title::Discarded(dropped) if dropped.until <= Some(now) => self.purge(group, deed).await,
+    pub async fn tidy_dropped(
+        &self,
+        group: &Group,
+        ownership: &OwnershipRecord,
+        now: Timestamp,
+    ) -> Result<(), Refusal> {
+        match ownership.state {
+            OwnershipState::Discarding(_) => self.settle_drop(group, ownership.clone()).await.map(drop),
+            OwnershipState::Discarded(dropped) if dropped.until <= Some(now) => {
+                self.purge(group, ownership).await
+            }
             _ => Ok(()),
         }
     }

@@ -1,4 +1,4 @@
-//! The commit store's groups. Each stands alone: a database's commits, its deed and its owner's lease are
+//! The commit store's groups. Each stands alone: a database's commits, its ownership record and its owner's lease are
 //! all in one, so the loss of any other does not touch it.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -5,10 +5,10 @@
 //! which server owns what; it, the `catalog`, `names` and `members` are off a transaction's path.
 
 mod actions;
+mod authorization;
 mod budget;
 mod catalog;
 mod dropped;
-mod flight;
 mod groups;
 mod inquiry;
 mod keys;
@@ -23,7 +23,6 @@ mod node;
 mod overload;
 mod owner;
 mod ownership;
-mod pass;
 mod pins;
 mod recovery;
 mod refusal;
@@ -31,13 +30,14 @@ mod reply;
 mod server;
 #[cfg(test)]
 mod simulation;
+mod single_flight;
 mod tenant;
 mod throttle;
+mod trusted_clock;
 mod upgrade;
-mod witness;
 
+pub use authorization::Security;
 pub use groups::CommitStores;
 pub use limits::Limits;
 pub use pagefold_history::{DiskCache, Options};
-pub use pass::Security;
 pub use server::{Config, Server, StartError};

@@ -22,7 +22,7 @@ use crate::monitor::LOG_WRITES;
 use crate::owner::{Acknowledgement, Batch, Owner};
 
 /// How long a write is tried again: enough for the store to replace its leader a few times.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_REST: Duration = Duration::from_millis(5);
 const MOST_IN_FLIGHT: usize = 3;
@@ -148,7 +148,7 @@ struct Pace {
 
 impl Pace {
     fn began(&mut self, ready: &VecDeque<Arc<Owner>>) {
-        self.last = ready.back().map(|owner| (Instant::now(), owner.deed().listing.id)).or(self.last);
+        self.last = ready.back().map(|owner| (Instant::now(), owner.ownership().listing.id)).or(self.last);
     }
 
     fn ended(&mut self) {
@@ -158,7 +158,7 @@ impl Pace {
     /// When to make a write that is not urgent. A database that has the log to itself never waits.
     fn resume_at(&self, ready: &VecDeque<Arc<Owner>>) -> Option<Instant> {
         let (_, last) = self.last?;
-        self.rests_until.filter(|_| ready.iter().any(|owner| owner.deed().listing.id != last))
+        self.rests_until.filter(|_| ready.iter().any(|owner| owner.ownership().listing.id != last))
     }
 }
 
@@ -220,7 +220,7 @@ async fn land(
 /// Sends the same batches until their fate is known. Their guards make a repeat change nothing, and no version
 /// is given to anything else meanwhile.
 async fn insist(store: &dyn CommitStore, batches: &[Batch], mut in_doubt: bool) -> Vec<Fate> {
-    let give_up = Instant::now() + PATIENCE;
+    let give_up = Instant::now() + TIMEOUT;
     loop {
         match send(store, batches).await {
             Ok(held) => {

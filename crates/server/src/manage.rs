@@ -12,12 +12,12 @@ use pagefold_protocol::admin::{NodeStatus, Status};
 use pagefold_protocol::audit::Action;
 use pagefold_protocol::{Answer, At, Name, ProtocolVersion, Refusal, recovery};
 
+use crate::authorization::{Requester, allow, denied};
 use crate::groups::Group;
 use crate::inquiry::{self, entry};
 use crate::node::Node;
 use crate::owner::Owner;
-use crate::ownership::{Title, label};
-use crate::pass::{Requester, allow, denied};
+use crate::ownership::{OwnershipState, label};
 use crate::{actions, members, refusal};
 
 /// Each may have to read a schema.
@@ -87,7 +87,7 @@ impl Node {
             }
             Cluster::Describe => match self.superseded().first() {
                 Some(owner) => {
-                    let name = &owner.deed().listing.name;
+                    let name = &owner.ownership().listing.name;
                     return Err(Refusal::Unavailable(format!(
                         "{name} was recovered elsewhere, and is fenced here"
                     )));
@@ -114,7 +114,7 @@ impl Node {
         request: Manage,
     ) -> Result<Answer, Refusal> {
         owner.lease().check()?;
-        let (name, action) = (&owner.deed().listing.name, action_of(&request, owner.history()));
+        let (name, action) = (&owner.ownership().listing.name, action_of(&request, owner.history()));
         let work = Box::pin(self.carry_out(requester, owner, request));
         match action {
             Some((verb, detail)) => self.actions.record(&requester.grant, name, verb, detail, work).await,
@@ -128,7 +128,7 @@ impl Node {
         owner: &Arc<Owner>,
         request: Manage,
     ) -> Result<Answer, Refusal> {
-        let (history, listing) = (owner.history(), &owner.deed().listing);
+        let (history, listing) = (owner.history(), &owner.ownership().listing);
         Ok(match request {
             Manage::Info => admin::Answer::Info(Info {
                 listing: listing.clone(),
@@ -143,7 +143,7 @@ impl Node {
             Manage::Activity => admin::Answer::Activity(vec![owner.activity().await]).into(),
             Manage::Log { from, limit } => admin::Answer::Log(log(history, from, limit).await?).into(),
             Manage::Drop => {
-                self.give_up(owner, Title::Dropping).await?;
+                self.give_up(owner, OwnershipState::Dropping).await?;
                 self.finish_drop(listing).await.map_err(|_| Refusal::Abandoned)?;
                 Answer::Done
             }
@@ -225,7 +225,7 @@ impl Node {
     ) -> Result<(), Refusal> {
         // Each attempt needs an unused id. All of one request's differ only in these bits.
         const ATTEMPT_BITS: u32 = 12;
-        let group = self.groups.of(parent.deed().listing.id).await?;
+        let group = self.groups.of(parent.ownership().listing.id).await?;
         let child = group.database_id(nonce << ATTEMPT_BITS | fastrand::u64(..1 << ATTEMPT_BITS));
         let is_done = async || match self.look_up(name).await? {
             Some(named) if named.0 >> ATTEMPT_BITS == child.0 >> ATTEMPT_BITS => Ok(true),
@@ -246,7 +246,7 @@ impl Node {
             self.finish_drop(&listing).await?;
             registered?;
         } else if let Err(error) = self.archive.store_checkpoint(child, label(&listing)).await {
-            // Its first owner does it otherwise, which the patrol finds for it.
+            // Its first owner does it otherwise, which the orphan scan finds for it.
             tracing::warn!(%name, %error, "could not store a new fork's checkpoint");
         }
         is_done().await?.then_some(()).ok_or(Refusal::Later("the name is being created and dropped".into()))
@@ -260,13 +260,14 @@ impl Node {
         // The groups that are known already can be reported on without it.
         let _ = self.groups.refresh().await;
         let groups = self.groups.all();
-        let (backup, crews, nodes) = tokio::join!(
+        let (backup, server_pools, nodes) = tokio::join!(
             self.backup_status(),
             join_all(groups.iter().map(|group| members::all(group))),
             join_all(groups.iter().map(|group| health(group)))
         );
-        let mut servers = if crews.iter().all(Result::is_ok) { Vec::new() } else { self.members.addresses() };
-        servers.extend(crews.into_iter().flatten().flatten().map(|member| member.address));
+        let mut servers =
+            if server_pools.iter().all(Result::is_ok) { Vec::new() } else { self.members.addresses() };
+        servers.extend(server_pools.into_iter().flatten().flatten().map(|member| member.address));
         servers.sort();
         servers.dedup();
         let mut nodes = nodes.concat();

@@ -1,8 +1,8 @@
 //! The other servers. All of this is advice on where to put a database, and on when to complete an upgrade; no
 //! promise rests on it.
 //!
-//! Each server has a *home* among the groups, and reports there. Those at home in one group are its *crew*, and
-//! get its databases. So a server usually has one lease and one log writer, and a group hears from its crew
+//! Each server has a *home* among the groups, and reports there. Those at home in one group are its *server pool*, and
+//! get its databases. So a server usually has one lease and one log writer, and a group hears from its server pool
 //! alone. A server looks at a fixed number of others, so its cost does not grow with the cluster.
 
 use std::collections::BTreeMap;
@@ -17,9 +17,9 @@ use serde::{Deserialize, Deserializer, Serialize};
 use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::flight::Flights;
 use crate::groups::Group;
 use crate::keys::Key;
+use crate::single_flight::SingleFlight;
 
 /// How often a server reports its load and looks at others'.
 pub const HEARTBEAT: Duration = Duration::from_secs(3);
@@ -65,11 +65,11 @@ impl Member {
     }
 }
 
-/// A changing sample of each crew that this server has needed to know.
+/// A changing sample of each server pool that this server has needed to know.
 pub struct Members {
     pub home: Arc<Group>,
     samples: Mutex<BTreeMap<u16, (Instant, Vec<Member>)>>,
-    sampling: Flights<u16, Result<(), Refusal>>,
+    sampling: SingleFlight<u16, Result<(), Refusal>>,
     started: Instant,
     clock: Arc<dyn Clock>,
 }
@@ -88,14 +88,20 @@ pub fn host(address: &str) -> &str {
     address.rsplit_once(':').map_or(address, |(host, _)| host)
 }
 
-/// Every server of a crew that has not left.
+/// Every member of a server pool that has not left.
 pub async fn all(group: &Group) -> Result<Vec<Member>, Refusal> {
     key(group, 0).following(MAX_MEMBERS).await
 }
 
 impl Members {
     pub fn new(home: Arc<Group>, clock: Arc<dyn Clock>) -> Self {
-        Self { home, samples: Mutex::default(), sampling: Flights::default(), started: Instant::now(), clock }
+        Self {
+            home,
+            samples: Mutex::default(),
+            sampling: SingleFlight::default(),
+            started: Instant::now(),
+            clock,
+        }
     }
 
     pub async fn report(&self, address: &str, load: u64, databases: u64) -> Result<(), Refusal> {
@@ -108,14 +114,14 @@ impl Members {
         key(&self.home, position(address)).set(None).await
     }
 
-    /// Every server of a crew that has neither left nor been silent for so long that it is forgotten.
+    /// Every member of a server pool that has neither left nor been silent for so long that it is forgotten.
     pub async fn remembered(&self, group: &Group) -> Result<Vec<Member>, Refusal> {
-        let mut crew = all(group).await?;
-        crew.retain(|member| !self.is_silent(member, FORGOTTEN));
-        Ok(crew)
+        let mut server_pool = all(group).await?;
+        server_pool.retain(|member| !self.is_silent(member, FORGOTTEN));
+        Ok(server_pool)
     }
 
-    /// Takes a new sample of a crew.
+    /// Takes a new sample of a server pool.
     pub async fn refresh(&self, group: &Group) -> Result<(), Refusal> {
         let work = async {
             let mut sample = key(group, fastrand::u64(..)).following(SAMPLE).await?;
@@ -134,8 +140,8 @@ impl Members {
         self.sampling.share(group.number, work).await
     }
 
-    /// Those of a crew that have reported lately. If its group cannot say, the last sample will do.
-    pub async fn crew(&self, group: &Group) -> Vec<Member> {
+    /// Those of a server pool that have reported lately. If its group cannot say, the last sample will do.
+    pub async fn server_pool(&self, group: &Group) -> Vec<Member> {
         let age = self.samples.lock().get(&group.number).map(|(taken, _)| taken.elapsed());
         match age {
             Some(age) if age < QUICK_BEAT => {}
@@ -147,11 +153,11 @@ impl Members {
         sample.into_iter().flatten().filter(|member| !self.is_silent(member, STALE)).collect()
     }
 
-    /// Looks for company on behalf of a client that may know of no other server. Those that started a moment
+    /// Looks for other servers on behalf of a client that may know of no other server. Those that started a moment
     /// after this one would otherwise go unmentioned until the next heartbeat.
     pub async fn meet_for_client(&self) {
         if self.started.elapsed() < 2 * HEARTBEAT || self.addresses().len() < 2 {
-            self.crew(&self.home).await;
+            self.server_pool(&self.home).await;
         }
     }
 
@@ -160,28 +166,28 @@ impl Members {
         Ok(key(home, position(address)).get().await?.is_some_and(|member| !self.is_silent(&member, STALE)))
     }
 
-    /// Some of this server's own crew.
+    /// Some of this server's own server pool.
     pub fn addresses(&self) -> Vec<String> {
         let samples = self.samples.lock();
         let sample = samples.get(&self.home.number).into_iter().flat_map(|(_, sample)| sample);
         sample.map(|member| member.address.clone()).collect()
     }
 
-    /// What the clocks of some of this server's own crew have shown.
+    /// What the clocks of some of this server's own server pool have shown.
     pub fn reports(&self) -> Vec<(String, Timestamp)> {
         let samples = self.samples.lock();
         let sample = samples.get(&self.home.number).into_iter().flat_map(|(_, sample)| sample);
         sample.map(|member| (member.address.clone(), member.reported)).collect()
     }
 
-    /// An owner for a database: the less burdened of two servers that its id picks, from its group's crew or
+    /// An owner for a database: the less burdened of two servers that its id picks, from its group's server pool or
     /// else from ours. Always taking the least would send all of a dead server's databases to one survivor.
     pub async fn choose(&self, group: &Group, database: DatabaseId, avoid: &[String]) -> Option<String> {
         for group in [group, &self.home] {
-            let mut crew = self.crew(group).await;
-            crew.retain(|member| !avoid.contains(&member.address));
-            crew.sort_by_key(|member| xxh3_64_with_seed(member.address.as_bytes(), database.0));
-            match &crew[..] {
+            let mut server_pool = self.server_pool(group).await;
+            server_pool.retain(|member| !avoid.contains(&member.address));
+            server_pool.sort_by_key(|member| xxh3_64_with_seed(member.address.as_bytes(), database.0));
+            match &server_pool[..] {
                 [first, second, ..] if second.has_much_less_than(first) => {
                     return Some(second.address.clone());
                 }

@@ -33,7 +33,7 @@ pub static LOG_WRITES: LazyLock<Histogram> =
     LazyLock::new(|| Histogram::new(exponential_buckets(0.00025, 2.0, 16)));
 
 /// Transactions that had to wait before they could begin, and requests that were refused as too much.
-pub static HELD_AT_DOOR: LazyLock<Counter> = LazyLock::new(Counter::default);
+pub static HELD_IN_QUEUE: LazyLock<Counter> = LazyLock::new(Counter::default);
 pub static REFUSED: LazyLock<Counter> = LazyLock::new(Counter::default);
 
 /// Requests that counted against their tenant's throttle.
@@ -101,12 +101,12 @@ const SCHEDULER: [Figure<Gauges>; 6] = [
     ("writers", MetricType::Gauge, "Transactions under way that may write", |it| it.writers as f64),
     ("waiting_writers", MetricType::Gauge, "Those that wait for another", |it| it.waiting as f64),
     ("range_lockers", MetricType::Gauge, "Those that hold or await a range lock", |it| it.lockers as f64),
-    ("ticket_holders", MetricType::Gauge, "Those that have a ticket for exact ids", |it| {
-        it.ticket_holders as f64
+    ("ticket_holders", MetricType::Gauge, "Those that have an allocation of exact ids", |it| {
+        it.allocation_holders as f64
     }),
-    ("gates", MetricType::Gauge, "Interior pages that writers queue for", |it| it.gates as f64),
+    ("gates", MetricType::Gauge, "Interior pages that writers queue for", |it| it.escalated_locks as f64),
     ("narrowest_window", MetricType::Gauge, "The lowest limit on a class that is waited at", |it| {
-        it.narrowest_window as f64
+        it.lowest_concurrency_limit as f64
     }),
 ];
 
@@ -143,7 +143,7 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
         ("databases", "Databases that it owns", databases.len()),
         ("requests_per_second", "Its load at its last report to the cluster", node.load() as usize),
         ("client_bytes", "Memory held for connections and requests", node.tenants.everything.budget.used()),
-        ("set_aside", "Databases that it could not open, and has set aside", node.set_aside.count()),
+        ("set_aside", "Databases that it could not open, and has set aside", node.quarantine.count()),
         ("standbys", "Databases of other servers that it follows", node.standbys.count()),
     ];
     for (name, help, value) in gauges {
@@ -166,7 +166,7 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
     registry.register(
         "held",
         "Transactions that waited to begin, the server being busy",
-        HELD_AT_DOOR.clone(),
+        HELD_IN_QUEUE.clone(),
     );
     registry.register(
         "long_requests",
@@ -206,7 +206,7 @@ struct Databases<T: 'static> {
 
 impl<T> Databases<T> {
     fn of(owners: &[Arc<Owner>], figures: &'static [Figure<T>], report: fn(&Owner) -> T) -> Self {
-        let reports = owners.iter().map(|owner| (owner.deed().listing.name.clone(), report(owner)));
+        let reports = owners.iter().map(|owner| (owner.ownership().listing.name.clone(), report(owner)));
         Self { figures, reports: reports.collect() }
     }
 }

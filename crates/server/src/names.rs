@@ -1,8 +1,8 @@
 //! Opening a name without the catalog, which all databases share.
 //!
 //! Each name picks a group, where its database is created and a *signpost* repeats the catalog's entry. A
-//! signpost can be missing or stale, but not misleading: a name changes hands only after its database's deed
-//! says that it is being dropped, and whoever follows a signpost reads that deed.
+//! signpost can be missing or stale, but not misleading: a name changes hands only after its database's ownership record
+//! says that it is being dropped, and whoever follows a signpost reads that ownership record.
 //!
 //! Hundreds of processes open each name, and all ask the same server. That one remembers its answer for a few
 //! seconds, and says so. The client then has the owner confirm that the database is there.
@@ -17,10 +17,10 @@ use quick_cache::sync::Cache;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::authorization::Requester;
 use crate::groups::Group;
 use crate::keys::Key;
 use crate::node::Node;
-use crate::pass::Requester;
 
 const REMEMBER_FOR: Duration = Duration::from_secs(10);
 const MOST_REMEMBERED: usize = 8192;

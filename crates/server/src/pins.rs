@@ -29,7 +29,7 @@ pub struct Pins {
 
 impl Pins {
     /// Replaces or renews a caller's pin, which never fails, or else makes one at its tenant's expense.
-    pub fn hold(&mut self, caller: Caller, pin: Pin, budget: &Arc<Budget>) -> Result<(), Refusal> {
+    pub fn pin_snapshot(&mut self, caller: Caller, pin: Pin, budget: &Arc<Budget>) -> Result<(), Refusal> {
         let charge = match self.held.remove(&caller) {
             Some((.., charge)) => Some(charge),
             None => budget.charge(HELD_BYTES).filter(|_| self.held.len() < MOST_HELD),
@@ -40,7 +40,7 @@ impl Pins {
     }
 
     /// Keeps the newest version for a few seconds.
-    pub fn hold_briefly<E>(&mut self, pin: impl FnOnce() -> Result<Pin, E>) -> Result<(), E> {
+    pub fn pin_snapshot_briefly<E>(&mut self, pin: impl FnOnce() -> Result<Pin, E>) -> Result<(), E> {
         if self.recent.back().is_none_or(|(_, age)| *age > 0) {
             self.recent.push_back((pin()?, 0));
         }

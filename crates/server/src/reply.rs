@@ -7,7 +7,7 @@ use pagefold_history::Reservation;
 use pagefold_protocol::{Answer, Handle, ProtocolVersion, Refusal, Response, frame};
 
 use crate::budget::Charge;
-use crate::overload::Debt;
+use crate::overload::WorkPermit;
 use crate::throttle::Throttle;
 
 /// The way back to one client process.
@@ -39,7 +39,7 @@ pub struct Reply {
     /// The memory that the request holds until it is answered.
     pub charge: Option<Charge>,
     /// And its part in the server's backlog.
-    pub debt: Option<Debt>,
+    pub permit: Option<WorkPermit>,
     /// Where its time counts, if it is a step of a transaction.
     pub throttle: Option<Arc<Throttle>>,
     /// Who is asking, for the commit that the request may make.
@@ -55,7 +55,7 @@ impl Reply {
             id,
             version,
             charge: None,
-            debt: None,
+            permit: None,
             throttle: None,
             reservation: None,
             author: Author::default(),

@@ -12,14 +12,14 @@ use tokio::net::{TcpListener, UnixListener};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use crate::authorization::Security;
 use crate::groups::{CommitStores, Groups, Host};
 use crate::node::Node;
 use crate::owner::TurnSettings;
-use crate::pass::Security;
 use crate::{monitor, net};
 
 /// Long enough for a commit store that was started at the same moment to elect a leader.
-const START_PATIENCE: Duration = Duration::from_secs(30);
+const START_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// After this long without the first group or its home, a server starts with any group that answers.
 const START_WITHOUT_AFTER: Duration = Duration::from_secs(3);
@@ -62,7 +62,7 @@ pub enum StartError {
 /// A running page server. Dropping it stops it as a crash would.
 pub struct Server {
     node: Arc<Node>,
-    lanes: net::LaneThreads,
+    reactors: net::ReactorThreads,
     tasks: JoinSet<()>,
 }
 
@@ -90,19 +90,19 @@ impl Server {
                 tracing::warn!(%refusal, "started without one of the commit store's groups");
                 break;
             }
-            if began.elapsed() > START_PATIENCE {
+            if began.elapsed() > START_TIMEOUT {
                 return Err(StartError::Store(refusal.to_string()));
             }
             sleep(Duration::from_millis(100)).await;
         }
         let mut tasks = JoinSet::new();
         tasks.spawn(node.clone().keep_house());
-        let lanes = net::Lanes::default();
-        let threads = lanes.threads();
+        let reactors = net::Reactors::default();
+        let threads = reactors.threads();
         let (conditions, sampled) = (node.groups.conditions().clone(), threads.clone());
         tasks.spawn(async move { conditions.lag.keep_sampling(|| sampled.visit_all()).await });
-        tasks.spawn(net::accept(listener, lanes, node.clone(), config.security));
-        Ok(Self { node, lanes: threads, tasks })
+        tasks.spawn(net::accept(listener, reactors, node.clone(), config.security));
+        Ok(Self { node, reactors: threads, tasks })
     }
 
     /// The address that clients are given, as `host:port`.
@@ -120,7 +120,7 @@ impl Server {
     /// Also shows a supervisor, at an abstract Unix socket of this name, that it has not hung.
     pub fn answer_probes(&mut self, socket: &str) -> io::Result<()> {
         let listener = UnixListener::bind(format!("\0{socket}"))?;
-        self.tasks.spawn(net::answer_probes(listener, self.lanes.clone(), self.node.clone()));
+        self.tasks.spawn(net::answer_probes(listener, self.reactors.clone(), self.node.clone()));
         Ok(())
     }
 

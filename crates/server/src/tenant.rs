@@ -14,12 +14,12 @@ use crate::budget::Budget;
 use crate::throttle::{Stopwatch, Throttle};
 
 /// The most threads that read sockets.
-pub const MOST_LANES: usize = 16;
+pub const MOST_REACTORS: usize = 16;
 const SERVER_BYTES: usize = 2 << 30;
 const TENANT_BYTES: usize = SERVER_BYTES / 4;
 /// For each connection that has yet to show a good token.
-const STRANGER_BYTES: usize = 128 << 10;
-/// After a tenant has kept a lane busy for this long, over all its connections, the lane's other work goes first.
+const UNAUTHENTICATED_BYTES: usize = 128 << 10;
+/// After a tenant has kept a reactor busy for this long, over all its connections, the reactor's other work goes first.
 const TIME_SLICE: Duration = Duration::from_millis(1);
 /// How many of a tenant's requests to find, list or look after databases are carried out at once.
 const CHORES_AT_ONCE: usize = 64;
@@ -30,15 +30,15 @@ pub struct Tenant {
     pub chores: Semaphore,
     /// Held while it adds a database to the catalog.
     pub creating: Mutex<()>,
-    /// For each lane, how much of the time slice it has used. The cluster's own token has no slices.
-    slices: Option<[Mutex<Duration>; MOST_LANES]>,
-    /// Nor has it these two. Strangers have none either, since one could then keep all others waiting.
+    /// For each reactor, how much of the time slice it has used. The cluster's own token has no slices.
+    slices: Option<[Mutex<Duration>; MOST_REACTORS]>,
+    /// Nor has it these two. Unauthenticated peers have none either, since one could then keep all others waiting.
     pub throttle: Option<Arc<Throttle>>,
     /// Held while one of its requests to look after a database runs on a shared thread.
     thread: Option<Mutex<()>>,
 }
 
-/// One connection's use of its tenant's time on a lane. The tenant's other connections there wait in line.
+/// One connection's use of its tenant's time on a reactor. The tenant's other connections there wait in line.
 pub struct Slice<'a>(Option<(MutexGuard<'a, Duration>, Stopwatch, Option<&'a Throttle>)>);
 
 impl Tenant {
@@ -53,10 +53,10 @@ impl Tenant {
         }
     }
 
-    /// Waits until a connection may do some work on a lane. Follow the work with [`Slice::end`].
-    pub async fn slice(&self, lane: usize) -> Slice<'_> {
+    /// Waits until a connection may do some work on a reactor. Follow the work with [`Slice::end`].
+    pub async fn slice(&self, reactor: usize) -> Slice<'_> {
         let Some(slices) = &self.slices else { return Slice(None) };
-        let (used, throttle) = (slices[lane].lock().await, self.throttle.as_deref());
+        let (used, throttle) = (slices[reactor].lock().await, self.throttle.as_deref());
         if let Some(throttle) = throttle {
             throttle.wait().await;
         }
@@ -80,7 +80,7 @@ impl Tenant {
 }
 
 impl Slice<'_> {
-    /// Counts the time. If nobody else needs the lane, giving way takes none.
+    /// Counts the time. If nobody else needs the reactor, giving way takes none.
     pub async fn end(self) {
         let Some((mut used, watch, throttle)) = self.0 else { return };
         *used += watch.elapsed();
@@ -99,7 +99,7 @@ pub struct Tenants {
     /// For a token that covers every database. Its budget includes the other tenants'.
     pub everything: Arc<Tenant>,
     /// For the connections that have yet to show a good token.
-    pub strangers: Arc<Tenant>,
+    pub unauthenticated_peers: Arc<Tenant>,
     scoped: parking_lot::Mutex<HashMap<Scope, Known>>,
 }
 
@@ -118,8 +118,8 @@ impl Default for Tenants {
             slices: None,
             ..Tenant::new(Budget::new(SERVER_BYTES, None))
         };
-        let strangers = Tenant::new(Budget::new(0, None)).into();
-        Self { everything: everything.into(), strangers, scoped: Default::default() }
+        let unauthenticated_peers = Tenant::new(Budget::new(0, None)).into();
+        Self { everything: everything.into(), unauthenticated_peers, scoped: Default::default() }
     }
 }
 
@@ -147,9 +147,9 @@ impl Tenants {
         })
     }
 
-    /// A budget of its own for a new connection. Whatever strangers shared, some could use up.
-    pub fn stranger_budget() -> Arc<Budget> {
-        Budget::new(STRANGER_BYTES, None)
+    /// A budget of its own for a new connection. Whatever unauthenticated peers shared, some could use up.
+    pub fn unauthenticated_budget() -> Arc<Budget> {
+        Budget::new(UNAUTHENTICATED_BYTES, None)
     }
 }
 
@@ -199,7 +199,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_tenant_that_has_overdrawn_its_time_waits_on_every_lane_and_its_neighbour_does_not() {
+    async fn a_tenant_that_has_overdrawn_its_time_waits_on_every_reactor_and_its_neighbour_does_not() {
         let tenants = Tenants::default();
         let [greedy, modest] = ["greedy", "modest"].map(|name| tenants.of(&Scope(name.into())));
         greedy.throttle.as_ref().unwrap().charge(Duration::from_secs(100));

@@ -152,9 +152,9 @@ mod tests {
 
     #[test]
     fn work_counts_and_waiting_does_not() {
-        for (pass, counts) in [(std::thread::sleep as fn(Duration), false), (work_for, true)] {
+        for (authorization, counts) in [(std::thread::sleep as fn(Duration), false), (work_for, true)] {
             let (throttle, watch) = (Throttle::default(), Stopwatch::start());
-            pass(5 * LONG);
+            authorization(5 * LONG);
             throttle.count(watch);
             assert_eq!(throttle.paid_at.load(Relaxed) > 0, counts);
         }

@@ -6,7 +6,7 @@
 //!
 //! 1. It puts the marker, which an old server trips over as it starts. New servers now write the new format.
 //! 2. It rewrites the existing records. An old server that is running after all, because it was paused for an hour
-//!    or was just starting, can now neither renew a lease nor read a deed.
+//!    or was just starting, can now neither renew a lease nor read an ownership record.
 //! 3. It notes in the marker that the upgrade is complete.
 
 use std::time::Duration;
@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use crate::groups::Groups;
 use crate::keys::{Marker, Upgrade};
 use crate::members::{Member, Members};
-use crate::ownership::Deed;
+use crate::ownership::OwnershipRecord;
 
 /// How often a server looks whether the upgrade has been completed, until it has.
 const POLL_EVERY: Duration = Duration::from_millis(500);
@@ -67,7 +67,7 @@ pub struct Upgrader<'a> {
 }
 
 impl Upgrader<'_> {
-    /// Goes on until this server's home says that the upgrade is complete, since that is where its crew looks.
+    /// Goes on until this server's home says that the upgrade is complete, since that is where its server pool looks.
     ///
     /// Only a cluster that has no database yet, or no other server, completes it as it starts.
     pub async fn keep_trying(&self) {
@@ -87,9 +87,9 @@ impl Upgrader<'_> {
             && fastrand::u32(..POLLS_BETWEEN_TRIES) == 0
         {
             // A try lists every server, so it is left to a few, who see no old one nearby.
-            let crew = self.members.crew(&self.members.home).await;
-            let is_first = crew.iter().all(|member| *member.address >= *self.address);
-            if is_first && crew.iter().all(|member| member.version >= next) {
+            let server_pool = self.members.server_pool(&self.members.home).await;
+            let is_first = server_pool.iter().all(|member| *member.address >= *self.address);
+            if is_first && server_pool.iter().all(|member| member.version >= next) {
                 self.try_to_complete().await?;
             }
         }
@@ -135,7 +135,7 @@ impl Upgrader<'_> {
 
     async fn has_databases(&self) -> Result<bool, Refusal> {
         for group in self.groups.all() {
-            if !Deed::key(&group, group.database_id(0)).following(1).await?.is_empty() {
+            if !OwnershipRecord::key(&group, group.database_id(0)).following(1).await?.is_empty() {
                 return Ok(true);
             }
         }
@@ -149,8 +149,9 @@ impl Upgrader<'_> {
             return Ok(Vec::new());
         }
         let groups = self.groups.all();
-        let crews = try_join_all(groups.iter().map(|group| self.members.remembered(group))).await?;
-        let old = crews.into_iter().flatten().filter(|member| member.version < ProtocolVersion::CURRENT);
+        let server_pools = try_join_all(groups.iter().map(|group| self.members.remembered(group))).await?;
+        let old =
+            server_pools.into_iter().flatten().filter(|member| member.version < ProtocolVersion::CURRENT);
         Ok(old.collect())
     }
 }

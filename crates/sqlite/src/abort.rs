@@ -3,7 +3,7 @@
 //! That happens when a commit is refused, and when a read fails where SQLite might hide the error from the
 //! application. Such a transaction has to stay open: if SQLite rolled it back unseen, the application's next
 //! statements would each commit by themselves, and its last `commit()` would find nothing to complain of. But
-//! nothing more may succeed in it. SQLite answers from its cache without calling the file, so it is *sealed*
+//! nothing more may succeed in it. SQLite answers from its cache without calling the file, so it is *poisoned*
 //! with two of SQLite's own settings. journal/failed-operations.md has the reasons.
 
 use pagefold_client::Error;
@@ -23,7 +23,7 @@ const ABANDONED: &str =
 /// What to do to SQLite's transaction, from the trace callback.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Recovery {
-    /// Ends a sealed transaction that the application has left open. The statement that is starting fails with
+    /// Ends a poisoned transaction that the application has left open. The statement that is starting fails with
     /// one of the codes after which SQLite may have rolled back. A busy error would invite a retry of that
     /// statement alone, and so save the second half of a transaction.
     RollBackAndInterrupt,
@@ -55,8 +55,8 @@ pub struct Abort {
     /// A write that has just failed its check of the schema, and how often it had been prepared. Its second run is part
     /// of the same step, and SQLite tells only of its end.
     expired: Option<(usize, u32)>,
-    wanted: Seal,
-    applied: Seal,
+    wanted: Poison,
+    applied: Poison,
 }
 
 /// The statement before which a transaction was rolled back for the application.
@@ -81,7 +81,7 @@ impl Interrupted {
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-struct Seal {
+struct Poison {
     reads: bool,
     writes: bool,
 }
@@ -96,11 +96,11 @@ impl Abort {
         self.reason.get_or_insert(reason);
     }
 
-    /// Notes a failure after which the application may carry on. One that has not written needs no seal on
+    /// Notes a failure after which the application may carry on. One that has not written need not be poisoned against
     /// its writes, since the first would ask for a lock.
-    pub fn seal(&mut self, reason: Error, has_written: bool) {
+    pub fn poison(&mut self, reason: Error, has_written: bool) {
         self.defer(reason);
-        self.wanted = Seal { reads: true, writes: self.wanted.writes || has_written };
+        self.wanted = Poison { reads: true, writes: self.wanted.writes || has_written };
     }
 
     /// After any error but a busy one from the outermost `RELEASE`, SQLite rolls back and yet stays out of
@@ -143,7 +143,7 @@ impl Abort {
     /// The transaction has been rolled back.
     pub fn clear(&mut self) {
         self.reason = None;
-        self.wanted = Seal::default();
+        self.wanted = Poison::default();
     }
 
     /// Has the application's next use of the database fail in this way.
@@ -168,10 +168,10 @@ impl Abort {
     /// The pragmas that bring SQLite into line. They come back to the file, so it is for the caller to run
     /// them, once it has let go of that.
     ///
-    /// A transaction that has not failed is sealed too: against writes while it `is_reserved` for one statement, and
+    /// A transaction that has not failed is poisoned too: against writes while it `is_reserved` for one statement, and
     /// altogether while SQLite's cache `is_inconsistent`.
     pub fn take_pragmas(&mut self, is_reserved: bool, is_inconsistent: bool) -> Vec<&'static str> {
-        let now = Seal {
+        let now = Poison {
             reads: self.wanted.reads
                 || self.unreported.is_some()
                 || is_inconsistent

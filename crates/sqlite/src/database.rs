@@ -20,11 +20,11 @@ use pagefold_format::header::{self, Header};
 
 use crate::abort::{Abort, CHECK_EVERY_READ, Recovery, forget_savepoints, may_be_flushing};
 use crate::attached::Mailbox;
+use crate::busy_handler::Waiter;
 use crate::cookie::{CookieSkew, User};
 use crate::failure::{During, Failure};
 use crate::file::Contents;
 use crate::host::{Host, Statement};
-use crate::patience::Waiter;
 use crate::rerun::Rerun;
 use crate::trace::Event;
 use crate::tracker::Tracker;
@@ -231,17 +231,17 @@ impl Database {
         Ok(())
     }
 
-    /// A statement that must not meet a conflict asks for a guarantee if it can, and else for the whole database.
+    /// A statement that must not meet a conflict asks for a predicate lock if it can, and else for the whole database.
     fn take_snapshot(&mut self, purpose: Purpose) -> Result<(), Error> {
         if let Some(statement) = self.tracker.opening().filter(|_| purpose == Purpose::Exclusive) {
             self.take_snapshot(Purpose::Write)?;
-            let is_guaranteed = self.connection.ask_for_guarantee(statement, &mut self.waiter);
-            if is_guaranteed == Ok(true) {
+            let is_predicate_locked = self.connection.ask_for_predicate_lock(statement, &mut self.waiter);
+            if is_predicate_locked == Ok(true) {
                 return Ok(());
             }
             self.connection.end();
             self.tracker.forget_run(&mut self.connection);
-            is_guaranteed?;
+            is_predicate_locked?;
         }
         self.connection.begin(purpose, &mut self.waiter)?;
         if let Some(host) = &self.host {
@@ -283,15 +283,15 @@ impl Database {
         Ok(())
     }
 
-    /// Whether a guaranteed statement has begun to write, so that no other may.
+    /// Whether a predicate-locked statement has begun to write, so that no other may.
     fn is_reserved(&self) -> bool {
-        self.connection.is_guaranteed() && self.lock >= ffi::LOCK_RESERVED
+        self.connection.is_predicate_locked() && self.lock >= ffi::LOCK_RESERVED
     }
 
-    /// Stops a statement whose guarantee won't do, before its first row. SQLite runs it again, and it then takes the
+    /// Stops a statement whose predicate lock won't do, before its first row. SQLite runs it again, and it then takes the
     /// whole database.
     fn run_again(&mut self) -> Failure {
-        self.connection.give_up_guarantee();
+        self.connection.give_up_predicate_lock();
         self.host.inspect(|host| self.rerun.insist(host));
         Failure::quiet(ffi::SCHEMA)
     }
@@ -348,11 +348,11 @@ impl Database {
             self.cookie.force_reload();
         }
         // A reader that is told busy can still read other pages. A writer is left with half of a statement.
-        let must_seal = if matches!(error, Error::Busy(_)) { has_written } else { is_hidden };
-        if must_seal {
+        let must_poison = if matches!(error, Error::Busy(_)) { has_written } else { is_hidden };
+        if must_poison {
             let is_query = !host.running().any(|it| it.writes() || it.commits());
             self.has_only_failed_to_read = is_query && self.abort.reason().is_none();
-            self.abort.seal(error.clone(), has_written);
+            self.abort.poison(error.clone(), has_written);
             return self.nested_failure(error);
         }
         Failure::of(error, if host.is_writing_elsewhere() { During::Copy } else { During::Read })
@@ -456,7 +456,7 @@ impl Database {
             self.has_only_failed_to_read && self.host.is_some_and(|it| it.is_checking_integrity());
         if let Some(reason) = self.abort.reason().filter(|_| !is_excused).cloned() {
             // The transaction stays as it is. It is for the application to roll back, or else `hear` does.
-            self.abort.seal(reason.clone(), self.lock >= ffi::LOCK_RESERVED);
+            self.abort.poison(reason.clone(), self.lock >= ffi::LOCK_RESERVED);
             self.cookie.force_reload();
             self.host.inspect(|host| stop_integrity_check(host, &reason));
             return Err(self.nested_failure(&reason));
@@ -591,14 +591,14 @@ impl Database {
             // A backup takes any other busy error to mean that it should repeat this very commit.
             return Failure { code: ffi::BUSY_SNAPSHOT, ..failure };
         }
-        // With a guarantee, what we have heard can't be trusted: the trace callback may since have been replaced.
-        if self.being_reset(&host).next().is_some() || self.connection.is_guaranteed() {
+        // With a predicate lock, what we have heard can't be trusted: the trace callback may since have been replaced.
+        if self.being_reset(&host).next().is_some() || self.connection.is_predicate_locked() {
             let message = format!("a statement that had seemed to succeed failed as it was reset: {error}");
             self.abort.report_later(Failure::new(ffi::IOERR_LOCK, message));
         }
         // After a busy error from `COMMIT` or `RELEASE`, SQLite keeps the transaction open.
         if failure.code == ffi::BUSY && !host.running().any(Statement::writes) {
-            self.abort.seal(error, true);
+            self.abort.poison(error, true);
         } else if host.running().filter_map(Statement::verb).any(|verb| sql::is_any(verb, &["release"])) {
             // Without the trace callback, a `COMMIT` of the empty transaction can't be told from a rollback.
             // Beside an open cursor, its statements take no snapshot and can't be interrupted.
@@ -694,7 +694,7 @@ impl Database {
             return Ok(());
         }
         self.connection.check_readable().map_err(|error| {
-            self.abort.seal(error.clone(), true);
+            self.abort.poison(error.clone(), true);
             Failure::of(&error, During::Nested)
         })
     }
@@ -711,7 +711,7 @@ impl Contents for Database {
                 self.look_for_bulk();
             }
         }
-        let (began, was_guaranteed) = (Instant::now(), self.connection.is_guaranteed());
+        let (began, was_predicate_locked) = (Instant::now(), self.connection.is_predicate_locked());
         if self.is_reserved() && !(self.hears_every_read && self.is_query_only) {
             self.connection.note_overlap();
             return Err(self.run_again());
@@ -719,7 +719,9 @@ impl Contents for Database {
         let found = loop {
             match self.connection.read(buffer, offset, &mut self.waiter) {
                 Ok(found) => break found,
-                Err(_) if was_guaranteed && !self.connection.is_guaranteed() => return Err(self.run_again()),
+                Err(_) if was_predicate_locked && !self.connection.is_predicate_locked() => {
+                    return Err(self.run_again());
+                }
                 Err(error) if began.elapsed() < LONGEST_OUTAGE && self.must_wait_out(&error) => {
                     std::thread::sleep(Duration::from_millis(20));
                 }

@@ -43,10 +43,10 @@ impl Failure {
             (During::Nested, Error::Damaged(_)) => ffi::CORRUPT,
             // Never busy, which applications retry. Nor SQLITE_CORRUPT, on which a statement is not undone.
             (_, Error::Damaged(_)) => ffi::IOERR_DATA,
-            // A stranded connection, which has no write to undo, or a copy of a padded file. After a plain
+            // A connection in its post-commit state, which has no write to undo, or a copy of a padded file. After a plain
             // SQLITE_BUSY a backup would go on with the next page, and leave this one out.
             (During::Read, Error::Busy(_)) => ffi::BUSY_SNAPSHOT,
-            // None of these rolls the transaction back, which would go unseen. It is sealed instead.
+            // None of these rolls the transaction back, which would go unseen. It is poisoned instead.
             (During::Nested, Error::Denied(_)) => ffi::AUTH,
             (During::Nested, Error::NotFound(_)) => ffi::CANTOPEN,
             (During::Nested, Error::ReadOnly) => ffi::READONLY,

@@ -10,6 +10,7 @@ mod abort;
 #[allow(unsafe_code)]
 mod api;
 mod attached;
+mod busy_handler;
 mod cookie;
 mod database;
 #[cfg(test)]
@@ -31,7 +32,6 @@ mod internals;
 mod journal;
 mod open;
 mod outline;
-mod patience;
 mod pragma;
 mod programs;
 mod purpose;

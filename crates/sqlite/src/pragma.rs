@@ -12,7 +12,7 @@ pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<O
     let refuse = |message: &str| Err(Failure::new(ffi::ERROR, message));
     if matches!(name, "mmap_size" | "query_only")
         && value.is_some_and(|value| value != "1")
-        && database.connection.is_guaranteed()
+        && database.connection.is_predicate_locked()
     {
         return Err(Failure::new(ffi::BUSY, RESERVED));
     }

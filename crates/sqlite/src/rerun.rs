@@ -7,9 +7,9 @@
 
 use std::time::{Duration, Instant};
 
+use crate::busy_handler::Waiter;
 use crate::host::Host;
 use crate::internals::Counters;
-use crate::patience::Waiter;
 
 /// SQLite gives up after 50 runs, and Debian's build after 25. Real schema changes count toward that.
 const MOST_RERUNS: u32 = 16;

@@ -1,7 +1,7 @@
-//! Putting each statement between two *fences*, so that the client can validate it by its rows.
+//! Putting each statement between two *cache flushes*, so that the client can validate it by its rows.
 //!
-//! A fence has SQLite write out its dirty pages and forget all but page 1. After that, every page that a statement uses
-//! comes through `xRead`, and after the next one, every page that it changed has come through `xWrite`.
+//! A cache flush has SQLite write out its dirty pages and forget all but page 1. After that, every page that a statement
+//! uses comes through `xRead`, and after the next one, every page that it changed has come through `xWrite`.
 //!
 //! The client may trust what happens between them only if that statement alone did it, and ran the program that was
 //! followed. Whichever sign of that is missing, the statement counts as an ordinary use of pages. The signs are `hints`,
@@ -10,7 +10,7 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use pagefold_bytecode::Unsupported;
-use pagefold_client::{Connection, Error, Patience, Purpose, Setback};
+use pagefold_client::{BusyHandler, Connection, Error, FallbackReason, Purpose};
 
 use crate::database::Database;
 use crate::hints::Hints;
@@ -28,7 +28,7 @@ const CALLBACK_REPLACED: &str = "the trace callback was replaced in the middle o
 /// How many a statement has run if it has got no further than its check of the schema.
 const SCHEMA_CHECK_STEPS: u32 = 2;
 
-const NO_GUARANTEE: &str = "it has RETURNING outside a transaction, and took the whole database";
+const NO_PREDICATE_LOCK: &str = "it has RETURNING outside a transaction, and took the whole database";
 
 /// One file's watch over its connection's statements.
 #[derive(Default)]
@@ -112,8 +112,8 @@ impl<'a> IdleFile<'a> {
                 Event::Row => tracker.note_row(&self.host, statement, connection),
                 Event::End => {}
             }
-            // A guaranteed statement has the file to itself, and is accounted for as it commits.
-            let is_followed = !is_stopped && !connection.is_guaranteed();
+            // A predicate-locked statement has the file to itself, and is accounted for as it commits.
+            let is_followed = !is_stopped && !connection.is_predicate_locked();
             drop(database);
             match event {
                 Event::Start if is_followed => _ = self.start(statement),
@@ -177,21 +177,23 @@ impl<'a> IdleFile<'a> {
         let Database { tracker, connection, .. } = &mut *database;
         let has_rows = (if is_open { connection.tracks_rows() } else { connection.expects_rows() })
             && tracker.hints.verb(statement).is_some_and(|verb| sql::is_any(verb, VERBS_FOR_ROWS));
-        let needs_guarantee = has_rows && purpose::needs_exclusive(&self.host);
-        let may_be_guaranteed = || {
+        let needs_predicate_lock = has_rows && purpose::needs_exclusive(&self.host);
+        let may_be_predicate_locked = || {
             !is_open
                 && purpose::guess(&self.host) == Purpose::Exclusive
                 && connection.may_write(Purpose::Write)
-                && statement.sql().is_some_and(|text| connection.expects_guarantee(sql::fingerprint(text)))
+                && statement
+                    .sql()
+                    .is_some_and(|text| connection.expects_predicate_lock(sql::fingerprint(text)))
         };
-        let is_wanted = match needs_guarantee {
-            true => may_be_guaranteed(),
+        let is_wanted = match needs_predicate_lock {
+            true => may_be_predicate_locked(),
             false => has_rows && (is_open || connection.may_write(purpose::guess(&self.host))),
         };
         drop(database);
         if !is_wanted {
             self.empty_cache_if_wanted(Some(statement));
-            return needs_guarantee.then(|| self.fall_back(statement, NO_GUARANTEE))?;
+            return needs_predicate_lock.then(|| self.fall_back(statement, NO_PREDICATE_LOCK))?;
         }
         if !self.host.is_understood() {
             return self
@@ -210,7 +212,7 @@ impl<'a> IdleFile<'a> {
         let is_open = database.is_locked();
         let is_wanted = !is_open || database.connection.tracks_rows();
         drop(database);
-        // Whether it may have a guarantee has not been looked into.
+        // Whether it may have a predicate lock has not been looked into.
         let is_excluded = self.host.autocommit() && statement.answers_before_it_ends();
         if !is_wanted || is_excluded || self.host.running().next().is_some() {
             return None;
@@ -222,9 +224,10 @@ impl<'a> IdleFile<'a> {
 
     fn plan(self, statement: Statement<'_>, compiled: Arc<Compiled>, is_open: bool) -> Option<()> {
         // One that begins a transaction starts with an empty cache, but must not be planned if it can't end with one.
-        let may_end =
-            || self.host.autocommit() || self.enter().is_some_and(|it| it.tracker.may_fence(&self.host));
-        if !(if is_open { self.fence(Some(statement)) } else { may_end() }) {
+        let may_end = || {
+            self.host.autocommit() || self.enter().is_some_and(|it| it.tracker.may_flush_cache(&self.host))
+        };
+        if !(if is_open { self.flush_cache(Some(statement)) } else { may_end() }) {
             return self.fall_back(statement, "SQLite would not empty its cache");
         }
         let mut database = self.enter()?;
@@ -323,10 +326,10 @@ impl<'a> IdleFile<'a> {
     }
 
     fn finish(self, statement: usize, steps: u32, starting: Option<Statement<'_>>) -> Option<()> {
-        let is_fenced = self.fence(starting);
+        let is_flushed = self.flush_cache(starting);
         let mut database = self.enter()?;
         let Database { tracker, connection, .. } = &mut *database;
-        match is_fenced {
+        match is_flushed {
             true => tracker.end(statement, Some(steps), connection),
             false => tracker.abandon(connection),
         }
@@ -335,16 +338,17 @@ impl<'a> IdleFile<'a> {
 
     fn empty_cache_if_wanted(self, starting: Option<Statement<'_>>) -> Option<()> {
         let is_wanted = self.enter()?.connection.wants_empty_cache();
-        (is_wanted && self.fence(starting)).then_some(())
+        (is_wanted && self.flush_cache(starting)).then_some(())
     }
 
     /// Has SQLite hand over all of its pages, and says whether it has.
     ///
     /// SQLite does not say if it keeps one. So there must be no reason why it should: no cursor, and no setting. And the
     /// memory of its caches must agree. That is one figure for all of the connection's files, and proves nothing alone.
-    fn fence(self, starting: Option<Statement<'_>>) -> bool {
-        let when_empty =
-            self.enter().and_then(|it| it.tracker.empty_cache.filter(|_| it.tracker.may_fence(&self.host)));
+    fn flush_cache(self, starting: Option<Statement<'_>>) -> bool {
+        let when_empty = self
+            .enter()
+            .and_then(|it| it.tracker.empty_cache.filter(|_| it.tracker.may_flush_cache(&self.host)));
         let Some((size, others)) = when_empty else { return false };
         let is_flushed =
             self.host.running().all(|it| starting.is_some_and(|starting| starting.id() == it.id()))
@@ -400,7 +404,7 @@ impl Tracker {
         if !self.has_heard(statement) {
             self.heard.push((statement.id(), statement.steps()));
         }
-        if is_nested || connection.is_guaranteed() {
+        if is_nested || connection.is_predicate_locked() {
             self.note_overlap(host, connection);
         }
     }
@@ -410,15 +414,15 @@ impl Tracker {
         connection.note_overlap();
         // After `BEGIN` it is part of a transaction, whose `COMMIT` can tell of a conflict.
         if !host.autocommit() {
-            connection.give_up_guarantee();
+            connection.give_up_predicate_lock();
         }
-        if !connection.is_guaranteed() {
+        if !connection.is_predicate_locked() {
             self.spoil(connection);
         }
     }
 
-    /// Whether no setting, and no other file's transaction, stands in the way of a fence.
-    fn may_fence(&self, host: &Host) -> bool {
+    /// Whether no setting, and no other file's transaction, stands in the way of a cache flush.
+    fn may_flush_cache(&self, host: &Host) -> bool {
         !self.may_not_spill && host.idle_others().is_some()
     }
 
@@ -463,17 +467,17 @@ impl Tracker {
         }
     }
 
-    /// Whether a guarantee keeps a page from whoever is asking for it. Only its own statement may have one, and only
+    /// Whether a predicate lock keeps a page from whoever is asking for it. Only its own statement may have one, and only
     /// until its first row, by when it has done all of its work. This rests on no event.
     pub fn is_kept_out(&mut self, host: &Host, connection: &mut Connection) -> bool {
         let is_own = |it: Statement<'_>| {
             self.run.as_ref().is_some_and(|run| run.statement == it.id()) && !it.may_be_at_a_row()
         };
-        if !connection.is_guaranteed() || host.only_running().is_some_and(is_own) {
+        if !connection.is_predicate_locked() || host.only_running().is_some_and(is_own) {
             return false;
         }
         self.note_overlap(host, connection);
-        connection.is_guaranteed()
+        connection.is_predicate_locked()
     }
 
     /// A statement has a row for the application. A write has by then done all of its work.
@@ -510,14 +514,14 @@ impl Tracker {
         host: &Host,
         purpose: Purpose,
         connection: &mut Connection,
-        patience: &mut dyn Patience,
+        busy_handler: &mut dyn BusyHandler,
     ) {
         self.empty_cache = None;
         let Some(run @ Run { kind: Kind::Opening, .. }) = self.run.take() else { return };
         let statement = host.only_running().filter(|running| run.is_one_run_of(*running));
         if let Some(statement) = statement.filter(|_| purpose != Purpose::Read && connection.tracks_rows()) {
             // SQLite is about to drop its cache, and to read page 1.
-            self.begin(host, statement, run, 1, connection, patience);
+            self.begin(host, statement, run, 1, connection, busy_handler);
         }
     }
 
@@ -532,12 +536,12 @@ impl Tracker {
     /// The transaction is committing.
     pub fn note_commit(&mut self, host: &Host, connection: &mut Connection) {
         let (run, accesses) = (self.run.take(), self.hints.page_accesses(host));
-        let is_guaranteed = connection.is_guaranteed() && host.autocommit();
+        let is_predicate_locked = connection.is_predicate_locked() && host.autocommit();
         // A cursor that stays open keeps SQLite's cache, which must then hold pages that have really been committed.
-        // Beside a guaranteed statement none has been given a page.
-        let is_alone = is_guaranteed || host.only_running().is_some();
+        // Beside a predicate-locked statement none has been given a page.
+        let is_alone = is_predicate_locked || host.only_running().is_some();
         // Committing uses page 1.
-        let is_untouched = |since: u32| is_guaranteed || accesses.wrapping_sub(since) <= 1;
+        let is_untouched = |since: u32| is_predicate_locked || accesses.wrapping_sub(since) <= 1;
         let is_sound = |run: &Run| {
             host.running().any(|it| it.writes() && run.is_one_run_of(it))
                 && match run.kind {
@@ -571,7 +575,7 @@ impl Tracker {
     /// The transaction has ended before SQLite knew of it.
     pub fn forget_run(&mut self, connection: &mut Connection) {
         if let Some(outline) = self.begun.take() {
-            connection.note_fallback(&outline, NO_GUARANTEE);
+            connection.note_fallback(&outline, NO_PREDICATE_LOCK);
         }
         (self.run, self.fatal) = (None, None);
     }
@@ -602,12 +606,13 @@ impl Tracker {
         run: Run,
         accesses: u32,
         connection: &mut Connection,
-        patience: &mut dyn Patience,
+        busy_handler: &mut dyn BusyHandler,
     ) {
         let (calculator, compiled) =
             (self.calculator.get_or_insert_with(|| host.calculator()), &run.compiled);
         let surroundings = &mut Surroundings { host, statement, calculator };
-        let begun = connection.begin_statement(describe(compiled, host, statement), surroundings, patience);
+        let begun =
+            connection.begin_statement(describe(compiled, host, statement), surroundings, busy_handler);
         self.begun = begun.is_ok().then(|| compiled.outline.clone());
         match begun {
             Ok(()) if statement.writes() => self.run = Some(Run { kind: Kind::Write(None), ..run }),
@@ -616,13 +621,13 @@ impl Tracker {
                 self.run = Some(Run { kind: Kind::Query(Accesses(expected)), ..run });
             }
             // Nothing has been changed. SQLite's own read will meet the same error, without a long wait.
-            Err(Setback::Fatal(error)) if !matches!(error, Error::Unavailable(_)) => {}
-            Err(Setback::Stale) => self.stale = Some(statement.id()),
-            Err(setback) => {
-                if let Setback::Unsupported(reason) = &setback {
+            Err(FallbackReason::Fatal(error)) if !matches!(error, Error::Unavailable(_)) => {}
+            Err(FallbackReason::Stale) => self.stale = Some(statement.id()),
+            Err(fallback_reason) => {
+                if let FallbackReason::Unsupported(reason) = &fallback_reason {
                     connection.note_fallback(&compiled.outline, &reason.to_string());
                 }
-                self.heed(statement.id(), Err(setback));
+                self.heed(statement.id(), Err(fallback_reason));
             }
         }
     }
@@ -635,10 +640,10 @@ impl Tracker {
 
     fn end(&mut self, statement: usize, steps: Option<u32>, connection: &mut Connection) {
         let ended = connection.end_statement(steps);
-        if !connection.is_guaranteed() && self.hints.loses_a_change() {
+        if !connection.is_predicate_locked() && self.hints.loses_a_change() {
             connection.lose_last_change();
         }
-        if let (Some(outline), Err(Setback::Unsupported(reason))) = (self.begun.take(), &ended) {
+        if let (Some(outline), Err(FallbackReason::Unsupported(reason))) = (self.begun.take(), &ended) {
             connection.note_fallback(&outline, &reason.to_string());
         }
         self.heed(statement, ended);
@@ -652,10 +657,10 @@ impl Tracker {
         connection.abandon_statement();
     }
 
-    fn heed(&mut self, statement: usize, outcome: Result<(), Setback>) {
+    fn heed(&mut self, statement: usize, outcome: Result<(), FallbackReason>) {
         match outcome {
-            Err(Setback::Fatal(error)) => self.fatal = Some(error),
-            Err(Setback::Unsupported(reason @ (Unsupported::TooLong | Unsupported::Mismatch))) => {
+            Err(FallbackReason::Fatal(error)) => self.fatal = Some(error),
+            Err(FallbackReason::Unsupported(reason @ (Unsupported::TooLong | Unsupported::Mismatch))) => {
                 self.programs.note_failure(statement, &reason);
             }
             _ => {}
@@ -667,8 +672,8 @@ fn describe<'a>(
     compiled: &'a Compiled,
     host: &Host,
     statement: Statement<'_>,
-) -> pagefold_client::Statement<'a> {
-    pagefold_client::Statement {
+) -> pagefold_client::StatementInfo<'a> {
+    pagefold_client::StatementInfo {
         program: &compiled.program,
         fingerprint: compiled.fingerprint,
         is_autocommit: host.autocommit(),

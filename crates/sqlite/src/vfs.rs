@@ -9,12 +9,12 @@ use std::time::Duration;
 use pagefold_client::Writers;
 
 use crate::api::{Api, optional};
+use crate::busy_handler;
 use crate::failure::Failure;
 use crate::ffi::{self, Vfs};
 use crate::file::{self, guard};
 use crate::files::{Files, Place};
 use crate::open::{self, Parameters};
-use crate::patience;
 
 /// Stands for `/` in an alias, so that the super-journal that is named after it needs no folder.
 const SLASH: &str = "\u{2215}";
@@ -233,7 +233,7 @@ unsafe extern "C" fn full_pathname(
 }
 
 unsafe extern "C" fn sleep(vfs: *mut Vfs, microseconds: c_int) -> c_int {
-    if patience::skip_sleep(Duration::from_micros(microseconds.max(0) as u64)) {
+    if busy_handler::skip_sleep(Duration::from_micros(microseconds.max(0) as u64)) {
         return microseconds;
     }
     // SAFETY: SQLite passes our VFS.

@@ -25,7 +25,7 @@ const DAYS: u32 = 70;
 const ROWS: usize = 100_000;
 const COMMITS_A_DAY: u32 = 1000;
 const ROWS_A_COMMIT: usize = ROWS / 10 / COMMITS_A_DAY as usize;
-/// Upkeep goes by real time, so the simulation has to call for it.
+/// Maintenance goes by real time, so the simulation has to call for it.
 const COMMITS_A_FOLD: u32 = 10;
 const NAME: &str = "shop";
 

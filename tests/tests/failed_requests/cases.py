@@ -10,7 +10,7 @@ from contextlib import closing, contextmanager, suppress
 from sqlite3 import SQLITE_ABORT, SQLITE_BUSY, SQLITE_ERROR, SQLITE_INTERRUPT, SQLITE_IOERR, SQLITE_IOERR_FSYNC
 
 import scenarios
-from proxy import DENIED, GUARANTEE, VICTIM, Fault, Proxy
+from proxy import DENIED, PREDICATE_LOCK, VICTIM, Fault, Proxy
 from scenarios import ALL_ORDERS, FIRST_HALF, HALVES, SCENARIOS, Kind, copy
 from trial import SERIAL_NUMBERS, connect, load
 
@@ -320,25 +320,25 @@ def a_release_that_has_failed_cannot_be_repeated():
         assert was_in_doubt
 
 
-def a_guaranteed_row_that_is_lost_after_the_trace_callback_was_taken_fails_the_next_use():
-    add, guaranteed = f"{ADD_ORDERS} RETURNING id", 0
+def a_predicate_locked_row_that_is_lost_after_the_trace_callback_was_taken_fails_the_next_use():
+    add, predicate_locks = f"{ADD_ORDERS} RETURNING id", 0
     for k in every_k():
         with clients(scenarios.in_memory(scenarios.ORDERS)) as (db, other):
             for _ in range(20):
-                # Writers that overlap go as rows, and a statement earns a guarantee by being finished at once.
+                # Writers that overlap go as rows, and a statement earns a predicate lock by being finished at once.
                 for sql, client in itertools.product(("BEGIN IMMEDIATE", "ROLLBACK"), (db, other)):
                     client.execute(sql)
                 db.execute(add).fetchall()
             proxy.arm(None, 0)
             cursor = db.execute(add)
-            guaranteed += GUARANTEE in proxy.kinds
+            predicate_locks += PREDICATE_LOCK in proxy.kinds
             (given,) = cursor.fetchone()
             db.set_trace_callback(len)
             proxy.arm(Fault.CONFLICT, k)
             cursor.close()
             is_saved = other.execute("SELECT 1 FROM orders WHERE id = ?", [given]).fetchall()
             assert is_saved or failure_of(db, HALVES), "the row is lost, and nobody was told"
-    assert guaranteed > 0, "the statement never had a guarantee"
+    assert predicate_locks > 0, "the statement never had a predicate lock"
 
 
 if __name__ == "__main__":

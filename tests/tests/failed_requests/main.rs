@@ -111,5 +111,5 @@ cases! {
     a_flush_at_a_reset_waits_if_the_application_has_taken_the_trace_callback,
     a_failed_flush_at_a_savepoint_leaves_the_transaction_open,
     a_release_that_has_failed_cannot_be_repeated,
-    a_guaranteed_row_that_is_lost_after_the_trace_callback_was_taken_fails_the_next_use,
+    a_predicate_locked_row_that_is_lost_after_the_trace_callback_was_taken_fails_the_next_use,
 }

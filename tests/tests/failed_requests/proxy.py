@@ -13,10 +13,10 @@ GREETING_BYTES = 9
 HEADER = struct.Struct("<II")
 ONE_WAY = 0
 TRANSACTION = 0
-BEGIN, PREFETCH, LOOK_UP, CLAIM, COMMIT = 0, 2, 3, 5, 7
-BEGIN_WRITING, ACQUIRE, COMMIT_ROWS, GUARANTEE = 12, 13, 14, 15
+BEGIN, PREFETCH, LOOK_UP, ADVISORY_LOCK, COMMIT = 0, 2, 3, 5, 7
+BEGIN_WRITING, ACQUIRE, COMMIT_ROWS, PREDICATE_LOCK = 12, 13, 14, 15
 LOCK, COMMIT_LOCKED = 17, 18
-CAN_LOSE = (CLAIM, COMMIT, ACQUIRE, COMMIT_ROWS, GUARANTEE, LOCK, COMMIT_LOCKED)
+CAN_LOSE = (ADVISORY_LOCK, COMMIT, ACQUIRE, COMMIT_ROWS, PREDICATE_LOCK, LOCK, COMMIT_LOCKED)
 NO_PAGES = bytes([0, 1, 2, 0])
 STALE = bytes([0, 1, 7, 0, 2])
 ABANDONED = bytes([1, 3])
@@ -34,7 +34,7 @@ class Fault(enum.Enum):
     REFUSAL = "one request is refused"
     OUTAGE = "a request is carried out, its answer is lost, and the next ones are refused"
     OVERLOAD = "one request finds the server overloaded"
-    CONFLICT = "one claim or commit is told that it has lost"
+    CONFLICT = "one advisory lock or commit is told that it has lost"
 
 
 class Proxy:

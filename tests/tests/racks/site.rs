@@ -15,7 +15,7 @@ use tempfile::TempDir;
 const INSIDE: &str = "PAGEFOLD_TEST_OWN_NETWORK";
 /// Set this to see how version 2, which has neither racks nor cells, fares.
 const PREVIOUS: &str = "PAGEFOLD_TEST_PREVIOUS";
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 
 pub struct Site {
     machines: Vec<Machine>,
@@ -254,7 +254,7 @@ fn run_again_in_own_network() {
 
 /// Tries until it works.
 pub fn until<T, E: std::fmt::Debug>(mut attempt: impl FnMut() -> Result<T, E>) -> T {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         match attempt() {
             Ok(value) => return value,

@@ -2,9 +2,9 @@
 
 mod caches;
 mod disk;
-mod foresight;
 mod prefetch;
 mod staleness;
+mod statement_prefetch;
 
 use pagefold_tests::{Pagefold, Sql, connect, extension, output};
 use rusqlite::Connection;

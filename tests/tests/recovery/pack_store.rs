@@ -194,7 +194,7 @@ fn commits_that_a_crashed_owner_left_reach_the_pack_store_though_nobody_asks_for
     }
     pagefold.kill();
     pagefold.start();
-    // The patrol alone takes 32 at a time, at random.
+    // The orphan scan alone takes 32 at a time, at random.
     eventually("each had a pack", || packs_in(&packs_of(&pagefold)).len() == 600);
 }
 

@@ -160,14 +160,14 @@ impl<'a> Actor<'a> {
     }
 
     fn autocommit(&mut self, sql: &str) {
-        let (floor, before) = (self.floor(), self.mark());
+        let (lower_bound, before) = (self.lower_bound(), self.mark());
         let step = self.step(sql);
-        self.record(vec![step], floor, &before);
+        self.record(vec![step], lower_bound, &before);
     }
 
     /// Runs a transaction, and perhaps opens a cursor just before its end.
     fn transaction(&mut self, statements: Vec<String>, cursor: Option<&mut Rows<'_>>) {
-        let floor = self.floor();
+        let lower_bound = self.lower_bound();
         let (begin, commit) = pick(
             &mut self.rng,
             &[
@@ -199,17 +199,17 @@ impl<'a> Actor<'a> {
             self.db.run("ROLLBACK");
             assert_eq!(self.mark().commits, before.commits, "a refused commit was saved");
         }
-        self.record(steps, floor, &before);
+        self.record(steps, lower_bound, &before);
     }
 
     fn vacuum(&mut self) {
         if self.rng.bool() {
             self.db.run(&format!("PRAGMA page_size = {}", pick(&mut self.rng, &[512, 1024])));
         }
-        let (floor, before) = (self.floor(), self.mark());
+        let (lower_bound, before) = (self.lower_bound(), self.mark());
         if !self.step("VACUUM").is_busy() {
             self.counts.add("vacuums", 1);
-            self.record(Vec::new(), floor, &before);
+            self.record(Vec::new(), lower_bound, &before);
         }
     }
 
@@ -226,7 +226,7 @@ impl<'a> Actor<'a> {
     }
 
     /// The oldest version that an attempt which begins now may see.
-    fn floor(&self) -> u64 {
+    fn lower_bound(&self) -> u64 {
         self.held.unwrap_or_else(|| self.stage.acknowledged.load(SeqCst))
     }
 
@@ -235,18 +235,22 @@ impl<'a> Actor<'a> {
     }
 
     /// Notes an attempt that has ended. `before` is from just before its last statement.
-    fn record(&mut self, mut steps: Vec<Step>, floor: u64, before: &Mark) {
+    fn record(&mut self, mut steps: Vec<Step>, lower_bound: u64, before: &Mark) {
         let after = self.mark();
         self.stage.acknowledged.fetch_max(after.version, SeqCst);
         // An autocommit statement gives its rows first, and is refused afterwards.
         steps.pop_if(|step| step.is_busy() && step.rows.is_empty());
         let is_saved = after.commits > before.commits;
-        assert!(after.version >= floor || steps.is_empty(), "{steps:?} saw {}, after {floor}", after.version);
+        assert!(
+            after.version >= lower_bound || steps.is_empty(),
+            "{steps:?} saw {}, after {lower_bound}",
+            after.version
+        );
 
         let place = if is_saved { Place::Made(after.version) } else { Place::Read(after.version) };
         // Only a commit with a cursor open can leave a connection unable to read on.
-        let may_be_stranded = self.held.is_some();
+        let may_read_post_commit = self.held.is_some();
         self.held = self.held.map(|_| after.version);
-        self.attempts.push(Attempt { steps, place, may_be_stranded });
+        self.attempts.push(Attempt { steps, place, may_read_post_commit });
     }
 }

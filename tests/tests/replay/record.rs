@@ -23,7 +23,7 @@ pub struct Attempt {
     pub steps: Vec<Step>,
     pub place: Place,
     /// Whether a cursor was open, so that a read may be cut short by a busy error.
-    pub may_be_stranded: bool,
+    pub may_read_post_commit: bool,
 }
 
 /// Where an attempt belongs in the serial order.

@@ -69,7 +69,8 @@ impl<'a> Serial<'a> {
         self.db.run("BEGIN");
         for step in &attempt.steps {
             // A read that was cut short must have given the first rows of the right answer.
-            let is_cut_short = attempt.may_be_stranded && step.is_busy() && step.sql.starts_with("SELECT");
+            let is_cut_short =
+                attempt.may_read_post_commit && step.is_busy() && step.sql.starts_with("SELECT");
             let expected =
                 Step::run_until(&self.db, &step.sql, if is_cut_short { step.rows.len() } else { usize::MAX });
             let is_same = step.rows == expected.rows && (step.end == expected.end || step.is_busy());

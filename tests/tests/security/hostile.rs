@@ -7,9 +7,9 @@ use pagefold_format::btree::{Interior, Tree};
 use pagefold_format::row::Value;
 use pagefold_format::{CommitId, DatabaseId, Delta, Epoch, PageNo, PageSize, Timestamp, Version};
 use pagefold_protocol::admin::{Cluster, Manage};
-use pagefold_protocol::rows::{Acquire, Guarantee, Needs, Rows};
+use pagefold_protocol::rows::{Acquire, Needs, PredicateLock, Rows};
 use pagefold_protocol::transaction::{
-    Answer as Reply, Batch, Commit, Footprint, Lookup, Request as Step, Standing,
+    Answer as Reply, Batch, Commit, Footprint, Lookup, Request as Step, WriterHints,
 };
 use pagefold_protocol::{Answer, At, Handle, Refusal, Request, frame};
 use pagefold_tests::*;
@@ -21,14 +21,14 @@ const SNAPSHOT: Version = Version(2);
 
 fn reading(database: DatabaseId) -> Vec<Request> {
     let steps = [
-        Step::Begin { at: At::Latest, seen: None, standing: None, lookups: Vec::new() },
+        Step::Begin { at: At::Latest, seen: None, writer_hints: None, lookups: Vec::new() },
         Step::LookUp { snapshot: SNAPSHOT, lookups: Vec::new() },
         Step::FreePages(SNAPSHOT),
         fetch(),
     ];
     let mut requests = transact(database, steps);
     requests.extend([
-        Request::Hold(database, Handle(0), SNAPSHOT),
+        Request::Pin(database, Handle(0), SNAPSHOT),
         Request::Probe(Some(database)),
         Request::Manage(database, Manage::Info),
         Request::Manage(database, Manage::Activity),
@@ -40,12 +40,12 @@ fn reading(database: DatabaseId) -> Vec<Request> {
 }
 
 fn changing(database: DatabaseId) -> Vec<Request> {
-    let (id, epoch, standing) =
-        (CommitId(1), Epoch(1), Some(Standing { losses: 0, alone: true, tentative: false }));
+    let (id, epoch, writer_hints) =
+        (CommitId(1), Epoch(1), Some(WriterHints { losses: 0, alone: true, tentative: false }));
     let commit =
         Commit { id, epoch, seen: None, footprint: Footprint::default(), writes: Vec::new(), batches: 0 };
-    let guarantee =
-        Guarantee { snapshot: SNAPSHOT, reads: [1].into(), rows: Rows::default(), writes: Vec::new() };
+    let predicate_lock =
+        PredicateLock { snapshot: SNAPSHOT, reads: [1].into(), rows: Rows::default(), writes: Vec::new() };
     let acquire = Acquire {
         needs: Needs::default(),
         snapshot: SNAPSHOT,
@@ -57,7 +57,7 @@ fn changing(database: DatabaseId) -> Vec<Request> {
         losses: 0,
     };
     let steps = [
-        Step::Begin { at: At::Latest, seen: None, standing, lookups: Vec::new() },
+        Step::Begin { at: At::Latest, seen: None, writer_hints, lookups: Vec::new() },
         Step::Stage(Batch {
             attempt: id,
             number: 0,
@@ -68,12 +68,12 @@ fn changing(database: DatabaseId) -> Vec<Request> {
         Step::Commit(commit.clone()),
         Step::BeginWriting {
             seen: SNAPSHOT,
-            standing: Standing::default(),
+            writer_hints: WriterHints::default(),
             lookups: Vec::new(),
             needs: Box::default(),
         },
         Step::Acquire(acquire.into()),
-        Step::Guarantee(guarantee.into()),
+        Step::PredicateLock(predicate_lock.into()),
         Step::CommitRows(commit, Rows::default()),
         Step::Resolve { id, snapshot: SNAPSHOT, epoch },
         Step::Renew,
@@ -179,7 +179,7 @@ fn a_lookup_in_a_tree_that_is_its_own_child_comes_to_an_end() {
 }
 
 #[test]
-fn a_stranger_can_neither_fill_a_buffer_nor_stay() {
+fn an_unauthenticated_peer_can_neither_fill_a_buffer_nor_stay() {
     let server = Guarded::start();
     let (mut silent, mut wordy) =
         (Raw::connect(&server.pagefold, None), Raw::connect(&server.pagefold, None));

@@ -4,10 +4,10 @@ use std::io::Write;
 
 use pagefold_format::btree::{self, Interior, Tree};
 use pagefold_format::row::Value;
-use pagefold_format::tree::{Action, BTree, Bound, Change, Column, Digest, KeyRange, Meter};
+use pagefold_format::tree::{Action, BTree, Bound, Change, Column, Digest, KeyRange, WorkBudget};
 use pagefold_format::{CommitId, DatabaseId, Delta, Epoch, Page, PageNo, PageSize, Version, record};
 use pagefold_protocol::admin::Manage;
-use pagefold_protocol::rows::{Acquire, Guarantee, LockMode, Need, Needs, RangeRead, Rows};
+use pagefold_protocol::rows::{Acquire, LockMode, Need, Needs, PredicateLock, RangeRead, Rows};
 use pagefold_protocol::transaction::{Answer as Reply, Batch, Commit, Footprint, Request as Step};
 use pagefold_protocol::{Answer, At, Handle, Refusal, Request, frame};
 use pagefold_tests::*;
@@ -24,7 +24,12 @@ const SETUP: &str = "CREATE INDEX empty ON t(a) WHERE 0; INSERT INTO t VALUES (z
 pub fn digest_of_nothing() -> Digest {
     let leaf = btree::leaf_page(Tree::Table, &[&[1, 1, 1]], PAGE_SIZE).unwrap();
     BTree::table(TABLE)
-        .digest(&KeyRange::at(Bound::START), false, &mut 0, &mut Meter::UNLIMITED.on(|_| Ok(leaf.clone())))
+        .digest(
+            &KeyRange::at(Bound::START),
+            false,
+            &mut 0,
+            &mut WorkBudget::UNLIMITED.on(|_| Ok(leaf.clone())),
+        )
         .unwrap()
 }
 
@@ -179,9 +184,13 @@ fn trees_that_loop_or_share_their_pages_come_to_an_end() {
             attacker.ask(attacker.acquire(vec![everything(TABLE); 64])),
             Ok(Reply::Acquired { .. })
         ));
-        let guarantee =
-            Guarantee { snapshot: attacker.head, reads: [1].into(), rows: rows.clone(), writes: Vec::new() };
-        assert_lost(attacker.ask(Step::Guarantee(guarantee.into())));
+        let predicate_lock = PredicateLock {
+            snapshot: attacker.head,
+            reads: [1].into(),
+            rows: rows.clone(),
+            writes: Vec::new(),
+        };
+        assert_lost(attacker.ask(Step::PredicateLock(predicate_lock.into())));
         assert_lost(attacker.ask(Step::CommitRows(attacker.empty_commit(), rows)));
         assert_lost(attacker.change(vec![change(TABLE, Action::Delete, 1, 0); 2]));
     }
@@ -210,12 +219,13 @@ fn short_changes_that_are_each_compared_with_a_huge_key_are_too_much_work() {
 }
 
 #[test]
-fn a_guarantee_is_no_way_to_have_changes_of_any_size_tried() {
+fn a_predicate_lock_is_no_way_to_have_changes_of_any_size_tried() {
     let mut attacker = Attacker::start(&[]);
     let rows = Rows { changes: vec![change(TABLE, Action::Insert, 9, 1 << 20)], ..Rows::default() };
     assert!(matches!(attacker.change(rows.changes.clone()), Err(Refusal::Invalid(_))));
-    let guarantee = Guarantee { snapshot: attacker.head, reads: [1].into(), rows, writes: Vec::new() };
-    assert_lost(attacker.ask(Step::Guarantee(guarantee.into())));
+    let predicate_lock =
+        PredicateLock { snapshot: attacker.head, reads: [1].into(), rows, writes: Vec::new() };
+    assert_lost(attacker.ask(Step::PredicateLock(predicate_lock.into())));
 }
 
 #[test]

@@ -16,7 +16,7 @@ fn keeps_its_checksum(page: u32, meanwhile: &str, forge: impl FnOnce(&mut Footpr
     let mut client = Raw::connect(&pagefold, None);
     let database = client.id_of("db");
     let mut ask = |step| client.ask(&Request::Transaction(database, Handle(1), step));
-    let begun = ask(Step::Begin { at: At::Latest, seen: None, standing: None, lookups: Vec::new() });
+    let begun = ask(Step::Begin { at: At::Latest, seen: None, writer_hints: None, lookups: Vec::new() });
     let Ok(Answer::Transaction(Reply::Begun { snapshot, epoch, .. })) = begun else { panic!("{begun:?}") };
     let (id, page_size, page_count) = (CommitId(1), snapshot.shape.page_size, snapshot.shape.page_count);
     let (snapshot, pages) = (snapshot.version, vec![(PageNo(page), Some(vec![7; page_size.bytes()].into()))]);

@@ -47,7 +47,7 @@ impl Attacker {
 
     /// A commit on the newest version that changes nothing, and leaves a file of these dimensions.
     fn draft(&mut self, page_size: usize, page_count: u32) -> Commit {
-        let begin = Step::Begin { at: At::Latest, seen: None, standing: None, lookups: Vec::new() };
+        let begin = Step::Begin { at: At::Latest, seen: None, writer_hints: None, lookups: Vec::new() };
         let Ok(Reply::Begun { snapshot, epoch, .. }) = self.step(begin) else { panic!() };
         let footprint = Footprint {
             snapshot: snapshot.version,
@@ -220,7 +220,7 @@ fn pins_count_against_their_tenant() {
     let server = Guarded::start_with(&["--metrics=+1"]);
     let mut attacker = Attacker::new(&server);
     for handle in 0..50_000 {
-        attacker.client.send(0, &Request::Hold(attacker.database, Handle(handle), Version(0))).unwrap();
+        attacker.client.send(0, &Request::Pin(attacker.database, Handle(handle), Version(0))).unwrap();
     }
     attacker.draft(512, 0);
     let metrics = server.pagefold.monitor("/metrics");
@@ -252,7 +252,7 @@ fn a_database_that_cannot_be_opened_harms_no_other_and_can_be_dropped() {
 }
 
 #[test]
-fn a_crowd_of_strangers_keeps_no_client_out() {
+fn a_crowd_of_unauthenticated_peers_keeps_no_client_out() {
     let mut files = getrlimit(Resource::Nofile);
     files.current = files.maximum;
     setrlimit(Resource::Nofile, files).unwrap();

@@ -6,7 +6,7 @@ use pagefold_format::tree::{BTree, Collation, Column, KeyRange};
 use pagefold_format::{DatabaseId, PageNo, Version};
 use pagefold_protocol::admin::{self, Manage};
 use pagefold_protocol::audit::{Finding, Inquiry, Trace};
-use pagefold_protocol::rows::{Acquire, Guarantee, LockMode, MOST_NEEDS, Need, Needs, RangeRead, Rows};
+use pagefold_protocol::rows::{Acquire, LockMode, MOST_NEEDS, Need, Needs, PredicateLock, RangeRead, Rows};
 use pagefold_protocol::transaction::{Answer as Reply, Request as Step};
 use pagefold_protocol::{Answer, Handle, Refusal, Request};
 use pagefold_tests::*;
@@ -63,7 +63,7 @@ impl Attacker {
         self.client.send(1, &request).unwrap();
         self.client.send(0, &give_up).unwrap();
         match self.client.receive().unwrap() {
-            Ok(Answer::Transaction(Reply::Acquired { .. } | Reply::Guaranteed)) => true,
+            Ok(Answer::Transaction(Reply::Acquired { .. } | Reply::PredicateLocked)) => true,
             Ok(Answer::Transaction(Reply::Lost(_))) => false,
             other => panic!("{other:?}"),
         }
@@ -83,7 +83,7 @@ impl Attacker {
         self.gets_at_once(writer, Step::Acquire(acquire.into()))
     }
 
-    fn guarantee(&mut self, writer: u32, writes: Vec<Need>) -> bool {
+    fn predicate_lock(&mut self, writer: u32, writes: Vec<Need>) -> bool {
         let digest = digest_of_nothing();
         let read = |it: &Need| RangeRead {
             tree: it.tree.clone(),
@@ -92,8 +92,8 @@ impl Attacker {
             digest,
         };
         let rows = Rows { ranges: writes.iter().map(read).collect(), ..Rows::default() };
-        let guarantee = Guarantee { snapshot: self.head, reads: [1].into(), rows, writes };
-        self.gets_at_once(writer, Step::Guarantee(guarantee.into()))
+        let predicate_lock = PredicateLock { snapshot: self.head, reads: [1].into(), rows, writes };
+        self.gets_at_once(writer, Step::PredicateLock(predicate_lock.into()))
     }
 }
 
@@ -134,11 +134,11 @@ fn a_request_is_not_compared_with_every_lock_if_that_is_too_much_work() {
 }
 
 #[test]
-fn a_guarantee_is_not_given_if_it_is_too_much_work_to_compare_with_the_others() {
+fn a_predicate_lock_is_not_given_if_it_is_too_much_work_to_compare_with_the_others() {
     for (alike, are_all_given) in [(0, true), (LONG, false)] {
         let mut attacker = Attacker::start("write", "");
         assert_eq!(
-            (0..HOARDERS).all(|writer| attacker.guarantee(writer, keys_of(writer, alike))),
+            (0..HOARDERS).all(|writer| attacker.predicate_lock(writer, keys_of(writer, alike))),
             are_all_given
         );
         attacker.server.check_neighbour();
@@ -154,7 +154,7 @@ fn a_long_request_of_any_kind_counts_against_its_tenant() {
             .lines()
             .find_map(|line| line.strip_prefix("pagefold_long_requests_total ")?.parse::<u64>().ok())
     };
-    // No meter counts the decoding of a message, which here goes byte by byte.
+    // No work budget counts the decoding of a message, which here goes byte by byte.
     let before = count(&attacker.server);
     attacker.blame(15 << 20).ok();
     assert!(count(&attacker.server) > before);

@@ -134,8 +134,8 @@ fn a_dead_servers_databases_go_to_many_survivors() {
     cluster.signal(&victim, Signal::STOP);
     orphans.iter().for_each(|at| open[*at].run("INSERT INTO t VALUES (1)"));
     cluster.signal(&victim, Signal::CONT);
-    let heirs: BTreeSet<_> = orphans.iter().map(|at| cluster.owner(&names[*at])).collect();
-    assert!(heirs.len() > 1 && !heirs.contains(&victim), "{heirs:?}");
+    let successors: BTreeSet<_> = orphans.iter().map(|at| cluster.owner(&names[*at])).collect();
+    assert!(successors.len() > 1 && !successors.contains(&victim), "{successors:?}");
 }
 
 #[test]

@@ -24,11 +24,11 @@ fn a_fork_that_never_got_its_name_and_a_put_after_a_drop_leave_nothing() {
     let folder = admin.info("shop").unwrap().listing.id.to_string();
     admin.drop("shop").unwrap();
     block_on(rack.packs.put(&format!("{folder}/1-99/0.pack"), "late".into())).unwrap();
-    let holds_one_deed = || {
+    let holds_one_ownership_record = || {
         rack.clock.seconds_passed.fetch_add(60, SeqCst);
         block_on(rack.store.scan("deed/".into().."deed0".into(), 1000)).unwrap().len() == 1
     };
-    eventually("only the named fork had a deed", holds_one_deed);
+    eventually("only the named fork had an ownership record", holds_one_ownership_record);
     assert_eq!(connect(&uri("kept", rack.address(0))).unwrap().number("SELECT x FROM t"), 7);
     admin.drop("kept").unwrap();
     assert_eq!(block_on(rack.packs.list(&folder)).unwrap(), []);

@@ -71,7 +71,7 @@ fn a_move_waits_for_a_row_that_is_out_and_gives_up_rather_than_lose_it() {
         let admin = admin(rack.address(0));
         admin.set("shop", Setting::Ids(ids)).unwrap();
         let mut insert = db.prepare("INSERT INTO t(x) VALUES ('mine') RETURNING id").unwrap();
-        // Among other writers, a statement that has been seen often is given a guarantee instead of the lock.
+        // Among other writers, a statement that has been seen often is given a predicate lock instead of the lock.
         for _ in 0..8 {
             ["BEGIN IMMEDIATE", "ROLLBACK"]
                 .iter()

@@ -50,7 +50,7 @@ fn is_reported_and_restarted(threads_to_hang: impl Fn(i32) -> Vec<i32>) {
     let cluster = cluster("1");
     let db = cluster.open("shop");
     db.run("CREATE TABLE t(a); INSERT INTO t VALUES (1)");
-    // They fill the first lanes, so that a new connection is given another.
+    // They fill the first reactors, so that a new connection is given another.
     let _idle: Vec<_> =
         (0..12).map(|_| std::net::TcpStream::connect(("127.0.0.1", cluster.port())).unwrap()).collect();
     cluster.command(&["status"]);
@@ -66,7 +66,7 @@ fn is_reported_and_restarted(threads_to_hang: impl Fn(i32) -> Vec<i32>) {
 }
 
 #[test]
-fn a_server_with_one_stuck_lane_is_reported_and_restarted() {
+fn a_server_with_one_stuck_reactor_is_reported_and_restarted() {
     is_reported_and_restarted(|server| vec![threads(server, "lane")[0]]);
 }
 

@@ -3,10 +3,10 @@
 mod attach;
 mod backup;
 mod bad_input;
-mod company;
+mod busy_handler;
+mod concurrent_writers;
 mod conflicts;
 mod loading;
-mod patience;
 mod processes;
 mod rerun;
 mod settings;

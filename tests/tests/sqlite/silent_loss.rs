@@ -167,9 +167,9 @@ fn journals_that_are_switched_off_unseen_do_not_let_one_of_two_databases_commit(
 fn an_integrity_check_never_calls_a_sound_attached_database_damaged() {
     let pagefold = Pagefold::serve();
     for db in with_two_attached(&pagefold) {
-        let company = [pagefold.open("a"), pagefold.open("a")];
-        company.iter().for_each(|writer| writer.run("BEGIN IMMEDIATE"));
-        company.iter().for_each(|writer| writer.run("ROLLBACK"));
+        let other_writers = [pagefold.open("a"), pagefold.open("a")];
+        other_writers.iter().for_each(|writer| writer.run("BEGIN IMMEDIATE"));
+        other_writers.iter().for_each(|writer| writer.run("ROLLBACK"));
         db.run("BEGIN IMMEDIATE");
         match db.query_row("PRAGMA integrity_check", [], |row| row.get::<_, String>(0)) {
             Ok(verdict) => assert_eq!(verdict, "ok"),

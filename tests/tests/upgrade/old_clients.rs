@@ -8,7 +8,7 @@ use pagefold_format::tree::{Action, BTree, Change};
 use pagefold_format::{CommitId, Epoch, PageNo, Version, record};
 use pagefold_protocol::admin::{self, Cluster};
 use pagefold_protocol::frame::{self, Decoder};
-use pagefold_protocol::rows::{Guarantee, Rows};
+use pagefold_protocol::rows::{PredicateLock, Rows};
 use pagefold_protocol::transaction::{Answer as Reply, Commit, Footprint, Request as Step};
 use pagefold_protocol::{Answer, Handle, ProtocolVersion, Request, Response};
 use pagefold_tests::{MixedLoad, Pagefold, Release, Sql, output};
@@ -37,7 +37,7 @@ fn row_commits(server: &Pagefold, name: &str) -> u64 {
 }
 
 #[test]
-fn rows_and_guarantees_are_taken_only_from_a_client_of_version_4() {
+fn rows_and_predicate_locks_are_taken_only_from_a_client_of_version_4() {
     let server = Pagefold::serve();
     let db = server.open("shop");
     db.run("CREATE TABLE t(a); INSERT INTO t VALUES (1)");
@@ -48,16 +48,18 @@ fn rows_and_guarantees_are_taken_only_from_a_client_of_version_4() {
         panic!("it was not opened")
     };
     let snapshot = Version(db.version());
-    let guarantee = Guarantee { snapshot, reads: [1].into(), rows: Rows::default(), writes: Vec::new() };
+    let predicate_lock =
+        PredicateLock { snapshot, reads: [1].into(), rows: Rows::default(), writes: Vec::new() };
     let footprint = Footprint { snapshot, reads: [1].into(), ..Footprint::default() };
     let commit =
         Commit { id: CommitId(1), epoch: Epoch(1), seen: None, footprint, writes: Vec::new(), batches: 0 };
     let record = record::encode([Value::Integer(2)]);
     let changes = vec![Change { tree: BTree::table(PageNo(2)), action: Action::Insert, rowid: 2, record }];
 
-    for step in
-        [Step::Guarantee(guarantee.into()), Step::CommitRows(commit, Rows { changes, ..Rows::default() })]
-    {
+    for step in [
+        Step::PredicateLock(predicate_lock.into()),
+        Step::CommitRows(commit, Rows { changes, ..Rows::default() }),
+    ] {
         let request = Request::Transaction(database, Handle(0), step);
         let is_lost =
             |version| matches!(ask(&server, version, &request), Answer::Transaction(Reply::Lost(_)));

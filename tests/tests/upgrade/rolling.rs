@@ -167,7 +167,7 @@ fn servers_are_upgraded_one_at_a_time_under_old_and_new_clients(previous: Releas
     last.start_release(&current);
     [&first, &second, &last].into_iter().for_each(wait_until_upgraded);
     load.progress();
-    // Leases and deeds that were rewritten under their holders still change hands.
+    // Leases and ownership records that were rewritten under their holders still change hands.
     first.kill();
     load.progress();
     first.start();
@@ -193,7 +193,7 @@ fn an_old_server_that_was_given_up_for_dead_can_own_nothing_when_it_wakes(previo
 
     stores.forget_members(1);
     wait_until_upgraded(&new);
-    // Or its patrol would soon take the database that was left, and so hide whether the sleeper could have.
+    // Or its orphan scan would soon take the database that was left, and so hide whether the sleeper could have.
     new.signal(Signal::STOP);
     // The sleeper's lease runs out meanwhile.
     sleep(Duration::from_millis(2500));

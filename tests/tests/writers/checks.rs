@@ -64,7 +64,7 @@ fn hide_a_dirty_page(db: &Connection) {
 }
 
 #[test]
-fn a_page_that_stays_dirty_through_a_fence_erases_no_commit() {
+fn a_page_that_stays_dirty_through_a_cache_flush_erases_no_commit() {
     let (_pagefold, db, other) = two_writers(COUNTERS);
     hide_a_dirty_page(&db);
     other.run("UPDATE t SET n = 7 WHERE id = 2");
@@ -109,7 +109,7 @@ fn a_statement_that_writes_nothing_is_given_no_id_that_counts_on_others() {
 }
 
 #[test]
-fn the_row_that_marks_a_ticket_is_shown_to_no_statement_beside_its_own() {
+fn the_row_that_marks_a_rowid_allocation_is_shown_to_no_statement_beside_its_own() {
     const ADD: &str = "INSERT INTO t(n) VALUES (0) RETURNING id";
     const PEEK: &str = "UPDATE t SET n = 1 WHERE n IS NULL RETURNING id";
     let (pagefold, first, second) = line_for_ids("0");

@@ -121,7 +121,7 @@ fn no_row_is_handed_out_by_a_transaction_whose_ids_count_on_another_writer() {
 }
 
 #[test]
-fn no_row_is_handed_out_by_a_transaction_that_has_a_loose_ticket_from_the_last_owner() {
+fn no_row_is_handed_out_by_a_transaction_that_has_a_loose_allocation_from_the_last_owner() {
     let mut pagefold = Pagefold::serve();
     let (db, rival) = (pagefold.open("db"), pagefold.open("db"));
     db.run("CREATE TABLE bookings(id INTEGER PRIMARY KEY AUTOINCREMENT, guest); CREATE TABLE rooms(n); INSERT INTO rooms VALUES (1), (2)");

@@ -3,9 +3,9 @@
 mod checks;
 mod exclusive;
 mod generality;
-mod guarantees;
 mod one_writer;
 mod open_statements;
+mod predicate_locks;
 mod programs;
 mod progress;
 mod row_hazards;
@@ -37,7 +37,7 @@ fn up_to(last: u32) -> String {
     format!("WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {last})")
 }
 
-/// Lets the owner see two writers at once. It then treats those that follow as having company.
+/// Lets the owner see two writers at once. It then treats those that follow as concurrent.
 fn overlap(one: &Connection, other: &Connection) {
     for sql in ["BEGIN IMMEDIATE", "ROLLBACK"] {
         one.run(sql);

@@ -68,7 +68,7 @@ fn a_snapshot_does_not_move_to_where_another_has_taken_an_id_that_it_was_given()
     db.run("BEGIN IMMEDIATE; SAVEPOINT s; INSERT INTO t(n) VALUES (5); ROLLBACK TO s");
     assert_eq!(db.last_insert_rowid(), 3);
     other.run("INSERT INTO t VALUES (3, 7); UPDATE u SET n = 1");
-    // Asking for a ticket is a chance to move.
+    // Asking for a rowid allocation is a chance to move.
     db.run("INSERT INTO u(n) VALUES (0)");
     assert_eq!(db.number("SELECT count(*) FROM t WHERE id = 3"), 0);
 }
@@ -220,7 +220,7 @@ fn a_loose_id_is_not_saved_once_another_has_picked_it() {
 }
 
 #[test]
-fn a_loose_id_is_not_saved_once_the_holder_of_another_ticket_has_gone_on_to_pick_it() {
+fn a_loose_id_is_not_saved_once_the_holder_of_another_rowid_allocation_has_gone_on_to_pick_it() {
     let (pagefold, db, mut other) = two_writers(SEQUENCE);
     pagefold.command(&["set", "db", "ids", "loose"]);
     other.run("BEGIN IMMEDIATE; INSERT INTO t VALUES (NULL)");
@@ -312,7 +312,7 @@ db.executescript("SELECT run('SAVEPOINT s'); UPDATE t SET n = 2 WHERE id = 2; RO
     assert_eq!(db.number("SELECT sum(n) FROM t"), 1);
 }
 
-/// Leaves `first` in a transaction with the ticket for id 6 of `t`, so that the next is 7.
+/// Leaves `first` in a transaction with the rowid allocation for id 6 of `t`, so that the next is 7.
 pub fn line_for_ids(turn_lease: &str) -> (Pagefold, Connection, Connection) {
     let pagefold = Pagefold::serve_with(&["--force-rows", "--turn-lease", turn_lease]);
     let (first, second) = (pagefold.open("db"), pagefold.open("db"));
@@ -326,14 +326,14 @@ pub fn line_for_ids(turn_lease: &str) -> (Pagefold, Connection, Connection) {
 }
 
 #[test]
-fn the_row_that_marks_a_ticket_is_gone_after_its_statement() {
+fn the_row_that_marks_a_rowid_allocation_is_gone_after_its_statement() {
     let (_pagefold, _first, second) = line_for_ids("60s");
     second.run("BEGIN IMMEDIATE; INSERT INTO t(n) VALUES (0)");
     assert_eq!(second.text("VALUES ((SELECT group_concat(id) FROM t WHERE id > 4))"), "5,7");
 }
 
 #[test]
-fn no_statement_sees_the_row_that_marks_its_ticket() {
+fn no_statement_sees_the_row_that_marks_its_rowid_allocation() {
     // With no lease there are no locks, for which the second would wait.
     let (_pagefold, first, second) = line_for_ids("0");
     first.run("ROLLBACK");
@@ -396,7 +396,7 @@ fn a_page_that_sqlite_will_not_write_out_undoes_no_commit() {
 }
 
 #[test]
-fn no_insert_is_refused_for_an_id_that_only_a_ticket_has_taken() {
+fn no_insert_is_refused_for_an_id_that_only_a_rowid_allocation_has_taken() {
     const ADD: &str = "INSERT INTO t(parent) VALUES (?)";
     let (_pagefold, first, second) = two_writers(
         "CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT, parent REFERENCES t); INSERT INTO t VALUES (1, 1)",

@@ -47,7 +47,7 @@ fn the_file_does_not_grow_under_steady_churn() {
 }
 
 #[test]
-fn the_file_does_not_grow_under_large_commits_that_have_company() {
+fn the_file_does_not_grow_under_large_commits_beside_other_writers() {
     let pagefold = bank("0");
     let (db, other) = (pagefold.open("db"), pagefold.open("db"));
     for round in 0..30 {

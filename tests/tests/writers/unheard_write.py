@@ -1,4 +1,4 @@
-"""Replaces the trace callback while a guaranteed statement is open, and writes. Prints what is saved and heard."""
+"""Replaces the trace callback while a predicate-locked statement is open, and writes. Prints what is saved and heard."""
 
 import sqlite3
 import sys

@@ -21,7 +21,7 @@ fn an_integrity_check_that_begins_a_writing_transaction_passes() {
 }
 
 #[test]
-fn an_integrity_check_inside_a_writer_with_company_passes_when_it_is_retried() {
+fn an_integrity_check_inside_a_concurrent_writer_passes_when_it_is_retried() {
     let pagefold = bank("0");
     let (db, other) = (pagefold.open("db"), pagefold.open("db"));
     overlap(&db, &other);

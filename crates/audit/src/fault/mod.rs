@@ -17,7 +17,7 @@ use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
 use crate::client::DATABASES;
 use crate::client::pool::Pool;
-use crate::cluster::{Cluster, Node, PATIENCE, run, wait_until};
+use crate::cluster::{Cluster, Node, TIMEOUT, run, wait_until};
 use crate::record::{Mark, now};
 use isolation::{Direction, Isolation};
 use schedule::{Action, Episode, Fault, Target};
@@ -92,7 +92,7 @@ impl Injector {
 
     fn choose(&self, target: Target, rng: &mut Rng) -> Result<Vec<Node>> {
         let mut nodes = Vec::new();
-        let found = wait_until(PATIENCE, || {
+        let found = wait_until(TIMEOUT, || {
             nodes = self.with_role(target.role());
             if matches!(target, Target::EtcdLeader | Target::EtcdFollower) {
                 nodes.retain(|node| node.leads_etcd() == (target == Target::EtcdLeader));
@@ -211,7 +211,7 @@ impl Injector {
             | Action::Outage(_) => {}
             Action::DamagedDisk | Action::DamagedInCrash => {
                 let mut health = Ok(());
-                wait_until(PATIENCE, || {
+                wait_until(TIMEOUT, || {
                     health = self.cluster.command(&["status"]).map(drop);
                     health.is_ok()
                 });
@@ -281,7 +281,7 @@ fn signal(victims: &[Node], signal: Signal) {
 
 fn kill(node: &Node) -> Result<()> {
     node.signal(Signal::KILL);
-    ensure!(wait_until(PATIENCE, || !node.is_alive()), "{} survives SIGKILL", node.name);
+    ensure!(wait_until(TIMEOUT, || !node.is_alive()), "{} survives SIGKILL", node.name);
     Ok(())
 }
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use pagefold_client::{At, Client, Connection, Name, Purpose, Target};
 
-use crate::options::{When, patience};
+use crate::options::{When, busy_handler};
 use crate::output;
 use crate::source::{SIDE_FILES, with_suffix};
 
@@ -63,7 +63,7 @@ fn export(Args { name, file, when, force }: &Args) -> anyhow::Result<()> {
 pub fn open(client: Client, name: &Name, at: At) -> anyhow::Result<Connection> {
     let mut db =
         Connection::open(client, Target { name: name.to_string(), at, create: false, read_only: true })?;
-    db.begin(Purpose::Read, &mut patience())?;
+    db.begin(Purpose::Read, &mut busy_handler())?;
     Ok(db)
 }
 
@@ -71,7 +71,7 @@ pub fn open(client: Client, name: &Name, at: At) -> anyhow::Result<Connection> {
 pub fn copy(db: &mut Connection, mut write: impl FnMut(&[u8]) -> anyhow::Result<()>) -> anyhow::Result<()> {
     let mut chunk = vec![0; CHUNK_BYTES];
     for offset in (0..db.size()).step_by(CHUNK_BYTES) {
-        let filled = db.read(&mut chunk, offset, &mut patience())?;
+        let filled = db.read(&mut chunk, offset, &mut busy_handler())?;
         write(&chunk[..filled])?;
     }
     Ok(db.inspect()?)

@@ -54,7 +54,7 @@ pub struct Args {
     /// for one that needs the database to itself
     #[arg(long, value_name = "TIME", default_value = "50ms", value_parser = turn_lease)]
     turn_lease: Duration,
-    /// For tests: validate by rows wherever that can be done, even for a writer that has no company
+    /// For tests: validate by rows wherever that can be done, even for a writer that is the only one
     #[arg(long, env = "PAGEFOLD_FORCE_ROWS", hide = true, value_parser = clap::builder::FalseyValueParser::new())]
     force_rows: bool,
     /// Serve /metrics, /healthz and /readyz over HTTP here; +N means --listen's port plus N

@@ -20,7 +20,7 @@ const PROBE_EVERY: Duration = Duration::from_millis(200);
 /// How long a probe may go unanswered before another server is asked instead.
 const SUSPECT_AFTER: Duration = Duration::from_millis(400);
 /// The same for an owner that has been prompt lately. Its successor checks the suspicion, so a wrong one is cheap.
-/// This, the first probe's delay and the patience in the owner's lease add up to the time that a failover takes.
+/// This, the first probe's delay and the grace period in the owner's lease add up to the time that a failover takes.
 const SUSPECT_OWNER_AFTER: Duration = Duration::from_millis(150);
 /// A server that was silent for longer than this and then answered was not slow, but stopped.
 const LONGEST_SLOWNESS: Duration = Duration::from_millis(600);

@@ -13,8 +13,8 @@ use pagefold_protocol::{Answer, Handle, Name, ProtocolVersion, Refusal, Request,
 use super::call::{Call, Progress};
 use super::contact::Contact;
 use super::heartbeat::Heartbeat;
-use super::holds::Holds;
 use super::link::Link;
+use super::pins::OpenSnapshots;
 use super::route::Route;
 use super::{Credentials, Deadline};
 use crate::{Error, lock};
@@ -31,7 +31,7 @@ const FIRST_CONTACT: Duration = Duration::from_secs(2);
 /// One process's view of the cluster.
 pub struct Network {
     pub timeout: Duration,
-    pub(super) holds: Holds,
+    pub(super) open_snapshots: OpenSnapshots,
     pub(super) heartbeat: Heartbeat,
     credentials: Credentials,
     links: Mutex<HashMap<String, Arc<Link>>>,
@@ -56,7 +56,7 @@ impl Network {
         queue.rotate_left(std::process::id() as usize % seeds.len());
         Arc::new_cyclic(|network| Self {
             timeout,
-            holds: Holds::new(network.clone()),
+            open_snapshots: OpenSnapshots::new(network.clone()),
             heartbeat: Heartbeat::default(),
             credentials,
             links: Mutex::default(),

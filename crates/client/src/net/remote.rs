@@ -183,10 +183,10 @@ impl Remote {
     }
 
     /// Keeps a snapshot pinned in the background, under any owner, until it is replaced or `None`.
-    pub fn hold(&mut self, snapshot: Option<Version>) {
+    pub fn pin_snapshot(&mut self, snapshot: Option<Version>) {
         if let Some(snapshot) = snapshot {
-            self.network.holds.set(self.handle, &self.route, snapshot);
-        } else if let Some(pin) = self.network.holds.end(self.handle) {
+            self.network.open_snapshots.set(self.handle, &self.route, snapshot);
+        } else if let Some(pin) = self.network.open_snapshots.end(self.handle) {
             self.tell_as(pin, &transaction::Request::End { blamed: None });
         }
     }
@@ -206,11 +206,11 @@ impl Remote {
         }
     }
 
-    /// Pins a snapshot at the owner once more, for a [`Remote::hold`].
+    /// Pins a snapshot at the owner once more, for a [`Remote::pin_snapshot`].
     pub(super) fn renew(network: Arc<Network>, route: Arc<Route>, handle: Handle, snapshot: Version) {
-        // The database's other holds wait behind this one, and the next round will try again.
+        // The database's other pins wait behind this one, and the next round will try again.
         let (request, mut deadline) =
-            (Request::Hold(route.id, handle, snapshot), Deadline::after(Duration::from_secs(1)));
+            (Request::Pin(route.id, handle, snapshot), Deadline::after(Duration::from_secs(1)));
         let mut remote =
             Self { traffic: Traffic::default(), note: None, network, route, handle, is_kept_alive: false };
         while let call = remote.send_any(&request, &mut deadline)

@@ -66,8 +66,8 @@ impl Wire {
 
     pub fn write(&self, bytes: &[u8]) -> io::Result<()> {
         let _writing = lock(&self.writing);
-        let sealed = self.session.as_ref().map(|session| lock(session).seal(bytes)).transpose()?;
-        (&self.socket).write_all(sealed.as_deref().unwrap_or(bytes))
+        let ciphertext = self.session.as_ref().map(|session| lock(session).encrypt(bytes)).transpose()?;
+        (&self.socket).write_all(ciphertext.as_deref().unwrap_or(bytes))
     }
 
     /// Reads for up to one slice, and says whether anything came.
@@ -77,9 +77,9 @@ impl Wire {
             decoder.filled(count);
             return Ok(count > 0);
         };
-        let mut sealed = [0; 16 << 10];
-        let count = self.read_some(&mut sealed)?;
-        lock(session).open(&sealed[..count], |plain| decoder.extend(plain))?;
+        let mut ciphertext = [0; 16 << 10];
+        let count = self.read_some(&mut ciphertext)?;
+        lock(session).open(&ciphertext[..count], |plain| decoder.extend(plain))?;
         Ok(count > 0)
     }
 

@@ -33,7 +33,7 @@ const SHORTEST_STREAK: usize = 3;
 /// Until a transaction has read this many leaves it is taken for a few point lookups.
 const FEWEST_LOOKUPS: usize = 12;
 /// After this many misses without a guess of half as many pages, only one miss in this many searches for lookups.
-const PATIENCE: usize = 16;
+const TIMEOUT: usize = 16;
 
 /// One connection's guesses.
 #[derive(Default)]
@@ -88,7 +88,7 @@ impl Predictor {
         }
         let size = size(&chains);
         self.asked += size.max(1);
-        self.failures = if size < PATIENCE / 2 { self.failures + 1 } else { 0 };
+        self.failures = if size < TIMEOUT / 2 { self.failures + 1 } else { 0 };
         if size > 1 { chains } else { Vec::new() }
     }
 
@@ -99,7 +99,7 @@ impl Predictor {
         let scanned = scan.as_ref().map_or(0, |scan| scan.streak.length);
         let searches = self.seen.pace.leaves >= FEWEST_LOOKUPS
             && scanned < sight.window
-            && (self.failures < PATIENCE || self.failures.is_multiple_of(PATIENCE));
+            && (self.failures < TIMEOUT || self.failures.is_multiple_of(TIMEOUT));
         let lookups = searches.then(|| Lookups::find(sight, leaf)).flatten();
         let lookups = lookups.filter(|lookups| lookups.streak.length > scanned);
 

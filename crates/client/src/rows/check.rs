@@ -5,7 +5,7 @@
 //! nothing of statements, callbacks or programs. It applies the list to the snapshot, as the owner will, and compares
 //! the rows of the result with those that SQLite has written.
 
-use pagefold_format::tree::{self, BTree, Change, Comparison, Draft, Edits, Meter};
+use pagefold_format::tree::{self, BTree, Change, Comparison, Draft, Edits, WorkBudget};
 use pagefold_format::{Page, PageNo, PageSet, PageSize};
 
 /// What SQLite has made of a snapshot.
@@ -33,7 +33,7 @@ where
     /// Whether these changes are all that has been done, and all have been done.
     pub fn is_explained_by(&self, changes: &[Change]) -> Result<bool, tree::Error> {
         let mut scope = self.sources | &self.numbers;
-        let noting = Meter::UNLIMITED.on(|number: PageNo| {
+        let noting = WorkBudget::UNLIMITED.on(|number: PageNo| {
             scope.insert(number.0);
             (self.snapshot)(number)
         });
@@ -46,10 +46,10 @@ where
         changed.extend(written.keys().chain(freed.keys()).map(|number| number.0));
         scope |= &changed;
         let mut comparison = Comparison {
-            expected: Meter::UNLIMITED.on(|number| {
+            expected: WorkBudget::UNLIMITED.on(|number| {
                 written.get(&number).map_or_else(|| (self.snapshot)(number), |(_, it)| Ok(it.clone()))
             }),
-            actual: Meter::UNLIMITED.on(|number: PageNo| match self.numbers.contains(number.0) {
+            actual: WorkBudget::UNLIMITED.on(|number: PageNo| match self.numbers.contains(number.0) {
                 true => (self.own)(number),
                 false => (self.snapshot)(number),
             }),

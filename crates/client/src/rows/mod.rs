@@ -2,10 +2,10 @@
 //!
 //! Before a statement runs, SQLite is made to write out and forget its cache, and a dry run of its program says which
 //! ranges of keys it will read (`planning`). The pages that SQLite then uses are not counted as reads. Afterwards its
-//! cache is emptied again, and the pages that it wrote are compared with what they were (`bracket`), which gives the
-//! statement's changes.
+//! cache is emptied again, and the pages that it wrote are compared with what they were (`statement_scope`), which gives
+//! the statement's changes.
 //!
-//! Whatever SQLite does to the file outside such a bracket, or in one that can't be trusted, is an ordinary use of
+//! Whatever SQLite does to the file outside such a scope, or in one that can't be trusted, is an ordinary use of
 //! pages. An ordinary read joins the transaction's read set, with all that its own pages were made from if it is of one
 //! of those. After an ordinary write, the whole transaction goes as pages.
 //!
@@ -19,16 +19,16 @@
 //!
 //! If 1, 2 or 4 fails, the transaction gets a busy error, and its next attempt is validated by pages.
 
-mod bracket;
 mod change_log;
 mod check;
-mod guarantee;
-mod habits;
 mod ids;
 mod planning;
-mod rendering;
+mod predicate_lock;
 mod source;
-mod terms;
+mod statement_scope;
+mod statement_stats;
+mod validation_mode;
+mod write_overlay;
 
 use std::cell::RefCell;
 
@@ -38,31 +38,32 @@ use pagefold_format::header::Header;
 use pagefold_format::tree::{Action, BTree, Change, KeyRange, Pages};
 use pagefold_format::{Page, PageNo, PageSet};
 use pagefold_protocol::rows::{
-    Grant, MOST_BOUND_BYTES, MOST_CHANGED_BYTES, MOST_RANGES, MOST_ROWS, Need, Needs, RangeRead, Rows, Terms,
+    GrantedLocks, MOST_BOUND_BYTES, MOST_CHANGED_BYTES, MOST_RANGES, MOST_ROWS, Need, Needs, RangeRead, Rows,
+    ValidationMode,
 };
 
-use self::bracket::Bracket;
 use self::change_log::{ChangeLog, Playback};
 use self::check::Written;
-pub use self::habits::RowHabits;
 use self::ids::IdState;
 use self::planning::Planner;
-pub use self::planning::Statement;
-use self::rendering::Rendering;
+pub use self::planning::StatementInfo;
 use self::source::{BasePages, Layer, OnMiss, Source};
-pub use self::terms::KnownTerms;
-use crate::{Connection, Error, Patience, Purpose};
+use self::statement_scope::StatementScope;
+pub use self::statement_stats::StatementStats;
+pub use self::validation_mode::KnownValidationModes;
+use self::write_overlay::WriteOverlay;
+use crate::{BusyHandler, Connection, Error, Purpose};
 
 /// The part of a transaction that is about rows.
 pub struct RowTransaction {
-    terms: Terms,
+    validation_mode: ValidationMode,
     mode: Mode,
     /// Whether a statement has been ordinary.
     has_ordinary_reads: bool,
     /// Whether the process has learned from its loss. What it does after that says nothing of its kind.
     has_taught: bool,
     /// Whether the owner has promised that its one statement will meet no conflict.
-    is_guaranteed: bool,
+    is_predicate_locked: bool,
     /// The fingerprint of its first statement, by which transactions of its kind are known.
     kind: Option<u64>,
     base: BasePages,
@@ -74,10 +75,10 @@ pub struct RowTransaction {
     /// The trees that its statements have opened for writing.
     written_trees: Vec<BTree>,
     log: ChangeLog,
-    rendering: Rendering,
+    overlay: WriteOverlay,
     cache: SqliteCache,
     playback: Playback,
-    running: Option<Box<Bracket>>,
+    running: Option<Box<StatementScope>>,
 }
 
 /// How a transaction can commit. It only ever goes down this list, until it is rolled back.
@@ -115,7 +116,7 @@ const COUNTS_ON_OTHERS: &str = "the transaction was given an id that counts on c
 
 /// Why a statement is not validated by its rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Setback {
+pub enum FallbackReason {
     /// It is of a kind that can't be. It runs as an ordinary one.
     Unsupported(Unsupported),
     /// SQLite is about to find that the schema has changed.
@@ -126,13 +127,13 @@ pub enum Setback {
     Fatal(Error),
 }
 
-impl From<Unsupported> for Setback {
+impl From<Unsupported> for FallbackReason {
     fn from(reason: Unsupported) -> Self {
         Self::Unsupported(reason)
     }
 }
 
-impl From<Error> for Setback {
+impl From<Error> for FallbackReason {
     fn from(error: Error) -> Self {
         Self::Fatal(error)
     }
@@ -142,17 +143,17 @@ impl From<Error> for Setback {
 pub struct Opening {
     pub fingerprint: u64,
     pub needs: Needs,
-    pub grant: Grant,
+    pub grant: GrantedLocks,
 }
 
 impl RowTransaction {
-    pub fn new(terms: Terms) -> Self {
+    pub fn new(validation_mode: ValidationMode) -> Self {
         Self {
-            terms,
+            validation_mode,
             mode: Mode::Rows,
             has_ordinary_reads: false,
             has_taught: false,
-            is_guaranteed: false,
+            is_predicate_locked: false,
             kind: None,
             base: BasePages::default(),
             ranges: Vec::new(),
@@ -161,7 +162,7 @@ impl RowTransaction {
             ids: IdState::default(),
             written_trees: Vec::new(),
             log: ChangeLog::default(),
-            rendering: Rendering::default(),
+            overlay: WriteOverlay::default(),
             cache: SqliteCache::default(),
             playback: Playback::default(),
             running: None,
@@ -170,7 +171,7 @@ impl RowTransaction {
 
     /// Whether it has read or written anything as rows, so that only it knows whether its snapshot may move.
     pub fn has_begun(&self) -> bool {
-        !self.ranges.is_empty() || !self.log.changes().is_empty() || !self.ids.floors().is_empty()
+        !self.ranges.is_empty() || !self.log.changes().is_empty() || !self.ids.max_rowids().is_empty()
     }
 
     pub fn is_paged(&self) -> bool {
@@ -183,13 +184,13 @@ impl RowTransaction {
     }
 
     /// Whether its commit can be refused for its ids even though nobody has committed since its snapshot.
-    pub fn rests_on_tickets(&self) -> bool {
-        self.ids.rests_on_tickets()
+    pub fn rests_on_allocations(&self) -> bool {
+        self.ids.rests_on_allocations()
     }
 
     /// Whether SQLite's journal holds pages that no longer fit the rest.
     pub fn has_outlived_journal(&self) -> bool {
-        self.rendering.generation() > 0
+        self.overlay.generation() > 0
     }
 
     /// The snapshot has moved while nothing had been read as rows.
@@ -216,7 +217,7 @@ impl RowTransaction {
         self.check_committable(connection)?;
         Ok(Rows {
             ranges: self.ranges.iter().map(|(_, range)| range.clone()).collect(),
-            floors: self.ids.floors().to_vec(),
+            max_rowids: self.ids.max_rowids().to_vec(),
             changes: if self.is_paged() { Vec::new() } else { self.log.changes().to_vec() },
         })
     }
@@ -241,21 +242,21 @@ impl RowTransaction {
 
     /// Rule 4. Before the commit there is no `header`, and so SQLite's free list must be empty.
     fn check_changes(&mut self, connection: &mut Connection, header: Option<&Header>) -> Result<(), Error> {
-        let mut numbers = connection.buffer.blocks.numbers().clone();
+        let mut numbers = connection.write_set.blocks.numbers().clone();
         if let Some(header) = header {
-            let own = |number| connection.buffer.blocks.get(number);
+            let own = |number| connection.write_set.blocks.get(number);
             let free = connection.view.read_free_list(header, &numbers, own)?;
             free.inspect(|free| numbers -= &*free.pages);
             numbers.remove_range(header.page_count.saturating_add(1)..);
         }
         numbers.remove(PageNo::FIRST.0);
-        let (page_size, highest) = (connection.buffer.block_size, connection.highest_page());
+        let (page_size, highest) = (connection.write_set.block_size, connection.highest_page());
         let source = RefCell::new(Source::new(connection, &mut self.base, Layer::Snapshot, OnMiss::Fetch));
         let written = Written {
             snapshot: |number| source.borrow_mut().page(number),
             own: |number| source.borrow_mut().own(number),
             numbers,
-            sources: self.rendering.sources(),
+            sources: self.overlay.sources(),
             trees: &self.written_trees,
             page_size,
             highest,
@@ -277,14 +278,14 @@ impl RowTransaction {
             self.check_changes(connection, None)?;
         }
         let is_followed = match self.log.undo(&playback) {
-            Some(undo) if undo.generation == self.rendering.generation() => {
-                let blocks = &mut connection.buffer.blocks;
+            Some(undo) if undo.generation == self.overlay.generation() => {
+                let blocks = &mut connection.write_set.blocks;
                 undo.dropped.into_iter().for_each(|number| blocks.remove(number));
                 playback.into_iter().try_for_each(|(number, page)| blocks.insert(number, page))?;
                 true
             }
             // Pages of an older generation don't fit the rest, so all are made anew.
-            Some(_) => may_be_redone && self.rendering.redo(connection, &mut self.base, &self.log)?,
+            Some(_) => may_be_redone && self.overlay.redo(connection, &mut self.base, &self.log)?,
             None => false,
         };
         if !is_followed {
@@ -302,7 +303,7 @@ impl RowTransaction {
         if let (Some(kind), false) = (self.kind, std::mem::replace(&mut self.has_taught, true)) {
             connection
                 .process
-                .row_habits
+                .statement_stats
                 .with((connection.remote.database(), kind), |it| it.learn_outcome(true));
         }
         connection.retries_by_pages = true;
@@ -313,64 +314,67 @@ impl RowTransaction {
     pub fn begin_statement(
         &mut self,
         connection: &mut Connection,
-        statement: Statement<'_>,
+        statement: StatementInfo<'_>,
         environment: &mut impl Environment,
-        patience: &mut dyn Patience,
-    ) -> Result<(), Setback> {
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<(), FallbackReason> {
         self.check_readable(connection)?;
-        // The fence before this statement may have been the first sign that an ordinary one has written.
+        // The cache flush before this statement may have been the first sign that an ordinary one has written.
         if self.is_paged() || self.cache.has_pages || self.running.is_some() {
-            return Err(Setback::Lost);
+            return Err(FallbackReason::Lost);
         }
         let key = (connection.remote.database(), statement.fingerprint);
         let opening =
             connection.opening.take().filter(|opening| opening.fingerprint == statement.fingerprint);
         if self.kind.is_none()
             && opening.is_none()
-            && !connection.process.row_habits.with(key, |it| it.should_try_rows())
+            && !connection.process.statement_stats.with(key, |it| it.should_try_rows())
         {
             self.degrade(Mode::Pages);
-            return Err(Setback::Lost);
+            return Err(FallbackReason::Lost);
         }
         self.kind.get_or_insert(statement.fingerprint);
         let mut planner = Planner::new(connection, self, statement);
         if let Some(Opening { needs, grant, .. }) = opening {
             planner.take_grant(&needs, &grant);
         }
-        let bracket = planner.plan(environment, patience)?;
-        for tree in &bracket.written_trees {
+        let scope = planner.plan(environment, busy_handler)?;
+        for tree in &scope.written_trees {
             if !self.written_trees.contains(tree) {
                 self.written_trees.push(tree.clone());
             }
         }
-        self.running = Some(bracket.into());
+        self.running = Some(scope.into());
         Ok(())
     }
 
     /// Takes what a statement has done. SQLite must have written all of its pages out. `steps` is its count of
     /// opcodes, which is not known of one that is committing.
-    pub fn end_statement(&mut self, connection: &mut Connection, steps: Option<u32>) -> Result<(), Setback> {
-        let Some(bracket) = &self.running else { return Ok(()) };
+    pub fn end_statement(
+        &mut self,
+        connection: &mut Connection,
+        steps: Option<u32>,
+    ) -> Result<(), FallbackReason> {
+        let Some(scope) = &self.running else { return Ok(()) };
         let is_as_foretold =
-            !self.is_paged() && steps.is_none_or(|steps| bracket.footprint.allows_steps(steps));
-        let effect = bracket.effect(&connection.buffer.blocks, &self.base, connection.highest_page());
-        let late_reads = effect.as_ref().and_then(|effect| bracket.footprint.late_reads(&effect.changes));
+            !self.is_paged() && steps.is_none_or(|steps| scope.access_set.allows_steps(steps));
+        let effect = scope.effect(&connection.write_set.blocks, &self.base, connection.highest_page());
+        let late_reads = effect.as_ref().and_then(|effect| scope.access_set.late_reads(&effect.changes));
         let late_ranges = late_reads.and_then(|reads| self.digest(connection, reads));
         let Some((effect, late_ranges)) = effect.filter(|_| is_as_foretold).zip(late_ranges) else {
             self.abandon_statement(connection);
             return Err(Unsupported::Mismatch.into());
         };
-        let mut bracket = self.running.take().expect("it was there just above");
-        self.learn_conduct(connection, &bracket, true);
-        if bracket.pages.has_writes() {
-            let stored =
-                bracket.pages.all().iter().copied().filter(|number| self.base.get(*number).is_some());
-            self.rendering.extend(stored);
+        let mut scope = self.running.take().expect("it was there just above");
+        self.learn_conduct(connection, &scope, true);
+        if scope.pages.has_writes() {
+            let stored = scope.pages.all().iter().copied().filter(|number| self.base.get(*number).is_some());
+            self.overlay.extend(stored);
         }
-        bracket.visited.extend(effect.involved.iter().map(|number| number.0));
-        self.validate_unvisited(connection, &bracket);
+        scope.visited.extend(effect.involved.iter().map(|number| number.0));
+        self.validate_unvisited(connection, &scope);
 
-        let Bracket { fingerprint, ranges, mut cleanup, pages, generation, .. } = *bracket;
+        let StatementScope { fingerprint, ranges, mut cleanup, pages, generation, .. } = *scope;
         self.ranges.extend(ranges.into_iter().chain(late_ranges).map(|range| (fingerprint, range)));
         // A sequence that the statement has raised is as it should be.
         let is_raised = |mark: &Change| {
@@ -393,13 +397,14 @@ impl RowTransaction {
     }
 
     /// Rule 3. Ranges speak only for the pages that the dry run went through.
-    fn validate_unvisited(&mut self, connection: &mut Connection, bracket: &Bracket) {
+    fn validate_unvisited(&mut self, connection: &mut Connection, scope: &StatementScope) {
         let is_unvisited =
-            |number: &PageNo| !bracket.visited.contains(number.0) && !bracket.pages.was_written(*number);
-        for number in bracket.pages.all().iter().copied().filter(is_unvisited) {
-            connection.stats.unvisited_pages += u64::from(!connection.trail.reads().contains(number.0));
-            match self.base.get(number).filter(|_| !connection.buffer.blocks.numbers().contains(number.0)) {
-                Some(page) => connection.trail.add(number, page),
+            |number: &PageNo| !scope.visited.contains(number.0) && !scope.pages.was_written(*number);
+        for number in scope.pages.all().iter().copied().filter(is_unvisited) {
+            connection.stats.unvisited_pages += u64::from(!connection.read_set.reads().contains(number.0));
+            match self.base.get(number).filter(|_| !connection.write_set.blocks.numbers().contains(number.0))
+            {
+                Some(page) => connection.read_set.add(number, page),
                 None => self.depend_on_sources(connection),
             }
         }
@@ -409,7 +414,7 @@ impl RowTransaction {
         if cleanup.is_empty() {
             return Ok(());
         }
-        let is_removed = self.rendering.amend(connection, &mut self.base, cleanup);
+        let is_removed = self.overlay.amend(connection, &mut self.base, cleanup);
         if is_removed != Ok(true) {
             self.degrade(Mode::Unreadable(MARK_STAYS));
         }
@@ -418,8 +423,8 @@ impl RowTransaction {
 
     /// What the snapshot holds in ranges that SQLite has just read. `None` if that is too much, or can't be had.
     fn digest(&mut self, connection: &mut Connection, reads: Vec<Read>) -> Option<Vec<RangeRead>> {
-        let bracket = self.running.as_ref()?;
-        let more = bracket.ranges.iter().map(|it| &it.range).chain(reads.iter().map(|it| &it.range));
+        let scope = self.running.as_ref()?;
+        let more = scope.ranges.iter().map(|it| &it.range).chain(reads.iter().map(|it| &it.range));
         if !reads.is_empty() && !self.has_room_for(more) {
             return None;
         }
@@ -440,38 +445,41 @@ impl RowTransaction {
     }
 
     /// Takes back the preparations for a statement that has stopped before it used any page.
-    pub fn cancel_statement(&mut self, connection: &mut Connection) -> Result<(), Setback> {
-        let Some(bracket) = self.running.take_if(|bracket| bracket.pages.all().is_empty()) else {
+    pub fn cancel_statement(&mut self, connection: &mut Connection) -> Result<(), FallbackReason> {
+        let Some(scope) = self.running.take_if(|scope| scope.pages.all().is_empty()) else {
             self.abandon_statement(connection);
             return Ok(());
         };
-        bracket.footprint.assignments.iter().for_each(|it| self.ids.put_back(it.table, it.count));
-        Ok(self.remove_marks(connection, &bracket.cleanup)?)
+        scope.access_set.assignments.iter().for_each(|it| self.ids.put_back(it.table, it.count));
+        Ok(self.remove_marks(connection, &scope.cleanup)?)
     }
 
     /// Counts all that the running statement has done so far as an ordinary use of pages.
     pub fn abandon_statement(&mut self, connection: &mut Connection) {
-        let Some(bracket) = self.running.take() else { return };
-        for number in bracket.pages.all() {
-            self.base.get(*number).inspect(|page| connection.trail.add(*number, page));
+        let Some(scope) = self.running.take() else { return };
+        for number in scope.pages.all() {
+            self.base.get(*number).inspect(|page| connection.read_set.add(*number, page));
         }
         self.depend_on_sources(connection);
-        if bracket.pages.has_writes() {
+        if scope.pages.has_writes() {
             self.go_as_pages(connection);
         }
-        // The mark for a ticket is still there, where the next statement could see it.
-        if bracket.has_row_mark() {
+        // The mark for a rowid allocation is still there, where the next statement could see it.
+        if scope.has_row_mark() {
             self.degrade(Mode::Inconsistent(MARK_STAYS));
-        } else if !bracket.cleanup.is_empty() {
+        } else if !scope.cleanup.is_empty() {
             self.degrade(Mode::Unreadable(MARK_STAYS));
         }
     }
 
     /// Teaches the process whether a write that gives rows has had its connection to itself until it ended.
-    fn learn_conduct(&self, connection: &Connection, bracket: &Bracket, was_alone: bool) {
-        if bracket.returns_rows {
-            let statement = (connection.remote.database(), bracket.fingerprint);
-            connection.process.row_habits.with(statement, |habit| habit.learn_conduct(was_alone));
+    fn learn_conduct(&self, connection: &Connection, scope: &StatementScope, was_alone: bool) {
+        if scope.returns_rows {
+            let statement = (connection.remote.database(), scope.fingerprint);
+            connection
+                .process
+                .statement_stats
+                .with(statement, |prediction| prediction.learn_conduct(was_alone));
         }
     }
 
@@ -484,7 +492,7 @@ impl RowTransaction {
     /// SQLite has read one of the transaction's own pages.
     pub fn note_own_read(&mut self, connection: &mut Connection, number: PageNo) {
         match &mut self.running {
-            Some(bracket) => bracket.pages.note_read(number),
+            Some(scope) => scope.pages.note_read(number),
             None => self.depend_on_sources(connection),
         }
     }
@@ -503,23 +511,23 @@ impl RowTransaction {
         else {
             return Ok(None);
         };
-        if let Some(bracket) = &mut self.running {
-            bracket.pages.note_read(number);
+        if let Some(scope) = &mut self.running {
+            scope.pages.note_read(number);
         }
         // A digest covers a row's cell. What lies beyond that is validated by its pages.
         if matches!(
             Node::new(number, &page, connection.highest_page()).kind(),
             Kind::Overflow | Kind::Uncertain
         ) {
-            if self.is_guaranteed {
-                return Err(self.outgrow_guarantee(connection));
+            if self.is_predicate_locked {
+                return Err(self.outgrow_predicate_lock(connection));
             }
-            connection.trail.add(number, &page);
+            connection.read_set.add(number, &page);
         }
         Ok(Some(page))
     }
 
-    /// SQLite has read a stored page outside any bracket.
+    /// SQLite has read a stored page outside any statement's scope.
     pub fn note_ordinary_read(&mut self) {
         self.has_ordinary_reads = true;
     }
@@ -540,7 +548,7 @@ impl RowTransaction {
         let was_given = self.cache.given.contains(number.0);
         let is_new = !was_given && number.0 > connection.view.shape().page_count;
         match self.log.generation_of(number, page) {
-            Some(generation) if generation < self.rendering.generation() => {
+            Some(generation) if generation < self.overlay.generation() => {
                 self.degrade(Mode::Inconsistent(OUTDATED_JOURNAL));
             }
             Some(_) if self.running.is_none() => {}
@@ -548,10 +556,11 @@ impl RowTransaction {
             _ => self.degrade(Mode::Inconsistent(BLIND_WRITE)),
         }
         match &mut self.running {
-            Some(bracket) if bracket.pages.was_written(number) => {}
-            Some(bracket) => {
-                let before = connection.buffer.blocks.get(number)?.or_else(|| self.base.get(number).cloned());
-                bracket.pages.note_write(number, before.filter(|_| !is_new));
+            Some(scope) if scope.pages.was_written(number) => {}
+            Some(scope) => {
+                let before =
+                    connection.write_set.blocks.get(number)?.or_else(|| self.base.get(number).cloned());
+                scope.pages.note_write(number, before.filter(|_| !is_new));
             }
             None => self.go_as_pages(connection),
         }
@@ -560,9 +569,9 @@ impl RowTransaction {
 
     fn depend_on_sources(&mut self, connection: &mut Connection) {
         self.has_ordinary_reads = true;
-        for number in self.rendering.sources().iter().map(PageNo) {
-            let page = self.base.get(number).expect("what a rendering was made from stays in the base");
-            connection.trail.add(number, page);
+        for number in self.overlay.sources().iter().map(PageNo) {
+            let page = self.base.get(number).expect("what an overlay was made from stays in the base");
+            connection.read_set.add(number, page);
         }
     }
 
@@ -573,21 +582,21 @@ impl RowTransaction {
             return;
         }
         self.depend_on_sources(connection);
-        let are_pages_true = !self.rendering.is_synthetic() && !self.ids.has_gap();
+        let are_pages_true = !self.overlay.is_synthetic() && !self.ids.has_gap();
         self.degrade(if are_pages_true { Mode::Pages } else { Mode::Uncommittable(NOT_AS_PAGES) });
     }
 
     /// The writes have been rolled back. An open cursor may go on with the snapshot, and so with what has been read.
     pub fn roll_back(&mut self) {
-        (self.mode, self.running, self.is_guaranteed) = (Mode::Pages, None, false);
-        (self.log, self.rendering, self.playback) = Default::default();
+        (self.mode, self.running, self.is_predicate_locked) = (Mode::Pages, None, false);
+        (self.log, self.overlay, self.playback) = Default::default();
     }
 
     /// Teaches the process from a transaction that has run to its end.
     pub fn learn(&self, connection: &Connection) {
-        let (habits, database) = (&connection.process.row_habits, connection.remote.database());
-        if let Some(kind) = self.kind.filter(|_| !self.terms.is_forced) {
-            habits.with((database, kind), |habit| habit.learn_outcome(self.is_paged()));
+        let (write_predictor, database) = (&connection.process.statement_stats, connection.remote.database());
+        if let Some(kind) = self.kind.filter(|_| !self.validation_mode.is_forced) {
+            write_predictor.with((database, kind), |prediction| prediction.learn_outcome(self.is_paged()));
         }
         let keys: Vec<_> = self.log.changes().iter().map(|change| (change.tree.root, change.key())).collect();
         for run in self.ranges.chunk_by(|(a, one), (b, other)| (a, one.tree.root) == (b, other.tree.root)) {
@@ -595,8 +604,8 @@ impl RowTransaction {
             let is_changed = |(_, read): &(u64, RangeRead)| {
                 keys.iter().any(|(root, key)| *root == tree.root && tree.order.overlap(key, &read.range))
             };
-            habits.with((database, *statement), |habit| {
-                habit.tree(tree.root).committed(run.iter().any(is_changed))
+            write_predictor.with((database, *statement), |prediction| {
+                prediction.tree(tree.root).committed(run.iter().any(is_changed))
             });
         }
         self.learn_ids(connection);
@@ -604,11 +613,11 @@ impl RowTransaction {
 
     fn learn_shortfall(&self, connection: &Connection, table: PageNo) {
         let Some((statement, count)) = self.ids.usage_of(table) else { return };
-        connection.process.row_habits.with((connection.remote.database(), statement), |habit| {
-            // Loose tickets are for the most that it has been seen to take.
+        connection.process.statement_stats.with((connection.remote.database(), statement), |prediction| {
+            // Loose allocations are for the most that it has been seen to take.
             match self.ids.is_loose(table) {
-                true => habit.ids(table).took(2 * count),
-                false => habit.ids(table).fell_short(),
+                true => prediction.ids(table).took(2 * count),
+                false => prediction.ids(table).fell_short(),
             }
         });
     }
@@ -617,8 +626,10 @@ impl RowTransaction {
         for (statement, table, count) in self.ids.usage() {
             connection
                 .process
-                .row_habits
-                .with((connection.remote.database(), statement), |habit| habit.ids(table).took(count));
+                .statement_stats
+                .with((connection.remote.database(), statement), |prediction| {
+                    prediction.ids(table).took(count)
+                });
         }
     }
 
@@ -633,14 +644,14 @@ impl RowTransaction {
                 || self.has_ordinary_reads && self.ranges.iter().all(|(_, it)| it.tree.root != root);
             connection
                 .process
-                .row_habits
+                .statement_stats
                 .with((connection.remote.database(), kind), |it| it.learn_outcome(needed_pages));
         }
         for (statement, _) in self.ranges.iter().filter(|(_, range)| range.tree.root == root) {
             connection
                 .process
-                .row_habits
-                .with((connection.remote.database(), *statement), |habit| habit.tree(root).lost());
+                .statement_stats
+                .with((connection.remote.database(), *statement), |prediction| prediction.tree(root).lost());
         }
     }
 }
@@ -648,13 +659,17 @@ impl RowTransaction {
 impl Connection {
     /// Whether the next transaction that writes is likely to be validated by rows.
     pub fn expects_rows(&self) -> bool {
-        self.last_terms.is_some() && !self.retries_by_pages
+        self.last_validation_mode.is_some() && !self.retries_by_pages
     }
 
     /// Whether a transaction that begins for this purpose would be taken for a writer's.
     pub fn may_write(&self, purpose: Purpose) -> bool {
         !self.read_only
-            && self.streak.clone().begin(purpose, &self.process.habits).is_some_and(|it| !it.alone)
+            && self
+                .retry_state
+                .clone()
+                .begin(purpose, &self.process.write_predictor)
+                .is_some_and(|it| !it.alone)
     }
 
     /// Whether the open transaction's next statement may be.
@@ -689,9 +704,10 @@ impl Connection {
             .is_some_and(|rows| matches!(rows.mode, Mode::Inconsistent(_)) && rows.cache.has_pages)
     }
 
-    /// Whether SQLite's cache may hold the row that marks the running statement's ticket. No other must find it there.
+    /// Whether SQLite's cache may hold the row that marks the running statement's rowid allocation. No other must find it
+    /// there.
     pub fn has_cached_mark(&self) -> bool {
-        let is_marked = |bracket: &Bracket| bracket.has_row_mark() && !bracket.pages.all().is_empty();
+        let is_marked = |scope: &StatementScope| scope.has_row_mark() && !scope.pages.all().is_empty();
         self.rows.as_ref().is_some_and(|rows| rows.running.as_deref().is_some_and(is_marked))
     }
 
@@ -722,40 +738,49 @@ impl Connection {
     }
 
     /// Guesses what the statement that is about to begin a transaction needs, so that one request can do both.
-    pub fn foresee(&mut self, statement: Statement<'_>, environment: &mut impl Environment) {
-        let (database, terms) = (self.remote.database(), self.last_terms);
-        let Some((terms, seen)) =
-            terms.zip(self.process.cache.seen(database)).filter(|_| self.process.is_current())
+    pub fn foresee(&mut self, statement: StatementInfo<'_>, environment: &mut impl Environment) {
+        let (database, validation_mode) = (self.remote.database(), self.last_validation_mode);
+        let Some((validation_mode, seen)) =
+            validation_mode.zip(self.process.cache.seen(database)).filter(|_| self.process.is_current())
         else {
             return;
         };
-        if !self.process.row_habits.with((database, statement.fingerprint), |habit| habit.should_try_rows()) {
+        if !self
+            .process
+            .statement_stats
+            .with((database, statement.fingerprint), |prediction| prediction.should_try_rows())
+        {
             return;
         }
         let last = std::mem::replace(&mut self.snapshot.version, seen);
-        let needs = Planner::new(self, &mut RowTransaction::new(terms), statement).guess_needs(environment);
+        let needs =
+            Planner::new(self, &mut RowTransaction::new(validation_mode), statement).guess_needs(environment);
         self.snapshot.version = last;
-        self.opening =
-            needs.map(|needs| Opening { fingerprint: statement.fingerprint, needs, grant: Grant::default() });
+        self.opening = needs.map(|needs| Opening {
+            fingerprint: statement.fingerprint,
+            needs,
+            grant: GrantedLocks::default(),
+        });
     }
 
     /// Gets ready for a statement that is to be validated by its rows. SQLite's cache must be empty.
     pub fn begin_statement(
         &mut self,
-        statement: Statement<'_>,
+        statement: StatementInfo<'_>,
         environment: &mut impl Environment,
-        patience: &mut dyn Patience,
-    ) -> Result<(), Setback> {
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<(), FallbackReason> {
         self.follow_fork()?;
         self.renew_turn();
-        let begun = self
-            .with_rows(|rows, connection| rows.begin_statement(connection, statement, environment, patience));
-        begun.unwrap_or(Err(Setback::Lost))
+        let begun = self.with_rows(|rows, connection| {
+            rows.begin_statement(connection, statement, environment, busy_handler)
+        });
+        begun.unwrap_or(Err(FallbackReason::Lost))
     }
 
     /// Takes what that statement has done, once SQLite has written it all out. `steps` is its count of opcodes,
     /// unless it is committing.
-    pub fn end_statement(&mut self, steps: Option<u32>) -> Result<(), Setback> {
+    pub fn end_statement(&mut self, steps: Option<u32>) -> Result<(), FallbackReason> {
         let was_running = self.rows.as_deref().is_some_and(RowTransaction::is_in_statement);
         let ended = self.settle(|rows, connection| rows.end_statement(connection, steps));
         if ended.is_ok() && was_running {
@@ -766,7 +791,7 @@ impl Connection {
     }
 
     /// Says that it has stopped before it used any page.
-    pub fn cancel_statement(&mut self) -> Result<(), Setback> {
+    pub fn cancel_statement(&mut self) -> Result<(), FallbackReason> {
         self.settle(RowTransaction::cancel_statement)
     }
 
@@ -777,10 +802,9 @@ impl Connection {
 
     /// Tells that the connection is being used for something else while that statement is open.
     pub fn note_overlap(&mut self) {
-        if let Some((rows, bracket)) =
-            self.rows.as_ref().and_then(|rows| Some((rows, rows.running.as_ref()?)))
+        if let Some((rows, scope)) = self.rows.as_ref().and_then(|rows| Some((rows, rows.running.as_ref()?)))
         {
-            rows.learn_conduct(self, bracket, false);
+            rows.learn_conduct(self, scope, false);
         }
     }
 
@@ -803,10 +827,10 @@ impl Connection {
 
     fn settle(
         &mut self,
-        work: impl FnOnce(&mut RowTransaction, &mut Self) -> Result<(), Setback>,
-    ) -> Result<(), Setback> {
+        work: impl FnOnce(&mut RowTransaction, &mut Self) -> Result<(), FallbackReason>,
+    ) -> Result<(), FallbackReason> {
         let result = self.with_rows(work).unwrap_or(Ok(()));
-        if let Err(Setback::Fatal(error)) = &result {
+        if let Err(FallbackReason::Fatal(error)) = &result {
             self.failure = Some(error.clone());
         }
         result
@@ -824,6 +848,6 @@ impl Connection {
 
     /// No link in what SQLite has been shown, or has written, leads higher.
     fn highest_page(&self) -> PageNo {
-        PageNo((self.buffer.size / self.buffer.block_size.bytes() as u64).min(u32::MAX.into()) as u32)
+        PageNo((self.write_set.size / self.write_set.block_size.bytes() as u64).min(u32::MAX.into()) as u32)
     }
 }

@@ -1,20 +1,20 @@
-//! Getting ready for a statement: a dry run, and at most a few round trips for its locks, tickets and pages.
+//! Getting ready for a statement: a dry run, and at most a few round trips for its locks, rowid allocations and pages.
 
-use pagefold_bytecode::{Environment, Footprint, Program, Read, Unsupported, dry_run};
+use pagefold_bytecode::{AccessSet, Environment, Program, Read, Unsupported, dry_run};
 use pagefold_format::tree::{self, Action, Direction, SequenceRow};
 use pagefold_format::{PageNo, PageSet, header};
 use pagefold_protocol::Ids;
 use pagefold_protocol::rows::{
-    Acquire, Counter, Floor, Grant, LockMode, MOST_NEEDS, Need, Needs, RangeRead, Sequence,
+    Acquire, Counter, GrantedLocks, LockMode, MOST_NEEDS, MaxRowid, Need, Needs, RangeRead, Sequence,
 };
-use pagefold_protocol::transaction::{Answer, Fetched, Loss, Request, Snapshot};
+use pagefold_protocol::transaction::{AbortReason, Answer, Fetched, Request, Snapshot};
 
-use super::bracket::{Bracket, UsedPages};
 use super::ids::{Highest, Marks, Refusal, Wish, counter_of};
-use super::rendering::Rendering;
 use super::source::{BasePages, Layer, OnMiss, Source};
-use super::{RowTransaction, Setback};
-use crate::{Connection, Error, Patience, Purpose};
+use super::statement_scope::{StatementScope, UsedPages};
+use super::write_overlay::WriteOverlay;
+use super::{FallbackReason, RowTransaction};
+use crate::{BusyHandler, Connection, Error, Purpose};
 
 /// After this many requests for one statement, what it still lacks is fetched page by page.
 const MOST_REQUESTS: usize = 4;
@@ -23,7 +23,7 @@ const LOSSES_BEFORE_CERTAINTY: u8 = 2;
 
 /// A statement that SQLite is about to run.
 #[derive(Clone, Copy)]
-pub struct Statement<'a> {
+pub struct StatementInfo<'a> {
     /// Its program.
     pub program: &'a Program,
     /// A hash of its text that is the same whatever its literals are.
@@ -40,7 +40,7 @@ pub struct Statement<'a> {
 pub struct Planner<'a> {
     pub connection: &'a mut Connection,
     pub rows: &'a mut RowTransaction,
-    pub statement: Statement<'a>,
+    pub statement: StatementInfo<'a>,
     /// The pages that have been read for it, from the last dry run on.
     visited: PageSet,
 }
@@ -49,57 +49,57 @@ impl<'a> Planner<'a> {
     pub fn new(
         connection: &'a mut Connection,
         rows: &'a mut RowTransaction,
-        statement: Statement<'a>,
+        statement: StatementInfo<'a>,
     ) -> Self {
         Self { connection, rows, statement, visited: PageSet::new() }
     }
 
     /// What the statement will need, as far as the pages in memory tell. This asks nothing of the owner.
     pub fn guess_needs(&mut self, environment: &mut impl Environment) -> Option<Needs> {
-        let footprint = self.dry_run(environment, OnMiss::Report).ok()?;
-        Some(self.needs(&footprint).0)
+        let access_set = self.dry_run(environment, OnMiss::Report).ok()?;
+        Some(self.needs(&access_set).0)
     }
 
     /// Gets all that the statement needs, and makes the transaction's pages ready for it.
     pub fn plan(
         &mut self,
         environment: &mut impl Environment,
-        patience: &mut dyn Patience,
-    ) -> Result<Bracket, Setback> {
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<StatementScope, FallbackReason> {
         self.check_schema()?;
         let mut requests = 0;
-        let footprint = loop {
+        let access_set = loop {
             let may_ask = requests < MOST_REQUESTS && self.connection.failure.is_none();
-            let mut footprint =
+            let mut access_set =
                 self.dry_run(environment, if may_ask { OnMiss::Report } else { OnMiss::Fetch })?;
-            if footprint.lacks_overflow {
-                footprint = self.dry_run(environment, OnMiss::Fetch)?;
+            if access_set.lacks_overflow {
+                access_set = self.dry_run(environment, OnMiss::Fetch)?;
             }
-            let (needs, is_urgent) = self.needs(&footprint);
-            if !may_ask || footprint.is_complete && !is_urgent {
-                break footprint;
+            let (needs, is_urgent) = self.needs(&access_set);
+            if !may_ask || access_set.is_complete && !is_urgent {
+                break access_set;
             }
-            self.acquire(needs, patience)?;
+            self.acquire(needs, busy_handler)?;
             requests += 1;
         };
         if self.connection.failure.is_some() {
-            return Err(Setback::Lost);
+            return Err(FallbackReason::Lost);
         }
-        self.widen_locks(&footprint);
-        self.habit(|it| {
-            it.learn_assignments(|table| footprint.assignments.iter().any(|it| it.table == table))
+        self.widen_locks(&access_set);
+        self.prediction(|it| {
+            it.learn_assignments(|table| access_set.assignments.iter().any(|it| it.table == table))
         });
-        let ranges = self.digests(&footprint)?;
-        let (marks, generation) = (self.assign_ids(&footprint)?, self.rows.rendering.generation());
+        let ranges = self.digests(&access_set)?;
+        let (marks, generation) = (self.assign_ids(&access_set)?, self.rows.overlay.generation());
         if !marks.before.is_empty()
-            && !self.rows.rendering.amend(self.connection, &mut self.rows.base, &marks.before)?
+            && !self.rows.overlay.amend(self.connection, &mut self.rows.base, &marks.before)?
         {
             return Err(Unsupported::TooLong.into());
         }
-        let Statement { program, fingerprint, answers_early, returns_rows, .. } = self.statement;
-        Ok(Bracket {
+        let StatementInfo { program, fingerprint, answers_early, returns_rows, .. } = self.statement;
+        Ok(StatementScope {
             fingerprint,
-            footprint,
+            access_set,
             ranges,
             written_trees: program.written_trees().cloned().collect(),
             sequence_root: program.sequence_root(),
@@ -114,9 +114,9 @@ impl<'a> Planner<'a> {
 
     /// A program for another schema is about to be thrown away by SQLite. Pages with reserved bytes, and texts in
     /// UTF-16, are not understood here.
-    fn check_schema(&mut self) -> Result<(), Setback> {
+    fn check_schema(&mut self) -> Result<(), FallbackReason> {
         let first = self.connection.stored_page(PageNo::FIRST)?.ok_or(Unsupported::Malformed)?;
-        self.connection.trail.add(PageNo::FIRST, &first);
+        self.connection.read_set.add(PageNo::FIRST, &first);
         if !header::is_plain(&first) {
             return Err(Unsupported::Feature("a database in UTF-16, or with reserved bytes".into()).into());
         }
@@ -125,7 +125,7 @@ impl<'a> Planner<'a> {
             .program
             .schema_cookie()
             .is_some_and(|it| Some(it) == header::schema_cookie(&first));
-        if is_current { Ok(()) } else { Err(Setback::Stale) }
+        if is_current { Ok(()) } else { Err(FallbackReason::Stale) }
     }
 
     fn source(&mut self, layer: Layer, on_miss: OnMiss) -> Source<'_> {
@@ -137,7 +137,7 @@ impl<'a> Planner<'a> {
         &mut self,
         layer: Layer,
         reading: impl FnOnce(&mut Source<'_>) -> Result<T, tree::Error>,
-    ) -> Result<T, Setback> {
+    ) -> Result<T, FallbackReason> {
         let mut source = self.source(layer, OnMiss::Fetch);
         let result = reading(&mut source);
         source.check()?;
@@ -148,21 +148,26 @@ impl<'a> Planner<'a> {
         })
     }
 
-    fn dry_run(&mut self, environment: &mut impl Environment, on_miss: OnMiss) -> Result<Footprint, Setback> {
-        let (program, floors) = (self.statement.program, self.rows.ids.ticket_floors());
+    fn dry_run(
+        &mut self,
+        environment: &mut impl Environment,
+        on_miss: OnMiss,
+    ) -> Result<AccessSet, FallbackReason> {
+        let (program, max_rowids) = (self.statement.program, self.rows.ids.allocation_max_rowids());
         let mut source = self.source(Layer::Own, on_miss);
-        let footprint = dry_run(program, environment, &floors, &mut source);
+        let access_set = dry_run(program, environment, &max_rowids, &mut source);
         source.check()?;
         self.visited = source.visited;
-        Ok(footprint?)
+        Ok(access_set?)
     }
 
     /// What to ask for, and whether there is more to that than pages.
-    fn needs(&mut self, footprint: &Footprint) -> (Needs, bool) {
+    fn needs(&mut self, access_set: &AccessSet) -> (Needs, bool) {
         let (mut needs, mut is_urgent) = (Needs::default(), false);
-        for read in &footprint.reads {
-            let lock = self.lock_for(read, footprint);
-            is_urgent = is_urgent || lock.is_some() && footprint.is_complete && self.is_worth_a_request(read);
+        for read in &access_set.reads {
+            let lock = self.lock_for(read, access_set);
+            is_urgent =
+                is_urgent || lock.is_some() && access_set.is_complete && self.is_worth_a_request(read);
             needs.keys.push(Need {
                 tree: read.tree.clone(),
                 range: read.range.clone(),
@@ -170,10 +175,10 @@ impl<'a> Planner<'a> {
                 leads_to: read.leads_to,
             });
         }
-        for write in &footprint.writes {
+        for write in &access_set.writes {
             let is_read =
                 |read: &Read| read.tree == write.tree && read.tree.order.covers(&read.range, &write.place);
-            if !footprint.reads.iter().any(is_read) {
+            if !access_set.reads.iter().any(is_read) {
                 needs.keys.push(Need {
                     tree: write.tree.clone(),
                     range: write.place.clone(),
@@ -183,58 +188,61 @@ impl<'a> Planner<'a> {
             }
         }
         needs.keys.truncate(MOST_NEEDS);
-        for assignment in &footprint.assignments {
+        for assignment in &access_set.assignments {
             let counter = counter_of(assignment, self.statement.program.sequence_root());
             let own = Highest::of(&counter, &mut self.source(Layer::Own, OnMiss::Report)).ok();
             let wish = Wish {
-                ids: self.rows.terms.ids,
-                habit: self.habit(|habit| *habit.ids(counter.table)),
+                ids: self.rows.validation_mode.ids,
+                prediction: self.prediction(|prediction| *prediction.ids(counter.table)),
                 is_last_statement: self.statement.is_autocommit,
                 needs_certainty: self.statement.answers_early
                     || !self.may_be_marked(&counter)
                     || self.connection.turn.losses() >= LOSSES_BEFORE_CERTAINTY,
             };
             let is_harmless = wish.ids == Ids::Loose && counter.sequence.is_some();
-            if !footprint.is_complete && !wish.habit.always_takes() && !is_harmless {
+            if !access_set.is_complete && !wish.prediction.always_takes() && !is_harmless {
                 continue;
             }
             needs.ids.extend(self.rows.ids.request(counter, assignment.count, own, wish));
         }
         is_urgent |= !needs.ids.is_empty();
-        if is_urgent || !footprint.is_complete || self.connection.purpose.is_none() {
+        if is_urgent || !access_set.is_complete || self.connection.purpose.is_none() {
             needs.cached = self.rows.base.numbers().take(2 * MOST_NEEDS).collect();
         }
         (needs, is_urgent)
     }
 
-    /// A row that marks a ticket stays for as long as its statement is open, and another statement could meet it.
+    /// A row that marks a rowid allocation stays for as long as its statement is open, and another statement could meet it.
     fn may_be_marked(&self, counter: &Counter) -> bool {
-        counter.sequence.is_some() || !self.statement.returns_rows || self.habit(|habit| habit.is_proven())
+        counter.sequence.is_some()
+            || !self.statement.returns_rows
+            || self.prediction(|prediction| prediction.is_proven())
     }
 
-    fn habit<T>(&self, use_it: impl FnOnce(&mut super::habits::Habit) -> T) -> T {
+    fn prediction<T>(&self, use_it: impl FnOnce(&mut super::statement_stats::Prediction) -> T) -> T {
         self.connection
             .process
-            .row_habits
+            .statement_stats
             .with((self.connection.remote.database(), self.statement.fingerprint), use_it)
     }
 
     /// The lock that a read should have, and has not yet.
-    fn lock_for(&self, read: &Read, footprint: &Footprint) -> Option<LockMode> {
-        let habit = self.habit(|habit| *habit.tree(read.tree.root));
-        let has_lost = habit.is_blamed() || self.connection.turn.losses() > 0;
+    fn lock_for(&self, read: &Read, access_set: &AccessSet) -> Option<LockMode> {
+        let prediction = self.prediction(|prediction| *prediction.tree(read.tree.root));
+        let has_lost = prediction.is_blamed() || self.connection.turn.losses() > 0;
         let is_likely_written = || {
             let is_writer = !matches!(self.connection.purpose, Some(Purpose::Unsure { .. }));
-            habit.leads_to_write().unwrap_or(is_writer)
+            prediction.leads_to_write().unwrap_or(is_writer)
         };
-        let mode = match footprint.writes_in(read) || is_likely_written() {
-            // Only when its page is missing does AUTOINCREMENT's own look count as a read. Tickets see to that row.
+        let mode = match access_set.writes_in(read) || is_likely_written() {
+            // Only when its page is missing does AUTOINCREMENT's own look count as a read. Rowid allocations see to that
+            // row.
             _ if Some(read.tree.root) == self.statement.program.sequence_root() => return None,
             // A scan whose first page is missing has not passed any key yet.
             _ if read.range.low == read.range.high => return None,
             // Two writers seldom add the same new key.
             _ if read.is_empty && !has_lost => return None,
-            true if habit.leads_to_write().is_none() && !has_lost && !footprint.writes_in(read) => {
+            true if prediction.leads_to_write().is_none() && !has_lost && !access_set.writes_in(read) => {
                 LockMode::Speculative
             }
             true => LockMode::Exclusive,
@@ -257,11 +265,11 @@ impl<'a> Planner<'a> {
     }
 
     /// Takes a range that has shifted during a wait for locked, so that a later statement does not ask for its row.
-    fn widen_locks(&mut self, footprint: &Footprint) {
+    fn widen_locks(&mut self, access_set: &AccessSet) {
         for held in &mut self.rows.locks {
             let is_wider =
                 |read: &&Read| read.tree == held.tree && read.tree.order.covers(&read.range, &held.range);
-            if let Some(read) = footprint.reads.iter().find(is_wider) {
+            if let Some(read) = access_set.reads.iter().find(is_wider) {
                 held.range = read.range.clone();
             }
         }
@@ -273,7 +281,7 @@ impl<'a> Planner<'a> {
             return true;
         }
         let Some(recent) = self.connection.turn.recent() else { return false };
-        if !self.habit(|habit| habit.tree(read.tree.root).is_contended()) {
+        if !self.prediction(|prediction| prediction.tree(read.tree.root).is_contended()) {
             return false;
         }
         let mut source = self.source(Layer::Snapshot, OnMiss::Report);
@@ -281,7 +289,7 @@ impl<'a> Planner<'a> {
             || source.last_written > recent
     }
 
-    fn acquire(&mut self, needs: Needs, patience: &mut dyn Patience) -> Result<(), Error> {
+    fn acquire(&mut self, needs: Needs, busy_handler: &mut dyn BusyHandler) -> Result<(), Error> {
         let (connection, rows) = (&mut *self.connection, &mut *self.rows);
         let as_need = |change: &tree::Change| Need {
             tree: change.tree.clone(),
@@ -293,14 +301,14 @@ impl<'a> Planner<'a> {
             needs,
             snapshot: connection.snapshot.version,
             seen: connection.process.cache.seen(connection.remote.database()),
-            reads: connection.trail.reads().clone(),
+            reads: connection.read_set.reads().clone(),
             ranges: rows.ranges.iter().map(|(_, range)| range.clone()).collect(),
             changed: rows.log.changes().iter().take(MOST_NEEDS).map(as_need).collect(),
-            ceiling: Rendering::ceiling(connection.view.shape().page_count, &rows.log),
+            ceiling: WriteOverlay::ceiling(connection.view.shape().page_count, &rows.log),
             losses: connection.turn.losses(),
         }));
         connection.turn.note_request();
-        let answer = connection.await_turn(&request, patience)?;
+        let answer = connection.await_turn(&request, busy_handler)?;
         let Request::Acquire(acquire) = request else { unreachable!("it was made just above") };
         match answer {
             Answer::Acquired { moved, pages, grant } => {
@@ -317,12 +325,12 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Notes the locks and tickets that some needs have been given.
-    pub fn take_grant(&mut self, needs: &Needs, grant: &Grant) {
+    /// Notes the locks and rowid allocations that some needs have been given.
+    pub fn take_grant(&mut self, needs: &Needs, grant: &GrantedLocks) {
         self.rows.locks.extend(needs.keys.iter().filter(|need| need.lock.is_some()).cloned());
-        self.rows.ids.receive(self.statement.fingerprint, &needs.ids, &grant.tickets);
+        self.rows.ids.receive(self.statement.fingerprint, &needs.ids, &grant.allocations);
         if let Some(root) = grant.waited_in {
-            self.habit(|habit| habit.tree(root).waited());
+            self.prediction(|prediction| prediction.tree(root).waited());
         }
     }
 
@@ -349,9 +357,9 @@ impl<'a> Planner<'a> {
         let (before, later_base) = (self.connection.snapshot, self.rows.base.keeping(kept));
         let base: BasePages = std::mem::replace(&mut self.rows.base, later_base);
         self.connection.snapshot = snapshot;
-        let RowTransaction { rendering, base: new_base, log, ids, .. } = &mut *self.rows;
+        let RowTransaction { overlay, base: new_base, log, ids, .. } = &mut *self.rows;
         let mut overtaken = None;
-        let is_rendered = (|| {
+        let is_materialized = (|| {
             for (number, fetched) in pages {
                 let written = fetched.written;
                 new_base.insert(number, written, self.connection.receive_page(number, fetched)?);
@@ -361,9 +369,9 @@ impl<'a> Planner<'a> {
             overtaken = ids.overtaken(&mut source);
             ids.note_move(&mut source);
             source.check()?;
-            Ok(overtaken.is_none() && rendering.redo(self.connection, new_base, log)?)
+            Ok(overtaken.is_none() && overlay.redo(self.connection, new_base, log)?)
         })();
-        if is_rendered == Ok(true) {
+        if is_materialized == Ok(true) {
             self.connection.adopt(snapshot);
             self.connection.stats.snapshot_moves += 1;
         } else {
@@ -371,20 +379,20 @@ impl<'a> Planner<'a> {
             self.rows.base = base;
         }
         if let Some(table) = overtaken {
-            self.lose(Loss::Stale(table));
+            self.lose(AbortReason::Stale(table));
         }
-        is_rendered.map(drop)
+        is_materialized.map(drop)
     }
 
-    fn lose(&mut self, loss: Loss) {
-        if let Loss::Stale(root) = loss {
+    fn lose(&mut self, loss: AbortReason) {
+        if let AbortReason::Stale(root) = loss {
             self.rows.learn_from_loss(self.connection, root);
         }
         self.connection.failure = Some(self.connection.lose(loss));
     }
 
     /// What the snapshot holds in each range that the transaction has not yet read.
-    fn digests(&mut self, footprint: &Footprint) -> Result<Vec<RangeRead>, Setback> {
+    fn digests(&mut self, access_set: &AccessSet) -> Result<Vec<RangeRead>, FallbackReason> {
         let is_known = |read: &&Read| {
             self.rows.ranges.iter().any(|(_, known)| {
                 known.tree == read.tree
@@ -392,7 +400,7 @@ impl<'a> Planner<'a> {
                     && known.tree.order.covers(&known.range, &read.range)
             })
         };
-        let new: Vec<_> = footprint.reads.iter().filter(|read| !is_known(read)).collect();
+        let new: Vec<_> = access_set.reads.iter().filter(|read| !is_known(read)).collect();
         if !self.rows.has_room_for(new.iter().map(|read| &read.range)) {
             return Err(Unsupported::TooLong.into());
         }
@@ -408,7 +416,7 @@ impl<'a> Planner<'a> {
         Ok(ranges)
     }
 
-    fn assign_ids(&mut self, footprint: &Footprint) -> Result<Marks, Setback> {
+    fn assign_ids(&mut self, access_set: &AccessSet) -> Result<Marks, FallbackReason> {
         let (mut marks, root) = (Marks::default(), self.statement.program.sequence_root());
         if self
             .rows
@@ -419,26 +427,28 @@ impl<'a> Planner<'a> {
         {
             return Err(Unsupported::Feature("AUTOINCREMENT after a change to sqlite_sequence".into()).into());
         }
-        for assignment in &footprint.assignments {
+        for assignment in &access_set.assignments {
             let (table, counter) = (assignment.table, counter_of(assignment, root));
             let stored = self.read(Layer::Snapshot, |source| Highest::of(&counter, source))?;
             let own = self.read(Layer::Own, |source| Highest::of(&counter, source))?;
             // A statement that writes nothing has no commit at which an id that counts on others could be validated.
-            marks.are_allowed = self.may_be_marked(&counter) && !footprint.writes.is_empty();
-            match self.rows.ids.assign(counter, assignment.count, [stored, own], footprint, &mut marks) {
+            marks.are_allowed = self.may_be_marked(&counter) && !access_set.writes.is_empty();
+            match self.rows.ids.assign(counter, assignment.count, [stored, own], access_set, &mut marks) {
                 Ok(()) => continue,
                 Err(Refusal::Unsupported(reason)) => return Err(reason.into()),
-                Err(Refusal::SeesTheMark) => self.habit(|habit| habit.ids(table).saw_the_gap()),
+                Err(Refusal::SeesTheMark) => {
+                    self.prediction(|prediction| prediction.ids(table).saw_the_gap())
+                }
                 Err(Refusal::TooFew) => self.rows.learn_shortfall(self.connection, table),
             }
-            self.lose(Loss::Stale(table));
-            return Err(Setback::Lost);
+            self.lose(AbortReason::Stale(table));
+            return Err(FallbackReason::Lost);
         }
         // Where the application gives an id, the sequence stays as it is only if it is high enough already.
-        for pagefold_bytecode::Sequence { root, name, .. } in &footprint.sequences {
+        for pagefold_bytecode::Sequence { root, name, .. } in &access_set.sequences {
             let row = self.read(Layer::Snapshot, |source| SequenceRow::find(*root, name, source))?;
             let value = row.ok_or(Unsupported::Malformed)?.value;
-            self.rows.ids.rest_on(Floor::AtLeast(Sequence { root: *root, name: name.clone() }, value));
+            self.rows.ids.rest_on(MaxRowid::AtLeast(Sequence { root: *root, name: name.clone() }, value));
         }
         Ok(marks)
     }

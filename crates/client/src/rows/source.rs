@@ -114,14 +114,14 @@ impl<'a> Source<'a> {
 
     /// One of the transaction's own pages, whatever the layer.
     pub fn own(&mut self, number: PageNo) -> Result<Page, tree::Error> {
-        let page = self.connection.buffer.blocks.get(number).map_err(|error| self.failure = Some(error));
+        let page = self.connection.write_set.blocks.get(number).map_err(|error| self.failure = Some(error));
         page.ok().flatten().ok_or(tree::Error::Missing(number))
     }
 
     fn find(&mut self, number: PageNo) -> Result<Option<Page>, Error> {
         self.visited.insert(number.0);
         if self.layer == Layer::Own
-            && let Some(own) = self.connection.buffer.blocks.get(number)?
+            && let Some(own) = self.connection.write_set.blocks.get(number)?
         {
             return Ok(Some(own));
         }

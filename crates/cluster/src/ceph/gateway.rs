@@ -128,7 +128,7 @@ impl Service for Gateway {
     }
 
     /// One has been seen to hang as it started, without a word. All that it has set up by then is kept.
-    fn patience(&self) -> Duration {
+    fn time_limit(&self) -> Duration {
         Duration::from_secs(60)
     }
 }
@@ -148,7 +148,7 @@ impl Gateway {
         let mut recorded: BTreeMap<String, String> = ask(node, &format!("config-key dump {FOUNDER}")).await?;
         if let Some(other) = recorded.remove(FOUNDER).filter(|founder| *founder != node.me.name) {
             let is_at_work = present.iter().any(|gateway| gateway.name == other);
-            let is_overdue = self.deferring_since.get_or_init(Instant::now).elapsed() > 2 * self.patience();
+            let is_overdue = self.deferring_since.get_or_init(Instant::now).elapsed() > 2 * self.time_limit();
             ensure!(!is_at_work || is_overdue, "{other} must make the bucket");
         }
         tell(node, &format!("config-key set {FOUNDER} {}", node.me.name)).await?;

@@ -10,8 +10,8 @@ use futures::future::try_join_all;
 use serde::Deserialize;
 use uuid::Uuid;
 
-use super::errand::Errand;
 use super::map::{Group, OsdEntry, OsdId, OsdMap, Placement};
+use super::query::CephQuery;
 use super::{ASK_LIMIT, ask, program, tell};
 use crate::node::Node;
 use crate::plan::{Machine, Role, VOTERS};
@@ -68,7 +68,7 @@ pub async fn request(node: &Node, id: OsdId) -> Result<()> {
     if !is_marked().await? {
         tell(node, &format!("osd set-group noout osd.{id}")).await?;
     }
-    Errand::RaiseGuard.request::<()>(node).await?;
+    CephQuery::RaiseGuard.request::<()>(node).await?;
     ensure!(is_marked().await?, "an earlier outage has only just ended");
     Ok(())
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use super::ask;
-use super::errand::Errand;
+use super::query::CephQuery;
 use crate::node::Node;
 
 pub type OsdId = i64;
@@ -102,7 +102,7 @@ pub async fn warnings(node: &Node) -> Result<Vec<String>> {
 impl OsdMap {
     /// Shares one look with the other supervisors.
     pub async fn fetch(node: &Node) -> Result<Self> {
-        Errand::Map.request(node).await
+        CephQuery::Map.request(node).await
     }
 
     pub async fn look(node: &Node) -> Result<Self> {
@@ -150,7 +150,7 @@ impl OsdEntry {
 impl Placement {
     /// Shares one look with the other supervisors.
     pub async fn fetch(node: &Node) -> Result<Self> {
-        Errand::Placement.request(node).await
+        CephQuery::Placement.request(node).await
     }
 
     pub async fn look(node: &Node) -> Result<Self> {

@@ -1,7 +1,6 @@
 //! Running Ceph, which is the pack store of a cell, through its own command-line tools.
 
 mod election;
-mod errand;
 mod gateway;
 mod guard;
 mod keys;
@@ -9,6 +8,7 @@ mod manager;
 mod map;
 mod monitor;
 mod osd;
+mod query;
 mod racks;
 
 use std::path::PathBuf;
@@ -18,11 +18,11 @@ use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use tokio::process::Command;
 
-pub use self::errand::{Errand, Errands};
 pub use self::gateway::{Gateway, bucket_url};
 pub use self::manager::Manager;
 pub use self::monitor::Monitor;
 pub use self::osd::Osd;
+pub use self::query::{CephQueries, CephQuery};
 use crate::cell::Cell;
 use crate::node::Node;
 use crate::plan::{Machine, Role, VOTERS};

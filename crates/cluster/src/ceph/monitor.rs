@@ -61,7 +61,7 @@ impl Service for Monitor {
         if node.cell().spans_racks() { racks::spread(node).await } else { Ok(()) }
     }
 
-    fn patience(&self) -> Duration {
+    fn time_limit(&self) -> Duration {
         Duration::from_secs(600)
     }
 
@@ -92,7 +92,7 @@ impl Voter for Monitor {
         if !election::leads_only(node, link.third).await? {
             return Ok(false);
         }
-        let peer = report::standing(&node.plan, link.peer).await?;
+        let peer = report::replica_position(&node.plan, link.peer).await?;
         Ok(peer.running && peer.disk.position != Position::Empty)
     }
 

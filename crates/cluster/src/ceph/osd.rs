@@ -23,10 +23,10 @@ use tokio::process::Command;
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
-use super::errand::Errand;
 use super::guard::{self, USUAL_COPIES};
 use super::keys::daemon_keyring;
 use super::map::{Group, OsdEntry, OsdId, OsdMap, Placement};
+use super::query::CephQuery;
 use super::{SETUP_LIMIT, ask, daemon, program, tell};
 use crate::node::{Node, Service};
 use crate::plan::{NodePlan, Plan, Role};
@@ -57,7 +57,7 @@ impl Osd {
         if !node.links.are_calm() {
             return Ok(false);
         }
-        let warnings: Vec<String> = Errand::Warnings.request(node).await?;
+        let warnings: Vec<String> = CephQuery::Warnings.request(node).await?;
         if !warnings.iter().any(|name| name == "OSD_DOWN" || name.starts_with("PG_")) {
             return Ok(false);
         }
@@ -68,9 +68,9 @@ impl Osd {
             let is_stuck = self.seen_down_at.swap(me.down_at, Ordering::Relaxed) == me.down_at;
             return Ok(is_stuck && me.down_at > self.started_at.load(Ordering::Relaxed));
         }
-        let before: BTreeMap<OsdId, u64> = Errand::ReportCounts.request(node).await?;
+        let before: BTreeMap<OsdId, u64> = CephQuery::ReportCounts.request(node).await?;
         sleep(SEVERAL_REPORTS).await;
-        let after = Errand::ReportCounts.request(node).await?;
+        let after = CephQuery::ReportCounts.request(node).await?;
         // If nobody's reports arrive, the manager is to blame.
         Ok(before != after && before.get(&me.id) == after.get(&me.id))
     }
@@ -129,7 +129,7 @@ impl Service for Osd {
             guard::check_compared(node.machine(), &map, &placement)?;
         }
         if guard::is_up(&map) || me.is_suspect() {
-            Errand::LowerGuard.request::<()>(node).await?;
+            CephQuery::LowerGuard.request::<()>(node).await?;
         }
         check_copies(node, &map, &placement)?;
         for old in identities(node, &map).filter(|osd| osd.id != me.id) {

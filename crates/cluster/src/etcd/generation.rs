@@ -13,7 +13,7 @@ use uuid::Uuid;
 
 use crate::node::Node;
 use crate::plan::{NodePlan, Plan, Role};
-use crate::rejoin::{Position, Standing};
+use crate::rejoin::{Position, ReplicaPosition};
 use crate::{files, report};
 
 fn note(node: &Node) -> PathBuf {
@@ -47,7 +47,7 @@ pub fn stamp(node: &Node) -> Result<()> {
     if is_superseded(node)? { files::replace(&stamp_file(node), current(node)?.as_bytes()) } else { Ok(()) }
 }
 
-fn is_lost(member: &Standing) -> bool {
+fn is_lost(member: &ReplicaPosition) -> bool {
     member.disk.reach() == Position::Empty && member.disk.remains.committed.is_none() && !member.running
 }
 
@@ -57,8 +57,11 @@ pub async fn refound_lost_groups(plan: &Plan) -> Result<Vec<usize>> {
     for group in 0..plan.etcd_groups().len() {
         let members: Vec<&NodePlan> = plan.with_role(Role::Etcd { group }).collect();
         // A group whose machines do not all answer may still have a disk.
-        let standings = try_join_all(members.iter().map(|member| report::standing(plan, member))).await;
-        if standings.is_ok_and(|all| all.iter().all(is_lost) && all.iter().any(|member| member.founded)) {
+        let replica_positions =
+            try_join_all(members.iter().map(|member| report::replica_position(plan, member))).await;
+        if replica_positions
+            .is_ok_and(|all| all.iter().all(is_lost) && all.iter().any(|member| member.founded))
+        {
             let generation = Uuid::new_v4().to_string();
             // All three have the generation before any may start.
             for may_start in [false, true] {
@@ -77,7 +80,7 @@ pub async fn refound(node: &Node, generation: &str, may_start: bool) -> Result<(
     if may_start {
         return node.forget_founding();
     }
-    ensure!(is_lost(&node.standing().await?), "{} has a disk again", node.me.name);
+    ensure!(is_lost(&node.replica_position().await?), "{} has a disk again", node.me.name);
     tracing::warn!("{} has lost its disk along with its whole group, which is founded anew", node.me.name);
     files::replace(&note(node), generation.as_bytes())
 }

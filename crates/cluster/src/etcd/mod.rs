@@ -113,7 +113,7 @@ impl Service for Member {
     }
 
     /// Long enough to copy the largest store that we allow.
-    fn patience(&self) -> Duration {
+    fn time_limit(&self) -> Duration {
         Duration::from_secs(120)
     }
 

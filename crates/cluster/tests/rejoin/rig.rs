@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 
 /// Generous, since a loaded machine must not fail a test.
-const PATIENCE: Duration = Duration::from_secs(240);
+const TIMEOUT: Duration = Duration::from_secs(240);
 
 pub struct Rig {
     pub plan: Plan,
@@ -133,7 +133,7 @@ fn signal(node: &Value, signal: Signal) {
 
 /// Tries until it works.
 pub async fn until<T, E: std::fmt::Debug>(attempt: impl AsyncFn() -> Result<T, E>) -> T {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         match attempt().await {
             Ok(value) => return value,

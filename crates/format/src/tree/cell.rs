@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use bytes::Bytes;
 
-use super::meter::{PAGE, VALUE};
+use super::work_budget::{PAGE, VALUE};
 use super::{BTree, Error, Order, Pages};
 use crate::btree::{Kind, LINK, Node, Tree};
 use crate::row::{Chain, Row, Value};

@@ -7,9 +7,9 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use super::cell::{node, place, walk_chain};
-use super::meter::VALUE;
 use super::scan::Step;
 use super::slotted::SlottedPage;
+use super::work_budget::VALUE;
 use super::{Action, BTree, Change, DEEPEST, Draft, Error, Pages};
 use crate::btree::{self, INTERIOR_HEADER, Interior, LEAF_HEADER, LINK, Node, SMALLEST_CELL, Tree};
 use crate::record::{self, push_varint};
@@ -143,17 +143,17 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
     fn delete_divider(&mut self, tree: &BTree, path: Vec<Step>) -> Result<(), Error> {
         let divider = path.last().ok_or(Error::Malformed)?;
         let left = node(&divider.page).child(divider.index).ok_or(Error::Malformed)?;
-        let heir = BTree { root: left, ..tree.clone() };
-        let heir = heir.scan(&super::Bound::END, super::Direction::Backward, self)?.next(self)?;
-        let heir = heir.ok_or(Error::Malformed)?;
-        let record = heir.record(self)?;
-        self.replace_cell(tree, path, heir.body().to_vec())?;
+        let successor = BTree { root: left, ..tree.clone() };
+        let successor = successor.scan(&super::Bound::END, super::Direction::Backward, self)?.next(self)?;
+        let successor = successor.ok_or(Error::Malformed)?;
+        let record = successor.record(self)?;
+        self.replace_cell(tree, path, successor.body().to_vec())?;
 
         // For a moment the entry is there twice. The place before both is in the leaf, however pages have moved.
         let key = tree.key_from(record::values(&record), self)?;
         let path = tree.descend(&key, Ordering::Less, self, |_, _| Ok(false))?;
         match path.last().and_then(|leaf| node(&leaf.page).body(leaf.index)) {
-            Some(body) if body == heir.body() => self.remove_cell(tree, path),
+            Some(body) if body == successor.body() => self.remove_cell(tree, path),
             _ => Err(Error::Malformed),
         }
     }

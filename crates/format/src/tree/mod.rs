@@ -8,11 +8,11 @@ mod compare;
 mod diff;
 mod draft;
 mod edit;
-pub(crate) mod meter;
 mod order;
 mod scan;
 mod sequence;
 mod slotted;
+pub(crate) mod work_budget;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -21,10 +21,10 @@ pub use self::cell::Entry;
 pub use self::compare::Comparison;
 pub use self::diff::{Difference, Versions};
 pub use self::draft::{Draft, Edits};
-pub use self::meter::Meter;
 pub use self::order::{Bound, Collation, Column, KeyRange, Order};
 pub use self::scan::{Digest, Direction, Scan};
 pub use self::sequence::SequenceRow;
+pub use self::work_budget::WorkBudget;
 use crate::{Page, PageNo};
 
 /// SQLite's own limit on the depth of a tree.
@@ -35,7 +35,7 @@ pub trait Pages {
     /// A page's content.
     fn page(&mut self, number: PageNo) -> Result<Page, Error>;
 
-    /// Is told of work that is about to be done on the pages, and may forbid it. See [`Meter`].
+    /// Is told of work that is about to be done on the pages, and may forbid it. See [`WorkBudget`].
     fn spend(&mut self, steps: usize) -> Result<(), Error>;
 }
 

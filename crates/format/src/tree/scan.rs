@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 
 use super::cell::{Entry, node, place, search};
-use super::meter::{ROW, VALUE};
+use super::work_budget::{ROW, VALUE};
 use super::{BTree, Bound, DEEPEST, Error, KeyRange, Pages};
 use crate::btree::Tree;
 use crate::row::Value;

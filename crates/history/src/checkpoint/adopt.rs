@@ -17,7 +17,7 @@ const LATE_CHECKPOINTS: u64 = 1_000_000;
 
 /// What the stores say of an id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum Presence {
     /// The commit store has never heard of it.
     Unused,
     /// The commit store has all that the pack store has of it.
@@ -30,17 +30,17 @@ pub enum Standing {
 
 impl Archive {
     /// Compares what the two stores have of a database.
-    pub async fn standing(&self, id: DatabaseId) -> Result<Standing, Error> {
+    pub async fn presence(&self, id: DatabaseId) -> Result<Presence, Error> {
         let (store, keys) = ((self.placement)(id), Keys::of(id));
         // In this order, since a manifest is published before its checkpoint.
         let folder = Folder::list(&*self.packs.store, id).await?;
         let sequence = Manifest::get(&*store, &keys).await?.map(|manifest| manifest.sequence);
         Ok(match keys::get(&*store, &keys.fence).await? {
-            Some(Fence::Dropped) => Standing::Destroyed,
-            _ if folder.is_fenced() => Standing::Stale,
-            None => Standing::Unused,
-            Some(_) if folder.newest_sequence() > sequence => Standing::Stale,
-            Some(_) => Standing::Current,
+            Some(Fence::Dropped) => Presence::Destroyed,
+            _ if folder.is_fenced() => Presence::Stale,
+            None => Presence::Unused,
+            Some(_) if folder.newest_sequence() > sequence => Presence::Stale,
+            Some(_) => Presence::Current,
         })
     }
 
@@ -84,16 +84,17 @@ impl Archive {
         checkpoint: Checkpoint,
         copied_to: Option<DatabaseId>,
     ) -> Result<(), Error> {
-        if checkpoint.running_hold().is_some() && self.witness().is_alone() {
+        if checkpoint.running_hold().is_some() && self.trusted_clock().is_alone() {
             // This cluster began its count at whatever its clock said, so the hold is counted on from where it was.
-            self.witness().go_back_to(checkpoint.manifest.believed.time());
+            self.trusted_clock().go_back_to(checkpoint.manifest.believed.time());
         }
         let (through, last) = (checkpoint.complete_through(), checkpoint.head());
         let Checkpoint { id: former, label, mut manifest, .. } = checkpoint;
         manifest.extras.gaps.retain(|gap| gap.resumes <= last.version);
         // Each commit is at least a microsecond after the last, so no version is higher than its time. A version
         // that is the present time is therefore above all that were lost, however often this checkpoint is used.
-        let taken = [through.0, manifest.sealed.0, last.time.0, last.version.0].into_iter().fold(0, u64::max);
+        let taken =
+            [through.0, manifest.closed_time.0, last.time.0, last.version.0].into_iter().fold(0, u64::max);
         let time = self.options.clock.wall().max(Timestamp(taken.saturating_add(1)));
         let commit = Commit { version: Version(time.0), time, id: CommitId::default(), ..last };
         manifest.sequence = time.0.max(manifest.sequence.saturating_add(1));
@@ -155,7 +156,7 @@ impl Archive {
             let found = folder.read(store).await?.checkpoints;
             self.unless_held(found.iter().filter_map(Checkpoint::hold).max())?;
             if let Some(until) = found.first().and_then(Checkpoint::running_hold)
-                && self.witness().is_alone()
+                && self.trusted_clock().is_alone()
             {
                 return Err(held(until));
             }

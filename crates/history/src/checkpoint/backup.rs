@@ -149,12 +149,12 @@ impl Checkpoint {
         let (ours, theirs) = (&self.manifest, &earlier.manifest);
         let has_any = |first: Version, last: Version| {
             first <= last.min(theirs.folded.version)
-                && last >= theirs.floor.version
+                && last >= theirs.gc_horizon.version
                 && !theirs.extras.gaps.iter().any(|gap| gap.after < first && last < gap.resumes)
         };
         let is_shared =
             |layer: &Layer| theirs.layers.iter().any(|it| it.fingerprint() == layer.fingerprint());
-        let mut gaps = ours.extras.gaps.iter().filter(|gap| gap.resumes > ours.floor.version);
+        let mut gaps = ours.extras.gaps.iter().filter(|gap| gap.resumes > ours.gc_horizon.version);
         !self.lacks_older_history_of(earlier, now)
             && !gaps.any(|gap| has_any(gap.after.next(), Version(gap.resumes.0 - 1)))
             && !ours.damaged_layers().any(|layer| !is_shared(layer) && has_any(layer.first, layer.last))
@@ -165,8 +165,8 @@ impl Checkpoint {
         // A source collects by time that it is sure of, but only the backup keeps to a window that it has given up.
         let time = if self.protection.former_windows.is_empty() { now.earliest } else { now.certain };
         let is_protected = self.hold().max(other.hold()) > Some(now.certain)
-            || after(self.manifest.floor.time, self.retention()) > time;
-        is_protected && self.manifest.floor.version > other.manifest.floor.version
+            || after(self.manifest.gc_horizon.time, self.retention()) > time;
+        is_protected && self.manifest.gc_horizon.version > other.manifest.gc_horizon.version
     }
 
     /// Notes that its source has gone on without it. Its window begins when that is first seen.
@@ -215,43 +215,54 @@ impl Checkpoint {
         }
     }
 
-    /// Puts the history that `last` has from before this floor underneath it.
+    /// Puts the history that `last` has from before this GC horizon underneath it.
     fn put_on_top_of(&mut self, last: &Self) {
-        let (floor, mut older) = (self.manifest.floor, last.manifest.clone());
-        older.clip_layers(&floor);
+        let (gc_horizon, mut older) = (self.manifest.gc_horizon, last.manifest.clone());
+        older.clip_layers(&gc_horizon);
         if older.layers.len() > MOST_KEPT_LAYERS {
             return;
         }
         let end = older.folded.version;
-        older.extras.gaps.retain(|gap| gap.after < floor.version.min(end));
-        let gap_to_floor = older.extras.gaps.iter_mut().find(|gap| gap.resumes >= floor.version);
-        let gap_to_floor = gap_to_floor.map(|gap| {
-            let is_inside = gap.resumes > floor.version;
-            (gap.resumes, gap.resumed) = (floor.version, floor.time);
+        older.extras.gaps.retain(|gap| gap.after < gc_horizon.version.min(end));
+        let gap_to_gc_horizon = older.extras.gaps.iter_mut().find(|gap| gap.resumes >= gc_horizon.version);
+        let gap_to_gc_horizon = gap_to_gc_horizon.map(|gap| {
+            let is_inside = gap.resumes > gc_horizon.version;
+            (gap.resumes, gap.resumed) = (gc_horizon.version, gc_horizon.time);
             (gap.after, is_inside)
         });
-        if end < floor.version {
+        if end < gc_horizon.version {
             // The source collected these commits before any backup saw them.
-            let through = last.complete_through().min(Timestamp(floor.time.0.saturating_sub(1)));
-            older.extras.gaps.push(Gap { after: end, through, resumes: floor.version, resumed: floor.time });
-        } else if gap_to_floor.is_some_and(|(_, is_inside)| is_inside)
-            || since_base(&older.layers, floor.version).iter().any(|layer| older.is_damaged(layer))
+            let through = last.complete_through().min(Timestamp(gc_horizon.time.0.saturating_sub(1)));
+            older.extras.gaps.push(Gap {
+                after: end,
+                through,
+                resumes: gc_horizon.version,
+                resumed: gc_horizon.time,
+            });
+        } else if gap_to_gc_horizon.is_some_and(|(_, is_inside)| is_inside)
+            || since_base(&older.layers, gc_horizon.version).iter().any(|layer| older.is_damaged(layer))
         {
-            // The floor cannot be had from the older layers, so they end just before its base.
-            let version = gap_to_floor.map_or(Version(floor.version.0 - 1), |(after, _)| after);
-            older.clip_layers(&Commit { version, time: Timestamp(floor.time.0.saturating_sub(1)), ..floor });
+            // The GC horizon cannot be had from the older layers, so they end just before its base.
+            let version = gap_to_gc_horizon.map_or(Version(gc_horizon.version.0 - 1), |(after, _)| after);
+            older.clip_layers(&Commit {
+                version,
+                time: Timestamp(gc_horizon.time.0.saturating_sub(1)),
+                ..gc_horizon
+            });
         } else {
-            // The older layers lead up to the floor, so its base is not needed.
-            self.manifest.layers.retain(|layer| layer.kind != Kind::Base || layer.first != floor.version);
+            // The older layers lead up to the GC horizon, so its base is not needed.
+            self.manifest
+                .layers
+                .retain(|layer| layer.kind != Kind::Base || layer.first != gc_horizon.version);
         }
         let manifest = &mut self.manifest;
-        manifest.extras.gaps.retain(|gap| gap.after >= floor.version);
+        manifest.extras.gaps.retain(|gap| gap.after >= gc_horizon.version);
         manifest.extras.gaps.splice(..0, older.extras.gaps);
         manifest.extras.damaged.extend(
             older.layers.iter().map(Layer::fingerprint).filter(|it| older.extras.damaged.contains(it)),
         );
         manifest.layers.splice(..0, older.layers);
-        manifest.floor = older.floor;
+        manifest.gc_horizon = older.gc_horizon;
         manifest.forget_old_damage();
     }
 }

@@ -121,7 +121,8 @@ impl Checkpoint {
             return Ok(Has::No);
         } else if version == Version(0) {
             return Ok(Has::Yes);
-        } else if let Some(known) = [self.head(), manifest.floor].into_iter().find(|it| it.version == version)
+        } else if let Some(known) =
+            [self.head(), manifest.gc_horizon].into_iter().find(|it| it.version == version)
         {
             return Ok(judge(known));
         }

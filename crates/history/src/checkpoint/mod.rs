@@ -24,7 +24,7 @@ use bytes::Bytes;
 use pagefold_format::{DatabaseId, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
-pub use self::adopt::Standing;
+pub use self::adopt::Presence;
 use self::backup::Protection;
 pub use self::backup::{Copies, Now, Retired};
 pub use self::folder::{Folder, Found};
@@ -74,7 +74,7 @@ struct Encoded {
 
 impl Checkpoint {
     fn new(id: DatabaseId, label: DatabaseLabel, manifest: &Manifest) -> Self {
-        let (through, manifest) = (manifest.folded.time, manifest.unclaimed());
+        let (through, manifest) = (manifest.folded.time, manifest.unreferenced());
         Self { id, label, through, retired: None, manifest, protection: Protection::default() }
     }
 
@@ -170,7 +170,7 @@ impl Checkpoint {
     pub fn catch_up_with(&mut self, later: &Self) {
         let (mine, theirs) = (&mut self.manifest, &later.manifest);
         mine.sequence = mine.sequence.max(theirs.sequence);
-        mine.sealed = mine.sealed.max(theirs.sealed).max(later.through);
+        mine.closed_time = mine.closed_time.max(theirs.closed_time).max(later.through);
         if !later.is_tombstone() {
             mine.retention = mine.retention.max(theirs.retention);
             mine.extras.settings = theirs.extras.settings.clone();

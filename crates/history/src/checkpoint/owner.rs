@@ -42,8 +42,10 @@ struct Outline {
 
 impl Outline {
     fn of(manifest: &Manifest) -> Self {
-        let Manifest { sequence, sealed, believed, folded, layers, anchor, .. } = Manifest::new(Timestamp(0));
-        let mut rest = Manifest { sequence, sealed, believed, folded, layers, anchor, ..manifest.clone() };
+        let Manifest { sequence, closed_time, believed, folded, layers, anchor, .. } =
+            Manifest::new(Timestamp(0));
+        let mut rest =
+            Manifest { sequence, closed_time, believed, folded, layers, anchor, ..manifest.clone() };
         rest.extras.lent = Loans::default();
         Self { layers: manifest.layers.iter().map(|layer| layer.id).collect(), rest: xxh3_64(&rest.encode()) }
     }
@@ -145,8 +147,8 @@ impl History {
             return Duration::ZERO;
         };
         let state = self.state.read();
-        let oldest = match state.tail.covers(version) {
-            true => state.tail.commits(version, state.head.version).next().map(|each| each.commit.time),
+        let oldest = match state.memtable.covers(version) {
+            true => state.memtable.commits(version, state.head.version).next().map(|each| each.commit.time),
             false => Some(time),
         };
         let now = self.archive.options.clock.wall();
@@ -160,8 +162,8 @@ impl History {
         let (time, version) = *checkpointer.covered.lock();
         let (stamped, sequence) = (self.spend(now), self.manifest().sequence);
         let state = self.state.read();
-        let next = state.tail.commits(version, state.head.version).next();
-        let through = match next.filter(|_| state.tail.covers(version)) {
+        let next = state.memtable.commits(version, state.head.version).next();
+        let through = match next.filter(|_| state.memtable.covers(version)) {
             Some(next) => Timestamp(next.commit.time.0 - 1),
             None if stamped == version => now.max(time),
             None => time,
@@ -189,7 +191,7 @@ impl History {
     pub async fn lend(&self, remember: bool) -> Result<Checkpoint, Error> {
         let checkpointer = self.checkpointer.as_ref().ok_or_else(|| unnamed(self.id))?;
         let now = self.archive.options.clock.wall();
-        self.seal(now).await?;
+        self.close_time(now).await?;
         self.fold().await?;
         if remember && !self.manifest().extras.lent.ends_with(self.manifest().folded.time) {
             self.publish(|manifest| manifest.extras.lent.add(manifest.folded.time)).await?;

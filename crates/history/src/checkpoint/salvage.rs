@@ -13,7 +13,7 @@ use crate::commits::free_in_layers;
 use crate::layer::{CommitBlock, Packs};
 use crate::proof::Anchor;
 use crate::read::{BATCH_BYTES, VERIFY_CACHE_BYTES};
-use crate::record::Footprint;
+use crate::record::CommitMetadata;
 use crate::revision::Chain;
 use crate::{Commit, Error};
 
@@ -89,13 +89,13 @@ impl Checkpoint {
     }
 
     /// Leaves out what comes after `last`, which began at the time `next`.
-    fn cut_back(mut self, last: &Footprint, next: Option<Timestamp>) -> Self {
+    fn cut_back(mut self, last: &CommitMetadata, next: Option<Timestamp>) -> Self {
         let Some(next) = next.filter(|_| last.commit != self.head()) else { return self };
         let manifest = &mut self.manifest;
         manifest.clip_layers(&last.commit);
         manifest.forget_old_damage();
         (manifest.folded, manifest.anchor) = (last.commit, last.summary().digest().map(Anchor::due));
-        manifest.sealed = manifest.sealed.max(self.through);
+        manifest.closed_time = manifest.closed_time.max(self.through);
         let gap = manifest.extras.gaps.iter().find(|gap| gap.after == last.commit.version);
         self.through = gap.map_or(Timestamp(next.0.saturating_sub(1)), |gap| gap.through);
         manifest.extras.gaps.retain(|gap| gap.resumes <= last.commit.version);

@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::{CommitBlock, Directory, Key, Root};
 use crate::keys::EXTENDED_FORMAT;
-use crate::record::Footprint;
+use crate::record::CommitMetadata;
 use crate::revision::{Chain, Revision};
 
 /// One revision of one page.
@@ -63,7 +63,7 @@ impl Block for CommitBlock {
     }
 
     fn weight(&self, raw_length: usize) -> usize {
-        raw_length + self.commits.iter().map(Footprint::weight).sum::<usize>()
+        raw_length + self.commits.iter().map(CommitMetadata::weight).sum::<usize>()
     }
 }
 

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::block::{Block, PageBlock, PageBlockBuilder, encode};
 use super::packs::decode;
 use super::{CommitBlock, Directory, Extent, Root};
-use crate::record::{Footprint, Runs};
+use crate::record::{CommitMetadata, Runs};
 use crate::revision::Revision;
 
 fn page_block() -> Vec<u8> {
@@ -68,7 +68,7 @@ fn a_damaged_table_of_contents_is_parsed_or_refused() {
     fuzz(&encode(&Directory(children)), drop::<Directory>);
 
     let runs = Runs::from_sorted([1, 2, 3, 90]);
-    let mut footprint = Footprint { touched: runs.clone(), flipped: runs, ..Footprint::default() };
-    footprint.author.note = Some(pagefold_format::Label::truncated("a note"));
-    fuzz(&CommitBlock { free: pages(), commits: vec![footprint; 2] }.encode(), drop::<CommitBlock>);
+    let mut metadata = CommitMetadata { touched: runs.clone(), flipped: runs, ..CommitMetadata::default() };
+    metadata.author.note = Some(pagefold_format::Label::truncated("a note"));
+    fuzz(&CommitBlock { free: pages(), commits: vec![metadata; 2] }.encode(), drop::<CommitBlock>);
 }

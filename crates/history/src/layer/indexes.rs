@@ -94,7 +94,7 @@ mod tests {
     use super::*;
     use crate::Commit;
     use crate::layer::{Entry, LayerId};
-    use crate::record::{Footprint, Runs};
+    use crate::record::{CommitMetadata, Runs};
     use crate::revision::Revision;
 
     /// Versions 5 and 6, each of which writes page 2, with every revision and commit in a block of its own.
@@ -130,7 +130,8 @@ mod tests {
             (listed, add(block.take().unwrap().1))
         });
         let commits = parts.commits.map(|(listed, commit)| {
-            let commits = vec![Footprint { commit, touched: Runs::from_sorted([2]), ..Footprint::default() }];
+            let commits =
+                vec![CommitMetadata { commit, touched: Runs::from_sorted([2]), ..CommitMetadata::default() }];
             (commit.version, listed, add(CommitBlock { commits, ..CommitBlock::default() }.encode()))
         });
         let directories = vec![(blocks[0].0, add(encode(&Directory(blocks.into()))))];
@@ -144,7 +145,7 @@ mod tests {
             last_time: Timestamp(60),
             bytes: 0,
             root: add(encode(&root)),
-            claim: Default::default(),
+            reference: Default::default(),
         };
         let packs = Packs::new(Arc::new(Objects::memory()), None, 1 << 20);
         packs.put(&layer.id.pack_name(0), pack.into()).await.unwrap();

@@ -30,8 +30,8 @@ pub(crate) use self::packs::Packs;
 pub(crate) use self::scan::Scan;
 pub(crate) use self::write::LayerWriter;
 use crate::Commit;
-use crate::claims::Claim;
-use crate::record::Footprint;
+use crate::layer_refs::LayerRef;
+use crate::record::CommitMetadata;
 
 /// A layer's name, which is never used again. It is also the folder of its packs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -85,7 +85,7 @@ pub(crate) struct Layer {
     pub bytes: u64,
     pub root: Extent,
     #[serde(skip)]
-    pub claim: Claim,
+    pub reference: LayerRef,
 }
 
 impl Layer {
@@ -165,5 +165,5 @@ struct Directory(Vec<(Key, Extent)>);
 pub(crate) struct CommitBlock {
     /// The free pages before the first of them.
     pub free: PageSet,
-    pub commits: Vec<Footprint>,
+    pub commits: Vec<CommitMetadata>,
 }

@@ -8,9 +8,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::block::{PageBlockBuilder, encode};
 use super::{CommitBlock, Directory, Extent, Key, Kind, Layer, LayerId, Packs, Root};
-use crate::claims::{Claim, Claims};
+use crate::layer_refs::{LayerRef, LayerRefs};
 use crate::offload::offload;
-use crate::record::Footprint;
+use crate::record::CommitMetadata;
 use crate::revision::Revision;
 use crate::{Archive, Error, History};
 
@@ -37,9 +37,9 @@ enum Label {
 /// Takes revisions in key order and commits in version order. Dropping it leaves garbage for the sweep.
 pub(crate) struct LayerWriter {
     archive: Arc<Archive>,
-    claims: Arc<Claims>,
+    layer_refs: Arc<LayerRefs>,
     id: LayerId,
-    claim: Claim,
+    reference: LayerRef,
     root: Root,
     pages: PageBlockBuilder,
     commits: CommitBlock,
@@ -57,12 +57,12 @@ pub(crate) struct LayerWriter {
 
 impl LayerWriter {
     pub fn new(history: &History) -> Self {
-        let (id, claim) = history.claims.create(history.id, history.epoch);
+        let (id, reference) = history.layer_refs.create(history.id, history.epoch);
         Self {
             archive: history.archive.clone(),
-            claims: history.claims.clone(),
+            layer_refs: history.layer_refs.clone(),
             id,
-            claim,
+            reference,
             root: Root::default(),
             pages: PageBlockBuilder::default(),
             commits: CommitBlock::default(),
@@ -96,17 +96,17 @@ impl LayerWriter {
     }
 
     /// `free` is the set of free pages before the first of these commits.
-    pub async fn push_commits(&mut self, free: &PageSet, commits: &[Footprint]) -> Result<(), Error> {
-        for footprint in commits {
+    pub async fn push_commits(&mut self, free: &PageSet, commits: &[CommitMetadata]) -> Result<(), Error> {
+        for metadata in commits {
             let free = self.free.get_or_insert_with(|| free.clone());
             if self.commits.commits.is_empty() {
                 self.commits.free = free.clone();
                 self.commits.free.optimize();
             }
-            footprint.flipped.flip_in(free);
-            footprint.touched.add_to(&mut self.root.touched);
-            self.commits.commits.push(footprint.clone());
-            self.commit_pages += u64::from(footprint.touched.page_count());
+            metadata.flipped.flip_in(free);
+            metadata.touched.add_to(&mut self.root.touched);
+            self.commits.commits.push(metadata.clone());
+            self.commit_pages += u64::from(metadata.touched.page_count());
             if self.commits.commits.len() == COMMITS_PER_BLOCK || self.commit_pages > TOUCHED_PER_BLOCK {
                 self.end_commit_block();
                 self.store_if_full().await?;
@@ -143,9 +143,9 @@ impl LayerWriter {
             last_time,
             bytes,
             root: extent,
-            claim: self.claim,
+            reference: self.reference,
         };
-        self.claims.note_finished(&layer);
+        self.layer_refs.note_finished(&layer);
         Ok((layer, root))
     }
 
@@ -159,7 +159,7 @@ impl LayerWriter {
     fn end_commit_block(&mut self) {
         let block = std::mem::take(&mut self.commits);
         self.commit_pages = 0;
-        if let Some(Footprint { commit, .. }) = block.commits.first() {
+        if let Some(CommitMetadata { commit, .. }) = block.commits.first() {
             let raw = block.encode();
             self.block_bytes += raw.len();
             self.blocks.push((Label::Commits(commit.version, commit.time), raw));

@@ -255,7 +255,7 @@ async fn a_new_cluster_whose_clock_is_wrong_from_the_start_does_not_end_a_hold()
     let (packs, commits, id) = (freeze(&world).await, Arc::new(Memory::default()), DatabaseId(99));
     world.clock.jump(730 * DAY.as_micros() as i64);
     let server = Archive::new(Arc::new(move |_| commits.clone()), packs.clone(), world.options.clone());
-    server.witness().set(world.clock.wall());
+    server.trusted_clock().set(world.clock.wall());
     assert!(server.drop_lost(db.id).await.is_err());
     server.adopt(id, newest(&*packs, db.id).await, None).await.unwrap();
     assert!(server.drop_unopened(id).await.is_err());

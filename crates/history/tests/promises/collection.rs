@@ -86,7 +86,7 @@ async fn a_new_owner_gives_readers_time_to_pin_again() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn upkeep_runs_by_itself_and_then_makes_no_requests() {
+async fn maintenance_runs_by_itself_and_then_makes_no_requests() {
     let world = World::new();
     let mut db = world.create(1).await;
     db.load(1000).await;

@@ -95,7 +95,7 @@ async fn a_billion_unwritten_pages_cost_next_to_nothing_and_hide_what_was_there(
         );
         history.append(record, Vec::new());
     }
-    // From the tail, from the log, and from the packs.
+    // From the memtable, from the log, and from the packs.
     for round in 0..3 {
         assert_eq!(history.pressure(), Pressure::None);
         for (version, kept) in [(Version(3), 10), (Version(5), 5)] {
@@ -115,7 +115,7 @@ async fn a_billion_unwritten_pages_cost_next_to_nothing_and_hide_what_was_there(
 }
 
 #[tokio::test]
-async fn commits_under_way_cannot_overfill_the_log_or_shut_out_a_short_tail() {
+async fn commits_under_way_cannot_overfill_the_log_or_shut_out_a_short_memtable() {
     let world = World::new();
     let server = world.server();
     let (greedy, modest) = (world.create_on(server.clone(), 1).await, world.create_on(server, 2).await);
@@ -143,7 +143,7 @@ async fn a_log_that_needs_too_much_memory_is_not_opened_and_can_be_dropped() {
 }
 
 #[tokio::test]
-async fn long_tails_that_have_overfilled_the_log_stop_no_short_one() {
+async fn long_memtables_that_have_overfilled_the_log_stop_no_short_one() {
     let mut world = World::new();
     world.options.log_bytes = 1_000_000;
     let server = world.server();

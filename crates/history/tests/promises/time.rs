@@ -142,7 +142,7 @@ async fn a_clock_that_is_wrong_for_longer_than_the_window_does_not_eat_the_prese
             db.load(100).await;
             world.clock.pass(pause);
             db.history.vouch_for(true_time());
-            server.witness().set(true_time());
+            server.trusted_clock().set(true_time());
             db.history.collect_now().await.unwrap();
         }
         db.load(100).await;
@@ -158,7 +158,7 @@ async fn a_clock_that_is_wrong_for_longer_than_the_window_does_not_eat_the_prese
 }
 
 #[tokio::test]
-async fn a_witness_lets_a_new_owner_count_the_time_before_it_came() {
+async fn a_trusted_clock_lets_a_new_owner_count_the_time_before_it_came() {
     let world = World::new();
     let mut db = world.create(1).await;
     db.history.set_retention(HOUR).await.unwrap();
@@ -168,7 +168,7 @@ async fn a_witness_lets_a_new_owner_count_the_time_before_it_came() {
     world.clock.pass(DAY);
     let server = world.server();
     // The other machine's clock is the wrong one.
-    server.witness().set(Timestamp(u64::MAX));
+    server.trusted_clock().set(Timestamp(u64::MAX));
     db.move_to(server).await;
     assert!(matches!(db.history.version_at(db.head().time).await, Err(Error::OutOfRange(_))));
     db.load(100).await;

@@ -41,7 +41,7 @@ impl Recovery<'_> {
                     let (_, adopted) = tips.iter().find(|(_, tip)| tip.id == listing.id).unwrap_or(&tips[0]);
                     return self.finish(listing.id, adopted).await.map(|()| Vec::new());
                 }
-                // It cannot be undropped, and only waits for the patrol.
+                // It cannot be undropped, and only waits for the orphan scan.
                 (Condition::Present, State::Dropped { until, .. })
                     if *until <= self.now.earliest && !others.is_empty() =>
                 {

@@ -1,10 +1,10 @@
-//! Giving out the seats of each class's window.
+//! Giving out the permits of each class's concurrency limit.
 
 use std::time::Instant;
 
 use pagefold_format::PageNo;
 
-use super::window::Window;
+use super::concurrency_limit::ConcurrencyLimit;
 use super::writer::Place;
 use super::{HEAD_START, Scheduler, WriterId};
 
@@ -12,45 +12,46 @@ use super::{HEAD_START, Scheduler, WriterId};
 const MOST_CLASSES: usize = 4096;
 
 impl Scheduler {
-    /// A writer asks for a seat in its class's window, before its first read.
+    /// A writer asks for a permit in its class's concurrency limit, before its first read.
     pub fn admit(&mut self, id: WriterId, class: PageNo, losses: u8, now: Instant) {
-        // One who is alone or holds a page can't wait for a seat: those who have them may be waiting for it.
+        // One who is alone or holds a page can't wait for a permit: those who have them may be waiting for it.
         let is_exempt = self.is_sole(id) || self.lease.is_zero();
         let writer = self.writer(id, losses, now);
-        let needs_seat = writer.seat.is_none() && writer.intents.is_empty() && !is_exempt;
-        match self.window(class).filter(|_| needs_seat) {
-            Some(window) => {
-                window.line.join(id, now, HEAD_START * 10 * losses.into());
-                self.wait(id, Place::Window(class), now);
-                self.fill_window(class, now);
+        let needs_permit = writer.permit.is_none() && writer.page_locks.is_empty() && !is_exempt;
+        match self.concurrency_limit(class).filter(|_| needs_permit) {
+            Some(concurrency_limit) => {
+                concurrency_limit.line.join(id, now, HEAD_START * 10 * losses.into());
+                self.wait(id, Place::ConcurrencyLimit(class), now);
+                self.fill_concurrency_limit(class, now);
             }
             None => self.wake(id, now),
         }
     }
 
-    pub(super) fn window(&mut self, class: PageNo) -> Option<&mut Window> {
-        let has_room = self.windows.len() < MOST_CLASSES || self.windows.contains_key(&class);
-        has_room.then(|| self.windows.entry(class).or_default())
+    pub(super) fn concurrency_limit(&mut self, class: PageNo) -> Option<&mut ConcurrencyLimit> {
+        let has_room =
+            self.concurrency_limits.len() < MOST_CLASSES || self.concurrency_limits.contains_key(&class);
+        has_room.then(|| self.concurrency_limits.entry(class).or_default())
     }
 
-    pub(super) fn seat(&mut self, id: WriterId, class: PageNo) {
-        if let Some(window) = self.window(class) {
-            window.enter();
-            self.writers.entry(id).and_modify(|writer| writer.seat = Some(class));
+    pub(super) fn permit(&mut self, id: WriterId, class: PageNo) {
+        if let Some(concurrency_limit) = self.concurrency_limit(class) {
+            concurrency_limit.enter();
+            self.writers.entry(id).and_modify(|writer| writer.permit = Some(class));
         }
     }
 
     pub(super) fn unseat(&mut self, id: WriterId, has_lost: bool, now: Instant) {
-        let Some(class) = self.writers.get_mut(&id).and_then(|writer| writer.seat.take()) else { return };
-        let window = self.windows.entry(class).or_default();
-        window.learn(has_lost, &mut self.losses);
-        window.exit();
-        self.fill_window(class, now);
+        let Some(class) = self.writers.get_mut(&id).and_then(|writer| writer.permit.take()) else { return };
+        let concurrency_limit = self.concurrency_limits.entry(class).or_default();
+        concurrency_limit.learn(has_lost, &mut self.losses);
+        concurrency_limit.exit();
+        self.fill_concurrency_limit(class, now);
     }
 
-    fn fill_window(&mut self, class: PageNo, now: Instant) {
-        while let Some(id) = self.windows.get_mut(&class).and_then(Window::next) {
-            self.seat(id, class);
+    fn fill_concurrency_limit(&mut self, class: PageNo, now: Instant) {
+        while let Some(id) = self.concurrency_limits.get_mut(&class).and_then(ConcurrencyLimit::next) {
+            self.permit(id, class);
             self.wake(id, now);
         }
     }

@@ -1,27 +1,28 @@
 //! Whose turn it is. All of this is advice: it avoids work that would be wasted, and decides nothing.
 //! Losing all of it costs only conflicts.
 //!
-//! Any writer can wait at the *door*, while another has the database to itself, and behind one that has a reservation.
-//! One that is validated by rows waits
-//! for a *range lock*, and for the holders of earlier *tickets* for ids. One that is validated by pages waits at its
-//! class's *window*, before it has read anything that can go stale, and for an *intent*, the exclusive use of a leaf.
-//! Locks and intents pass on when the holder's commit is durable. Whoever falls silent for a lease loses all that it has.
+//! Any writer can wait in the *entry queue*, while another has the database to itself, and behind one that has a
+//! reservation. One that is validated by rows waits
+//! for a *range lock*, and for the holders of earlier *rowid allocations*. One that is validated by pages waits at its
+//! class's *concurrency limit*, before it has read anything that can go stale, and for a *page lock*, the exclusive use of
+//! a leaf. Range locks and page locks pass on when the holder's commit is durable. Whoever falls silent for a lease loses
+//! all that it has.
 
 mod admission;
-mod allowance;
-mod claims;
-mod door;
-mod gates;
-mod intents;
-mod line;
+mod advisory_locks;
+mod concurrency_limit;
+mod entry_queue;
+mod escalation;
+mod exclusive_budget;
+mod page_locks;
 mod range_locks;
 mod reserved;
+mod rowid_allocations;
 mod rows;
 mod saving;
-mod tickets;
 mod trees;
 pub mod tuning;
-mod window;
+mod wait_queue;
 mod writer;
 
 use std::collections::VecDeque;
@@ -29,19 +30,19 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use pagefold_format::{PageNo, PageSize, Version};
-use pagefold_protocol::transaction::{Advice, TreeReport};
+use pagefold_protocol::transaction::{LockHints, TreeReport};
 
-use self::allowance::Allowance;
-use self::door::Entry;
-use self::gates::Gates;
-use self::intents::Intents;
+use self::concurrency_limit::{ConcurrencyLimit, LossRate};
+use self::entry_queue::Entry;
+use self::escalation::EscalatedLocks;
+use self::exclusive_budget::ExclusiveBudget;
+use self::page_locks::PageLocks;
 use self::range_locks::RangeLocks;
 pub use self::reserved::Prospect;
 use self::reserved::Reserved;
-use self::tickets::Tickets;
+use self::rowid_allocations::RowidAllocations;
 use self::trees::Trees;
 use self::tuning::{CONTENTION_MEMORY, HEAD_START, headroom};
-use self::window::{LossRate, Window};
 use self::writer::{Place, State, Wait, Writer};
 use crate::validation::WriterId;
 
@@ -57,12 +58,12 @@ pub struct Gauges {
     pub waiting: usize,
     /// Those that have range locks, or wait for one.
     pub lockers: usize,
-    /// Those that have a ticket for exact ids.
-    pub ticket_holders: usize,
-    /// The interior pages that are claimed as if they were leaves.
-    pub gates: usize,
-    /// The lowest limit of a window at which writers are waiting. 0 if none are.
-    pub narrowest_window: usize,
+    /// Those that have an allocation of exact ids.
+    pub allocation_holders: usize,
+    /// The interior pages that are locked as if they were leaves.
+    pub escalated_locks: usize,
+    /// The lowest concurrency limit at which writers are waiting. 0 if none are.
+    pub lowest_concurrency_limit: usize,
 }
 
 /// The turns of one database's writers.
@@ -73,21 +74,21 @@ pub struct Scheduler {
     writers: HashMap<WriterId, Writer>,
     /// Those whose wait is over.
     ready: VecDeque<WriterId>,
-    /// Who waits at the door, and for what.
-    door: VecDeque<(WriterId, Entry)>,
+    /// Who waits in the entry queue, and for what.
+    entry_queue: VecDeque<(WriterId, Entry)>,
     sole: Option<WriterId>,
-    /// Whether the one who is alone came for the lock, and so is not bound by the allowance.
+    /// Whether the one who is alone came for the lock, and so is not bound by the budget.
     is_sole_for_lock: bool,
-    allowance: Allowance,
-    windows: HashMap<PageNo, Window>,
+    exclusive_budget: ExclusiveBudget,
+    concurrency_limits: HashMap<PageNo, ConcurrencyLimit>,
     losses: LossRate,
-    intents: Intents,
+    page_locks: PageLocks,
     range_locks: RangeLocks,
-    tickets: Tickets,
+    allocations: RowidAllocations,
     reserved: Reserved,
-    gates: Gates,
+    escalated_locks: EscalatedLocks,
     /// Interior pages in which a commit that is not yet durable has changed an entry.
-    shaken: Vec<(Version, PageNo)>,
+    dirty_interior_pages: Vec<(Version, PageNo)>,
     trees: Trees,
     last_overlap: Option<Instant>,
     last_commit: Option<Instant>,
@@ -117,11 +118,11 @@ impl Scheduler {
         !self.ready.is_empty()
     }
 
-    pub fn expect_company(&mut self, now: Instant) {
+    pub fn expect_other_writers(&mut self, now: Instant) {
         self.last_overlap = Some(now);
     }
 
-    pub fn always_expect_company(&mut self) {
+    pub fn always_expect_other_writers(&mut self) {
         self.is_always_contended = true;
     }
 
@@ -142,25 +143,25 @@ impl Scheduler {
         self.is_always_contended || self.last_overlap.is_some_and(|at| now < at + CONTENTION_MEMORY)
     }
 
-    /// What a writer that has passed the door should do, if it has company.
-    pub fn advice(&self, id: WriterId, page_size: PageSize, now: Instant) -> Option<Advice> {
+    /// What a writer that has passed the entry queue should do, if there are other writers.
+    pub fn lock_hints(&self, id: WriterId, page_size: PageSize, now: Instant) -> Option<LockHints> {
         let max_headroom = (headroom::MOST_BYTES / page_size.bytes()).min(headroom::MOST_PAGES) as u32;
-        (self.is_contended(now) && !self.is_sole(id)).then(|| Advice {
+        (self.is_contended(now) && !self.is_sole(id)).then(|| LockHints {
             headroom: headroom::LEAST_PAGES + max_headroom.min((headroom::COMMITS * self.growth) as u32),
             recent: self.marks[0],
             crowded: self
-                .windows
+                .concurrency_limits
                 .iter()
                 .filter(|(_, w)| w.is_crowded(self.writers.len()))
                 .map(|(class, _)| *class)
                 .collect(),
-            gates: self.gates(),
+            escalated_locks: self.escalated_locks(),
         })
     }
 
-    /// The interior pages that a writer should claim before it reads them.
-    pub fn gates(&self) -> Vec<PageNo> {
-        self.gates.pages().chain(self.shaken.iter().map(|(_, page)| *page)).collect()
+    /// The interior pages that a writer should lock before it reads them.
+    pub fn escalated_locks(&self) -> Vec<PageNo> {
+        self.escalated_locks.pages().chain(self.dirty_interior_pages.iter().map(|(_, page)| *page)).collect()
     }
 
     /// A writer shows that it is still at work.
@@ -175,7 +176,7 @@ impl Scheduler {
         // Fewer writers at a time would not have helped against a change of schema.
         let counts = page != PageNo::FIRST;
         if counts {
-            self.gates.blamed(page, now);
+            self.escalated_locks.blamed(page, now);
         }
         self.forget(id, counts, now);
     }
@@ -190,35 +191,38 @@ impl Scheduler {
         let Some(state) = self.writers.get(&id).map(|writer| writer.state) else { return };
         if let State::Waiting { at, .. } = state {
             match at {
-                Place::Door => self.door.retain(|(other, _)| *other != id),
-                Place::Window(class) => self.windows.entry(class).or_default().line.leave(id),
-                Place::Intent { page, .. } => self.intents.leave(page, id),
+                Place::EntryQueue => self.entry_queue.retain(|(other, _)| *other != id),
+                Place::ConcurrencyLimit(class) => {
+                    self.concurrency_limits.entry(class).or_default().line.leave(id)
+                }
+                Place::PageLock { page, .. } => self.page_locks.leave(page, id),
                 Place::Behind(leader, _) => {
                     self.writers.entry(leader).and_modify(|it| it.followers.retain(|other| *other != id));
                 }
-                Place::Exit | Place::Log | Place::Vacancy => {}
+                Place::Exit | Place::Log | Place::ReleasedAllocation => {}
             }
         }
         self.set_state(id, State::Running { heard: now });
         self.unseat(id, has_lost, now);
         self.ready.retain(|other| *other != id);
         self.release_rows(id, now);
-        for page in self.writers.remove(&id).map(|writer| writer.intents).unwrap_or_default() {
+        for page in self.writers.remove(&id).map(|writer| writer.page_locks).unwrap_or_default() {
             self.pass_on(page, now);
         }
         if self.sole.take_if(|sole| *sole == id).is_some() {
             self.is_sole_for_lock = false;
-            self.allowance.end_turn(now);
+            self.exclusive_budget.end_turn(now);
             for id in self.find(|_, writer| matches!(writer.state, State::Waiting { at: Place::Exit, .. })) {
                 self.wake(id, now);
             }
         }
-        self.open_door(now);
+        self.open_entry_queue(now);
     }
 
     /// Ends the leases that have run out, in a database of this many bytes.
     pub fn tick(&mut self, size: u64, now: Instant) {
-        if let Some(sole) = self.sole.filter(|_| !self.is_sole_for_lock && self.allowance.runs_out(size, now))
+        if let Some(sole) =
+            self.sole.filter(|_| !self.is_sole_for_lock && self.exclusive_budget.runs_out(size, now))
         {
             self.end(sole, now);
         }
@@ -228,9 +232,9 @@ impl Scheduler {
                 self.end(id, now);
             }
         }
-        self.open_door(now);
-        self.gates.expire(now);
-        self.tickets.tick(now);
+        self.open_entry_queue(now);
+        self.escalated_locks.expire(now);
+        self.allocations.tick(now);
         self.wake_nudged(now);
     }
 
@@ -239,9 +243,9 @@ impl Scheduler {
         self.find(|id, _| id.link == link)
     }
 
-    /// Forgets the lines of tickets, since their root pages may now be those of other tables.
+    /// Forgets the lines of rowid allocations, since their root pages may now be those of other tables.
     pub fn forget_tables(&mut self, now: Instant) {
-        self.tickets.forget_lines();
+        self.allocations.forget_lines();
         self.wake_nudged(now);
     }
 
@@ -256,14 +260,15 @@ impl Scheduler {
     }
 
     pub fn gauges(&self) -> Gauges {
-        let awaited = self.windows.values().filter(|window| !window.line.is_empty());
+        let awaited =
+            self.concurrency_limits.values().filter(|concurrency_limit| !concurrency_limit.line.is_empty());
         Gauges {
             writers: self.writers.len(),
             waiting: self.find(|_, writer| matches!(writer.state, State::Waiting { .. })).len(),
             lockers: self.range_locks.writer_count(),
-            ticket_holders: self.tickets.holder_count(),
-            gates: self.gates.pages().count(),
-            narrowest_window: awaited.map(Window::limit).min().unwrap_or(0),
+            allocation_holders: self.allocations.holder_count(),
+            escalated_locks: self.escalated_locks.pages().count(),
+            lowest_concurrency_limit: awaited.map(ConcurrencyLimit::limit).min().unwrap_or(0),
         }
     }
 
@@ -281,8 +286,8 @@ impl Scheduler {
             losses,
             since: now,
             state: State::Running { heard: now },
-            seat: None,
-            intents: Vec::new(),
+            permit: None,
+            page_locks: Vec::new(),
             leaves: Vec::new(),
             followers: Vec::new(),
             is_committing: false,
@@ -305,11 +310,11 @@ impl Scheduler {
             // Time spent waiting doesn't count against a writer.
             writer.since += now - since;
             match at {
-                Place::Intent { page, tree } => {
-                    self.trees.waited(tree, now - since, self.gates.is_for_appends(page))
+                Place::PageLock { page, tree } => {
+                    self.trees.waited(tree, now - since, self.escalated_locks.is_for_appends(page))
                 }
                 Place::Behind(_, Wait::Lock(tree)) => self.trees.waited(tree, now - since, false),
-                Place::Behind(_, Wait::Ticket(table)) => self.trees.waited(table, now - since, true),
+                Place::Behind(_, Wait::RowidAllocation(table)) => self.trees.waited(table, now - since, true),
                 _ => {}
             }
             self.set_state(id, State::Running { heard: now });
@@ -321,10 +326,12 @@ impl Scheduler {
     /// The one place where a writer's state changes, so that the count of the blocked stays true.
     fn set_state(&mut self, id: WriterId, state: State) {
         let Some(writer) = self.writers.get_mut(&id) else { return };
-        let is_blocked = |state| matches!(state, State::Waiting { at: Place::Intent { .. }, .. });
-        if let Some(window) = writer.seat.and_then(|class| self.windows.get_mut(&class)) {
-            window.blocked =
-                window.blocked + usize::from(is_blocked(state)) - usize::from(is_blocked(writer.state));
+        let is_blocked = |state| matches!(state, State::Waiting { at: Place::PageLock { .. }, .. });
+        if let Some(concurrency_limit) =
+            writer.permit.and_then(|class| self.concurrency_limits.get_mut(&class))
+        {
+            concurrency_limit.blocked = concurrency_limit.blocked + usize::from(is_blocked(state))
+                - usize::from(is_blocked(writer.state));
         }
         writer.state = state;
     }

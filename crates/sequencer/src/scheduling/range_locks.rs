@@ -1,13 +1,13 @@
 //! Advisory locks on ranges of keys: who holds them, and who has been waiting long enough not to be passed.
 //!
-//! A client chooses its keys, and so how long they take to compare. Each pass over the locks therefore has a meter, and
-//! once that has run out, it finds no obstacle and records no lock. Validation still finds any conflict.
+//! A client chooses its keys, and so how long they take to compare. Each pass over the locks therefore has a work budget,
+//! and once that has run out, it finds no obstacle and records no lock. Validation still finds any conflict.
 
 use std::time::Instant;
 
 use foldhash::HashMap;
 use pagefold_format::PageNo;
-use pagefold_format::tree::Meter;
+use pagefold_format::tree::WorkBudget;
 use pagefold_protocol::rows::LockMode;
 
 use crate::validation::{RangeLock, WriterId};
@@ -49,10 +49,10 @@ impl Entry {
         self.ranks[0] <= lock.ranks[1] && lock.ranks[0] <= self.ranks[1]
     }
 
-    fn excludes(&self, lock: &RangeLock, meter: &mut Meter) -> bool {
+    fn excludes(&self, lock: &RangeLock, work_budget: &mut WorkBudget) -> bool {
         self.is_near(lock)
             && self.lock.mode.max(lock.mode) > LockMode::Shared
-            && meter.overlap(&lock.tree.order, &self.lock.range, &lock.range) == Ok(true)
+            && work_budget.overlap(&lock.tree.order, &self.lock.range, &lock.range) == Ok(true)
     }
 }
 
@@ -67,14 +67,14 @@ impl RangeLocks {
         seniority: Option<Instant>,
         counts: impl Fn(WriterId) -> bool,
     ) -> Option<(WriterId, PageNo)> {
-        let mut meter = Meter::RANGES;
+        let mut work_budget = WorkBudget::RANGES;
         locks.iter().find_map(|lock| {
-            if meter.left() == 0 {
+            if work_budget.left() == 0 {
                 return None;
             }
             let stands = |entry: &&Entry| {
                 entry.writer != writer
-                    && entry.excludes(lock, &mut meter)
+                    && entry.excludes(lock, &mut work_budget)
                     && entry.waiting.is_none_or(|since| seniority.is_some_and(|before| since < before))
                     && counts(entry.writer)
             };
@@ -119,13 +119,19 @@ impl RangeLocks {
     }
 
     fn add_all(&mut self, writer: WriterId, locks: &[RangeLock], waiting: Option<Instant>) {
-        let mut meter = Meter::RANGES;
-        locks.iter().for_each(|lock| self.add(writer, lock, waiting, &mut meter));
+        let mut work_budget = WorkBudget::RANGES;
+        locks.iter().for_each(|lock| self.add(writer, lock, waiting, &mut work_budget));
     }
 
-    fn add(&mut self, writer: WriterId, lock: &RangeLock, waiting: Option<Instant>, meter: &mut Meter) {
+    fn add(
+        &mut self,
+        writer: WriterId,
+        lock: &RangeLock,
+        waiting: Option<Instant>,
+        work_budget: &mut WorkBudget,
+    ) {
         let has_many = self.writers.get(&writer).is_some_and(|roots| roots.len() >= MOST_TREES_OF_A_WRITER);
-        if self.bytes >= MOST_BYTES || has_many || meter.left() == 0 {
+        if self.bytes >= MOST_BYTES || has_many || work_budget.left() == 0 {
             return;
         }
         let entries = self.trees.entry(lock.root()).or_default();
@@ -133,7 +139,7 @@ impl RangeLocks {
             entry.writer == writer
                 && entry.is_near(lock)
                 && (entry.lock.mode > LockMode::Shared || lock.mode == LockMode::Shared)
-                && meter.covers(&lock.tree.order, &entry.lock.range, &lock.range) == Ok(true)
+                && work_budget.covers(&lock.tree.order, &entry.lock.range, &lock.range) == Ok(true)
         };
         if entries.len() < MOST_IN_A_TREE && !entries.iter().any(is_held) {
             self.bytes += lock.bytes();

@@ -5,21 +5,21 @@
 
 use std::time::Instant;
 
-use pagefold_format::tree::Meter;
+use pagefold_format::tree::WorkBudget;
 use pagefold_protocol::rows::Rows;
 
 use super::writer::Wait;
 use super::{Scheduler, WriterId};
-use crate::validation::Reach;
+use crate::validation::PredicateSet;
 
-/// Each request for a guarantee is compared with all commits that wait. This limits that work.
+/// Each request for a predicate lock is compared with all commits that wait. This limits that work.
 const MOST_PARTS: usize = 8192;
 
 /// Who has a reservation, as far as the scheduler has been told, and the commits that wait for one to end.
 #[derive(Default)]
 pub struct Reserved {
     holders: usize,
-    waiting: Vec<(WriterId, Reach)>,
+    waiting: Vec<(WriterId, PredicateSet)>,
 }
 
 impl Reserved {
@@ -28,7 +28,7 @@ impl Reserved {
     }
 }
 
-/// Whose turn it is, when a writer asks for a guarantee.
+/// Whose turn it is, when a writer asks for a predicate lock.
 pub enum Prospect {
     /// Its own.
     Clear,
@@ -39,36 +39,40 @@ pub enum Prospect {
 }
 
 impl Scheduler {
-    /// Whether it would be fair to give a guarantee now.
-    pub fn prospect_of_guarantee(
+    /// Whether it would be fair to give a predicate lock now.
+    pub fn prospect_of_predicate_lock(
         &self,
         id: WriterId,
-        reach: impl FnOnce() -> Option<Reach>,
+        predicates: impl FnOnce() -> Option<PredicateSet>,
         now: Instant,
     ) -> Prospect {
-        // Guarantees need not pass the door, so a stream of them could keep it shut.
-        if self.sole.is_some() || self.is_door_overdue(now) {
+        // Predicate locks need not pass the entry queue, so a stream of them could keep it shut.
+        if self.sole.is_some() || self.is_entry_queue_overdue(now) {
             return Prospect::Refused;
         }
-        // A commit that waits goes first, or a stream of guarantees would keep it out for ever.
+        // A commit that waits goes first, or a stream of predicate locks would keep it out for ever.
         let waiting = &self.reserved.waiting;
-        let Some(reach) = (!waiting.is_empty()).then(reach).flatten() else { return Prospect::Clear };
-        let meter = &mut { Meter::RANGES };
-        let first = waiting.iter().find(|(other, theirs)| *other != id && theirs.disturbs(&reach, meter));
+        let Some(predicates) = (!waiting.is_empty()).then(predicates).flatten() else {
+            return Prospect::Clear;
+        };
+        let work_budget = &mut { WorkBudget::RANGES };
+        let first =
+            waiting.iter().find(|(other, theirs)| *other != id && theirs.disturbs(&predicates, work_budget));
         first.map_or(Prospect::Clear, |(other, _)| Prospect::Behind(*other))
     }
 
-    /// Has a request for a guarantee wait for another writer, unless that would be a deadlock.
-    pub fn queue_guarantee(&mut self, id: WriterId, other: WriterId, now: Instant) -> bool {
+    /// Has a request for a predicate lock wait for another writer, unless that would be a deadlock.
+    pub fn queue_predicate_lock(&mut self, id: WriterId, other: WriterId, now: Instant) -> bool {
         self.follow(id, other, Wait::Reservation, now)
     }
 
     /// Has a commit wait for the holder of a reservation that it might break.
     pub fn queue_commit(&mut self, id: WriterId, rows: &Rows, holder: WriterId, now: Instant) {
         self.end_reservation(id, now);
-        let parts: usize = self.reserved.waiting.iter().map(|(_, reach)| reach.parts()).sum();
-        let reach = if parts < MOST_PARTS { Reach::of_commit(rows) } else { Reach::unbounded() };
-        self.reserved.waiting.push((id, reach));
+        let parts: usize = self.reserved.waiting.iter().map(|(_, predicates)| predicates.parts()).sum();
+        let predicates =
+            if parts < MOST_PARTS { PredicateSet::of_commit(rows) } else { PredicateSet::unbounded() };
+        self.reserved.waiting.push((id, predicates));
         self.wait_behind(id, holder, Wait::Reservation, now);
     }
 

@@ -1,4 +1,4 @@
-//! Making a writer wait for another's range lock or ticket.
+//! Making a writer wait for another's range lock or rowid allocation.
 //!
 //! A writer waits behind one other at a time, and asks again when that one has moved on. Following those links shows
 //! a deadlock as it is about to form. It is then left to validation which of them loses.
@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use pagefold_format::{PageNo, Version};
 use pagefold_protocol::rows::{Counter, IdRequest};
 
-use super::tickets::Obstacle;
+use super::rowid_allocations::Obstacle;
 use super::tuning::rows::{LEAST_SENIORITY, MOST_SENIORITY, SENIORITY};
 use super::writer::{Place, State, Wait};
 use super::{Scheduler, WriterId};
@@ -49,29 +49,30 @@ impl Scheduler {
         true
     }
 
-    /// Whether a writer may ask for a ticket now. If not, it has been made to wait.
-    pub fn may_take_ticket(&mut self, id: WriterId, table: PageNo, now: Instant) -> bool {
+    /// Whether a writer may ask for a rowid allocation now. If not, it has been made to wait.
+    pub fn may_take_allocation(&mut self, id: WriterId, table: PageNo, now: Instant) -> bool {
         !self
-            .tickets
+            .allocations
             .obstacle_to_taking(id, table)
-            .is_some_and(|other| self.follow(id, other, Wait::Ticket(table), now))
+            .is_some_and(|other| self.follow(id, other, Wait::RowidAllocation(table), now))
     }
 
-    /// Gives a writer a ticket if there is one to be had: its floor and its length. `Err` if it has been made to wait.
-    pub fn take_ticket(
+    /// Gives a writer a rowid allocation if there is one to be had: its maximum rowid and its length. `Err` if it has been
+    /// made to wait.
+    pub fn take_allocation(
         &mut self,
         id: WriterId,
         request: &IdRequest,
-        floor: i64,
+        max_rowid: i64,
         saved: Version,
         now: Instant,
     ) -> Result<Option<(i64, Option<u32>)>, ()> {
-        let taken = self.tickets.take(id, request, floor, saved);
+        let taken = self.allocations.take(id, request, max_rowid, saved);
         self.wake_nudged(now);
         match taken {
-            Ok(ticket) => {
-                self.wake_followers(id, |wait| matches!(wait, Wait::Ticket(_)), now);
-                Ok(ticket)
+            Ok(allocation) => {
+                self.wake_followers(id, |wait| matches!(wait, Wait::RowidAllocation(_)), now);
+                Ok(allocation)
             }
             Err(obstacle) if self.wait_for(id, obstacle, request.counter.table, now) => Err(()),
             Err(_) => Ok(None),
@@ -80,7 +81,7 @@ impl Scheduler {
 
     /// Whether it is a writer's turn to commit changes to some keys. If not, it has been made to wait.
     pub fn may_commit_rows(&mut self, id: WriterId, keys: &[RangeLock], now: Instant) -> bool {
-        if let Some((obstacle, table)) = self.tickets.obstacle_to_committing(id)
+        if let Some((obstacle, table)) = self.allocations.obstacle_to_committing(id)
             && self.wait_for(id, obstacle, table, now)
         {
             return false;
@@ -98,34 +99,34 @@ impl Scheduler {
         now: Instant,
     ) -> bool {
         let holder = pages.find_map(|page| {
-            self.intents.holder(page).filter(|other| *other != id && !self.has_committed(*other))
+            self.page_locks.holder(page).filter(|other| *other != id && !self.has_committed(*other))
         });
         !holder.is_some_and(|other| self.follow(id, other, Wait::Page, now))
     }
 
-    /// Whether a writer that takes a table's next id would make everyone who has a ticket there lose.
+    /// Whether a writer that takes a table's next id would make everyone who has a rowid allocation there lose.
     pub fn would_trespass(&self, id: WriterId, table: PageNo) -> bool {
-        !self.is_sole(id) && self.tickets.would_trespass(id, table)
+        !self.is_sole(id) && self.allocations.would_trespass(id, table)
     }
 
     /// A writer's changes have a version. Nobody should read those keys before that is durable.
     ///
-    /// `floor_of` gives a table's floor as the commit has left it.
+    /// `max_rowid_of` gives a table's maximum rowid as the commit has left it.
     pub fn rows_sequenced(
         &mut self,
         id: WriterId,
         version: Version,
         keys: &[RangeLock],
-        mut floor_of: impl FnMut(&Counter) -> Option<i64>,
+        mut max_rowid_of: impl FnMut(&Counter) -> Option<i64>,
         now: Instant,
     ) {
         self.range_locks.grant(id, keys);
         keys.iter().for_each(|key| self.trees.changed(key.root(), now));
         self.end_reservation(id, now);
-        let counters = self.tickets.counters_of(id);
-        self.tickets.release(id, Some(version), now);
+        let counters = self.allocations.counters_of(id);
+        self.allocations.release(id, Some(version), now);
         for counter in counters {
-            floor_of(&counter).inspect(|floor| self.tickets.settle(counter.table, *floor));
+            max_rowid_of(&counter).inspect(|max_rowid| self.allocations.settle(counter.table, *max_rowid));
         }
         self.wake_nudged(now);
         let committing = self.writers.get(&id).map(|writer| writer.followers.clone()).unwrap_or_default();
@@ -134,18 +135,20 @@ impl Scheduler {
         self.wake_followers(id, |wait| !matches!(wait, Wait::Lock(_)), now);
     }
 
-    /// Passes on a writer's range locks and tickets.
+    /// Passes on a writer's range locks and rowid allocations.
     pub(super) fn release_rows(&mut self, id: WriterId, now: Instant) {
         self.range_locks.release(id);
         self.end_reservation(id, now);
-        self.tickets.release(id, None, now);
+        self.allocations.release(id, None, now);
         self.wake_followers(id, |_| true, now);
     }
 
     pub(super) fn wake_nudged(&mut self, now: Instant) {
-        for id in self.tickets.take_nudged() {
-            if let Some(State::Waiting { at: Place::Vacancy | Place::Behind(_, Wait::Ticket(_)), .. }) =
-                self.state_of(id)
+        for id in self.allocations.take_nudged() {
+            if let Some(State::Waiting {
+                at: Place::ReleasedAllocation | Place::Behind(_, Wait::RowidAllocation(_)),
+                ..
+            }) = self.state_of(id)
             {
                 self.wake(id, now);
             }
@@ -181,8 +184,8 @@ impl Scheduler {
 
     fn wait_for(&mut self, id: WriterId, obstacle: Obstacle, table: PageNo, now: Instant) -> bool {
         match obstacle {
-            Obstacle::Writer(other) => return self.follow(id, other, Wait::Ticket(table), now),
-            Obstacle::Vacancy => self.wait(id, Place::Vacancy, now),
+            Obstacle::Writer(other) => return self.follow(id, other, Wait::RowidAllocation(table), now),
+            Obstacle::ReleasedAllocation => self.wait(id, Place::ReleasedAllocation, now),
             Obstacle::Log => self.await_log(id, now),
         }
         true
@@ -194,19 +197,20 @@ impl Scheduler {
         if self.is_sole(id) {
             return false;
         }
-        // All who are behind a ticket wait with its holder, so it waits only for a lock that will soon be free.
+        // All who are behind a rowid allocation wait with its holder, so it waits only for a lock that will soon be free.
         if matches!(wait, Wait::Lock(_) | Wait::Page)
-            && self.tickets.is_ahead_of_any(id)
+            && self.allocations.is_ahead_of_any(id)
             && self.is_blocked(other)
         {
             return false;
         }
         let is_forced = |writer: &mut super::Writer| std::mem::take(&mut writer.skips_next_lock);
-        if !matches!(wait, Wait::Ticket(_)) && self.writers.get_mut(&id).is_some_and(is_forced) {
+        if !matches!(wait, Wait::RowidAllocation(_)) && self.writers.get_mut(&id).is_some_and(is_forced) {
             return false;
         }
         if self.waits_for(other, id) {
-            // A lock can be done without, but a ticket can't be. So if it is for a ticket, another has to go on.
+            // A lock can be done without, but a rowid allocation can't be. So if it is for a rowid allocation, another has
+            // to go on.
             let is_for_lock = |it: &WriterId| {
                 matches!(
                     self.state_of(*it),
@@ -214,7 +218,9 @@ impl Scheduler {
                 )
             };
             let breakable = self.chain_from(other).take_while(|it| *it != id).find(is_for_lock);
-            let Some(breakable) = breakable.filter(|_| matches!(wait, Wait::Ticket(_))) else { return false };
+            let Some(breakable) = breakable.filter(|_| matches!(wait, Wait::RowidAllocation(_))) else {
+                return false;
+            };
             self.writers.entry(breakable).and_modify(|writer| writer.skips_next_lock = true);
             self.wake(breakable, now);
         }
@@ -231,19 +237,19 @@ impl Scheduler {
         if matches!(wait, Wait::Lock(_)) {
             let followers = self.writers.get(&id).map(|writer| writer.followers.clone()).unwrap_or_default();
             for follower in followers {
-                if self.tickets.is_ahead_of_any(follower) {
+                if self.allocations.is_ahead_of_any(follower) {
                     self.wake_if_behind(follower, id, |wait| matches!(wait, Wait::Lock(_) | Wait::Page), now);
                 }
             }
         }
     }
 
-    /// Whether a writer is itself in line for a lock, a page or a seat.
+    /// Whether a writer is itself in line for a lock, a page or a permit.
     fn is_blocked(&self, id: WriterId) -> bool {
         matches!(
             self.state_of(id),
             Some(State::Waiting {
-                at: Place::Behind(_, Wait::Lock(_)) | Place::Intent { .. } | Place::Window(_),
+                at: Place::Behind(_, Wait::Lock(_)) | Place::PageLock { .. } | Place::ConcurrencyLimit(_),
                 ..
             })
         )

@@ -10,7 +10,7 @@ use super::writer::{Place, State};
 use super::{Scheduler, WriterId};
 
 impl Scheduler {
-    /// A writer's commit has a version. It keeps its intents until that is durable.
+    /// A writer's commit has a version. It keeps its page locks until that is durable.
     pub fn sequenced(
         &mut self,
         id: WriterId,
@@ -22,15 +22,15 @@ impl Scheduler {
         self.last_commit = Some(now);
         self.growth += (new_pages as f32 - self.growth) / headroom::MEMORY;
         let Some(writer) = self.writers.get_mut(&id) else { return };
-        for page in &writer.intents {
-            self.intents.wrote(*page, wrote);
-            // Its last leaf was handed over with it, and so was not claimed.
-            if !self.intents.companions(*page).is_empty() {
-                self.gates.passed(*page, true);
+        for page in &writer.page_locks {
+            self.page_locks.wrote(*page, wrote);
+            // Its last leaf was handed over with it, and so was not locked.
+            if !self.page_locks.piggybacked_pages(*page).is_empty() {
+                self.escalated_locks.passed(*page, true);
             }
         }
         for (page, tree) in writer.leaves.drain(..) {
-            self.trees.claimed(tree, wrote.contains(&page));
+            self.trees.locked(tree, wrote.contains(&page));
         }
         self.set_state(id, State::Saving(version));
         self.at_log.push(id);
@@ -39,7 +39,7 @@ impl Scheduler {
 
     /// Notes which interior pages a commit of pages has rewritten.
     pub fn note_churn(&mut self, interior_pages: &[PageNo]) {
-        self.gates.committed(interior_pages);
+        self.escalated_locks.committed(interior_pages);
     }
 
     /// The version after which a page counts as lately written.
@@ -49,12 +49,12 @@ impl Scheduler {
 
     /// Notes that a commit which is not yet durable has changed an entry in an interior page.
     pub fn shake(&mut self, page: PageNo, version: Version) {
-        self.shaken.push((version, page));
+        self.dirty_interior_pages.push((version, page));
     }
 
     /// Whether whoever reads this interior page before the log catches up is sure to lose.
-    pub fn is_shaken(&self, page: PageNo) -> bool {
-        self.shaken.iter().any(|(_, shaken)| *shaken == page)
+    pub fn is_dirty_interior(&self, page: PageNo) -> bool {
+        self.dirty_interior_pages.iter().any(|(_, dirty_interior_pages)| *dirty_interior_pages == page)
     }
 
     /// A writer can't go on until more of the log is durable.
@@ -68,7 +68,7 @@ impl Scheduler {
         if self.marked.is_none_or(|marked| now > marked + RECENT) {
             (self.marks, self.marked) = ([self.marks[1], saved], Some(now));
         }
-        self.shaken.retain(|(version, _)| *version > saved);
+        self.dirty_interior_pages.retain(|(version, _)| *version > saved);
         for id in std::mem::take(&mut self.at_log) {
             match self.writers.get(&id).map(|writer| writer.state) {
                 Some(State::Saving(version)) if version <= saved => {

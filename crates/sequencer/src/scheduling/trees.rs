@@ -7,7 +7,7 @@ use pagefold_format::PageNo;
 use pagefold_protocol::transaction::TreeReport;
 
 use super::tuning::CONTENTION_MEMORY;
-use super::tuning::intents::{WRITTEN_MEMORY, WRITTEN_SHARE};
+use super::tuning::page_locks::{WRITTEN_MEMORY, WRITTEN_SHARE};
 
 const MOST_TREES: usize = 4096;
 
@@ -36,16 +36,16 @@ impl Trees {
         self.update(root, |seen| seen.changed = Some(now));
     }
 
-    pub fn claimed(&mut self, root: PageNo, was_written: bool) {
+    pub fn locked(&mut self, root: PageNo, was_written: bool) {
         self.update(root, |seen| {
             seen.written_share += (f32::from(was_written) - seen.written_share) / WRITTEN_MEMORY
         });
     }
 
-    pub fn waited(&mut self, root: PageNo, time: Duration, at_gate: bool) {
+    pub fn waited(&mut self, root: PageNo, time: Duration, at_escalated_lock: bool) {
         self.update(root, |Seen { report, .. }| {
             report.waits += 1;
-            report.waits_to_append += u64::from(at_gate);
+            report.waits_to_append += u64::from(at_escalated_lock);
             report.waited += time;
         });
     }

@@ -35,7 +35,7 @@ pub mod silence {
     pub const MOST_LEASES: u32 = 100;
 }
 
-/// Range locks and tickets.
+/// Range locks and rowid allocations.
 pub mod rows {
     use super::Duration;
 
@@ -46,8 +46,9 @@ pub mod rows {
     pub const MOST_SENIORITY: Duration = Duration::from_millis(250);
     /// How long a transaction takes, apart from its waits, is the average of about this many.
     pub const DURATION_MEMORY: u32 = 64;
-    /// How long a ticket that has been given back may wait for a new holder, before those behind it begin to lose.
-    pub const VACANCY_TIMEOUT: Duration = Duration::from_millis(5);
+    /// How long a rowid allocation that has been given back may wait for a new holder, before those behind it begin to
+    /// lose.
+    pub const RELEASED_ALLOCATION_TIMEOUT: Duration = Duration::from_millis(5);
     /// Each time that it stays vacant, this many times more of them do.
     pub const CASUALTY_GROWTH: usize = 4;
 }
@@ -62,27 +63,27 @@ pub mod exclusive {
     pub const LONGEST_DRAIN: Duration = Duration::from_secs(3);
     /// A running transaction that asks for it with no more reads than this does so for a change of the schema.
     pub const FEW_READS: u64 = 64;
-    /// A turn that is shorter than this costs none of the allowance. Writers enter in order, so each gets its own soon.
+    /// A turn that is shorter than this costs none of the budget. Writers enter in order, so each gets its own soon.
     pub const FREE: Duration = Duration::from_millis(100);
-    pub const LEAST_ALLOWANCE: Duration = Duration::from_secs(5 * 60);
+    pub const SMALLEST_BUDGET: Duration = Duration::from_secs(5 * 60);
     /// About three times what `VACUUM` has taken on a busy cluster.
-    pub const ALLOWANCE_FOR_EACH_GIB: Duration = Duration::from_secs(2 * 60);
-    pub const MOST_ALLOWANCE: Duration = Duration::from_secs(3600);
+    pub const BUDGET_FOR_EACH_GIB: Duration = Duration::from_secs(2 * 60);
+    pub const LARGEST_BUDGET: Duration = Duration::from_secs(3600);
 }
 
-/// Intents on pages.
-pub mod intents {
-    /// Below this share of claimed leaves written, a tree is one that writers only look things up in.
+/// Page locks.
+pub mod page_locks {
+    /// Below this share of locked leaves written, a tree is one that writers only look things up in.
     pub const WRITTEN_SHARE: f32 = 0.05;
     pub const WRITTEN_MEMORY: f32 = 64.0;
-    /// The most pages that are handed over along with one that is claimed.
-    pub const MOST_COMPANIONS: usize = 6;
+    /// The most pages that are handed over along with one that is locked.
+    pub const MOST_PIGGYBACKED_PAGES: usize = 6;
     /// A commit of more pages than this says little about the next.
     pub const MOST_WRITES: usize = 32;
 }
 
 /// The limit on how many transactions of one class, validated by pages, may be under way.
-pub mod window {
+pub mod concurrency_limit {
     pub const FIRST_LIMIT: f32 = 8.0;
     pub const HIGHEST_LIMIT: f32 = 4096.0;
     /// A class may have this many waiting for pages, or a quarter of those inside if that is more.
@@ -95,18 +96,18 @@ pub mod window {
     /// Long, and the steps small, because losses come in bursts, as when a whole line had read one page.
     pub const LOSS_MEMORY: f32 = 1024.0;
     pub const STEP: f32 = 0.0012;
-    /// After this many attempts without a loss, a window that holds writers back for no reason opens quickly.
+    /// After this many attempts without a loss, a concurrency limit that holds writers back for no reason opens quickly.
     pub const CALM: u32 = 128;
     pub const QUICK_STEP: f32 = 0.25;
 }
 
-/// Interior pages that are claimed as if they were leaves.
-pub mod gates {
+/// Interior pages that are locked as if they were leaves.
+pub mod escalated_locks {
     use super::Duration;
 
-    /// A gate for appends lifts once nobody has had to wait there for this long.
+    /// An escalated lock for appends lifts once nobody has had to wait there for this long.
     pub const LIFETIME: Duration = Duration::from_secs(1);
-    /// A page is one if this share of its last visitors went to its last child.
+    /// A page is one if this share of its last users went to its last child.
     pub const APPEND_SHARE: f32 = 0.65;
     pub const FIRST_APPEND_SHARE: f32 = 0.5;
     pub const APPEND_MEMORY: f32 = 16.0;

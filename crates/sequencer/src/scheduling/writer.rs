@@ -16,9 +16,9 @@ pub struct Writer {
     pub losses: u8,
     pub since: Instant,
     pub state: State,
-    /// The class in whose window it has a seat.
-    pub seat: Option<PageNo>,
-    pub intents: Vec<PageNo>,
+    /// The class in whose concurrency limit it has a permit.
+    pub permit: Option<PageNo>,
+    pub page_locks: Vec<PageNo>,
     /// The leaves that it asked for, each with its tree.
     pub leaves: Vec<(PageNo, PageNo)>,
     /// Those who have been made to wait behind it, in order. Some may have stopped waiting since.
@@ -39,9 +39,9 @@ pub enum State {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Place {
-    Door,
-    Window(PageNo),
-    Intent {
+    EntryQueue,
+    ConcurrencyLimit(PageNo),
+    PageLock {
         page: PageNo,
         tree: PageNo,
     },
@@ -51,8 +51,8 @@ pub enum Place {
     Log,
     /// For another writer to move on.
     Behind(WriterId, Wait),
-    /// For somebody to take the ticket before its own.
-    Vacancy,
+    /// For somebody to take the rowid allocation before its own.
+    ReleasedAllocation,
 }
 
 /// What one writer has that another waits for.
@@ -60,9 +60,9 @@ pub enum Place {
 pub enum Wait {
     /// A range of the tree that has this root.
     Lock(PageNo),
-    /// A ticket for the table that has this root.
-    Ticket(PageNo),
-    /// An intent on a page that the other's changes would rewrite.
+    /// A rowid allocation for the table that has this root.
+    RowidAllocation(PageNo),
+    /// A page lock on a page that the other's changes would rewrite.
     Page,
     /// A reservation, or a commit that waits for one to end.
     Reservation,

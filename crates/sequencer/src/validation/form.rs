@@ -1,14 +1,14 @@
-//! What no correct client gets wrong. These checks keep a hostile one from breaking the ledger.
+//! What no correct client gets wrong. These checks keep a hostile one from breaking the validator.
 
 use pagefold_format::{PageNo, PageSet};
 
 use super::space::Space;
-use super::{Ledger, Proposal, Rewrite, WriterId};
+use super::{Proposal, Rewrite, Validator, WriterId};
 
 /// How far beyond its limit on size a reservation can take a database.
 const RESERVED_MARGIN_BYTES: u64 = 64 << 20;
 
-impl Ledger {
+impl Validator {
     /// Whether the proposal agrees with itself.
     pub(super) fn check_form(&self, proposal: &Proposal) -> Result<(), &'static str> {
         let Proposal { footprint, writes, staged, .. } = proposal;

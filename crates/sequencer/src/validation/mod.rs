@@ -14,7 +14,7 @@
 //!
 //! 7. Each range of keys that it read holds the same rows in the newest version.
 //! 8. In each table where it let SQLite pick a rowid, the highest id so far is the one that it took it to be.
-//! 9. Or, with loose ids, its ticket was issued here, and nobody has used it or any id on it.
+//! 9. Or, with loose ids, its rowid allocation was issued here, and nobody has used it or any id on it.
 //! 10. If it has changes and no pages, each applies to the newest tree: a key that it adds is not there, and one
 //!     that it replaces or deletes is. The result is ordinary pages, so nothing beyond here knows of rows.
 //!
@@ -28,9 +28,9 @@ mod form;
 mod interior;
 mod loose_ids;
 mod precheck;
+mod predicate_set;
 mod proposal;
 mod range_lock;
-mod reach;
 mod recent;
 mod reconcile;
 mod renumber;
@@ -42,16 +42,16 @@ use std::time::Instant;
 
 use foldhash::HashMap;
 use pagefold_format::btree::Node;
-use pagefold_format::tree::{self, Meter};
+use pagefold_format::tree::{self, WorkBudget};
 use pagefold_format::{Checksum, Page, PageNo, PageSet, Shape, Version};
-use pagefold_protocol::rows::{Counter, Floor, Guarantee, Rows};
+use pagefold_protocol::rows::{Counter, MaxRowid, PredicateLock, Rows};
 use pagefold_protocol::transaction::{Changes, Footprint, Patch, Position};
 
 use self::loose_ids::LooseIds;
 pub use self::precheck::Precheck;
+pub use self::predicate_set::PredicateSet;
 pub use self::proposal::{Effects, Proposal, Rejection, Repairs, Rewrite};
 pub use self::range_lock::RangeLock;
-pub use self::reach::Reach;
 use self::recent::Recent;
 pub use self::reservations::RESERVATION_TIMEOUT;
 use self::reservations::{Reservations, Scope};
@@ -89,7 +89,7 @@ pub trait Past {
 }
 
 /// The newest version of a database, saved or not, and the judge of what may follow it.
-pub struct Ledger {
+pub struct Validator {
     saved: Version,
     /// The last version that lengthened the file by pages which it did not write.
     last_gap: Version,
@@ -117,7 +117,7 @@ impl CheckedRows {
     }
 }
 
-impl Ledger {
+impl Validator {
     /// Starts from a saved version.
     pub fn new(version: Version, shape: Shape, free: PageSet, checksum: Checksum) -> Self {
         let (space, recent) = (Space::new(shape, free), Recent::new(version));
@@ -194,8 +194,8 @@ impl Ledger {
     }
 
     /// The number after which SQLite would put a table's next row in the newest version.
-    pub fn floor(&self, counter: &Counter, past: &impl Past) -> Result<i64, Rejection> {
-        rows::floor_of(counter, &mut Meter::FLOOR.on(self.newest_pages(past)))
+    pub fn max_rowid(&self, counter: &Counter, past: &impl Past) -> Result<i64, Rejection> {
+        rows::max_rowid_of(counter, &mut WorkBudget::MAX_ROWID.on(self.newest_pages(past)))
     }
 
     /// Sets aside loose ids, if there are any to be had. Returns the id before them, and how many they are.
@@ -205,11 +205,11 @@ impl Ledger {
         count: u32,
         past: &impl Past,
     ) -> Result<Option<(i64, u32)>, Rejection> {
-        let ticket = self.loose_ids.issue(counter, self.floor(counter, past)?, count);
-        if ticket.is_some() && self.loose_ids.is_due_to_forget() {
-            self.loose_ids.forget_old(self.reservations.floors());
+        let allocation = self.loose_ids.issue(counter, self.max_rowid(counter, past)?, count);
+        if allocation.is_some() && self.loose_ids.is_due_to_forget() {
+            self.loose_ids.forget_old(self.reservations.max_rowids());
         }
-        Ok(ticket)
+        Ok(allocation)
     }
 
     /// Gives a writer the exclusive lock, at the head. That has to be saved, or the writer could not read it.
@@ -237,19 +237,19 @@ impl Ledger {
     }
 
     /// Validates a statement that is about to run, and keeps it valid until it commits.
-    pub fn guarantee(
+    pub fn predicate_lock(
         &mut self,
         writer: WriterId,
-        terms: &Guarantee,
+        wanted: &PredicateLock,
         past: &impl Past,
         now: Instant,
     ) -> Result<(), Rejection> {
-        let scope = Scope::Statement(Reach::of_statement(terms).ok_or(Rejection::Unreservable)?);
+        let scope = Scope::Statement(PredicateSet::of_statement(wanted).ok_or(Rejection::Unreservable)?);
         self.reservations.check_request(writer, &scope)?;
-        if let Some(page) = self.stale(terms.snapshot, &terms.reads, past).first() {
+        if let Some(page) = self.stale(wanted.snapshot, &wanted.reads, past).first() {
             return Err(Rejection::Stale(*page));
         }
-        self.edits_of(&terms.rows, &mut Precheck::default(), past)?;
+        self.edits_of(&wanted.rows, &mut Precheck::default(), past)?;
         self.reservations.grant(writer, scope, now);
         Ok(())
     }
@@ -277,9 +277,16 @@ impl Ledger {
         precheck
             .keep_unchanged(|page| since < self.recent.horizon() || self.recent.changed_after(page, since));
         let mut loose_ids = std::mem::take(&mut self.loose_ids);
-        let (page_size, vacancies) = (self.space.page_size(), self.space.vacancies().map(PageNo));
-        let edits =
-            rows::check(rows, precheck, &mut loose_ids, self.newest_pages(past), page_size, vacancies);
+        let (page_size, released_allocations) =
+            (self.space.page_size(), self.space.released_allocations().map(PageNo));
+        let edits = rows::check(
+            rows,
+            precheck,
+            &mut loose_ids,
+            self.newest_pages(past),
+            page_size,
+            released_allocations,
+        );
         self.loose_ids = loose_ids;
         edits
     }
@@ -344,14 +351,14 @@ impl Ledger {
             }
             self.last_gap = self.head().next();
         }
-        let Rows { floors, changes, .. } = std::mem::take(&mut proposal.rows);
+        let Rows { max_rowids, changes, .. } = std::mem::take(&mut proposal.rows);
         let effects = self.apply(proposal, page_count, repairs);
         self.reservations.release(rows.writer);
-        for floor in &floors {
-            if let Floor::Loose(counter, ticket) = floor {
-                // Pages don't say which ids they hold. Any beyond the ticket's are left for `observe` to find.
-                let floor = self.floor(counter, past).ok().filter(|_| !changes.is_empty());
-                self.loose_ids.redeem(counter, ticket, floor);
+        for max_rowid in &max_rowids {
+            if let MaxRowid::Loose(counter, allocation) = max_rowid {
+                // Pages don't say which ids they hold. Any beyond the rowid allocation's are left for `observe` to find.
+                let max_rowid = self.max_rowid(counter, past).ok().filter(|_| !changes.is_empty());
+                self.loose_ids.redeem(counter, allocation, max_rowid);
             }
         }
         self.loose_ids.note_changes(&changes);
@@ -366,14 +373,18 @@ impl Ledger {
         self.recent.changed_after(PageNo::FIRST, Version(self.head().0.saturating_sub(1)))
     }
 
-    /// Panics if the ledger could break a promise. It is for tests, since it compares all guarantees with each other.
+    /// Panics if the validator could break a promise. It is for tests, since it compares all predicate locks with each
+    /// other.
     pub fn check_invariants(&self) {
         assert!(self.saved <= self.head());
         self.reservations.check_invariants();
         self.loose_ids.check_invariants();
-        for floor in self.reservations.floors() {
-            if let Floor::Loose(counter, ticket) = floor {
-                assert!(self.loose_ids.is_open(counter, ticket), "a guaranteed ticket has been closed");
+        for max_rowid in self.reservations.max_rowids() {
+            if let MaxRowid::Loose(counter, allocation) = max_rowid {
+                assert!(
+                    self.loose_ids.is_open(counter, allocation),
+                    "a rowid allocation under a predicate lock has been closed"
+                );
             }
         }
     }

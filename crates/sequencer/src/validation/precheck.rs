@@ -4,7 +4,7 @@
 //! may first do both on a durable version, noting the pages that each part reads. A part whose pages are unchanged in
 //! the newest version would come out the same there, and is not done again.
 
-use pagefold_format::tree::{self, Draft, Meter, Pages};
+use pagefold_format::tree::{self, Draft, Pages, WorkBudget};
 use pagefold_format::{Page, PageNo, PageSize, Version};
 use pagefold_protocol::rows::{MOST_ROWS, RangeRead, Rows};
 
@@ -39,7 +39,7 @@ struct Recorder<'a, P> {
     version: Version,
     pages: Vec<PageNo>,
     reads_left: usize,
-    meter: Meter,
+    work_budget: WorkBudget,
 }
 
 impl Precheck {
@@ -50,7 +50,7 @@ impl Precheck {
             version,
             pages: Vec::new(),
             reads_left: MOST_PAGE_READS,
-            meter: Meter::TRANSACTION,
+            work_budget: WorkBudget::TRANSACTION,
         };
         let mut precheck = Self { version, ..Self::default() };
         let mut rows_left = MOST_ROWS;
@@ -115,6 +115,6 @@ impl<P: Past> Pages for &mut Recorder<'_, P> {
     }
 
     fn spend(&mut self, steps: usize) -> Result<(), tree::Error> {
-        self.meter.spend(steps)
+        self.work_budget.spend(steps)
     }
 }

@@ -1,7 +1,7 @@
 //! A range of keys in a form that is cheap to compare with others.
 
 use pagefold_format::PageNo;
-use pagefold_format::tree::{BTree, KeyRange, Meter};
+use pagefold_format::tree::{BTree, KeyRange, WorkBudget};
 use pagefold_protocol::rows::LockMode;
 
 /// Each lock may have to be compared with all others of its tree.
@@ -29,9 +29,9 @@ impl RangeLock {
         Some(Self { tree: tree.clone(), range, mode, ranks })
     }
 
-    /// Whether all of a range of a tree is in it. No, if the meter has run out.
-    pub fn covers(&self, tree: &BTree, range: &KeyRange, meter: &mut Meter) -> bool {
-        self.tree == *tree && meter.covers(&tree.order, &self.range, range) == Ok(true)
+    /// Whether all of a range of a tree is in it. No, if the work budget has run out.
+    pub fn covers(&self, tree: &BTree, range: &KeyRange, work_budget: &mut WorkBudget) -> bool {
+        self.tree == *tree && work_budget.covers(&tree.order, &self.range, range) == Ok(true)
     }
 
     /// The root of its tree.
@@ -43,11 +43,11 @@ impl RangeLock {
         self.mode == LockMode::Speculative
     }
 
-    /// Whether the two may have a key in common. Yes, if the meter runs out before that is clear.
-    pub fn overlaps(&self, other: &Self, meter: &mut Meter) -> bool {
+    /// Whether the two may have a key in common. Yes, if the work budget runs out before that is clear.
+    pub fn overlaps(&self, other: &Self, work_budget: &mut WorkBudget) -> bool {
         self.root() == other.root()
             && self.ranks[0] <= other.ranks[1]
             && other.ranks[0] <= self.ranks[1]
-            && meter.overlap(&self.tree.order, &self.range, &other.range) != Ok(false)
+            && work_budget.overlap(&self.tree.order, &self.range, &other.range) != Ok(false)
     }
 }

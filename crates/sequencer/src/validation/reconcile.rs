@@ -5,9 +5,9 @@ use pagefold_format::btree::{Interior, Node, Tree};
 use pagefold_format::{Page, PageNo};
 
 use super::interior::Edit;
-use super::{Ledger, Past, Proposal, Repairs, Rewrite};
+use super::{Past, Proposal, Repairs, Rewrite, Validator};
 
-impl Ledger {
+impl Validator {
     /// Fits the proposal to one page that it read and that has changed since. `None` if it can't, within
     /// an allowance of bytes to compare.
     pub(super) fn reconcile(

@@ -8,12 +8,12 @@ use foldhash::{HashMap, HashMapExt};
 use pagefold_format::btree::{Node, write_link};
 use pagefold_format::{PageNo, PageSet};
 
-use super::{Ledger, MOST_DELTA_BYTES, Proposal, Repairs, Rewrite};
+use super::{MOST_DELTA_BYTES, Proposal, Repairs, Rewrite, Validator};
 
 /// A commit whose pages have more cells than this takes too long to search for links. It must be made alone.
 const MOST_CELLS: usize = 4 << 20;
 
-impl Ledger {
+impl Validator {
     /// Rule 5. Returns the file's new length, or a page that is taken and can't move.
     pub(super) fn place_new_pages(
         &self,
@@ -34,7 +34,7 @@ impl Ledger {
         }
         let places: PageSet = self
             .space
-            .vacancies()
+            .released_allocations()
             .filter(|page| !fixed.contains(*page))
             .take(movable.len() as usize)
             .collect();

@@ -1,6 +1,6 @@
 //! Rule 11: promises that a transaction's commit will meet no conflict.
 //!
-//! A *reservation* is either the exclusive lock on the database, or a *guarantee*: enforced predicate locks on what one
+//! A *reservation* is either the exclusive lock on the database, or a *predicate lock*: an enforced lock on what one
 //! statement will read. It is granted only if its holder could commit now, and from then on every commit that might
 //! change that is refused. Who is let ask, and whether a refused commit waits, is the scheduler's business.
 //!
@@ -8,17 +8,17 @@
 
 use std::time::{Duration, Instant};
 
-use pagefold_format::tree::Meter;
-use pagefold_protocol::rows::{Floor, Rows};
+use pagefold_format::tree::WorkBudget;
+use pagefold_protocol::rows::{MaxRowid, Rows};
 
-use super::{Reach, Rejection, WriterId};
+use super::{PredicateSet, Rejection, WriterId};
 
 /// A holder's process is heard from ten times a second. This is long enough for TCP to resend a packet three times.
 pub const RESERVATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// Timeouts are looked at every second. After a longer gap than this, it is the owner that has not been listening.
 const LONGEST_GAP: Duration = Duration::from_millis(1500);
 
-/// Each commit is compared with all guarantees that are out. These limit that work.
+/// Each commit is compared with all predicate locks that are out. These limit that work.
 const MOST_AT_ONCE: usize = 512;
 const MOST_PARTS: usize = 8192;
 
@@ -26,7 +26,7 @@ const MOST_PARTS: usize = 8192;
 #[derive(Debug)]
 pub enum Scope {
     Database,
-    Statement(Reach),
+    Statement(PredicateSet),
 }
 
 #[derive(Debug)]
@@ -36,7 +36,7 @@ struct Reservation {
     heard: Instant,
 }
 
-/// The reservations that are out: one lock, or any number of guarantees that can't disturb each other.
+/// The reservations that are out: one lock, or any number of predicate locks that can't disturb each other.
 #[derive(Default)]
 pub struct Reservations {
     granted: Vec<Reservation>,
@@ -46,18 +46,18 @@ pub struct Reservations {
 }
 
 impl Scope {
-    /// Yes, too, if the meter runs out.
-    fn excludes(&self, other: &Self, meter: &mut Meter) -> bool {
+    /// Yes, too, if the work budget runs out.
+    fn excludes(&self, other: &Self, work_budget: &mut WorkBudget) -> bool {
         match (self, other) {
             (Self::Statement(one), Self::Statement(other)) => {
-                one.disturbs(other, meter) || other.disturbs(one, meter)
+                one.disturbs(other, work_budget) || other.disturbs(one, work_budget)
             }
             _ => true,
         }
     }
 
-    fn reach(&self) -> Option<&Reach> {
-        if let Self::Statement(reach) = self { Some(reach) } else { None }
+    fn predicates(&self) -> Option<&PredicateSet> {
+        if let Self::Statement(predicates) = self { Some(predicates) } else { None }
     }
 }
 
@@ -74,9 +74,9 @@ impl Reservations {
         self.granted.iter().map(|it| it.holder)
     }
 
-    /// What the holders of guarantees count on for their ids.
-    pub(super) fn floors(&self) -> impl Iterator<Item = &Floor> {
-        self.reaches().flat_map(Reach::floors)
+    /// What the holders of predicate locks count on for their ids.
+    pub(super) fn max_rowids(&self) -> impl Iterator<Item = &MaxRowid> {
+        self.predicate_sets().flat_map(PredicateSet::max_rowids)
     }
 
     /// Whether a reservation could be granted beside those that are out.
@@ -84,12 +84,12 @@ impl Reservations {
         if self.suspensions > 0 {
             return Err(Rejection::Suspended);
         }
-        let parts: usize = self.reaches().map(Reach::parts).sum();
+        let parts: usize = self.predicate_sets().map(PredicateSet::parts).sum();
         if self.granted.len() >= MOST_AT_ONCE || parts >= MOST_PARTS || self.is_held_by(writer) {
             return Err(Rejection::Unreservable);
         }
-        let meter = &mut { Meter::RANGES };
-        refuse_for(self.granted.iter().find(|it| it.scope.excludes(scope, meter)))
+        let work_budget = &mut { WorkBudget::RANGES };
+        refuse_for(self.granted.iter().find(|it| it.scope.excludes(scope, work_budget)))
     }
 
     /// Grants what has just been checked.
@@ -101,12 +101,15 @@ impl Reservations {
     pub(super) fn check_commit(&self, writer: WriterId, rows: &Rows) -> Result<(), Rejection> {
         let mut others = self.granted.iter().filter(|it| it.holder != writer).peekable();
         // What a holder has foretold was compared with each of the others when the later of the two was granted.
-        let foretells = |own: &Reservation| own.scope.reach().is_some_and(|reach| reach.includes(rows));
+        let foretells =
+            |own: &Reservation| own.scope.predicates().is_some_and(|predicates| predicates.includes(rows));
         if others.peek().is_none() || self.granted.iter().any(|it| it.holder == writer && foretells(it)) {
             return Ok(());
         }
-        let (commit, meter) = (Reach::of_commit(rows), &mut { Meter::RANGES });
-        refuse_for(others.find(|it| it.scope.reach().is_none_or(|theirs| commit.disturbs(theirs, meter))))
+        let (commit, work_budget) = (PredicateSet::of_commit(rows), &mut { WorkBudget::RANGES });
+        refuse_for(
+            others.find(|it| it.scope.predicates().is_none_or(|theirs| commit.disturbs(theirs, work_budget))),
+        )
     }
 
     pub fn release(&mut self, writer: WriterId) {
@@ -140,14 +143,14 @@ impl Reservations {
         for (place, one) in self.granted.iter().enumerate() {
             for other in &self.granted[..place] {
                 assert_ne!(one.holder, other.holder, "a writer has two reservations");
-                let clash = one.scope.excludes(&other.scope, &mut { Meter::UNLIMITED });
+                let clash = one.scope.excludes(&other.scope, &mut { WorkBudget::UNLIMITED });
                 assert!(!clash, "{one:?} was granted beside {other:?}");
             }
         }
     }
 
-    fn reaches(&self) -> impl Iterator<Item = &Reach> {
-        self.granted.iter().filter_map(|it| it.scope.reach())
+    fn predicate_sets(&self) -> impl Iterator<Item = &PredicateSet> {
+        self.granted.iter().filter_map(|it| it.scope.predicates())
     }
 }
 

@@ -1,8 +1,8 @@
 //! Rules 7 to 10: validating a transaction by the rows that it read, and making its changes in the newest tree.
 
-use pagefold_format::tree::{self, BTree, Draft, Edits, Meter, Pages, SequenceRow};
+use pagefold_format::tree::{self, BTree, Draft, Edits, Pages, SequenceRow, WorkBudget};
 use pagefold_format::{Page, PageNo, PageSet, PageSize};
-use pagefold_protocol::rows::{Counter, Floor, MOST_ROWS, RangeRead, Rows, Sequence};
+use pagefold_protocol::rows::{Counter, MOST_ROWS, MaxRowid, RangeRead, Rows, Sequence};
 
 use super::{LooseIds, Precheck, Rejection, Rewrite};
 
@@ -37,18 +37,18 @@ pub fn check(
     loose_ids: &mut LooseIds,
     mut newest: impl FnMut(PageNo) -> Result<Page, tree::Error>,
     page_size: PageSize,
-    vacancies: impl Iterator<Item = PageNo>,
+    released_allocations: impl Iterator<Item = PageNo>,
 ) -> Result<RowEdits, Rejection> {
-    let mut pages = Meter::TRANSACTION.on(&mut newest);
+    let mut pages = WorkBudget::TRANSACTION.on(&mut newest);
     let unchecked = rows.ranges.iter().enumerate().filter(|(place, _)| !precheck.has_range(*place));
     check_ranges(unchecked.map(|(_, range)| range), &mut pages)?;
-    rows.floors.iter().try_for_each(|floor| check_floor(floor, loose_ids, &mut pages))?;
+    rows.max_rowids.iter().try_for_each(|max_rowid| check_max_rowid(max_rowid, loose_ids, &mut pages))?;
 
     let ready = precheck.trees();
     let weight: usize = ready.iter().map(|tree| tree.edits.pages().count()).sum();
-    // The changes have a meter of their own, since a guarantee is given on the reads alone.
+    // The changes have a work budget of their own, since a predicate lock is given on the reads alone.
     drop(pages);
-    let mut draft = Draft::new(Meter::TRANSACTION.on(newest), page_size, vacancies);
+    let mut draft = Draft::new(WorkBudget::TRANSACTION.on(newest), page_size, released_allocations);
     for change in rows.changes.iter().filter(|change| ready.iter().all(|it| it.root != change.tree.root)) {
         draft.apply(change).map_err(blame(change.tree.root))?;
         if (weight + draft.weight()) * page_size.bytes() > MOST_EDITED_BYTES {
@@ -84,26 +84,30 @@ pub fn check_ranges<'a>(
 }
 
 /// Rules 8 and 9.
-fn check_floor(floor: &Floor, loose_ids: &mut LooseIds, pages: &mut impl Pages) -> Result<(), Rejection> {
-    let (root, holds) = match floor {
-        Floor::Exactly(counter, value) => {
+fn check_max_rowid(
+    max_rowid: &MaxRowid,
+    loose_ids: &mut LooseIds,
+    pages: &mut impl Pages,
+) -> Result<(), Rejection> {
+    let (root, holds) = match max_rowid {
+        MaxRowid::Exactly(counter, value) => {
             let counted = counter.sequence.as_ref().map(|sequence| value_of(sequence, pages)).transpose()?;
             (
                 counter.table,
-                floor_of(counter, pages)? == *value && counted.is_none_or(|it| it == Some(*value)),
+                max_rowid_of(counter, pages)? == *value && counted.is_none_or(|it| it == Some(*value)),
             )
         }
-        Floor::AtLeast(sequence, value) => (sequence.root, value_of(sequence, pages)? >= Some(*value)),
-        Floor::Loose(counter, ticket) => {
-            loose_ids.observe(counter, floor_of(counter, pages)?);
-            (counter.table, loose_ids.is_open(counter, ticket))
+        MaxRowid::AtLeast(sequence, value) => (sequence.root, value_of(sequence, pages)? >= Some(*value)),
+        MaxRowid::Loose(counter, allocation) => {
+            loose_ids.observe(counter, max_rowid_of(counter, pages)?);
+            (counter.table, loose_ids.is_open(counter, allocation))
         }
     };
     if holds { Ok(()) } else { Err(Rejection::Stale(root)) }
 }
 
 /// The number after which SQLite would put a table's next row.
-pub fn floor_of(counter: &Counter, pages: &mut impl Pages) -> Result<i64, Rejection> {
+pub fn max_rowid_of(counter: &Counter, pages: &mut impl Pages) -> Result<i64, Rejection> {
     let last = BTree::table(counter.table).last_rowid(pages).map_err(blame(counter.table))?.unwrap_or(0);
     let counted = counter.sequence.as_ref().map(|sequence| value_of(sequence, pages)).transpose()?;
     Ok(counted.flatten().map_or(last, |counted| counted.max(last)))

@@ -46,7 +46,7 @@ impl Space {
     }
 
     /// Every page that could be allocated, lowest first.
-    pub fn vacancies(&self) -> impl Iterator<Item = u32> {
+    pub fn released_allocations(&self) -> impl Iterator<Item = u32> {
         let beyond = (self.page_count..u32::MAX - 1).map(|page| page + 1);
         self.free.iter().chain(beyond.filter(|page| self.is_vacant(*page)))
     }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 use pagefold_format::{PageNo, PageSet, Version};
-use pagefold_protocol::transaction::{Claim, Route, Standing, Want};
+use pagefold_protocol::transaction::{AdvisoryLock, Route, Want, WriterHints};
 use pagefold_sequencer::{Answer, Effects, Request, Sequencer, WriterId};
 
 use crate::world::{Versions, interior, leaf};
@@ -31,7 +31,7 @@ fn every_request_is_answered_once_and_nothing_stays_held() {
         });
         assert!(drained.is_some(), "seed {seed}: {:?} wait for ever", run.open);
         run.assert_nothing_is_held(seed);
-        commits += run.sequencer.ledger().head().0;
+        commits += run.sequencer.validator().head().0;
         waits += run.sequencer.report().iter().map(|tree| tree.waits).sum::<u64>();
     }
     assert!(commits > 1000 && waits > 1000, "{commits} commits and {waits} waits test too little");
@@ -68,11 +68,11 @@ impl Run {
     fn new(seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed);
         let roots = [interior("4 b 5 c 6 d 7"), interior("8 b 9 c 10 d 11")];
-        let (past, ledger) =
+        let (past, validator) =
             Versions::new(roots.into_iter().chain(LEAVES.map(|_| leaf("a"))), LEAVES.end - 1);
         let lease = Duration::from_millis([0, 5, 50, 50][rng.usize(..4)]);
         let writers = (0..rng.usize(2..60)).map(|_| Writer::default()).collect();
-        let (sequencer, open, log) = (Sequencer::new(ledger, lease), HashMap::new(), VecDeque::new());
+        let (sequencer, open, log) = (Sequencer::new(validator, lease), HashMap::new(), VecDeque::new());
         Self { rng, now: Instant::now(), sequencer, past, writers, open, tokens: 0, log }
     }
 
@@ -94,7 +94,7 @@ impl Run {
         self.sequencer.check_invariants();
     }
 
-    /// Only traffic has patience that runs out: afterwards, the scheduler alone must end every wait.
+    /// Only traffic has a timeout: afterwards, the scheduler alone must end every wait.
     fn act(&mut self, number: usize, is_traffic: bool) {
         let (writer, id, now) = (&mut self.writers[number], id(number), self.now);
         writer.stalled_for = writer.stalled_for.saturating_sub(1);
@@ -125,13 +125,13 @@ impl Run {
         let (Writer { snapshot, reads, losses, .. }, rng) = (&mut self.writers[number], &mut self.rng);
         let Some(snapshot) = *snapshot else {
             reads.clear();
-            return Request::Begin(Standing {
+            return Request::Begin(WriterHints {
                 losses: *losses,
                 alone: *losses > 5 || rng.u32(..300) == 0,
                 tentative: rng.u32(..10) == 0,
             });
         };
-        // Half go to one last leaf, so that a gate forms above it.
+        // Half go to one last leaf, so that an escalated lock forms above it.
         let page = if rng.bool() { 7 } else { rng.u32(LEAVES) };
         let (root, read_so_far) = (PageNo(page / 4 + 1), reads.iter().collect());
         let route = |page, parent| Route { page, tree: root, parent, is_last_child: page.0 % 4 == 3 };
@@ -148,7 +148,10 @@ impl Run {
                 (Want::Page { route: route(PageNo(page), Some(root)), is_cached: true }, true)
             }
         };
-        Request::Claim { claim: claim(want, snapshot, read_so_far, root, *losses), is_leaf }
+        Request::AdvisoryLock {
+            advisory_lock: advisory_lock(want, snapshot, read_so_far, root, *losses),
+            is_leaf,
+        }
     }
 
     fn submit(&mut self, writer: usize, request: Request) {
@@ -161,7 +164,7 @@ impl Run {
     fn poll(&mut self) {
         while let Some((token, answer)) = self.sequencer.poll(&self.past, self.now) {
             let writer = &mut self.writers[self.open.remove(&token).expect("a request was answered twice")];
-            let saved = self.sequencer.ledger().saved();
+            let saved = self.sequencer.validator().saved();
             let (snapshot, losses) = match answer {
                 Answer::Begin(_) => (Some(saved), writer.losses),
                 Answer::Proceed { to, .. } => (Some(to), writer.losses),
@@ -173,7 +176,7 @@ impl Run {
                 Answer::Malformed(why) => panic!("{why}"),
                 Answer::TooLarge(limit) => panic!("the limit is {limit}"),
                 Answer::Acquired { .. }
-                | Answer::Guaranteed
+                | Answer::PredicateLocked
                 | Answer::Locked
                 | Answer::Suspended
                 | Answer::NoRoom
@@ -188,9 +191,9 @@ impl Run {
         }
     }
 
-    /// A newcomer finds every window empty and every page free.
+    /// A newcomer finds every concurrency limit empty and every page free.
     fn assert_nothing_is_held(&mut self, seed: u64) {
-        let (saved, roots) = (self.sequencer.ledger().saved(), [PageNo(2), PageNo(3)]);
+        let (saved, roots) = (self.sequencer.validator().saved(), [PageNo(2), PageNo(3)]);
         let mut ask = |writer, request| {
             self.sequencer.submit(id(writer), request, 0, &self.past, self.now);
             self.sequencer
@@ -198,21 +201,22 @@ impl Run {
                 .unwrap_or_else(|| panic!("seed {seed}: it has to wait"))
                 .1
         };
-        ask(0, Request::Begin(Standing::default()));
-        let Answer::Begin(Some(advice)) = ask(1, Request::Begin(Standing::default())) else {
+        ask(0, Request::Begin(WriterHints::default()));
+        let Answer::Begin(Some(lock_hints)) = ask(1, Request::Begin(WriterHints::default())) else {
             panic!("seed {seed}: two writers got no advice");
         };
-        assert!(advice.crowded.is_empty(), "seed {seed}: {advice:?}");
+        assert!(lock_hints.crowded.is_empty(), "seed {seed}: {lock_hints:?}");
         for page in (2..LEAVES.end).map(PageNo) {
             let route = Route { page, tree: roots[0], parent: None, is_last_child: false };
-            let claim = claim(Want::Page { route, is_cached: true }, saved, PageSet::new(), roots[0], 1);
-            ask(1, Request::Claim { claim, is_leaf: !roots.contains(&page) });
+            let advisory_lock =
+                advisory_lock(Want::Page { route, is_cached: true }, saved, PageSet::new(), roots[0], 1);
+            ask(1, Request::AdvisoryLock { advisory_lock, is_leaf: !roots.contains(&page) });
         }
     }
 }
 
-fn claim(want: Want, snapshot: Version, reads: PageSet, class: PageNo, losses: u8) -> Claim {
-    Claim { want, snapshot, reads, ceiling: u32::MAX, seen: None, class, losses }
+fn advisory_lock(want: Want, snapshot: Version, reads: PageSet, class: PageNo, losses: u8) -> AdvisoryLock {
+    AdvisoryLock { want, snapshot, reads, ceiling: u32::MAX, seen: None, class, losses }
 }
 
 #[test]
@@ -221,11 +225,11 @@ fn clients_that_always_want_to_be_alone_leave_others_half_of_the_time() {
     const HOURS: usize = 3 * 3600;
     // However long each keeps the database before it queues again.
     for stay in [1, 200, HOURS] {
-        let (past, ledger) = Versions::new([leaf("a")], 2);
-        let (mut sequencer, mut now) = (Sequencer::new(ledger, 2 * SECOND), Instant::now());
+        let (past, validator) = Versions::new([leaf("a")], 2);
+        let (mut sequencer, mut now) = (Sequencer::new(validator, 2 * SECOND), Instant::now());
         let begin = |sequencer: &mut Sequencer<usize>, writer, now| {
-            let standing = Standing { alone: writer > 0, losses: 200, tentative: false };
-            sequencer.submit(id(writer), Request::Begin(standing), writer, &past, now);
+            let writer_hints = WriterHints { alone: writer > 0, losses: 200, tentative: false };
+            sequencer.submit(id(writer), Request::Begin(writer_hints), writer, &past, now);
         };
         (1..50).for_each(|hog| begin(&mut sequencer, hog, now));
         let (mut inside, mut served) = (HashMap::new(), vec![false; HOURS]);

@@ -1,7 +1,7 @@
 //! Each rule in a case of its own, among them those that SQLite reaches too rarely for the serial replay.
 
 use pagefold_format::{Page, PageNo, Version};
-use pagefold_sequencer::{Effects, Ledger, Past, Proposal, Rejection, WriterId};
+use pagefold_sequencer::{Effects, Past, Proposal, Rejection, Validator, WriterId};
 
 use crate::world::{Versions, interior, leaf};
 
@@ -9,12 +9,12 @@ const ANYONE: WriterId = WriterId { link: 0, handle: 0 };
 const ROOT: u32 = 2;
 /// The leaf of another tree.
 const ELSEWHERE: u32 = 7;
-/// Where a writer with company puts its first new page.
+/// Where a concurrent writer puts its first new page.
 const NEW: u32 = 100;
 
 struct World {
     past: Versions,
-    ledger: Ledger,
+    validator: Validator,
 }
 
 impl World {
@@ -23,9 +23,9 @@ impl World {
     }
 
     fn with(root: Page, page_count: u32) -> Self {
-        let (past, ledger) =
+        let (past, validator) =
             Versions::new([root].into_iter().chain(["a c", "e g", "j", "p", "z"].map(leaf)), page_count);
-        Self { past, ledger }
+        Self { past, validator }
     }
 
     /// A transaction that began at version 0.
@@ -34,15 +34,15 @@ impl World {
     }
 
     fn commit(&mut self, proposal: Proposal) -> Result<Effects, Rejection> {
-        let effects = self.ledger.commit(ANYONE, proposal, &self.past)?;
+        let effects = self.validator.commit(ANYONE, proposal, &self.past)?;
         self.past.append(&effects);
-        self.ledger.mark_saved(effects.version);
+        self.validator.mark_saved(effects.version);
         Ok(effects)
     }
 
     /// Commits on top of the newest version.
     fn write(&mut self, writes: &[(u32, Page)]) {
-        self.commit(self.past.propose(self.ledger.head(), &[], writes)).unwrap();
+        self.commit(self.past.propose(self.validator.head(), &[], writes)).unwrap();
     }
 
     /// Splits leaf 3, and so makes page 8.
@@ -64,16 +64,16 @@ impl World {
     }
 
     fn page(&self, number: u32) -> Option<Page> {
-        self.past.page(PageNo(number), self.ledger.head())
+        self.past.page(PageNo(number), self.validator.head())
     }
 }
 
 #[test]
-fn a_changed_leaf_is_a_conflict_even_once_the_ledger_has_forgotten_the_commit() {
+fn a_changed_leaf_is_a_conflict_even_once_the_validator_has_forgotten_the_commit() {
     let mut world = World::new();
     world.write(&[(5, leaf("j k"))]);
     world.assert_loses(world.early_reader_of(&[ROOT, 5]), 5);
-    world.ledger.trim(0);
+    world.validator.trim(0);
     world.assert_loses(world.early_reader_of(&[ROOT, 5]), 5);
 }
 
@@ -102,7 +102,7 @@ fn an_unchanged_child_that_has_left_its_slot_is_a_conflict() {
 fn a_commit_is_judged_against_those_that_are_not_saved_yet() {
     let mut world = World::new();
     let append = world.early(&[], &[(ROOT, interior("3 d 4 h 5 m 6 q 100")), (NEW, leaf("r"))]);
-    world.ledger.commit(ANYONE, append, &world.past).unwrap();
+    world.validator.commit(ANYONE, append, &world.past).unwrap();
     world.assert_loses(world.early_reader_of(&[ROOT, 6]), ROOT);
 }
 
@@ -231,7 +231,7 @@ fn a_snapshot_moves_only_past_no_changed_byte_and_within_its_ceiling() {
     let mut world = World::new();
     world.split_first();
     let advance = |reads: &[u32], ceiling| {
-        world.ledger.advance(Version(0), &reads.iter().collect(), ceiling, &world.past)
+        world.validator.advance(Version(0), &reads.iter().collect(), ceiling, &world.past)
     };
     assert_eq!(advance(&[1, ELSEWHERE], 8), Ok(Version(1)));
     assert_eq!(advance(&[1, ROOT], 8), Err(PageNo(ROOT)));
@@ -240,13 +240,13 @@ fn a_snapshot_moves_only_past_no_changed_byte_and_within_its_ceiling() {
 
 #[test]
 fn only_one_commit_that_leaves_a_gap_is_on_its_way_to_the_log_at_a_time() {
-    let (mut versions, mut ledger) = Versions::new([], 1);
+    let (mut versions, mut validator) = Versions::new([], 1);
     let root_at = |page, versions: &Versions| versions.propose(Version(0), &[], &[(page, leaf("a"))]);
-    let first = ledger.commit(ANYONE, root_at(500, &versions), &versions).unwrap();
-    assert!(matches!(ledger.commit(ANYONE, root_at(900, &versions), &versions), Err(Rejection::Stale(_))));
+    let first = validator.commit(ANYONE, root_at(500, &versions), &versions).unwrap();
+    assert!(matches!(validator.commit(ANYONE, root_at(900, &versions), &versions), Err(Rejection::Stale(_))));
     versions.append(&first);
-    ledger.mark_saved(first.version);
-    ledger.commit(ANYONE, root_at(900, &versions), &versions).unwrap();
+    validator.mark_saved(first.version);
+    validator.commit(ANYONE, root_at(900, &versions), &versions).unwrap();
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use pagefold_format::btree::{Interior, Tree};
 use pagefold_format::{Checksum, Delta, Page, PageNo, PageSet, PageSize, Shape, Version};
 use pagefold_protocol::transaction::Footprint;
-use pagefold_sequencer::{Effects, Ledger, Past, Proposal, Rewrite};
+use pagefold_sequencer::{Effects, Past, Proposal, Rewrite, Validator};
 
 const SIZE: usize = 512;
 
@@ -14,10 +14,10 @@ pub struct Versions(Vec<BTreeMap<u32, Page>>);
 
 impl Versions {
     /// A database whose version 0 has these pages, from 2 on, and no others but page 1.
-    pub fn new(pages: impl IntoIterator<Item = Page>, page_count: u32) -> (Self, Ledger) {
+    pub fn new(pages: impl IntoIterator<Item = Page>, page_count: u32) -> (Self, Validator) {
         let pages = (1..).zip([vec![0; SIZE].into()].into_iter().chain(pages)).collect();
         let shape = Shape { page_size: page_size(), page_count, ..Shape::default() };
-        (Self(vec![pages]), Ledger::new(Version(0), shape, PageSet::new(), Checksum::default()))
+        (Self(vec![pages]), Validator::new(Version(0), shape, PageSet::new(), Checksum::default()))
     }
 
     pub fn append(&mut self, effects: &Effects) {
@@ -27,7 +27,7 @@ impl Versions {
         self.0.push(pages);
     }
 
-    /// What a writer with company would propose. A page that its snapshot lacks is a new one.
+    /// What a concurrent writer would propose. A page that its snapshot lacks is a new one.
     pub fn propose(&self, snapshot: Version, reads: &[u32], writes: &[(u32, Page)]) -> Proposal {
         let rewrite = |(number, after): &(u32, Page)| {
             let before = self.page(PageNo(*number), snapshot);

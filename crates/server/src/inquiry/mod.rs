@@ -16,7 +16,7 @@ use crate::refusal;
 pub const BYTES: usize = 16 << 20;
 
 /// Commits are listed without their digests if those take longer than this, as after a large fork.
-const PROOF_PATIENCE: Duration = Duration::from_secs(5);
+const PROOF_TIMEOUT: Duration = Duration::from_secs(5);
 /// Enough for the versions of a small page that one read finds.
 const WRITERS_BYTES: usize = 4 << 20;
 
@@ -85,7 +85,7 @@ async fn timeline(history: &History, times: Vec<Timestamp>) -> Result<Finding, E
 }
 
 async fn prove(history: &History, version: Version) {
-    if let Ok(Err(error)) = tokio::time::timeout(PROOF_PATIENCE, history.prove(version)).await {
+    if let Ok(Err(error)) = tokio::time::timeout(PROOF_TIMEOUT, history.prove(version)).await {
         tracing::debug!(%error, "listed commits without their digests");
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 
 use pagefold_format::search::{Cell, Datum, Malformed, Pages, Search};
-use pagefold_format::tree::Meter;
+use pagefold_format::tree::WorkBudget;
 use pagefold_format::{Page, PageNo, Version};
 use pagefold_history::{History, Stored};
 use pagefold_protocol::Refusal;
@@ -26,7 +26,7 @@ const LINE_BYTES: usize = 128;
 const PAGE_HISTORY_BYTES: usize = 1 << 20;
 const HELD_BYTES: usize = 8 << 20;
 /// The most work for one search, during which no other request can run.
-const SEARCH: Meter = Meter::TRANSACTION;
+const SEARCH: WorkBudget = WorkBudget::TRANSACTION;
 /// The most pages that one search reads. Only keys that fill overflow pages take it past a few.
 const MOST_READS: usize = 128;
 /// The pages of earlier searches are kept until there are more than this.
@@ -49,7 +49,7 @@ pub async fn follow(history: &History, trace: Trace) -> Result<Vec<(Version, Opt
         }
         past.begin_search();
         let found = find(&search, table, &mut past);
-        work += SEARCH.left() - past.meter.left();
+        work += SEARCH.left() - past.work_budget.left();
         let cell = match found {
             Ok(cell) => cell,
             Err(Obstacle::TooLarge) => return Err(too_long()),
@@ -113,18 +113,18 @@ struct Past {
     /// What the current search has read, and when the last of that was written.
     path: Vec<PageNo>,
     unchanged_since: Version,
-    meter: Meter,
+    work_budget: WorkBudget,
 }
 
 impl Past {
     fn new(version: Version, reserved_bytes: usize) -> Self {
         let (pages, path) = Default::default();
-        Self { version, reserved_bytes, pages, path, unchanged_since: Version(0), meter: SEARCH }
+        Self { version, reserved_bytes, pages, path, unchanged_since: Version(0), work_budget: SEARCH }
     }
 
     fn begin_search(&mut self) {
         self.path.clear();
-        (self.unchanged_since, self.meter) = (Version(0), SEARCH);
+        (self.unchanged_since, self.work_budget) = (Version(0), SEARCH);
     }
 
     /// Returns how many bytes that took.
@@ -163,6 +163,6 @@ impl Pages for Past {
     }
 
     fn spend(&mut self, steps: usize) -> Result<(), Obstacle> {
-        self.meter.spend(steps).map_err(|_| Obstacle::TooLarge)
+        self.work_budget.spend(steps).map_err(|_| Obstacle::TooLarge)
     }
 }

@@ -17,7 +17,7 @@
 //! | `recovered/<database>` | the first group | the id under which a lost database came back |
 //! | `backup` | the first group | where the last backup went, and when it began |
 //! | `deed/<database>` | the database's group | who owns it |
-//! | `lease/<id>` | every group | a counter that each renewal raises, and its terms; see `ownership::lease` |
+//! | `lease/<id>` | every group | a counter that each renewal raises, and its durations; see `ownership::lease` |
 //! | `release/<lease>/<database>` | the database's group | that a client can't reach its owner; see `ownership::release_requests` |
 //! | `marked` | every group | a time that no watermark goes beyond |
 //! | `standby/<database>` | the database's group | who follows it, to take it over warm |
@@ -44,7 +44,7 @@ use self::encoding::{Format, decode};
 pub use self::stage::{Marker, Upgrade};
 
 /// A server that is cut off from a store should soon say so, since another may not be.
-const PATIENCE: Duration = Duration::from_millis(1500);
+const TIMEOUT: Duration = Duration::from_millis(1500);
 /// It follows the list of groups, because a server of version 2 reads on from there as it starts.
 pub const MARKER: &str = "group/release";
 /// The marker stays in the format in which it first appeared, so that an older server can say why it is shut out.
@@ -276,8 +276,8 @@ fn successor(key: &[u8]) -> Bytes {
 }
 
 async fn bounded<T>(call: impl Future<Output = Result<T, StoreError>>) -> Result<T, Refusal> {
-    let result = tokio::time::timeout(PATIENCE, call).await;
-    let result = result.unwrap_or_else(|_| Err(StoreError::Unknown(format!("it took over {PATIENCE:?}"))));
+    let result = tokio::time::timeout(TIMEOUT, call).await;
+    let result = result.unwrap_or_else(|_| Err(StoreError::Unknown(format!("it took over {TIMEOUT:?}"))));
     result.map_err(|error| match error {
         StoreError::Damaged(_) => crate::refusal::damaged(error.to_string()),
         StoreError::Refused(_) | StoreError::Unknown(_) => Refusal::Later(error.to_string()),

@@ -14,7 +14,8 @@ pub enum Stage {
     /// Servers of the release before it may be running, or may start.
     Mixed,
     /// They are being shut out.
-    Fencing,
+    #[serde(rename = "Fencing")]
+    ShuttingOut,
     /// They can neither start nor own a database.
     Complete,
 }
@@ -31,7 +32,7 @@ impl Marker {
     pub const NONE: Self = Self::complete(ProtocolVersion::V2);
 
     pub const fn fencing(version: ProtocolVersion) -> Self {
-        Self { version, stage: Stage::Fencing }
+        Self { version, stage: Stage::ShuttingOut }
     }
 
     pub const fn complete(version: ProtocolVersion) -> Self {

@@ -6,7 +6,7 @@ use pagefold_store::Memory;
 use super::*;
 use crate::catalog::Tally;
 use crate::members::Member;
-use crate::ownership::{Deed, ReleaseRequest, Renewal, Standby};
+use crate::ownership::{OwnershipRecord, ReleaseRequest, Renewal, Standby};
 
 const V3: ProtocolVersion = ProtocolVersion::V3;
 const V4: ProtocolVersion = ProtocolVersion::V4;
@@ -33,13 +33,13 @@ fn records_keep_their_bytes() {
     check_old::<(u16, String)>("group");
     check_old::<Timestamp>("clock");
     check_old::<u16>("number");
-    check_old::<Deed>("deed");
+    check_old::<OwnershipRecord>("deed");
     check_old::<u64>("lease");
     check_tagged::<Renewal>(V3, "lease");
     check_tagged::<Standby>(V3, "standby");
     check_tagged::<Member>(V3, "member");
     check_tagged::<Marker>(V3, "release");
-    check_tagged::<Deed>(V3, "deed");
+    check_tagged::<OwnershipRecord>(V3, "deed");
     check_tagged::<(String, Timestamp)>(V3, "backup");
     check_tagged::<Tally>(V3, "tally");
     check_tagged::<pagefold_protocol::audit::Action>(V3, "action");

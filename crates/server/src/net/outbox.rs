@@ -25,7 +25,7 @@ pub struct Outbox {
 }
 
 struct State {
-    /// It is under the same lock as the overflow, since records must go out in the order of sealing.
+    /// It is under the same lock as the overflow, since records must go out in the order of encryption.
     session: Option<Session>,
     overflow: BytesMut,
     budget: Arc<Budget>,
@@ -46,9 +46,9 @@ impl Outbox {
     }
 
     /// Opens bytes that came over TLS, and sends whatever TLS says in reply.
-    pub fn open(&self, sealed: &[u8], decoder: &mut Decoder) -> io::Result<()> {
+    pub fn open(&self, ciphertext: &[u8], decoder: &mut Decoder) -> io::Result<()> {
         let opened = match self.state.lock().as_mut().and_then(|state| state.session.as_mut()) {
-            Some(session) => session.open(sealed, |plain| decoder.extend(plain)),
+            Some(session) => session.open(ciphertext, |plain| decoder.extend(plain)),
             None => Err(closed()),
         };
         self.send(Vec::new());
@@ -93,7 +93,7 @@ impl Outbox {
     fn write(&self, state: &mut State, frame: Vec<u8>) -> Option<()> {
         let State { session, overflow, budget, charge } = state;
         let bytes = match session {
-            Some(session) => session.seal(&frame).ok()?,
+            Some(session) => session.encrypt(&frame).ok()?,
             None => frame,
         };
         let is_next = overflow.is_empty() && !bytes.is_empty();

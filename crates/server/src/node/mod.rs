@@ -1,6 +1,6 @@
 //! A page server without its sockets: the databases that it owns, and its chores.
 
-mod visitor;
+mod session;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -17,16 +17,16 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-pub use self::visitor::Visitor;
+pub use self::session::ClientSession;
 use crate::actions::Actions;
-use crate::flight::Flights;
 use crate::groups::{Group, Groups};
 use crate::keys::Upgrade;
 use crate::members::{HEARTBEAT, Members, QUICK_BEAT};
 use crate::names::Recent;
-use crate::overload::{Backlog, Share};
+use crate::overload::{Backlog, DatabaseQuota};
 use crate::owner::{Owner, TurnSettings};
-use crate::ownership::{SetAside, Standbys, Strain, keep_answering_release_requests};
+use crate::ownership::{Quarantine, Standbys, Strain, keep_answering_release_requests};
+use crate::single_flight::SingleFlight;
 use crate::tenant::Tenants;
 use crate::upgrade::{OldestRunning, Upgrader};
 
@@ -48,34 +48,34 @@ pub struct Node {
     pub recent: Recent,
     pub turns: TurnSettings,
     pub tenants: Tenants,
-    pub set_aside: SetAside,
+    pub quarantine: Quarantine,
     pub standbys: Standbys,
     pub backlog: Arc<Backlog>,
-    pub claims: Flights<DatabaseId, Result<bool, Refusal>>,
-    pub seeding: Flights<(), Result<(), Refusal>>,
+    pub takeovers: SingleFlight<DatabaseId, Result<bool, Refusal>>,
+    pub seeding: SingleFlight<(), Result<(), Refusal>>,
     oldest_running: OldestRunning,
     table: Mutex<Table>,
-    /// Tells of a new seat in the table.
+    /// Tells of a new entry in the table.
     gained: Notify,
     leaving: AtomicBool,
     /// Held while reporting, so that a heartbeat cannot put back a server that has left.
     reporting: tokio::sync::Mutex<()>,
     /// Requests a second, at the last heartbeat.
     load: AtomicU64,
-    visitors: AtomicU64,
+    client_sessions: AtomicU64,
 }
 
 #[derive(Default)]
 struct Table {
-    owners: BTreeMap<DatabaseId, Arc<Seat>>,
+    owners: BTreeMap<DatabaseId, Arc<OwnerEntry>>,
     /// The last version of each database that was owned before. The store must never be behind it.
     former: BTreeMap<DatabaseId, Version>,
 }
 
 /// An owner, and how much it is asked.
-struct Seat {
+struct OwnerEntry {
     owner: Arc<Owner>,
-    share: Arc<Share>,
+    share: Arc<DatabaseQuota>,
     /// Since the last tick.
     was_asked: AtomicBool,
     /// Since the last heartbeat.
@@ -84,7 +84,7 @@ struct Seat {
     load: AtomicU64,
 }
 
-impl Seat {
+impl OwnerEntry {
     /// Counts the requests of the period that has just ended into the load, and returns that.
     fn weigh(&self, period: Duration) -> u64 {
         let latest = (self.requests.swap(0, Relaxed) as f64 / period.as_secs_f64()) as u64;
@@ -126,29 +126,33 @@ impl Node {
             archive: Archive::new(Arc::new(placement), packs, options),
             turns,
             tenants: Tenants::default(),
-            set_aside: SetAside::default(),
+            quarantine: Quarantine::default(),
             standbys: Standbys::default(),
             backlog: Arc::default(),
-            claims: Flights::default(),
-            seeding: Flights::default(),
+            takeovers: SingleFlight::default(),
+            seeding: SingleFlight::default(),
             oldest_running: OldestRunning::default(),
             table: Mutex::default(),
             gained: Notify::new(),
             leaving: AtomicBool::new(false),
             reporting: tokio::sync::Mutex::default(),
             load: AtomicU64::new(0),
-            visitors: AtomicU64::new(0),
+            client_sessions: AtomicU64::new(0),
         })
     }
 
     /// A database's owner, if it is here and serving.
     pub fn owner(&self, database: DatabaseId) -> Option<Arc<Owner>> {
-        self.seat(database).map(|seat| seat.owner.clone())
+        self.owner_entry(database).map(|owner_entry| owner_entry.owner.clone())
     }
 
     /// Every owner that is serving here.
     pub fn owners(&self) -> Vec<Arc<Owner>> {
-        self.seats().iter().filter(|seat| seat.is_serving()).map(|seat| seat.owner.clone()).collect()
+        self.owner_entries()
+            .iter()
+            .filter(|owner_entry| owner_entry.is_serving())
+            .map(|owner_entry| owner_entry.owner.clone())
+            .collect()
     }
 
     pub fn load(&self) -> u64 {
@@ -158,10 +162,12 @@ impl Node {
     /// Every owner that is serving here, with its requests a second, busiest first.
     pub fn loads(&self) -> Vec<(Arc<Owner>, u64)> {
         // A load that has just begun counts before the next heartbeat.
-        let load =
-            |seat: &Seat| seat.load.load(Relaxed).max(seat.requests.load(Relaxed) / HEARTBEAT.as_secs());
-        let seats = self.seats().into_iter().filter(|seat| seat.is_serving());
-        let mut loads: Vec<_> = seats.map(|seat| (seat.owner.clone(), load(&seat))).collect();
+        let load = |owner_entry: &OwnerEntry| {
+            owner_entry.load.load(Relaxed).max(owner_entry.requests.load(Relaxed) / HEARTBEAT.as_secs())
+        };
+        let owner_entries = self.owner_entries().into_iter().filter(|owner_entry| owner_entry.is_serving());
+        let mut loads: Vec<_> =
+            owner_entries.map(|owner_entry| (owner_entry.owner.clone(), load(&owner_entry))).collect();
         loads.sort_by_key(|(_, load)| Reverse(*load));
         loads
     }
@@ -178,11 +184,11 @@ impl Node {
         }
     }
 
-    fn seat(&self, database: DatabaseId) -> Option<Arc<Seat>> {
-        self.table.lock().owners.get(&database).filter(|seat| seat.is_serving()).cloned()
+    fn owner_entry(&self, database: DatabaseId) -> Option<Arc<OwnerEntry>> {
+        self.table.lock().owners.get(&database).filter(|owner_entry| owner_entry.is_serving()).cloned()
     }
 
-    fn seats(&self) -> Vec<Arc<Seat>> {
+    fn owner_entries(&self) -> Vec<Arc<OwnerEntry>> {
         self.table.lock().owners.values().cloned().collect()
     }
 
@@ -191,11 +197,12 @@ impl Node {
         let mut table = self.table.lock();
         let accepted = self.accepting().is_ok();
         if accepted {
-            table.former.remove(&owner.deed().listing.id);
-            let (share, (was_asked, requests, load)) = (Share::of(&self.backlog), Default::default());
-            table
-                .owners
-                .insert(owner.deed().listing.id, Arc::new(Seat { owner, share, was_asked, requests, load }));
+            table.former.remove(&owner.ownership().listing.id);
+            let (share, (was_asked, requests, load)) = (DatabaseQuota::of(&self.backlog), Default::default());
+            table.owners.insert(
+                owner.ownership().listing.id,
+                Arc::new(OwnerEntry { owner, share, was_asked, requests, load }),
+            );
             self.gained.notify_one();
         }
         accepted
@@ -282,7 +289,7 @@ impl Node {
             keep_answering_release_requests(&self),
             self.keep_raising_watermarks(),
             self.keep_listening(),
-            self.keep_witnessing()
+            self.keep_trusted_clock()
         );
     }
 
@@ -290,18 +297,22 @@ impl Node {
         loop {
             sleep(Duration::from_secs(1)).await;
             self.allow_short_terms_if_useful();
-            let seats = self.seats();
-            let asked: Vec<_> =
-                seats.iter().map(|seat| usize::from(seat.was_asked.swap(false, Relaxed))).collect();
+            let owner_entries = self.owner_entries();
+            let asked: Vec<_> = owner_entries
+                .iter()
+                .map(|owner_entry| usize::from(owner_entry.was_asked.swap(false, Relaxed)))
+                .collect();
             let in_use: usize = asked.iter().sum();
-            for (seat, asked) in seats.iter().zip(asked) {
-                seat.owner.tick();
-                seat.share.set_has_neighbours(in_use > asked);
+            for (owner_entry, asked) in owner_entries.iter().zip(asked) {
+                owner_entry.owner.tick();
+                owner_entry.share.set_has_neighbours(in_use > asked);
             }
             let mut table = self.table.lock();
-            let over = |seat: &Seat| seat.owner.is_stopped() || seat.owner.lease().is_lost();
+            let over = |owner_entry: &OwnerEntry| {
+                owner_entry.owner.is_stopped() || owner_entry.owner.lease().is_lost()
+            };
             let over: Vec<_> =
-                table.owners.iter().filter(|(_, seat)| over(seat)).map(|(id, _)| *id).collect();
+                table.owners.iter().filter(|(_, owner_entry)| over(owner_entry)).map(|(id, _)| *id).collect();
             over.into_iter().for_each(|database| table.evict(database));
         }
     }
@@ -312,8 +323,11 @@ impl Node {
             // The jitter keeps servers that started together from reporting, and rebalancing, in step.
             sleep(HEARTBEAT.mul_f64(0.75 + fastrand::f64() / 2.0)).await;
             let period = std::mem::replace(&mut since, Instant::now()).elapsed();
-            let loads: Vec<_> =
-                self.seats().iter().map(|seat| (seat.owner.clone(), seat.weigh(period))).collect();
+            let loads: Vec<_> = self
+                .owner_entries()
+                .iter()
+                .map(|owner_entry| (owner_entry.owner.clone(), owner_entry.weigh(period)))
+                .collect();
             self.load.store(loads.iter().map(|(_, load)| load).sum(), Relaxed);
             match async { self.report().await.and(self.members.refresh(&self.members.home).await) }.await {
                 Ok(()) => self.balance(loads, period, &mut strain).await,
@@ -346,7 +360,7 @@ impl Node {
             self.hand_over_active().await;
             let owners = self.owners();
             Self::retire_for_shutdown(
-                &self.seats().iter().map(|seat| seat.owner.clone()).collect::<Vec<_>>(),
+                &self.owner_entries().iter().map(|owner_entry| owner_entry.owner.clone()).collect::<Vec<_>>(),
             )
             .await;
             (owners, join_all(self.groups.all().iter().map(|group| group.leases.surrender())).await)
@@ -361,7 +375,7 @@ impl Node {
     /// Stops at once, and tells nobody.
     pub fn halt(&self) {
         self.leaving.store(true, Relaxed);
-        self.seats().iter().for_each(|seat| seat.owner.stop());
+        self.owner_entries().iter().for_each(|owner_entry| owner_entry.owner.stop());
         for group in self.groups.all() {
             group.leases.abandon();
         }
@@ -370,9 +384,9 @@ impl Node {
 
 impl Table {
     fn evict(&mut self, database: DatabaseId) {
-        if let Some(seat) = self.owners.remove(&database) {
-            seat.owner.stop();
-            self.former.insert(database, seat.owner.history().head().version);
+        if let Some(owner_entry) = self.owners.remove(&database) {
+            owner_entry.owner.stop();
+            self.former.insert(database, owner_entry.owner.history().head().version);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The order in which those who wait at a door get in.
+//! The order in which those who wait in an admission queue get in.
 
 use std::collections::{HashMap, VecDeque};
 use std::hash::Hash;

@@ -1,22 +1,22 @@
 //! What happens when a server is asked for more than it can do.
 //!
 //! Work that has begun is finished, since it holds turns that others wait for. New transactions wait at the
-//! [`Door`], and are refused if that takes long. A database's [`Share`] says how much
+//! [`AdmissionQueue`], and are refused if that takes long. A database's [`DatabaseQuota`] says how much
 //! of the server's unfinished work is its own, and keeps its large requests from crowding out its neighbours.
 //!
 //! Nothing here measures speed, so a slow machine with few clients refuses nobody.
 
-mod door;
+mod admission_queue;
 mod lines;
-mod share;
+mod quota;
 
 use std::sync::Arc;
 
 use pagefold_protocol::Refusal;
 use pagefold_protocol::transaction::Request;
 
-pub use self::door::Door;
-pub use self::share::{Backlog, Debt, Share, Work};
+pub use self::admission_queue::AdmissionQueue;
+pub use self::quota::{Backlog, DatabaseQuota, Work, WorkPermit};
 use crate::limits::Limits;
 use crate::monitor::REFUSED;
 use crate::owner::Owner;
@@ -30,7 +30,7 @@ const DOMINANT: usize = 4;
 /// A request on its way to an owner.
 pub struct Arrival {
     pub owner: Arc<Owner>,
-    pub share: Arc<Share>,
+    pub share: Arc<DatabaseQuota>,
     pub caller: Caller,
     pub limits: Limits,
     pub request: Request,

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use pagefold_format::{PageNo, Version, schema};
 use pagefold_protocol::admin::Activity;
 use pagefold_protocol::fallbacks::ValidationReport;
-use pagefold_protocol::rows::{Floor, Rows};
+use pagefold_protocol::rows::{MaxRowid, Rows};
 
 use super::Owner;
 
@@ -26,8 +26,8 @@ pub struct Form {
 
 impl Form {
     pub fn of(rows: &Rows) -> Self {
-        let tables = rows.floors.iter().filter_map(|floor| match floor {
-            Floor::Exactly(counter, _) if counter.sequence.is_some() => Some(counter.table),
+        let tables = rows.max_rowids.iter().filter_map(|max_rowid| match max_rowid {
+            MaxRowid::Exactly(counter, _) if counter.sequence.is_some() => Some(counter.table),
             _ => None,
         });
         Self { is_rows: !rows.changes.is_empty(), autoincrement_tables: tables.collect() }
@@ -60,7 +60,7 @@ impl Owner {
         let (head, usage) = (self.history.head(), self.history.usage());
         let trees = self.state.lock().sequencer.report();
         Activity {
-            name: self.deed.listing.name.clone(),
+            name: self.ownership.listing.name.clone(),
             epoch: self.history.epoch(),
             version: head.version,
             size: head.shape.file_size(),

@@ -25,7 +25,7 @@ const BACK_TO_BACK: Duration = Duration::from_millis(25);
 
 /// The commits that are ordered and not yet in the history.
 #[derive(Default)]
-pub struct Unsaved {
+pub struct PendingCommits {
     /// Those that the log writer has yet to take, each with the new content of its pages.
     records: VecDeque<(Record, Vec<(PageNo, Page)>)>,
     /// One for each, taken or not.
@@ -61,7 +61,7 @@ pub struct Batch {
 /// The news that a commit is durable.
 pub struct Acknowledgement(Arc<Owner>, Receipt);
 
-impl Unsaved {
+impl PendingCommits {
     pub fn is_empty(&self) -> bool {
         self.receipts.is_empty()
     }

@@ -40,7 +40,9 @@ impl Owner {
             Request::LookUp { snapshot, lookups } => found_by(lookups, *snapshot),
             Request::Prefetch { .. } => PREFETCH_BYTES,
             Request::FreePages(_) | Request::Resolve { .. } => BROWSING_BYTES,
-            Request::Claim(claim, lookups) => found_by(lookups, claim.snapshot) + listing(claim.reads.len()),
+            Request::AdvisoryLock(advisory_lock, lookups) => {
+                found_by(lookups, advisory_lock.snapshot) + listing(advisory_lock.reads.len())
+            }
             Request::Stage(batch) => STAGING_BYTES + batch.pages.len() * batch.page_size.bytes(),
             Request::BeginWriting { lookups, needs, .. } => {
                 let pages = if needs.keys.is_empty() && needs.ids.is_empty() { 0 } else { MOST_FOUND };
@@ -54,8 +56,8 @@ impl Owner {
                     + size_of_val(&acquire.changed[..]);
                 MOST_FOUND * self.page_bytes(acquire.snapshot) + listing(acquire.reads.len()) + lists
             }
-            Request::Guarantee(terms) => {
-                listing(terms.reads.len()) + size_of_rows(&terms.rows) + size_of_val(&terms.writes[..])
+            Request::PredicateLock(wanted) => {
+                listing(wanted.reads.len()) + size_of_rows(&wanted.rows) + size_of_val(&wanted.writes[..])
             }
             Request::Lock { seen, position } => {
                 seen.map_or(OPENING_BYTES, |_| 0) + position.as_ref().map_or(0, |it| listing(it.reads.len()))
@@ -122,6 +124,6 @@ fn size_of_needs(Needs { keys, ids, cached }: &Needs) -> usize {
     size_of_val(&keys[..]) + size_of_val(&ids[..]) + size_of_val(&cached[..])
 }
 
-fn size_of_rows(Rows { ranges, floors, changes }: &Rows) -> usize {
-    size_of_val(&ranges[..]) + size_of_val(&floors[..]) + size_of_val(&changes[..])
+fn size_of_rows(Rows { ranges, max_rowids, changes }: &Rows) -> usize {
+    size_of_val(&ranges[..]) + size_of_val(&max_rowids[..]) + size_of_val(&changes[..])
 }

@@ -23,26 +23,26 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use pagefold_format::{CommitId, PageSet, Version};
-use pagefold_history::{Brief, Commit, History};
+use pagefold_history::{Commit, History, SpinThenPark};
 use pagefold_protocol::fallbacks::ValidationReport;
 use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::{Request, Snapshot};
 use pagefold_protocol::{DatabaseSettings, Refusal, Setting};
-use pagefold_sequencer::{Ledger, Sequencer};
+use pagefold_sequencer::{Sequencer, Validator};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use self::commit::Unsaved;
+use self::commit::PendingCommits;
 pub use self::commit::{Acknowledgement, Batch};
 use self::reservations::HolderThrottles;
 pub use self::reservations::Suspension;
 use self::settings::SettingsCache;
-use self::turns::{Cargo, Statement, Waiter, now};
+use self::turns::{Cargo, Waiter, WaitingStatement, now};
 use crate::budget::Budget;
 use crate::keys::Upgrade;
 use crate::limits::Limits;
 use crate::log::Log;
-use crate::ownership::{Deed, Lease};
+use crate::ownership::{Lease, OwnershipRecord};
 use crate::pins::Pins;
 use crate::refusal;
 use crate::reply::{Caller, PeerId, Reply};
@@ -55,14 +55,14 @@ const LAST_CALL_GAP: Duration = Duration::from_millis(20);
 
 /// The owner of one database for one epoch.
 pub struct Owner {
-    deed: Deed,
+    ownership: OwnershipRecord,
     history: Arc<History>,
     lease: Arc<Lease>,
     log: Log,
     settings: SettingsCache,
     forces_rows: bool,
     upgrade: Upgrade,
-    state: Brief<Mutex<State>>,
+    state: SpinThenPark<Mutex<State>>,
     settled: Notify,
     /// Requests that have waited for a page are judged again one at a time, so that other databases get a turn between.
     resubmitting: tokio::sync::Mutex<()>,
@@ -94,7 +94,7 @@ struct State {
     seen_by: HashMap<PeerId, Version>,
     /// The last commit that the sequencer knows to be durable.
     saved: Snapshot,
-    unsaved: Unsaved,
+    unsaved: PendingCommits,
     /// Ids that were said not to be saved, and so must never be.
     barred: HashSet<CommitId>,
     pins: Pins,
@@ -113,7 +113,7 @@ pub struct TurnSettings {
 
 impl Owner {
     pub fn new(
-        deed: Deed,
+        ownership: OwnershipRecord,
         history: Arc<History>,
         free: PageSet,
         lease: Arc<Lease>,
@@ -123,15 +123,15 @@ impl Owner {
     ) -> Arc<Self> {
         let head = history.head();
         let mut sequencer =
-            Sequencer::new(Ledger::new(head.version, head.shape, free, head.checksum), turns.lease);
+            Sequencer::new(Validator::new(head.version, head.shape, free, head.checksum), turns.lease);
         if turns.forces_rows {
-            sequencer.always_expect_company();
+            sequencer.always_expect_other_writers();
         }
         if head.version > Version(0) {
             // The last owner's writers arrive all at once. The first would take itself to be alone, and lose.
-            sequencer.expect_company(now());
+            sequencer.expect_other_writers(now());
         }
-        let state = Brief::new(Mutex::new(State {
+        let state = SpinThenPark::new(Mutex::new(State {
             phase: Phase::Serving,
             is_closing: false,
             sequencer,
@@ -141,7 +141,7 @@ impl Owner {
             throttle: None,
             seen_by: HashMap::new(),
             saved: snapshot_of(&head),
-            unsaved: Unsaved::default(),
+            unsaved: PendingCommits::default(),
             barred: HashSet::new(),
             pins: Pins::default(),
             validation: ValidationReport::default(),
@@ -149,7 +149,7 @@ impl Owner {
         }));
         let settings = SettingsCache::of(&history);
         Arc::new(Self {
-            deed,
+            ownership,
             history,
             lease,
             log,
@@ -163,8 +163,8 @@ impl Owner {
         })
     }
 
-    pub fn deed(&self) -> &Deed {
-        &self.deed
+    pub fn ownership(&self) -> &OwnershipRecord {
+        &self.ownership
     }
 
     pub fn history(&self) -> &Arc<History> {
@@ -191,8 +191,8 @@ impl Owner {
     /// Carries out a request, or starts to. It does not wait.
     pub fn handle(self: &Arc<Self>, caller: Caller, limits: Limits, request: Request, mut reply: Reply) {
         match request {
-            Request::Begin { at, seen, standing, lookups } => {
-                self.begin(caller, at, seen, standing, lookups, reply)
+            Request::Begin { at, seen, writer_hints, lookups } => {
+                self.begin(caller, at, seen, writer_hints, lookups, reply)
             }
             Request::LookUp { snapshot, lookups } => self.search(snapshot, lookups, reply),
             Request::Fetch { snapshot, page } => self.fetch(snapshot, page, reply),
@@ -204,7 +204,9 @@ impl Owner {
             Request::FreePages(snapshot) => {
                 self.later(reply, async move |owner| owner.free_pages(snapshot).await)
             }
-            Request::Claim(claim, lookups) => self.claim(caller, claim, lookups, reply),
+            Request::AdvisoryLock(advisory_lock, lookups) => {
+                self.advisory_lock(caller, advisory_lock, lookups, reply)
+            }
             Request::Stage(batch) => {
                 // So is an honest upload, which has one batch under way at a time.
                 reply.throttle = None;
@@ -214,13 +216,18 @@ impl Owner {
             Request::Commit(commit) => self.commit(caller, limits, commit, Rows::default(), false, reply),
             Request::CommitRows(commit, rows) => self.commit(caller, limits, commit, rows, false, reply),
             Request::CommitLocked(commit, rows) => self.commit(caller, limits, commit, rows, true, reply),
-            Request::BeginWriting { seen, standing, lookups, needs } => {
-                let statement = Some(Statement::First { needs, standing, advice: None, terms: None });
+            Request::BeginWriting { seen, writer_hints, lookups, needs } => {
+                let statement = Some(WaitingStatement::First {
+                    needs,
+                    writer_hints,
+                    lock_hints: None,
+                    validation_mode: None,
+                });
                 let waiter = Waiter { lookups, statement, ..Waiter::new(caller, reply, Some(seen)) };
-                self.submit_unless_behind(pagefold_sequencer::Request::Begin(standing), seen, waiter);
+                self.submit_unless_behind(pagefold_sequencer::Request::Begin(writer_hints), seen, waiter);
             }
             Request::Acquire(acquire) => self.acquire(caller, acquire, reply),
-            Request::Guarantee(terms) => self.guarantee(caller, limits, terms, reply),
+            Request::PredicateLock(wanted) => self.predicate_lock(caller, limits, wanted, reply),
             Request::Lock { seen, position } => self.lock(caller, limits, seen, position, reply),
             Request::Resolve { id, snapshot, epoch } => self.resolve(id, snapshot, epoch, reply),
             Request::Renew => {
@@ -245,9 +252,14 @@ impl Owner {
     }
 
     /// Pins a caller's snapshot, or renews the pin.
-    pub fn hold(&self, caller: Caller, snapshot: Version, budget: &Arc<Budget>) -> Result<(), Refusal> {
+    pub fn pin_snapshot(
+        &self,
+        caller: Caller,
+        snapshot: Version,
+        budget: &Arc<Budget>,
+    ) -> Result<(), Refusal> {
         let pin = self.history.pin(snapshot).map_err(refusal::of)?;
-        self.serving()?.pins.hold(caller, pin, budget)
+        self.serving()?.pins.pin_snapshot(caller, pin, budget)
     }
 
     /// How long until only the window, and clients that asked, keep what is old now from being collected.
@@ -323,7 +335,7 @@ impl Owner {
 
     fn stop_locked(&self, state: &mut State) {
         (state.phase, state.pins) = (Phase::Stopped, Pins::default());
-        state.unsaved = Unsaved::default();
+        state.unsaved = PendingCommits::default();
         self.is_serving.store(false, Relaxed);
         turn_all_away(state);
         state.uploads.clear();
@@ -349,7 +361,7 @@ impl Owner {
         refusal
     }
 
-    /// Stops an owner that has just been found to be fenced. Its deed may well be good, and then its
+    /// Stops an owner that has just been found to be fenced. Its ownership record may well be good, and then its
     /// clients would be sent back to it for ever.
     pub fn heed(&self, refusal: &Refusal) {
         if *refusal == Refusal::NotOwner && self.is_serving() {

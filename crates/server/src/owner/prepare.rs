@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use pagefold_format::{Checksum, PageNo, PageSet};
 use pagefold_history::{Pressure, Staged, Stored, offload};
-use pagefold_protocol::rows::{Floor, MOST_CHANGED_BYTES, MOST_RANGES, Rows, Ticket};
-use pagefold_protocol::transaction::{Answer, BATCH_BYTES, BATCH_PAGES, Commit, Loss};
+use pagefold_protocol::rows::{MOST_CHANGED_BYTES, MOST_RANGES, MaxRowid, RowidAllocation, Rows};
+use pagefold_protocol::transaction::{AbortReason, Answer, BATCH_BYTES, BATCH_PAGES, Commit};
 use pagefold_protocol::{Ids, ProtocolVersion, Refusal};
 use pagefold_sequencer::{Precheck, Proposal, Request, Rewrite};
 
@@ -58,7 +58,7 @@ impl Owner {
         if let Some(root) = self.first_lapsed(&rows, reply.version)
             && !self.has_reservation(caller)
         {
-            return reply.answer(Answer::Lost(Loss::Stale(root)));
+            return reply.answer(Answer::Lost(AbortReason::Stale(root)));
         }
         let pause = match self.admit_commit(limits) {
             Ok(pause) => pause,
@@ -111,16 +111,18 @@ impl Owner {
         }
     }
 
-    /// A tree in which a commit counts on terms that no longer hold: on rows being validated at all, or on a loose
-    /// ticket from another owner, whose ids this one may have given out again.
+    /// A tree in which a commit counts on a validation mode that no longer holds: on rows being validated at all, or on a
+    /// loose allocation from another owner, whose ids this one may have given out again.
     pub(super) fn first_lapsed(&self, rows: &Rows, client: ProtocolVersion) -> Option<PageNo> {
-        let Some(terms) = self.terms(client) else {
+        let Some(validation_mode) = self.validation_mode(client) else {
             let trees = rows.ranges.iter().map(|it| &it.tree).chain(rows.changes.iter().map(|it| &it.tree));
-            return trees.map(|tree| tree.root).next().or(rows.floors.first().map(|_| PageNo::FIRST));
+            return trees.map(|tree| tree.root).next().or(rows.max_rowids.first().map(|_| PageNo::FIRST));
         };
-        let is_good = |ticket: &Ticket| terms.ids == Ids::Loose && ticket.loose == Some(self.history.epoch());
-        rows.floors.iter().find_map(|floor| match floor {
-            Floor::Loose(counter, ticket) if !is_good(ticket) => Some(counter.table),
+        let is_good = |allocation: &RowidAllocation| {
+            validation_mode.ids == Ids::Loose && allocation.loose == Some(self.history.epoch())
+        };
+        rows.max_rowids.iter().find_map(|max_rowid| match max_rowid {
+            MaxRowid::Loose(counter, allocation) if !is_good(allocation) => Some(counter.table),
             _ => None,
         })
     }
@@ -142,7 +144,7 @@ impl Owner {
         };
         context.bases = read(replaced(commit).collect(), snapshot).await?;
         // Validation does no I/O, so what it will compare is brought into memory first.
-        let stale = self.state.lock().sequencer.ledger().stale(snapshot, reads, &InMemory(&self.history));
+        let stale = self.state.lock().sequencer.validator().stale(snapshot, reads, &InMemory(&self.history));
         if stale.len() <= MOST_TO_RECONCILE {
             for version in [snapshot, self.history.head().version] {
                 read(stale.clone(), version).await?;
@@ -183,7 +185,7 @@ impl Owner {
 fn check_size(Commit { footprint, writes, batches, .. }: &Commit, rows: &Rows) -> Result<(), &'static str> {
     let pages = writes.len() as u64 + if *batches == 0 { footprint.freed.len() } else { 0 };
     let bytes: usize = writes.iter().map(|(_, delta)| delta.as_bytes().len()).sum();
-    let items = rows.ranges.len().max(rows.changes.len()).max(rows.floors.len());
+    let items = rows.ranges.len().max(rows.changes.len()).max(rows.max_rowids.len());
     if pages > BATCH_PAGES
         || bytes > BATCH_BYTES
         || items > MOST_RANGES

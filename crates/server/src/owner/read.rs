@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pagefold_format::{PageNo, PageSet, Version};
 use pagefold_history::{Commit, Stored};
-use pagefold_protocol::transaction::{Advice, Answer, Changes, Fetched, Lookup, Standing};
+use pagefold_protocol::transaction::{Answer, Changes, Fetched, LockHints, Lookup, WriterHints};
 use pagefold_protocol::{At, Refusal};
 use pagefold_sequencer::Request;
 
@@ -20,18 +20,21 @@ impl Owner {
         caller: Caller,
         at: At,
         seen: Option<Version>,
-        standing: Option<Standing>,
+        writer_hints: Option<WriterHints>,
         lookups: Vec<Lookup>,
         reply: Reply,
     ) {
-        match (at, standing) {
+        match (at, writer_hints) {
             _ if seen > Some(self.history.head().version) => reply.refuse(behind()),
             (At::Latest, None) => {
                 self.state.lock().note_seen(caller, seen);
                 self.begin_at_head(seen, None, lookups, reply);
             }
-            (At::Latest, Some(standing)) => {
-                self.submit(Request::Begin(standing), Waiter { lookups, ..Waiter::new(caller, reply, seen) });
+            (At::Latest, Some(writer_hints)) => {
+                self.submit(
+                    Request::Begin(writer_hints),
+                    Waiter { lookups, ..Waiter::new(caller, reply, seen) },
+                );
             }
             _ => {
                 let budget =
@@ -40,7 +43,7 @@ impl Owner {
                     // Only the owner may say that a version is in the future.
                     owner.lease.check()?;
                     let commit = locate(&owner.history, at).await?;
-                    owner.hold(caller, commit.version, &budget)?;
+                    owner.pin_snapshot(caller, commit.version, &budget)?;
                     owner.begun(&commit, seen, None, lookups).await
                 })
             }
@@ -50,13 +53,13 @@ impl Owner {
     pub(super) fn begin_at_head(
         self: &Arc<Self>,
         seen: Option<Version>,
-        advice: Option<Advice>,
+        lock_hints: Option<LockHints>,
         lookups: Vec<Lookup>,
         reply: Reply,
     ) {
         match self.pin_head() {
             Ok(head) => {
-                self.promptly(reply, async move |owner| owner.begun(&head, seen, advice, lookups).await)
+                self.promptly(reply, async move |owner| owner.begun(&head, seen, lock_hints, lookups).await)
             }
             Err(refusal) => reply.refuse(refusal),
         }
@@ -66,7 +69,7 @@ impl Owner {
     pub(super) fn pin_head(&self) -> Result<Commit, Refusal> {
         let mut state = self.serving()?;
         let head = self.history.head();
-        state.pins.hold_briefly(|| self.history.pin(head.version)).map_err(refusal::of)?;
+        state.pins.pin_snapshot_briefly(|| self.history.pin(head.version)).map_err(refusal::of)?;
         Ok(head)
     }
 
@@ -74,7 +77,7 @@ impl Owner {
         &self,
         commit: &Commit,
         seen: Option<Version>,
-        advice: Option<Advice>,
+        lock_hints: Option<LockHints>,
         lookups: Vec<Lookup>,
     ) -> Result<Answer, Refusal> {
         let (changes, first_pages) = self.catch_up_to(commit, seen).await;
@@ -85,7 +88,7 @@ impl Owner {
             snapshot: snapshot_of(commit),
             epoch: self.history.epoch(),
             changes,
-            advice,
+            lock_hints,
             first_pages,
             found: found.into_iter().map(Into::into).collect(),
         })
@@ -108,7 +111,7 @@ impl Owner {
 
     /// What brings a client's cache from `seen` to `to`, as far as memory tells.
     pub(super) fn changes(&self, seen: Option<Version>, to: Version) -> Changes {
-        let remembered = seen.and_then(|seen| self.state.lock().sequencer.ledger().changes(seen, to));
+        let remembered = seen.and_then(|seen| self.state.lock().sequencer.validator().changes(seen, to));
         remembered
             .unwrap_or_else(|| listed(seen, to, seen.and_then(|seen| self.history.changed_lately(seen, to))))
     }

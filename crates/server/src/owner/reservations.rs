@@ -1,4 +1,4 @@
-//! Requests for the exclusive lock and for guarantees, and letting their holders finish before a planned move.
+//! Requests for the exclusive lock and for predicate locks, and letting their holders finish before a planned move.
 //!
 //! Reservations are kept in memory alone, so the next owner knows nothing of them.
 
@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use pagefold_format::Version;
 use pagefold_protocol::Refusal;
-use pagefold_protocol::rows::{Guarantee, Terms};
-use pagefold_protocol::transaction::{Answer, Loss, Position};
+use pagefold_protocol::rows::{PredicateLock, ValidationMode};
+use pagefold_protocol::transaction::{AbortReason, Answer, Position};
 use pagefold_sequencer::{Request, Sequencer, WriterId};
 
 use super::turns::{Waiter, now};
@@ -69,7 +69,7 @@ impl Drop for Suspension<'_> {
 }
 
 impl Owner {
-    /// Whether a caller has the exclusive lock or a guarantee.
+    /// Whether a caller has the exclusive lock or a predicate lock.
     pub fn has_reservation(&self, caller: Caller) -> bool {
         self.state.lock().sequencer.has_reservation(caller.into())
     }
@@ -91,26 +91,26 @@ impl Owner {
         self.submit_unless_behind(Request::Lock(position), known, waiter);
     }
 
-    /// The same for a statement that wants a guarantee.
-    pub(super) fn guarantee(
+    /// The same for a statement that wants a predicate lock.
+    pub(super) fn predicate_lock(
         self: &Arc<Self>,
         caller: Caller,
         limits: Limits,
-        terms: Box<Guarantee>,
+        wanted: Box<PredicateLock>,
         reply: Reply,
     ) {
         if let Err(refusal) = self.admit_commit(limits) {
             return reply.refuse(refusal);
         }
-        let is_full = limits.is_exceeded_by(self.state.lock().sequencer.ledger().shape());
+        let is_full = limits.is_exceeded_by(self.state.lock().sequencer.validator().shape());
         if is_full
-            || self.terms(reply.version).is_none()
-            || self.first_lapsed(&terms.rows, reply.version).is_some()
+            || self.validation_mode(reply.version).is_none()
+            || self.first_lapsed(&wanted.rows, reply.version).is_some()
         {
-            return reply.answer(Answer::Lost(Loss::NoTurn));
+            return reply.answer(Answer::Lost(AbortReason::NoTurn));
         }
-        let snapshot = terms.snapshot;
-        self.submit_unless_behind(Request::Guarantee(terms), snapshot, Waiter::new(caller, reply, None));
+        let snapshot = wanted.snapshot;
+        self.submit_unless_behind(Request::PredicateLock(wanted), snapshot, Waiter::new(caller, reply, None));
     }
 
     /// The answer to a writer that has been granted the lock.
@@ -119,13 +119,13 @@ impl Owner {
         caller: Caller,
         limits: Limits,
         seen: Option<Version>,
-        terms: Option<Terms>,
+        validation_mode: Option<ValidationMode>,
     ) -> Result<Answer, Refusal> {
         let head = self.pin_head()?;
         let (changes, first_pages) = self.catch_up_to(&head, seen).await;
         // If it has the lock still, then that head is the one at which it was granted.
         if !self.serving()?.sequencer.has_reservation(caller.into()) {
-            return Ok(Answer::Lost(Loss::NoTurn));
+            return Ok(Answer::Lost(AbortReason::NoTurn));
         }
         self.lease.check()?;
         let snapshot = snapshot_of(&head);
@@ -133,7 +133,7 @@ impl Owner {
             snapshot,
             epoch: self.history.epoch(),
             changes,
-            terms,
+            validation_mode,
             first_pages,
             is_full: limits.is_exceeded_by(snapshot.shape),
         })
@@ -143,7 +143,7 @@ impl Owner {
 #[cfg(test)]
 mod tests {
     use pagefold_format::{Page, PageNo, PageSet, Shape};
-    use pagefold_sequencer::{Ledger, Past, RESERVATION_TIMEOUT};
+    use pagefold_sequencer::{Past, RESERVATION_TIMEOUT, Validator};
 
     use super::*;
 
@@ -162,8 +162,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_holder_whose_heartbeat_is_left_unread_keeps_its_lock() {
         for is_held_back in [false, true] {
-            let ledger = Ledger::new(Version(0), Shape::default(), PageSet::new(), Default::default());
-            let mut sequencer = Sequencer::<()>::new(ledger, Duration::ZERO);
+            let validator = Validator::new(Version(0), Shape::default(), PageSet::new(), Default::default());
+            let mut sequencer = Sequencer::<()>::new(validator, Duration::ZERO);
             let (holder, throttle) = (WriterId { link: 0, handle: 0 }, Arc::new(Throttle::default()));
             sequencer.submit(holder, Request::Lock(None), (), &Empty, now());
             sequencer.poll(&Empty, now()).unwrap();

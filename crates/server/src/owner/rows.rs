@@ -1,10 +1,10 @@
 //! Giving a writer whose transaction is validated by rows what its next statement needs.
 //!
-//! The sequencer grants its locks and tickets. What is done here takes no lock, since all of it is about durable
+//! The sequencer grants its locks and rowid allocations. What is done here takes no lock, since all of it is about durable
 //! versions: finding the pages that hold its keys, and moving its snapshot if they have changed.
 
 use pagefold_format::row::Value;
-use pagefold_format::tree::{self, BTree, Bound, Direction, KeyRange, Meter, Pages, SequenceRow};
+use pagefold_format::tree::{self, BTree, Bound, Direction, KeyRange, Pages, SequenceRow, WorkBudget};
 use pagefold_format::{Page, PageNo, Version};
 use pagefold_history::{History, Stored};
 use pagefold_protocol::rows::{IdRequest, MOST_NEEDS, Need, Needs, RangeRead, Sequence};
@@ -29,7 +29,7 @@ pub struct Walk<'a> {
     visited: Vec<(PageNo, Stored)>,
     /// Whether pages that are used now are to be sent.
     is_collecting: bool,
-    meter: Meter,
+    work_budget: WorkBudget,
 }
 
 impl<'a> Walk<'a> {
@@ -40,7 +40,7 @@ impl<'a> Walk<'a> {
             loaded: Vec::new(),
             visited: Vec::new(),
             is_collecting: true,
-            meter: Meter::TRANSACTION,
+            work_budget: WorkBudget::TRANSACTION,
         }
     }
 
@@ -63,7 +63,7 @@ impl<'a> Walk<'a> {
 
     /// The root of a tree in which one of a transaction's ranges does not hold what it read there, if there is one.
     pub async fn first_stale(&mut self, ranges: &[RangeRead]) -> Option<PageNo> {
-        (self.is_collecting, self.meter) = (false, Meter::TRANSACTION);
+        (self.is_collecting, self.work_budget) = (false, WorkBudget::TRANSACTION);
         let stale = loop {
             match check_ranges(ranges, self) {
                 Ok(()) => break None,
@@ -174,6 +174,6 @@ impl Pages for Walk<'_> {
     }
 
     fn spend(&mut self, steps: usize) -> Result<(), tree::Error> {
-        self.meter.spend(steps)
+        self.work_budget.spend(steps)
     }
 }

@@ -15,7 +15,7 @@ use crate::reply::Caller;
 const MAX_UPLOADS: usize = 8;
 /// About the most memory that one of them holds.
 const MOST_BUFFERED: usize = 32 << 20;
-/// A writer that has company sees a file that is padded by fewer pages than this, which never come to exist.
+/// A concurrent writer sees a file that is padded by fewer pages than this, which never come to exist.
 const MOST_PADDING: u32 = 1 << 17;
 
 /// The batches that one caller has sent so far.
@@ -59,7 +59,7 @@ impl Owner {
             return Err(too_large(limits.database_size));
         }
         self.serving()?.sequencer.renew(caller.into(), now());
-        self.hold(caller, snapshot, charge.budget())?;
+        self.pin_snapshot(caller, snapshot, charge.budget())?;
         let progress = Progress { attempt, batches: number, snapshot, page_size };
         let mut upload = match self.take_upload(caller, &progress) {
             Some(upload) => upload,

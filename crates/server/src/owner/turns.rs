@@ -8,8 +8,10 @@ use std::time::{Duration, Instant};
 use pagefold_format::btree::{Kind, Node};
 use pagefold_format::{CommitId, Page, PageNo, PageSet, Version};
 use pagefold_history::{History, Staged};
-use pagefold_protocol::rows::{self, Acquire, Needs, Terms};
-use pagefold_protocol::transaction::{Advice, Answer, Claim, Lookup, Loss, Snapshot, Standing, Want};
+use pagefold_protocol::rows::{self, Acquire, Needs, ValidationMode};
+use pagefold_protocol::transaction::{
+    AbortReason, AdvisoryLock, Answer, LockHints, Lookup, Snapshot, Want, WriterHints,
+};
 use pagefold_protocol::{DatabaseSettings, ProtocolVersion, Refusal, Validation};
 use pagefold_sequencer::{Acquisition, Answer as Decision, Past, Position, Request, WriterId};
 use parking_lot::MutexGuard;
@@ -19,7 +21,7 @@ use super::rows::Walk;
 use super::{Owner, Phase, State, behind, snapshot_of, start_here};
 use crate::limits::{Limits, too_large};
 use crate::log::Urgency;
-use crate::overload::Debt;
+use crate::overload::WorkPermit;
 use crate::reply::{Caller, Reply};
 use crate::throttle::{Throttle, measure};
 
@@ -40,7 +42,7 @@ pub struct Waiter {
     pub seen: Option<Version>,
     /// What to look up once it may read.
     pub lookups: Vec<Lookup>,
-    pub statement: Option<Statement>,
+    pub statement: Option<WaitingStatement>,
     /// How many pages have had to be read from packs to judge it.
     pub loads: u16,
     /// The room in the log that its commit has given back for as long as it waits.
@@ -50,13 +52,13 @@ pub struct Waiter {
 }
 
 /// The statement for which a writer that is validated by rows is waiting.
-pub enum Statement {
-    /// It begins a transaction. The advice and the terms are known once it has passed the door.
+pub enum WaitingStatement {
+    /// It begins a transaction. The lock hints and the validation mode are known once it has passed the entry queue.
     First {
         needs: Box<Needs>,
-        standing: Standing,
-        advice: Option<Advice>,
-        terms: Option<Terms>,
+        writer_hints: WriterHints,
+        lock_hints: Option<LockHints>,
+        validation_mode: Option<ValidationMode>,
     },
     Later(Box<Acquire>),
 }
@@ -69,13 +71,13 @@ impl Waiter {
 
     /// Gives back what a commit has of the things that all databases share: room in the log, and in the backlog.
     fn defer(&mut self) {
-        self.reply.debt.iter_mut().for_each(Debt::defer);
+        self.reply.permit.iter_mut().for_each(WorkPermit::defer);
         self.deferred_room = self.reply.reservation.take().map(|room| room.bytes()).or(self.deferred_room);
     }
 
     /// Takes them again, and says whether there was room in the log.
     fn resume(&mut self, history: &History) -> bool {
-        self.reply.debt.iter_mut().for_each(Debt::resume);
+        self.reply.permit.iter_mut().for_each(WorkPermit::resume);
         self.deferred_room.take().is_none_or(|bytes| {
             self.reply.reservation = history.reserve(bytes, 0, false);
             self.reply.reservation.is_some()
@@ -92,23 +94,23 @@ pub struct Cargo {
 
 /// An answer that is decided, and not yet sent.
 enum Due {
-    Begin(Option<Advice>),
-    Grant(Grant),
-    /// With whether the writer has company.
+    Begin(Option<LockHints>),
+    GrantedTurn(GrantedTurn),
+    /// With whether there are other writers.
     Locked(bool),
     /// With the snapshot that it may move to, if that is newer.
-    Acquired(Option<Snapshot>, rows::Grant),
+    Acquired(Option<Snapshot>, rows::GrantedLocks),
     Missing(PageNo, Version, Request<Cargo>),
     Verdict(Result<Answer, Refusal>),
 }
 
 /// A turn, with the snapshot before it, and the one after if that has moved.
-struct Grant {
+struct GrantedTurn {
     want: Want,
     from: Version,
     to: Option<Snapshot>,
-    companions: Vec<PageNo>,
-    gates: Vec<PageNo>,
+    piggybacked_pages: Vec<PageNo>,
+    escalated_locks: Vec<PageNo>,
 }
 
 /// The history, as far as it is in memory.
@@ -126,13 +128,19 @@ impl Past for InMemory<'_> {
 
 impl Owner {
     /// Has a writer wait its turn. What a page is decides whether it has to, so that is found out first.
-    pub(super) fn claim(self: &Arc<Self>, caller: Caller, claim: Claim, lookups: Vec<Lookup>, reply: Reply) {
+    pub(super) fn advisory_lock(
+        self: &Arc<Self>,
+        caller: Caller,
+        advisory_lock: AdvisoryLock,
+        lookups: Vec<Lookup>,
+        reply: Reply,
+    ) {
         let (head, owner) = (self.history.head().version, self.clone());
-        if claim.seen.max(Some(claim.snapshot)) > Some(head) {
+        if advisory_lock.seen.max(Some(advisory_lock.snapshot)) > Some(head) {
             return reply.refuse(behind());
         }
         start_here(async move {
-            let wanted = match claim.want {
+            let wanted = match advisory_lock.want {
                 Want::Page { route, .. } => owner.history.read(route.page, head).await,
                 Want::Admission | Want::Protection => Ok(None),
             };
@@ -140,34 +148,34 @@ impl Owner {
                 Ok(wanted) => wanted.map(|stored| Node::guess(PageNo(0), &stored.page).kind()),
                 Err(error) => return reply.refuse(owner.failed(error)),
             };
-            let (seen, is_leaf) = (claim.seen, matches!(kind, Some(Kind::Leaf(_))));
+            let (seen, is_leaf) = (advisory_lock.seen, matches!(kind, Some(Kind::Leaf(_))));
             owner.submit(
-                Request::Claim { claim, is_leaf },
+                Request::AdvisoryLock { advisory_lock, is_leaf },
                 Waiter { lookups, ..Waiter::new(caller, reply, seen) },
             );
         });
     }
 
-    /// Has a statement wait for its range locks and tickets.
+    /// Has a statement wait for its range locks and rowid allocations.
     pub(super) fn acquire(self: &Arc<Self>, caller: Caller, mut acquire: Box<Acquire>, reply: Reply) {
         let Acquire { snapshot, seen, ceiling, losses, .. } = *acquire;
         let position = Position { snapshot, reads: std::mem::take(&mut acquire.reads), ceiling, losses };
         let request =
             Request::Acquire(Acquisition::new(&acquire.needs, position, self.history.epoch()).into());
         let waiter =
-            Waiter { statement: Some(Statement::Later(acquire)), ..Waiter::new(caller, reply, seen) };
+            Waiter { statement: Some(WaitingStatement::Later(acquire)), ..Waiter::new(caller, reply, seen) };
         self.submit_unless_behind(request, seen.map_or(snapshot, |seen| seen.max(snapshot)), waiter);
     }
 
     /// What writers are told about rows, unless they are to be validated by pages.
     ///
     /// A `client` before version 4 always is, since it can leave a change out of a commit of rows.
-    pub(super) fn terms(&self, client: ProtocolVersion) -> Option<Terms> {
+    pub(super) fn validation_mode(&self, client: ProtocolVersion) -> Option<ValidationMode> {
         let DatabaseSettings { validation, ids } = self.settings();
         (validation == Validation::Rows
             && client >= ProtocolVersion::V4
             && self.upgrade.is_complete(ProtocolVersion::V3))
-        .then_some(Terms { ids, is_forced: self.forces_rows })
+        .then_some(ValidationMode { ids, is_forced: self.forces_rows })
     }
 
     /// Hands a request to the sequencer, unless its client has seen a version that this owner has not.
@@ -190,7 +198,8 @@ impl Owner {
             Ok(state) => state,
             Err(refusal) => return waiter.reply.refuse(refusal),
         };
-        if state.is_closing && matches!(request, Request::Begin(_) | Request::Lock(_) | Request::Guarantee(_))
+        if state.is_closing
+            && matches!(request, Request::Begin(_) | Request::Lock(_) | Request::PredicateLock(_))
         {
             return waiter.reply.refuse(moving());
         }
@@ -229,7 +238,7 @@ impl Owner {
         while let Some((mut waiter, decision)) = measure(throttle.as_deref(), || {
             state.sequencer.poll_while(&InMemory(&self.history), now, has_time, |it| it.resume(&self.history))
         }) {
-            if matches!(decision, Decision::Locked | Decision::Guaranteed) {
+            if matches!(decision, Decision::Locked | Decision::PredicateLocked) {
                 state.holder_throttles.note(&waiter);
             }
             let answer = match decision {
@@ -243,19 +252,20 @@ impl Owner {
                     continue;
                 }
                 Decision::Begin(given) => match &mut waiter.statement {
-                    Some(Statement::First { needs, standing, advice, terms }) => {
-                        // One who is alone can't use the terms, but learns from them how to begin next time.
-                        let has_company =
-                            given.is_some() || standing.alone && state.sequencer.is_contended(now);
-                        (*advice, *terms) = (given, self.terms(waiter.reply.version).filter(|_| has_company));
-                        if advice.is_none() || terms.is_none() {
+                    Some(WaitingStatement::First { needs, writer_hints, lock_hints, validation_mode }) => {
+                        // One who is alone can't use the validation mode, but learns from it how to begin next time.
+                        let has_other_writers =
+                            given.is_some() || writer_hints.alone && state.sequencer.is_contended(now);
+                        (*lock_hints, *validation_mode) =
+                            (given, self.validation_mode(waiter.reply.version).filter(|_| has_other_writers));
+                        if lock_hints.is_none() || validation_mode.is_none() {
                             **needs = Needs::default();
                         }
                         if needs.ids.is_empty() && needs.keys.iter().all(|need| need.lock.is_none()) {
-                            Due::Acquired(None, rows::Grant::default())
+                            Due::Acquired(None, rows::GrantedLocks::default())
                         } else {
                             // It has read nothing yet, so it can wait for as long as it takes, and then start afresh.
-                            let (snapshot, losses) = (state.saved.version, standing.losses);
+                            let (snapshot, losses) = (state.saved.version, writer_hints.losses);
                             let position = Position { snapshot, reads: PageSet::new(), ceiling: 0, losses };
                             let request = Request::Acquire(
                                 Acquisition::new(needs, position, self.history.epoch()).into(),
@@ -275,18 +285,26 @@ impl Owner {
                 Decision::Acquired { newest, grant } => {
                     Due::Acquired(Some(state.saved).filter(|saved| saved.version == newest), grant)
                 }
-                Decision::Guaranteed => Due::Verdict(Ok(Answer::Guaranteed)),
+                Decision::PredicateLocked => Due::Verdict(Ok(Answer::PredicateLocked)),
                 Decision::Locked => Due::Locked(state.sequencer.is_contended(now)),
                 Decision::Suspended => Due::Verdict(Err(moving())),
                 Decision::NoRoom => Due::Verdict(Err(log_is_full())),
                 Decision::Missing(page, request) => Due::Missing(page, state.saved.version, request),
                 Decision::Proceed { want, from, to } => {
                     let to = (to > from).then_some(state.saved);
-                    let companions = match want {
-                        Want::Page { route, .. } if to.is_some() => state.sequencer.companions(route.page),
+                    let piggybacked_pages = match want {
+                        Want::Page { route, .. } if to.is_some() => {
+                            state.sequencer.piggybacked_pages(route.page)
+                        }
                         _ => Vec::new(),
                     };
-                    Due::Grant(Grant { want, from, to, companions, gates: state.sequencer.gates() })
+                    Due::GrantedTurn(GrantedTurn {
+                        want,
+                        from,
+                        to,
+                        piggybacked_pages,
+                        escalated_locks: state.sequencer.escalated_locks(),
+                    })
                 }
                 Decision::Lost(loss) => Due::Verdict(Ok(Answer::Lost(loss))),
                 Decision::TooLarge(limit) => Due::Verdict(Err(too_large(limit))),
@@ -338,16 +356,18 @@ impl Owner {
     fn deliver(self: &Arc<Self>, waiter: Waiter, answer: Due) {
         let Waiter { caller, seen, .. } = waiter;
         match answer {
-            Due::Begin(advice) => self.begin_at_head(seen, advice, waiter.lookups, waiter.reply),
-            Due::Grant(grant) => self.promptly(waiter.reply, async move |owner| {
+            Due::Begin(lock_hints) => self.begin_at_head(seen, lock_hints, waiter.lookups, waiter.reply),
+            Due::GrantedTurn(grant) => self.promptly(waiter.reply, async move |owner| {
                 owner.grant(grant, caller, seen, waiter.lookups).await
             }),
             Due::Acquired(newest, grant) => {
                 self.promptly(waiter.reply, async move |owner| match waiter.statement {
-                    Some(Statement::First { needs, advice, terms, .. }) => {
-                        owner.begun_writing(seen, advice, terms, waiter.lookups, &needs, grant).await
+                    Some(WaitingStatement::First { needs, lock_hints, validation_mode, .. }) => {
+                        owner
+                            .begun_writing(seen, lock_hints, validation_mode, waiter.lookups, &needs, grant)
+                            .await
                     }
-                    Some(Statement::Later(acquire)) => {
+                    Some(WaitingStatement::Later(acquire)) => {
                         Ok(owner.acquired(caller, &acquire, seen, newest, grant).await)
                     }
                     None => unreachable!("only a statement acquires"),
@@ -356,10 +376,11 @@ impl Owner {
             Due::Missing(page, version, request) => {
                 drop(tokio::spawn(self.clone().load_and_submit(page, version, request, waiter)))
             }
-            Due::Locked(has_company) => {
-                let terms = self.terms(waiter.reply.version).filter(|_| has_company);
+            Due::Locked(has_other_writers) => {
+                let validation_mode =
+                    self.validation_mode(waiter.reply.version).filter(|_| has_other_writers);
                 self.promptly(waiter.reply, async move |owner| {
-                    owner.locked(caller, waiter.limits, seen, terms).await
+                    owner.locked(caller, waiter.limits, seen, validation_mode).await
                 })
             }
             Due::Verdict(verdict) => waiter.reply.send(verdict),
@@ -380,20 +401,21 @@ impl Owner {
                 self.submit(request, Waiter { loads: waiter.loads + 1, ..waiter });
                 tokio::task::yield_now().await;
             }
-            Ok(_) => waiter.reply.answer(Answer::Lost(Loss::Stale(page))),
+            Ok(_) => waiter.reply.answer(Answer::Lost(AbortReason::Stale(page))),
             Err(error) => waiter.reply.refuse(self.failed(error)),
         }
     }
 
-    /// The answer to a writer that has passed the door, and has the locks and tickets of its first statement.
+    /// The answer to a writer that has passed the entry queue, and has the locks and rowid allocations of its first
+    /// statement.
     async fn begun_writing(
         &self,
         seen: Option<Version>,
-        advice: Option<Advice>,
-        terms: Option<Terms>,
+        lock_hints: Option<LockHints>,
+        validation_mode: Option<ValidationMode>,
         lookups: Vec<Lookup>,
         needs: &Needs,
-        grant: rows::Grant,
+        grant: rows::GrantedLocks,
     ) -> Result<Answer, Refusal> {
         let snapshot = snapshot_of(&self.pin_head()?);
         let mut changes = self.changes(seen, snapshot.version);
@@ -411,7 +433,7 @@ impl Owner {
         // The snapshot is already chosen, so a pause before this point cannot make it stale unnoticed.
         self.lease.check()?;
         let epoch = self.history.epoch();
-        Ok(Answer::BegunWriting { snapshot, epoch, changes, advice, terms, pages, grant })
+        Ok(Answer::BegunWriting { snapshot, epoch, changes, lock_hints, validation_mode, pages, grant })
     }
 
     /// The answer to a later statement. Its snapshot moves only if a page that it needs has changed.
@@ -421,7 +443,7 @@ impl Owner {
         acquire: &Acquire,
         seen: Option<Version>,
         newest: Option<Snapshot>,
-        mut grant: rows::Grant,
+        mut grant: rows::GrantedLocks,
     ) -> Answer {
         let mut walk = Walk::new(&self.history, newest.map_or(acquire.snapshot, |newest| newest.version));
         walk.supply(&acquire.needs).await;
@@ -431,7 +453,7 @@ impl Owner {
                 let mut state = self.state.lock();
                 state.sequencer.end(caller.into(), None, now());
                 self.proceed(state);
-                return Answer::Lost(Loss::Stale(root));
+                return Answer::Lost(AbortReason::Stale(root));
             }
             walk.visit(&acquire.changed).await;
         }
@@ -447,15 +469,15 @@ impl Owner {
 
     async fn grant(
         &self,
-        grant: Grant,
+        grant: GrantedTurn,
         caller: Caller,
         seen: Option<Version>,
         lookups: Vec<Lookup>,
     ) -> Result<Answer, Refusal> {
-        let Grant { want, from, to, companions, gates } = grant;
+        let GrantedTurn { want, from, to, piggybacked_pages, escalated_locks } = grant;
         let version = to.map_or(from, |to| to.version);
         let at_hand = |page| Some((page, self.fetched(page, version, self.history.cached(page, version)??)));
-        let mut companions: Vec<_> = companions.into_iter().filter_map(at_hand).collect();
+        let mut piggybacked_pages: Vec<_> = piggybacked_pages.into_iter().filter_map(at_hand).collect();
         let moved = to.map(|to| (to, self.changes(seen, to.version)));
         let (wanted, page) = match want {
             Want::Page { route, is_cached } => {
@@ -466,11 +488,11 @@ impl Owner {
         };
         let mut found = self.look_up(lookups, version, moved.as_ref().map(|(_, changes)| changes)).await;
         found.retain(|it| {
-            Some(it.number) != wanted && companions.iter().all(|(other, _)| *other != it.number)
+            Some(it.number) != wanted && piggybacked_pages.iter().all(|(other, _)| *other != it.number)
         });
         self.hand_over(caller, version, &mut found);
-        companions.extend(found.into_iter().map(Into::into));
-        Ok(Answer::Granted { moved, page, companions, gates })
+        piggybacked_pages.extend(found.into_iter().map(Into::into));
+        Ok(Answer::Granted { moved, page, piggybacked_pages, escalated_locks })
     }
 
     /// Goes on with the requests that a slice of time was too short for.

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use rustix::time::{ClockId, clock_gettime};
 
-use super::Title;
+use super::OwnershipState;
 use crate::members::Member;
 use crate::node::Node;
 use crate::owner::{Owner, Suspension};
@@ -25,7 +25,7 @@ const MAX_MOVES: usize = 8;
 /// sees its own rise before it hears of the others'.
 const BUSY_BEATS: u32 = 3;
 /// A server that uses less of a core than this delays nobody, however much less the others use. It is not a part
-/// of all its cores, since one lane can be the limit.
+/// of all its cores, since one reactor can be the limit.
 const BUSY_CORES: f64 = 0.5;
 
 /// What is carried from one heartbeat to the next.
@@ -50,21 +50,23 @@ impl Node {
     pub async fn balance(&self, loads: Vec<(Arc<Owner>, u64)>, period: Duration, strain: &mut Strain) {
         let is_busy = strain.cores(period) > BUSY_CORES;
         let busy_beats = &mut strain.busy_beats;
-        let heir = if is_busy && loads.len() > 1 { self.find_heir().await } else { None };
-        *busy_beats = if heir.is_some() { *busy_beats + 1 } else { 0 };
-        let Some(heir) = heir.filter(|_| *busy_beats >= BUSY_BEATS) else { return };
+        let successor = if is_busy && loads.len() > 1 { self.find_less_busy_server().await } else { None };
+        *busy_beats = if successor.is_some() { *busy_beats + 1 } else { 0 };
+        let Some(successor) = successor.filter(|_| *busy_beats >= BUSY_BEATS) else { return };
         let deadline = Instant::now() + HOLDERS_TIMEOUT;
-        for owner in moves(loads, heir.load) {
+        for owner in moves(loads, successor.load) {
             *busy_beats = 0;
-            let (database, title) =
-                (&owner.deed().listing.name, Title::Vacant { heir: Some(heir.address.clone()) });
+            let (database, state) = (
+                &owner.ownership().listing.name,
+                OwnershipState::Vacant { successor: Some(successor.address.clone()) },
+            );
             let suspension = Suspension::of(&owner);
             if !suspension.outlasts_holders(deadline.saturating_duration_since(Instant::now())).await {
                 tracing::info!(%database, "not handed over, since a transaction keeps its lock");
                 continue;
             }
-            match self.release(&owner, title).await {
-                Ok(true) => tracing::info!(%database, to = heir.address, "handed over"),
+            match self.release(&owner, state).await {
+                Ok(true) => tracing::info!(%database, to = successor.address, "handed over"),
                 Ok(false) => {
                     tracing::info!(%database, "not handed over, since it was no longer this server's")
                 }
@@ -73,22 +75,22 @@ impl Node {
         }
     }
 
-    /// A server with much less to do: of this one's crew if most of that has, or else of another crew.
-    async fn find_heir(&self) -> Option<Member> {
+    /// A server with much less to do: of this one's server pool if most of that has, or else of another server pool.
+    async fn find_less_busy_server(&self) -> Option<Member> {
         let own = self.load();
         if own < MIN_GAP {
             return None;
         }
         let other_group = fastrand::choice(self.groups.all()).expect("there is a first group");
         for group in [&self.members.home, &other_group] {
-            let mut crew = self.members.crew(group).await;
-            crew.retain(|member| member.address != self.address);
-            let everyone = crew.len();
-            crew.retain(|member| is_far_below(member.load, own));
-            if !crew.is_empty() && 2 * crew.len() >= everyone {
+            let mut server_pool = self.members.server_pool(group).await;
+            server_pool.retain(|member| member.address != self.address);
+            let everyone = server_pool.len();
+            server_pool.retain(|member| is_far_below(member.load, own));
+            if !server_pool.is_empty() && 2 * server_pool.len() >= everyone {
                 // The quieter of two, since every busy server would pick the same quietest.
-                fastrand::shuffle(&mut crew);
-                return crew.into_iter().take(2).min_by_key(|member| member.load);
+                fastrand::shuffle(&mut server_pool);
+                return server_pool.into_iter().take(2).min_by_key(|member| member.load);
             }
         }
         None

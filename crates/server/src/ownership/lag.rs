@@ -1,7 +1,7 @@
 //! How late this server's threads run.
 //!
 //! From outside, a server that is starved of processor time looks like one that has stopped. Only the server can
-//! know that it has been slow lately, and so it says in its leases how patient others should be.
+//! know that it has been slow lately, and so it says in its leases how long a grace period they need.
 
 use std::time::Duration;
 

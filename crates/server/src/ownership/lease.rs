@@ -4,7 +4,7 @@
 //! Anyone else may delete it once it has stood still for longer than that, counted from *after* they read it. So
 //! the two clocks need to agree only in rate, and never on the time.
 //!
-//! They also wait until the holder has had its chance: see [`Terms`]. They count only time in which their own
+//! They also wait until the holder has had its chance: see [`LeaseDurations`]. They count only time in which their own
 //! writes to the store go through, so an election there costs no holder its lease.
 //!
 //! A holder that reaches the store but none of its clients would renew for ever. So the counter is odd while no
@@ -25,10 +25,10 @@ use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::durations::{Delays, LeaseDurations, Renewal};
 use super::lag::Lag;
-use super::terms::{Delays, Renewal, Terms};
-use crate::flight::Flights;
 use crate::keys::{Key, Records};
+use crate::single_flight::SingleFlight;
 
 /// A holder that has failed to renew for this long is reported as unwell. Its clients are sent to look for another
 /// server sooner if its term is shorter.
@@ -43,9 +43,9 @@ const IDLE_AFTER: Duration = Duration::from_secs(10);
 const UNUSED_AFTER: Duration = Duration::from_millis(100);
 /// Nor is it odd for this long after a late renewal. Clients were sent to other servers then, and may not be back.
 const EXCUSED_FOR: Duration = Duration::from_secs(1);
-/// A watcher pauses for this part of the holder's patience between two looks.
+/// A watcher pauses for this part of the holder's grace period between two looks.
 const LOOKS: u32 = 40;
-/// However long a look takes, it uses up no more than this part of that patience.
+/// However long a look takes, it uses up no more than this part of that grace period.
 const FEWEST_LOOKS: u32 = 8;
 /// How often a standby reads its owner's lease.
 const READS_IN_A_TERM: u32 = 6;
@@ -93,7 +93,7 @@ pub struct Lease {
 }
 
 impl Lease {
-    /// Succeeds only if no other server can yet have taken over a database whose deed names this lease.
+    /// Succeeds only if no other server can yet have taken over a database whose ownership record names this lease.
     pub fn check(&self) -> Result<(), Refusal> {
         self.note_use();
         if self.is_lost() {
@@ -158,14 +158,14 @@ impl Lease {
         &self,
         records: &Records,
         last: &mut Renewal,
-        terms: Terms,
+        durations: LeaseDurations,
         was_used: bool,
     ) -> Result<bool, Refusal> {
-        let (key, started, term) = (key(records, self.id), self.now(), micros(terms.term()));
+        let (key, started, term) = (key(records, self.id), self.now(), micros(durations.term()));
         self.trying_since.fetch_min(started, Relaxed);
         // Others go by a shorter term from the moment that it is stored, whether or not we hear of that.
         self.valid_until.fetch_min(started + term, SeqCst);
-        let next = Renewal { count: (last.own_count() | 1) + 1 + u64::from(!was_used), terms };
+        let next = Renewal { count: (last.own_count() | 1) + 1 + u64::from(!was_used), durations };
         if key.swap(Some(last), Some(&next)).await? {
             *last = next;
             self.valid_until.store(started + term, SeqCst);
@@ -226,12 +226,12 @@ impl Pulse {
     }
 }
 
-/// What a server's leases share, in all groups: chiefly what its choice of terms depends on.
+/// What a server's leases share, in all groups: chiefly what its choice of durations depends on.
 pub struct Conditions {
     pub lag: Lag,
     /// Says when to call [`Lease::take_requests`].
     pub requested: Notify,
-    /// Whether there is another server, and all can read terms. Until then short ones would gain nothing.
+    /// Whether there is another server, and all can read durations. Until then short ones would gain nothing.
     allow_short_terms: AtomicBool,
 }
 
@@ -244,8 +244,12 @@ impl Conditions {
         self.allow_short_terms.store(true, Relaxed);
     }
 
-    fn terms(&self, delays: &Delays) -> Terms {
-        if self.allow_short_terms.load(Relaxed) { delays.terms(self.lag.worst()) } else { Terms::LONG }
+    fn durations(&self, delays: &Delays) -> LeaseDurations {
+        if self.allow_short_terms.load(Relaxed) {
+            delays.durations(self.lag.worst())
+        } else {
+            LeaseDurations::LONG
+        }
     }
 }
 
@@ -262,7 +266,7 @@ struct Renewer {
 impl Renewer {
     async fn run(mut self) {
         let (mut delays, mut used_at) = (Delays::default(), Instant::now());
-        let (mut due, mut excused_until) = (used_at + self.last.terms.renew_every(), used_at);
+        let (mut due, mut excused_until) = (used_at + self.last.durations.renew_every(), used_at);
         let mut watched_at = used_at;
         loop {
             sleep_until(due).await;
@@ -281,18 +285,18 @@ impl Renewer {
                 due = Instant::now();
                 continue;
             }
-            let terms = self.conditions.terms(&delays);
+            let durations = self.conditions.durations(&delays);
             let was_used = started < excused_until.max(used_at + UNUSED_AFTER);
-            let is_late_from = due + terms.term() / 2;
+            let is_late_from = due + durations.term() / 2;
             due = if self.pulse.has_stopped() {
                 // Its clients are told that it is ailing, and another server can take its databases.
                 lease.trying_since.fetch_min(lease.now(), Relaxed);
                 started + RETRY_PAUSE
             } else {
-                match lease.renew(&self.records, &mut self.last, terms, was_used).await {
+                match lease.renew(&self.records, &mut self.last, durations, was_used).await {
                     Ok(true) => {
                         delays.note(due.elapsed());
-                        Instant::now().max(started + terms.renew_every())
+                        Instant::now().max(started + durations.renew_every())
                     }
                     Ok(false) if self.last == self.last.with_requests() => {
                         self.conditions.requested.notify_one();
@@ -338,9 +342,9 @@ pub struct Leases {
     start_renewals: fn(BoxFuture<'static, ()>),
     conditions: Arc<Conditions>,
     own: Mutex<Option<Arc<Lease>>>,
-    taking: Flights<(), Result<Arc<Lease>, Refusal>>,
-    watching: Flights<(LeaseId, IfUnused), Result<Verdict, Refusal>>,
-    reading: Flights<LeaseId, Result<(), Refusal>>,
+    taking: SingleFlight<(), Result<Arc<Lease>, Refusal>>,
+    watching: SingleFlight<(LeaseId, IfUnused), Result<Verdict, Refusal>>,
+    reading: SingleFlight<LeaseId, Result<(), Refusal>>,
 }
 
 impl Leases {
@@ -358,9 +362,9 @@ impl Leases {
             start_renewals,
             conditions,
             own: Mutex::default(),
-            taking: Flights::default(),
-            watching: Flights::default(),
-            reading: Flights::default(),
+            taking: SingleFlight::default(),
+            watching: SingleFlight::default(),
+            reading: SingleFlight::default(),
         }
     }
 
@@ -375,12 +379,12 @@ impl Leases {
             if let Some(lease) = self.own() {
                 return Ok(lease);
             }
-            let first = Renewal { count: 0, terms: self.conditions.terms(&Delays::default()) };
+            let first = Renewal { count: 0, durations: self.conditions.durations(&Delays::default()) };
             let lease = Arc::new(Lease {
                 id: LeaseId(fastrand::u64(..)),
                 uptime: self.uptime,
-                valid_until: AtomicU64::new(micros((self.uptime)() + first.terms.term())),
-                term: AtomicU64::new(micros(first.terms.term())),
+                valid_until: AtomicU64::new(micros((self.uptime)() + first.durations.term())),
+                term: AtomicU64::new(micros(first.durations.term())),
                 trying_since: AtomicU64::new(NEVER),
                 lost: AtomicBool::new(false),
                 used: AtomicBool::new(false),
@@ -426,7 +430,7 @@ impl Leases {
 
     /// Watches a lease until it is renewed and in use, or else revokes it or has its holder resign. Says whether it is over.
     ///
-    /// If the holder `seems_dead`, it gets no patience beyond its term. That is no proof, so it still gets its term.
+    /// If the holder `seems_dead`, it gets no grace period beyond its term. That is no proof, so it still gets its term.
     pub async fn outlive(
         &self,
         id: LeaseId,
@@ -468,7 +472,7 @@ impl Leases {
         let work = async {
             let Some(mut watch) = key.get().await?.map(Watch::of) else { return Ok(()) };
             loop {
-                let (began, term) = (Instant::now(), watch.seen.terms.term());
+                let (began, term) = (Instant::now(), watch.seen.durations.term());
                 let next = began + term / READS_IN_A_TERM;
                 sleep_until(if began < watch.term_ends { next.min(watch.term_ends) } else { next }).await;
                 let Some(now) = key.get().await? else { return Ok(()) };
@@ -504,7 +508,7 @@ impl Leases {
                 return Ok(Verdict::Unused);
             }
             let began = Instant::now();
-            sleep(watch.seen.terms.patience() / LOOKS).await;
+            sleep(watch.seen.durations.grace_period() / LOOKS).await;
             // A look is a write, so that it is held up by whatever holds up the holder's renewal.
             let look = async |new: Renewal| match key.swap(Some(&watch.seen), Some(&new)).await? {
                 true => Ok(Some(new)),
@@ -539,7 +543,7 @@ struct Watch {
 
 impl Watch {
     fn of(seen: Renewal) -> Self {
-        let (term_ends, zero) = (Instant::now() + seen.terms.wait_out(), Duration::ZERO);
+        let (term_ends, zero) = (Instant::now() + seen.durations.wait_out(), Duration::ZERO);
         Self { seen, term_ends, silent_for: zero, unused_for: zero, has_renewed: false }
     }
 
@@ -549,7 +553,7 @@ impl Watch {
     }
 
     fn note(&mut self, now: Renewal, took: Duration) {
-        let worked = took.min(self.seen.terms.patience() / FEWEST_LOOKS);
+        let worked = took.min(self.seen.durations.grace_period() / FEWEST_LOOKS);
         if now == self.seen {
             self.silent_for += worked;
         } else {
@@ -560,12 +564,13 @@ impl Watch {
     }
 
     fn is_unused(&self) -> bool {
-        self.has_renewed && self.unused_for >= self.seen.terms.patience() / 2
+        self.has_renewed && self.unused_for >= self.seen.durations.grace_period() / 2
     }
 
     fn has_run_out(&self, seems_dead: bool) -> bool {
-        let patience = if seems_dead { self.seen.terms.term() } else { self.seen.terms.patience() };
-        Instant::now() >= self.term_ends && self.silent_for >= patience
+        let grace_period =
+            if seems_dead { self.seen.durations.term() } else { self.seen.durations.grace_period() };
+        Instant::now() >= self.term_ends && self.silent_for >= grace_period
     }
 }
 

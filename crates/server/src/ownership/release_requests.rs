@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use super::lease::Verdict;
 use super::standby::Standby;
-use super::{Deed, LeaseId, Title};
+use super::{LeaseId, OwnershipRecord, OwnershipState};
 use crate::groups::Group;
 use crate::keys::Key;
 use crate::node::Node;
@@ -30,8 +30,9 @@ const REQUESTS_AT_ONCE: usize = 256;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ReleaseRequest {
     database: DatabaseId,
-    /// That of the deed, so that a request which was left behind can't end a later ownership.
-    claim: u64,
+    /// That of the ownership record, so that a request which was left behind can't end a later ownership.
+    #[serde(rename = "claim")]
+    nonce: u64,
 }
 
 /// The request for a database, or the prefix of all requests to a lease's holder.
@@ -40,13 +41,13 @@ fn key(group: &Group, lease: LeaseId, database: Option<DatabaseId>) -> Key<'_, R
     Key::new(&group.records, format!("release/{lease}/{database}"))
 }
 
-/// Asks the holder of a deed to release it, and says whether the deed or its lease has moved on.
-pub async fn ask(group: &Group, deed: &Deed) -> Result<bool, Refusal> {
-    let Title::Held { lease, claim, .. } = deed.title else { return Ok(true) };
-    let (database, deadline) = (deed.listing.id, Instant::now() + LONGEST_WAIT);
+/// Asks the holder of an ownership record to release it, and says whether the record or its lease has moved on.
+pub async fn ask(group: &Group, ownership: &OwnershipRecord) -> Result<bool, Refusal> {
+    let OwnershipState::Held { lease, nonce, .. } = ownership.state else { return Ok(true) };
+    let (database, deadline) = (ownership.listing.id, Instant::now() + LONGEST_WAIT);
     let request = key(group, lease, Some(database));
     let wait = async {
-        request.set(Some(&ReleaseRequest { database, claim })).await?;
+        request.set(Some(&ReleaseRequest { database, nonce })).await?;
         match group.leases.tell_of_requests(lease).await? {
             Verdict::Unused => {}
             verdict => return Ok(verdict == Verdict::Over),
@@ -55,7 +56,7 @@ pub async fn ask(group: &Group, deed: &Deed) -> Result<bool, Refusal> {
         while Instant::now() < deadline {
             sleep(POLL_EVERY).await;
             // Each time, since the holder may have looked just before the request was there.
-            if Deed::key(group, database).get().await?.as_ref() != Some(deed)
+            if OwnershipRecord::key(group, database).get().await?.as_ref() != Some(ownership)
                 || group.leases.tell_of_requests(lease).await? == Verdict::Over
             {
                 return Ok(true);
@@ -80,32 +81,36 @@ pub async fn keep_answering(node: &Arc<Node>) {
             for request in all.following_within(&all, REQUESTS_AT_ONCE).await.unwrap_or_default() {
                 let (node, group, lease) = (node.clone(), group.clone(), lease.id);
                 releases.spawn(async move {
-                    // Clients that are turned away wait for this, as they would for a claim.
+                    // Clients that are turned away wait for this, as they would for a takeover.
                     let work = async { release(&node, &group, lease, request).await.map(|()| false) };
-                    node.claims.share(request.database, work).await
+                    node.takeovers.share(request.database, work).await
                 });
             }
         }
     }
 }
 
-/// Leaves a deed vacant, whether its database is being served, has stopped or is set aside.
+/// Leaves an ownership record vacant, whether its database is being served, has stopped or is set aside.
 async fn release(node: &Node, group: &Group, own: LeaseId, request: ReleaseRequest) -> Result<(), Refusal> {
-    let ReleaseRequest { database, claim } = request;
-    let is_meant = |deed: &Deed| {
-        deed.claim() == Some(claim) && matches!(deed.title, Title::Held { lease, .. } if lease == own)
+    let ReleaseRequest { database, nonce } = request;
+    let is_meant = |ownership: &OwnershipRecord| {
+        ownership.nonce() == Some(nonce)
+            && matches!(ownership.state, OwnershipState::Held { lease, .. } if lease == own)
     };
-    let Some(deed) = Deed::key(group, database).get().await?.filter(is_meant) else {
+    let Some(ownership) = OwnershipRecord::key(group, database).get().await?.filter(is_meant) else {
         return key(group, own, Some(database)).set(None).await;
     };
-    let heir = Standby::of(group, database, claim).await?;
+    let successor = Standby::of(group, database, nonce).await?;
     if let Some(owner) = node.owner(database) {
         Node::retire(&owner).await;
     }
     node.evict(database);
-    node.set_aside.remove(database);
-    if Deed::key(group, database).swap(Some(&deed), Some(&deed.with(Title::Vacant { heir }))).await? {
-        tracing::warn!(database = %deed.listing.name, "released, since a client cannot reach this server");
+    node.quarantine.remove(database);
+    if OwnershipRecord::key(group, database)
+        .swap(Some(&ownership), Some(&ownership.with(OwnershipState::Vacant { successor })))
+        .await?
+    {
+        tracing::warn!(database = %ownership.listing.name, "released, since a client cannot reach this server");
     }
     Ok(())
 }

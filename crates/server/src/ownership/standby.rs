@@ -2,7 +2,7 @@
 //!
 //! An owner appoints one by writing the database's standby record, and leaves an invitation in that server's home
 //! group, where it looks twice a second. The standby raises a counter in the record for as long as it follows.
-//! All of this is advice. A standby becomes the owner in the same way as any other server, by claiming the deed.
+//! All of this is advice. A standby becomes the owner in the same way as any other server, by writing the ownership record.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,7 +19,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Deed, Title};
+use super::{OwnershipRecord, OwnershipState};
 use crate::groups::Group;
 use crate::keys::Key;
 use crate::members::{Member, host, position};
@@ -43,9 +43,9 @@ const LINGER: Duration = Duration::from_secs(5);
 const SAME_OWNER_FOR: Duration = Duration::from_secs(30);
 const MOVE_POLL: Duration = Duration::from_millis(50);
 /// How long `pagefold move` lets the new owner warm up.
-const MOVE_PATIENCE: Duration = Duration::from_secs(300);
+const MOVE_TIMEOUT: Duration = Duration::from_secs(300);
 /// The same for a server that is leaving, whose supervisor allows it 15 s in all.
-const LEAVING_PATIENCE: Duration = Duration::from_secs(5);
+const LEAVING_TIMEOUT: Duration = Duration::from_secs(5);
 /// It does so for this many databases at most, and for none with fewer requests a second than this.
 const MOST_LEAVING: usize = 32;
 const LEAVING_LOAD: u64 = 10;
@@ -54,8 +54,9 @@ const LEAVING_LOAD: u64 = 10;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standby {
     server: String,
-    /// The claim of the owner that appointed it.
-    claim: u64,
+    /// The nonce of the owner that appointed it.
+    #[serde(rename = "claim")]
+    nonce: u64,
     beats: u64,
     is_warm: bool,
 }
@@ -65,10 +66,10 @@ impl Standby {
         Key::new(&group.records, format!("standby/{database}"))
     }
 
-    /// The server that stands by for the owner with this claim, if one has answered.
-    pub async fn of(group: &Group, database: DatabaseId, claim: u64) -> Result<Option<String>, Refusal> {
+    /// The server that stands by for the owner with this nonce, if one has answered.
+    pub async fn of(group: &Group, database: DatabaseId, nonce: u64) -> Result<Option<String>, Refusal> {
         let record = Self::key(group, database).get().await?;
-        Ok(record.filter(|record| record.claim == claim && record.beats > 0).map(|record| record.server))
+        Ok(record.filter(|record| record.nonce == nonce && record.beats > 0).map(|record| record.server))
     }
 }
 
@@ -190,13 +191,13 @@ impl Node {
             // One that has a standby counts double, or two with the same load would take turns.
             let mut loads = self.loads();
             for (owner, load) in &mut loads {
-                *load *= if kept.contains_key(&owner.deed().listing.id) { 2 } else { 1 };
+                *load *= if kept.contains_key(&owner.ownership().listing.id) { 2 } else { 1 };
             }
             loads.sort_by_key(|(_, load)| std::cmp::Reverse(*load));
 
             let mut reviews = Vec::new();
             for (rank, (owner, load)) in loads.into_iter().enumerate() {
-                let (database, least) = (owner.deed().listing.id, self.groups.host().standby_load);
+                let (database, least) = (owner.ownership().listing.id, self.groups.host().standby_load);
                 let (is_wanted, beats) = (rank < MOST_STANDBYS && load >= least, kept.remove(&database));
                 if is_wanted || beats.is_some() {
                     reviews.push(async move {
@@ -212,11 +213,11 @@ impl Node {
 
     /// Appoints, replaces or dismisses a database's standby.
     async fn review(&self, owner: &Owner, is_wanted: bool, beats: &mut Beats) -> Result<(), Refusal> {
-        let database = owner.deed().listing.id;
+        let database = owner.ownership().listing.id;
         let group = self.groups.of(database).await?;
         let key = Standby::key(&group, database);
         let record = key.get().await?;
-        let current = record.as_ref().filter(|it| Some(it.claim) == owner.deed().claim());
+        let current = record.as_ref().filter(|it| Some(it.nonce) == owner.ownership().nonce());
         let is_alive = current.is_some_and(|current| beats.go_on(current));
         if self.standbys.is_moving(database) || is_wanted && is_alive {
             owner.history().set_followed(is_alive && current.is_some_and(|current| current.is_warm));
@@ -234,16 +235,16 @@ impl Node {
         }
     }
 
-    /// A server on another machine if there is one, and of the database's crew if that has one.
+    /// A server on another machine if there is one, and of the database's server pool if that has one.
     async fn choose_standby(&self, group: &Arc<Group>, failed: Option<&str>) -> Option<Successor> {
         let any_group = fastrand::choice(self.groups.all()).expect("there is a first group");
         let mut neighbour = None;
         for home in [group, &self.members.home, &any_group] {
-            let mut crew = self.members.crew(home).await;
-            crew.retain(|member| member.address != self.address && Some(&*member.address) != failed);
-            fastrand::shuffle(&mut crew);
+            let mut server_pool = self.members.server_pool(home).await;
+            server_pool.retain(|member| member.address != self.address && Some(&*member.address) != failed);
+            fastrand::shuffle(&mut server_pool);
             let (near, far) =
-                crew.into_iter().partition(|member| host(&member.address) == host(&self.address));
+                server_pool.into_iter().partition(|member| host(&member.address) == host(&self.address));
             // The quieter of two, since every server would pick the same quietest.
             let pick = |members: Vec<Member>| {
                 let member = members.into_iter().take(2).min_by_key(|member| member.load)?;
@@ -265,8 +266,9 @@ impl Node {
         old: Option<&Standby>,
         Successor { address, home }: &Successor,
     ) -> Result<(), Refusal> {
-        let (database, claim) = (owner.deed().listing.id, owner.deed().claim().ok_or(Refusal::NotOwner)?);
-        let new = Standby { server: address.clone(), claim, beats: 0, is_warm: false };
+        let (database, nonce) =
+            (owner.ownership().listing.id, owner.ownership().nonce().ok_or(Refusal::NotOwner)?);
+        let new = Standby { server: address.clone(), nonce, beats: 0, is_warm: false };
         if Standby::key(group, database).swap(old, Some(&new)).await? {
             invitation(home, address, Some(database)).set(Some(&database)).await?;
         }
@@ -294,40 +296,48 @@ impl Node {
         }
         let unknown =
             || Refusal::Invalid(format!("no server is up at {server}; `pagefold status` lists them"));
-        self.hand_over(owner, &self.find_successor(server).await?.ok_or_else(unknown)?, MOVE_PATIENCE).await
+        self.hand_over(owner, &self.find_successor(server).await?.ok_or_else(unknown)?, MOVE_TIMEOUT).await
     }
 
-    /// Gives a database to another server once that is warm, or has had `patience` to become so. The database is
+    /// Gives a database to another server once that is warm, or has had `time_limit` to become so. The database is
     /// served meanwhile, and stays here if that server does not answer.
     pub async fn hand_over(
         &self,
         owner: &Arc<Owner>,
         successor: &Successor,
-        patience: Duration,
+        time_limit: Duration,
     ) -> Result<(), Refusal> {
         self.require_upgrade(ProtocolVersion::V3, "move").await?;
-        let listing = &owner.deed().listing;
+        let listing = &owner.ownership().listing;
         let under_way = || Refusal::Later(format!("{} is being moved already", listing.name));
         let _moving = self.standbys.start_moving(listing.id).ok_or_else(under_way)?;
-        self.warm_up(owner, successor, patience).await?;
-        if !self.release(owner, Title::Vacant { heir: Some(successor.address.clone()) }).await? {
+        self.warm_up(owner, successor, time_limit).await?;
+        if !self.release(owner, OwnershipState::Vacant { successor: Some(successor.address.clone()) }).await?
+        {
             return Err(Refusal::NotOwner);
         }
         tracing::info!(database = %listing.name, to = successor.address, "handed over");
         Ok(())
     }
 
-    async fn warm_up(&self, owner: &Owner, successor: &Successor, patience: Duration) -> Result<(), Refusal> {
-        let (database, Successor { address, home }) = (owner.deed().listing.id, successor);
+    async fn warm_up(
+        &self,
+        owner: &Owner,
+        successor: &Successor,
+        time_limit: Duration,
+    ) -> Result<(), Refusal> {
+        let (database, Successor { address, home }) = (owner.ownership().listing.id, successor);
         let group = self.groups.of(database).await?;
         let (started, mut beats, mut is_appointed) = (Instant::now(), Beats::new(), false);
         let silent = || Refusal::Unavailable(format!("{address} does not answer, so nothing was moved"));
         while owner.is_serving() {
             let record = Standby::key(&group, database).get().await?;
-            match record.as_ref().filter(|it| it.server == *address && Some(it.claim) == owner.deed().claim())
+            match record
+                .as_ref()
+                .filter(|it| it.server == *address && Some(it.nonce) == owner.ownership().nonce())
             {
                 Some(record) if is_appointed => {
-                    if record.is_warm || record.beats > 0 && started.elapsed() > patience {
+                    if record.is_warm || record.beats > 0 && started.elapsed() > time_limit {
                         return Ok(());
                     }
                     beats.go_on(record).then_some(()).ok_or_else(silent)?;
@@ -349,9 +359,9 @@ impl Node {
     /// For a server that is leaving: hands over warm the databases that are in use.
     pub async fn hand_over_active(&self) {
         let hand_over = async |owner: Arc<Owner>| {
-            let (database, claim) = (owner.deed().listing.id, owner.deed().claim()?);
+            let (database, nonce) = (owner.ownership().listing.id, owner.ownership().nonce()?);
             let group = self.groups.of(database).await.ok()?;
-            let successor = match Standby::of(&group, database, claim).await.ok()? {
+            let successor = match Standby::of(&group, database, nonce).await.ok()? {
                 Some(standby) => self.find_successor(&standby).await.ok().flatten(),
                 None => None,
             };
@@ -359,13 +369,13 @@ impl Node {
                 Some(standby) => standby,
                 None => self.choose_standby(&group, None).await?,
             };
-            self.hand_over(&owner, &successor, LEAVING_PATIENCE / 2).await.ok()
+            self.hand_over(&owner, &successor, LEAVING_TIMEOUT / 2).await.ok()
         };
         if self.has_fast_failover() {
             let active =
                 self.loads().into_iter().take(MOST_LEAVING).filter(|(_, load)| *load >= LEAVING_LOAD);
             // Those that are left go the way of the idle ones.
-            _ = timeout(LEAVING_PATIENCE, join_all(active.map(|(owner, _)| hand_over(owner)))).await;
+            _ = timeout(LEAVING_TIMEOUT, join_all(active.map(|(owner, _)| hand_over(owner)))).await;
         }
     }
 }
@@ -436,12 +446,12 @@ impl Node {
     /// Revokes the lease of a database's owner as soon as that is safe, if it dies.
     async fn keep_reading_lease(&self, group: &Group, database: DatabaseId) {
         loop {
-            if let Ok(Some(Deed { title: Title::Held { server, lease, .. }, .. })) =
-                Deed::key(group, database).get().await
+            if let Ok(Some(OwnershipRecord { state: OwnershipState::Held { server, lease, .. }, .. })) =
+                OwnershipRecord::key(group, database).get().await
             {
                 let read =
                     group.leases.revoke_when_dead(lease, || (self.groups.host().is_refusing)(server.clone()));
-                // The deed may pass to another owner while that lease goes on.
+                // The ownership record may pass to another owner while that lease goes on.
                 if timeout(SAME_OWNER_FOR, read).await.is_err() {
                     continue;
                 }
@@ -469,6 +479,7 @@ impl Node {
         // So that a takeover finds these ready.
         group.leases.take().await?;
         group.log();
-        Ok(Deed::key(group, database).get().await?.and_then(|deed| deed.claim()) == Some(old.claim))
+        Ok(OwnershipRecord::key(group, database).get().await?.and_then(|ownership| ownership.nonce())
+            == Some(old.nonce))
     }
 }

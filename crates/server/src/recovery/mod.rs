@@ -9,7 +9,7 @@ mod watch;
 use bytes::Bytes;
 use pagefold_access::Grant;
 use pagefold_format::{DatabaseId, words};
-use pagefold_history::{Checkpoint, Folder, Standing};
+use pagefold_history::{Checkpoint, Folder, Presence};
 use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
 use pagefold_protocol::recovery::{Answer, Condition, Request, State};
 use pagefold_protocol::{Name, ProtocolVersion, Refusal};
@@ -19,7 +19,7 @@ pub use self::watch::{announce, go_on_after_watermarks};
 use crate::groups::{self, Group};
 use crate::keys::Key;
 use crate::node::Node;
-use crate::ownership::{Deed, Title};
+use crate::ownership::{OwnershipRecord, OwnershipState};
 use crate::{actions, refusal};
 
 /// The id under which a lost one comes back.
@@ -65,10 +65,10 @@ impl Node {
             Request::Release(database) => self.release_packs(database).await?,
             Request::NoteBackup { destination, age } => self.note_backup(destination, age).await?,
             Request::Time => {
-                let witness = self.archive.witness();
+                let trusted_clock = self.archive.trusted_clock();
                 return Ok(Answer::Time {
-                    certain: witness.now().unwrap_or_default(),
-                    agreed: witness.agreed(),
+                    certain: trusted_clock.now().unwrap_or_default(),
+                    agreed: trusted_clock.agreed(),
                 });
             }
             // A server of the previous release would not heed it.
@@ -95,10 +95,15 @@ impl Node {
         self.groups.refresh().await?;
         let (after, mut databases) = (after.unwrap_or_default(), Vec::new());
         for group in self.groups.all().iter().filter(|group| group.number >= groups::number_of(after)) {
-            let deeds = Deed::key(group, after).following(MAX_ENTRIES).await;
-            let deeds = deeds.map_err(|why| Refusal::Later(format!("group {}: {why}", group.number)))?;
-            let next = deeds.get(MAX_ENTRIES - 1).map(|deed| deed.listing.id);
-            databases.extend(deeds.into_iter().map(|deed| (deed.listing, deed.title.state())));
+            let ownership_records = OwnershipRecord::key(group, after).following(MAX_ENTRIES).await;
+            let ownership_records =
+                ownership_records.map_err(|why| Refusal::Later(format!("group {}: {why}", group.number)))?;
+            let next = ownership_records.get(MAX_ENTRIES - 1).map(|ownership| ownership.listing.id);
+            databases.extend(
+                ownership_records
+                    .into_iter()
+                    .map(|ownership| (ownership.listing, ownership.state.as_listed())),
+            );
             if next.is_some() || databases.len() >= MAX_ENTRIES {
                 let next = databases.last().map(|(listing, _)| listing.id);
                 return Ok((databases, next));
@@ -107,23 +112,23 @@ impl Node {
         Ok((databases, None))
     }
 
-    /// The deed of an id whose group this cluster may not have.
-    pub async fn deed(&self, database: DatabaseId) -> Result<Option<Deed>, Refusal> {
+    /// The ownership record of an id whose group this cluster may not have.
+    pub async fn ownership(&self, database: DatabaseId) -> Result<Option<OwnershipRecord>, Refusal> {
         match self.groups.of(database).await {
             Err(Refusal::NoDatabase) => Ok(None),
-            group => Deed::key(&*group?, database).get().await,
+            group => OwnershipRecord::key(&*group?, database).get().await,
         }
     }
 
     pub async fn examine(&self, database: DatabaseId) -> Result<Condition, Refusal> {
-        let state = self.deed(database).await?.map(|deed| deed.title.state());
+        let state = self.ownership(database).await?.map(|ownership| ownership.state.as_listed());
         if self.groups.known(database).is_none() {
             return Ok(Condition::Lost);
         }
-        Ok(match (state, self.archive.standing(database).await.map_err(refusal::of)?) {
-            (Some(State::Destroyed), _) | (_, Standing::Destroyed) => Condition::Destroyed,
-            (None, _) | (_, Standing::Stale) => Condition::Lost,
-            (Some(_), Standing::Current | Standing::Unused) => Condition::Present,
+        Ok(match (state, self.archive.presence(database).await.map_err(refusal::of)?) {
+            (Some(State::Destroyed), _) | (_, Presence::Destroyed) => Condition::Destroyed,
+            (None, _) | (_, Presence::Stale) => Condition::Lost,
+            (Some(_), Presence::Current | Presence::Unused) => Condition::Present,
         })
     }
 
@@ -134,10 +139,10 @@ impl Node {
             Condition::Lost => {
                 Folder::fence(self.archive.pack_store(), database).await.map_err(refusal::of)?;
                 if let Some(group) = self.groups.known(database) {
-                    Deed::key(&group, database).set(None).await?;
+                    OwnershipRecord::key(&group, database).set(None).await?;
                 }
                 // Other servers find out within seconds.
-                self.set_aside.remove(database);
+                self.quarantine.remove(database);
                 self.evict(database);
                 Ok(())
             }
@@ -162,18 +167,24 @@ impl Node {
         let group = &all[usize::from(lost.group) % all.len()];
         group.check_number().await?;
         let id = group.database_id(fastrand::u64(..));
-        let deed = Deed { listing: Listing { id, group: group.number, ..lost }, title: Title::Recovering };
-        let is_new = Deed::key(group, id).swap(None, Some(&deed)).await?;
+        let ownership = OwnershipRecord {
+            listing: Listing { id, group: group.number, ..lost },
+            state: OwnershipState::Recovering,
+        };
+        let is_new = OwnershipRecord::key(group, id).swap(None, Some(&ownership)).await?;
         if is_new && key.swap(earlier.as_ref(), Some(&id)).await? {
             return Ok(id);
         }
-        Deed::key(group, id).swap(Some(&deed), None).await?;
+        OwnershipRecord::key(group, id).swap(Some(&ownership), None).await?;
         Err(Refusal::Later("another recovery is at work on the same database".into()))
     }
 
     async fn check_upload(&self, name: &str) -> Result<(), Refusal> {
         let is_open = match name.split_once('/').map(|(folder, _)| folder.parse()) {
-            Some(Ok(id)) => self.deed(id).await?.is_some_and(|deed| deed.title == Title::Recovering),
+            Some(Ok(id)) => self
+                .ownership(id)
+                .await?
+                .is_some_and(|ownership| ownership.state == OwnershipState::Recovering),
             _ => false,
         };
         is_open.then_some(()).ok_or(Refusal::Invalid("that is in no folder that is being recovered".into()))
@@ -189,8 +200,8 @@ impl Node {
         if successor(&self.groups.first(), checkpoint.id).get().await? != Some(database) {
             return Err(Refusal::Invalid(format!("{database} was not reserved for {}", checkpoint.id)));
         }
-        let deed = self.deed(database).await?.ok_or(Refusal::NoDatabase)?;
-        if deed.title != Title::Recovering {
+        let ownership = self.ownership(database).await?.ok_or(Refusal::NoDatabase)?;
+        if ownership.state != OwnershipState::Recovering {
             return Ok(());
         }
         if checkpoint.has_damage() {
@@ -204,7 +215,7 @@ impl Node {
         let detail = format!("from id {}, up to version {version} at {through}", checkpoint.id);
         let is_held = checkpoint.hold().is_some();
         let adopt = async { self.archive.adopt(database, checkpoint, copied_to).await.map_err(refusal::of) };
-        self.actions.record(grant, &deed.listing.name, "recover", detail, adopt).await?;
+        self.actions.record(grant, &ownership.listing.name, "recover", detail, adopt).await?;
         // A hold may have set it back, which a restart must not undo.
         if is_held { self.keep_tally().await } else { Ok(()) }
     }
@@ -216,7 +227,9 @@ impl Node {
         for rival in Folder::claim(store, origin, successor).await.map_err(refusal::of)? {
             let is_fenced = Folder::list(store, rival).await.map_err(refusal::of)?.is_fenced();
             let is_unpublished = async || {
-                Ok::<_, Refusal>(self.deed(rival).await?.is_some_and(|it| it.title == Title::Recovering))
+                Ok::<_, Refusal>(
+                    self.ownership(rival).await?.is_some_and(|it| it.state == OwnershipState::Recovering),
+                )
             };
             if !is_fenced && self.examine(rival).await? != Condition::Destroyed && !is_unpublished().await? {
                 return Err(Refusal::Invalid(format!("another recovery has just taken it, as {rival}")));
@@ -236,34 +249,37 @@ impl Node {
 
     async fn publish(&self, database: DatabaseId) -> Result<Name, Refusal> {
         let group = self.groups.of(database).await?;
-        let key = Deed::key(&group, database);
-        let deed = key.get().await?.ok_or(Refusal::NoDatabase)?;
-        if deed.title == Title::Recovering && self.examine(database).await? == Condition::Lost {
+        let key = OwnershipRecord::key(&group, database);
+        let ownership = key.get().await?.ok_or(Refusal::NoDatabase)?;
+        if ownership.state == OwnershipState::Recovering && self.examine(database).await? == Condition::Lost {
             return Err(Refusal::Invalid("another recovery has just taken it".into()));
         }
-        let mut listing = deed.listing.clone();
+        let mut listing = ownership.listing.clone();
         let checkpoint =
-            self.archive.current_checkpoint(database, deed.label()).await.map_err(refusal::of)?;
+            self.archive.current_checkpoint(database, ownership.label()).await.map_err(refusal::of)?;
         if self.listed(&listing.name).await?.is_some_and(|named| checkpoint.ancestors().contains(&named)) {
             self.take_from_lost(&listing.name, checkpoint.dropped().is_none().then_some(&listing)).await?;
         }
-        match (&deed.title, checkpoint.dropped()) {
-            (Title::Recovering, Some(dropped)) => {
+        match (&ownership.state, checkpoint.dropped()) {
+            (OwnershipState::Recovering, Some(dropped)) => {
                 self.free_name_once(&listing, dropped.at).await?;
-                key.swap(Some(&deed), Some(&deed.with(Title::Discarded(dropped)))).await?;
+                key.swap(Some(&ownership), Some(&ownership.with(OwnershipState::Discarded(dropped)))).await?;
             }
-            (Title::Recovering, None) => {
+            (OwnershipState::Recovering, None) => {
                 if !self.take_name(&listing).await? {
                     listing.name = spare_name(&listing);
                     self.take_name(&listing).await?.then_some(()).ok_or_else(|| taken(&listing))?;
                 }
-                let published = Deed { listing: listing.clone(), title: Title::Vacant { heir: None } };
-                key.swap(Some(&deed), Some(&published)).await?;
-                if listing.name != deed.listing.name {
+                let published = OwnershipRecord {
+                    listing: listing.clone(),
+                    state: OwnershipState::Vacant { successor: None },
+                };
+                key.swap(Some(&ownership), Some(&published)).await?;
+                if listing.name != ownership.listing.name {
                     self.archive.store_checkpoint(database, published.label()).await.map_err(refusal::of)?;
                 }
             }
-            (title, _) if title.state() == State::Live => {
+            (state, _) if state.as_listed() == State::Live => {
                 self.take_name(&listing).await?.then_some(()).ok_or_else(|| taken(&listing))?;
             }
             _ => {}
@@ -279,13 +295,13 @@ impl Node {
         let Some(named) = self.listed(&listing.name).await? else {
             return self.register_again(listing).await;
         };
-        Ok(self.deed(named).await?.is_some()
+        Ok(self.ownership(named).await?.is_some()
             && self.look_up(&listing.name).await?.is_none()
             && self.register_again(listing).await?)
     }
 
     async fn release_packs(&self, database: DatabaseId) -> Result<(), Refusal> {
-        if self.examine(database).await? == Condition::Present || self.deed(database).await?.is_some() {
+        if self.examine(database).await? == Condition::Present || self.ownership(database).await?.is_some() {
             return Ok(());
         }
         let stores: Vec<_> = self.groups.all().iter().map(|group| group.store.clone()).collect();

@@ -40,7 +40,7 @@ fn marked(group: &Group) -> Key<'_, Timestamp> {
     Key::new(&group.records, "marked".into())
 }
 
-/// Makes sure that no watermark covers a new owner's commits. It must have the deed already.
+/// Makes sure that no watermark covers a new owner's commits. It must have the ownership record already.
 pub async fn go_on_after_watermarks(group: &Group, history: &History) -> Result<(), Refusal> {
     history.go_on_after(marked(group).get().await?.unwrap_or_default()).await.map_err(refusal::of)
 }
@@ -77,7 +77,7 @@ impl Node {
             }
             stored = current;
             if forgot.elapsed() > FORGET_EVERY
-                && let Some(now) = self.archive.witness().now()
+                && let Some(now) = self.archive.trusted_clock().now()
                 && Watermark::forget_old(self.archive.pack_store(), now).await.is_ok()
             {
                 forgot = Instant::now();
@@ -132,8 +132,8 @@ impl Node {
                 }
             }
             for owner in self.superseded() {
-                // A recovery in this cluster takes the deed away.
-                if self.deed(owner.deed().listing.id).await == Ok(None) {
+                // A recovery in this cluster takes the ownership record away.
+                if self.ownership(owner.ownership().listing.id).await == Ok(None) {
                     owner.stop();
                 }
             }

@@ -11,13 +11,13 @@ use bytes::Bytes;
 use futures::future::join_all;
 use pagefold_format::btree::{self, Tree};
 use pagefold_format::row::Value;
-use pagefold_format::tree::{Action, BTree, Change, KeyRange, Meter};
+use pagefold_format::tree::{Action, BTree, Change, KeyRange, WorkBudget};
 use pagefold_format::{
     CommitId, DatabaseId, Delta, Epoch, Page, PageNo, PageSize, Timestamp, Version, record,
 };
 use pagefold_protocol::admin::{self, Cluster, Destination, Manage};
 use pagefold_protocol::rows::{RangeRead, Rows};
-use pagefold_protocol::transaction::{self, Commit, Footprint, Standing};
+use pagefold_protocol::transaction::{self, Commit, Footprint, WriterHints};
 use pagefold_protocol::{Answer, At, Handle, Refusal, Request, Response, frame};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::time::{sleep, timeout};
@@ -140,9 +140,11 @@ impl Client {
 
     /// It does not say what it has seen, so that freshness rests on the lease alone.
     async fn begin(&mut self, at: At) -> Option<(Version, Epoch)> {
-        let standing = (at == At::Latest && fastrand::bool()).then(Standing::default);
+        let writer_hints = (at == At::Latest && fastrand::bool()).then(WriterHints::default);
         let acknowledged = self.note(|record| record.acknowledged());
-        match self.step(transaction::Request::Begin { at, seen: None, standing, lookups: Vec::new() }).await?
+        match self
+            .step(transaction::Request::Begin { at, seen: None, writer_hints, lookups: Vec::new() })
+            .await?
         {
             transaction::Answer::Begun { snapshot, epoch, .. } => {
                 assert!(
@@ -299,7 +301,7 @@ impl Client {
             let (peer, responses) = mpsc::unbounded_channel();
             Some(Link { server: self.server, requests: wiring.connect(Arc::new(peer))?, responses })
         })?;
-        let patience = match request {
+        let time_limit = match request {
             Request::Transaction(..) if world.strikes(30) => millis(0..20),
             Request::Transaction(..) => Duration::from_millis(700),
             _ => Duration::from_secs(4),
@@ -314,7 +316,7 @@ impl Client {
             sleep(delay()).await;
             frame
         };
-        let frame = [&frame::GREETING[..], &timeout(patience, arrival).await.ok()??].concat();
+        let frame = [&frame::GREETING[..], &timeout(time_limit, arrival).await.ok()??].concat();
         self.link = Some(link);
         let mut decoder = frame::Decoder::default();
         decoder.space()[..frame.len()].copy_from_slice(&frame);
@@ -328,7 +330,7 @@ fn as_rows(commit: Commit, reads: &[(PageNo, Page)], row: Bytes) -> transaction:
     let read = |(root, page): &(PageNo, Page)| {
         let (tree, range) = (BTree::table(*root), KeyRange::rowid(1));
         let digest =
-            tree.digest(&range, false, &mut 1, &mut Meter::UNLIMITED.on(|_| Ok(page.clone()))).unwrap();
+            tree.digest(&range, false, &mut 1, &mut WorkBudget::UNLIMITED.on(|_| Ok(page.clone()))).unwrap();
         RangeRead { tree, range, keys_only: false, digest }
     };
     let change = |(root, _): &(PageNo, Delta)| Change {
@@ -339,7 +341,7 @@ fn as_rows(commit: Commit, reads: &[(PageNo, Page)], row: Bytes) -> transaction:
     };
     let rows = Rows {
         ranges: reads.iter().map(read).collect(),
-        floors: Vec::new(),
+        max_rowids: Vec::new(),
         changes: commit.writes.iter().map(change).collect(),
     };
     let footprint = Footprint { reads: [1].into(), exact: false, ..commit.footprint };

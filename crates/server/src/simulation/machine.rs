@@ -18,13 +18,13 @@ use tokio::task::JoinHandle;
 
 use super::stores::Cable;
 use super::{CLIENTS, NOW, STEP, World, millis, paused_runtime, step};
+use crate::authorization::Security;
 use crate::groups::{CommitStores, Groups, Host};
 use crate::log::Log;
-use crate::node::{Node, Visitor};
-use crate::overload::Door;
+use crate::node::{ClientSession, Node};
+use crate::overload::AdmissionQueue;
 use crate::owner::TurnSettings;
-use crate::ownership::Title;
-use crate::pass::Security;
+use crate::ownership::OwnershipState;
 use crate::reply::Peer;
 
 /// Where the clocks start, in microseconds.
@@ -49,11 +49,12 @@ impl Wiring {
         let (node, runtime) = self.process.lock().clone()?;
         let (sender, mut requests) = mpsc::unbounded_channel();
         runtime.spawn(async move {
-            let door = Arc::<Door>::default();
-            let mut visitor = Visitor::new(node, peer, door.clone(), &Security::default());
+            let admission_queue = Arc::<AdmissionQueue>::default();
+            let mut client_session =
+                ClientSession::new(node, peer, admission_queue.clone(), &Security::default());
             while let Some(message) = requests.recv().await {
-                door.start_round();
-                visitor.handle(Frame { id: 1, length: 0, message }, ProtocolVersion::CURRENT);
+                admission_queue.start_round();
+                client_session.handle(Frame { id: 1, length: 0, message }, ProtocolVersion::CURRENT);
             }
         });
         Some(sender)
@@ -212,11 +213,11 @@ impl Drop for Machine {
 async fn hand_everything_over(node: Arc<Node>) {
     for listing in node.list(&Scope("*".into()), None).await.unwrap_or_default() {
         if let Some(owner) = node.owner(listing.id) {
-            let heir = fastrand::usize(..super::SERVERS).to_string();
+            let successor = fastrand::usize(..super::SERVERS).to_string();
             if fastrand::bool() {
-                let _ = node.move_to(&owner, &heir).await;
+                let _ = node.move_to(&owner, &successor).await;
             } else {
-                let _ = node.release(&owner, Title::Vacant { heir: Some(heir) }).await;
+                let _ = node.release(&owner, OwnershipState::Vacant { successor: Some(successor) }).await;
             }
         }
     }

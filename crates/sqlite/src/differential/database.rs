@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
 use bytes::Bytes;
-use pagefold_bytecode::{Footprint, Program, Unsupported, dry_run};
+use pagefold_bytecode::{AccessSet, Program, Unsupported, dry_run};
 use pagefold_format::tree::{self, Action, BTree, Bound, Change, KeyRange, Pages};
 use pagefold_format::{Page, PageNo, record};
 use rusqlite::functions::FunctionFlags;
@@ -112,15 +112,15 @@ impl Database {
         &self,
         sql: &Sql,
         pages: &mut impl Pages,
-    ) -> Result<(Arc<Compiled>, Footprint), Unsupported> {
+    ) -> Result<(Arc<Compiled>, AccessSet), Unsupported> {
         let (_prepared, statement, compiled) = self.compile(sql);
         let compiled = compiled?;
         // SAFETY: the connection is open.
         unsafe { self.api.set_last_insert_rowid(self.connection.handle().cast(), LAST_INSERT_ROWID) };
         self.as_host(|host| {
             let surroundings = &mut Surroundings { host, statement, calculator: &mut host.calculator() };
-            let footprint = dry_run(&compiled.program, surroundings, &[], pages)?;
-            Ok((compiled, footprint))
+            let access_set = dry_run(&compiled.program, surroundings, &[], pages)?;
+            Ok((compiled, access_set))
         })
     }
 

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use fastrand::Rng;
-use pagefold_bytecode::{Footprint, Read, Unsupported};
+use pagefold_bytecode::{AccessSet, Read, Unsupported};
 use pagefold_format::PageNo;
 use pagefold_format::tree::{self, Action, BTree, Pages};
 use rusqlite::functions::FunctionFlags;
@@ -53,29 +53,29 @@ fn filled(rng: &mut Rng) -> Database {
 }
 
 /// All that the owner compares before it lets a statement commit.
-fn validated(reads: &[Read], footprint: &Footprint, image: &mut Image) -> impl PartialEq + use<> {
+fn validated(reads: &[Read], access_set: &AccessSet, image: &mut Image) -> impl PartialEq + use<> {
     let ranges: Vec<_> =
         reads.iter().map(|read| image.rows(&read.tree, &read.range, read.keys_only)).collect();
-    let floors: Vec<_> =
-        footprint.assignments.iter().map(|it| BTree::table(it.table).last_rowid(image)).collect();
+    let max_rowids: Vec<_> =
+        access_set.assignments.iter().map(|it| BTree::table(it.table).last_rowid(image)).collect();
     let sequences: Vec<_> =
-        footprint.sequences.iter().map(|it| image.all_rows(&BTree::table(it.root))).collect();
-    (ranges, floors, sequences)
+        access_set.sequences.iter().map(|it| image.all_rows(&BTree::table(it.root))).collect();
+    (ranges, max_rowids, sequences)
 }
 
 /// Panics if the dry run has missed anything. Otherwise says whether the statement qualifies.
 fn trial(db: &Database, sql: &Sql, rng: &mut Rng) -> Result<(), Unsupported> {
     let mut image = db.image();
-    let (compiled, footprint) = db.dry_run(sql, &mut image)?;
+    let (compiled, access_set) = db.dry_run(sql, &mut image)?;
     let (outcome, steps) = db.try_out(sql, &compiled.program);
-    let late_reads = footprint.late_reads(&outcome.changes).ok_or(Unsupported::Mismatch)?;
-    assert!(footprint.is_complete);
-    assert!(footprint.allows_steps(steps), "{sql:?} took {steps} steps: {footprint:?}\n{outcome:?}");
+    let late_reads = access_set.late_reads(&outcome.changes).ok_or(Unsupported::Mismatch)?;
+    assert!(access_set.is_complete);
+    assert!(access_set.allows_steps(steps), "{sql:?} took {steps} steps: {access_set:?}\n{outcome:?}");
     for change in &outcome.changes {
-        assert!(footprint.allows_change(change), "{sql:?} made {change:?}: {footprint:?}");
+        assert!(access_set.allows_change(change), "{sql:?} made {change:?}: {access_set:?}");
     }
 
-    let reads = [&footprint.reads[..], &late_reads].concat();
+    let reads = [&access_set.reads[..], &late_reads].concat();
     // A pre-update hook is shown all of a table's row as that is changed or deleted.
     for change in outcome.changes.iter().filter(|it| it.action != Action::Insert && it.tree.order.is_rowid())
     {
@@ -83,22 +83,22 @@ fn trial(db: &Database, sql: &Sql, rng: &mut Rng) -> Result<(), Unsupported> {
             read.tree == change.tree && !read.keys_only && read.tree.order.covers(&read.range, &change.key())
         };
         let is_sequence = compiled.program.sequence_root() == Some(change.tree.root);
-        assert!(is_sequence || reads.iter().any(is_read_whole), "{sql:?} made {change:?}: {footprint:?}");
+        assert!(is_sequence || reads.iter().any(is_read_whole), "{sql:?} made {change:?}: {access_set:?}");
     }
-    let (expected, violations) = (validated(&reads, &footprint, &mut image), db.violations());
+    let (expected, violations) = (validated(&reads, &access_set, &mut image), db.violations());
     let mut writes = Vec::new();
     db.script("SAVEPOINT others");
     for write in (0..WRITES_IN_BETWEEN).map(|_| Sql::random(SMALL_WRITES, rng)) {
         db.script("SAVEPOINT one");
         let is_outside = db.try_to(&write)
             && db.violations() == violations
-            && validated(&reads, &footprint, &mut db.image()) == expected;
+            && validated(&reads, &access_set, &mut db.image()) == expected;
         db.script(if is_outside { "RELEASE one" } else { "ROLLBACK TO one; RELEASE one" });
         writes.extend(is_outside.then_some(write));
     }
     let (later, _) = db.try_out(sql, &compiled.program);
     db.script("ROLLBACK TO others; RELEASE others");
-    assert_eq!(outcome, later, "{sql:?} depends on one of {writes:?}: {footprint:?}");
+    assert_eq!(outcome, later, "{sql:?} depends on one of {writes:?}: {access_set:?}");
     Ok(())
 }
 
@@ -126,21 +126,22 @@ fn no_change_outside_the_foretold_ranges_changes_what_a_statement_does() {
 }
 
 #[test]
-fn a_missing_page_never_makes_a_footprint_smaller_without_a_word() {
+fn a_missing_page_never_makes_an_access_set_smaller_without_a_word() {
     let rng = &mut Rng::with_seed(1);
     let db = filled(rng);
     let mut image = db.image();
     for sql in (0..1000).map(|_| Sql::random(STATEMENTS, rng)) {
         let Ok((_, whole)) = db.dry_run(&sql, &mut image) else { continue };
         for missing in 0..3 {
-            let mut some_pages = tree::Meter::UNLIMITED.on(|number: PageNo| match number.0 % 3 == missing {
-                true => Err(tree::Error::Missing(number)),
-                false => image.page(number),
-            });
-            if let Ok((_, footprint @ Footprint { is_complete: true, .. })) =
+            let mut some_pages =
+                tree::WorkBudget::UNLIMITED.on(|number: PageNo| match number.0 % 3 == missing {
+                    true => Err(tree::Error::Missing(number)),
+                    false => image.page(number),
+                });
+            if let Ok((_, access_set @ AccessSet { is_complete: true, .. })) =
                 db.dry_run(&sql, &mut some_pages)
             {
-                assert_eq!(format!("{footprint:?}"), format!("{whole:?}"), "{sql:?}");
+                assert_eq!(format!("{access_set:?}"), format!("{whole:?}"), "{sql:?}");
             }
         }
     }

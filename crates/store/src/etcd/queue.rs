@@ -1,7 +1,7 @@
 //! Bounds the reads that one client has under way, and merges equal ones while they wait.
 //!
-//! When a group slows down, every application that is kept waiting has some server read a deed. Unbounded, those
-//! reads crowd out the writes that would end the wait. A read is joined only before it is sent, so each caller
+//! When a group slows down, every application that is kept waiting has some server read an ownership record. Unbounded,
+//! those reads crowd out the writes that would end the wait. A read is joined only before it is sent, so each caller
 //! still sees all that was written before it asked.
 
 use std::collections::HashMap;

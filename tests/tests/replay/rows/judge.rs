@@ -1,7 +1,7 @@
 //! The judge: plain SQLite, running one attempt at a time.
 //!
 //! It picks its own ids, except in two cases in which it *dictates* to SQLite those that the attempt was told: for an
-//! attempt that did not commit, which may have had them from a ticket, and for loose ids.
+//! attempt that did not commit, which may have had them from a rowid allocation, and for loose ids.
 
 use std::collections::{BTreeMap, HashSet};
 use std::slice;

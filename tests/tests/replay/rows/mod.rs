@@ -1,6 +1,6 @@
-//! The same for validation by rows and for ids as tickets, with a far wider choice of statements.
+//! The same for validation by rows and for ids as rowid allocations, with a far wider choice of statements.
 //!
-//! The server treats every writer as one that has company. journal/replay-of-rows.md says what this covers.
+//! The server treats every writer as a concurrent one. journal/replay-of-rows.md says what this covers.
 
 mod actor;
 mod judge;
@@ -41,9 +41,9 @@ pub struct Stage {
     schema: Schema,
     ids: Ids,
     verbs: &'static [Verb],
-    /// Whether each transaction also has one `Append`, so that its ids can be foretold and tickets stand in line.
+    /// Whether each transaction also has one `Append`, so that its ids can be foretold and rowid allocations stand in line.
     is_regular: bool,
-    /// The seeds of the statements' texts. With few, habits form and ids are foretold.
+    /// The seeds of the statements' texts. With few, predictions form and ids are foretold.
     shapes: Range<u64>,
     pauses: Pauses,
     /// Whether each connection falsifies what it hears of its statements.
@@ -79,7 +79,7 @@ fn interleaved_rows_match_a_serial_run() {
 }
 
 #[test]
-fn rows_under_locks_and_tickets_match_a_serial_run() {
+fn rows_under_locks_and_rowid_allocations_match_a_serial_run() {
     let counts = play("50ms", Order::Free, Upheaval::None, 100..109);
     counts.assert_some(&["snapshot moves", "failed attempts whose ids left a gap"]);
 }

@@ -17,7 +17,7 @@ use pagefold_format::{
 use pagefold_protocol::admin::{Cluster, Manage};
 use pagefold_protocol::audit::{Inquiry, Trace};
 use pagefold_protocol::transaction::{
-    self, Batch, Claim, Commit, Footprint, Route, Snapshot, Standing, Want,
+    self, AdvisoryLock, Batch, Commit, Footprint, Route, Snapshot, Want, WriterHints,
 };
 use pagefold_protocol::{Answer, At, Handle, Refusal, Request, frame};
 use pagefold_tests::*;
@@ -167,7 +167,7 @@ impl Forger {
         }
     }
 
-    fn claim(&mut self) -> Claim {
+    fn advisory_lock(&mut self) -> AdvisoryLock {
         let route = Route {
             page: self.page(),
             tree: self.page(),
@@ -175,7 +175,7 @@ impl Forger {
             is_last_child: self.rng.bool(),
         };
         let page = Want::Page { route, is_cached: self.rng.bool() };
-        Claim {
+        AdvisoryLock {
             want: self.rng.choice([page, page, page, Want::Admission, Want::Protection]).unwrap(),
             snapshot: self.version(),
             reads: self.pages(2),
@@ -208,7 +208,7 @@ impl Forger {
     }
 
     fn lock(&mut self) -> transaction::Request {
-        let Claim { snapshot, reads, ceiling, seen, losses, .. } = self.claim();
+        let AdvisoryLock { snapshot, reads, ceiling, seen, losses, .. } = self.advisory_lock();
         let position = self.rng.bool().then_some(transaction::Position { snapshot, reads, ceiling, losses });
         transaction::Request::Lock { seen: seen.filter(|_| !self.rarely()), position }
     }
@@ -225,19 +225,19 @@ impl Forger {
         }
         match self.rng.u8(..32) {
             0..4 => {
-                let standing =
-                    Standing { losses: self.near(0) as u8, alone: self.rarely(), tentative: false };
+                let writer_hints =
+                    WriterHints { losses: self.near(0) as u8, alone: self.rarely(), tentative: false };
                 Begin {
                     at: self.at(),
                     seen: Some(snapshot),
-                    standing: self.rng.bool().then_some(standing),
+                    writer_hints: self.rng.bool().then_some(writer_hints),
                     lookups: self.lookups(),
                 }
             }
             4..6 => Fetch { snapshot, page: self.page() },
             6 => LookUp { snapshot, lookups: self.lookups() },
             7 => FreePages(snapshot),
-            8..16 => Claim(self.claim(), self.lookups()),
+            8..16 => AdvisoryLock(self.advisory_lock(), self.lookups()),
             16 => {
                 let pages = self
                     .pages(3)
@@ -299,7 +299,7 @@ impl Forger {
             Handle(self.rng.u32(..4)),
         );
         match self.rng.u16(..1000) {
-            0..10 => Request::Hold(database, handle, self.version()),
+            0..10 => Request::Pin(database, handle, self.version()),
             10..20 => {
                 Request::Manage(database, Manage::Log { from: self.at(), limit: self.near(3) as usize })
             }
@@ -343,8 +343,12 @@ impl Forger {
 
     /// Learns the newest version, which also waits for the server to have read all that was sent.
     fn catch_up(&mut self, client: &mut Raw) -> std::io::Result<()> {
-        let begin =
-            transaction::Request::Begin { at: At::Latest, seen: None, standing: None, lookups: Vec::new() };
+        let begin = transaction::Request::Begin {
+            at: At::Latest,
+            seen: None,
+            writer_hints: None,
+            lookups: Vec::new(),
+        };
         match client.try_ask(&Request::Transaction(self.database, Handle(9), begin))? {
             Ok(Answer::Transaction(transaction::Answer::Begun { snapshot, epoch, .. })) => {
                 (self.head, self.epoch) = (snapshot, epoch);

@@ -4,7 +4,7 @@ use pagefold_format::row::Value;
 use pagefold_format::tree::{Action, BTree, Bound, Change, Column, KeyRange};
 use pagefold_format::{Epoch, PageNo, PageSet, record};
 use pagefold_protocol::rows::*;
-use pagefold_protocol::transaction::{Commit, Footprint, Request, Standing};
+use pagefold_protocol::transaction::{Commit, Footprint, Request, WriterHints};
 
 use super::{Forger, mutate};
 use crate::rows::digest_of_nothing;
@@ -20,7 +20,7 @@ impl Forger {
         match self.rng.u8(..16) {
             0..2 => Request::BeginWriting {
                 seen: snapshot,
-                standing: Standing { losses, alone: self.rng.u8(..) == 0, tentative: self.rarely() },
+                writer_hints: WriterHints { losses, alone: self.rng.u8(..) == 0, tentative: self.rarely() },
                 lookups: self.lookups(),
                 needs: self.needs().into(),
             },
@@ -37,7 +37,7 @@ impl Forger {
             5 => {
                 let changes = usize::from(self.rarely());
                 let (rows, writes) = (self.rows(changes), self.some(2, Self::need));
-                Request::Guarantee(Guarantee { snapshot, reads, rows, writes }.into())
+                Request::PredicateLock(PredicateLock { snapshot, reads, rows, writes }.into())
             }
             6 if self.rng.u8(..4) == 0 => self.lock(),
             6 => Request::End { blamed: None },
@@ -119,7 +119,10 @@ impl Forger {
         let request = |this: &mut Self| IdRequest {
             counter: this.counter(),
             count: this.count(),
-            kind: this.rng.choice([TicketKind::InOrder, TicketKind::Certain, TicketKind::Loose]).unwrap(),
+            kind: this
+                .rng
+                .choice([AllocationKind::InOrder, AllocationKind::Certain, AllocationKind::Loose])
+                .unwrap(),
         };
         Needs { keys: self.some(3, Self::need), ids: self.some(2, request), cached: self.some(4, Self::page) }
     }
@@ -133,18 +136,18 @@ impl Forger {
         }
     }
 
-    fn floor(&mut self) -> Floor {
-        let (counter, floor) = (self.counter(), self.key());
-        let ticket = Ticket {
+    fn max_rowid(&mut self) -> MaxRowid {
+        let (counter, max_rowid) = (self.counter(), self.key());
+        let allocation = RowidAllocation {
             table: counter.table,
-            floor,
+            max_rowid,
             count: self.count(),
             loose: Some(Epoch(self.near(self.epoch.0))),
         };
         match self.rng.u8(..3) {
-            0 => Floor::Exactly(counter, floor),
-            1 => Floor::AtLeast(self.sequence(), floor),
-            _ => Floor::Loose(counter, ticket),
+            0 => MaxRowid::Exactly(counter, max_rowid),
+            1 => MaxRowid::AtLeast(self.sequence(), max_rowid),
+            _ => MaxRowid::Loose(counter, allocation),
         }
     }
 
@@ -171,7 +174,7 @@ impl Forger {
         let most = usize::from(self.rng.u8(..4) == 0);
         Rows {
             ranges: self.some(most, Self::range_read),
-            floors: self.some(most, Self::floor),
+            max_rowids: self.some(most, Self::max_rowid),
             changes: self.some(most_changes, Self::change),
         }
     }

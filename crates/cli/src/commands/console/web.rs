@@ -50,7 +50,7 @@ const REQUEST_BYTES: usize = 256 << 10;
 /// Each visitor's token gets a client of its own, with this much cache.
 const CACHE_BYTES: u64 = 16 << 20;
 /// How long a request waits for its turn, and an export for a browser that has stopped reading.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 struct Console {
     /// It has no token.
@@ -161,7 +161,7 @@ async fn download(
     let (chunks, mut received) = mpsc::channel(2);
     spawn_blocking(move || {
         let _turn = turn;
-        let send = |chunk| Handle::current().block_on(chunks.send_timeout(chunk, PATIENCE));
+        let send = |chunk| Handle::current().block_on(chunks.send_timeout(chunk, TIMEOUT));
         if let Err(error) = export::copy(&mut db, |chunk| Ok(send(Ok(Bytes::copy_from_slice(chunk)))?)) {
             _ = send(Err(error));
         }
@@ -175,7 +175,7 @@ fn token(headers: &HeaderMap) -> Option<String> {
 }
 
 async fn take_turn(limiter: &Limiter, token: Option<String>) -> anyhow::Result<Permit> {
-    timeout(PATIENCE, limiter.acquire(token.as_deref())).await.context("the console is busy; try again")
+    timeout(TIMEOUT, limiter.acquire(token.as_deref())).await.context("the console is busy; try again")
 }
 
 /// An error, as the page shows it.

@@ -10,7 +10,7 @@ use indicatif::ProgressBar;
 use pagefold_client::{At, Client, Connection, Name, Purpose, Target};
 use pagefold_format::{Version, header};
 
-use crate::options::patience;
+use crate::options::busy_handler;
 use crate::output;
 use crate::source::Source;
 
@@ -49,9 +49,9 @@ fn copy(source: &Source, client: Client, name: &Name, progress: &ProgressBar) ->
 
     let target = Target { name: name.to_string(), at: At::Latest, create: true, read_only: false };
     let mut db = Connection::open(client, target)?;
-    db.begin(Purpose::Bulk, &mut patience())?;
+    db.begin(Purpose::Bulk, &mut busy_handler())?;
     // Reading, as against asking for the size, makes the commit fail if someone else fills it first.
-    let is_empty = db.read(&mut page, 0, &mut patience())? == 0;
+    let is_empty = db.read(&mut page, 0, &mut busy_handler())? == 0;
     ensure!(is_empty, "{name} exists already; choose another name, or `pagefold drop {name}` first");
     db.begin_write()?;
 
@@ -64,6 +64,6 @@ fn copy(source: &Source, client: Client, name: &Name, progress: &ProgressBar) ->
         progress.set_position(offset);
     }
     source.ensure_unchanged()?;
-    db.commit(&mut patience())?;
+    db.commit(&mut busy_handler())?;
     Ok(db.version())
 }

@@ -103,14 +103,14 @@ fn a_commit_that_has_waited_goes_before_a_locker_that_has_waited_longer() {
 }
 
 #[test]
-fn the_lock_waits_for_guarantees_and_guarantees_are_refused_beside_it() {
+fn the_lock_waits_for_predicate_locks_and_predicate_locks_are_refused_beside_it() {
     let mut db = Database::with(1..=1);
     let rows = db.increment(1);
-    assert_eq!([db.guarantee(1, &rows), db.lock_database(2)], [Guaranteed, Waiting]);
+    assert_eq!([db.predicate_lock(1, &rows), db.lock_database(2)], [PredicateLocked, Waiting]);
     db.pass(10 * SECOND);
     assert_eq!([db.outcome(2), db.commit(1, rows)], [Waiting, Committed]);
     db.flush();
-    assert_eq!([db.outcome(2), db.guarantee(3, &db.increment(2))], [Locked, Lost]);
+    assert_eq!([db.outcome(2), db.predicate_lock(3, &db.increment(2))], [Locked, Lost]);
 }
 
 #[test]
@@ -136,7 +136,7 @@ fn before_a_move_holders_finish_and_nobody_becomes_one() {
     db.sequencer.suspend_reservations();
     assert_eq!(db.commit(1, db.increment(1)), Committed);
     db.flush();
-    assert_eq!([db.outcome(2), db.guarantee(3, &db.increment(2))], [Suspended; 2]);
+    assert_eq!([db.outcome(2), db.predicate_lock(3, &db.increment(2))], [Suspended; 2]);
     assert_eq!(db.commit(4, db.increment(2)), Committed);
     db.flush();
     db.sequencer.resume_reservations();

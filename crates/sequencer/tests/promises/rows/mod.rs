@@ -1,11 +1,11 @@
 //! Writers that are validated by rows, in virtual time, on a few small tables.
 
 mod exclusive;
-mod guarantees;
 mod locks;
 mod precheck;
+mod predicate_locks;
 mod random;
-mod tickets;
+mod rowid_allocations;
 mod validation;
 
 use std::collections::{HashMap, HashSet};
@@ -16,11 +16,12 @@ use pagefold_format::row::Value;
 use pagefold_format::tree::{self, Action, BTree, Bound, Change, KeyRange, Pages};
 use pagefold_format::{Epoch, Page, PageNo, PageSet, Version, record};
 use pagefold_protocol::rows::{
-    Counter, Floor, Guarantee, IdRequest, LockMode, Need, Needs, RangeRead, Rows, Ticket, TicketKind,
+    AllocationKind, Counter, IdRequest, LockMode, MaxRowid, Need, Needs, PredicateLock, RangeRead,
+    RowidAllocation, Rows,
 };
-use pagefold_protocol::transaction::{Claim, Route, Standing, Want};
+use pagefold_protocol::transaction::{AdvisoryLock, Route, Want, WriterHints};
 use pagefold_sequencer::{
-    Acquisition, Answer, Effects, Ledger, Past, Position, Proposal, Request, Sequencer, WriterId,
+    Acquisition, Answer, Effects, Past, Position, Proposal, Request, Sequencer, Validator, WriterId,
 };
 
 use self::Outcome::*;
@@ -42,11 +43,11 @@ type Writer = u32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Outcome {
     Waiting,
-    /// It may go on, with no ticket.
+    /// It may go on, with no rowid allocation.
     Granted,
     /// It may go on, with the ids after this.
     After(i64),
-    Guaranteed,
+    PredicateLocked,
     Locked,
     /// It is to ask again, since the database is about to move.
     Suspended,
@@ -72,10 +73,10 @@ fn id(writer: Writer) -> WriterId {
 impl Database {
     /// These writers have begun.
     fn with(writers: RangeInclusive<Writer>) -> Self {
-        let (past, ledger) = empty_tables();
+        let (past, validator) = empty_tables();
         let (log, outcomes, silent) = Default::default();
         let mut this = Self {
-            sequencer: Sequencer::new(ledger, LEASE),
+            sequencer: Sequencer::new(validator, LEASE),
             past,
             now: Instant::now(),
             log,
@@ -90,7 +91,7 @@ impl Database {
     }
 
     fn saved(&self) -> Version {
-        self.sequencer.ledger().saved()
+        self.sequencer.validator().saved()
     }
 
     fn outcome(&self, writer: Writer) -> Outcome {
@@ -114,8 +115,10 @@ impl Database {
     fn note(&mut self, writer: Writer, answer: Answer) {
         let outcome = match answer {
             Answer::Begin(_) | Answer::Proceed { .. } => Granted,
-            Answer::Acquired { grant, .. } => grant.tickets.first().map_or(Granted, |it| After(it.floor)),
-            Answer::Guaranteed => Guaranteed,
+            Answer::Acquired { grant, .. } => {
+                grant.allocations.first().map_or(Granted, |it| After(it.max_rowid))
+            }
+            Answer::PredicateLocked => PredicateLocked,
             Answer::Locked => Locked,
             Answer::Suspended => Suspended,
             Answer::NoRoom => unreachable!("there is always room"),
@@ -150,7 +153,7 @@ impl Database {
     }
 
     fn begin(&mut self, writer: Writer, alone: bool) -> Outcome {
-        self.ask(writer, Request::Begin(Standing { alone, ..Standing::default() }))
+        self.ask(writer, Request::Begin(WriterHints { alone, ..WriterHints::default() }))
     }
 
     fn lock_database(&mut self, writer: Writer) -> Outcome {
@@ -181,31 +184,38 @@ impl Database {
         )
     }
 
-    fn ticket(&mut self, writer: Writer, table: PageNo, kind: TicketKind, count: Option<u32>) -> Outcome {
+    fn allocation(
+        &mut self,
+        writer: Writer,
+        table: PageNo,
+        kind: AllocationKind,
+        count: Option<u32>,
+    ) -> Outcome {
         let ids = vec![IdRequest { counter: Counter { table, sequence: None }, count, kind }];
         self.acquire(writer, &Needs { ids, ..Needs::default() })
     }
 
-    fn claim(&mut self, writer: Writer, page: PageNo) -> Outcome {
+    fn advisory_lock(&mut self, writer: Writer, page: PageNo) -> Outcome {
         let want = Want::Page {
             route: Route { page, tree: page, parent: None, is_last_child: false },
             is_cached: true,
         };
         let (snapshot, reads) = (self.saved(), PageSet::new());
-        let claim = Claim { want, snapshot, reads, ceiling: u32::MAX, seen: None, class: page, losses: 0 };
-        self.ask(writer, Request::Claim { claim, is_leaf: true })
+        let advisory_lock =
+            AdvisoryLock { want, snapshot, reads, ceiling: u32::MAX, seen: None, class: page, losses: 0 };
+        self.ask(writer, Request::AdvisoryLock { advisory_lock, is_leaf: true })
     }
 
-    /// Asks for the guarantee that a commit of these rows needs.
-    fn guarantee(&mut self, writer: Writer, rows: &Rows) -> Outcome {
+    /// Asks for the predicate lock that a commit of these rows needs.
+    fn predicate_lock(&mut self, writer: Writer, rows: &Rows) -> Outcome {
         let writes = rows.changes.iter().map(|it| need(it.tree.root, it.rowid..=it.rowid)).collect();
-        self.guarantee_with(writer, rows, writes)
+        self.predicate_lock_with(writer, rows, writes)
     }
 
-    fn guarantee_with(&mut self, writer: Writer, rows: &Rows, writes: Vec<Need>) -> Outcome {
+    fn predicate_lock_with(&mut self, writer: Writer, rows: &Rows, writes: Vec<Need>) -> Outcome {
         let rows = Rows { changes: Vec::new(), ..rows.clone() };
-        let terms = Guarantee { snapshot: self.saved(), reads: [1].into(), rows, writes };
-        self.ask(writer, Request::Guarantee(terms.into()))
+        let wanted = PredicateLock { snapshot: self.saved(), reads: [1].into(), rows, writes };
+        self.ask(writer, Request::PredicateLock(wanted.into()))
     }
 
     fn commit(&mut self, writer: Writer, rows: Rows) -> Outcome {
@@ -217,7 +227,7 @@ impl Database {
     /// Adds one to a count, as a writer that is validated by pages does.
     fn commit_pages(&mut self, writer: Writer, key: i64) -> Outcome {
         let mut draft =
-            tree::Draft::new(self.pages(), self.sequencer.ledger().shape().page_size, std::iter::empty());
+            tree::Draft::new(self.pages(), self.sequencer.validator().shape().page_size, std::iter::empty());
         draft.apply(&self.increment(key).changes[0]).unwrap();
         let writes: Vec<_> =
             draft.finish().written.into_iter().map(|(number, (_, page))| (number.0, page)).collect();
@@ -239,14 +249,14 @@ impl Database {
     }
 }
 
-fn empty_tables() -> (Versions, Ledger) {
+fn empty_tables() -> (Versions, Validator) {
     let mut empty = vec![0; 512];
     (empty[0], empty[5]) = (13, 2);
     Versions::new(vec![Page::from(empty); 4], EVENTS.0)
 }
 
 fn pages_of(past: &Versions, version: Version) -> impl Pages {
-    tree::Meter::UNLIMITED.on(move |number| past.page(number, version).ok_or(tree::Error::Malformed))
+    tree::WorkBudget::UNLIMITED.on(move |number| past.page(number, version).ok_or(tree::Error::Malformed))
 }
 
 fn rows_of(past: &Versions, version: Version, table: PageNo) -> Vec<(i64, i64)> {
@@ -269,7 +279,7 @@ fn increment(past: &Versions, version: Version, key: i64) -> Rows {
     let value = rows_of(past, version, COUNTS)[key as usize - 1].1;
     Rows {
         ranges: vec![RangeRead { tree, range, keys_only: false, digest }],
-        floors: Vec::new(),
+        max_rowids: Vec::new(),
         changes: vec![change(COUNTS, Action::Update, key, value + 1)],
     }
 }
@@ -283,25 +293,28 @@ fn change(table: PageNo, action: Action, rowid: i64, value: i64) -> Change {
     Change { tree: BTree::table(table), action, rowid, record: record::encode([Value::Integer(value)]) }
 }
 
-/// What it takes to add a row with the exact id after `floor`.
-fn insert(table: PageNo, floor: i64) -> Rows {
+/// What it takes to add a row with the exact id after `max_rowid`.
+fn insert(table: PageNo, max_rowid: i64) -> Rows {
     Rows {
         ranges: Vec::new(),
-        floors: vec![Floor::Exactly(Counter { table, sequence: None }, floor)],
-        changes: vec![change(table, Action::Insert, floor + 1, 0)],
+        max_rowids: vec![MaxRowid::Exactly(Counter { table, sequence: None }, max_rowid)],
+        changes: vec![change(table, Action::Insert, max_rowid + 1, 0)],
     }
 }
 
 /// The same with a loose id.
-fn insert_loose(table: PageNo, floor: i64) -> Rows {
-    let ticket = Ticket { table, floor, count: Some(1), loose: Some(Epoch(1)) };
-    Rows { floors: vec![Floor::Loose(Counter { table, sequence: None }, ticket)], ..insert(table, floor) }
+fn insert_loose(table: PageNo, max_rowid: i64) -> Rows {
+    let allocation = RowidAllocation { table, max_rowid, count: Some(1), loose: Some(Epoch(1)) };
+    Rows {
+        max_rowids: vec![MaxRowid::Loose(Counter { table, sequence: None }, allocation)],
+        ..insert(table, max_rowid)
+    }
 }
 
 /// Two sets of rows as one transaction's.
 fn both(mut one: Rows, other: Rows) -> Rows {
     one.ranges.extend(other.ranges);
-    one.floors.extend(other.floors);
+    one.max_rowids.extend(other.max_rowids);
     one.changes.extend(other.changes);
     one
 }

@@ -6,11 +6,11 @@ use super::validation::Unscheduled;
 use super::*;
 
 fn precheck(db: &Unscheduled, rows: &Rows) -> Precheck {
-    Precheck::new(rows, db.ledger.saved(), db.ledger.shape().page_size, &db.past)
+    Precheck::new(rows, db.validator.saved(), db.validator.shape().page_size, &db.past)
 }
 
 fn rows_in(db: &Unscheduled, table: PageNo) -> Vec<(i64, i64)> {
-    rows_of(&db.past, db.ledger.saved(), table)
+    rows_of(&db.past, db.validator.saved(), table)
 }
 
 /// It reads a count, and writes in another table.
@@ -19,14 +19,14 @@ fn reader_of(db: &Unscheduled, key: i64) -> Rows {
 }
 
 #[test]
-fn a_range_that_changes_after_its_precheck_is_a_conflict_even_once_the_ledger_has_forgotten_the_commit() {
+fn a_range_that_changes_after_its_precheck_is_a_conflict_even_once_the_validator_has_forgotten_the_commit() {
     for is_forgotten in [false, true] {
         let mut db = Unscheduled::new();
         let rows = reader_of(&db, 1);
         let precheck = precheck(&db, &rows);
         db.commit(2, db.increment(1)).unwrap();
         if is_forgotten {
-            db.ledger.trim(0);
+            db.validator.trim(0);
         }
         assert_eq!(db.commit_prechecked(1, rows, precheck), Err(Rejection::Stale(COUNTS)));
     }
@@ -36,8 +36,8 @@ fn a_range_that_changes_after_its_precheck_is_a_conflict_even_once_the_ledger_ha
 fn a_range_that_changes_in_a_commit_that_is_not_yet_durable_is_a_conflict() {
     let mut db = Unscheduled::new();
     let rows = reader_of(&db, 1);
-    let rival = Proposal { rows: db.increment(1), ..db.past.propose(db.ledger.saved(), &[], &[]) };
-    db.ledger.commit(id(2), rival, &db.past).unwrap();
+    let rival = Proposal { rows: db.increment(1), ..db.past.propose(db.validator.saved(), &[], &[]) };
+    db.validator.commit(id(2), rival, &db.past).unwrap();
     let precheck = precheck(&db, &rows);
     assert_eq!(db.commit_prechecked(1, rows, precheck), Err(Rejection::Stale(COUNTS)));
 }

@@ -9,7 +9,7 @@ const STEPS_OF_TRAFFIC: u32 = 1000;
 const STEPS_TO_DRAIN: u32 = 100_000;
 
 #[test]
-fn nobody_waits_for_ever_no_guarantee_is_broken_and_no_exact_id_is_skipped() {
+fn nobody_waits_for_ever_no_predicate_lock_is_broken_and_no_exact_id_is_skipped() {
     simulate(false);
 }
 
@@ -20,12 +20,19 @@ fn the_same_holds_among_writers_that_take_the_lock_and_none_of_those_loses() {
 
 fn simulate(has_lockers: bool) {
     let seeds = std::env::var("FUZZ_SCALE").map_or(1, |text| text.parse().unwrap()) * 1000;
-    let (mut commits, mut guarantees) = (0, 0);
+    let (mut commits, mut predicate_locks) = (0, 0);
     for seed in 0..seeds {
         let mut rng = Rng::with_seed(seed);
         let clients = (0..rng.usize(2..24)).map(|_| None).collect();
-        let mut run =
-            Run { seed, rng, has_lockers, db: Database::with(0..=0), clients, increments: 0, guarantees: 0 };
+        let mut run = Run {
+            seed,
+            rng,
+            has_lockers,
+            db: Database::with(0..=0),
+            clients,
+            increments: 0,
+            predicate_locks: 0,
+        };
         run.db.roll_back(0);
         (0..STEPS_OF_TRAFFIC).for_each(|_| run.step(true));
         let is_drained = (0..STEPS_TO_DRAIN).any(|_| {
@@ -42,11 +49,11 @@ fn simulate(has_lockers: bool) {
             assert!(db.rows(table).iter().zip(1..).all(|((id, _), place)| *id == place), "seed {seed}");
         }
         commits += db.saved().0;
-        guarantees += run.guarantees;
+        predicate_locks += run.predicate_locks;
     }
     assert!(
-        commits > 5000 && guarantees > 1000,
-        "{commits} commits and {guarantees} guarantees test too little"
+        commits > 5000 && predicate_locks > 1000,
+        "{commits} commits and {predicate_locks} predicate locks test too little"
     );
 }
 
@@ -59,7 +66,7 @@ struct Run {
     /// How many have committed.
     increments: i64,
     /// How many have been kept.
-    guarantees: u64,
+    predicate_locks: u64,
 }
 
 #[derive(Debug)]
@@ -69,7 +76,7 @@ struct Transaction {
     /// Those that it has yet to make, last first.
     steps: Vec<Step>,
     rows: Rows,
-    is_guaranteed: bool,
+    is_predicate_locked: bool,
     stalled_for: u32,
 }
 
@@ -78,9 +85,9 @@ enum Step {
     Begin,
     /// Adds one to a count, perhaps under a lock on it and the one after.
     Increment(i64, Option<LockMode>),
-    Insert(PageNo, TicketKind, Option<u32>),
-    Claim(PageNo),
-    Guarantee,
+    Insert(PageNo, AllocationKind, Option<u32>),
+    AdvisoryLock(PageNo),
+    PredicateLock,
     Commit,
     CommitPages(i64),
 }
@@ -113,40 +120,54 @@ impl Run {
         }
         for table in &tables[..rng.usize(usize::from(steps.is_empty())..3)] {
             steps.push(match *table {
-                EVENTS => Step::Insert(EVENTS, TicketKind::Loose, Some(1)),
-                table if kind < 30 || rng.u8(..10) == 0 => Step::Insert(table, TicketKind::Certain, Some(1)),
+                EVENTS => Step::Insert(EVENTS, AllocationKind::Loose, Some(1)),
+                table if kind < 30 || rng.u8(..10) == 0 => {
+                    Step::Insert(table, AllocationKind::Certain, Some(1))
+                }
                 table => Step::Insert(
                     table,
-                    TicketKind::InOrder,
+                    AllocationKind::InOrder,
                     rng.choice([None, Some(1), Some(1), Some(1), Some(2)]).unwrap(),
                 ),
             });
         }
         rng.shuffle(&mut steps);
         match kind {
-            ..25 => steps.extend([Step::Guarantee, Step::Commit]),
-            25..30 => steps.extend([Step::Guarantee, Step::Claim(COUNTS), Step::Commit]),
-            30..35 => steps.extend([Step::Claim(COUNTS), Step::Commit]),
-            35..45 => steps = vec![Step::Claim(tables[0]), Step::Claim(COUNTS), Step::CommitPages(keys[0])],
+            ..25 => steps.extend([Step::PredicateLock, Step::Commit]),
+            25..30 => steps.extend([Step::PredicateLock, Step::AdvisoryLock(COUNTS), Step::Commit]),
+            30..35 => steps.extend([Step::AdvisoryLock(COUNTS), Step::Commit]),
+            35..45 => {
+                steps = vec![
+                    Step::AdvisoryLock(tables[0]),
+                    Step::AdvisoryLock(COUNTS),
+                    Step::CommitPages(keys[0]),
+                ]
+            }
             _ => steps.push(Step::Commit),
         }
         if self.has_lockers && rng.u8(..8) == 0 {
             self.db.lock_database(writer);
-            let steps = vec![Step::CommitPages(keys[0]), Step::Claim(COUNTS)];
+            let steps = vec![Step::CommitPages(keys[0]), Step::AdvisoryLock(COUNTS)];
             return Transaction {
                 asked: Step::Begin,
                 steps,
                 rows: Rows::default(),
-                is_guaranteed: false,
+                is_predicate_locked: false,
                 stalled_for: 0,
             };
         }
         steps.reverse();
         self.db.begin(writer, rng.u8(..200) == 0);
-        Transaction { asked: Step::Begin, steps, rows: Rows::default(), is_guaranteed: false, stalled_for: 0 }
+        Transaction {
+            asked: Step::Begin,
+            steps,
+            rows: Rows::default(),
+            is_predicate_locked: false,
+            stalled_for: 0,
+        }
     }
 
-    /// Returns the transaction unless it is over. Only traffic has patience that runs out: afterwards, the scheduler
+    /// Returns the transaction unless it is over. Only traffic has a timeout: afterwards, the scheduler
     /// alone must end every wait.
     fn act(&mut self, writer: Writer, mut it: Transaction, is_traffic: bool) -> Option<Transaction> {
         let db = &mut self.db;
@@ -158,7 +179,7 @@ impl Run {
         let fate = if is_traffic { self.rng.u16(..300) } else { u16::MAX };
         match (db.outcome(writer), it.asked) {
             (Waiting, _) => {
-                assert!(!it.is_guaranteed, "seed {}: {it:?} waits", self.seed);
+                assert!(!it.is_predicate_locked, "seed {}: {it:?} waits", self.seed);
                 if fate == 0 {
                     db.sequencer.give_up(id(writer), db.now);
                     db.poll();
@@ -166,13 +187,13 @@ impl Run {
                 return Some(it);
             }
             (Lost, _) => {
-                assert!(!it.is_guaranteed, "seed {}: {it:?} has lost", self.seed);
+                assert!(!it.is_predicate_locked, "seed {}: {it:?} has lost", self.seed);
                 return None;
             }
             (Committed, asked) => {
                 self.increments +=
                     it.rows.ranges.len() as i64 + i64::from(matches!(asked, Step::CommitPages(_)));
-                self.guarantees += u64::from(it.is_guaranteed);
+                self.predicate_locks += u64::from(it.is_predicate_locked);
                 return None;
             }
             _ if fate < 5 => {
@@ -183,11 +204,13 @@ impl Run {
                 db.silent.insert(writer);
                 return Some(Transaction { stalled_for: self.rng.u32(..120), ..it });
             }
-            (Guaranteed | Locked, _) => it.is_guaranteed = true,
+            (PredicateLocked | Locked, _) => it.is_predicate_locked = true,
             (_, Step::Increment(key, _)) => it.rows = both(it.rows, db.increment(key)),
-            (After(floor), Step::Insert(EVENTS, ..)) => it.rows = both(it.rows, insert_loose(EVENTS, floor)),
-            (After(floor), Step::Insert(table, ..)) => it.rows = both(it.rows, insert(table, floor)),
-            // With no ticket, it takes the id that SQLite would.
+            (After(max_rowid), Step::Insert(EVENTS, ..)) => {
+                it.rows = both(it.rows, insert_loose(EVENTS, max_rowid))
+            }
+            (After(max_rowid), Step::Insert(table, ..)) => it.rows = both(it.rows, insert(table, max_rowid)),
+            // With no rowid allocation, it takes the id that SQLite would.
             (_, Step::Insert(table, ..)) => {
                 it.rows = both(it.rows, insert(table, db.rows(table).last().map_or(0, |(id, _)| *id)))
             }
@@ -197,9 +220,9 @@ impl Run {
         match it.asked {
             Step::Increment(key, Some(mode)) => db.lock(writer, key..=key + 1, mode),
             Step::Begin | Step::Increment(..) => db.acquire(writer, &Needs::default()),
-            Step::Insert(table, kind, count) => db.ticket(writer, table, kind, count),
-            Step::Claim(page) => db.claim(writer, page),
-            Step::Guarantee => db.guarantee(writer, &it.rows),
+            Step::Insert(table, kind, count) => db.allocation(writer, table, kind, count),
+            Step::AdvisoryLock(page) => db.advisory_lock(writer, page),
+            Step::PredicateLock => db.predicate_lock(writer, &it.rows),
             Step::Commit => db.commit(writer, it.rows.clone()),
             Step::CommitPages(key) => db.commit_pages(writer, key),
         };

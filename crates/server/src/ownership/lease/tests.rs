@@ -38,7 +38,7 @@ impl Cable {
         *self.stalled_until.lock() = Instant::now() + time;
     }
 
-    async fn pass(&self) {
+    async fn authorization(&self) {
         let until = *self.stalled_until.lock();
         sleep_until(until).await;
     }
@@ -47,7 +47,7 @@ impl Cable {
 #[async_trait]
 impl CommitStore for Cable {
     async fn get(&self, key: Bytes) -> Result<Option<Bytes>, StoreError> {
-        self.pass().await;
+        self.authorization().await;
         self.store.get(key).await
     }
 
@@ -56,7 +56,7 @@ impl CommitStore for Cable {
     }
 
     async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
-        self.pass().await;
+        self.authorization().await;
         let (outcome, latency) = (self.store.write(writes).await, *self.latency.lock());
         sleep(latency).await;
         outcome
@@ -99,7 +99,7 @@ async fn revoke(watcher: &Leases, lease: &Lease, seems_dead: bool) -> Duration {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_holder_that_seems_dead_gets_its_term_and_a_silent_one_its_patience() {
+async fn a_holder_that_seems_dead_gets_its_term_and_a_silent_one_its_grace_period() {
     for (seems_dead, expected) in [(true, millis(275)..millis(300)), (false, millis(400)..millis(430))] {
         let [(holder, cable), (watcher, _)] = two_servers();
         let lease = take_and_use(&holder).await;
@@ -124,7 +124,7 @@ async fn a_shorter_term_binds_its_holder_even_if_it_never_hears_that_it_was_stor
     let lease = holder.take().await.unwrap();
     holder.conditions.allow_short_terms();
     *cable.latency.lock() = millis(60_000);
-    sleep(Terms::LONG.renew_every() + millis(10)).await;
+    sleep(LeaseDurations::LONG.renew_every() + millis(10)).await;
     assert!(revoke(&watcher, &lease, true).await < millis(300));
 }
 

@@ -1,0 +1,186 @@
+//! What a dry run finds out.
+
+use bytes::Bytes;
+use pagefold_format::tree::{Action, BTree, Change, KeyRange};
+use pagefold_format::{PageNo, record, row};
+
+use crate::Unsupported;
+use crate::budget::{Budget, VALUE};
+
+/// All that a statement may read and write, on any of its paths.
+#[derive(Clone, Debug)]
+pub struct AccessSet {
+    /// Whether every page was at hand. If not, all of this is only a guide to what to fetch.
+    pub is_complete: bool,
+    /// Whether an overflow page is among those that were missing. No key leads to one, so it must be fetched by number.
+    pub lacks_overflow: bool,
+    /// What its result depends on, apart from [`AccessSet::late_reads`], new rowids and `sqlite_sequence`.
+    pub reads: Vec<Read>,
+    /// Where it writes.
+    pub writes: Vec<Write>,
+    /// The tables in which SQLite picks a rowid that matters.
+    pub assignments: Vec<Assignment>,
+    /// The rows of `sqlite_sequence` that AUTOINCREMENT reads for it.
+    pub sequences: Vec<Sequence>,
+    pub(crate) blind_checks: Vec<BlindCheck>,
+    /// The counts of opcodes after which it can end or be reset, unless SQLite takes short cuts that we don't.
+    pub(crate) stops: Option<Vec<u32>>,
+}
+
+/// Keys that a cursor passed over.
+#[derive(Clone, Debug)]
+pub struct Read {
+    /// Where.
+    pub tree: BTree,
+    /// Which, whether or not a row has them.
+    pub range: KeyRange,
+    /// Whether all that matters is which keys have a row.
+    pub keys_only: bool,
+    /// Whether it had no rows, as when a new key is checked for being unique.
+    pub is_empty: bool,
+    /// For an index whose page was missing: the table in which its entries' rows will be looked up.
+    pub leads_to: Option<PageNo>,
+}
+
+/// A unique key that can't be known beforehand, such as a random one, and fails the statement if it is taken.
+#[derive(Clone, Debug)]
+pub(crate) struct BlindCheck {
+    pub tree: BTree,
+    /// How many of the tree's columns must be unique.
+    pub columns: usize,
+    /// The most rows that a path sets in the tree, where a key that is checked and then not added counts as one more.
+    /// So if that many have been added, every key that was checked is among them.
+    pub rows: usize,
+}
+
+/// A row or an entry that is added, changed or removed.
+#[derive(Clone, Debug)]
+pub struct Write {
+    /// Where.
+    pub tree: BTree,
+    /// Its key. If only the start of that is known, this is the place after all keys that start so.
+    pub place: KeyRange,
+}
+
+/// New rowids in one table.
+#[derive(Clone, Debug)]
+pub struct Assignment {
+    /// The table's root.
+    pub table: PageNo,
+    /// How many it takes.
+    pub count: u32,
+    /// With AUTOINCREMENT, the table's name.
+    pub sequence: Option<Bytes>,
+}
+
+/// A row of `sqlite_sequence`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Sequence {
+    /// The root of `sqlite_sequence`.
+    pub root: PageNo,
+    /// The table that it counts for.
+    pub name: Bytes,
+}
+
+impl AccessSet {
+    pub(crate) fn new() -> Self {
+        Self {
+            is_complete: true,
+            lacks_overflow: false,
+            blind_checks: Vec::new(),
+            reads: Vec::new(),
+            writes: Vec::new(),
+            assignments: Vec::new(),
+            sequences: Vec::new(),
+            stops: Some(Vec::new()),
+        }
+    }
+
+    /// Whether SQLite's count of the opcodes that it ran is one that the dry run allows. If not, the two have
+    /// gone different ways, and nothing here can be trusted.
+    pub fn allows_steps(&self, steps: u32) -> bool {
+        self.stops.as_ref().is_none_or(|stops| stops.contains(&steps))
+    }
+
+    /// Whether a change that SQLite has made is among those that the dry run allows.
+    pub fn allows_change(&self, change: &Change) -> bool {
+        let key = change.key();
+        let is_there = |write: &Write| {
+            write.place.low == write.place.high || write.tree.order.overlap(&write.place, &key)
+        };
+        self.writes.iter().any(|write| write.tree == change.tree && is_there(write))
+    }
+
+    /// Whether all of its reads are known before it runs, and SQLite takes no short cut through other pages.
+    pub fn is_exact(&self) -> bool {
+        self.blind_checks.is_empty() && self.stops.is_some()
+    }
+
+    /// The reads that are known only once it has run, given its changes. SQLite has checked each new key for being unique, and has then added it. `None`
+    /// if it has not added them all, since nothing then tells what it looked for.
+    pub fn late_reads(&self, changes: &[Change]) -> Option<Vec<Read>> {
+        let mut reads = Vec::new();
+        for BlindCheck { tree, columns, rows } in &self.blind_checks {
+            let added: Vec<_> =
+                changes.iter().filter(|it| it.tree == *tree && it.action == Action::Insert).collect();
+            if added.len() < *rows {
+                return None;
+            }
+            for change in added {
+                let key: Vec<_> = match tree.order.is_rowid() {
+                    true => vec![row::Value::Integer(change.rowid)],
+                    false => record::values(&change.record).take(*columns).collect(),
+                };
+                // A key with a NULL in it is equal to no other.
+                if !key.contains(&row::Value::Null) {
+                    reads.push(Read::absence(tree.clone(), KeyRange::prefix(key)));
+                }
+            }
+        }
+        Some(reads)
+    }
+
+    /// Whether the statement writes inside a range that it reads.
+    pub fn writes_in(&self, read: &Read) -> bool {
+        let is_inside =
+            |write: &Write| write.tree == read.tree && read.tree.order.overlap(&write.place, &read.range);
+        self.writes.iter().any(is_inside)
+    }
+
+    pub(crate) fn bound_bytes(&self) -> usize {
+        let ranges = self.reads.iter().map(|read| &read.range).chain(self.writes.iter().map(|it| &it.place));
+        ranges.map(|range| range.low.weight() + range.high.weight()).sum()
+    }
+
+    /// Drops each read that another includes.
+    pub(crate) fn simplify(&mut self, budget: &Budget) -> Result<(), Unsupported> {
+        // Whoever uses the access set holds each write against the reads in the same way.
+        let pay = |reads: &[Read], tree: &BTree, range: &KeyRange| {
+            let alike = reads.iter().filter(|read| read.tree.root == tree.root).count();
+            budget.spend(reads.len() + alike * (VALUE / 2 + range.low.weight().max(range.high.weight())))
+        };
+        let mut kept: Vec<Read> = Vec::with_capacity(self.reads.len());
+        for read in std::mem::take(&mut self.reads) {
+            pay(&kept, &read.tree, &read.range)?;
+            if !kept.iter().any(|other| other.includes(&read)) {
+                kept.retain(|other| !read.includes(other));
+                kept.push(read);
+            }
+        }
+        self.reads = kept;
+        self.writes.iter().try_for_each(|write| pay(&self.reads, &write.tree, &write.place))
+    }
+}
+
+impl Read {
+    pub(crate) fn absence(tree: BTree, range: KeyRange) -> Self {
+        Self { tree, range, keys_only: true, is_empty: true, leads_to: None }
+    }
+
+    /// Whether validating this one validates the other too.
+    pub fn includes(&self, other: &Self) -> bool {
+        self.tree.root == other.tree.root
+            && (other.keys_only || !self.keys_only)
+            && self.tree.order.covers(&self.range, &other.range)
+    }
+}

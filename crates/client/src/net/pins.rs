@@ -1,0 +1,120 @@
+//! Keeping open snapshots pinned.
+//!
+//! An owner lets go of a pin that is not renewed, and a new owner has none. An application may sit inside a
+//! transaction for hours without calling us, so this takes the client's only background threads.
+//!
+//! A pin has a handle of its own. Under the connection's handle it would end with each write, since the owner
+//! drops all that a handle holds on a rollback or a staged commit, though a cursor may go on reading.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::sync::{Arc, Mutex, Weak};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use pagefold_format::{DatabaseId, Version};
+use pagefold_protocol::Handle;
+
+use super::route::Route;
+use super::{Network, Remote};
+use crate::lock;
+
+const RENEW_EVERY: Duration = Duration::from_secs(2);
+
+/// The snapshots that a process has open.
+pub struct OpenSnapshots {
+    network: Weak<Network>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    open: HashMap<Handle, OpenSnapshot>,
+    running: bool,
+}
+
+struct OpenSnapshot {
+    route: Arc<Route>,
+    snapshot: Version,
+    /// Whether it has lasted through one round, on any snapshot. Short transactions never cost a message.
+    old: bool,
+    /// The handle under which the owner has been asked for a pin, on this snapshot or on an earlier one.
+    pin: Option<Handle>,
+}
+
+/// One request for a pin.
+#[derive(Clone)]
+struct Renewal {
+    connection: Handle,
+    pin: Handle,
+    route: Arc<Route>,
+    snapshot: Version,
+}
+
+impl OpenSnapshots {
+    pub fn new(network: Weak<Network>) -> Self {
+        Self { network, state: Mutex::default() }
+    }
+
+    /// Notes a connection's open snapshot, or moves it to another snapshot.
+    ///
+    /// It keeps its age when it is set again, or a busy connection would never come due.
+    pub fn set(&self, connection: Handle, route: &Arc<Route>, snapshot: Version) {
+        let mut state = lock(&self.state);
+        let (old, pin) = state.open.get(&connection).map_or((false, None), |entry| (entry.old, entry.pin));
+        state.open.insert(connection, OpenSnapshot { route: route.clone(), snapshot, old, pin });
+        if !state.running {
+            let network = self.network.clone();
+            state.running = thread::Builder::new().name("pagefold".into()).spawn(|| run(network)).is_ok();
+        }
+    }
+
+    /// Forgets a connection's open snapshot, and returns the handle of its pin if the owner has one.
+    pub fn end(&self, connection: Handle) -> Option<Handle> {
+        lock(&self.state).open.remove(&connection)?.pin
+    }
+
+    /// The pins to renew, or `None` if there are no open snapshots at all and the thread should end.
+    fn due(&self, network: &Network) -> Option<Vec<Renewal>> {
+        let mut state = lock(&self.state);
+        let mut due = Vec::new();
+        for (&connection, entry) in &mut state.open {
+            if std::mem::replace(&mut entry.old, true) {
+                let pin = *entry.pin.get_or_insert_with(|| network.handle());
+                due.push(Renewal { connection, pin, route: entry.route.clone(), snapshot: entry.snapshot });
+            }
+        }
+        state.running = !state.open.is_empty();
+        state.running.then_some(due)
+    }
+
+    fn is_wanted(&self, renewal: &Renewal) -> bool {
+        lock(&self.state).open.get(&renewal.connection).is_some_and(|entry| entry.pin == Some(renewal.pin))
+    }
+}
+
+fn run(network: Weak<Network>) {
+    let mut renewing = HashMap::<DatabaseId, JoinHandle<()>>::new();
+    loop {
+        thread::sleep(RENEW_EVERY);
+        let Some(network) = network.upgrade() else { return };
+        let Some(mut due) = network.open_snapshots.due(&network) else { return };
+        // An owner that is out of reach takes seconds to give up on, and must not hold up another's pins.
+        renewing.retain(|_, thread| !thread.is_finished());
+        due.sort_unstable_by_key(|renewal| renewal.route.id);
+        for renewals in due.chunk_by(|a, b| a.route.id == b.route.id) {
+            if let Entry::Vacant(entry) = renewing.entry(renewals[0].route.id) {
+                let (network, renewals) = (network.clone(), renewals.to_vec());
+                let renew = move || {
+                    for renewal in renewals {
+                        // A renewal that came after the end would keep the snapshot for nobody.
+                        if network.open_snapshots.is_wanted(&renewal) {
+                            Remote::renew(network.clone(), renewal.route, renewal.pin, renewal.snapshot);
+                        }
+                    }
+                };
+                _ = thread::Builder::new().name("pagefold".into()).spawn(renew).map(|it| entry.insert(it));
+            }
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! What SQLite does to the file during one statement, between two emptyings of its cache.
+
+use pagefold_bytecode::{AccessSet, SizeBound};
+use pagefold_format::btree::{Kind, Node};
+use pagefold_format::tree::{self, Action, BTree, Change, Difference, Versions};
+use pagefold_format::{Page, PageNo, PageSet};
+use pagefold_protocol::rows::RangeRead;
+
+use super::change_log::BeforeImages;
+use super::source::BasePages;
+use crate::blocks::Blocks;
+
+/// A statement that is running, and what its dry run has foretold.
+pub struct StatementScope {
+    pub fingerprint: u64,
+    pub access_set: AccessSet,
+    /// Its reads, with the digests of the snapshot's rows.
+    pub ranges: Vec<RangeRead>,
+    pub written_trees: Vec<BTree>,
+    pub sequence_root: Option<PageNo>,
+    /// Whether it is a write that gives rows.
+    pub returns_rows: bool,
+    /// How long its changes can be, if it is to get a predicate lock and that can be known.
+    pub size: Option<SizeBound>,
+    /// The pages that its dry run, its digests and its ids were read from.
+    pub visited: PageSet,
+    /// The generation of the transaction's pages before any mark was made for it.
+    pub generation: u32,
+    /// What takes the marks that were made for its rowid allocations out of the transaction's pages again.
+    pub cleanup: Vec<Change>,
+    pub pages: UsedPages,
+}
+
+/// The pages that SQLite has read or written.
+#[derive(Default)]
+pub struct UsedPages {
+    all: Vec<PageNo>,
+    /// A bit for each, by the low bits of its number. Every child of every page on a way down is looked for here.
+    filter: [u64; 32],
+    written: BeforeImages,
+}
+
+/// The rows that a statement has changed.
+pub struct Effect {
+    pub changes: Vec<Change>,
+    /// Whether it has put pages on SQLite's free list.
+    pub has_freed: bool,
+    /// The pages that it has freed, and those on the way to one that it has written.
+    pub involved: Vec<PageNo>,
+}
+
+impl UsedPages {
+    pub fn note_read(&mut self, number: PageNo) {
+        if !self.contains(number) {
+            self.all.push(number);
+            self.filter[number.0 as usize / 64 % 32] |= 1 << (number.0 % 64);
+        }
+    }
+
+    /// Notes the first write of a page.
+    pub fn note_write(&mut self, number: PageNo, before: Option<Page>) {
+        self.note_read(number);
+        self.written.push((number, before));
+    }
+
+    pub fn was_written(&self, number: PageNo) -> bool {
+        self.written.iter().any(|(other, _)| *other == number)
+    }
+
+    pub fn into_before_images(self) -> BeforeImages {
+        self.written
+    }
+
+    pub fn all(&self) -> &[PageNo] {
+        &self.all
+    }
+
+    pub fn has_writes(&self) -> bool {
+        !self.written.is_empty()
+    }
+
+    fn contains(&self, number: PageNo) -> bool {
+        self.filter[number.0 as usize / 64 % 32] & 1 << (number.0 % 64) != 0 && self.all.contains(&number)
+    }
+}
+
+impl StatementScope {
+    /// Whether it is being shown a row that does not exist.
+    pub fn has_row_mark(&self) -> bool {
+        self.cleanup.iter().any(|mark| mark.action == Action::Delete)
+    }
+
+    /// Compares the pages before and after. `None` if that fails, or shows a change that was not foretold.
+    pub fn effect(&self, own: &Blocks, base: &BasePages, highest: PageNo) -> Option<Effect> {
+        let may_be_overflow = |(number, _): &(PageNo, _)| match own.get(*number) {
+            Ok(Some(page)) => {
+                matches!(Node::new(*number, &page, highest).kind(), Kind::Overflow | Kind::Uncertain)
+            }
+            _ => true,
+        };
+        let wrote_overflow = self.pages.written.iter().any(may_be_overflow);
+        let versions = BeforeAndAfter { pages: &self.pages, own, base, wrote_overflow };
+        let mut difference = Difference::default();
+        for tree in self.written_trees.iter().filter(|_| self.pages.has_writes()) {
+            difference.add(tree, &versions).ok()?;
+        }
+        let Difference { mut changes, accounted, involved } = difference;
+        for change in &mut changes {
+            if Some(change.tree.root) == self.sequence_root {
+                change.action = (change.action == Action::Update).then_some(Action::Raise)?;
+            }
+        }
+        let has_freed = self.pages.written.iter().any(|(number, _)| !accounted.contains(number));
+        changes.iter().all(|change| self.access_set.allows_change(change)).then_some(Effect {
+            changes,
+            has_freed,
+            involved,
+        })
+    }
+}
+
+struct BeforeAndAfter<'a> {
+    pages: &'a UsedPages,
+    own: &'a Blocks,
+    base: &'a BasePages,
+    wrote_overflow: bool,
+}
+
+impl Versions for BeforeAndAfter<'_> {
+    fn was_used(&self, number: PageNo) -> bool {
+        self.pages.contains(number)
+    }
+
+    fn was_written(&self, number: PageNo) -> bool {
+        self.pages.was_written(number)
+    }
+
+    fn may_have_written_overflow(&self) -> bool {
+        self.wrote_overflow
+    }
+
+    fn page(&self, number: PageNo, is_after: bool) -> Result<Page, tree::Error> {
+        let missing = tree::Error::Missing(number);
+        let own = match self.pages.written.iter().find(|(other, _)| *other == number && !is_after) {
+            Some((_, before)) => before.clone(),
+            None => self.own.get(number).map_err(|_| missing)?,
+        };
+        own.or_else(|| self.base.get(number).cloned()).ok_or(missing)
+    }
+}

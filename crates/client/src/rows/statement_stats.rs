@@ -1,0 +1,207 @@
+//! What a process has learned of each statement: which of its reads are worth a lock, and how many ids it leads to.
+//! A wrong guess costs a wait or an attempt, and never a right answer.
+
+use std::sync::Mutex;
+
+use foldhash::HashMap;
+use pagefold_format::{DatabaseId, PageNo};
+
+use crate::lock;
+
+const MOST_STATEMENTS: usize = 4096;
+/// A read is locked if the transaction goes on to write its rows this often. Each run counts for one part in so many.
+const OFTEN_WRITTEN: f32 = 0.2;
+const WRITE_MEMORY: f32 = 8.0;
+/// For this many transactions after a wait, or a loss, its cause is taken to be still there.
+const CONTENTION_MEMORY: u16 = 256;
+/// A transaction is first thought to take only its first statement's ids. Once that has proved wrong, a number is
+/// foretold when it has come up this often in a row: at first, and after it has varied.
+const FIRST_STREAK: u16 = 3;
+const LATER_STREAK: u16 = 64;
+/// Once a kind of transaction has gone as pages this often in a row, so many of them don't try rows at all.
+const FAILURES_TO_GIVE_UP: u8 = 3;
+const GIVE_UP_FOR: u16 = 48;
+/// A statement is trusted with a predicate lock after this many plain runs in a row: at first, and after one that was not.
+const FIRST_PROOF: u16 = 2;
+const LATER_PROOF: u16 = 1024;
+
+/// A statement's database, and a hash of its text that ignores literals.
+pub type StatementKey = (DatabaseId, u64);
+
+#[derive(Default)]
+pub struct StatementStats(Mutex<HashMap<StatementKey, Prediction>>);
+
+#[derive(Default)]
+pub struct Prediction {
+    trees: Vec<(PageNo, TreeStats)>,
+    counters: Vec<(PageNo, IdStats)>,
+    /// For a statement that begins transactions: how many in a row have gone as pages, and how many more should.
+    failures: u8,
+    skips: u16,
+    /// For one that answers before it commits: its plain runs in a row, and whether it has ever had another kind.
+    plain_runs: u16,
+    has_misbehaved: bool,
+}
+
+/// How a statement's reads of one tree have turned out.
+#[derive(Clone, Copy)]
+pub struct TreeStats {
+    written_share: Option<f32>,
+    contended_for: u16,
+    blamed_for: u16,
+}
+
+/// How many ids a transaction takes in one table, from this statement on.
+#[derive(Clone, Copy, Default)]
+pub struct IdStats {
+    last: u32,
+    most: u32,
+    /// How many more times in a row it must be the same before it is foretold.
+    doubt: u16,
+    needs_certainty_for: u16,
+    /// For how many more runs it counts as one that may well take no id, as an upsert may.
+    may_skip_for: u16,
+}
+
+impl StatementStats {
+    pub fn with<T>(&self, key: StatementKey, use_it: impl FnOnce(&mut Prediction) -> T) -> T {
+        let mut all = lock(&self.0);
+        if all.len() >= MOST_STATEMENTS {
+            all.clear();
+        }
+        use_it(all.entry(key).or_default())
+    }
+}
+
+impl Prediction {
+    pub fn tree(&mut self, root: PageNo) -> &mut TreeStats {
+        entry(
+            &mut self.trees,
+            root,
+            TreeStats { written_share: None, contended_for: CONTENTION_MEMORY, blamed_for: 0 },
+        )
+    }
+
+    pub fn ids(&mut self, table: PageNo) -> &mut IdStats {
+        entry(&mut self.counters, table, IdStats::default())
+    }
+
+    /// Notes the tables in which the statement is about to take ids.
+    pub fn learn_assignments(&mut self, is_assigned: impl Fn(PageNo) -> bool) {
+        for (_, prediction) in self.counters.iter_mut().filter(|(table, _)| !is_assigned(*table)) {
+            prediction.may_skip_for = CONTENTION_MEMORY;
+        }
+    }
+
+    /// Whether a transaction that begins with this statement should try rows. One that turns to pages halfway has
+    /// the worst of both.
+    pub fn should_try_rows(&mut self) -> bool {
+        self.skips = self.skips.saturating_sub(1);
+        self.skips == 0
+    }
+
+    /// Whether it can be counted on to stay within a predicate lock.
+    pub fn is_proven(&self) -> bool {
+        self.plain_runs >= if self.has_misbehaved { LATER_PROOF } else { FIRST_PROOF }
+    }
+
+    /// It could not be outlined for a predicate lock, which may have been a passing matter.
+    pub fn doubt(&mut self) {
+        self.plain_runs = 0;
+    }
+
+    pub fn learn_conduct(&mut self, was_plain: bool) {
+        self.plain_runs = if was_plain { self.plain_runs.saturating_add(1) } else { 0 };
+        self.has_misbehaved |= !was_plain;
+    }
+
+    pub fn learn_outcome(&mut self, needed_pages: bool) {
+        self.failures = if needed_pages { self.failures.saturating_add(1) } else { 0 };
+        if self.failures >= FAILURES_TO_GIVE_UP {
+            self.skips = GIVE_UP_FOR;
+        }
+    }
+}
+
+fn entry<T>(list: &mut Vec<(PageNo, T)>, root: PageNo, first: T) -> &mut T {
+    let at = list.iter().position(|(own, _)| *own == root).unwrap_or_else(|| {
+        list.push((root, first));
+        list.len() - 1
+    });
+    &mut list[at].1
+}
+
+impl TreeStats {
+    /// Whether the transaction is likely to change rows that the statement reads here, if anything is known of that.
+    pub fn leads_to_write(&self) -> Option<bool> {
+        self.written_share.map(|share| share >= OFTEN_WRITTEN)
+    }
+
+    /// Whether a lock here is worth a round trip of its own.
+    pub fn is_contended(&self) -> bool {
+        self.contended_for > 0
+    }
+
+    /// Whether others have lately changed what it had read here.
+    pub fn is_blamed(&self) -> bool {
+        self.blamed_for > 0
+    }
+
+    pub fn committed(&mut self, was_written: bool) {
+        let sample = f32::from(was_written);
+        let share = self.written_share.get_or_insert(sample);
+        *share += (sample - *share) / WRITE_MEMORY;
+        self.contended_for = self.contended_for.saturating_sub(1);
+        self.blamed_for = self.blamed_for.saturating_sub(1);
+    }
+
+    pub fn waited(&mut self) {
+        self.contended_for = CONTENTION_MEMORY;
+    }
+
+    pub fn lost(&mut self) {
+        self.contended_for = CONTENTION_MEMORY;
+        self.blamed_for = CONTENTION_MEMORY;
+    }
+}
+
+impl IdStats {
+    /// How many ids it will take, if that can be foretold, given that the statement itself takes `own`.
+    pub fn count(&self, own: u32) -> Option<u32> {
+        (self.doubt == 0).then_some(if self.most == 0 { own } else { self.last })
+    }
+
+    /// Whether it is sure enough to take an id to ask for one before its pages have shown that it will. A rowid allocation
+    /// that is not used holds up all that are behind it.
+    pub fn always_takes(&self) -> bool {
+        self.most > 0 && self.may_skip_for == 0
+    }
+
+    /// It has taken more than it was foretold.
+    pub fn fell_short(&mut self) {
+        self.doubt = if self.most == 0 { FIRST_STREAK } else { LATER_STREAK };
+    }
+
+    /// The most that it has taken.
+    pub fn most(&self) -> u32 {
+        self.most
+    }
+
+    /// Whether it reads the ids before its own, and so can't count on commits that are still to come.
+    pub fn needs_certainty(&self) -> bool {
+        self.needs_certainty_for > 0
+    }
+
+    pub fn took(&mut self, count: u32) {
+        let is_first = self.most == 0;
+        self.doubt = if count == self.last || is_first { self.doubt.saturating_sub(1) } else { LATER_STREAK };
+        self.last = count;
+        self.may_skip_for = self.may_skip_for.saturating_sub(1);
+        self.most = self.most.max(count);
+        self.needs_certainty_for = self.needs_certainty_for.saturating_sub(1);
+    }
+
+    pub fn saw_the_gap(&mut self) {
+        self.needs_certainty_for = CONTENTION_MEMORY;
+    }
+}

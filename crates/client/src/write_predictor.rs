@@ -1,0 +1,115 @@
+//! Guessing whether a transaction will write, and how much help it needs. A wrong guess costs only time.
+
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use pagefold_protocol::transaction::WriterHints;
+
+use crate::lock;
+
+/// A transaction that begins this soon after a loss is taken for its retry.
+const RETRY_WITHIN: Duration = Duration::from_secs(2);
+/// After this many losses in a row, other writers wait.
+const LOSSES_BEFORE_ALONE: u8 = 4;
+const MOST_STATEMENTS: usize = 1024;
+/// A statement that leads to a write this often is taken for a writer's, and waits its turn.
+const ALWAYS: f32 = 0.92;
+/// One that does so this often is given a view that can move, in case it does.
+const SOMETIMES: f32 = 0.05;
+const MEMORY: f32 = 32.0;
+
+/// What a transaction is expected to do. All but `Exclusive` are hints for scheduling.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// It only reads.
+    Read,
+    /// It writes.
+    Write,
+    /// It writes much of the database.
+    Bulk,
+    /// It writes, and could not tell the application of a conflict. It takes the exclusive lock.
+    Exclusive,
+    /// It began with a read, and may go on to write.
+    Unsure {
+        /// A hash of its first statement.
+        statement: u64,
+    },
+}
+
+/// For each statement that has followed a plain `BEGIN` in this process, how often a write came after it.
+#[derive(Default)]
+pub struct WritePredictor(Mutex<HashMap<u64, WriteStats>>);
+
+struct WriteStats {
+    share: f32,
+    /// How many transactions the share stands for.
+    weight: f32,
+}
+
+impl WritePredictor {
+    fn write_share(&self, statement: u64) -> f32 {
+        lock(&self.0).get(&statement).map_or(0.0, |prediction| prediction.share)
+    }
+
+    pub fn learn(&self, statement: u64, wrote: bool) {
+        let mut shares = lock(&self.0);
+        if shares.len() >= MOST_STATEMENTS {
+            shares.clear();
+        }
+        // It starts as if half a transaction had only read, so that a few writes aren't yet a pattern.
+        let WriteStats { share, weight } =
+            shares.entry(statement).or_insert(WriteStats { share: 0.0, weight: 0.5 });
+        *weight = (*weight + 1.0).min(MEMORY);
+        *share += (f32::from(wrote) - *share) / *weight;
+    }
+}
+
+/// How one connection's last writes went.
+#[derive(Clone, Default)]
+pub struct RetryState {
+    losses: u8,
+    /// When the last was lost, and what it had said that it was for.
+    last_loss: Option<(Instant, Purpose)>,
+    /// Whether the last was too large to do beside others.
+    was_large: bool,
+}
+
+impl RetryState {
+    /// A transaction begins. Returns what to tell the owner, if it is likely to write.
+    pub fn begin(&mut self, purpose: Purpose, write_predictor: &WritePredictor) -> Option<WriterHints> {
+        if self.last_loss.is_some_and(|(at, _)| at.elapsed() >= RETRY_WITHIN) {
+            self.end();
+        }
+        let is_retry = self.last_loss.is_some_and(|(_, lost)| lost == purpose);
+        let write_share = match purpose {
+            Purpose::Read => 0.0,
+            Purpose::Unsure { statement } if !is_retry => write_predictor.write_share(statement),
+            Purpose::Unsure { .. } | Purpose::Write | Purpose::Bulk | Purpose::Exclusive => 1.0,
+        };
+        let tentative = write_share < ALWAYS;
+        let alone =
+            !tentative && (matches!(purpose, Purpose::Bulk | Purpose::Exclusive) || self.needs_protection());
+        // An owner that gives losers no priority must not take an exclusive writer for one.
+        let losses = if purpose == Purpose::Exclusive { 0 } else { self.losses };
+        (write_share > SOMETIMES).then_some(WriterHints { losses, alone, tentative })
+    }
+
+    /// Whether the next write should have the database to itself.
+    pub fn needs_protection(&self) -> bool {
+        self.was_large || self.losses >= LOSSES_BEFORE_ALONE
+    }
+
+    pub fn lost(&mut self, purpose: Purpose, was_large: bool) {
+        *self = Self {
+            losses: self.losses.saturating_add(1),
+            last_loss: Some((Instant::now(), purpose)),
+            was_large,
+        };
+    }
+
+    /// A write has committed, or the application has given up on it.
+    pub fn end(&mut self) {
+        *self = Self::default();
+    }
+}

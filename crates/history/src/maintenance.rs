@@ -1,0 +1,315 @@
+//! When the background work runs.
+//!
+//! Each history has two loops, so that the log keeps being trimmed while a large rewrite goes on. One folds
+//! and merges small layers; the other merges large ones and collects. Both look only at memory until there
+//! is work, so an idle database costs no requests. A third loop computes the digests of new commits.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use pagefold_format::{Epoch, Version};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::clock::micros;
+use crate::layer::{Layer, LayerId};
+use crate::manifest::Manifest;
+use crate::{Error, History, merge};
+
+/// How often the loops look for work, when they are busy and when they are idle.
+const TICK: Duration = Duration::from_secs(1);
+const IDLE_TICK: Duration = Duration::from_secs(60);
+/// The longest pause after a failure.
+const LONGEST_BACKOFF: Duration = Duration::from_secs(8);
+/// `collect_now` returns after this many rewrites, even if writers keep making more work.
+const MOST_REWRITES: usize = 32;
+/// The largest merge that may delay a fold, and the largest of all, which bounds the size of a root.
+const SMALL_MERGE: u64 = 64 << 20;
+const LARGE_MERGE: u64 = 16 << 30;
+/// When the log is this full, every memtable of some size is folded early.
+const CROWDED: f64 = 0.25;
+const WORTH_FOLDING: u64 = 16 << 10;
+/// How often a busy database's packs are listed, for what a deposed owner may have written late.
+const ORPHAN_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+
+/// Digests wait this long for more commits to share their work. The pages that they need are cached for longer.
+const PROOF_DELAY: Duration = Duration::from_millis(20);
+/// How long after meeting damage a database is read again, to start its chain of digests anew.
+const RESTART_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// What keeps one history's background jobs out of each other's way.
+pub(crate) struct Maintenance {
+    /// Held to fold or to merge small layers. It guards the newest layer that the other loop is rewriting.
+    pub folding: tokio::sync::Mutex<Option<LayerId>>,
+    /// Held for a large rewrite. It guards the last expired version that was not worth collecting.
+    rewriting: tokio::sync::Mutex<Option<Version>>,
+    pub sweeping: tokio::sync::Mutex<()>,
+    /// The last version of a merge that met a damaged pack. Later layers must go on being merged.
+    damaged: Mutex<Option<Version>>,
+    /// Until then, readers of the previous owner may not have pinned their versions here.
+    grace_ends: Instant,
+    /// Whether new layers are announced to a follower.
+    pub is_followed: AtomicBool,
+    fold_now: Arc<Notify>,
+    tidy_now: Arc<Notify>,
+    prove_now: Arc<Notify>,
+    loops: Mutex<JoinSet<()>>,
+}
+
+impl Maintenance {
+    pub fn new(grace: Duration) -> Self {
+        Self {
+            folding: Default::default(),
+            rewriting: Default::default(),
+            sweeping: Default::default(),
+            damaged: Default::default(),
+            grace_ends: Instant::now() + grace,
+            is_followed: Default::default(),
+            fold_now: Default::default(),
+            tidy_now: Default::default(),
+            prove_now: Default::default(),
+            loops: Default::default(),
+        }
+    }
+
+    pub fn fold_soon(&self) {
+        self.fold_now.notify_one();
+    }
+
+    pub fn tidy_soon(&self) {
+        self.tidy_now.notify_one();
+    }
+
+    pub fn prove_soon(&self) {
+        self.prove_now.notify_one();
+    }
+
+    pub fn stop(&self) {
+        self.loops.lock().abort_all();
+    }
+}
+
+impl History {
+    /// Folds, collects and sweeps all that can be now, and waits for it.
+    pub async fn collect_now(&self) -> Result<(), Error> {
+        self.fold().await?;
+        self.checkpoint().await?;
+        self.forget_memtable_through(self.manifest().folded.version).await?;
+        // By the wall clock, which a new owner may come to believe while it waits.
+        let expiry = self
+            .manifest()
+            .layers
+            .first()
+            .map(|layer| layer.last_time.0.saturating_add(micros(self.retention())));
+        if expiry.is_some_and(|expiry| expiry <= self.archive.options.clock.wall().0) {
+            tokio::time::sleep_until(self.maintenance.grace_ends).await;
+        }
+        for _ in 0..MOST_REWRITES {
+            if !self.rewrite().await? {
+                break;
+            }
+        }
+        self.find_orphans().await?;
+        self.sweep().await
+    }
+
+    pub(crate) fn start_maintenance(self: &Arc<Self>) {
+        if self.unless_superseded().is_err() {
+            return;
+        }
+        let mut loops = self.maintenance.loops.lock();
+        loops.spawn(fold_loop(Pacer::new(self, &self.maintenance.fold_now)));
+        loops.spawn(tidy_loop(Pacer::new(self, &self.maintenance.tidy_now)));
+        loops.spawn(prove_loop(Pacer::new(self, &self.maintenance.prove_now)));
+    }
+
+    async fn fold_and_merge(&self) -> Result<(), Error> {
+        self.fold().await?;
+        self.checkpoint().await?;
+        // A fold can add hundreds of layers. The next one waits, and so in the end do commits, until they are few.
+        while self.merge_small().await? {}
+        Ok(())
+    }
+
+    /// Says whether there was anything to merge.
+    async fn merge_small(&self) -> Result<bool, Error> {
+        let reserved = self.maintenance.folding.lock().await;
+        let manifest = self.settled().await.map(|_| self.manifest())?;
+        let skip =
+            manifest.layers.iter().position(|layer| Some(layer.id) == *reserved).map_or(0, |at| at + 1);
+        let Some(layers) = self.choose_merge(&manifest, skip, SMALL_MERGE) else { return Ok(false) };
+        drop(manifest);
+        let _permit = self.archive.folds.acquire().await;
+        self.merge_unless_damaged(layers).await.map(|()| true)
+    }
+
+    fn choose_merge(&self, manifest: &Manifest, skip: usize, most_bytes: u64) -> Option<Vec<Layer>> {
+        let damaged =
+            manifest.damaged_layers().map(|layer| layer.last).max().max(*self.maintenance.damaged.lock());
+        let skip = skip.max(manifest.layers.partition_point(|layer| Some(layer.last) <= damaged));
+        merge::choose(manifest, skip, most_bytes, self.horizon())
+    }
+
+    async fn merge_unless_damaged(&self, layers: Vec<Layer>) -> Result<(), Error> {
+        let last = layers.last().map(|layer| layer.last);
+        let Err(error) = self.merge(layers).await else { return Ok(()) };
+        if let Error::Damaged(_) = error {
+            let mut damaged = self.maintenance.damaged.lock();
+            *damaged = last.max(*damaged);
+        }
+        Err(self.unless_deposed(error).await)
+    }
+
+    /// Collects, or else merges, if either is worthwhile. Says whether it was.
+    async fn rewrite(&self) -> Result<bool, Error> {
+        let mut judged = self.maintenance.rewriting.lock().await;
+        let (layers, collect) = {
+            let mut reserved = self.maintenance.folding.lock().await;
+            *reserved = None;
+            let manifest = self.settled().await.map(|_| self.manifest())?;
+            let expired =
+                if Instant::now() < self.maintenance.grace_ends { &[] } else { self.expired(&manifest) };
+            let last = expired.last().map(|layer| layer.last);
+            let collect = last != *judged && self.reread(|| self.is_wasteful(expired)).await?;
+            let layers = if collect {
+                Some(expired.to_vec())
+            } else {
+                *judged = last;
+                self.choose_merge(&manifest, 0, LARGE_MERGE)
+            };
+            let Some(layers) = layers else { return Ok(false) };
+            *reserved = layers.last().map(|layer| layer.id);
+            (layers, collect)
+        };
+        let _permit = self.archive.rewrites.acquire().await;
+        let last = layers.last().map(|layer| layer.last);
+        if !collect {
+            self.merge_unless_damaged(layers).await?;
+        } else if let Err(error) = self.flatten(layers).await {
+            // Trying again before more has expired would only read the same packs.
+            if let Error::Damaged(_) = error {
+                *judged = last;
+            }
+            return Err(self.unless_deposed(error).await);
+        }
+        Ok(true)
+    }
+}
+
+async fn fold_loop(mut pacer: Pacer) {
+    let (mut waiting_since, mut checkpointed) = (None, None);
+    while let Some(history) = pacer.next().await {
+        let (options, unfolded) = (&history.archive.options, history.state.read().unfolded);
+        waiting_since = (unfolded > 0).then(|| waiting_since.unwrap_or_else(Instant::now));
+        // A commit must be folded before it can be collected, so a short window calls for early folds.
+        // Each database has a period of its own, or those that woke together would fold together for ever.
+        let share = 1.0 - (xxh3_64(&history.id.0.to_le_bytes()) % 256) as f64 / 1024.0;
+        let time_limit = options.fold_after.min(history.retention() / 4).mul_f64(share);
+        let due = unfolded >= options.fold_bytes
+            || (unfolded >= WORTH_FOLDING && history.archive.fullness() > CROWDED)
+            || waiting_since.is_some_and(|since| since.elapsed() >= time_limit)
+            // Commits may have waited under an earlier owner, or while the last fold's layers were merged.
+            || (unfolded > 0 && history.recovery_lag() >= time_limit);
+        let is_quiet = unfolded == 0 && checkpointed == Some(history.manifest().sequence);
+        let outcome = if due {
+            Box::pin(history.fold_and_merge()).await.inspect(|()| waiting_since = None)
+        } else {
+            let sequence = history.manifest().sequence;
+            match checkpointed == Some(sequence) {
+                // What was folded before this pause has lingered long enough.
+                true => history.forget_memtable_through(history.manifest().folded.version).await,
+                false => Box::pin(history.checkpoint()).await.inspect(|()| checkpointed = Some(sequence)),
+            }
+        };
+        pacer.note("fold", outcome.map(|()| if is_quiet { IDLE_TICK } else { TICK }));
+    }
+}
+
+async fn tidy_loop(mut pacer: Pacer) {
+    let (mut listed, mut sequence) = (None::<Instant>, 0);
+    while let Some(history) = pacer.next().await {
+        let busy = std::mem::replace(&mut sequence, history.manifest().sequence) != sequence;
+        let list = match listed {
+            None => Instant::now() >= history.maintenance.grace_ends,
+            Some(listed) => busy && listed.elapsed() > ORPHAN_INTERVAL,
+        };
+        let round = async {
+            if list {
+                // A new database has no orphans.
+                if listed.is_some() || history.epoch > Epoch(1) {
+                    history.find_orphans().await?;
+                }
+                listed = Some(Instant::now());
+            }
+            history.sweep().await?;
+            history.rewrite().await?;
+            Ok((history.retention() / 32).clamp(TICK, IDLE_TICK))
+        };
+        let outcome = Box::pin(round).await;
+        pacer.note("collection", outcome);
+    }
+}
+
+async fn prove_loop(mut pacer: Pacer) {
+    let mut next_start = Instant::now();
+    while let Some(history) = pacer.next().await {
+        let round = async {
+            history.prove(history.head().version).await?;
+            if history.needs_chain() && Instant::now() >= next_start {
+                let started = Box::pin(history.start_chain()).await;
+                if let Err(Error::Damaged(_)) = started {
+                    next_start = Instant::now() + RESTART_INTERVAL;
+                }
+                started?;
+            }
+            Ok(IDLE_TICK)
+        };
+        let outcome = round.await;
+        let pause = if outcome.is_ok() { PROOF_DELAY } else { TICK };
+        drop(history);
+        pacer.note("hashing", outcome);
+        tokio::time::sleep(pause).await;
+    }
+}
+
+/// Paces one loop, without keeping its history alive in between.
+struct Pacer {
+    history: Weak<History>,
+    wake: Arc<Notify>,
+    /// `None` once the history has another owner.
+    pause: Option<Duration>,
+    failures: u32,
+}
+
+impl Pacer {
+    fn new(history: &Arc<History>, wake: &Arc<Notify>) -> Self {
+        Self { history: Arc::downgrade(history), wake: wake.clone(), pause: Some(TICK), failures: 0 }
+    }
+
+    async fn next(&mut self) -> Option<Arc<History>> {
+        _ = tokio::time::timeout(self.pause?, self.wake.notified()).await;
+        self.history.upgrade()
+    }
+
+    /// Takes a round's outcome, which is the pause before the next.
+    fn note(&mut self, work: &str, outcome: Result<Duration, Error>) {
+        self.failures = if outcome.is_ok() { 0 } else { self.failures.saturating_add(1) };
+        self.pause = match outcome {
+            Ok(pause) => Some(pause),
+            Err(Error::Deposed | Error::Dropped | Error::Superseded(_)) => None,
+            Err(error) => {
+                let history = self.history.upgrade();
+                if let (Error::Damaged(_), Some(history)) = (&error, &history) {
+                    history.archive.note_damage();
+                }
+                let database = history.map(|history| history.id.to_string());
+                tracing::warn!(database, %error, "{work} failed and will be tried again");
+                Some(LONGEST_BACKOFF.min(TICK * self.failures))
+            }
+        };
+    }
+}

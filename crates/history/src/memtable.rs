@@ -1,0 +1,137 @@
+//! The newest commits, in memory and indexed by page.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+use pagefold_format::{PageNo, PageSet, Version};
+
+use crate::record::CommitMetadata;
+use crate::revision::{Chain, Revision};
+use crate::{Commit, Staged};
+
+/// Consecutive commits that will be folded together.
+#[derive(Default)]
+pub(crate) struct Segment {
+    /// The staged pages of the first commit. They lie under everything else here.
+    pub staged: Option<Staged>,
+    /// The pages that the first commit added to the file without writing them, if they are many. They are free,
+    /// whatever older layers hold for them.
+    pub unwritten: PageSet,
+    /// The free pages before the first commit.
+    pub free: Arc<PageSet>,
+    pub commits: Vec<CommitMetadata>,
+    /// Oldest first.
+    pub pages: HashMap<PageNo, Vec<(Version, Revision)>>,
+    /// Roughly the memory that this takes, which is more than its records take in the log.
+    pub weight: u64,
+}
+
+impl Segment {
+    pub fn last(&self) -> Option<&Commit> {
+        self.commits.last().map(|metadata| &metadata.commit)
+    }
+
+    fn ends_after(&self, version: Version) -> bool {
+        self.last().is_some_and(|last| last.version > version)
+    }
+
+    /// What a commit did to a page, unless it staged or dropped it.
+    pub fn revision(&self, page: PageNo, version: Version) -> Option<&Revision> {
+        self.split(page, version)[0].last().filter(|(written, _)| *written == version).map(|(_, it)| it)
+    }
+
+    /// A page's revisions up to a version, and those after it.
+    fn split(&self, page: PageNo, version: Version) -> [&[(Version, Revision)]; 2] {
+        let revisions = self.pages.get(&page).map_or(&[][..], Vec::as_slice);
+        revisions.split_at(revisions.partition_point(|(written, _)| *written <= version)).into()
+    }
+}
+
+/// Every commit that is not folded yet. The last ones folded linger, for snapshots that are a moment old.
+pub(crate) struct Memtable {
+    /// The version before the first commit here.
+    start: Version,
+    /// Oldest first, and never empty ones. Fold reads them without a lock.
+    sealed: VecDeque<Arc<Segment>>,
+    pub open: Segment,
+}
+
+impl Memtable {
+    pub fn after(start: Version) -> Self {
+        Self { start, sealed: VecDeque::new(), open: Segment::default() }
+    }
+
+    pub fn start(&self) -> Version {
+        self.start
+    }
+
+    /// Whether every commit after `version` is here.
+    pub fn covers(&self, version: Version) -> bool {
+        self.start <= version
+    }
+
+    pub fn seal(&mut self) {
+        if !self.open.commits.is_empty() {
+            self.sealed.push_back(Arc::new(std::mem::take(&mut self.open)));
+        }
+    }
+
+    pub fn sealed_after(&self, folded: Version) -> Option<Arc<Segment>> {
+        self.sealed.iter().find(|segment| segment.ends_after(folded)).cloned()
+    }
+
+    /// Takes out the segments up to a version, for the caller to free once it has let go of the lock.
+    pub fn drain_through(&mut self, version: Version) -> Vec<Arc<Segment>> {
+        let count = self.sealed.partition_point(|segment| !segment.ends_after(version));
+        let drained: Vec<_> = self.sealed.drain(..count).collect();
+        self.start =
+            drained.last().and_then(|segment| segment.last()).map_or(self.start, |last| last.version);
+        drained
+    }
+
+    /// The segments that hold a commit after `version`, oldest first.
+    pub fn segments_after(&self, version: Version) -> impl DoubleEndedIterator<Item = &Segment> {
+        let first = self.sealed.partition_point(|segment| !segment.ends_after(version));
+        let open = Some(&self.open).filter(|open| open.ends_after(version));
+        self.sealed.range(first..).map(|segment| &**segment).chain(open)
+    }
+
+    /// The commits after `from`, up to `to`.
+    pub fn commits(&self, from: Version, to: Version) -> impl Iterator<Item = &CommitMetadata> {
+        self.segments_after(from)
+            .flat_map(move |segment| {
+                &segment.commits[segment.commits.partition_point(|each| each.commit.version <= from)..]
+            })
+            .take_while(move |each| each.commit.version <= to)
+    }
+
+    /// The last commit that is `early`, if that is one of these.
+    pub fn last_commit(&self, early: impl Fn(&Commit) -> bool) -> Option<Commit> {
+        self.segments_after(Version(0)).rev().find_map(|segment| {
+            let count = segment.commits.partition_point(|each| early(&each.commit));
+            segment.commits[..count].last().map(|each| each.commit)
+        })
+    }
+
+    /// The first version after `version` that has a revision of the page here.
+    pub fn next_change(&self, page: PageNo, version: Version) -> Option<Version> {
+        self.segments_after(version).find_map(|segment| Some(segment.split(page, version)[1].first()?.0))
+    }
+
+    /// The part of a page's chain that is newer than every layer that has the page.
+    pub fn chain(&self, page: PageNo, version: Version, folded: Version) -> Chain {
+        let mut chain = Chain::default();
+        for segment in self.segments_after(folded).rev() {
+            chain.extend(segment.split(page, version)[0].iter().rev().cloned());
+            let first = segment.commits[0].commit.version;
+            if first <= version && segment.unwritten.contains(page.0) {
+                chain.extend([(first, Revision::Free)]);
+            }
+            let staged = segment.staged.as_ref().filter(|staged| staged.layer.first <= version);
+            if chain.is_complete() || staged.is_some_and(|staged| staged.pages().contains(page.0)) {
+                break;
+            }
+        }
+        chain
+    }
+}

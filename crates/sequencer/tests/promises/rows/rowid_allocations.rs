@@ -1,0 +1,191 @@
+use pagefold_protocol::rows::AllocationKind::{Certain, InOrder, Loose};
+
+use super::*;
+
+/// Each of some writers has a rowid allocation for one order, in turn.
+fn line_of(writers: Writer) -> Database {
+    let mut db = Database::with(1..=writers + 2);
+    for writer in 1..=writers {
+        assert_eq!(db.allocation(writer, ORDERS, InOrder, Some(1)), After(i64::from(writer) - 1));
+    }
+    db
+}
+
+#[test]
+fn holders_run_side_by_side_and_commit_in_the_order_of_their_rowid_allocations() {
+    let mut db = line_of(3);
+    assert_eq!([db.commit(3, insert(ORDERS, 2)), db.commit(2, insert(ORDERS, 1))], [Waiting; 2]);
+    assert_eq!(db.commit(1, insert(ORDERS, 0)), Committed);
+    assert_eq!([2, 3].map(|writer| db.outcome(writer)), [Committed; 2]);
+    db.flush();
+    assert_eq!(db.rows(ORDERS), [(1, 0), (2, 0), (3, 0)]);
+}
+
+#[test]
+fn a_rowid_allocation_that_is_given_back_goes_to_the_next_who_asks_for_as_many() {
+    let mut db = line_of(2);
+    db.roll_back(1);
+    assert_eq!(db.commit(2, insert(ORDERS, 1)), Waiting);
+    assert_eq!(
+        [db.allocation(3, ORDERS, InOrder, Some(2)), db.allocation(4, ORDERS, InOrder, Some(1))],
+        [After(2), After(0)]
+    );
+    assert_eq!(db.commit(4, insert(ORDERS, 0)), Committed);
+    assert_eq!(db.outcome(2), Committed);
+}
+
+#[test]
+fn a_rowid_allocation_that_nobody_takes_costs_the_last_in_line_an_attempt_and_saves_the_rest() {
+    let mut db = line_of(4);
+    db.roll_back(1);
+    assert_eq!(
+        [2, 3, 4].map(|writer| db.commit(writer, insert(ORDERS, i64::from(writer) - 1))),
+        [Waiting; 3]
+    );
+    db.pass(6 * STEP);
+    assert_eq!([2, 3, 4].map(|writer| db.outcome(writer)), [Waiting, Waiting, Lost]);
+    assert_eq!(db.allocation(4, ORDERS, InOrder, Some(1)), After(0));
+    assert_eq!(db.commit(4, insert(ORDERS, 0)), Committed);
+    assert_eq!([2, 3].map(|writer| db.outcome(writer)), [Committed; 2]);
+}
+
+#[test]
+fn if_nobody_ever_takes_it_all_behind_it_lose_and_no_id_is_skipped() {
+    let mut db = line_of(20);
+    db.silent.insert(1);
+    (2..=20).for_each(|writer| assert_eq!(db.commit(writer, insert(ORDERS, i64::from(writer) - 1)), Waiting));
+    db.pass(2 * LEASE);
+    assert!((2..=20).all(|writer| db.outcome(writer) == Lost));
+    assert_eq!(db.allocation(21, ORDERS, InOrder, Some(1)), After(0));
+}
+
+#[test]
+fn a_holder_that_lapsed_cannot_take_the_id_from_its_successor() {
+    let mut db = line_of(1);
+    db.silent.insert(1);
+    db.pass(2 * LEASE);
+    assert_eq!(db.allocation(2, ORDERS, InOrder, Some(1)), After(0));
+    assert_eq!([1, 2].map(|writer| db.commit(writer, insert(ORDERS, 0))), [Lost, Committed]);
+}
+
+#[test]
+fn one_who_uses_fewer_ids_than_foretold_makes_those_behind_lose() {
+    let mut db = Database::with(1..=2);
+    assert_eq!([1, 2].map(|writer| db.allocation(writer, ORDERS, InOrder, Some(2))), [After(0), After(2)]);
+    assert_eq!([db.commit(2, insert(ORDERS, 2)), db.commit(1, insert(ORDERS, 0))], [Waiting, Committed]);
+    assert_eq!(db.outcome(2), Lost);
+}
+
+#[test]
+fn no_rowid_allocation_comes_after_one_that_has_no_limit() {
+    let mut db = Database::with(1..=2);
+    assert_eq!(
+        [db.allocation(1, ORDERS, InOrder, None), db.allocation(2, ORDERS, InOrder, Some(1))],
+        [After(0), Waiting]
+    );
+    let mut rows = insert(ORDERS, 0);
+    rows.changes.push(change(ORDERS, Action::Insert, 2, 0));
+    assert_eq!(db.commit(1, rows), Committed);
+    assert_eq!(db.outcome(2), After(2));
+}
+
+#[test]
+fn writers_stand_in_the_same_order_in_every_table() {
+    let mut db = line_of(2);
+    assert_eq!(db.allocation(2, ITEMS, InOrder, Some(1)), Waiting);
+    assert_eq!(db.allocation(1, ITEMS, InOrder, Some(1)), After(0));
+    assert_eq!(db.outcome(2), After(1));
+}
+
+#[test]
+fn two_who_began_in_different_tables_do_not_wait_for_each_other() {
+    let mut db = line_of(1);
+    assert_eq!(
+        [db.allocation(2, ITEMS, InOrder, Some(1)), db.allocation(1, ITEMS, InOrder, Some(1))],
+        [After(0), After(1)]
+    );
+    assert_eq!(db.allocation(2, ORDERS, InOrder, Some(1)), After(1));
+    db.commit(1, both(insert(ORDERS, 0), insert(ITEMS, 1)));
+    db.commit(2, both(insert(ORDERS, 1), insert(ITEMS, 0)));
+    db.pass(LEASE);
+    assert_eq!([1, 2].map(|writer| db.outcome(writer)), [Lost; 2]);
+}
+
+#[test]
+fn a_lock_gives_way_to_a_rowid_allocation_in_a_deadlock() {
+    let mut db = line_of(2);
+    assert_eq!([2, 1].map(|writer| db.lock(writer, 1..=1, LockMode::Exclusive)), [Granted, Waiting]);
+    assert_eq!(db.commit(2, insert(ORDERS, 1)), Waiting);
+    assert_eq!(db.outcome(1), Granted);
+    assert_eq!(db.commit(1, insert(ORDERS, 0)), Committed);
+    assert_eq!(db.outcome(2), Committed);
+}
+
+#[test]
+fn a_certain_rowid_allocation_waits_until_every_earlier_id_is_durable_or_given_back() {
+    let mut db = line_of(2);
+    assert_eq!(db.allocation(3, ORDERS, Certain, Some(1)), Waiting);
+    assert_eq!(db.commit(1, insert(ORDERS, 0)), Committed);
+    db.roll_back(2);
+    db.pass(LEASE);
+    assert_eq!(db.outcome(3), Waiting);
+    db.flush();
+    assert_eq!(db.outcome(3), After(1));
+}
+
+#[test]
+fn loose_allocations_wait_for_nobody_and_are_never_given_twice() {
+    let mut db = Database::with(1..=4);
+    assert_eq!(
+        [1, 2, 3].map(|writer| db.allocation(writer, EVENTS, Loose, Some(1))),
+        [After(0), After(1), After(2)]
+    );
+    db.roll_back(2);
+    assert_eq!(
+        [db.commit(3, insert_loose(EVENTS, 2)), db.commit(1, insert_loose(EVENTS, 0))],
+        [Committed; 2]
+    );
+    assert_eq!(db.allocation(4, EVENTS, Loose, Some(1)), After(3));
+}
+
+#[test]
+fn a_loose_id_that_another_has_used_is_refused_even_if_its_row_is_gone() {
+    let mut db = Database::with(1..=4);
+    assert_eq!(db.allocation(1, EVENTS, Loose, Some(1)), After(0));
+    assert_eq!(db.commit(2, insert(EVENTS, 0)), Committed);
+    // A higher row stands in for the sequence, which never falls.
+    let changes = vec![change(EVENTS, Action::Insert, 2, 0), change(EVENTS, Action::Delete, 1, 0)];
+    assert_eq!(db.commit(3, Rows { changes, ..Rows::default() }), Committed);
+    assert_eq!(db.commit(1, insert_loose(EVENTS, 0)), Lost);
+}
+
+#[test]
+fn a_released_allocation_does_not_hide_a_deadlock() {
+    let mut db = line_of(2);
+    assert_eq!([3, 1].map(|writer| db.lock(writer, 1..=1, LockMode::Exclusive)), [Granted, Waiting]);
+    assert_eq!(db.allocation(3, ORDERS, InOrder, Some(1)), After(2));
+    db.roll_back(2);
+    assert_eq!([db.commit(3, insert(ORDERS, 2)), db.outcome(1)], [Waiting, Granted]);
+}
+
+#[test]
+fn one_who_is_alone_waits_for_no_rowid_allocation() {
+    let mut db = line_of(1);
+    db.begin(2, true);
+    db.pass(80 * LEASE);
+    assert_eq!([db.outcome(2), db.allocation(2, ORDERS, Certain, None)], [Granted; 2]);
+    assert_eq!([1, 2].map(|writer| db.commit(writer, insert(ORDERS, 0))), [Waiting, Committed]);
+}
+
+#[test]
+fn a_change_of_the_schema_forgets_what_was_kept_by_root_page() {
+    let mut db = Database::with(1..=3);
+    assert_eq!(db.allocation(1, EVENTS, Loose, Some(1000)), After(0));
+    assert_eq!(
+        [db.allocation(1, ORDERS, InOrder, Some(1)), db.allocation(3, ORDERS, Certain, None)],
+        [After(0), Waiting]
+    );
+    assert_eq!(db.change_schema(2), Committed);
+    db.flush();
+    assert_eq!([db.outcome(3), db.allocation(2, EVENTS, Loose, Some(1))], [After(0); 2]);
+}

@@ -1,0 +1,179 @@
+//! What one connection is allowed to do, and what each request needs.
+
+use std::sync::Arc;
+
+use pagefold_access::tls::Identity;
+use pagefold_access::{Access, Grant, Keyring, Quota, Scope};
+use pagefold_format::Label;
+use pagefold_history::{Clock, SystemClock};
+use pagefold_protocol::admin::Manage;
+use pagefold_protocol::{Name, Refusal, Token, transaction};
+use tokio::sync::watch;
+
+use crate::budget::Budget;
+use crate::limits::Limits;
+use crate::tenant::{Tenant, Tenants};
+
+/// How a server guards itself. The keys can change while it runs. The default lets anyone in.
+#[derive(Clone, Default)]
+pub struct Security {
+    /// Clients must use TLS, and are shown this.
+    pub identity: Option<watch::Receiver<Identity>>,
+    /// Clients must show a token that one of these keys signed.
+    pub keyring: Option<watch::Receiver<Keyring>>,
+    /// What a token may store, unless it says otherwise.
+    pub limits: Limits,
+}
+
+/// What a connection may do. A signature is checked once, and again whenever the keyring changes; the
+/// clock and the scope are checked for every request.
+pub struct Authorization {
+    keyring: Option<watch::Receiver<Keyring>>,
+    token: Option<Token>,
+    grant: Result<Arc<Grant>, Refusal>,
+    /// Whether it has yet to show a good token. Until then the three below are an unauthenticated peer's.
+    is_unauthenticated: bool,
+    pub tenant: Arc<Tenant>,
+    pub budget: Arc<Budget>,
+    pub limits: Limits,
+    /// Whom its token was issued to.
+    pub subject: Option<Label>,
+}
+
+/// Who makes a request that runs as a task of its own.
+pub struct Requester {
+    pub grant: Arc<Grant>,
+    pub tenant: Arc<Tenant>,
+    pub limits: Limits,
+}
+
+impl Authorization {
+    pub fn new(security: &Security, tenants: &Tenants) -> Self {
+        let everything = || Grant {
+            databases: Scope("*".into()),
+            access: Access::Admin,
+            expires: u64::MAX,
+            subject: None,
+            quota: Quota::default(),
+        };
+        let grant = match security.keyring {
+            Some(_) => Err(denied("this cluster needs a token; set PAGEFOLD_TOKEN")),
+            None => Ok(Arc::new(everything())),
+        };
+        let mut authorization = Self {
+            keyring: security.keyring.clone(),
+            token: None,
+            grant,
+            is_unauthenticated: true,
+            tenant: tenants.unauthenticated_peers.clone(),
+            budget: Tenants::unauthenticated_budget(),
+            limits: security.limits,
+            subject: None,
+        };
+        _ = authorization.grant(tenants);
+        authorization
+    }
+
+    /// Takes a connection's token. Only the first counts.
+    pub fn show(&mut self, token: Token, tenants: &Tenants) {
+        if self.token.is_none() && self.keyring.is_some() {
+            self.token = Some(token);
+            self.verify();
+            _ = self.grant(tenants);
+        }
+    }
+
+    pub fn is_unauthenticated(&self) -> bool {
+        self.is_unauthenticated
+    }
+
+    /// What the connection may do at this moment. The first time that is anything, it joins its tenant.
+    pub fn grant(&mut self, tenants: &Tenants) -> Result<&Arc<Grant>, Refusal> {
+        if let Some(keyring) = &self.keyring {
+            if keyring.has_changed().unwrap_or(false) {
+                self.verify();
+            }
+            if self.grant.as_ref().is_ok_and(|grant| grant.expires <= SystemClock.wall().0 / 1_000_000) {
+                self.grant = Err(denied("the token has expired; ask for a new one"));
+            }
+        }
+        let grant = self.grant.as_ref().map_err(Refusal::clone)?;
+        if std::mem::take(&mut self.is_unauthenticated) {
+            (self.tenant, self.subject) = (tenants.of(&grant.databases), subject_of(grant));
+            (self.budget, self.limits) = (self.tenant.budget.clone(), self.limits.for_grant(grant));
+        }
+        Ok(grant)
+    }
+
+    /// As of the last call of [`Authorization::grant`].
+    pub fn requester(&self) -> Result<Requester, Refusal> {
+        Ok(Requester { grant: self.grant.clone()?, tenant: self.tenant.clone(), limits: self.limits })
+    }
+
+    fn verify(&mut self) {
+        if let (Some(keyring), Some(token)) = (&mut self.keyring, &self.token) {
+            self.grant = keyring.borrow_and_update().verify(&token.0).map(Arc::new).map_err(denied);
+        }
+    }
+}
+
+/// Fails unless `grant` gives this much access to the database `name`.
+pub fn allow(grant: &Grant, name: &Name, needed: Access) -> Result<(), Refusal> {
+    if !grant.databases.covers(name.as_str()) {
+        // The request may have named the database by its id, so its name is not the caller's to learn.
+        return Err(denied(format!("the token is only for {}", grant.databases.0)));
+    }
+    if grant.access < needed {
+        return Err(denied(format!(
+            "that needs a token with {needed} access, and this has {}",
+            grant.access
+        )));
+    }
+    Ok(())
+}
+
+pub fn subject_of(grant: &Grant) -> Option<Label> {
+    grant.subject.as_deref().map(Label::truncated)
+}
+
+pub fn denied(reason: impl ToString) -> Refusal {
+    Refusal::Denied(reason.to_string())
+}
+
+/// Whatever takes a turn counts as writing, so that a reader cannot keep writers waiting.
+pub fn needed_to_transact(request: &transaction::Request) -> Access {
+    use transaction::Request::*;
+    match request {
+        Begin { writer_hints: None, .. }
+        | Fetch { .. }
+        | Prefetch { .. }
+        | LookUp { .. }
+        | FreePages(_)
+        | End { blamed: None } => Access::Read,
+        Begin { .. }
+        | AdvisoryLock(..)
+        | Stage(_)
+        | Commit(_)
+        | Resolve { .. }
+        | Renew
+        | GiveUp
+        | End { .. } => Access::Write,
+        BeginWriting { .. }
+        | Acquire(_)
+        | CommitRows(..)
+        | PredicateLock(_)
+        | Report(_)
+        | Lock { .. }
+        | CommitLocked(..) => Access::Write,
+    }
+}
+
+pub fn needed_to_manage(request: &Manage) -> Access {
+    use Manage::*;
+    match request {
+        Info | Log { .. } | Verify(_) | Activity | Inquire(_) | Hold(None) => Access::Read,
+        Drop | Fork { .. } | Differences { .. } | Retain(_) | Collect(_) => Access::Admin,
+        Settings | Validation | VerifyIndexes => Access::Read,
+        Set(_) | Move(_) | Discard | Hold(Some(_)) | Lend | RenewLoan { .. } => Access::Admin,
+    }
+}

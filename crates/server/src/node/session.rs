@@ -1,0 +1,291 @@
+//! One client process's requests, each passed to whoever carries it out.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+
+use pagefold_access::Access;
+use pagefold_format::DatabaseId;
+use pagefold_protocol::admin::Cluster;
+use pagefold_protocol::frame::Frame;
+use pagefold_protocol::{Answer, At, ProtocolVersion, Refusal, Request};
+use pagefold_protocol::{recovery, transaction};
+
+use super::{Node, OwnerEntry};
+use crate::actions;
+use crate::authorization::{Authorization, Requester, Security, allow, needed_to_manage, needed_to_transact};
+use crate::overload::{AdmissionQueue, Arrival};
+use crate::owner::Owner;
+use crate::refusal;
+use crate::reply::{Caller, Peer, PeerId, Reply};
+
+/// The most requests that one process may have waiting.
+const MAX_UNANSWERED: usize = 4096;
+/// A request that holds less than this is not charged for, which keeps shared counters off the usual path.
+const SMALL_BYTES: usize = 1024;
+/// A connection's own charge covers this many small requests. Each further one is charged for a task and a page.
+const FEW_UNANSWERED: usize = 16;
+const WAITING_BYTES: usize = 32 << 10;
+
+/// A connected client. Dropping it tells the owners that it has gone.
+pub struct ClientSession {
+    node: Arc<Node>,
+    id: PeerId,
+    pub authorization: Authorization,
+    peer: Arc<dyn Peer>,
+    admission_queue: Arc<AdmissionQueue>,
+    /// The owners that it has used. Looking here first keeps the node's table off a transaction's path.
+    owner_entries: BTreeMap<DatabaseId, Weak<OwnerEntry>>,
+}
+
+impl ClientSession {
+    pub fn new(
+        node: Arc<Node>,
+        peer: Arc<dyn Peer>,
+        admission_queue: Arc<AdmissionQueue>,
+        security: &Security,
+    ) -> Self {
+        let (id, authorization) =
+            (PeerId(node.client_sessions.fetch_add(1, Relaxed)), Authorization::new(security, &node.tenants));
+        Self { id, authorization, node, peer, admission_queue, owner_entries: BTreeMap::new() }
+    }
+
+    /// Carries out a request, or starts to. It does not wait. `version` is what the client understands.
+    pub fn handle(
+        &mut self,
+        Frame { id, length, message: request }: Frame<Request>,
+        version: ProtocolVersion,
+    ) {
+        let (mut reply, peer) = (Reply::new(self.peer.clone(), id, version), self.id);
+        let request = match self.take_note(request, &mut reply) {
+            Ok(request) => request,
+            Err(refusal) => return reply.refuse(refusal),
+        };
+        let owner_entry = match self.admit(&request, length, &mut reply) {
+            Ok(owner_entry) => owner_entry,
+            Err(refusal) => return reply.refuse(refusal),
+        };
+        match (request, owner_entry) {
+            (Request::Authenticate(token), _) => self.authorization.show(token, &self.node.tenants),
+            (Request::Transaction(_, handle, request), Some(owner_entry)) => {
+                owner_entry.requests.fetch_add(1, Relaxed);
+                owner_entry.was_asked.store(true, Relaxed);
+                if request.may_commit() && self.node.upgrade.is_complete(ProtocolVersion::V3) {
+                    reply.author.subject = self.authorization.subject.clone();
+                }
+                let (owner, share, caller) =
+                    (owner_entry.owner.clone(), owner_entry.share.clone(), Caller { peer, handle });
+                reply.throttle = self.authorization.tenant.throttle.clone();
+                self.pass_on(Arrival {
+                    owner,
+                    share,
+                    caller,
+                    limits: self.authorization.limits,
+                    request,
+                    reply,
+                });
+            }
+            (Request::Pin(_, handle, snapshot), Some(owner_entry)) => {
+                // An owner whose clients only read old snapshots must still find out if it is deposed.
+                let held = owner_entry.owner.pin_snapshot(
+                    Caller { peer, handle },
+                    snapshot,
+                    &self.authorization.budget,
+                );
+                reply.send(held.and(owner_entry.owner.lease().check()).map(|()| Answer::Done));
+            }
+            (Request::Probe(_), owner_entry) => {
+                let lease = owner_entry
+                    .as_ref()
+                    .map(|owner_entry| owner_entry.owner.lease())
+                    .inspect(|lease| lease.note_use());
+                reply.send(lease.map_or(Ok(()), |lease| lease.fitness()).map(|()| Answer::Done));
+            }
+            (Request::Manage(_, request), Some(owner_entry)) => {
+                let owner = owner_entry.owner.clone();
+                self.start_chore(reply, async move |node, requester| {
+                    let work = node.manage(&requester, &owner, request);
+                    requester.tenant.on_one_thread(work).await.inspect_err(|refusal| owner.heed(refusal))
+                });
+            }
+            (Request::Cluster(request), _) => self.start_chore(reply, async move |node, requester| {
+                node.answer(&requester, request).await.map(Answer::from)
+            }),
+            (Request::Manage(database, request), None) => self
+                .start_chore(reply, async move |node, requester| {
+                    node.manage_unopened(&requester.grant, database, &request).await
+                }),
+            (Request::Transaction(database, ..) | Request::Pin(database, ..), None) => {
+                let refusal = |requester: Requester| self.node.quarantine.refusal(&requester.grant, database);
+                reply.refuse(self.authorization.requester().map_or_else(|denial| denial, refusal));
+            }
+            (Request::Noted(..), _) => unreachable!("the note has been taken off"),
+        }
+    }
+
+    /// Notes that part of a request has come. On a slow link that can go on for long, with the probes behind it.
+    pub fn note_progress(&self) {
+        self.owner_entries
+            .values()
+            .filter_map(Weak::upgrade)
+            .for_each(|owner_entry| owner_entry.owner.lease().note_use());
+    }
+
+    /// Takes the note off a request and puts it on the reply, where the commit will find it.
+    fn take_note(&self, request: Request, reply: &mut Reply) -> Result<Request, Refusal> {
+        let Request::Noted(database, handle, note, step) = request else { return Ok(request) };
+        self.node.upgrade.require(ProtocolVersion::V3, "a commit with a note")?;
+        reply.author.note = Some(note);
+        Ok(Request::Transaction(database, handle, step))
+    }
+
+    /// Answers from a task of its own, once few enough of the tenant's other such requests are under way.
+    fn start_chore<F>(&self, reply: Reply, work: impl FnOnce(Arc<Node>, Requester) -> F + Send + 'static)
+    where
+        F: Future<Output = Result<Answer, Refusal>> + Send + 'static,
+    {
+        let (node, requester) = match self.authorization.requester() {
+            Ok(requester) => (self.node.clone(), requester),
+            Err(denial) => return reply.refuse(denial),
+        };
+        tokio::spawn(async move {
+            let tenant = requester.tenant.clone();
+            let _permit = tenant.chores.acquire().await;
+            // Boxed, so that a task is small for as long as it waits.
+            reply.send(Box::pin(work(node, requester)).await);
+        });
+    }
+
+    fn pass_on(&self, arrival: Arrival) {
+        match arrival.request {
+            transaction::Request::Begin { at: At::Latest, .. }
+            | transaction::Request::BeginWriting { .. }
+            | transaction::Request::Lock { position: None, .. } => {
+                return self.admission_queue.enter(arrival);
+            }
+            transaction::Request::GiveUp => self.admission_queue.withdraw(|caller| caller == arrival.caller),
+            _ => {}
+        }
+        arrival.proceed();
+    }
+
+    /// The one way to a database's owner: it checks the token, and that there is room for the request.
+    fn admit(
+        &mut self,
+        request: &Request,
+        length: usize,
+        reply: &mut Reply,
+    ) -> Result<Option<Arc<OwnerEntry>>, Refusal> {
+        let (database, needed) = match request {
+            Request::Authenticate(_) => return Ok(None),
+            Request::Transaction(database, _, request) | Request::Noted(database, _, _, request) => {
+                (Some(*database), needed_to_transact(request))
+            }
+            Request::Pin(database, ..) => (Some(*database), Access::Read),
+            Request::Manage(database, request) => (Some(*database), needed_to_manage(request)),
+            Request::Probe(database) => (*database, Access::Read),
+            Request::Cluster(_) => (None, Access::Read),
+        };
+        let owner_entry = database.and_then(|database| self.owner_entry(database));
+        let grant = self.authorization.grant(&self.node.tenants)?;
+        if let Some(owner_entry) = &owner_entry {
+            allow(grant, &owner_entry.owner.ownership().listing.name, needed)?;
+            if needs_the_present(request) {
+                owner_entry.owner.history().unless_superseded().map_err(refusal::of)?;
+            }
+        }
+        // Every unanswered request holds a reference to the peer.
+        let unanswered = if is_immediate(request) { 0 } else { Arc::strong_count(&self.peer) };
+        if unanswered > MAX_UNANSWERED {
+            return Err(Refusal::Later("this process has too many requests under way".into()));
+        }
+        let owner = owner_entry.as_ref().map(|owner_entry| &*owner_entry.owner);
+        let waiting = if unanswered > FEW_UNANSWERED { WAITING_BYTES } else { 0 };
+        let bytes = length + waiting + cost(owner, request);
+        if bytes > self.authorization.budget.limit {
+            return Err(Refusal::Invalid("the transaction touches too many pages at once; split it".into()));
+        }
+        if bytes >= SMALL_BYTES {
+            reply.charge = self.authorization.budget.charge(bytes);
+            if reply.charge.is_none() {
+                // Or uploads that are each half done could hold all of the room, and wait for each other.
+                if let (Request::Transaction(_, handle, transaction::Request::Stage(_)), Some(owner)) =
+                    (request, owner)
+                {
+                    owner.abandon_upload(Caller { peer: self.id, handle: *handle });
+                }
+                return Err(Refusal::Later(
+                    "the server has no room for more of this tenant's requests".into(),
+                ));
+            }
+        }
+        Ok(owner_entry)
+    }
+
+    fn owner_entry(&mut self, database: DatabaseId) -> Option<Arc<OwnerEntry>> {
+        let known = self
+            .owner_entries
+            .get(&database)
+            .and_then(Weak::upgrade)
+            .filter(|owner_entry| owner_entry.is_serving());
+        known.or_else(|| {
+            self.owner_entries.remove(&database);
+            self.node
+                .owner_entry(database)
+                .inspect(|owner_entry| drop(self.owner_entries.insert(database, Arc::downgrade(owner_entry))))
+        })
+    }
+}
+
+/// Whether a request takes the newest version for the database's, as it is not once a recovery has replaced it.
+fn needs_the_present(request: &Request) -> bool {
+    use transaction::Request::{Begin, Resolve};
+    match request {
+        Request::Transaction(_, _, Begin { at, .. }) => *at == At::Latest,
+        Request::Transaction(_, _, Resolve { .. }) => false,
+        Request::Transaction(_, _, step) => {
+            needed_to_transact(step) == Access::Write && !is_immediate(request)
+        }
+        _ => false,
+    }
+}
+
+/// Whether a request is over as soon as it has been read, and so can't pile up.
+fn is_immediate(request: &Request) -> bool {
+    use transaction::Request::{End, GiveUp, Renew, Report};
+    matches!(
+        request,
+        Request::Probe(_)
+            | Request::Pin(..)
+            | Request::Transaction(_, _, Renew | GiveUp | End { .. } | Report(_))
+    )
+}
+
+/// The memory that a request can take on top of its own bytes.
+fn cost(owner: Option<&Owner>, request: &Request) -> usize {
+    match (request, owner) {
+        (Request::Transaction(_, _, step), Some(owner)) => owner.cost_of_step(step),
+        (Request::Manage(_, chore), Some(owner)) => owner.cost_of_chore(chore),
+        (Request::Cluster(Cluster::Recovery(recovery::Request::ReadPack { .. })), _) => {
+            recovery::READ_BYTES as usize
+        }
+        (Request::Cluster(Cluster::Route { suspects, .. }), _) => WAITING_BYTES + size_of_val(&suspects[..]),
+        (
+            Request::Cluster(Cluster::Actions { .. } | Cluster::ActionLog { .. } | Cluster::DigestActionLog),
+            _,
+        ) => actions::READING_BYTES,
+        // These can wait for their turn long after their connection has closed.
+        (Request::Cluster(_) | Request::Manage(..), _) => WAITING_BYTES,
+        _ => 0,
+    }
+}
+
+impl Drop for ClientSession {
+    fn drop(&mut self) {
+        self.admission_queue.withdraw(|caller| caller.peer == self.id);
+        self.owner_entries
+            .values()
+            .filter_map(Weak::upgrade)
+            .for_each(|owner_entry| owner_entry.owner.disconnected(self.id));
+    }
+}

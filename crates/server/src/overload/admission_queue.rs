@@ -1,0 +1,89 @@
+//! Where new transactions wait while a server is busy. Each reactor has an admission queue.
+//!
+//! A reactor works in rounds: it looks at its sockets, and answers all that has come. Only a few transactions may
+//! begin in a round. That costs nothing, as the next round starts at once, but it keeps rounds short: the queue
+//! is here, where it can be fair and can be cut, and not in the sockets, where it would delay every request.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+use super::lines::Lines;
+use super::{Arrival, refuse};
+use crate::monitor::HELD_IN_QUEUE;
+use crate::reply::Caller;
+use crate::throttle::measure;
+
+const BEGINS_IN_A_ROUND: usize = 16;
+/// Applications try again at once, so with a shorter wait the refusals would take much of the server's time.
+const LONGEST_WAIT: Duration = Duration::from_millis(250);
+/// How often to look again, while only a backlog keeps the admission queue closed.
+const LOOK_AGAIN: Duration = Duration::from_millis(1);
+
+/// One reactor's waiting transactions.
+#[derive(Default)]
+pub struct AdmissionQueue {
+    lines: Mutex<Lines<Arrival>>,
+    begun_this_round: AtomicUsize,
+    knock: Notify,
+}
+
+impl AdmissionQueue {
+    /// Begins a transaction now, or has it wait.
+    pub fn enter(&self, arrival: Arrival) {
+        let (mut lines, database) = (self.lines.lock(), arrival.owner.ownership().listing.id);
+        if !lines.has(database)
+            && arrival.has_room()
+            && self.begun_this_round.fetch_add(1, Relaxed) < BEGINS_IN_A_ROUND
+        {
+            drop(lines);
+            return arrival.proceed();
+        }
+        lines.push(database, arrival.caller.peer, Instant::now(), arrival);
+        HELD_IN_QUEUE.inc();
+        self.knock.notify_one();
+    }
+
+    /// Refuses callers that have run out of time, or have gone.
+    pub fn withdraw(&self, is_meant: impl Fn(Caller) -> bool) {
+        let withdrawn = self.lines.lock().remove(|arrival| is_meant(arrival.caller));
+        refuse(withdrawn);
+    }
+
+    /// The reactor calls this before it looks at its sockets.
+    pub fn start_round(&self) {
+        self.begun_this_round.store(0, Relaxed);
+    }
+
+    /// Lets the waiting in. It must run on the reactor.
+    pub async fn keep(&self) {
+        loop {
+            if self.lines.lock().is_empty() {
+                self.knock.notified().await;
+            }
+            // This returns once the reactor has looked at its sockets.
+            tokio::task::yield_now().await;
+            let now = Instant::now();
+            let admitted = self.lines.lock().take(BEGINS_IN_A_ROUND, now, may_enter);
+            let (is_shut, overdue) = (admitted.is_empty(), self.lines.lock().expire(now, LONGEST_WAIT));
+            self.begun_this_round.store(admitted.len(), Relaxed);
+            admitted.into_iter().for_each(let_in);
+            refuse(overdue);
+            if is_shut {
+                sleep(LOOK_AGAIN).await;
+            }
+        }
+    }
+}
+
+fn may_enter(arrival: &Arrival) -> bool {
+    arrival.has_room() && arrival.reply.throttle.as_ref().is_none_or(|throttle| throttle.delay().is_none())
+}
+
+/// Begins a transaction that has waited. Its connection has moved on, so the time is counted here.
+fn let_in(arrival: Arrival) {
+    measure(arrival.reply.throttle.clone().as_deref(), || arrival.proceed());
+}

@@ -1,0 +1,235 @@
+//! Each database's part of the work that a server has taken on and not finished.
+//!
+//! A writer that waits for its turn is not work: a crowded database is not an overloaded server.
+
+use std::num::NonZero;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use pagefold_protocol::transaction::{Answer, Request};
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Arrival, DOMINANT, refuse};
+
+/// The requests of each kind that four cores may have under way, and what a small and a large one count as.
+const BACKLOG: usize = 256;
+const SMALL: usize = 1;
+const LARGE: usize = 4;
+/// From these sizes on a request is large. A commit's bytes go through the log, which is slower than a socket.
+const LARGE_READ_BYTES: usize = 256 << 10;
+const LARGE_COMMIT_BYTES: usize = 64 << 10;
+/// What it counts as to find a key in a tree, however short the key is.
+const BYTES_FOR_A_SEARCH: usize = 128;
+/// A large request keeps the database's next one waiting for as long as it takes, up to this, and then for
+/// [`REST`] times as long again. One that takes longer is waiting itself, perhaps for that next one.
+const LONGEST_TURN: Duration = Duration::from_millis(25);
+const REST: u32 = 2;
+/// How many large requests of one database may wait.
+const MOST_LARGE: usize = 128;
+
+/// The kinds of work are counted apart, so that a slow log stops no reader.
+#[derive(Clone, Copy)]
+pub enum Work {
+    Reads,
+    Commits,
+}
+
+/// A server's unfinished work.
+pub struct Backlog {
+    /// The server's size, in fours of cores.
+    size: usize,
+    /// No database counts here for more than a [`DOMINANT`] part of the limit, so that one or two can't close
+    /// the admission queue on the rest. It is signed because threads can add and subtract out of order.
+    total: [AtomicIsize; 2],
+}
+
+/// One database's part.
+pub struct DatabaseQuota {
+    backlog: Arc<Backlog>,
+    owed: [AtomicUsize; 2],
+    /// Whether other databases here are in use. One that has the server to itself may have all of it.
+    has_neighbours: AtomicBool,
+    large_turns: Semaphore,
+}
+
+/// One request's part, until it is answered.
+pub struct WorkPermit {
+    share: Arc<DatabaseQuota>,
+    work: Work,
+    weight: usize,
+    /// Whether it is left out of the count for now.
+    is_deferred: bool,
+    on_answer: Option<oneshot::Sender<()>>,
+}
+
+impl Default for Backlog {
+    fn default() -> Self {
+        let size = std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(4);
+        Self { size, total: Default::default() }
+    }
+}
+
+impl Backlog {
+    /// At 1, the admission queue closes.
+    pub fn fullness(&self, work: Work) -> f64 {
+        self.total[work as usize].load(Relaxed) as f64 / self.limit() as f64
+    }
+
+    fn limit(&self) -> usize {
+        self.size * BACKLOG
+    }
+
+    /// Follows a change in one database's part.
+    fn count(&self, work: Work, before: usize, after: usize) {
+        let [before, after] = [before, after].map(|owed| owed.min(self.limit() / DOMINANT) as isize);
+        self.total[work as usize].fetch_add(after - before, Relaxed);
+    }
+}
+
+impl DatabaseQuota {
+    pub fn of(backlog: &Arc<Backlog>) -> Arc<Self> {
+        let (owed, has_neighbours) = Default::default();
+        Arc::new(Self {
+            backlog: backlog.clone(),
+            owed,
+            has_neighbours,
+            large_turns: Semaphore::new(backlog.size),
+        })
+    }
+
+    pub fn set_has_neighbours(&self, has_neighbours: bool) {
+        self.has_neighbours.store(has_neighbours, Relaxed);
+    }
+
+    fn is_exceeded(&self, work: Work) -> bool {
+        let most = self.backlog.limit() / if self.has_neighbours.load(Relaxed) { 2 } else { 1 };
+        let owed = self.owed[work as usize].load(Relaxed);
+        // Others' reads may be stuck on the pack store. A database that is served from memory has no part in that.
+        let is_spared = matches!(work, Work::Reads) && owed == 0;
+        owed >= most || !is_spared && self.backlog.fullness(work) >= 1.0
+    }
+
+    fn owe(self: &Arc<Self>, work: Work, weight: usize) -> WorkPermit {
+        let mut permit = WorkPermit { share: self.clone(), work, weight, is_deferred: true, on_answer: None };
+        permit.resume();
+        permit
+    }
+}
+
+impl WorkPermit {
+    /// Takes it out of the backlog, for a request that may have to wait for another writer for any length of time.
+    pub fn defer(&mut self) {
+        if !std::mem::replace(&mut self.is_deferred, true) {
+            let before = self.share.owed[self.work as usize].fetch_sub(self.weight, Relaxed);
+            self.share.backlog.count(self.work, before, before - self.weight);
+        }
+    }
+
+    /// Sees to it that it is in the backlog.
+    pub fn resume(&mut self) {
+        if std::mem::take(&mut self.is_deferred) {
+            let before = self.share.owed[self.work as usize].fetch_add(self.weight, Relaxed);
+            self.share.backlog.count(self.work, before, before + self.weight);
+        }
+    }
+}
+
+impl Drop for WorkPermit {
+    fn drop(&mut self) {
+        self.defer();
+    }
+}
+
+impl Arrival {
+    /// Counts the request into the backlog, and passes it to its owner.
+    pub fn proceed(mut self) {
+        match self.weigh().map(|(work, weight)| self.share.owe(work, weight)) {
+            Some(permit) if permit.weight == LARGE && self.share.has_neighbours.load(Relaxed) => {
+                self.pace(permit)
+            }
+            permit => {
+                self.reply.permit = permit;
+                self.owner.handle(self.caller, self.limits, self.request, self.reply);
+            }
+        }
+    }
+
+    /// Whether the backlog allows this transaction to begin.
+    pub(super) fn has_room(&self) -> bool {
+        !(self.share.is_exceeded(Work::Reads) || self.is_writer() && self.share.is_exceeded(Work::Commits))
+    }
+
+    /// Whether it may wait for other writers.
+    fn is_writer(&self) -> bool {
+        matches!(
+            self.request,
+            Request::Begin { writer_hints: Some(_), .. }
+                | Request::AdvisoryLock(..)
+                | Request::BeginWriting { .. }
+                | Request::Acquire(_)
+                | Request::PredicateLock(_)
+                | Request::Lock { .. }
+        )
+    }
+
+    fn weigh(&self) -> Option<(Work, usize)> {
+        Some(match &self.request {
+            _ if self.is_writer() => return None,
+            Request::Prefetch { chains, .. } => {
+                let pages: usize = chains.iter().map(|chain| chain.length as usize).sum();
+                let bytes = pages.saturating_mul(self.owner.history().head().shape.page_size.bytes());
+                (Work::Reads, if bytes < LARGE_READ_BYTES { SMALL } else { LARGE })
+            }
+            Request::Commit(commit) => {
+                let bytes: usize = commit.writes.iter().map(|(_, delta)| delta.as_bytes().len()).sum();
+                (Work::Commits, if bytes < LARGE_COMMIT_BYTES { SMALL } else { LARGE })
+            }
+            Request::CommitRows(commit, rows) | Request::CommitLocked(commit, rows) => {
+                let bytes: usize = commit.writes.iter().map(|(_, delta)| delta.as_bytes().len()).sum();
+                let items = rows.ranges.len() + rows.max_rowids.len() + rows.changes.len();
+                let bytes = bytes + rows.changed_bytes() + items * BYTES_FOR_A_SEARCH;
+                (Work::Commits, if bytes < LARGE_COMMIT_BYTES { SMALL } else { LARGE })
+            }
+            Request::Resolve { .. } | Request::Stage(_) => (Work::Commits, SMALL),
+            _ => (Work::Reads, SMALL),
+        })
+    }
+
+    fn pace(mut self, mut permit: WorkPermit) {
+        // The holder of a reservation may be unable to report a refusal.
+        if self.share.owed[permit.work as usize].load(Relaxed) > MOST_LARGE * LARGE
+            && !(matches!(permit.work, Work::Commits) && self.owner.has_reservation(self.caller))
+        {
+            return match permit.work {
+                // A transaction can do without these pages, and a read must not fail.
+                Work::Reads => self.reply.answer(Answer::Pages(Vec::new())),
+                Work::Commits => refuse(vec![self]),
+            };
+        }
+        let (on_answer, answered) = oneshot::channel();
+        permit.on_answer = Some(on_answer);
+        self.reply.permit = Some(permit);
+        tokio::spawn(async move {
+            let (_turn, began) = (self.share.large_turns.acquire().await, Instant::now());
+            self.owner.handle(self.caller, self.limits, self.request, self.reply);
+            let _ = timeout(LONGEST_TURN, answered).await;
+            sleep(began.elapsed() * REST).await;
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stuck_reads_shut_out_only_the_databases_that_have_some() {
+        let backlog = Arc::new(Backlog::default());
+        let stuck = [(); DOMINANT].map(|()| DatabaseQuota::of(&backlog));
+        let _permits = stuck.each_ref().map(|share| share.owe(Work::Reads, backlog.limit() / DOMINANT));
+        assert!(stuck.iter().all(|share| share.is_exceeded(Work::Reads)));
+        assert!(!DatabaseQuota::of(&backlog).is_exceeded(Work::Reads));
+    }
+}

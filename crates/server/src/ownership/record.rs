@@ -1,0 +1,389 @@
+//! Finding, acquiring and giving up a database. Servers send each other no messages: a client carries the news
+//! that an owner is unwell, and the commit store settles who comes next.
+
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use pagefold_access::Grant;
+use pagefold_format::{DatabaseId, PageSet, Timestamp};
+use pagefold_history::{DatabaseLabel, Dropped, Error, Follower, History};
+use pagefold_protocol::admin::{Destination, Listing, Manage};
+use pagefold_protocol::recovery::State;
+use pagefold_protocol::{Answer, ProtocolVersion, Refusal};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::lease::Verdict;
+use super::standby::Standby;
+use super::{LeaseId, release_requests};
+use crate::authorization::{allow, needed_to_manage};
+use crate::groups::Group;
+use crate::keys::Key;
+use crate::node::Node;
+use crate::owner::{Owner, Suspension};
+use crate::recovery::go_on_after_watermarks;
+use crate::refusal;
+
+/// How often to look at an ownership record again after losing a race for it.
+const RACES: usize = 3;
+/// How long an owner that is leaving waits for its commits to become durable.
+const DRAIN_LIMIT: Duration = Duration::from_secs(3);
+/// How long it waits before that for the writers that have reservations.
+const HOLDERS_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The record of who owns a database. It exists for as long as the database does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnershipRecord {
+    pub listing: Listing,
+    #[serde(rename = "title")]
+    pub state: OwnershipState,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OwnershipState {
+    /// Nobody's, though its last owner may have suggested a successor.
+    Vacant {
+        #[serde(rename = "heir")]
+        successor: Option<String>,
+    },
+    /// This server's, for as long as the lease exists.
+    Held {
+        server: String,
+        /// The group in which it reports.
+        home: u16,
+        lease: LeaseId,
+        /// Random for each takeover, so that a write delayed from an earlier one cannot match this ownership record.
+        #[serde(rename = "claim")]
+        nonce: u64,
+    },
+    /// On its way out.
+    Dropping,
+    /// Being made. Whoever has its name may treat it as vacant. If it never gets one, it is dropped.
+    Unnamed,
+    /// Gone at this time. Its packs are looked for once more, since a put may have been on its way.
+    Dropped(Timestamp),
+    /// Dropped in a way that can be undone. The catalog and the pack store may not know yet.
+    Discarding(Dropped),
+    /// The same, once they do.
+    Discarded(Dropped),
+    /// Being made from a checkpoint. It stays so until a recovery completes it.
+    Recovering,
+}
+
+impl OwnershipState {
+    pub fn as_listed(&self) -> State {
+        match self {
+            Self::Vacant { .. } | Self::Held { .. } => State::Live,
+            Self::Unnamed => State::Unnamed,
+            Self::Dropping | Self::Dropped(_) => State::Destroyed,
+            Self::Discarding(Dropped { at, until }) | Self::Discarded(Dropped { at, until }) => {
+                State::Dropped { at: *at, until: until.unwrap_or(*at) }
+            }
+            Self::Recovering => State::Recovering,
+        }
+    }
+}
+
+/// What a database's checkpoints say of it.
+pub fn label(listing: &Listing) -> DatabaseLabel {
+    DatabaseLabel { name: listing.name.to_string(), created: listing.created }
+}
+
+impl OwnershipRecord {
+    pub fn key(group: &Group, database: DatabaseId) -> Key<'_, Self> {
+        Key::new(&group.records, format!("deed/{database}"))
+    }
+
+    /// The nonce under which it is held, if it is.
+    pub fn nonce(&self) -> Option<u64> {
+        match self.state {
+            OwnershipState::Held { nonce, .. } => Some(nonce),
+            _ => None,
+        }
+    }
+
+    pub fn label(&self) -> DatabaseLabel {
+        label(&self.listing)
+    }
+
+    pub fn with(&self, state: OwnershipState) -> Self {
+        Self { listing: self.listing.clone(), state }
+    }
+}
+
+impl Node {
+    /// Where a client should go for a database. If it has no live owner, this finds it one.
+    pub async fn route(
+        &self,
+        database: DatabaseId,
+        mut suspects: Vec<String>,
+        chosen: bool,
+    ) -> Result<Destination, Refusal> {
+        let group = self.groups.of(database).await?;
+        // A server that is leaving still shows the way to the databases that it has handed over.
+        let is_leaving = self.accepting().is_err();
+        suspects.extend(is_leaving.then(|| self.address.clone()));
+        for _ in 0..RACES {
+            if self.owner(database).is_some_and(|owner| owner.lease().check().is_ok())
+                || self.quarantine.get(database).is_some()
+            {
+                return Ok(Destination::Owner(self.address.clone()));
+            }
+            let ownership = OwnershipRecord::key(&group, database).get().await?.ok_or(Refusal::NoDatabase)?;
+            let successor = match &ownership.state {
+                OwnershipState::Dropping => {
+                    return self.finish_drop(&ownership.listing).await.and(Err(Refusal::NoDatabase));
+                }
+                OwnershipState::Dropped(_) | OwnershipState::Discarding(_) | OwnershipState::Discarded(_) => {
+                    return Err(Refusal::NoDatabase);
+                }
+                OwnershipState::Recovering => {
+                    return Err(Refusal::Later(
+                        "the database is being recovered; see `pagefold recover`".into(),
+                    ));
+                }
+                OwnershipState::Unnamed => None,
+                OwnershipState::Vacant { successor } => {
+                    successor.clone().filter(|successor| !suspects.contains(successor))
+                }
+                OwnershipState::Held { lease, .. } if self.may_keep(&group, *lease).await? => {
+                    Some(self.address.clone())
+                }
+                OwnershipState::Held { server, home, lease, nonce } => {
+                    match self.judge(&group, *lease, server, &suspects).await? {
+                        Verdict::Over => {}
+                        Verdict::Unused if release_requests::ask(&group, &ownership).await? => continue,
+                        Verdict::Unused | Verdict::InUse => return Ok(Destination::Owner(server.clone())),
+                    }
+                    let standby = if chosen { None } else { Standby::of(&group, database, *nonce).await? };
+                    // A server that was only restarted still has the packs on its disk.
+                    let is_back = !suspects.contains(server)
+                        && (*server == self.address
+                            || *home == group.number && self.members.is_reporting(&group, server).await?);
+                    suspects.push(server.clone());
+                    standby.filter(|standby| !suspects.contains(standby)).or(is_back.then(|| server.clone()))
+                }
+            };
+            let candidate = match successor {
+                _ if chosen => None,
+                None => self.members.choose(&group, database, &suspects).await,
+                successor => successor,
+            };
+            if let Some(other) = candidate.filter(|candidate| *candidate != self.address) {
+                return Ok(Destination::Candidate(other));
+            }
+            if self.takeovers.share(database, self.acquire_ownership(&group, ownership)).await? {
+                return Ok(Destination::Owner(self.address.clone()));
+            }
+        }
+        Err(Refusal::Later("servers are racing for the database".into()))
+    }
+
+    /// How `holder`'s lease stands. If there is reason to doubt it, this watches it until that is clear.
+    async fn judge(
+        &self,
+        group: &Group,
+        lease: LeaseId,
+        holder: &String,
+        suspects: &[String],
+    ) -> Result<Verdict, Refusal> {
+        let is_refusing = || (self.groups.host().is_refusing)(holder.clone());
+        let is_over = if *holder == self.address {
+            // Under our own address and another lease, it was ours before a restart.
+            group.leases.outlive(lease, async { true }).await?
+        } else if !suspects.contains(holder) {
+            group.leases.is_over(lease).await?
+        } else if self.upgrade.is_complete(ProtocolVersion::V4) {
+            return group.leases.judge(lease, is_refusing()).await;
+        } else {
+            group.leases.outlive(lease, is_refusing()).await?
+        };
+        Ok(if is_over { Verdict::Over } else { Verdict::InUse })
+    }
+
+    /// Whether `lease` is this server's, and still stands.
+    async fn may_keep(&self, group: &Group, lease: LeaseId) -> Result<bool, Refusal> {
+        Ok(group.leases.own().is_some_and(|own| own.id == lease) && !group.leases.is_over(lease).await?)
+    }
+
+    /// Takes an ownership record that is vacant, or whose lease is over or is ours. Says whether it won.
+    async fn acquire_ownership(&self, group: &Group, old: OwnershipRecord) -> Result<bool, Refusal> {
+        let database = old.listing.id;
+        if self.owner(database).is_some_and(|owner| owner.ownership() == &old && !owner.lease().is_lost()) {
+            return Ok(true);
+        }
+        self.accepting()?;
+        let (lease, key) = (group.leases.take().await?, OwnershipRecord::key(group, database));
+        lease.note_use();
+        let (server, home) = (self.address.clone(), self.members.home.number);
+        let ownership =
+            old.with(OwnershipState::Held { server, home, lease: lease.id, nonce: fastrand::u64(..) });
+        if !key.swap(Some(&old), Some(&ownership)).await? {
+            return Ok(false);
+        }
+        // Not before the swap: `old` may have been read just before another takeover of ours succeeded.
+        let remembered = self.evict(database);
+        let began = Instant::now();
+        let (history, free) = match self.open_history(&ownership).await? {
+            Ok(opened) => opened,
+            Err(refusal) => {
+                self.quarantine.add(ownership, lease, refusal, began);
+                return Ok(true);
+            }
+        };
+        self.quarantine.remove(database);
+        let (head, epoch) = (history.head().version, history.epoch());
+        let owner = Owner::new(
+            ownership.clone(),
+            history,
+            Arc::unwrap_or_clone(free),
+            lease,
+            group.log(),
+            self.upgrade.clone(),
+            self.turns,
+        );
+        let confirm = async {
+            if let Some(remembered) = remembered.filter(|remembered| head < *remembered) {
+                return Err(refusal::damaged(format!(
+                    "the commit store has gone back from version {remembered} of {} to {head}, so this server \
+                     will not serve it; see docs/operations.md on recovering a lost majority",
+                    ownership.listing.name
+                )));
+            }
+            // Had we been paused since the swap, our epoch could be newer than the rightful owner's. We
+            // would then commit behind its back while it answered reads under a good lease.
+            if key.get().await?.as_ref() != Some(&ownership) {
+                return Ok(false);
+            }
+            go_on_after_watermarks(group, owner.history()).await?;
+            if owner.history().is_dropped() {
+                // The drop has been undone.
+                owner.history().set_dropped(None).await.map_err(refusal::of)?;
+            }
+            Ok(self.install(owner.clone()))
+        };
+        let result = confirm.await;
+        match result {
+            Ok(true) => tracing::info!(database = %ownership.listing.name, %epoch, %head, "took over"),
+            _ => owner.stop(),
+        }
+        result
+    }
+
+    /// A database's history and its free pages. The inner error is the database's own fault, and will last.
+    async fn open_history(
+        &self,
+        ownership: &OwnershipRecord,
+    ) -> Result<Result<(Arc<History>, Arc<PageSet>), Refusal>, Refusal> {
+        let open = async {
+            let database = ownership.listing.id;
+            let follower = self.standbys.promote(database).await;
+            let follower = follower.unwrap_or_else(|| Follower::new(&self.archive, database));
+            let history = self.archive.take_over_from(follower, Some(ownership.label())).await?;
+            let free = history.free_pages(history.head().version).await.inspect_err(|_| history.close())?;
+            Ok((history, free))
+        };
+        let quarantine = |why: &str| Refusal::Unavailable(format!("the database is set aside, since {why}"));
+        Ok(match AssertUnwindSafe(open).catch_unwind().await {
+            Ok(Ok(opened)) => Ok(opened),
+            Ok(Err(damage @ Error::Damaged(_))) => Err(refusal::of(damage)),
+            Ok(Err(Error::Invalid(why))) => Err(quarantine(&why)),
+            Ok(Err(error)) => return Err(refusal::of(error)),
+            Err(_) => Err(quarantine("opening it met a bug, which the server's log describes")),
+        })
+    }
+
+    /// Does the one thing that can be done for a database that is set aside, which is to drop it.
+    pub async fn manage_unopened(
+        &self,
+        grant: &Grant,
+        database: DatabaseId,
+        request: &Manage,
+    ) -> Result<Answer, Refusal> {
+        let (Some(unopened), Manage::Drop | Manage::Discard) = (self.quarantine.get(database), request)
+        else {
+            return Err(self.quarantine.refusal(grant, database));
+        };
+        let (ownership, group) = (&unopened.ownership, self.groups.of(database).await?);
+        allow(grant, &ownership.listing.name, needed_to_manage(request))?;
+        let drop = async {
+            let dropped = self.archive.drop_unopened(database).await.map_err(refusal::of)?;
+            let state = match request {
+                Manage::Discard => self
+                    .upgrade
+                    .require(ProtocolVersion::V3, "a drop that can be undone")
+                    .map(|()| OwnershipState::Discarding(dropped))?,
+                _ => OwnershipState::Dropping,
+            };
+            // A write that timed out may have marked the ownership record all the same.
+            let is_marked = OwnershipRecord::key(&group, database)
+                .swap(Some(ownership), Some(&ownership.with(state.clone())))
+                .await;
+            self.quarantine.remove(database);
+            if !is_marked.map_err(|_| Refusal::Abandoned)? {
+                return Err(Refusal::NotOwner);
+            }
+            if state == OwnershipState::Dropping {
+                self.finish_drop(&ownership.listing).await.map_err(|_| Refusal::Abandoned)?;
+            }
+            Ok(Answer::Done)
+        };
+        self.actions
+            .record(grant, &ownership.listing.name, "drop", "which could not be opened".into(), drop)
+            .await
+    }
+
+    /// Stops owning a database, and leaves `state` on its ownership record. Says whether the record was still ours.
+    ///
+    /// If it is only to move, it stays here rather than break a reservation.
+    pub async fn release(&self, owner: &Arc<Owner>, state: OwnershipState) -> Result<bool, Refusal> {
+        let suspension = Suspension::of(owner);
+        if matches!(state, OwnershipState::Vacant { .. })
+            && !suspension.outlasts_holders(HOLDERS_TIMEOUT).await
+        {
+            return Err(Refusal::Unavailable(format!(
+                "a transaction has kept its lock on {} for {HOLDERS_TIMEOUT:?}, so nothing was moved; try again once it has ended",
+                owner.ownership().listing.name
+            )));
+        }
+        let (ownership, mut released) = (owner.ownership(), false);
+        let group = self.groups.of(ownership.listing.id).await?;
+        // Clients that are turned away come to acquire it again. They wait for this, and then look afresh.
+        let work = async {
+            Self::retire(owner).await;
+            released = OwnershipRecord::key(&group, ownership.listing.id)
+                .swap(Some(ownership), Some(&ownership.with(state)))
+                .await?;
+            Ok(false)
+        };
+        self.takeovers.share(ownership.listing.id, work).await?;
+        Ok(released)
+    }
+
+    /// Stops the owners of a server that is leaving, and so can't wait for ever for those who have reservations.
+    ///
+    /// Nobody can take a database over until the lease that they share is given up. So all of them go on serving while
+    /// any waits for a long transaction, and only then stop granting reservations together.
+    pub async fn retire_for_shutdown(owners: &[Arc<Owner>]) {
+        let wait = async |owner: &Arc<Owner>| Suspension::of(owner).outlasts_holders(HOLDERS_TIMEOUT).await;
+        let were_clear = join_all(owners.iter().map(wait)).await;
+        let suspensions: Vec<_> = owners.iter().map(|owner| Suspension::of(owner)).collect();
+        let wait_again = async |((owner, suspension), was_clear): ((&Arc<Owner>, &Suspension<'_>), bool)| {
+            if !suspension.outlasts_holders(if was_clear { HOLDERS_TIMEOUT } else { Duration::ZERO }).await {
+                tracing::warn!(database = %owner.ownership().listing.name, "left while a transaction still had its lock");
+            }
+        };
+        join_all(owners.iter().zip(&suspensions).zip(were_clear).map(wait_again)).await;
+        join_all(owners.iter().map(|owner| Self::retire(owner))).await;
+    }
+
+    /// Lets an owner finish the commits that it has ordered, and stops it.
+    pub async fn retire(owner: &Owner) {
+        // Past the limit, its clients learn their commits' fate from the next owner.
+        let _ = tokio::time::timeout(DRAIN_LIMIT, owner.drain()).await;
+        owner.stop();
+    }
+}

@@ -1,0 +1,76 @@
+//! Waiting for a turn for as long as the application's busy handler says.
+//!
+//! SQLite's own handler, the one behind `busy_timeout`, sleeps and then says "try again". Sleeping
+//! would miss the turn when it comes, so while we call the handler our `xSleep` only notes how long
+//! it was asked for, and the client spends that time listening instead. A handler that sleeps in some other
+//! way is called again and again, as on a local file, and the client listens between the calls.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use pagefold_client::BusyHandler;
+
+use crate::file::Handler;
+
+/// How long an application with no busy handler waits. On a local file it would not wait at all, but
+/// here even an idle database makes a writer wait now and then.
+const WITHOUT_HANDLER: Duration = Duration::from_secs(2);
+
+/// It is handed out in pieces, since a transaction may wait several times.
+const SLICE: Duration = Duration::from_millis(20);
+
+/// Keeps a handler that neither sleeps nor asks to from being called in a spin.
+const SHORTEST: Duration = Duration::from_millis(1);
+
+thread_local! {
+    /// The sleep that has been skipped so far, while this thread is in a call to a busy handler.
+    static SKIPPED: Cell<Option<Duration>> = const { Cell::new(None) };
+}
+
+/// Whether to skip this sleep, because it comes from a busy handler that we called.
+pub fn skip_sleep(length: Duration) -> bool {
+    SKIPPED.get().map(|so_far| SKIPPED.set(Some(so_far + length))).is_some()
+}
+
+#[derive(Default)]
+pub struct Waiter {
+    pub handler: Handler,
+    /// The waiting that has been allowed since [`Waiter::renew`].
+    allowed: Duration,
+    /// Whether a handler has allowed any of it. One that refuses at once cannot be told from none.
+    has_handler: bool,
+}
+
+impl Waiter {
+    /// Starts afresh, for a new transaction.
+    pub fn renew(&mut self) {
+        (self.allowed, self.has_handler) = (Duration::ZERO, false);
+    }
+
+    /// Whether the application is willing to have waited for `time`.
+    pub fn allows(&mut self, time: Duration) -> bool {
+        while self.allowed < time {
+            if self.more().is_none() {
+                return false;
+            }
+        }
+        true
+    }
+}
+
+impl BusyHandler for Waiter {
+    fn more(&mut self) -> Option<Duration> {
+        let (called, outer) = (Instant::now(), SKIPPED.replace(Some(Duration::ZERO)));
+        let go_on = self.handler.call();
+        let skipped = SKIPPED.replace(outer).unwrap_or_default();
+        self.has_handler |= go_on;
+        let more = match go_on {
+            true => skipped.max(SHORTEST.saturating_sub(called.elapsed())),
+            false if !self.has_handler && self.allowed < WITHOUT_HANDLER => SLICE,
+            false => return None,
+        };
+        // A handler of the application's own may really have slept.
+        self.allowed += called.elapsed() + more;
+        Some(more)
+    }
+}

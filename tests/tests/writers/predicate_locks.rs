@@ -1,0 +1,201 @@
+//! Statements with `RETURNING` outside a transaction, whose drivers take the first row and ignore all that follows.
+
+use std::collections::BTreeSet;
+use std::thread;
+
+use pagefold_tests::{Pagefold, Sql, is_busy};
+use rusqlite::{Connection, Params};
+
+const WRITERS: usize = 6;
+const ROUNDS: usize = 60;
+const INSERT: &str = "INSERT INTO orders(who) VALUES (?1) RETURNING id";
+const COUNT: &str = "UPDATE counts SET n = n + 1 WHERE id = ?1 RETURNING n";
+
+/// A lease that is this long does not run out on a crowded machine.
+fn shop(ids: &str) -> Pagefold {
+    let pagefold = Pagefold::serve_with(&["--force-rows", "--turn-lease", "10s"]);
+    pagefold.open("db").run(
+        "CREATE TABLE orders(id INTEGER PRIMARY KEY AUTOINCREMENT, who); CREATE INDEX by_who ON orders(who);
+         CREATE TABLE counts(id INTEGER PRIMARY KEY, n, note); INSERT INTO counts(id, n) VALUES (1, 0), (2, 0)",
+    );
+    pagefold.command(&["set", "db", "ids", ids]);
+    pagefold
+}
+
+/// Takes the first row, and resets the statement without asking how that went.
+fn first_row(db: &Connection, sql: &str, values: impl Params + Copy) -> i64 {
+    loop {
+        match db.prepare_cached(sql).and_then(|mut statement| statement.query_row(values, |row| row.get(0))) {
+            Err(error) if is_busy(&error) => {}
+            result => return result.unwrap(),
+        }
+    }
+}
+
+/// What each of some writers returns, and how many of their commits went as rows.
+fn race<T: Send>(pagefold: &Pagefold, work: impl Fn(&Connection, i64) -> T + Sync) -> (Vec<T>, u64) {
+    let run = |writer: usize| {
+        let db = pagefold.open("db");
+        let results: Vec<_> = (0..ROUNDS).map(|round| work(&db, (writer * ROUNDS + round) as i64)).collect();
+        (results, db.stat("row_commits"))
+    };
+    let (results, row_commits): (Vec<_>, Vec<_>) = thread::scope(|scope| {
+        let threads: Vec<_> = (0..WRITERS).map(|writer| scope.spawn(move || run(writer))).collect();
+        threads.into_iter().map(|thread| thread.join().unwrap()).unzip()
+    });
+    (results.into_iter().flatten().collect(), row_commits.into_iter().sum())
+}
+
+fn orders(db: &Connection) -> BTreeSet<(i64, i64)> {
+    let mut all = db.prepare("SELECT id, who FROM orders").unwrap();
+    all.query_map([], |row| row.try_into()).unwrap().map(Result::unwrap).collect()
+}
+
+#[test]
+fn every_id_that_racing_inserts_return_is_saved() {
+    for ids in ["exact", "loose"] {
+        let pagefold = shop(ids);
+        let (given, row_commits) = race(&pagefold, |db, who| (first_row(db, INSERT, [who]), who));
+        let db = pagefold.open("db");
+        assert_eq!(orders(&db), given.into_iter().collect(), "{ids}");
+        assert!(ids == "loose" || db.number("SELECT max(id) = count(*) FROM orders") == 1);
+        assert!(
+            row_commits > (WRITERS * ROUNDS / 4) as u64,
+            "{row_commits} had a predicate lock, with {ids} ids"
+        );
+        db.check();
+    }
+}
+
+#[test]
+fn racing_updates_return_each_number_once_beside_changes_of_the_schema() {
+    let pagefold = shop("exact");
+    let (given, row_commits) = race(&pagefold, |db, turn| {
+        if turn % 50 == 49 {
+            pagefold_tests::retry(db, || db.execute_batch(&format!("CREATE TABLE t{turn}(a)")));
+        }
+        (turn % 2, first_row(db, COUNT, [1 + turn % 2]))
+    });
+    let each = (WRITERS * ROUNDS / 2) as i64;
+    let expected = (0..2).flat_map(|row| (1..=each).map(move |number| (row, number)));
+    assert_eq!(BTreeSet::from_iter(given), expected.collect());
+    assert_eq!(pagefold.open("db").number("SELECT sum(n) FROM counts"), 2 * each);
+    assert!(row_commits > 0);
+}
+
+/// A connection that has run a statement often enough for it to be given a predicate lock, if it can be.
+fn practised(pagefold: &Pagefold, sql: &str, values: impl Params + Copy) -> Connection {
+    let db = pagefold.open("db");
+    (0..5).for_each(|_| _ = first_row(&db, sql, values));
+    db
+}
+
+#[test]
+fn others_commit_beside_a_predicate_locked_statement() {
+    let pagefold = shop("loose");
+    let (db, other) = (practised(&pagefold, INSERT, [0]), practised(&pagefold, INSERT, [0]));
+    let mut insert = db.prepare(INSERT).unwrap();
+    let mut rows = insert.query([1]).unwrap();
+    let id: i64 = rows.next().unwrap().unwrap().get(0).unwrap();
+    let others = first_row(&other, INSERT, [2]);
+    other.run("UPDATE counts SET n = 1 WHERE id = 1");
+    // Nor does a change of the rules come between a statement and its commit.
+    pagefold.command(&["set", "db", "ids", "exact"]);
+    drop(rows);
+    assert!(orders(&other).is_superset(&[(id, 1), (others, 2)].into()));
+}
+
+#[test]
+fn a_statement_that_suddenly_writes_much_loses_nothing() {
+    const GROW: &str = "UPDATE counts SET n = n + 1, note = zeroblob(?1) WHERE id = 1 RETURNING n";
+    let pagefold = shop("exact");
+    let (db, other) = (practised(&pagefold, GROW, [1]), pagefold.open("db"));
+    other.busy_timeout(std::time::Duration::from_millis(100)).unwrap();
+    let mut grow = db.prepare(GROW).unwrap();
+    let mut rows = grow.query([600_000]).unwrap();
+    let given: i64 = rows.next().unwrap().unwrap().get(0).unwrap();
+    // This is in the same leaf, and may have to wait.
+    let _ = other.execute_batch("UPDATE counts SET n = 1 WHERE id = 2");
+    drop(rows);
+    assert_eq!(other.number("SELECT n FROM counts WHERE id = 1"), given);
+}
+
+/// Leaves a predicate-locked insert open at its row while something else is done, and asserts that the row is then saved.
+fn beside_an_open_insert(pagefold: &Pagefold, db: &Connection, who: i64, meanwhile: impl FnOnce()) {
+    let other = pagefold.open("db");
+    let mut insert = db.prepare(INSERT).unwrap();
+    let mut rows = insert.query([who]).unwrap();
+    let id: i64 = rows.next().unwrap().unwrap().get(0).unwrap();
+    meanwhile();
+    drop(rows);
+    assert!(orders(&other).contains(&(id, who)));
+}
+
+#[test]
+fn another_statement_beside_a_predicate_locked_one_fails_alone_and_only_once() {
+    for sql in ["SELECT count(*) FROM orders", "UPDATE orders SET who = 9 WHERE id = 2"] {
+        let pagefold = shop("exact");
+        let (db, other) = (practised(&pagefold, INSERT, [0]), pagefold.open("db"));
+        let row_commits = db.stat("row_commits");
+        let run = || db.prepare(sql).and_then(|mut it| it.query([])?.next().map(drop));
+        beside_an_open_insert(&pagefold, &db, 1, || {
+            other.run("UPDATE counts SET n = 1 WHERE id = 1");
+            run().expect_err(sql);
+        });
+        assert_eq!(
+            (db.stat("row_commits"), other.number("SELECT sum(who) FROM orders")),
+            (row_commits + 1, 1)
+        );
+        // From then on the statement has the database to itself.
+        beside_an_open_insert(&pagefold, &db, 2, || run().expect(sql));
+    }
+}
+
+#[test]
+fn neither_a_blob_nor_a_setting_harms_a_predicate_locked_statement() {
+    let pagefold = shop("loose");
+    let db = practised(&pagefold, INSERT, [0]);
+    db.run("UPDATE counts SET note = 'some text'");
+    beside_an_open_insert(&pagefold, &db, 1, || {
+        pagefold.open("db").run("UPDATE counts SET note = 'another'");
+        for pragma in ["PRAGMA query_only = off", "PRAGMA mmap_size = 0"] {
+            db.execute_batch(pragma).expect_err(pragma);
+        }
+        for is_read_only in [true, false] {
+            assert!(db.blob_open("main", "counts", "note", 2, is_read_only).is_err());
+        }
+    });
+}
+
+#[test]
+fn a_query_that_stays_open_across_a_predicate_locked_commit_harms_nothing_and_sees_no_stale_page() {
+    let pagefold = shop("loose");
+    let db = practised(&pagefold, INSERT, [0]);
+    let mut query = db.prepare("PRAGMA user_version").unwrap();
+    let mut rows = query.query([]).unwrap();
+    beside_an_open_insert(&pagefold, &db, 1, || {
+        pagefold.open("db").run("UPDATE orders SET who = 7 WHERE id = 2");
+        rows.next().unwrap().unwrap();
+    });
+    let seen = db.query_row("SELECT who FROM orders WHERE id = 2", [], |row| row.get::<_, i64>(0));
+    assert!(seen == Ok(7) || seen.as_ref().is_err_and(is_busy), "{seen:?}");
+}
+
+#[test]
+fn a_statement_that_reads_more_than_it_has_reserved_is_run_again_before_its_first_row() {
+    let pagefold = shop("exact");
+    let db = practised(&pagefold, INSERT, ["a"]);
+    // To find its place in the index, SQLite reads this key's overflow pages.
+    db.run("INSERT INTO orders(who) VALUES (printf('%.5000c', 'b'))");
+    let id: i64 = db.query_row(INSERT, ["ba"], |row| row.get(0)).unwrap();
+    assert_eq!((db.changes(), pagefold.open("db").number("SELECT id FROM orders WHERE who = 'ba'")), (1, id));
+}
+
+#[test]
+fn a_write_that_is_not_heard_of_beside_a_predicate_locked_statement_fails_alone() {
+    let pagefold = Pagefold::serve_with(&["--force-rows"]);
+    pagefold.open("db").run("CREATE TABLE t(id INTEGER PRIMARY KEY, n)");
+    let mut python = pagefold.client("/usr/bin/python3");
+    python.args(["-c", include_str!("unheard_write.py")]).arg(pagefold_tests::extension());
+    assert_eq!(pagefold_tests::output(&mut python).trim(), "refused\nsaved 1");
+}
