@@ -18,7 +18,7 @@ validation would have let one rowid allocation commit twice.
 
 ## The rule
 
-A **reservation** is the exclusive lock or a predicate lock. It lives in validation (`validation/reservations.rs`, rule 11), which
+A **reservation** is the exclusive lock or a predicate lock. It lives in validation (`validator/reservations.rs`, rule 11), which
 refuses every commit that might break one. The scheduler decides only who asks next, and has a refused commit wait. The tests in
 `tests/promises/rows/validation.rs` use no scheduler at all.
 

@@ -60,7 +60,7 @@ acknowledged writes in twelve seconds with no faults at all (173a931, fixed in 8
 Commits are ordered one at a time. At first, hashing ranges and editing leaves were done under that lock, and were 11.5% of the
 server's processor time in `hot`, of 16% for the whole of the sequencer. Now any thread does both beforehand on the durable
 version, and notes the pages that each part read. Under the lock a part is done again only if one of those has changed
-(`validation/precheck.rs`, dba8037). We have profiles from before and after, but no alternating runs of this change alone.
+(`validator/precheck.rs`, dba8037). We have profiles from before and after, but no alternating runs of this change alone.
 
 What is left under the lock is flat: no function has a fifth of it. On the 32-core benchmark machine at 7,000 commits a second,
 the threads that read sockets still spent two fifths of their time spinning for it. That is the next limit.

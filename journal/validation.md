@@ -47,7 +47,7 @@ Nothing is reserved, so nothing leaks or runs out, and a new owner has nothing t
 ## Merging interior pages
 
 The studies found merging within the noise at 200 MB, and worth 31% at 20 MB. Here it came almost free: the
-comparison that validates a read already yields the hunks that a merge needs (`validation/interior.rs`).
+comparison that validates a read already yields the hunks that a merge needs (`validator/interior.rs`).
 
 ## What each part gives
 

@@ -1,11 +1,10 @@
 //! Orders one database's commits. It does no I/O and reads no clock: requests and the time go in, and
 //! answers come out.
 //!
-//! [`validation`] decides what may commit. [`scheduling`] decides who goes when, so that little is refused.
-//! Validation knows nothing of scheduling, and scheduling only borrows its ways to compare ranges. They meet here.
+//! The [`Validator`] decides what may commit. `scheduling` decides who goes when, so that little is refused.
+//! Validation is a crate of its own, and so can know nothing of scheduling; scheduling only borrows its ways to compare ranges. They meet here.
 
 mod scheduling;
-mod validation;
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -24,12 +23,12 @@ use pagefold_protocol::transaction::{AbortReason, AdvisoryLock, LockHints, TreeR
 pub use self::scheduling::Gauges;
 use self::scheduling::tuning::exclusive::FEW_READS;
 use self::scheduling::{Prospect, Scheduler};
-pub use self::validation::{
+pub use pagefold_validator::{
     Effects, MOST_EDITED_BYTES, Past, Precheck, Proposal, RESERVATION_TIMEOUT, Rejection, Repairs, Rewrite,
     Validator, WriterId, check_ranges,
 };
 
-use self::validation::{CheckedRows, PredicateSet, RangeLock};
+use pagefold_validator::{CheckedRows, PredicateSet, RangeLock};
 
 /// How many changed pages the validator remembers while there are writers, and how many in between.
 const BUSY_MEMORY: usize = 128 * 1024;

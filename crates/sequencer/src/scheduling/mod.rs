@@ -44,7 +44,7 @@ use self::rowid_allocations::RowidAllocations;
 use self::trees::Trees;
 use self::tuning::{CONTENTION_MEMORY, HEAD_START, headroom};
 use self::writer::{Place, State, Wait, Writer};
-use crate::validation::WriterId;
+use pagefold_validator::WriterId;
 
 /// A client chooses its handles, and some of the work for each writer grows with their number.
 const MOST_WRITERS: usize = 8192;

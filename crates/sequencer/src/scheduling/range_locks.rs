@@ -10,7 +10,7 @@ use pagefold_format::PageNo;
 use pagefold_format::tree::WorkBudget;
 use pagefold_protocol::rows::LockMode;
 
-use crate::validation::{RangeLock, WriterId};
+use pagefold_validator::{RangeLock, WriterId};
 
 /// Beyond these, a lock is granted without being recorded. A client chooses them all.
 const MOST_IN_A_TREE: usize = 4096;
@@ -38,10 +38,8 @@ struct Entry {
     lock: Box<RangeLock>,
 }
 
-impl RangeLock {
-    fn bytes(&self) -> usize {
-        size_of::<Entry>() + size_of::<Self>() + self.range.low.weight() + self.range.high.weight()
-    }
+fn bytes_of(lock: &RangeLock) -> usize {
+    size_of::<Entry>() + size_of::<RangeLock>() + lock.range.low.weight() + lock.range.high.weight()
 }
 
 impl Entry {
@@ -111,7 +109,7 @@ impl RangeLocks {
         for root in self.writers.remove(&writer).unwrap_or_default() {
             let Some(entries) = self.trees.get_mut(&root) else { continue };
             let own = entries.extract_if(.., |entry| entry.writer == writer);
-            self.bytes -= own.map(|entry| entry.lock.bytes()).sum::<usize>();
+            self.bytes -= own.map(|entry| bytes_of(&entry.lock)).sum::<usize>();
             if entries.is_empty() {
                 self.trees.remove(&root);
             }
@@ -142,7 +140,7 @@ impl RangeLocks {
                 && work_budget.covers(&lock.tree.order, &entry.lock.range, &lock.range) == Ok(true)
         };
         if entries.len() < MOST_IN_A_TREE && !entries.iter().any(is_held) {
-            self.bytes += lock.bytes();
+            self.bytes += bytes_of(lock);
             entries.push(Entry { ranks: lock.ranks, writer, waiting, lock: Box::new(lock.clone()) });
             let roots = self.writers.entry(writer).or_default();
             if !roots.contains(&lock.root()) {

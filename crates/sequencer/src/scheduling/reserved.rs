@@ -10,7 +10,7 @@ use pagefold_protocol::rows::Rows;
 
 use super::writer::Wait;
 use super::{Scheduler, WriterId};
-use crate::validation::PredicateSet;
+use pagefold_validator::PredicateSet;
 
 /// Each request for a predicate lock is compared with all commits that wait. This limits that work.
 const MOST_PARTS: usize = 8192;

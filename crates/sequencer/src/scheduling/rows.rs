@@ -12,7 +12,7 @@ use super::rowid_allocations::Obstacle;
 use super::tuning::rows::{LEAST_SENIORITY, MOST_SENIORITY, SENIORITY};
 use super::writer::{Place, State, Wait};
 use super::{Scheduler, WriterId};
-use crate::validation::RangeLock;
+use pagefold_validator::RangeLock;
 
 impl Scheduler {
     /// Whether a writer has been given its locks. If not, it has been made to wait, and `queued` says since when and

@@ -52,6 +52,7 @@ impl PredicateSet {
         }
     }
 
+    /// That of a commit which may change anything.
     pub fn unbounded() -> Self {
         Self { is_unbounded: true, ..Self::default() }
     }

@@ -1,4 +1,4 @@
-//! What may commit. Safety rests on this module alone.
+//! What may commit, given what a client says that it has read. This crate does no I/O and depends on no scheduler.
 //!
 //! A transaction read one snapshot. It may commit on top of later versions if running it again on the newest
 //! would go the same way:
@@ -20,7 +20,7 @@
 //!
 //! And for every commit:
 //!
-//! 11. It can't make the commit of anyone fail who has been promised that it won't: see [`reservations`].
+//! 11. It can't make the commit of anyone fail who has been promised that it won't: see [`Reservations`].
 //!
 //! Whatever can't be parsed, isn't at hand, or is too much to compare, is a conflict.
 
@@ -54,7 +54,8 @@ pub use self::proposal::{Effects, Proposal, Rejection, Repairs, Rewrite};
 pub use self::range_lock::RangeLock;
 use self::recent::Recent;
 pub use self::reservations::RESERVATION_TIMEOUT;
-use self::reservations::{Reservations, Scope};
+pub use self::reservations::Reservations;
+use self::reservations::Scope;
 use self::rows::RowEdits;
 pub use self::rows::{MOST_EDITED_BYTES, check_ranges};
 use self::space::Space;
@@ -99,7 +100,8 @@ pub struct Validator {
     /// The newest content of pages that were written after `saved`.
     unsaved: HashMap<PageNo, Page>,
     loose_ids: LooseIds,
-    pub(crate) reservations: Reservations,
+    /// Who has been promised a commit.
+    pub reservations: Reservations,
 }
 
 /// A proposal's rows, found to be valid in the newest version and to break no reservation, and the pages that its

@@ -62,14 +62,17 @@ impl Scope {
 }
 
 impl Reservations {
+    /// Whether nobody has one.
     pub fn is_empty(&self) -> bool {
         self.granted.is_empty()
     }
 
+    /// Whether this writer has one.
     pub fn is_held_by(&self, writer: WriterId) -> bool {
         self.granted.iter().any(|it| it.holder == writer)
     }
 
+    /// The writers that have one.
     pub fn holders(&self) -> impl Iterator<Item = WriterId> {
         self.granted.iter().map(|it| it.holder)
     }
@@ -112,6 +115,7 @@ impl Reservations {
         )
     }
 
+    /// Ends a writer's, if it has one.
     pub fn release(&mut self, writer: WriterId) {
         self.granted.retain(|it| it.holder != writer);
     }
@@ -134,6 +138,7 @@ impl Reservations {
         self.suspensions += 1;
     }
 
+    /// Undoes one [`Reservations::suspend`].
     pub fn resume(&mut self) {
         self.suspensions = self.suspensions.checked_sub(1).expect("granting was suspended");
     }

@@ -11,11 +11,14 @@ const MOST_COLUMNS: usize = 16;
 /// A range that a writer wants to keep others from.
 #[derive(Clone, Debug)]
 pub struct RangeLock {
-    pub(crate) tree: BTree,
-    pub(crate) range: KeyRange,
-    pub(crate) mode: LockMode,
+    /// Where.
+    pub tree: BTree,
+    /// The keys.
+    pub range: KeyRange,
+    /// Whom it keeps out.
+    pub mode: LockMode,
     /// The ranks of its ends.
-    pub(crate) ranks: [u64; 2],
+    pub ranks: [u64; 2],
 }
 
 impl RangeLock {
@@ -39,6 +42,7 @@ impl RangeLock {
         self.tree.root
     }
 
+    /// Whether it counts only in a tree that has lately been changed.
     pub fn is_speculative(&self) -> bool {
         self.mode == LockMode::Speculative
     }
