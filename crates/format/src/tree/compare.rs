@@ -39,7 +39,7 @@ impl<E: Pages, A: Pages> Comparison<'_, E, A> {
             return Err(Error::Malformed);
         }
         if self.changed.contains(number.0) {
-            return self.has_same_pieces(tree, number, depth);
+            return Ok(self.is_same_leaf(tree, number)? || self.has_same_pieces(tree, number, depth)?);
         }
         let page = tree.read(number, &mut self.actual)?;
         for child in node(&page).children() {
@@ -48,6 +48,21 @@ impl<E: Pages, A: Pages> Comparison<'_, E, A> {
             }
         }
         Ok(true)
+    }
+
+    /// The usual case, which needs no listing: the page is a leaf in both, with the same cells.
+    fn is_same_leaf(&mut self, tree: &BTree, number: PageNo) -> Result<bool, Error> {
+        let (expected, actual) =
+            (tree.read(number, &mut self.expected)?, tree.read(number, &mut self.actual)?);
+        let (one, other) = (node(&expected), node(&actual));
+        let has_same_cells = || {
+            one.cell_count() == other.cell_count()
+                && (0..one.cell_count())
+                    .all(|index| one.body(index).is_some_and(|it| other.body(index) == Some(it)))
+        };
+        let is_same = !one.is_interior() && !other.is_interior() && (expected == actual || has_same_cells());
+        self.compared.extend(is_same.then_some(number.0));
+        Ok(is_same)
     }
 
     fn has_same_pieces(&mut self, tree: &BTree, number: PageNo, depth: usize) -> Result<bool, Error> {
