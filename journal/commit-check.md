@@ -55,6 +55,10 @@ This also closed the open case of promise 3. A playback of pages from an older s
 into the cache too. We can't fail that write, since it looks just like a rollback of the whole transaction, which must succeed. So the
 transaction is poisoned at that moment instead.
 
+We first took *any* write of such an old content for a playback. The generator of workloads then found a transaction that always
+failed: it deletes a row and adds it again, and a trigger takes the parent's count down and up. What SQLite writes while we flush its cache is
+now exempt, since no rollback runs inside that call.
+
 ## The cache
 
 A cache flush used to be believed if the caches' memory was no more than at the start. It was even skipped then. That figure covers all of a
@@ -94,3 +98,20 @@ has already been given and such a mistake can only be reported. Its first run sh
 lost, which is why `query_only` is set with the mark and not when the next statement is heard.
 
 One kind at a time is a real limit. If a cursor's pages stay in the cache and the figure for memory lies as well, nothing at the file can tell.
+
+## What a second reading found
+
+A reader who had not written these checks was asked to lose a write, and found no way. That reading did find eight other bugs, of three kinds.
+
+- **Inputs that change between a query's rows.** The dry run reads `last_insert_rowid()` and the bound values once, at the start. An application can
+  change both while the query is open, and lead it to a row that no range covers. Such values now count only up to the first row.
+- **State that outlived its reason.** Counters were restored from a rerun that had never happened, and `query_only` stayed set when an interruption stopped
+  the pragma that lifts it.
+- **Ids at the edges.** A maximum rowid of 0 also stood for an empty table, and a commit as pages could hide an id beyond its loose allocation.
+
+## What it costs
+
+With 200 writers of `hot` and 1 ms on every link, the client's processor time for a commit rose from 992 to 1,199 µs with random keys, and from 1,026 to
+1,319 with serial ones (medians of three alternating runs, 9bf803e against e85e5e2). That includes reading each statement's own instructions. The rates
+of those runs overlap. A profile put a sixth of the client's time in the comparison, nearly all of it listing the rows of leaves that had the same cells.
+Comparing those directly halved it.

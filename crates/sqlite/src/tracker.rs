@@ -350,15 +350,15 @@ impl<'a> IdleFile<'a> {
             .enter()
             .and_then(|it| it.tracker.empty_cache.filter(|_| it.tracker.may_flush_cache(&self.host)));
         let Some((size, others)) = when_empty else { return false };
-        let is_flushed =
-            self.host.running().all(|it| starting.is_some_and(|starting| starting.id() == it.id()))
-                && self.host.idle_others() == Some(others)
-                && self.host.empty_cache();
-        let Some(mut database) = self.enter().filter(|_| is_flushed) else { return false };
-        let is_empty = database.tracker.hints.is_cache_empty(&self.host, size);
-        if is_empty {
-            database.connection.note_empty_cache();
+        let may_try = self.host.running().all(|it| starting.is_some_and(|starting| starting.id() == it.id()))
+            && self.host.idle_others() == Some(others);
+        if self.enter().filter(|_| may_try).map(|mut it| it.connection.begin_cache_flush()).is_none() {
+            return false;
         }
+        let is_flushed = self.host.empty_cache();
+        let Some(mut database) = self.enter() else { return false };
+        let is_empty = is_flushed && database.tracker.hints.is_cache_empty(&self.host, size);
+        database.connection.end_cache_flush(is_empty);
         is_empty
     }
 

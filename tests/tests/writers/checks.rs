@@ -39,6 +39,15 @@ fn a_rollback_to_a_savepoint_just_before_the_commit_saves_the_rest_on_the_snapsh
 }
 
 #[test]
+fn a_statement_that_returns_a_page_to_what_it_held_before_a_move_is_no_rollback() {
+    let (_pagefold, db, other) = two_writers(COUNTERS);
+    db.run("BEGIN IMMEDIATE; UPDATE t SET n = 3 WHERE id = 1; UPDATE t SET n = 4 WHERE id = 1");
+    other.run("UPDATE u SET n = 7");
+    db.run("INSERT INTO u(n) VALUES (0); UPDATE t SET n = 3 WHERE id = 1; COMMIT");
+    assert_eq!((db.stat("snapshot_moves"), other.number("SELECT sum(n) FROM t")), (1, 3));
+}
+
+#[test]
 fn no_write_starts_on_outdated_pages_that_a_rollback_has_put_in_the_cache() {
     let (_pagefold, mut db, other) = two_writers(&format!("{COUNTERS}; INSERT INTO t VALUES (3, -1)"));
     db.run("PRAGMA ignore_check_constraints = on; UPDATE t SET n = 'text' WHERE id = 3");

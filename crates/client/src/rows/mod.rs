@@ -101,6 +101,8 @@ enum Mode {
 struct SqliteCache {
     /// Whether a page has gone in since it was last emptied.
     has_pages: bool,
+    /// Whether SQLite is writing it out because it has been asked to.
+    is_flushing: bool,
     /// The pages that SQLite has read since then. Once the transaction goes as pages, this only grows.
     given: PageSet,
 }
@@ -547,7 +549,8 @@ impl RowTransaction {
         }
         let was_given = self.cache.given.contains(number.0);
         let is_new = !was_given && number.0 > connection.view.shape().page_count;
-        match self.log.generation_of(number, page) {
+        // No flush plays the journal back. A statement may well return a page to what it once held.
+        match self.log.generation_of(number, page).filter(|_| !self.cache.is_flushing) {
             Some(generation) if generation < self.overlay.generation() => {
                 self.degrade(Mode::Inconsistent(OUTDATED_JOURNAL));
             }
@@ -718,11 +721,17 @@ impl Connection {
             || self.rows.as_deref().is_some_and(|rows| has_journal(rows) && rows.cache.has_pages)
     }
 
-    /// Tells that SQLite has written out its cache, and has kept only page 1.
-    pub fn note_empty_cache(&mut self) {
+    /// Tells that SQLite is about to be asked to write out its cache.
+    pub fn begin_cache_flush(&mut self) {
+        self.rows.iter_mut().for_each(|rows| rows.cache.is_flushing = true);
+    }
+
+    /// Tells that this is over, and whether it has kept only page 1.
+    pub fn end_cache_flush(&mut self, is_empty: bool) {
         let Some(rows) = &mut self.rows else { return };
-        rows.cache.has_pages = false;
-        if !rows.is_paged() {
+        rows.cache.is_flushing = false;
+        rows.cache.has_pages &= !is_empty;
+        if is_empty && !rows.is_paged() {
             rows.cache.given.clear();
         }
     }
