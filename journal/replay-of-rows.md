@@ -82,6 +82,10 @@ In the last, on 3.40.1, a lone `SELECT` gave the right rows in another order. Th
 plans after `ANALYZE`. That has not been confirmed, and the judge would still fail it. In a later round a connection went on after an
 interruption that had ended its transaction, which it now takes for the end of its attempt.
 
+A later round had a blob refused that the judge could open. Its table had had an index on an expression, for which SQLite refuses any blob that
+writes, by the schema in its memory and before it reads the file. The likely cause is that another connection had dropped that index. Both sides now
+load the schema and try again after that one error.
+
 `scripts/test` plays 39 rounds on the bundled SQLite and 12 on the system's. `scripts/replay` makes a long run.
 `scripts/replay-on-system-sqlite` links the same test with Debian's library, and with three stubs that rusqlite needs there.
 

@@ -177,7 +177,16 @@ impl Session {
 
     pub fn use_blob(&self, table: &str, rowid: i64, byte: Option<u8>) -> Answer {
         self.observe(|rows| {
-            let mut blob = self.db.blob_open("main", table, "v", rowid, byte.is_none())?;
+            let open = || self.db.blob_open("main", table, "v", rowid, byte.is_none());
+            // SQLite refuses this by the schema that it has in memory, without a look at the file. The index may have
+            // been dropped since, as it may on a local file, so it is the answer under the present schema that counts.
+            let mut blob =
+                open().or_else(|error| match error.to_string().contains("cannot open indexed column") {
+                    true => {
+                        self.db.execute_batch("SELECT 1 FROM sqlite_schema LIMIT 0").and_then(|()| open())
+                    }
+                    false => Err(error),
+                })?;
             let mut content = vec![0; blob.len()];
             blob.read_at_exact(&mut content, 0)?;
             rows.push(show(ValueRef::Blob(&content)));
