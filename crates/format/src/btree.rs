@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use crate::integer::{read_u16, read_u32, read_varint};
 use crate::row::{Chain, Row};
 use crate::{Page, PageNo, header};
 
@@ -302,27 +303,6 @@ fn lay_out<'a>(
 /// Points a link from [`Node::links`] at another page.
 pub fn write_link(page: &mut [u8], link: usize, to: PageNo) {
     page[link..link + LINK].copy_from_slice(&to.0.to_be_bytes());
-}
-
-pub(crate) fn read_u32(bytes: &[u8], at: usize) -> Option<u32> {
-    bytes.get(at..)?.first_chunk().copied().map(u32::from_be_bytes)
-}
-
-fn read_u16(bytes: &[u8], at: usize) -> Option<usize> {
-    bytes.get(at..)?.first_chunk().copied().map(|pair| u16::from_be_bytes(pair).into())
-}
-
-/// SQLite's variable-length integer at `at`, and where it ends.
-pub(crate) fn read_varint(bytes: &[u8], at: usize) -> Option<(u64, usize)> {
-    let mut value = 0;
-    for end in at + 1..at + 9 {
-        let byte = *bytes.get(end - 1)?;
-        value = value << 7 | u64::from(byte & 0x7f);
-        if byte < 0x80 {
-            return Some((value, end));
-        }
-    }
-    Some((value << 8 | u64::from(*bytes.get(at + 8)?), at + 9))
 }
 
 #[cfg(test)]

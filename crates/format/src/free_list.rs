@@ -3,7 +3,8 @@
 //! Pagefold stores only the set of free pages, and lays the list out from it on demand: in ascending
 //! order, every so many pages a trunk.
 
-use crate::btree::{read_u32, write_link};
+use crate::btree::write_link;
+use crate::integer::read_u32;
 use crate::{Page, PageNo, PageSet, PageSize};
 
 /// The content of a free page in the list that is laid out from `free`.

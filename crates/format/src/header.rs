@@ -67,12 +67,12 @@ impl Header {
 
 /// The number that changes with the schema.
 pub fn schema_cookie(page: &[u8]) -> Option<u32> {
-    crate::btree::read_u32(page, SCHEMA_COOKIE)
+    crate::integer::read_u32(page, SCHEMA_COOKIE)
 }
 
 /// Whether the database's texts are in UTF-8, and its pages have no reserved bytes.
 pub fn is_plain(page: &[u8]) -> bool {
-    page.get(RESERVED_BYTES) == Some(&0) && crate::btree::read_u32(page, TEXT_ENCODING) == Some(1)
+    page.get(RESERVED_BYTES) == Some(&0) && crate::integer::read_u32(page, TEXT_ENCODING) == Some(1)
 }
 
 /// Fills in the fields of page 1 that change with every commit or allocation.

@@ -9,6 +9,7 @@ mod delta;
 pub mod free_list;
 pub mod header;
 mod ids;
+mod integer;
 mod key;
 mod page;
 pub mod proof;

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 
+use crate::integer::{push_varint, varint_length};
 use crate::row::{Row, Value};
 
 /// The record that holds these values.
@@ -47,28 +48,12 @@ pub fn values(record: &[u8]) -> impl Iterator<Item = Value<'_>> {
     Row::of(record).values()
 }
 
-fn varint_length(number: u64) -> usize {
-    (64 - (number | 1).leading_zeros() as usize).div_ceil(7).min(9)
-}
-
-/// Appends SQLite's variable-length integer.
-pub(crate) fn push_varint(out: &mut Vec<u8>, number: u64) {
-    let length = varint_length(number);
-    if length == 9 {
-        out.extend((0..8).map(|byte| (number >> (57 - 7 * byte)) as u8 | 0x80));
-        out.push(number as u8);
-    } else {
-        out.extend((1..length).rev().map(|byte| (number >> (7 * byte)) as u8 | 0x80));
-        out.push(number as u8 & 0x7f);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::btree::read_varint;
+    use crate::integer::read_varint;
 
     proptest! {
         #[test]

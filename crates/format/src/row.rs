@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 
 use crate::PageNo;
-use crate::btree::{read_u32, read_varint};
+use crate::integer::{read_u32, read_varint};
 
 /// The part of a row that is in its b-tree page.
 #[derive(Clone, Copy, Debug)]

@@ -3,7 +3,8 @@
 use std::collections::{HashSet, VecDeque};
 use std::fmt;
 
-use crate::btree::{Node, read_varint};
+use crate::btree::Node;
+use crate::integer::read_varint;
 use crate::search::Encoding;
 use crate::{Page, PageNo};
 

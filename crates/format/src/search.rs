@@ -7,7 +7,8 @@ use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
-use crate::btree::{Kind, Node, Tree, read_u32};
+use crate::btree::{Kind, Node, Tree};
+use crate::integer::read_u32;
 use crate::row::{Chain, Row, Value};
 use crate::tree::work_budget::{PAGE, ROW, VALUE};
 use crate::{Page, PageNo};

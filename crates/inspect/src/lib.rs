@@ -8,6 +8,7 @@ pub mod action_log;
 mod blame;
 mod diff;
 mod error;
+mod object;
 pub mod proof;
 mod reader;
 mod schema;

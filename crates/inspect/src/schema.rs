@@ -3,42 +3,13 @@
 use pagefold_format::search::{Datum, Malformed, Pages};
 use pagefold_format::{PageNo, PageSet};
 
+use crate::object::Object;
 use crate::reader::{Cursor, Reader};
 use crate::{Error, Table};
 
 const KINDS: [&str; 4] = ["table", "index", "view", "trigger"];
 /// The fields of the header that an application sets, and where they are.
 const PRAGMAS: [(&str, usize); 2] = [("user_version", 60), ("application_id", 68)];
-
-/// One row of the schema, or a field of the header.
-#[derive(Clone, Debug)]
-pub struct Object {
-    /// `table`, `index`, `view`, `trigger` or `pragma`.
-    pub kind: String,
-    pub name: String,
-    /// The table or view that it belongs to, or its own name.
-    pub table: String,
-    /// `None` if it has no tree.
-    pub root: Option<PageNo>,
-    /// `None` for an index that a constraint implies.
-    pub sql: Option<String>,
-    /// Whether its row has just these strings for its kind and its names, and not others that read the same.
-    pub is_exact: bool,
-}
-
-impl Object {
-    pub fn is_virtual_table(&self) -> bool {
-        self.kind == "table" && self.root.is_none()
-    }
-
-    pub fn is_stored_table(&self) -> bool {
-        self.kind == "table" && self.root.is_some()
-    }
-
-    pub fn belongs_to(&self, table: &str) -> bool {
-        self.table.eq_ignore_ascii_case(table)
-    }
-}
 
 /// The objects, in the order in which they were made.
 #[derive(Default)]

@@ -5,8 +5,8 @@ use pagefold_format::search::{Cell, Collation, Datum, Sort};
 use rusqlite::Connection;
 
 use crate::Error;
+use crate::object::Object;
 use crate::reader::Reader;
-use crate::schema::Object;
 use crate::value::datum;
 
 /// How many statements may be passed over at the end of a definition.

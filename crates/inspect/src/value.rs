@@ -1,10 +1,9 @@
 //! Values as JSON, as SQL and as people type them. Text is UTF-8 here, unless SQLite was given invalid text.
 
 use pagefold_format::search::{Datum, Encoding};
+use pagefold_format::words::is_printable;
 use rusqlite::types::ValueRef;
 use serde_json::{Value, json};
-
-use crate::diff::is_verbatim;
 
 /// A value that SQLite has returned.
 pub fn datum(value: ValueRef<'_>) -> Datum {
@@ -72,6 +71,19 @@ pub fn excerpt(value: &Datum, other: Option<&Datum>, length: usize) -> String {
 /// A name, quoted for SQL.
 pub fn identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+/// Whether a terminal shows this text as it is, and the shell passes it on to SQLite as it is.
+///
+/// The shell drops a carriage return, and has a meaning of its own for a line that starts with `.`, `#`, `/` or the
+/// word `go`. No such line is let through, even in quotes, so nothing rests on how the shell follows those.
+pub(crate) fn is_verbatim(text: &str) -> bool {
+    let is_for_shell = |line: &str| {
+        let first_word = line.split(|c: char| !c.is_ascii_alphanumeric() && c != '_').next();
+        line.starts_with(['.', '#', '/']) || first_word.is_some_and(|word| word.eq_ignore_ascii_case("go"))
+    };
+    text.chars().all(|c| is_printable(c) || matches!(c, '\n' | '\t'))
+        && !text.lines().skip(1).map(str::trim_start).any(is_for_shell)
 }
 
 /// SQL for exactly this value, in a database of this encoding.

@@ -12,7 +12,8 @@ use super::slotted::SlottedPage;
 use super::work_budget::VALUE;
 use super::{Action, BTree, Change, DEEPEST, Draft, Error, Pages};
 use crate::btree::{self, INTERIOR_HEADER, Interior, LEAF_HEADER, LINK, Node, SMALLEST_CELL, Tree};
-use crate::record::{self, push_varint};
+use crate::integer::push_varint;
+use crate::record;
 use crate::row::Value;
 use crate::{Page, PageNo};
 

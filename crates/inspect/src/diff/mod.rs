@@ -15,10 +15,10 @@ use pagefold_client::{At, Inspector, Snapshot};
 use pagefold_format::search::Datum;
 
 use self::dirty::Dirty;
-pub(crate) use self::quoting::is_verbatim;
 use self::rows::Matching;
+use crate::object::Object;
 use crate::reader::Reader;
-use crate::schema::{Object, Schema};
+use crate::schema::Schema;
 use crate::table::Column;
 use crate::{Error, Row, Table};
 

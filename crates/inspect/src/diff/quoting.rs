@@ -4,25 +4,12 @@
 //! a script in one of two ways: as a quoted value, or as a statement that SQLite has been seen to take for exactly
 //! that object's definition.
 
-use pagefold_format::words::is_printable;
 use rusqlite::fallible_iterator::FallibleIterator;
 use rusqlite::{Batch, Connection};
 
 use crate::Table;
-use crate::schema::Object;
-
-/// Whether a terminal shows this text as it is, and the shell passes it on to SQLite as it is.
-///
-/// The shell drops a carriage return, and has a meaning of its own for a line that starts with `.`, `#`, `/` or the
-/// word `go`. No such line is let through, even in quotes, so nothing rests on how the shell follows those.
-pub(crate) fn is_verbatim(text: &str) -> bool {
-    let is_for_shell = |line: &str| {
-        let first_word = line.split(|c: char| !c.is_ascii_alphanumeric() && c != '_').next();
-        line.starts_with(['.', '#', '/']) || first_word.is_some_and(|word| word.eq_ignore_ascii_case("go"))
-    };
-    text.chars().all(|c| is_printable(c) || matches!(c, '\n' | '\t'))
-        && !text.lines().skip(1).map(str::trim_start).any(is_for_shell)
-}
+use crate::object::Object;
+use crate::value::is_verbatim;
 
 /// Whether running an object's text makes that object, to the letter, and does nothing else. It is tried in an empty
 /// database in memory, after its `parent`, which is the table or view of an index or a trigger.

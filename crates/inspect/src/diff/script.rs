@@ -12,12 +12,12 @@ use std::ops::ControlFlow;
 
 use pagefold_format::search::{Collation, Datum, Encoding};
 
-use super::quoting::{is_as_sqlite_writes, is_own_definition, is_verbatim, run_first};
+use super::quoting::{is_as_sqlite_writes, is_own_definition, run_first};
 use super::rows::{self, Matching};
 use super::{Diff, RowChange, TableDiff};
-use crate::schema::Object;
+use crate::object::Object;
 use crate::table::{Storage, scratch};
-use crate::value::{identifier, literal};
+use crate::value::{identifier, is_verbatim, literal};
 use crate::{Error, Row, Table};
 
 impl Diff {
