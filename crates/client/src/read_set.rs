@@ -1,13 +1,11 @@
 //! What a transaction has read, and how it got there.
 
-use pagefold_format::btree::Node;
+use pagefold_format::btree::{DEEPEST, Node};
 use pagefold_format::{Page, PageNo, PageSet};
 use pagefold_protocol::transaction::Route;
 
 /// A short transaction keeps all that it read at hand. A longer one has to ask the cache again.
 const MOST_KEPT: usize = 256;
-/// SQLite's own limit on the depth of a tree.
-const DEEPEST: usize = 20;
 
 /// The read set, and the content of its first pages.
 #[derive(Default)]

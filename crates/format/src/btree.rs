@@ -10,6 +10,9 @@ use crate::integer::{read_u16, read_u32, read_varint};
 use crate::row::{Chain, Row};
 use crate::{Page, PageNo, header};
 
+/// SQLite's own limit on the depth of a tree.
+pub const DEEPEST: usize = 20;
+
 const INDEX_INTERIOR: u8 = 2;
 const TABLE_INTERIOR: u8 = 5;
 const INDEX_LEAF: u8 = 10;

@@ -7,14 +7,12 @@ use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
-use crate::btree::{Kind, Node, Tree};
+use crate::btree::{DEEPEST, Kind, Node, Tree};
 use crate::integer::read_u32;
 use crate::row::{Chain, Row, Value};
 use crate::tree::work_budget::{PAGE, ROW, VALUE};
 use crate::{Page, PageNo};
 
-/// SQLite refuses a deeper tree.
-pub const MAX_DEPTH: usize = 20;
 const TEXT_ENCODING: usize = 56;
 /// The steps that it takes to decode, copy and fold a byte of text.
 const FOLDED_BYTE: usize = 4;
@@ -261,7 +259,7 @@ impl Search {
     /// The cell that has the key. The answer rests on the pages that this reads, and on nothing else.
     pub fn run<P: Pages>(&self, pages: &mut P) -> Result<Option<Cell>, P::Error> {
         let mut number = self.root;
-        for _ in 0..MAX_DEPTH {
+        for _ in 0..DEEPEST {
             pages.spend(PAGE)?;
             let page = pages.page(number)?;
             let node = Node::guess(number, &page);

@@ -8,12 +8,12 @@ use std::cmp::Ordering;
 
 use foldhash::HashSet;
 use pagefold_format::PageNo;
-use pagefold_format::btree::{Kind, Tree};
+use pagefold_format::btree::{DEEPEST, Kind, Tree};
 use pagefold_format::row::Value;
 
 use super::SHORTEST_STREAK;
 use super::scan::Scan;
-use super::seen::{DEEPEST, Leaf, node};
+use super::seen::{Leaf, node};
 use super::walk::{Cell, Direction, Sight, Streak, Walk};
 
 /// Bounds on the search: the columns of a row, of a key, and the choices of them that are tried.

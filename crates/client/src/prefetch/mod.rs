@@ -24,7 +24,6 @@ use pagefold_format::{Page, PageNo};
 
 use self::lookups::Lookups;
 use self::scan::Scan;
-pub use self::seen::DEEPEST;
 use self::seen::Seen;
 use self::walk::Sight;
 

@@ -4,12 +4,10 @@
 //! only puts a page in a queue; it is parsed when a guess is wanted or the queue is long.
 
 use foldhash::{HashMap, HashSet};
-use pagefold_format::btree::{Kind, Node};
+use pagefold_format::btree::{DEEPEST, Kind, Node};
 use pagefold_format::row::Chain;
 use pagefold_format::{Page, PageNo};
 
-/// SQLite's own limit on the depth of a tree.
-pub const DEEPEST: usize = 20;
 const LONGEST_QUEUE: usize = 64;
 /// Forgetting what was read makes a guess start small again, which costs about ten round trips.
 const MOST_READS: usize = 100_000;

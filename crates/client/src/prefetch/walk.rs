@@ -1,10 +1,10 @@
 //! Moving through a b-tree as a cursor would, as far as the pages at hand allow.
 
-use pagefold_format::btree::{Kind, Node, Tree};
+use pagefold_format::btree::{DEEPEST, Kind, Node, Tree};
 use pagefold_format::row::Row;
 use pagefold_format::{Page, PageNo};
 
-use super::seen::{DEEPEST, Seen, node};
+use super::seen::{Seen, node};
 
 /// No walk goes further, whatever a damaged tree says.
 const MOST_STEPS: usize = 20_000;

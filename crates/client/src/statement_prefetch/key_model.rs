@@ -4,11 +4,9 @@
 //! and is scored by whether that key leads to a leaf that was read. For a tree whose best guess has just
 //! failed, every single value is tried, and every way of making that guess one value longer.
 
-use pagefold_format::btree::Node;
+use pagefold_format::btree::{DEEPEST, Node};
 use pagefold_format::row::Value;
 use pagefold_format::{Page, PageNo};
-
-use crate::prefetch::DEEPEST;
 
 const LONGEST_KEY: usize = 4;
 const MOST_GUESSES: usize = 32;

@@ -25,10 +25,8 @@ pub use self::order::{Bound, Collation, Column, KeyRange, Order};
 pub use self::scan::{Digest, Direction, Scan};
 pub use self::sequence::SequenceRow;
 pub use self::work_budget::WorkBudget;
+use crate::btree::DEEPEST;
 use crate::{Page, PageNo};
-
-/// SQLite's own limit on the depth of a tree.
-const DEEPEST: usize = 20;
 
 /// One version of a database's pages.
 pub trait Pages {

@@ -6,8 +6,8 @@
 
 use std::collections::HashMap;
 
-use pagefold_format::btree::{Kind, Node, Tree};
-use pagefold_format::search::{Cell, Datum, MAX_DEPTH, Pages, Search, Sort};
+use pagefold_format::btree::{DEEPEST, Kind, Node, Tree};
+use pagefold_format::search::{Cell, Datum, Pages, Search, Sort};
 use pagefold_format::{Page, PageNo, PageSet, Version, pages_above};
 
 use super::Side;
@@ -177,7 +177,7 @@ impl<'a> Finder<'a> {
         if self.parents.insert(root, root).is_some() {
             return Ok(());
         }
-        for _ in 0..MAX_DEPTH {
+        for _ in 0..DEEPEST {
             let Some(first) = level.first().copied() else { break };
             if !Node::guess(first, &self.page(first)?).is_interior() {
                 break;
