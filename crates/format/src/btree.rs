@@ -23,6 +23,11 @@ pub(crate) const LINK: usize = 4;
 /// A cell takes at least the room of the free block that it may become.
 pub(crate) const SMALLEST_CELL: usize = 4;
 
+/// A page that is not what the page before it promised.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("page {0} is malformed; `PRAGMA integrity_check` says more")]
+pub struct Malformed(pub PageNo);
+
 /// What a page is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {

@@ -7,32 +7,16 @@ use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
-use crate::btree::{DEEPEST, Kind, Node, Tree};
+use crate::btree::{DEEPEST, Kind, Malformed, Node, Tree};
 use crate::integer::read_u32;
 use crate::row::{Chain, Row, Value};
+use crate::tree::Pages;
 use crate::tree::work_budget::{PAGE, ROW, VALUE};
 use crate::{Page, PageNo};
 
 const TEXT_ENCODING: usize = 56;
 /// The steps that it takes to decode, copy and fold a byte of text.
 const FOLDED_BYTE: usize = 4;
-
-/// A page that is not what the page before it promised.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("page {0} is malformed; `PRAGMA integrity_check` says more")]
-pub struct Malformed(pub PageNo);
-
-/// The pages of one version.
-pub trait Pages {
-    /// Why a page could not be had.
-    type Error: From<Malformed>;
-
-    /// A page that is in use, without its reserved bytes.
-    fn page(&mut self, number: PageNo) -> Result<Page, Self::Error>;
-
-    /// Is told of work that is about to be done, and may forbid it. See [`WorkBudget`](crate::tree::WorkBudget).
-    fn spend(&mut self, steps: usize) -> Result<(), Self::Error>;
-}
 
 /// How a database stores text.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -214,7 +198,11 @@ impl Cell {
     }
 
     /// The rowid if there is one, and then the columns: all of them, or the first `count` values.
-    pub fn values<P: Pages>(&self, pages: &mut P, count: usize) -> Result<Vec<Datum>, P::Error> {
+    pub fn values<E: From<Malformed>>(
+        &self,
+        pages: &mut impl Pages<E>,
+        count: usize,
+    ) -> Result<Vec<Datum>, E> {
         let (mut record, mut rest) = (Cow::Borrowed(&self.local[..]), self.overflow);
         loop {
             let row = Row { rowid: self.rowid, ..Row::of(&record) };
@@ -257,7 +245,7 @@ impl Search {
     }
 
     /// The cell that has the key. The answer rests on the pages that this reads, and on nothing else.
-    pub fn run<P: Pages>(&self, pages: &mut P) -> Result<Option<Cell>, P::Error> {
+    pub fn run<E: From<Malformed>>(&self, pages: &mut impl Pages<E>) -> Result<Option<Cell>, E> {
         let mut number = self.root;
         for _ in 0..DEEPEST {
             pages.spend(PAGE)?;
@@ -284,7 +272,12 @@ impl Search {
         Err(Malformed(number).into())
     }
 
-    fn compare<P: Pages>(&self, page: &Page, row: Row<'_>, pages: &mut P) -> Result<Ordering, P::Error> {
+    fn compare<E: From<Malformed>>(
+        &self,
+        page: &Page,
+        row: Row<'_>,
+        pages: &mut impl Pages<E>,
+    ) -> Result<Ordering, E> {
         pages.spend(ROW)?;
         if let (Some(rowid), [(Datum::Integer(wanted), _)]) = (row.rowid, &self.key[..]) {
             return Ok(wanted.cmp(&rowid));
@@ -297,11 +290,11 @@ impl Search {
     }
 
     /// `None` if the values end too soon to tell.
-    fn place<'a, P: Pages>(
+    fn place<'a, E>(
         &self,
         mut values: impl Iterator<Item = Value<'a>>,
-        pages: &mut P,
-    ) -> Result<Option<Ordering>, P::Error> {
+        pages: &mut impl Pages<E>,
+    ) -> Result<Option<Ordering>, E> {
         for (wanted, sort) in &self.key {
             let Some(value) = values.next() else { return Ok(None) };
             pages.spend(sort.cost(wanted.as_value(), value))?;

@@ -1,6 +1,6 @@
 //! Why a question has no answer.
 
-use pagefold_format::search::Malformed;
+use pagefold_format::btree::Malformed;
 
 /// An error of an inspection.
 #[derive(Debug, thiserror::Error)]

@@ -3,10 +3,11 @@
 use std::collections::HashMap;
 
 use pagefold_client::Inspector;
-use pagefold_format::btree::{Kind, Node, Tree};
+use pagefold_format::btree::{Kind, Malformed, Node, Tree};
 use pagefold_format::header::Header;
 use pagefold_format::row::Chain;
-use pagefold_format::search::{Cell, Datum, Encoding, Malformed, Pages};
+use pagefold_format::search::{Cell, Datum, Encoding};
+use pagefold_format::tree::Pages;
 use pagefold_format::{Page, PageNo, PageSet, Version};
 
 use crate::Error;
@@ -140,9 +141,7 @@ impl Reader {
     }
 }
 
-impl Pages for Reader {
-    type Error = Error;
-
+impl Pages<Error> for Reader {
     fn page(&mut self, number: PageNo) -> Result<Page, Error> {
         let page = self.whole_page(number)?;
         let reserved = self.header.map_or(0, |header| header.reserved_bytes.into());

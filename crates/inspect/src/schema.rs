@@ -1,6 +1,8 @@
 //! One version's `sqlite_schema`.
 
-use pagefold_format::search::{Datum, Malformed, Pages};
+use pagefold_format::btree::Malformed;
+use pagefold_format::search::Datum;
+use pagefold_format::tree::Pages;
 use pagefold_format::{PageNo, PageSet};
 
 use crate::object::Object;

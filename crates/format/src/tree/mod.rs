@@ -28,13 +28,13 @@ pub use self::work_budget::WorkBudget;
 use crate::btree::DEEPEST;
 use crate::{Page, PageNo};
 
-/// One version of a database's pages.
-pub trait Pages {
-    /// A page's content.
-    fn page(&mut self, number: PageNo) -> Result<Page, Error>;
+/// One version of a database's pages. `E` says why one could not be had.
+pub trait Pages<E = Error> {
+    /// A page's content, without any reserved bytes.
+    fn page(&mut self, number: PageNo) -> Result<Page, E>;
 
     /// Is told of work that is about to be done on the pages, and may forbid it. See [`WorkBudget`].
-    fn spend(&mut self, steps: usize) -> Result<(), Error>;
+    fn spend(&mut self, steps: usize) -> Result<(), E>;
 }
 
 /// Why a tree could not be read or changed.

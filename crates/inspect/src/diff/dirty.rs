@@ -7,7 +7,8 @@
 use std::collections::HashMap;
 
 use pagefold_format::btree::{DEEPEST, Kind, Node, Tree};
-use pagefold_format::search::{Cell, Datum, Pages, Search, Sort};
+use pagefold_format::search::{Cell, Datum, Search, Sort};
+use pagefold_format::tree::Pages;
 use pagefold_format::{Page, PageNo, PageSet, Version, pages_above};
 
 use super::Side;
@@ -286,9 +287,7 @@ fn key_of(cell: &Cell, tables: &[Table], reader: &mut Reader) -> Result<Vec<Datu
     }
 }
 
-impl Pages for Finder<'_> {
-    type Error = Error;
-
+impl Pages<Error> for Finder<'_> {
     /// Also learns the page's links.
     fn page(&mut self, number: PageNo) -> Result<Page, Error> {
         let page = self.reader.page(number)?;

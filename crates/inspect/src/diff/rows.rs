@@ -4,7 +4,8 @@ use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use pagefold_format::btree::Node;
-use pagefold_format::search::{Cell, Datum, Encoding, Pages};
+use pagefold_format::search::{Cell, Datum, Encoding};
+use pagefold_format::tree::Pages;
 use pagefold_format::{PageNo, PageSet};
 
 use super::dirty::Dirty;

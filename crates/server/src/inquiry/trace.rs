@@ -5,8 +5,9 @@
 
 use std::collections::HashMap;
 
-use pagefold_format::search::{Cell, Datum, Malformed, Pages, Search};
-use pagefold_format::tree::WorkBudget;
+use pagefold_format::btree::Malformed;
+use pagefold_format::search::{Cell, Datum, Search};
+use pagefold_format::tree::{Pages, WorkBudget};
 use pagefold_format::{Page, PageNo, Version};
 use pagefold_history::{History, Stored};
 use pagefold_protocol::Refusal;
@@ -149,9 +150,7 @@ impl Past {
     }
 }
 
-impl Pages for Past {
-    type Error = Obstacle;
-
+impl Pages<Obstacle> for Past {
     fn page(&mut self, number: PageNo) -> Result<Page, Obstacle> {
         let contents = self.pages.get_mut(&number).filter(|_| self.path.len() <= MOST_READS);
         let contents = contents.ok_or(Obstacle::Unread(number))?;
