@@ -13,7 +13,7 @@ Dolt's trees are named by their hashes, so two versions are compared from the ro
 in place, and the root looks the same whatever has changed below it. The history does say which pages changed, so the work is to
 find the path to each.
 
-- A b-tree page is found by searching each table for its first key. That takes the tree's true order, so `format/search.rs` has
+- A b-tree page is found by searching each table for its first key. That takes the tree's true order, so `format/search.rs` knows
   SQLite's three collations, descending columns, UTF-16 and keys that spill into overflow pages.
 - An overflow page has no key, and when a value keeps its length SQLite writes only the overflow page that differs. We look for
   the page that links to it among its neighbours, then in the commits that wrote it, and last in ever larger parts of the file.

@@ -15,7 +15,7 @@ const FIRST_TRUNK: usize = 32;
 const FREE_COUNT: usize = 36;
 const SCHEMA_COOKIE: usize = 40;
 const LARGEST_ROOT: usize = 52;
-const TEXT_ENCODING: usize = 56;
+pub(crate) const TEXT_ENCODING: usize = 56;
 const COUNTER_COPY: usize = 92;
 const WRITER_VERSION: usize = 96;
 

@@ -5,6 +5,7 @@
 mod author;
 pub mod btree;
 mod checksum;
+pub mod collation;
 mod delta;
 pub mod free_list;
 pub mod header;

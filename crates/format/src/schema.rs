@@ -4,8 +4,8 @@ use std::collections::{HashSet, VecDeque};
 use std::fmt;
 
 use crate::btree::Node;
+use crate::collation::Encoding;
 use crate::integer::read_varint;
-use crate::search::Encoding;
 use crate::{Page, PageNo};
 
 /// No more of a schema than this is searched.

@@ -8,127 +8,14 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 
 use crate::btree::{DEEPEST, Kind, Malformed, Node, Tree};
-use crate::integer::read_u32;
+use crate::collation::{Collation, Column, Encoding};
 use crate::row::{Chain, Row, Value};
 use crate::tree::Pages;
 use crate::tree::work_budget::{PAGE, ROW, VALUE};
 use crate::{Page, PageNo};
 
-const TEXT_ENCODING: usize = 56;
 /// The steps that it takes to decode, copy and fold a byte of text.
 const FOLDED_BYTE: usize = 4;
-
-/// How a database stores text.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Encoding {
-    /// The usual.
-    #[default]
-    Utf8,
-    /// `PRAGMA encoding = 'UTF-16le'`.
-    Utf16Le,
-    /// `PRAGMA encoding = 'UTF-16be'`.
-    Utf16Be,
-}
-
-impl Encoding {
-    /// What page 1 says.
-    pub fn of(first_page: &[u8]) -> Self {
-        match read_u32(first_page, TEXT_ENCODING) {
-            Some(2) => Self::Utf16Le,
-            Some(3) => Self::Utf16Be,
-            _ => Self::Utf8,
-        }
-    }
-
-    /// Stored text as UTF-8. SQLite lets text be invalid, and so this may be.
-    pub fn decode(self, text: &[u8]) -> Cow<'_, [u8]> {
-        let unit = match self {
-            Self::Utf8 => return text.into(),
-            Self::Utf16Le => u16::from_le_bytes,
-            Self::Utf16Be => u16::from_be_bytes,
-        };
-        let units: Vec<_> = text.as_chunks().0.iter().copied().map(unit).collect();
-        String::from_utf16_lossy(&units).into_bytes().into()
-    }
-
-    /// UTF-8 as it would be stored.
-    pub fn encode(self, text: &[u8]) -> Vec<u8> {
-        let unit = match self {
-            Self::Utf8 => return text.into(),
-            Self::Utf16Le => u16::to_le_bytes,
-            Self::Utf16Be => u16::to_be_bytes,
-        };
-        String::from_utf8_lossy(text).encode_utf16().flat_map(unit).collect()
-    }
-}
-
-/// SQLite's own collations.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Collation {
-    /// Byte by byte.
-    #[default]
-    Binary,
-    /// With ASCII letters in lower case.
-    NoCase,
-    /// Without trailing spaces.
-    RTrim,
-}
-
-impl Collation {
-    /// Bytes that are equal, and ordered, as stored text is under this collation.
-    pub fn fold(self, text: &[u8], encoding: Encoding) -> Cow<'_, [u8]> {
-        if self == Self::Binary {
-            return text.into();
-        }
-        let mut text = encoding.decode(text).into_owned();
-        if self == Self::NoCase {
-            // SQLite stops comparing letters at a zero byte, and goes by the length.
-            let end = text.iter().position(|byte| *byte == 0).unwrap_or(text.len());
-            text[end..].fill(0);
-            text.make_ascii_lowercase();
-        } else {
-            text.truncate(text.iter().rposition(|byte| *byte != b' ').map_or(0, |last| last + 1));
-        }
-        text.into()
-    }
-}
-
-/// How one column of a key is ordered.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sort {
-    /// For text.
-    pub collation: Collation,
-    /// Whether the greatest comes first.
-    pub is_descending: bool,
-}
-
-impl Sort {
-    /// The order of two stored values.
-    pub fn compare(self, a: Value<'_>, b: Value<'_>, encoding: Encoding) -> Ordering {
-        let order = match (a, b) {
-            (Value::Text(a), Value::Text(b)) => {
-                self.collation.fold(a, encoding).cmp(&self.collation.fold(b, encoding))
-            }
-            // A large integer may round to a real that it does not equal.
-            (Value::Integer(n), Value::Real(r)) => a.compare(&b).then(i128::from(n).cmp(&(r as i128))),
-            (Value::Real(r), Value::Integer(n)) => a.compare(&b).then((r as i128).cmp(&n.into())),
-            _ => a.compare(&b),
-        };
-        if self.is_descending { order.reverse() } else { order }
-    }
-
-    /// The steps that [`Sort::compare`] takes.
-    fn cost(self, a: Value<'_>, b: Value<'_>) -> usize {
-        VALUE
-            + match (a, b) {
-                (Value::Text(a), Value::Text(b)) if self.collation != Collation::Binary => {
-                    FOLDED_BYTE * (a.len() + b.len())
-                }
-                (Value::Text(a), Value::Text(b)) | (Value::Blob(a), Value::Blob(b)) => a.len().min(b.len()),
-                _ => 0,
-            }
-    }
-}
 
 /// A [`Value`] that owns its bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -233,7 +120,7 @@ pub struct Search {
     /// The tree's root.
     pub root: PageNo,
     /// A rowid, or the first columns of an index's entry, as they are stored.
-    pub key: Vec<(Datum, Sort)>,
+    pub key: Vec<(Datum, Column)>,
     /// The database's.
     pub encoding: Encoding,
 }
@@ -241,7 +128,7 @@ pub struct Search {
 impl Search {
     /// A search of a table that has rowids.
     pub fn for_rowid(root: PageNo, rowid: i64) -> Self {
-        Self { root, key: vec![(Datum::Integer(rowid), Sort::default())], encoding: Encoding::default() }
+        Self { root, key: vec![(Datum::Integer(rowid), Column::default())], encoding: Encoding::default() }
     }
 
     /// The cell that has the key. The answer rests on the pages that this reads, and on nothing else.
@@ -295,14 +182,26 @@ impl Search {
         mut values: impl Iterator<Item = Value<'a>>,
         pages: &mut impl Pages<E>,
     ) -> Result<Option<Ordering>, E> {
-        for (wanted, sort) in &self.key {
+        for (wanted, column) in &self.key {
             let Some(value) = values.next() else { return Ok(None) };
-            pages.spend(sort.cost(wanted.as_value(), value))?;
-            let order = sort.compare(wanted.as_value(), value, self.encoding);
+            pages.spend(cost(column.collation, wanted.as_value(), value))?;
+            let order = column.compare_encoded(&wanted.as_value(), &value, self.encoding);
             if order.is_ne() {
                 return Ok(Some(order));
             }
         }
         Ok(Some(Ordering::Equal))
     }
+}
+
+/// The steps that it takes to compare two values.
+fn cost(collation: Collation, a: Value<'_>, b: Value<'_>) -> usize {
+    VALUE
+        + match (a, b) {
+            (Value::Text(a), Value::Text(b)) if collation != Collation::Binary => {
+                FOLDED_BYTE * (a.len() + b.len())
+            }
+            (Value::Text(a), Value::Text(b)) | (Value::Blob(a), Value::Blob(b)) => a.len().min(b.len()),
+            _ => 0,
+        }
 }

@@ -9,7 +9,8 @@ use std::thread;
 
 use pagefold_client::{At, Attested, Inspector, Trace};
 use pagefold_format::Version;
-use pagefold_format::search::{Cell, Datum, Encoding, Sort};
+use pagefold_format::collation::{Column, Encoding};
+use pagefold_format::search::{Cell, Datum};
 
 use crate::reader::Reader;
 use crate::schema::Schema;
@@ -229,7 +230,7 @@ impl Walk<'_> {
         let (mut key, encoding) = (Vec::new(), self.reader.encoding());
         for (index, text) in self.key.iter().enumerate() {
             let column = table.key.get(index);
-            let Some(sort) = column.map_or(Some(Sort::default()), |column| column.sort) else {
+            let Some(sort) = column.map_or(Some(Column::default()), |column| column.sort) else {
                 return refuse(format!(
                     "the key of {name} has a collation that only its application knows, so no row can be looked up"
                 ));

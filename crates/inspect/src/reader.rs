@@ -4,9 +4,10 @@ use std::collections::HashMap;
 
 use pagefold_client::Inspector;
 use pagefold_format::btree::{Kind, Malformed, Node, Tree};
+use pagefold_format::collation::Encoding;
 use pagefold_format::header::Header;
 use pagefold_format::row::Chain;
-use pagefold_format::search::{Cell, Datum, Encoding};
+use pagefold_format::search::{Cell, Datum};
 use pagefold_format::tree::Pages;
 use pagefold_format::{Page, PageNo, PageSet, Version};
 

@@ -1,7 +1,8 @@
 //! What a table's definition says about the records in its tree. SQLite itself parses the definition.
 
 use pagefold_format::PageNo;
-use pagefold_format::search::{Cell, Collation, Datum, Sort};
+use pagefold_format::collation::{self, Collation};
+use pagefold_format::search::{Cell, Datum};
 use rusqlite::Connection;
 
 use crate::Error;
@@ -50,7 +51,7 @@ pub(crate) struct KeyColumn {
     /// Its index in [`Table::columns`].
     pub column: usize,
     /// `None` if its collation is the application's own.
-    pub sort: Option<Sort>,
+    pub sort: Option<collation::Column>,
 }
 
 /// How a row is found by its key.
@@ -147,7 +148,7 @@ impl Table {
             }
             if let (Storage::Rowid, Some(column)) = (storage, declared_key) {
                 columns[column].place = 0;
-                key.push(KeyColumn { column, sort: Some(Sort::default()) });
+                key.push(KeyColumn { column, sort: Some(collation::Column::default()) });
             }
             Ok::<_, rusqlite::Error>((columns, key, storage))
         };
@@ -214,14 +215,14 @@ fn default_value(sql: &str, affinity: Affinity) -> rusqlite::Result<Datum> {
     db.query_row("SELECT c FROM t", [], |row| row.get_ref(0).map(datum))
 }
 
-fn sort(collation: &str, is_descending: bool) -> Option<Sort> {
+fn sort(collation: &str, is_descending: bool) -> Option<collation::Column> {
     let collation = match &*collation.to_ascii_uppercase() {
         "BINARY" => Collation::Binary,
         "NOCASE" => Collation::NoCase,
         "RTRIM" => Collation::RTrim,
         _ => return None,
     };
-    Some(Sort { collation, is_descending })
+    Some(collation::Column { collation, is_descending })
 }
 
 impl Affinity {

@@ -1,6 +1,7 @@
 //! Values as JSON, as SQL and as people type them. Text is UTF-8 here, unless SQLite was given invalid text.
 
-use pagefold_format::search::{Datum, Encoding};
+use pagefold_format::collation::Encoding;
+use pagefold_format::search::Datum;
 use pagefold_format::words::is_printable;
 use rusqlite::types::ValueRef;
 use serde_json::{Value, json};

@@ -1,7 +1,8 @@
 //! An auditor's questions: what changed, when, and by whom. Each takes bounded work, and is safe to repeat.
 
+use pagefold_format::collation::{Column, Encoding};
 use pagefold_format::proof::{self, Digest, Proof};
-use pagefold_format::search::{Cell, Datum, Encoding, Sort};
+use pagefold_format::search::{Cell, Datum};
 use pagefold_format::{Author, Label, PageNo, PageSet, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
@@ -46,7 +47,7 @@ pub struct Trace {
     pub root: PageNo,
     /// That key.
     #[serde(deserialize_with = "crate::bounded::list")]
-    pub key: Vec<(Datum, Sort)>,
+    pub key: Vec<(Datum, Column)>,
     /// If that tree is only an index, the root of its table.
     pub table: Option<PageNo>,
     /// How text is stored.

@@ -1,7 +1,8 @@
 //! Requests whose keys are chosen to be dear to compare. A server counts that work, and stops when it is too much.
 
+use pagefold_format::collation::Encoding;
 use pagefold_format::row::Value;
-use pagefold_format::search::{self, Datum, Encoding, Sort};
+use pagefold_format::search::Datum;
 use pagefold_format::tree::{BTree, Collation, Column, KeyRange};
 use pagefold_format::{DatabaseId, PageNo, Version};
 use pagefold_protocol::admin::{self, Manage};
@@ -40,7 +41,7 @@ impl Attacker {
 
     /// Follows a key of this length back, and returns the oldest version that the answer reaches.
     fn blame(&mut self, length: usize) -> Result<Version, Refusal> {
-        let sort = Sort { collation: search::Collation::NoCase, is_descending: false };
+        let sort = Column { collation: Collation::NoCase, is_descending: false };
         let trace = Trace {
             root: ROOT,
             key: vec![(Datum::Text(b"0\0".repeat(length / 2)), sort)],

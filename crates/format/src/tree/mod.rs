@@ -21,11 +21,12 @@ pub use self::cell::Entry;
 pub use self::compare::Comparison;
 pub use self::diff::{Difference, Versions};
 pub use self::draft::{Draft, Edits};
-pub use self::order::{Bound, Collation, Column, KeyRange, Order};
+pub use self::order::{Bound, KeyRange, Order};
 pub use self::scan::{Digest, Direction, Scan};
 pub use self::sequence::SequenceRow;
 pub use self::work_budget::WorkBudget;
 use crate::btree::DEEPEST;
+pub use crate::collation::{Collation, Column};
 use crate::{Page, PageNo};
 
 /// One version of a database's pages. `E` says why one could not be had.

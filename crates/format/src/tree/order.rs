@@ -5,29 +5,9 @@ use std::cmp::Ordering;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::collation::{Collation, Column, without_trailing_spaces};
 use crate::record;
 use crate::row::Value;
-
-/// One of SQLite's own ways to compare text.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Collation {
-    /// By bytes.
-    #[default]
-    Binary,
-    /// With ASCII letters in lower case.
-    NoCase,
-    /// Without trailing spaces.
-    RTrim,
-}
-
-/// How one column of a key is sorted.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Column {
-    /// For its texts.
-    pub collation: Collation,
-    /// Whether the highest comes first.
-    pub is_descending: bool,
-}
 
 /// How a tree is sorted: by rowid, or by the first columns of each record, which no two entries share.
 ///
@@ -50,35 +30,6 @@ pub struct KeyRange {
     pub low: Bound,
     /// Where it ends.
     pub high: Bound,
-}
-
-impl Collation {
-    /// SQLite's order for an ascending column.
-    pub fn compare(self, a: &Value<'_>, b: &Value<'_>) -> Ordering {
-        let (Value::Text(a), Value::Text(b)) = (a, b) else { return a.compare(b) };
-        match self {
-            Self::Binary => a.cmp(b),
-            Self::NoCase => {
-                let pairs = a.iter().zip(*b).map(|(a, b)| (a.to_ascii_lowercase(), b.to_ascii_lowercase()));
-                // SQLite stops looking at a NUL, and then goes by length.
-                let decisive = pairs.into_iter().find(|(a, b)| a != b || *a == 0);
-                decisive.map_or(Ordering::Equal, |(a, b)| a.cmp(&b)).then(a.len().cmp(&b.len()))
-            }
-            Self::RTrim => without_trailing_spaces(a).cmp(without_trailing_spaces(b)),
-        }
-    }
-}
-
-fn without_trailing_spaces(text: &[u8]) -> &[u8] {
-    &text[..text.iter().rposition(|byte| *byte != b' ').map_or(0, |last| last + 1)]
-}
-
-impl Column {
-    /// Which of two values comes first in the tree.
-    pub fn compare(self, a: &Value<'_>, b: &Value<'_>) -> Ordering {
-        let order = self.collation.compare(a, b);
-        if self.is_descending { order.reverse() } else { order }
-    }
 }
 
 impl FromIterator<Column> for Order {

@@ -7,7 +7,8 @@
 use std::collections::HashMap;
 
 use pagefold_format::btree::{DEEPEST, Kind, Node, Tree};
-use pagefold_format::search::{Cell, Datum, Search, Sort};
+use pagefold_format::collation::Column;
+use pagefold_format::search::{Cell, Datum, Search};
 use pagefold_format::tree::Pages;
 use pagefold_format::{Page, PageNo, PageSet, Version, pages_above};
 
@@ -144,7 +145,7 @@ impl<'a> Finder<'a> {
         for table in self.tables {
             let order: Option<Vec<_>> = match (tree, table.storage) {
                 (Tree::Index, Storage::WithoutRowid) => table.key.iter().map(|column| column.sort).collect(),
-                (Tree::Table, Storage::Rowid | Storage::Indexed(_)) => Some(vec![Sort::default()]),
+                (Tree::Table, Storage::Rowid | Storage::Indexed(_)) => Some(vec![Column::default()]),
                 _ => continue,
             };
             match order {
@@ -155,7 +156,7 @@ impl<'a> Finder<'a> {
         if !unsearchable.is_empty() {
             // The page is more likely an index's, and a guess at the order will often show that.
             let guesses = self.indexes.iter().chain(&unsearchable);
-            searches.extend(guesses.map(|root| (*root, vec![Sort::default(); key.len()])));
+            searches.extend(guesses.map(|root| (*root, vec![Column::default(); key.len()])));
         }
         for (root, order) in searches {
             if !self.parents.contains_key(&wanted) {

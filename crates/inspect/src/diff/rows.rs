@@ -4,7 +4,8 @@ use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use pagefold_format::btree::Node;
-use pagefold_format::search::{Cell, Datum, Encoding};
+use pagefold_format::collation::Encoding;
+use pagefold_format::search::{Cell, Datum};
 use pagefold_format::tree::Pages;
 use pagefold_format::{PageNo, PageSet};
 
@@ -171,7 +172,7 @@ impl Comparison<'_> {
         for (index, value) in table.key_of(&row).into_iter().enumerate() {
             let sort = table.key.get(index).and_then(|column| column.sort).unwrap_or_default();
             let value = match value {
-                Datum::Text(text) => Datum::Text(sort.collation.fold(&text, Encoding::Utf8).into_owned()),
+                Datum::Text(text) => Datum::Text(sort.collation.fold(&text)),
                 Datum::Real(real) if (real as i64) as f64 == real => Datum::Integer(real as i64),
                 // A table with rowids lets any number of rows have a null key.
                 Datum::Null => {

@@ -10,7 +10,8 @@ use std::collections::BTreeSet;
 use std::io::Write;
 use std::ops::ControlFlow;
 
-use pagefold_format::search::{Collation, Datum, Encoding};
+use pagefold_format::collation::{Collation, Encoding};
+use pagefold_format::search::Datum;
 
 use super::quoting::{is_as_sqlite_writes, is_own_definition, run_first};
 use super::rows::{self, Matching};
