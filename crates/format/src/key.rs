@@ -1,5 +1,8 @@
 //! Keys, and finding one in a b-tree.
 
+use std::cmp::Ordering;
+use std::convert::Infallible;
+
 use serde::{Deserialize, Serialize};
 
 use crate::btree::{Kind, Node, Tree};
@@ -55,12 +58,9 @@ impl<'a> Node<'a> {
     /// The first cell that is not below a key, or the start of one. In an interior page that is also the place
     /// of the child to search next. `None` if the page is malformed.
     pub fn seek(&self, key: &[Value<'_>]) -> Option<usize> {
-        let (mut low, mut high) = (0, self.cell_count());
-        while low < high {
-            let middle = low.midpoint(high);
-            if self.row(middle)?.place(key).is_gt() { low = middle + 1 } else { high = middle }
-        }
-        Some(low)
+        let place = |row: Row<'_>| Ok::<_, Infallible>(row.place(key).then(Ordering::Less));
+        let Ok(index) = self.search(0..self.cell_count(), place);
+        index
     }
 
     /// In a leaf of an index, the last value of each of the first few entries that start with a key.

@@ -3,6 +3,7 @@
 //! [`Node::seek`] is the quick guess that prefetching makes do with.
 
 use std::borrow::Cow;
+use std::cell::OnceCell;
 use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
@@ -138,23 +139,28 @@ impl Search {
             pages.spend(PAGE)?;
             let page = pages.page(number)?;
             let node = Node::guess(number, &page);
-            let (mut low, mut high) = (0, node.cell_count());
-            while low < high {
-                // The last cell comes first, since a key that is yet to be appended is the commonest to be missed.
-                let middle = if high == node.cell_count() { high - 1 } else { low.midpoint(high) };
-                let row = node.row(middle).ok_or(Malformed(number))?;
-                match self.compare(&page, row, pages)? {
-                    Ordering::Greater => low = middle + 1,
-                    Ordering::Equal if node.kind() != Kind::Interior(Tree::Table) => {
-                        return Ok(Some(Cell::new(&page, row)));
+            let found = OnceCell::new();
+            let mut place = |row| {
+                Ok::<_, E>(match self.compare(&page, row, pages)? {
+                    // A table's divider is the highest rowid that its child may have.
+                    Ordering::Equal if node.kind() == Kind::Interior(Tree::Table) => Ordering::Less,
+                    Ordering::Equal => {
+                        found.get_or_init(|| Cell::new(&page, row));
+                        Ordering::Equal
                     }
-                    _ => high = middle,
-                }
+                    order => order,
+                })
+            };
+            // The last cell comes first, since a key that is yet to be appended is the commonest to be missed.
+            let (count, last) = (node.cell_count(), node.cell_count().saturating_sub(1));
+            let mut index = node.search(last..count, &mut place)?.ok_or(Malformed(number))?;
+            if index < count && found.get().is_none() {
+                index = node.search(0..last, &mut place)?.ok_or(Malformed(number))?;
             }
-            if let Kind::Leaf(_) = node.kind() {
-                return Ok(None);
+            if found.get().is_some() || matches!(node.kind(), Kind::Leaf(_)) {
+                return Ok(found.into_inner());
             }
-            number = node.child(low).ok_or(Malformed(number))?;
+            number = node.child(index).ok_or(Malformed(number))?;
         }
         Err(Malformed(number).into())
     }

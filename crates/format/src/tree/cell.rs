@@ -153,14 +153,6 @@ pub(super) fn search(
     pages: &mut impl Pages,
 ) -> Result<usize, Error> {
     let node = node(page);
-    let (mut low, mut high) = (0, node.cell_count());
-    while low < high {
-        let middle = low.midpoint(high);
-        let row = node.row(middle).ok_or(Error::Malformed)?;
-        match place(order, key, &row, pages)?.then(tie) {
-            Ordering::Greater => low = middle + 1,
-            _ => high = middle,
-        }
-    }
-    Ok(low)
+    let place = |row| place(order, key, &row, pages).map(|order| order.then(tie));
+    node.search(0..node.cell_count(), place)?.ok_or(Error::Malformed)
 }
