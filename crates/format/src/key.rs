@@ -6,9 +6,10 @@ use std::convert::Infallible;
 use serde::{Deserialize, Serialize};
 
 use crate::btree::{Kind, Node, Tree};
+use crate::record;
 use crate::row::{Row, Value};
 
-/// With these bounds every number in a record's header takes one byte.
+/// A key keeps no more than this, so that a request for many stays small.
 const MOST_VALUES: usize = 32;
 const LONGEST_STRING: usize = 57;
 /// More entries than this under one key make a scan.
@@ -21,36 +22,19 @@ pub struct Key(bytes::Bytes);
 impl<'a> FromIterator<Value<'a>> for Key {
     /// Keeps only the first values and the starts of long strings, which nearly always lead to the same leaf.
     fn from_iter<I: IntoIterator<Item = Value<'a>>>(values: I) -> Self {
-        let (mut header, mut body) = (vec![0], Vec::new());
-        for value in values.into_iter().take(MOST_VALUES) {
-            let mut put = |bytes: &[u8]| {
-                let kept = &bytes[..bytes.len().min(LONGEST_STRING)];
-                body.extend_from_slice(kept);
-                kept.len() as u8
-            };
-            header.push(match value {
-                Value::Null => 0,
-                Value::Integer(number) => {
-                    put(&number.to_be_bytes());
-                    6
-                }
-                Value::Real(number) => {
-                    put(&number.to_be_bytes());
-                    7
-                }
-                Value::Blob(bytes) => 12 + 2 * put(bytes),
-                Value::Text(bytes) => 13 + 2 * put(bytes),
-            });
-        }
-        header[0] = header.len() as u8;
-        Self([header, body].concat().into())
+        let start = |bytes: &'a [u8]| &bytes[..bytes.len().min(LONGEST_STRING)];
+        Self(record::encode(values.into_iter().take(MOST_VALUES).map(|value| match value {
+            Value::Blob(bytes) => Value::Blob(start(bytes)),
+            Value::Text(bytes) => Value::Text(start(bytes)),
+            value => value,
+        })))
     }
 }
 
 impl Key {
     /// What it is made of.
     pub fn values(&self) -> Vec<Value<'_>> {
-        Row::of(&self.0).values().take(MOST_VALUES).collect()
+        record::values(&self.0).take(MOST_VALUES).collect()
     }
 }
 

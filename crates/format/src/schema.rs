@@ -3,9 +3,9 @@
 use std::collections::{HashSet, VecDeque};
 use std::fmt;
 
-use crate::btree::Node;
+use crate::btree::{Kind, Node, Tree};
 use crate::collation::Encoding;
-use crate::integer::read_varint;
+use crate::row::{Row, Value};
 use crate::{Page, PageNo};
 
 /// No more of a schema than this is searched.
@@ -80,28 +80,20 @@ pub fn describe(root: PageNo, mut read: impl FnMut(PageNo) -> Option<Page>) -> O
 
 /// The tables and indexes that one page of the schema names.
 pub fn entries<'a>(node: &Node<'a>) -> Vec<Entry<'a>> {
-    let rows = node.cells().filter(|_| !node.is_interior()).unwrap_or_default();
-    rows.into_iter().filter_map(parse_row).collect()
+    let is_sound = node.kind() == Kind::Leaf(Tree::Table) && node.cells().is_some();
+    let count = if is_sound { node.cell_count() } else { 0 };
+    (0..count).filter_map(|index| entry(node.row(index)?)).collect()
 }
 
-/// A row's columns are `type, name, tbl_name, rootpage, sql`.
-fn parse_row(cell: &[u8]) -> Option<Entry<'_>> {
-    let (_, after_size) = read_varint(cell, 0)?;
-    let (_, after_rowid) = read_varint(cell, after_size)?;
-    let record = &cell[after_rowid..];
-    let (header_size, mut at) = read_varint(record, 0)?;
-    let mut values = record.get(usize::try_from(header_size).ok()?..)?;
-    let mut column = || {
-        let serial_type;
-        (serial_type, at) = read_varint(record, at)?;
-        let size = match serial_type {
-            1..=4 => serial_type,
-            13.. => (serial_type - 12) / 2,
-            _ => return None,
-        };
-        values.split_off(..usize::try_from(size).ok()?)
-    };
-    let (kind, name, _, root) = (column()?, column()?, column()?, column()?);
-    let root = root.iter().fold(0u32, |number, byte| number << 8 | u32::from(*byte));
-    Some(Entry { root: PageNo(root), kind, name })
+/// After its rowid, a row has `type, name, tbl_name, rootpage, sql`. One with no tree has 0 for its root.
+fn entry(row: Row<'_>) -> Option<Entry<'_>> {
+    let mut values = row.values();
+    match (values.nth(1)?, values.next()?, values.nth(1)?) {
+        (
+            Value::Text(kind) | Value::Blob(kind),
+            Value::Text(name) | Value::Blob(name),
+            Value::Integer(root @ 2..),
+        ) => Some(Entry { root: PageNo(root.try_into().ok()?), kind, name }),
+        _ => None,
+    }
 }
