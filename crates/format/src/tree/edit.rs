@@ -7,7 +7,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use super::cell::{node, place, walk_chain};
-use super::scan::Step;
+use super::cursor::Step;
 use super::slotted::SlottedPage;
 use super::work_budget::VALUE;
 use super::{Action, BTree, Change, DEEPEST, Draft, Error, Pages};

@@ -5,6 +5,7 @@
 
 mod cell;
 mod compare;
+mod cursor;
 mod diff;
 mod draft;
 mod edit;
@@ -19,13 +20,14 @@ use serde::{Deserialize, Serialize};
 
 pub use self::cell::Entry;
 pub use self::compare::Comparison;
+pub use self::cursor::{Cursor, Direction};
 pub use self::diff::{Difference, Versions};
 pub use self::draft::{Draft, Edits};
 pub use self::order::{Bound, KeyRange, Order};
-pub use self::scan::{Digest, Direction, Scan};
+pub use self::scan::{Digest, Scan};
 pub use self::sequence::SequenceRow;
 pub use self::work_budget::WorkBudget;
-use crate::btree::DEEPEST;
+use crate::btree::{DEEPEST, Malformed};
 pub use crate::collation::{Collation, Column};
 use crate::{Page, PageNo};
 
@@ -88,6 +90,12 @@ pub enum Action {
     Delete,
     /// Replaces a row of `sqlite_sequence`, unless it already has a higher value.
     Raise,
+}
+
+impl From<Malformed> for Error {
+    fn from(_: Malformed) -> Self {
+        Self::Malformed
+    }
 }
 
 impl BTree {

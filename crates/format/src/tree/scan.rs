@@ -5,38 +5,18 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 
 use super::cell::{Entry, node, place, search};
-use super::work_budget::{ROW, VALUE};
+use super::cursor::{Cursor, Direction, Step};
+use super::work_budget::VALUE;
 use super::{BTree, Bound, DEEPEST, Error, KeyRange, Pages};
 use crate::btree::Tree;
+use crate::record;
 use crate::row::Value;
-use crate::{Page, PageNo, record};
-
-/// Which way a [`Scan`] goes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Direction {
-    /// In the tree's order.
-    Forward,
-    /// Against it.
-    Backward,
-}
 
 /// A walk through a tree from some place. It reads no page before it must.
 #[derive(Clone, Debug)]
 pub struct Scan {
     tree: BTree,
-    direction: Direction,
-    /// From the root down.
-    path: Vec<Step>,
-    /// Whether the last step's child is yet to be entered.
-    must_descend: bool,
-}
-
-/// A place in a page: in a leaf, before a cell; in an interior page, the child that comes before that cell.
-#[derive(Clone, Debug)]
-pub(super) struct Step {
-    pub number: PageNo,
-    pub page: Page,
-    pub index: usize,
+    cursor: Cursor,
 }
 
 /// A hash of the rows in a range. If two are equal, so are the rows, but for what lies on overflow pages.
@@ -74,7 +54,7 @@ impl BTree {
     pub fn scan(&self, from: &Bound, direction: Direction, pages: &mut impl Pages) -> Result<Scan, Error> {
         let key = self.key_from(from.values(), pages)?;
         let path = self.descend(&key, from.side(), pages, |_, _| Ok(false))?;
-        Ok(Scan { tree: self.clone(), direction, path, must_descend: false })
+        Ok(Scan { tree: self.clone(), cursor: Cursor::at(path, direction) })
     }
 
     /// The row that has a rowid.
@@ -147,52 +127,20 @@ impl BTree {
 impl Scan {
     /// Which way it goes.
     pub fn direction(&self) -> Direction {
-        self.direction
+        self.cursor.direction
     }
 
     /// The next row.
     pub fn next(&mut self, pages: &mut impl Pages) -> Result<Option<Entry>, Error> {
-        let is_forward = self.direction == Direction::Forward;
-        loop {
-            pages.spend(ROW)?;
-            self.enter_child(pages)?;
-            let Some(step) = self.path.last_mut() else { return Ok(None) };
-            let node = node(&step.page);
-            let cell = if is_forward { Some(step.index) } else { step.index.checked_sub(1) };
-            let Some(cell) = cell.filter(|cell| *cell < node.cell_count()) else {
-                self.path.pop();
-                continue;
-            };
-            step.index = if is_forward { cell + 1 } else { cell };
-            self.must_descend = node.is_interior();
-            if !node.is_interior() || self.tree.sort() == Tree::Index {
-                return Entry::new(step.number, &step.page, cell).map(Some);
-            }
-        }
-    }
-
-    fn enter_child(&mut self, pages: &mut impl Pages) -> Result<(), Error> {
-        while self.must_descend {
-            let parent = self.path.last().filter(|_| self.path.len() < DEEPEST).ok_or(Error::Malformed)?;
-            let number = node(&parent.page).child(parent.index).ok_or(Error::Malformed)?;
-            let page = self.tree.read(number, pages)?;
-            let count = node(&page).cell_count();
-            // Only a root may be empty. Otherwise a small tree could be walked for ever and give nothing.
-            if count == 0 {
-                return Err(Error::Malformed);
-            }
-            self.must_descend = node(&page).is_interior();
-            let index = if self.direction == Direction::Forward { 0 } else { count };
-            self.path.push(Step { number, page, index });
-        }
-        Ok(())
+        let cell = self.cursor.next(pages, |child, _, pages| self.tree.read(child, pages).map(Some))?;
+        cell.map(|(number, page, index)| Entry::new(number, page, index)).transpose()
     }
 
     /// Whether a forward walk through a table is at the end of a leaf, whose divider shows that the next one has
     /// nothing before a place. That spares reading it.
     fn ends_by(&self, key: &[Value<'_>], side: Ordering) -> bool {
         let is_left = |step: &&Step| step.index < node(&step.page).cell_count();
-        let Some(step) = self.path.iter().rev().find(is_left).filter(|_| !key.is_empty()) else {
+        let Some(step) = self.cursor.path.iter().rev().find(is_left).filter(|_| !key.is_empty()) else {
             return false;
         };
         let divider = node(&step.page).row(step.index).and_then(|row| row.rowid);
