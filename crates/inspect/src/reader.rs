@@ -3,12 +3,12 @@
 use std::collections::HashMap;
 
 use pagefold_client::Inspector;
-use pagefold_format::btree::{Kind, Malformed, Node, Tree};
+use pagefold_format::btree::{Kind, Malformed, Node};
 use pagefold_format::collation::Encoding;
 use pagefold_format::header::Header;
 use pagefold_format::row::Chain;
 use pagefold_format::search::{Cell, Datum};
-use pagefold_format::tree::Pages;
+use pagefold_format::tree::{Cursor, Pages};
 use pagefold_format::{Page, PageNo, PageSet, Version};
 
 use crate::Error;
@@ -154,56 +154,48 @@ impl Pages<Error> for Reader {
     }
 }
 
-/// A b-tree's cells in key order.
-pub struct Cursor {
-    /// What is still to come, the next last.
-    stack: Vec<Entry>,
+/// A b-tree's cells in key order. Its pages are fetched in batches.
+pub struct Cells {
+    /// The root, until it has been read.
+    root: Option<PageNo>,
+    cursor: Option<Cursor>,
     /// The subtrees to leave out.
     skipped: PageSet,
     visited: PageSet,
 }
 
-enum Entry {
-    Subtree(PageNo),
-    Cell(Cell),
-}
-
-impl Cursor {
+impl Cells {
     pub fn new(root: Option<PageNo>, skipped: PageSet) -> Self {
-        let stack = root.filter(|root| !skipped.contains(root.0)).map(Entry::Subtree).into_iter().collect();
-        Self { stack, skipped, visited: Default::default() }
+        let root = root.filter(|root| !skipped.contains(root.0));
+        Self { root, cursor: None, skipped, visited: PageSet::new() }
     }
 
     pub fn next(&mut self, reader: &mut Reader) -> Result<Option<Cell>, Error> {
-        loop {
-            match self.stack.pop() {
-                Some(Entry::Subtree(page)) => self.expand(page, reader)?,
-                Some(Entry::Cell(cell)) => return Ok(Some(cell)),
-                None => return Ok(None),
+        let Self { root, cursor, skipped, visited } = self;
+        let mut visit = |number: PageNo, reader: &mut Reader| {
+            let page = reader.page(number)?;
+            let is_of_tree = matches!(Node::guess(number, &page).kind(), Kind::Interior(_) | Kind::Leaf(_));
+            if is_of_tree && visited.insert(number.0) {
+                Ok(page)
+            } else {
+                Err(Error::from(Malformed(number)))
             }
+        };
+        if let Some(root) = root.take() {
+            *cursor = Some(Cursor::first(root, visit(root, reader)?));
         }
-    }
-
-    fn expand(&mut self, number: PageNo, reader: &mut Reader) -> Result<(), Error> {
-        if !reader.has(number) {
-            let following = self.stack.iter().rev().filter_map(|entry| match entry {
-                Entry::Subtree(page) => Some(*page),
-                Entry::Cell(_) => None,
-            });
-            reader.load([number].into_iter().chain(following).take(reader.batch()))?;
-        }
-        let page = reader.page(number)?;
-        let node = Node::guess(number, &page);
-        if !self.visited.insert(number.0) || !matches!(node.kind(), Kind::Interior(_) | Kind::Leaf(_)) {
-            return Err(Malformed(number).into());
-        }
-        for index in (0..=node.cell_count()).rev() {
-            if index < node.cell_count() && node.kind() != Kind::Interior(Tree::Table) {
-                self.stack.push(Entry::Cell(Cell::new(&page, node.row(index).ok_or(Malformed(number))?)));
+        let Some(cursor) = cursor else { return Ok(None) };
+        let next = cursor.next(reader, |child, cursor, reader| {
+            if skipped.contains(child.0) {
+                return Ok(None);
             }
-            let child = node.child(index).filter(|child| !self.skipped.contains(child.0));
-            self.stack.extend(child.map(Entry::Subtree));
-        }
-        Ok(())
+            if !reader.has(child) {
+                let following = cursor.subtrees_ahead().filter(|page| !skipped.contains(page.0));
+                reader.load([child].into_iter().chain(following).take(reader.batch()))?;
+            }
+            visit(child, reader).map(Some)
+        })?;
+        let Some((number, page, index)) = next else { return Ok(None) };
+        Ok(Some(Cell::new(page, Node::guess(number, page).row(index).ok_or(Malformed(number))?)))
     }
 }

@@ -6,7 +6,7 @@ use pagefold_format::tree::Pages;
 use pagefold_format::{PageNo, PageSet};
 
 use crate::object::Object;
-use crate::reader::{Cursor, Reader};
+use crate::reader::{Cells, Reader};
 use crate::{Error, Table};
 
 const KINDS: [&str; 4] = ["table", "index", "view", "trigger"];
@@ -22,7 +22,7 @@ impl Schema {
         if reader.header().is_none() {
             return Ok(Self::default());
         }
-        let (mut cursor, mut objects) = (Cursor::new(Some(PageNo::FIRST), PageSet::new()), Vec::new());
+        let (mut cursor, mut objects) = (Cells::new(Some(PageNo::FIRST), PageSet::new()), Vec::new());
         while let Some(cell) = cursor.next(reader)? {
             let values = reader.values(&cell)?;
             // SQLite reads each field as a C string, whatever its type. Read otherwise, an object could hide here.

@@ -11,7 +11,7 @@ use pagefold_format::{PageNo, PageSet};
 
 use super::dirty::Dirty;
 use super::{RowChange, Side, TableDiff};
-use crate::reader::{Cursor, Reader};
+use crate::reader::{Cells, Reader};
 use crate::table::{Affinity, Storage};
 use crate::value::literal;
 use crate::{Error, Row, Table};
@@ -41,7 +41,7 @@ pub(super) fn compare(
         }
         _ => PageSet::new(),
     };
-    let cursors = tables.map(|table| Cursor::new(table.map(|table| table.root), shared.clone()));
+    let cursors = tables.map(|table| Cells::new(table.map(|table| table.root), shared.clone()));
     let (readers, next, unmatched) = ([first, second], Default::default(), Default::default());
     Comparison { table, dirty, matching, is_alike, readers, cursors, next, unmatched, seen: 0 }.run(visit)
 }
@@ -73,7 +73,7 @@ struct Comparison<'a> {
     /// Whether equal bytes are equal rows.
     is_alike: bool,
     readers: [&'a mut Reader; 2],
-    cursors: [Cursor; 2],
+    cursors: [Cells; 2],
     next: [Option<Cell>; 2],
     /// By their keys, the cells whose other version may be still to come, and the order in which they came.
     /// Matching by key needs no collation, and rows that did not move find each other at once.
