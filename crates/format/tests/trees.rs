@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 
 use bytes::Bytes;
+use pagefold_format::btree::Node;
 use pagefold_format::header::{self, Header};
 use pagefold_format::tree::{
     Action, BTree, Bound, Change, Collation, Column, Difference, Direction, Draft, Error, KeyRange, Versions,
@@ -182,6 +183,15 @@ fn the_changes_that_sqlite_made_give_the_same_rows_in_a_sound_file_at_every_page
             db.execute_batch(&statements(&mut random, page_size, round < rounds / 2)).unwrap();
             let before = std::mem::replace(&mut theirs, File::of(&mut db));
             ours.apply(&changes_between(&before, &theirs)).unwrap();
+            // The editor's pages are checked only if those before them pass, so SQLite's own must.
+            for tree in trees() {
+                let mut pages = vec![tree.root];
+                while let Some(number) = pages.pop() {
+                    let page = theirs.page(number).unwrap();
+                    assert_eq!(tree.check_invariants(&page), Ok(()), "seed {seed}, round {round}");
+                    pages.extend(Node::guess(number, &page).children());
+                }
+            }
             let copy = ours.open();
             let verdict: String = copy.query_row("PRAGMA integrity_check", [], |row| row.get(0)).unwrap();
             assert_eq!(verdict, "ok", "seed {seed}, round {round}");

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::invariants::EditCheck;
 use super::{Error, Pages};
 use crate::{Page, PageNo, PageSize};
 
@@ -14,6 +15,7 @@ pub struct Draft<P, V> {
     edits: Edits,
     /// Numbers that it took from the vacancies, and has given up again.
     spare: Vec<PageNo>,
+    pub(super) check: EditCheck,
 }
 
 /// What a [`Draft`] comes to.
@@ -28,7 +30,14 @@ pub struct Edits {
 impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
     /// Starts with no edits.
     pub fn new(base: P, page_size: PageSize, vacancies: V) -> Self {
-        Self { base, vacancies, page_size, edits: Edits::default(), spare: Vec::new() }
+        Self {
+            base,
+            vacancies,
+            page_size,
+            edits: Edits::default(),
+            spare: Vec::new(),
+            check: EditCheck::default(),
+        }
     }
 
     /// The edits. They are of no use if a change has failed.
@@ -51,10 +60,12 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
     }
 
     pub(super) fn create(&mut self, number: PageNo, page: Page) {
+        self.check.note_new(number);
         self.edits.written.insert(number, (None, page));
     }
 
     pub(super) fn replace(&mut self, number: PageNo, page: Page) -> Result<(), Error> {
+        self.check.note_written(&page);
         if let Some((_, content)) = self.edits.written.get_mut(&number) {
             *content = page;
         } else {
@@ -79,13 +90,14 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
 
 impl<P: Pages, V> Pages for Draft<P, V> {
     fn page(&mut self, number: PageNo) -> Result<Page, Error> {
-        match self.edits.written.get(&number) {
+        let page = match self.edits.written.get(&number) {
             Some((_, page)) => Ok(page.clone()),
             None if self.edits.freed.contains_key(&number) || self.spare.contains(&number) => {
                 Err(Error::Malformed)
             }
             None => self.base.page(number),
-        }
+        };
+        page.inspect(|page| self.check.note_read(number, page))
     }
 
     fn spend(&mut self, steps: usize) -> Result<(), Error> {

@@ -39,6 +39,13 @@ struct Contents<'a> {
 impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
     /// Makes a change.
     pub fn apply(&mut self, change: &Change) -> Result<(), Error> {
+        self.check.clear();
+        self.edit(change)?;
+        debug_assert_eq!(self.check.verdict(&change.tree), Ok(()), "an edit has damaged a sound page");
+        Ok(())
+    }
+
+    fn edit(&mut self, change: &Change) -> Result<(), Error> {
         let Change { tree, action, rowid, record } = change;
         let key: Vec<_> = match tree.sort() {
             Tree::Table => vec![Value::Integer(*rowid)],
@@ -246,7 +253,10 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
             let page = contents.to_page(tree, part.clone(), size).ok_or(Error::Malformed)?;
             let number = match old.get(index) {
                 Some(number) => self.replace(*number, page).map(|()| *number)?,
-                None => self.allocate().inspect(|number| self.create(*number, page))?,
+                None => {
+                    self.check.note_written(&page);
+                    self.allocate().inspect(|number| self.create(*number, page))?
+                }
             };
             splice.children.push(number);
             if index + 1 < parts.len() {

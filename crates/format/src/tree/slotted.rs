@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use super::Error;
 use super::cell::node;
+use super::{Error, Violation};
 use crate::btree::{INTERIOR_HEADER, LEAF_HEADER, LINK, SMALLEST_CELL, write_link};
 use crate::{Page, PageNo};
 
@@ -56,6 +56,23 @@ impl SlottedPage {
         (2 * self.count + self.bytes.len() - self.content_start).saturating_sub(free + self.fragments)
     }
 
+    /// Checks that each byte from the start of the cells on is in one cell, one free block or a counted fragment.
+    pub fn check_invariants(&self) -> Result<(), Violation> {
+        let mut parts = self.free_blocks.clone();
+        for index in 0..self.count {
+            let cell =
+                self.cell(index).filter(|it| self.content_start <= it.start && it.end <= self.bytes.len());
+            parts.push(cell.ok_or(Violation::OutOfBounds)?);
+        }
+        parts.sort_unstable_by_key(|part| part.start);
+        if parts.windows(2).any(|pair| pair[0].end > pair[1].start) {
+            return Err(Violation::Overlap);
+        }
+        let accounted = self.content_start + parts.iter().map(Range::len).sum::<usize>() + self.fragments;
+        let are_apart = self.free_blocks.windows(2).all(|pair| pair[0].end + SMALLEST_CELL <= pair[1].start);
+        if accounted == self.bytes.len() && are_apart { Ok(()) } else { Err(Violation::FreeSpace) }
+    }
+
     /// Overwrites a cell's body, if the new one is as long.
     pub fn overwrite(&mut self, index: usize, body: &[u8]) -> bool {
         let place = node(&self.bytes).body_range(index).filter(|place| place.len() == body.len());
@@ -63,9 +80,7 @@ impl SlottedPage {
     }
 
     pub fn remove(&mut self, index: usize) -> Result<(), Error> {
-        let body = node(&self.bytes).body_range(index).ok_or(Error::Malformed)?;
-        let start = body.start - self.link_size();
-        self.release(start..body.end.max(start + SMALLEST_CELL))?;
+        self.release(self.cell(index).ok_or(Error::Malformed)?)?;
         let (pointer, end) = (self.pointer(index), self.pointer(self.count));
         self.bytes.copy_within(pointer + 2..end, pointer);
         self.bytes[end - 2..end].fill(0);
@@ -159,6 +174,13 @@ impl SlottedPage {
             self.free_blocks.insert(at, freed);
         }
         Ok(())
+    }
+
+    /// The room that a cell takes, with its child's number and its padding.
+    fn cell(&self, index: usize) -> Option<Range<usize>> {
+        let body = node(&self.bytes).body_range(index)?;
+        let start = body.start - self.link_size();
+        Some(start..body.end.max(start + SMALLEST_CELL))
     }
 
     fn link_size(&self) -> usize {
