@@ -4,7 +4,6 @@
 //! number of the next one, after which come a row's own bytes, which can look like anything. The two are
 //! told apart only when those first four bytes can't be a page number. All else is [`Kind::Uncertain`].
 
-use std::cmp::Ordering;
 use std::ops::Range;
 
 use crate::integer::{read_u16, read_u32, read_varint};
@@ -173,24 +172,19 @@ impl<'a> Node<'a> {
         Some(Row { rowid: rowid.map(|id| id as i64), record: &body[start..end], size, overflow })
     }
 
-    /// A binary search of some cells, for a key that `place` compares with a row. It ends at a cell that is equal, or
-    /// else gives the first that comes after the key. In an interior page that is also the place of the child to
-    /// search next. `None` if it meets a malformed cell.
+    /// A binary search of some cells for the first whose row is not below a key. In an interior page that is also the
+    /// place of the child to search next. `None` if it meets a malformed cell.
     #[inline]
     pub(crate) fn search<E>(
         &self,
         cells: Range<usize>,
-        mut place: impl FnMut(Row<'a>) -> Result<Ordering, E>,
+        mut is_below: impl FnMut(Row<'a>) -> Result<bool, E>,
     ) -> Result<Option<usize>, E> {
         let Range { start: mut low, end: mut high } = cells;
         while low < high {
             let middle = low.midpoint(high);
             let Some(row) = self.row(middle) else { return Ok(None) };
-            match place(row)? {
-                Ordering::Greater => low = middle + 1,
-                Ordering::Less => high = middle,
-                Ordering::Equal => return Ok(Some(middle)),
-            }
+            if is_below(row)? { low = middle + 1 } else { high = middle }
         }
         Ok(Some(low))
     }

@@ -1,6 +1,5 @@
 //! Keys, and finding one in a b-tree.
 
-use std::cmp::Ordering;
 use std::convert::Infallible;
 
 use serde::{Deserialize, Serialize};
@@ -42,8 +41,8 @@ impl<'a> Node<'a> {
     /// The first cell that is not below a key, or the start of one. In an interior page that is also the place
     /// of the child to search next. `None` if the page is malformed.
     pub fn seek(&self, key: &[Value<'_>]) -> Option<usize> {
-        let place = |row: Row<'_>| Ok::<_, Infallible>(row.place(key).then(Ordering::Less));
-        let Ok(index) = self.search(0..self.cell_count(), place);
+        let is_below = |row: Row<'_>| Ok::<_, Infallible>(row.place(key).is_gt());
+        let Ok(index) = self.search(0..self.cell_count(), is_below);
         index
     }
 

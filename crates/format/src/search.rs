@@ -3,7 +3,6 @@
 //! [`Node::seek`] is the quick guess that prefetching makes do with.
 
 use std::borrow::Cow;
-use std::cell::OnceCell;
 use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
@@ -139,26 +138,26 @@ impl Search {
             pages.spend(PAGE)?;
             let page = pages.page(number)?;
             let node = Node::guess(number, &page);
-            let found = OnceCell::new();
-            let mut place = |row| {
-                Ok::<_, E>(match self.compare(&page, row, pages)? {
-                    // A table's divider is the highest rowid that its child may have.
-                    Ordering::Equal if node.kind() == Kind::Interior(Tree::Table) => Ordering::Less,
-                    Ordering::Equal => {
-                        found.get_or_init(|| Cell::new(&page, row));
-                        Ordering::Equal
-                    }
-                    order => order,
-                })
+            let mut found = None;
+            let mut is_below = |row| {
+                if found.is_some() {
+                    return Ok::<_, E>(false);
+                }
+                let order = self.compare(&page, row, pages)?;
+                // A table's divider is only the highest rowid that its child may have.
+                if order.is_eq() && node.kind() != Kind::Interior(Tree::Table) {
+                    found = Some(Cell::new(&page, row));
+                }
+                Ok(order.is_gt())
             };
             // The last cell comes first, since a key that is yet to be appended is the commonest to be missed.
             let (count, last) = (node.cell_count(), node.cell_count().saturating_sub(1));
-            let mut index = node.search(last..count, &mut place)?.ok_or(Malformed(number))?;
-            if index < count && found.get().is_none() {
-                index = node.search(0..last, &mut place)?.ok_or(Malformed(number))?;
+            let mut index = node.search(last..count, &mut is_below)?.ok_or(Malformed(number))?;
+            if index < count {
+                index = node.search(0..last, &mut is_below)?.ok_or(Malformed(number))?;
             }
-            if found.get().is_some() || matches!(node.kind(), Kind::Leaf(_)) {
-                return Ok(found.into_inner());
+            if found.is_some() || matches!(node.kind(), Kind::Leaf(_)) {
+                return Ok(found);
             }
             number = node.child(index).ok_or(Malformed(number))?;
         }

@@ -123,6 +123,7 @@ pub(super) fn walk_chain(
 }
 
 /// How a key, or the start of one, compares with a row's. A row's overflow pages are read only if that takes them.
+#[inline]
 pub(super) fn place(
     order: &Order,
     key: &[Value<'_>],
@@ -153,6 +154,13 @@ pub(super) fn search(
     pages: &mut impl Pages,
 ) -> Result<usize, Error> {
     let node = node(page);
-    let place = |row| place(order, key, &row, pages).map(|order| order.then(tie));
-    node.search(0..node.cell_count(), place)?.ok_or(Error::Malformed)
+    let cells = 0..node.cell_count();
+    let index: Result<_, Error> = match (node.kind(), key) {
+        // The commonest search by far, which this keeps free of calls.
+        (Kind::Leaf(Tree::Table) | Kind::Interior(Tree::Table), [Value::Integer(rowid), ..]) => {
+            node.search(cells, |row| Ok(Some(*rowid).cmp(&row.rowid).then(tie).is_gt()))
+        }
+        _ => node.search(cells, |row| Ok(place(order, key, &row, pages)?.then(tie).is_gt())),
+    };
+    index?.ok_or(Error::Malformed)
 }
