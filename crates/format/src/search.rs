@@ -152,12 +152,17 @@ impl Search {
             };
             // The last cell comes first, since a key that is yet to be appended is the commonest to be missed.
             let (count, last) = (node.cell_count(), node.cell_count().saturating_sub(1));
-            let mut index = node.search(last..count, &mut is_below)?.ok_or(Malformed(number))?;
-            if index < count {
-                index = node.search(0..last, &mut is_below)?.ok_or(Malformed(number))?;
+            let mut index = node.search(last..count, &mut is_below)?;
+            if index.is_some_and(|index| index < count) {
+                index = node.search(0..last, &mut is_below)?;
             }
-            if found.is_some() || matches!(node.kind(), Kind::Leaf(_)) {
+            // The search goes on past the key, and a malformed cell that it meets then does not matter.
+            if found.is_some() {
                 return Ok(found);
+            }
+            let index = index.ok_or(Malformed(number))?;
+            if let Kind::Leaf(_) = node.kind() {
+                return Ok(None);
             }
             number = node.child(index).ok_or(Malformed(number))?;
         }
@@ -209,4 +214,22 @@ fn cost(collation: Collation, a: Value<'_>, b: Value<'_>) -> usize {
             (Value::Text(a), Value::Text(b)) | (Value::Blob(a), Value::Blob(b)) => a.len().min(b.len()),
             _ => 0,
         }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::btree::{LEAF_HEADER, leaf_page};
+    use crate::tree::{Error, WorkBudget};
+
+    #[test]
+    fn a_row_is_found_whatever_damage_lies_off_the_way_to_it() {
+        let [a, b, c] = [1, 2, 3].map(|rowid| [3, rowid, 2, 1, 7]);
+        let mut page = leaf_page(Tree::Table, &[&a, &b, &c], 512).unwrap().to_vec();
+        page[LEAF_HEADER..][..2].fill(0);
+        let pages = &mut WorkBudget::UNLIMITED.on(|_| Ok(page.clone().into()));
+        let found =
+            [1, 2, 3, 4].map(|rowid| Search::for_rowid(PageNo(2), rowid).run(pages).map(|cell| cell?.rowid));
+        assert_eq!(found, [Err(Error::Malformed), Ok(Some(2)), Ok(Some(3)), Ok(None)]);
+    }
 }
