@@ -23,7 +23,7 @@ use crate::histories::describe;
 use crate::lock::{self, Activity, Lock};
 use crate::runs::Run;
 use crate::scrub::{Cursor, is_due};
-use crate::survey::{BACKUP_MARKER, Survey};
+use crate::survey::{BACKUP_MARKER, SHUTS_OUT_VERSION_3, Survey};
 use crate::{Cluster, Error, Progress, SHARED_FOLDERS, copy_shared};
 
 const PARALLEL_DATABASES: usize = 16;
@@ -87,6 +87,7 @@ pub async fn backup(
         }
         to.put(BACKUP_MARKER, Bytes::from_static(b"This is a backup. `pagefold recover` reads it.\n"))
             .await?;
+        Folder::fence(to, SHUTS_OUT_VERSION_3).await?;
         let pass = Pass {
             cluster,
             to,

@@ -11,6 +11,9 @@ use crate::runs::Runs;
 
 /// Tells a backup from a cluster's own pack store.
 pub const BACKUP_MARKER: &str = "backup/README";
+/// No database has this id. A backup has a fence under it, since version 3's `backup` refuses a place with any fence.
+/// That command would keep only the last of a database's histories.
+pub const SHUTS_OUT_VERSION_3: DatabaseId = DatabaseId(0);
 
 /// Every checkpoint and watermark in a store.
 #[derive(Default)]
@@ -39,7 +42,8 @@ impl Survey {
         let homes = folders.iter().filter_map(|folder| folder.parse().ok()).collect();
         let watermarks = Watermark::read_all(store).await?;
         let runs = if is_backup { Runs::read(store).await? } else { Runs::default() };
-        let folders = Folder::read_all(store).await?;
+        let mut folders = Folder::read_all(store).await?;
+        folders.remove(&SHUTS_OUT_VERSION_3);
         let mut survey = Self { folders, watermarks, homes, is_backup, runs, ..Self::default() };
         survey.ancestors = survey.all().flat_map(Checkpoint::ancestors).copied().collect();
         for (origin, id) in survey.all().map(|it| (it.origin(), it.id)).collect::<Vec<_>>() {
