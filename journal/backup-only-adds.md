@@ -84,6 +84,27 @@ lags by all the time for which it was ever down, so a hold until tomorrow could 
 A new cluster begins its count at whatever its clock says, so on a wrong clock a hold ended as it was recovered. Now a single machine that
 adopts a held database sets its count back to that database's, as if it had been down since. The price is that all its waits lag by as much.
 
+## The backup's own clock
+
+A wait used to end when the command's clock and the cluster's count both said so. On a new single machine those are one clock. With its date two
+years ahead, one run deleted a dropped database, a held history and all old versions. With it behind, a drop's window began in the past, and the
+next run ended it. `tests/tests/recovery/clocks.rs` has all four. So the backup keeps a count, which only a steady clock moves forward.
+A wait begins no earlier than the count, and so has really lasted its length when the count reaches its end.
+
+| weighed, and not built | why not |
+| --- | --- |
+| The store's clock | For a folder, that is the same machine's. |
+| The count of a cluster that the backup has seen before | It is the source's word, and a restored disk or a copy has the same identity. |
+| A limit on how far one run may move the time | `--every 1s` gets round any limit. |
+| A reading for each machine, so that those which take turns lose no time | The count would then jump to catch up, and shorten a wait that a slow clock began meanwhile. |
+
+The price is that uncounted time adds up, and everything is kept longer by it until an operator vouches for the date.
+
+## Shutting out the old command
+
+Version 3's `backup` reads no version number that we could raise, and goes on past a checkpoint that it cannot read. But before it writes
+anything except its lock, it refuses a place that has a fence. So each backup has one, under the id 0. Its `recover` is not shut out.
+
 ## Figures
 
 4,000 small databases on one server, with the stores in memory, on a machine at a load average near 100. One run of each, side by side.

@@ -24,7 +24,7 @@ use crate::lock::{self, Activity, Lock};
 use crate::runs::Run;
 use crate::scrub::{Cursor, is_due};
 use crate::survey::{BACKUP_MARKER, SHUTS_OUT_VERSION_3, Survey};
-use crate::{Cluster, Error, Progress, SHARED_FOLDERS, copy_shared};
+use crate::{Cluster, Error, Progress, SHARED_FOLDERS, clock, copy_shared};
 
 const PARALLEL_DATABASES: usize = 16;
 const PARALLEL_DELETES: usize = 16;
@@ -32,6 +32,7 @@ const PARALLEL_DELETES: usize = 16;
 const ATTEMPTS: usize = 5;
 const RENEW_LOAN_EVERY: Duration = Duration::from_secs(15);
 const WAIT_FOR_LOCK: Duration = Duration::from_millis(500);
+const OVERDUE_AFTER: Duration = Duration::from_secs(24 * 3600);
 
 /// What a backup did.
 #[derive(Debug, Default)]
@@ -88,6 +89,7 @@ pub async fn backup(
         to.put(BACKUP_MARKER, Bytes::from_static(b"This is a backup. `pagefold recover` reads it.\n"))
             .await?;
         Folder::fence(to, SHUTS_OUT_VERSION_3).await?;
+        let now = clock::advance(to, now, before.all().map(|it| it.through).max()).await?;
         let pass = Pass {
             cluster,
             to,
@@ -155,6 +157,7 @@ impl Pass<'_> {
                  up, delete checkpoints/{id}, backup/runs and watermarks there"
             ));
         }
+        self.warn_if_overdue(&after);
         let is_complete = self.done.borrow().problems.is_empty();
         // By their first ids, which they keep whichever of their histories come and go.
         let held: BTreeMap<_, _> = after.all().map(|it| (it.origin(), it.label.name.clone())).collect();
@@ -325,6 +328,21 @@ impl Pass<'_> {
             }
         }
         self.replace(origin, &kept).await
+    }
+
+    /// Says so if the backup still has something only because it has not counted all the time that has passed.
+    fn warn_if_overdue(&self, survey: &Survey) {
+        let overdue = self.now.certain.0..self.now.latest.0.saturating_sub(OVERDUE_AFTER.as_micros() as u64);
+        if let Some(kept) = survey.all().find(|it| it.kept_until().is_some_and(|it| overdue.contains(&it.0)))
+        {
+            self.done.borrow_mut().warnings.push(format!(
+                "a history of {} is kept past its time, since the backup is only sure that it is {} or later. If \
+                 this machine's date is right and that is the backup's own count, delete {} there",
+                kept.label.name,
+                words::time(self.now.certain),
+                clock::FOLDER
+            ));
+        }
     }
 
     fn warn_of_other_history(&self, old: &Checkpoint) {

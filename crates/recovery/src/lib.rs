@@ -5,6 +5,7 @@
 //! journal/recovery.md has the design.
 
 mod backup;
+mod clock;
 mod cluster;
 mod histories;
 mod lock;

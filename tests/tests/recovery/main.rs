@@ -2,6 +2,7 @@
 //! clients were told.
 
 mod backup;
+mod clocks;
 mod damage;
 mod drill;
 mod drops;
@@ -106,10 +107,16 @@ fn restore_disk(pagefold: &mut Pagefold, copy: &tempfile::TempDir) {
 
 /// Runs SQL in a process of its own, since no cache can follow a disk that has been put back.
 fn shell(pagefold: &Pagefold, name: &str, sql: &str) -> Option<String> {
+    try_shell(pagefold, name, sql).ok()
+}
+
+/// The same, with what it complains of.
+fn try_shell(pagefold: &Pagefold, name: &str, sql: &str) -> Result<String, String> {
     let (load, open) = (format!(".load {}", extension().display()), format!(".open {}", pagefold.uri(name)));
     let result = pagefold.client("sqlite3").args(["-bail", ":memory:", &load, &open, sql]).output().unwrap();
     (result.status.success() && result.stderr.is_empty())
         .then(|| String::from_utf8(result.stdout).unwrap().trim().into())
+        .ok_or_else(|| String::from_utf8_lossy(&result.stderr).into())
 }
 
 /// Whether a command succeeds, and all that it prints.

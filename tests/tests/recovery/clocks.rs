@@ -1,0 +1,118 @@
+//! A new machine whose clock has always been wrong, and which backs up to the real place.
+
+use pagefold_tests::{Release, Sql, connect};
+use tempfile::TempDir;
+
+use crate::record::Record;
+use crate::*;
+
+const TWO_YEARS: i64 = 730 * 86_400;
+
+const SHIFT_CLOCK: &str = "
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    int failed = syscall(SYS_clock_gettime, clock, now);
+    if (clock == CLOCK_REALTIME) now->tv_sec += SECONDS;
+    return failed;
+}";
+
+/// A server, and a `pagefold` command, with the same wrong clock.
+struct Machine {
+    server: Pagefold,
+    folder: TempDir,
+}
+
+impl Machine {
+    fn ahead_by(seconds: i64) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let [library, program] = ["shift.so", "pagefold"].map(|name| folder.path().join(name));
+        let script = format!("#!/bin/sh\nLD_PRELOAD={} exec {} \"$@\"\n", text(&library), binary().display());
+        fs::write(folder.path().join("shift.c"), SHIFT_CLOCK).unwrap();
+        fs::write(folder.path().join("script"), script).unwrap();
+        let build =
+            format!("cc -shared -fPIC -DSECONDS={seconds} -o shift.so shift.c && install script pagefold");
+        output(Command::new("sh").args(["-c", &build]).current_dir(&folder));
+        Self {
+            server: Pagefold::serve_release(&Release { binary: program, ..Release::current() }, &[]),
+            folder,
+        }
+    }
+
+    fn command(&self, arguments: &[&str]) {
+        output(self.server.client(self.folder.path().join("pagefold")).args(arguments));
+    }
+}
+
+fn recovered(backup: &str) -> Pagefold {
+    let new = Pagefold::serve();
+    recover(&new, &["--from", backup]);
+    new
+}
+
+#[test]
+fn a_clock_that_is_ahead_expires_no_dropped_database_even_in_a_backup_that_it_began() {
+    for has_begun_it in [false, true] {
+        let (real, wrong) = (Pagefold::serve(), Machine::ahead_by(TWO_YEARS));
+        let backup = real.path("backup");
+        let back_up = ["backup", "--to", text(&backup)];
+        if has_begun_it {
+            wrong.command(&back_up);
+        }
+        real.open("shop").run("CREATE TABLE t(x)");
+        real.command(&["drop", "shop"]);
+        real.command(&back_up);
+        wrong.command(&back_up);
+        assert_eq!(names(&recovered(text(&backup)), &["--dropped"]), ["shop"]);
+    }
+}
+
+#[test]
+fn a_clock_that_is_ahead_ends_no_hold_on_another_history() {
+    let (real, wrong) = (Pagefold::serve(), Machine::ahead_by(TWO_YEARS));
+    let backup = real.path("backup");
+    let back_up = ["backup", "--to", text(&backup)];
+    real.open("shop").run("CREATE TABLE t(x)");
+    real.command(&["retention", "shop", "1s"]);
+    real.command(&back_up);
+    wrong.command(&["recover", "--from", text(&backup)]);
+    real.command(&["hold", "shop", "--until", &in_seconds(365 * 86_400)]);
+    real.open("shop").run("INSERT INTO t VALUES ('held')");
+    real.command(&back_up);
+    wrong.command(&back_up);
+    sleep(Duration::from_secs(2));
+    wrong.command(&back_up);
+    assert_eq!(recovered(text(&backup)).open("shop").number("SELECT count(*) FROM t"), 1);
+}
+
+#[test]
+fn a_clock_that_is_ahead_expires_no_old_history() {
+    let (real, wrong) = (Pagefold::serve(), Machine::ahead_by(TWO_YEARS));
+    let (record, backup) = (Record::new(&real, &["shop"]), real.path("backup"));
+    let old = record.add(&real, "shop");
+    record.add(&real, "shop");
+    real.command(&["backup", "--to", text(&backup)]);
+    wrong.command(&["recover", "--from", text(&backup)]);
+    eventually("it collected", || {
+        wrong.command(&["gc", "shop"]);
+        !attempt(&wrong.server, &["verify", "shop", "--version", &old.version.to_string()]).0
+    });
+    wrong.command(&["backup", "--to", text(&backup)]);
+    let new = recovered(text(&backup));
+    assert_eq!(connect(&format!("{}&at={}", new.uri("shop"), old.time)).unwrap().version(), old.version);
+}
+
+#[test]
+fn a_clock_that_is_behind_begins_no_window_in_the_past() {
+    let (real, wrong) = (Pagefold::serve(), Machine::ahead_by(-TWO_YEARS));
+    let backup = real.path("backup");
+    let back_up = ["backup", "--to", text(&backup)];
+    real.open("shop").run("CREATE TABLE t(x)");
+    real.command(&back_up);
+    wrong.command(&["recover", "--from", text(&backup)]);
+    wrong.command(&["drop", "shop", "--forever", "--yes"]);
+    wrong.command(&back_up);
+    Pagefold::serve().command(&back_up);
+    assert_eq!(names(&recovered(text(&backup)), &["--dropped"]), ["shop"]);
+}
