@@ -71,8 +71,15 @@ fn note(what: &str) {
     println!("{}: {}", std::thread::current().name().unwrap(), what.replace('\n', " | "));
 }
 
-fn tokens(pagefold: &Pagefold, name: &str) -> Option<BTreeSet<usize>> {
-    Some(shell(pagefold, name, "SELECT token FROM ledger")?.lines().map(|it| it.parse().unwrap()).collect())
+/// The rows at a database's head, which must be readable. It may have been recovered from before it had its table.
+fn tokens(pagefold: &Pagefold, name: &str) -> BTreeSet<usize> {
+    match try_shell(pagefold, name, "SELECT token FROM ledger") {
+        Ok(rows) => rows.lines().map(|it| it.parse().unwrap()).collect(),
+        Err(error) if error.lines().count() == 1 && error.contains("no such table: ledger") => {
+            BTreeSet::new()
+        }
+        Err(error) => panic!("{name} cannot be read at {}: {error}", pagefold.port()),
+    }
 }
 
 impl World {
@@ -164,7 +171,7 @@ impl World {
         let outcome = run(pagefold, &[&["backup", "--to", text(self.backup.path())], more].concat());
         for name in names(pagefold, &[]).into_iter().filter(|_| outcome.0) {
             let backed_up = self.backed_up.entry(name.clone()).or_default();
-            for token in &tokens(pagefold, &name).unwrap_or_default() - backed_up {
+            for token in &tokens(pagefold, &name) - backed_up {
                 if attempt(pagefold, &["verify", &name, "--version", &self.commits[token].version]).0 {
                     backed_up.insert(token);
                 }
@@ -265,7 +272,7 @@ impl World {
         // What comes back with no question asked hides nothing.
         let mut histories = offered(&recover(&[]));
         for name in names(&new, &[]) {
-            let lacking = self.backed_up.get(&name).map(|it| it - &tokens(&new, &name).unwrap_or_default());
+            let lacking = self.backed_up.get(&name).map(|it| it - &tokens(&new, &name));
             assert_eq!(lacking.unwrap_or_default(), BTreeSet::new(), "{name} lacks rows");
             assert!(
                 !self.held.contains(&name) || new.command(&["hold", &name]).contains("is held"),
