@@ -114,7 +114,7 @@ impl Drop for Reservation {
 /// The stores and the caches that all of a server's histories share.
 pub struct Archive {
     pub(crate) placement: Placement,
-    pub(crate) packs: Packs,
+    pub(crate) packs: Arc<Packs>,
     pub(crate) pages: PageCache,
     pub(crate) options: Options,
     trusted_clock: TrustedClock,
@@ -137,7 +137,7 @@ impl Archive {
         let block_bytes = options.cache_bytes / 6;
         Arc::new(Self {
             placement,
-            packs: Packs::new(packs, options.disk.clone(), block_bytes),
+            packs: Packs::new(packs, options.disk.clone(), block_bytes).into(),
             pages: PageCache::new(options.cache_bytes - block_bytes),
             trusted_clock: TrustedClock::new(options.clock.clone()),
             options,

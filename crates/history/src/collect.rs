@@ -5,7 +5,7 @@
 
 use pagefold_format::{PageNo, Version, pages_above, truncate_set};
 
-use crate::layer::{Kind, Layer, LayerWriter, Scan, since_base};
+use crate::layer::{Kind, Layer, LayerWriter, Packs, Scan, since_base};
 use crate::manifest::Manifest;
 use crate::read::BATCH_BYTES;
 use crate::record::{CommitMetadata, Runs};
@@ -55,15 +55,10 @@ impl History {
         if self.has_damage_in(&layers) {
             self.write_by_page(&mut writer, &gc_horizon).await?;
         } else {
-            self.write_by_scan(&mut writer, &layers, &gc_horizon).await?;
+            write_by_scan(&self.archive.packs, &mut writer, &layers, &gc_horizon).await?;
         }
 
-        // With nothing before it, the GC horizon has written every page.
-        let touched = Runs::of(&pages_above(0, gc_horizon.shape.page_count));
-        let Summary { author, proof, .. } = self.summary(gc_horizon.version).await?;
-        let proof = proof.map(Into::into).unwrap_or_default();
-        let metadata =
-            CommitMetadata { commit: gc_horizon, touched, flipped: Runs::default(), author, proof };
+        let metadata = base_commit(self.summary(gc_horizon.version).await?);
         writer.push_commits(&*self.free_pages(gc_horizon.version).await?, &[metadata]).await?;
         let (mut base, _) = writer.finish(Kind::Base).await?;
         base.date(&gc_horizon, &gc_horizon);
@@ -85,30 +80,7 @@ impl History {
         layers.iter().any(|layer| manifest.is_damaged(layer))
     }
 
-    /// Writes the pages of `gc_horizon`, with which the layers end, by reading all that those have.
-    async fn write_by_scan(
-        &self,
-        writer: &mut LayerWriter,
-        layers: &[Layer],
-        gc_horizon: &Commit,
-    ) -> Result<(), Error> {
-        let mut scan = Scan::new(&self.archive.packs, since_base(layers, gc_horizon.version)).await?;
-        let (mut page, mut revisions) = (PageNo::FIRST, Vec::new());
-        while let Some(((next, version), revision)) = scan.next().await?
-            && next.0 <= gc_horizon.shape.page_count
-        {
-            if next != page {
-                write_image(writer, page, &mut revisions).await?;
-                page = next;
-            } else if revision.stands_alone() {
-                revisions.clear();
-            }
-            revisions.push((version, revision));
-        }
-        write_image(writer, page, &mut revisions).await
-    }
-
-    /// The same with many more requests, but it reads only what that version needs.
+    /// Like [`write_by_scan`] with many more requests, but it reads only what that version needs.
     async fn write_by_page(&self, writer: &mut LayerWriter, gc_horizon: &Commit) -> Result<(), Error> {
         let pages: Vec<_> = self.used_above(0, gc_horizon).await?.into_iter().map(PageNo).collect();
         for batch in pages.chunks(BATCH_BYTES / gc_horizon.shape.page_size.bytes()) {
@@ -118,6 +90,41 @@ impl History {
         }
         Ok(())
     }
+}
+
+/// A commit as a base has it. With nothing before it, it has written every page.
+pub(crate) fn base_commit(Summary { commit, author, proof, .. }: Summary) -> CommitMetadata {
+    let touched = Runs::of(&pages_above(0, commit.shape.page_count));
+    CommitMetadata {
+        commit,
+        touched,
+        flipped: Runs::default(),
+        author,
+        proof: proof.map(Into::into).unwrap_or_default(),
+    }
+}
+
+/// Writes the pages of `gc_horizon`, with which the layers end, by reading all that those have.
+pub(crate) async fn write_by_scan(
+    packs: &Packs,
+    writer: &mut LayerWriter,
+    layers: &[Layer],
+    gc_horizon: &Commit,
+) -> Result<(), Error> {
+    let mut scan = Scan::new(packs, since_base(layers, gc_horizon.version)).await?;
+    let (mut page, mut revisions) = (PageNo::FIRST, Vec::new());
+    while let Some(((next, version), revision)) = scan.next().await?
+        && next.0 <= gc_horizon.shape.page_count
+    {
+        if next != page {
+            write_image(writer, page, &mut revisions).await?;
+            page = next;
+        } else if revision.stands_alone() {
+            revisions.clear();
+        }
+        revisions.push((version, revision));
+    }
+    write_image(writer, page, &mut revisions).await
 }
 
 /// Writes what a page's revisions, oldest first, add up to, and empties them.

@@ -12,7 +12,7 @@ use crate::layer_refs::{LayerRef, LayerRefs};
 use crate::offload::offload;
 use crate::record::CommitMetadata;
 use crate::revision::Revision;
-use crate::{Archive, Error, History};
+use crate::{Error, History};
 
 /// A pack's first bytes. The last is the format's version.
 pub(super) const MAGIC: &[u8; 8] = b"PGFPACK1";
@@ -36,7 +36,7 @@ enum Label {
 
 /// Takes revisions in key order and commits in version order. Dropping it leaves garbage for the sweep.
 pub(crate) struct LayerWriter {
-    archive: Arc<Archive>,
+    store: Arc<Packs>,
     layer_refs: Arc<LayerRefs>,
     id: LayerId,
     reference: LayerRef,
@@ -59,10 +59,19 @@ impl LayerWriter {
     pub fn new(history: &History) -> Self {
         let (id, reference) = history.layer_refs.create(history.id, history.epoch);
         Self {
-            archive: history.archive.clone(),
             layer_refs: history.layer_refs.clone(),
-            id,
             reference,
+            ..Self::apart(history.archive.packs.clone(), id)
+        }
+    }
+
+    /// Writes a layer that is no history's.
+    pub fn apart(store: Arc<Packs>, id: LayerId) -> Self {
+        Self {
+            store,
+            layer_refs: Arc::default(),
+            id,
+            reference: LayerRef::default(),
             root: Root::default(),
             pages: PageBlockBuilder::default(),
             commits: CommitBlock::default(),
@@ -132,7 +141,7 @@ impl LayerWriter {
             pack.add(&mut compressor()?, &encode(&root)).map(|extent| (pack, extent, root))
         })
         .await??;
-        let bytes = self.stored_bytes + pack.store(&self.archive.packs, self.id).await?.length;
+        let bytes = self.stored_bytes + pack.store(&self.store, self.id).await?.length;
         let (first, first_time, last, last_time) = Default::default();
         let layer = Layer {
             id: self.id,
@@ -171,10 +180,10 @@ impl LayerWriter {
         tokio::task::yield_now().await;
         if self.block_bytes >= PACK_BYTES {
             self.wait_until_storing(PARALLEL_PACKS - 1).await?;
-            let (archive, id, number, blocks) =
-                (self.archive.clone(), self.id, self.packs, std::mem::take(&mut self.blocks));
+            let (store, id, number, blocks) =
+                (self.store.clone(), self.id, self.packs, std::mem::take(&mut self.blocks));
             self.storing.spawn(async move {
-                offload(move || Pack::of(number, blocks)).await??.store(&archive.packs, id).await
+                offload(move || Pack::of(number, blocks)).await??.store(&store, id).await
             });
             (self.packs, self.block_bytes) = (number + 1, 0);
         }
