@@ -66,6 +66,11 @@ that by hanging.
 A repair puts back single packs, and so needs no exception to a hold. The server checks the bytes against the hashes in its own
 checkpoints, and replaces only a pack that fails them.
 
+At first that needed the very pack, which the backup lacks after any merge. But a layer's bytes follow from its revisions and commits alone, so the
+command now does the merge or the collection again, from the backup's layers, and sends the result if its root has the right hash. The
+alternative was a new layer in the manifest, checked by digests. That would outlive a change of compressor, but lets a token replace held
+history, and old commits have no digests.
+
 ## Two recoveries
 
 The pack store has no conditional write, so there are two devices, each a put followed by a listing.

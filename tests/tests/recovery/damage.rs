@@ -181,3 +181,69 @@ fn a_held_database_is_repaired_from_a_backup_and_keeps_its_id() {
     }
     assert!(old.command(&["log", "--cluster"]).contains(&harmed[1]));
 }
+
+/// The largest of the cluster's packs that its backup lacks.
+fn new_pack(pagefold: &Pagefold) -> Option<PathBuf> {
+    let copies: Vec<_> = packs_in(&pagefold.path("backup")).iter().map(|it| fs::read(it).unwrap()).collect();
+    let packs = packs_in(&packs_of(pagefold)).into_iter().filter_map(|it| Some((fs::read(&it).ok()?, it)));
+    packs.filter(|(bytes, _)| !copies.contains(bytes)).max_by_key(|(bytes, _)| bytes.len()).map(|(_, it)| it)
+}
+
+/// Holds `shop`, harms that pack, and has it repaired from the backup.
+fn repair_new_pack(pagefold: &mut Pagefold, harm: fn(&Path)) {
+    pagefold.command(&["hold", "shop", "--until", &in_seconds(3600)]);
+    pagefold.stop();
+    let pack = new_pack(pagefold).expect("no pack was written");
+    let sound = fs::read(&pack).unwrap();
+    harm(&pack);
+    pagefold.start();
+    pagefold.command(&["recover", "--from", "backup", "--only", "shop"]);
+    assert!(fs::read(&pack).unwrap() == sound && names(pagefold, &[]) == ["shop"]);
+}
+
+/// Gives `shop` one more layer, of some size, and backs it up.
+fn add_layer(pagefold: &Pagefold, table: usize, bytes: usize) {
+    pagefold.open("shop").run(&format!("CREATE TABLE t{table} AS SELECT randomblob({bytes})"));
+    pagefold.command(&["backup", "--to", "backup"]);
+}
+
+#[test]
+fn a_pack_that_was_merged_after_the_backup_is_rebuilt_from_it() {
+    // The larger commits are staged, and their merged layer has several packs.
+    for bytes in [50_000, 3_000_000] {
+        let mut pagefold = Pagefold::serve();
+        let is_merged = (0..64).any(|table| {
+            add_layer(&pagefold, table, bytes);
+            pagefold.command(&["gc", "shop"]);
+            new_pack(&pagefold).is_some()
+        });
+        assert!(is_merged);
+        repair_new_pack(&mut pagefold, |pack| fs::remove_file(pack).unwrap());
+    }
+}
+
+#[test]
+fn a_merged_pack_with_later_commits_too_is_rebuilt_if_the_backup_has_those_that_are_damaged() {
+    let mut pagefold = Pagefold::serve();
+    (0..7).for_each(|table| add_layer(&pagefold, table, 50_000));
+    pagefold.open("shop").run("CREATE TABLE later AS SELECT randomblob(50000)");
+    pagefold.command(&["gc", "shop"]);
+    repair_new_pack(&mut pagefold, flip);
+
+    flip_at(&new_pack(&pagefold).unwrap(), |length| length - 20_000);
+    assert!(
+        complaint(&pagefold, &["recover", "--from", "backup", "--only", "shop"]).contains("not repaired")
+    );
+}
+
+#[test]
+fn a_pack_that_collection_wrote_after_the_backup_is_rebuilt_from_it() {
+    let mut pagefold = Pagefold::serve();
+    add_layer(&pagefold, 0, 50_000);
+    pagefold.open("shop").run("CREATE TABLE garbage AS SELECT randomblob(200000); DROP TABLE garbage");
+    add_layer(&pagefold, 1, 50_000);
+    pagefold.command(&["retention", "shop", "1s"]);
+    sleep(Duration::from_secs(2));
+    pagefold.command(&["gc", "shop"]);
+    repair_new_pack(&mut pagefold, flip);
+}

@@ -14,6 +14,7 @@ mod backup;
 mod folder;
 mod lineage;
 mod owner;
+mod rebuild;
 mod salvage;
 mod transfer;
 mod watermark;

@@ -103,7 +103,7 @@ impl Checkpoint {
     }
 }
 
-fn unless_damaged<T>(read: Result<T, Error>) -> Result<Option<T>, Error> {
+pub(super) fn unless_damaged<T>(read: Result<T, Error>) -> Result<Option<T>, Error> {
     match read {
         Err(Error::Damaged(_)) => Ok(None),
         read => read.map(Some),

@@ -19,12 +19,23 @@ pub(crate) struct Scan<'a> {
 
 impl<'a> Scan<'a> {
     pub async fn new(packs: &'a Packs, layers: &'a [Layer]) -> Result<Self, Error> {
+        Self::open(packs, layers, false).await
+    }
+
+    /// One that leaves out the blocks that are damaged.
+    pub async fn around_damage(packs: &'a Packs, layers: &'a [Layer]) -> Result<Self, Error> {
+        Self::open(packs, layers, true).await
+    }
+
+    async fn open(packs: &'a Packs, layers: &'a [Layer], skips_damage: bool) -> Result<Self, Error> {
         let mut cursors = Vec::new();
         for layer in layers {
-            let directories =
-                packs.root(layer).await?.directories.iter().map(|(_, extent)| *extent).collect();
-            let mut cursor =
-                Cursor { packs, layer, directories, spans: VecDeque::new(), entries: VecDeque::new() };
+            let directories = match packs.root(layer).await {
+                Err(Error::Damaged(_)) if skips_damage => continue,
+                root => root?.directories.iter().map(|(_, extent)| *extent).collect(),
+            };
+            let (spans, entries) = Default::default();
+            let mut cursor = Cursor { packs, layer, skips_damage, directories, spans, entries };
             cursor.refill().await?;
             cursors.push(cursor);
         }
@@ -48,6 +59,7 @@ impl<'a> Scan<'a> {
 struct Cursor<'a> {
     packs: &'a Packs,
     layer: &'a Layer,
+    skips_damage: bool,
     directories: VecDeque<Extent>,
     spans: VecDeque<Vec<Extent>>,
     /// Empty only at the layer's end.
@@ -63,17 +75,23 @@ impl Cursor<'_> {
         let layer = self.layer;
         while self.entries.is_empty() {
             if let Some(span) = self.spans.pop_front() {
-                let entries = self
-                    .packs
-                    .fetch::<PageBlock>(layer.id, &span)
-                    .await?
-                    .into_iter()
-                    .flat_map(|block| block.0);
+                let entries = match self.packs.fetch::<PageBlock>(layer.id, &span).await {
+                    Err(Error::Damaged(_)) if self.skips_damage => {
+                        if span.len() > 1 {
+                            span.iter().rev().for_each(|block| self.spans.push_front(vec![*block]));
+                        }
+                        continue;
+                    }
+                    blocks => blocks?.into_iter().flat_map(|block| block.0),
+                };
                 let entries =
                     entries.map(|((page, version), revision)| ((page, layer.version_of(version)), revision));
                 self.entries.extend(entries.filter(|((_, version), _)| *version <= layer.last));
             } else if let Some(directory) = self.directories.pop_front() {
-                let directory = self.packs.fetch::<Directory>(layer.id, &[directory]).await?.remove(0);
+                let directory = match self.packs.fetch::<Directory>(layer.id, &[directory]).await {
+                    Err(Error::Damaged(_)) if self.skips_damage => continue,
+                    blocks => blocks?.remove(0),
+                };
                 self.spans = spans(directory.0.into_iter().map(|(_, extent)| extent)).into();
             } else {
                 break;

@@ -1,6 +1,7 @@
 //! The first half of a recovery: what the cluster has of each database, and which history is to come back.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use pagefold_client::Listing;
 use pagefold_format::DatabaseId;
 use pagefold_history::{Checkpoint, Damage, Folder, Supply};
 use pagefold_protocol::recovery::{Condition, Request, State};
+use pagefold_store::Objects;
 
 use super::{Choose, Recovery, Tips, ids};
 use crate::Error;
@@ -203,8 +205,12 @@ impl Recovery<'_> {
                 .iter()
                 .for_each(|why| self.warn(format!("{name} is repaired: {why}, and was put back")));
             let copies: Vec<_> = checkpoints.iter().map(|it| describe(it)).collect();
-            for Damage { reason, .. } in &filled.damage {
-                let copies = copies.join("; or ");
+            for damage in &filled.damage {
+                let (reason, copies) = (&damage.reason, copies.join("; or "));
+                if !self.options.dry_run && self.rebuild(&ours, damage, others).await? {
+                    self.warn(format!("{name} is repaired: {reason}, and was rebuilt"));
+                    continue;
+                }
                 self.note(format!(
                     "{name} is not repaired: {reason}. To have a copy beside it, choose {copies}"
                 ));
@@ -212,6 +218,21 @@ impl Recovery<'_> {
             break;
         }
         Ok(())
+    }
+
+    /// Puts back a layer whose versions one of `others` has in other layers, and says whether one has.
+    async fn rebuild(&self, ours: &Checkpoint, damage: &Damage, others: &Tips<'_>) -> Result<bool, Error> {
+        let no_room =
+            |error| Error::Refused(format!("there is no temporary folder to rebuild a layer in: {error}"));
+        for (source, tip) in others {
+            let folder = tempfile::tempdir().map_err(no_room)?;
+            let (store, scratch) =
+                (Arc::new(self.cluster.mending()), Arc::new(Objects::folder(folder.path())?));
+            if ours.rebuild(store, damage, (tip, source.store.clone()), scratch).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Fails unless the operator agrees, if there is one and some of the databases were in use a moment ago.
