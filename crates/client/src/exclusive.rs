@@ -55,10 +55,15 @@ impl Connection {
     }
 
     /// Fails if the lock's holder could not count on its commit being saved, because there is no room.
-    pub fn check_room(&self) -> Result<(), Error> {
+    /// It then gives the lock up, since SQLite unlocks nothing for as long as a query is open.
+    pub fn check_room(&mut self) -> Result<(), Error> {
         const FULL: &str = "the database is over its limit, so no statement may give rows or open a blob before it \
             commits; use a transaction, delete rows, or raise --max-database-size";
-        if self.turn.is_database_full { Err(Error::Invalid(FULL.into())) } else { Ok(()) }
+        if !self.turn.is_database_full {
+            return Ok(());
+        }
+        self.release_turn();
+        Err(Error::Invalid(FULL.into()))
     }
 
     /// Waits for the lock, and takes a snapshot under it.

@@ -53,6 +53,20 @@ fn at_the_limit_a_statement_fails_before_its_first_row_or_is_saved() {
 }
 
 #[test]
+fn a_statement_that_is_refused_at_the_limit_keeps_no_lock_beside_an_open_query() {
+    let server = Guarded::start_with(&["--max-database-size=1MiB"]);
+    let [db, other] =
+        [(); 2].map(|()| server.open("ours/shop", &server.keys.token("ours/*", "write")).unwrap());
+    let add = || db.query_row("INSERT INTO t VALUES (randomblob(1200000)) RETURNING rowid", [], |_| Ok(()));
+    add().unwrap();
+    let mut query = db.prepare("SELECT rowid FROM t").unwrap();
+    let mut rows = query.raw_query();
+    rows.next().unwrap();
+    add().unwrap_err();
+    other.run("DELETE FROM t");
+}
+
+#[test]
 fn a_history_that_is_over_its_limit_takes_no_more_commits() {
     let server = Guarded::start();
     let token = token_with(&server.keys, "--max-history-size=1MB");
