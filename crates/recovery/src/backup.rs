@@ -89,7 +89,9 @@ pub async fn backup(
         to.put(BACKUP_MARKER, Bytes::from_static(b"This is a backup. `pagefold recover` reads it.\n"))
             .await?;
         Folder::fence(to, SHUTS_OUT_VERSION_3).await?;
-        let now = clock::advance(to, now, before.all().map(|it| it.through).max()).await?;
+        // The checkpoint of a dropped database is no later than its drop.
+        let last_seen = before.all().map(|it| it.through).chain(before.runs.last().map(|it| it.began)).max();
+        let now = clock::advance(to, now, last_seen).await?;
         let pass = Pass {
             cluster,
             to,

@@ -116,3 +116,24 @@ fn a_clock_that_is_behind_begins_no_window_in_the_past() {
     Pagefold::serve().command(&back_up);
     assert_eq!(names(&recovered(text(&backup)), &["--dropped"]), ["shop"]);
 }
+
+#[test]
+fn an_operator_can_vouch_for_time_that_a_backup_has_not_counted() {
+    let (real, wrong) = (Pagefold::serve(), Machine::ahead_by(-TWO_YEARS));
+    let backup = real.path("backup");
+    let back_up = ["backup", "--to", text(&backup)];
+    // From here on the count is two years behind.
+    wrong.command(&back_up);
+    real.open("shop").run("CREATE TABLE t(x)");
+    real.command(&["retention", "shop", "1s"]);
+    real.command(&back_up);
+    real.command(&["drop", "shop", "--forever", "--yes"]);
+    real.command(&back_up);
+    sleep(Duration::from_secs(3));
+    real.command(&back_up);
+    assert!(!packs_in(&backup).is_empty());
+
+    fs::remove_dir_all(backup.join("backup/clock")).unwrap();
+    real.command(&back_up);
+    assert!(packs_in(&backup).is_empty());
+}
