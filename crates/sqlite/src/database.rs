@@ -725,10 +725,8 @@ impl Contents for Database {
                 Err(error) if began.elapsed() < LONGEST_OUTAGE && self.must_wait_out(&error) => {
                     std::thread::sleep(Duration::from_millis(20));
                 }
-                // Only a page that the cluster has refused can come later.
-                Err(error)
-                    if !matches!(error, Error::Busy(_) | Error::Conflict { .. }) && self.must_not_fail() =>
-                {
+                // Only a page that the cluster has refused can come later, be it for overload.
+                Err(error) if self.must_not_fail() && self.connection.check_readable().is_ok() => {
                     self.host
                         .inspect(|host| host.log(ffi::IOERR_READ, &format!("{WAITING_FOR_REPAIR}: {error}")));
                     std::thread::sleep(
