@@ -57,7 +57,7 @@ fn no_write_starts_on_outdated_pages_that_a_rollback_has_put_in_the_cache() {
     replace_trace_callback(&mut db);
     assert!(db.execute_batch("ROLLBACK TO s").is_err_and(|error| is_busy(&error)));
     let seen = db.query_row("UPDATE t SET n = n WHERE id = 2 RETURNING n", [], |row| row.get::<_, i64>(0));
-    assert!(seen.is_err() || seen == Ok(7), "{seen:?}");
+    assert!(seen.is_err(), "{seen:?}");
     assert_loses(&db);
 }
 
