@@ -11,6 +11,13 @@ fn replace_trace_callback(db: &mut Connection) {
     db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
 }
 
+/// This can be done while a statement is open.
+#[allow(unsafe_code)]
+fn clear_trace_callback(db: &Connection) {
+    // SAFETY: the connection is open, and no callback is passed.
+    unsafe { rusqlite::ffi::sqlite3_trace_v2(db.handle(), 0, None, std::ptr::null_mut()) };
+}
+
 #[test]
 fn a_savepoint_is_followed_however_it_is_spelled_and_whoever_hears_of_it() {
     for is_heard in [true, false] {
@@ -139,6 +146,17 @@ fn the_row_that_marks_a_rowid_allocation_is_shown_to_no_statement_beside_its_own
     replace_trace_callback(&mut third);
     assert!(is_unseen(&third));
     third.run("ROLLBACK");
+
+    // It is still at its first row, and nothing more is heard.
+    let fourth = pagefold.open("db");
+    fourth.run("SELECT * FROM t; BEGIN IMMEDIATE");
+    let mut open = fourth.prepare(ADD).unwrap();
+    let mut rows = open.query([]).unwrap();
+    assert_eq!(rows.next().unwrap().unwrap().get(0), Ok(first.last_insert_rowid() + 1));
+    clear_trace_callback(&fourth);
+    assert!(is_unseen(&fourth));
+    drop(rows);
+    _ = fourth.execute_batch("ROLLBACK");
 
     second.run("BEGIN IMMEDIATE");
     let mut open = second.prepare(ADD).unwrap();
