@@ -183,6 +183,14 @@ fn the_end_of_a_long_row_is_validated() {
 }
 
 #[test]
+fn a_key_at_the_end_of_a_long_row_is_validated_though_the_dry_run_has_read_it() {
+    let setup = "CREATE TABLE t(id INTEGER PRIMARY KEY, v, k); INSERT INTO t VALUES (1, zeroblob(9000), 2);
+                 CREATE TABLE u(id INTEGER PRIMARY KEY, n); INSERT INTO u VALUES (2, 0), (3, 0)";
+    let in_place = "BEGIN; CREATE TEMP TABLE scratch(x); UPDATE t SET k = 3 WHERE id = 1; COMMIT";
+    assert_conflict(setup, "UPDATE u SET n = 1 WHERE id = (SELECT k FROM t WHERE id = 1)", in_place);
+}
+
+#[test]
 fn a_change_to_the_end_of_a_long_row_is_saved() {
     let (_pagefold, db, other) = two_writers(LONG_ROW);
     db.run(NEW_ENDING);
