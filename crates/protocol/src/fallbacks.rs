@@ -4,6 +4,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::obstacle::Obstacle;
+
 /// The most bytes that are kept of a statement, and of a reason.
 pub const LONGEST_STATEMENT: usize = 400;
 const LONGEST_REASON: usize = 120;
@@ -42,7 +44,7 @@ pub struct ValidationReport {
     pub page_commits: u64,
     /// What clients have said.
     pub statements: StatementCounts,
-    /// The roots of the tables in which commits have taken exact ids with AUTOINCREMENT.
+    /// The roots of the tables in which commits have taken exact ids with AUTOINCREMENT. Only older commands use it.
     pub autoincrement_tables: Vec<pagefold_format::PageNo>,
 }
 
@@ -67,7 +69,12 @@ impl StatementCounts {
         }
     }
 
-    /// When the list is full, a newcomer takes the place of the rarest.
+    /// The obstacles that connections have met, each with its count of fallbacks.
+    pub fn obstacles(&self) -> impl Iterator<Item = (Obstacle, u64)> {
+        self.fallbacks.iter().filter_map(|it| Some((Obstacle::of(it)?, it.count)))
+    }
+
+    /// When the list is full, a newcomer takes the place of the rarest. An obstacle stays, so its count never falls.
     fn list(&mut self, statement: &str, reason: &str, count: u64) {
         let statement = &statement[..statement.floor_char_boundary(LONGEST_STATEMENT)];
         let reason = &reason[..reason.floor_char_boundary(LONGEST_REASON)];
@@ -76,8 +83,9 @@ impl StatementCounts {
             known.count = known.count.saturating_add(count);
             return;
         }
+        let statements = (0..all.len()).filter(|at| Obstacle::of(&all[*at]).is_none());
         if let Some(rarest) =
-            (0..all.len()).min_by_key(|at| all[*at].count).filter(|_| all.len() == MOST_FALLBACKS)
+            statements.min_by_key(|at| all[*at].count).filter(|_| all.len() == MOST_FALLBACKS)
         {
             all.remove(rarest);
         }
@@ -88,6 +96,14 @@ impl StatementCounts {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_statement_crowds_out_an_obstacle() {
+        let mut counts = StatementCounts::default();
+        Obstacle::ALL.iter().for_each(|it| counts.add_fallback(Obstacle::STATEMENT, it.reason()));
+        (0..1000).for_each(|number| counts.add_fallback(&(number / 2).to_string(), "why"));
+        assert!(counts.obstacles().eq(Obstacle::ALL.map(|it| (it, 1))));
+    }
 
     #[test]
     fn a_hostile_report_takes_bounded_room_and_leaves_the_frequent_statements() {

@@ -10,6 +10,7 @@ pub mod fallbacks;
 pub mod frame;
 mod message;
 mod name;
+pub mod obstacle;
 pub mod recovery;
 pub mod rows;
 mod settings;

@@ -13,6 +13,7 @@ use axum::routing::get;
 use pagefold_protocol::Name;
 use pagefold_protocol::admin::Activity;
 use pagefold_protocol::fallbacks::ValidationReport;
+use pagefold_protocol::obstacle::Obstacle;
 use pagefold_sequencer::{Gauges, Repairs};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
@@ -192,9 +193,38 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
     registry.register_collector(Box::new(Databases::of(&databases, &ACTIVITY, Owner::totals)));
     registry.register_collector(Box::new(Databases::of(&databases, &VALIDATION, Owner::validation)));
     registry.register_collector(Box::new(Databases::of(&databases, &SCHEDULER, Owner::gauges)));
+    registry.register_collector(Box::new(Obstacles::of(&databases)));
     let mut body = String::new();
     text::encode(&mut body, &registry).expect("a String takes any text");
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], body)
+}
+
+/// The obstacles that each database's connections have met, with their counts of fallbacks.
+#[derive(Debug)]
+struct Obstacles(Vec<(Name, Obstacle, u64)>);
+
+impl Obstacles {
+    fn of(owners: &[Arc<Owner>]) -> Self {
+        let mut all = Vec::new();
+        for owner in owners {
+            let (name, counts) = (&owner.ownership().listing.name, owner.validation().statements);
+            all.extend(counts.obstacles().map(|(obstacle, count)| (name.clone(), obstacle, count)));
+        }
+        Self(all)
+    }
+}
+
+impl Collector for Obstacles {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
+        let help = "Fallbacks whose cause is the connection and not the statement, as clients report";
+        let mut family =
+            encoder.encode_descriptor("connection_fallbacks", help, None, MetricType::Counter)?;
+        for (database, obstacle, count) in &self.0 {
+            let labels = [("database", database.as_str()), ("cause", obstacle.label())];
+            ConstCounter::new(*count).encode(family.encode_family(&labels)?)?;
+        }
+        Ok(())
+    }
 }
 
 /// Some figures of each database, by its name.

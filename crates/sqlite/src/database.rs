@@ -15,7 +15,7 @@ use std::ffi::c_int;
 use std::process;
 use std::time::{Duration, Instant};
 
-use pagefold_client::{Connection, Error, Purpose, Writers};
+use pagefold_client::{Connection, Error, Obstacle, Purpose, Writers};
 use pagefold_format::header::{self, Header};
 
 use crate::abort::{Abort, CHECK_EVERY_READ, Recovery, forget_savepoints, may_be_flushing};
@@ -28,7 +28,7 @@ use crate::host::{Host, Statement};
 use crate::rerun::Rerun;
 use crate::trace::Event;
 use crate::tracker::Tracker;
-use crate::{exclusive, ffi, purpose, sql};
+use crate::{exclusive, ffi, obstacle, purpose, sql};
 
 pub const NO_AUTO_VACUUM: &str = "Pagefold does not support auto_vacuum, which makes all writers \
     conflict; free pages take no space here, and `pagefold import` converts a file that has it";
@@ -84,6 +84,8 @@ pub struct Database {
     cookie: CookieSkew,
     /// The statement that was heard to start last, until it is heard to end.
     stepping: Option<usize>,
+    /// Whether any has been heard to start since the last commit.
+    has_heard_start: bool,
     /// Whether a second statement has started since the snapshot was taken.
     is_shared: bool,
     /// Whether a write has just failed to get the database to itself, so that its next try should begin that way.
@@ -132,6 +134,7 @@ impl Database {
             has_only_failed_to_read: false,
             cookie: CookieSkew::default(),
             stepping: None,
+            has_heard_start: false,
             is_shared: false,
             wants_exclusive: false,
             writer: 0,
@@ -148,6 +151,7 @@ impl Database {
     /// Takes the news of a statement. What is returned comes back to the file, and so is for the caller to do.
     pub fn hear(&mut self, event: Event, statement: Statement<'_>) -> Option<Recovery> {
         let host = self.host?;
+        self.has_heard_start |= matches!(event, Event::Start | Event::NestedStart);
         match event {
             Event::End => {
                 let was_stepping = self.stepping.take_if(|id| *id == statement.id()).is_some();
@@ -580,7 +584,23 @@ impl Database {
         result.map_err(|error| self.commit_failed(error))?;
         self.counter = header.change_counter;
         self.write = Write::Saved;
+        self.look_for_obstacle();
         Ok(())
+    }
+
+    /// Reports the obstacles that only a commit shows, if rows were to be had.
+    ///
+    /// SQLite does not tell whose trace callback it has, so silence is the only sign of another. A backup and a blob are
+    /// always silent.
+    fn look_for_obstacle(&mut self) {
+        let is_silent = !std::mem::take(&mut self.has_heard_start);
+        let Some(host) = self.host.filter(|_| self.connection.expects_rows()) else { return };
+        let is_committing = |it: Statement<'_>| it.sql().is_some() && (it.writes() || it.commits());
+        if host.other_main_file().is_some() {
+            obstacle::report(Obstacle::Attached, &host, &mut self.connection);
+        } else if is_silent && host.running().any(is_committing) {
+            obstacle::report(Obstacle::TraceCallback, &host, &mut self.connection);
+        }
     }
 
     /// Tells SQLite of a failed commit, in a way that reaches the application.

@@ -66,6 +66,7 @@ fn register(api: Api) -> Result<(), String> {
         return Err(format!("Pagefold needs sqlite3_{name}, which this build of SQLite leaves out"));
     }
     internals::is_allowed()?;
+    internals::certified_by_operator()?;
     let setting = env::var_os("PAGEFOLD_FILES").filter(|setting| !setting.is_empty());
     let files = setting.map(|setting| setting.to_string_lossy().parse()).transpose()?;
     vfs::register(api, None)?;

@@ -6,7 +6,7 @@ use std::marker::PhantomData;
 use std::ptr::{self, null_mut};
 
 use pagefold_bytecode::{Unsupported, Value};
-use pagefold_client::Statements;
+use pagefold_client::{Obstacle, Statements};
 use pagefold_format::Key;
 
 use crate::api::{Api, optional};
@@ -70,10 +70,9 @@ impl Host {
         Internals::of(self.api).has_counters()
     }
 
-    /// Whether this SQLite's statements can be given a dry run.
-    pub fn is_understood(&self) -> bool {
-        let internals = Internals::of(self.api);
-        internals.has_counters() && internals.layout().is_some()
+    /// Why none of this SQLite's statements can be given a dry run.
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        Internals::of(self.api).obstacle()
     }
 
     /// Shows `visit` a statement of our own, which is never run. The file must not be in use, since this may come back to it.

@@ -5,7 +5,7 @@ use pagefold_format::Label;
 
 use crate::database::{Database, NO_AUTO_VACUUM, RESERVED};
 use crate::failure::{During, Failure};
-use crate::{exclusive, ffi};
+use crate::{exclusive, ffi, sql};
 
 /// Sees a pragma being prepared, with its name in lower case. Returns its answer, or `None` to leave it to SQLite.
 pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<Option<String>, Failure> {
@@ -17,8 +17,8 @@ pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<O
         return Err(Failure::new(ffi::BUSY, RESERVED));
     }
     if name == "cache_spill" {
-        let is_on =
-            |value: &str| value.parse().map_or(value.eq_ignore_ascii_case("on"), |pages: i32| pages != 0);
+        let is_yes = |value: &str| sql::is_any(value.as_bytes(), &["on", "yes", "true"]);
+        let is_on = |value: &str| value.parse().map_or(is_yes(value), |pages: i32| pages != 0);
         database.tracker.may_not_spill |= value.is_some_and(|value| !is_on(value));
     }
     if name == "query_only" && value.is_some() {

@@ -10,7 +10,7 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use pagefold_bytecode::Unsupported;
-use pagefold_client::{BusyHandler, Connection, Error, FallbackReason, Purpose};
+use pagefold_client::{BusyHandler, Connection, Error, FallbackReason, Obstacle, Purpose};
 
 use crate::database::Database;
 use crate::hints::Hints;
@@ -18,7 +18,7 @@ use crate::host::{Host, Statement};
 use crate::programs::{self, Compiled, LONGEST_TEXT, Programs, Surroundings};
 use crate::query::Calculator;
 use crate::trace::Event;
-use crate::{outline, purpose, sql};
+use crate::{obstacle, outline, purpose, sql};
 
 /// The statements that are worth a dry run.
 const VERBS_FOR_ROWS: &[&str] = &["select", "insert", "update", "delete", "replace", "with"];
@@ -191,13 +191,12 @@ impl<'a> IdleFile<'a> {
             false => has_rows && (is_open || connection.may_write(purpose::guess(&self.host))),
         };
         drop(database);
+        if let Some(obstacle) = self.host.obstacle().filter(|_| is_wanted || needs_predicate_lock) {
+            return self.report(obstacle);
+        }
         if !is_wanted {
             self.empty_cache_if_wanted(Some(statement));
             return needs_predicate_lock.then(|| self.fall_back(statement, NO_PREDICATE_LOCK))?;
-        }
-        if !self.host.is_understood() {
-            return self
-                .fall_back(statement, "this SQLite is not understood, or PAGEFOLD_SQLITE_INTERNALS is off");
         }
         let compiled = self.compile(statement)?;
         if self.host.only_running().is_none() {
@@ -228,7 +227,11 @@ impl<'a> IdleFile<'a> {
             self.host.autocommit() || self.enter().is_some_and(|it| it.tracker.may_flush_cache(&self.host))
         };
         if !(if is_open { self.flush_cache(Some(statement)) } else { may_end() }) {
-            return self.fall_back(statement, "SQLite would not empty its cache");
+            let may_not_spill = self.enter()?.tracker.may_not_spill;
+            return match may_not_spill {
+                true => self.report(Obstacle::CacheSpillOff),
+                false => self.fall_back(statement, "SQLite would not empty its cache"),
+            };
         }
         let mut database = self.enter()?;
         let Database { tracker, connection, waiter, .. } = &mut *database;
@@ -255,7 +258,7 @@ impl<'a> IdleFile<'a> {
     /// A statement has run to its end, has failed, or is about to be reset.
     fn end(self, statement: Statement<'_>) -> Option<()> {
         let mut database = self.enter()?;
-        let Database { tracker, connection, .. } = &mut *database;
+        let Database { tracker, connection, hears_every_read, .. } = &mut *database;
         if tracker.stale.take() == Some(statement.id()) {
             drop(database);
             return self.start_again(statement);
@@ -287,7 +290,11 @@ impl<'a> IdleFile<'a> {
             Kind::Query(Accesses(expected)) => accesses == expected,
             Kind::Write(at_first_row) => at_first_row.is_none_or(|then| accesses == then),
         };
-        if !was_alone || !run.is_one_run_of(statement) {
+        if !was_alone && matches!(run.kind, Kind::Query(_)) && !*hears_every_read {
+            tracker.begun = None;
+            obstacle::report(Obstacle::MmapRefused, &self.host, connection);
+            tracker.abandon(connection);
+        } else if !was_alone || !run.is_one_run_of(statement) {
             tracker.abandon(connection);
         } else if statement.is_running() {
             tracker.run = Some(Run { kind: Kind::Reset { steps, accesses }, ..run });
@@ -365,6 +372,11 @@ impl<'a> IdleFile<'a> {
     fn compile(self, statement: Statement<'_>) -> Option<Arc<Compiled>> {
         let compiled = self.enter()?.tracker.programs.get(&self.host, statement);
         compiled.map_err(|reason| self.fall_back(statement, &reason.to_string())).ok()
+    }
+
+    fn report(self, obstacle: Obstacle) -> Option<()> {
+        obstacle::report(obstacle, &self.host, &mut self.enter()?.connection);
+        None
     }
 
     fn fall_back(self, statement: Statement<'_>, reason: &str) -> Option<()> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use pagefold_format::{PageNo, Version, schema};
 use pagefold_protocol::admin::Activity;
-use pagefold_protocol::fallbacks::ValidationReport;
+use pagefold_protocol::fallbacks::{StatementCounts, ValidationReport};
 use pagefold_protocol::rows::{MaxRowid, Rows};
 
 use super::Owner;
@@ -49,6 +49,21 @@ impl Owner {
     /// How its writers have been validated.
     pub fn validation(&self) -> ValidationReport {
         self.state.lock().validation.clone()
+    }
+
+    /// Adds a client's report, and logs each obstacle the first time that it is told of.
+    pub fn add_report(&self, report: &StatementCounts) {
+        let mut state = self.state.lock();
+        let counts = &mut state.validation.statements;
+        let known: Vec<_> = counts.obstacles().map(|(obstacle, _)| obstacle).collect();
+        counts.add(report);
+        let new: Vec<_> = counts.obstacles().filter(|(obstacle, _)| !known.contains(obstacle)).collect();
+        drop(state);
+        for (obstacle, _) in new {
+            let (database, reason, remedy) =
+                (&self.ownership.listing.name, obstacle.reason(), obstacle.remedy());
+            tracing::warn!(%database, "a connection is validated by pages, because {reason}. {remedy}");
+        }
     }
 
     pub fn gauges(&self) -> pagefold_sequencer::Gauges {

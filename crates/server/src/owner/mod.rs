@@ -235,7 +235,7 @@ impl Owner {
                 self.lease.note_use();
                 self.state.lock().sequencer.renew(caller.into(), now());
             }
-            Request::Report(counts) => self.state.lock().validation.statements.add(&counts),
+            Request::Report(counts) => self.add_report(&counts),
             Request::GiveUp => {
                 let mut state = self.state.lock();
                 state.sequencer.give_up(caller.into(), now());

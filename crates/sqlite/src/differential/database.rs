@@ -136,7 +136,7 @@ impl Database {
             let _ = prepared.raw_query().next();
         }
         let compiled = self.as_host(|host| {
-            assert!(host.is_understood());
+            assert_eq!(host.obstacle(), None);
             programs::compile(host, statement)
         });
         self.script("ROLLBACK TO compiling; RELEASE compiling");

@@ -14,24 +14,24 @@
 mod counters;
 mod program;
 mod proof;
+mod releases;
 mod structs;
 
 use std::env;
-use std::ffi::c_int;
 use std::sync::OnceLock;
+
+use pagefold_client::Obstacle;
 
 pub use self::counters::Counters;
 pub use self::program::{Layout, Listing};
 #[cfg(test)]
 pub use self::proof::is_explained_by;
+pub use self::releases::certified_by_operator;
 use crate::api::Api;
 use crate::query::Scratch;
 
 /// The environment variable that, set to `off`, keeps a process out of SQLite's private memory altogether.
 const SWITCH: &str = "PAGEFOLD_SQLITE_INTERNALS";
-
-/// Opcodes change from one version to the next, now and then in what they mean. This is the last that has been checked.
-const NEWEST_UNDERSTOOD: c_int = 3_055_999;
 
 /// What has been proved of one copy of SQLite.
 pub struct Internals {
@@ -39,6 +39,7 @@ pub struct Internals {
     sqlite: usize,
     counters: Option<counters::Place>,
     layout: Option<Layout>,
+    is_certified: bool,
     /// The next copy in this process. The list takes no lock to read, so a fork can't leave one held.
     next: OnceLock<Box<Self>>,
 }
@@ -66,14 +67,28 @@ impl Internals {
         self.layout.as_ref()
     }
 
+    /// Why its statements can't be given a dry run.
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        if self.counters.is_some() && self.layout.is_some() {
+            None
+        } else if is_allowed() != Ok(true) {
+            Some(Obstacle::InternalsOff)
+        } else if self.is_certified {
+            Some(Obstacle::UnknownBuild)
+        } else {
+            Some(Obstacle::NewerSqlite)
+        }
+    }
+
     fn prove(api: Api) -> Self {
         let scratch = (is_allowed() == Ok(true)).then(|| Scratch::open(api)).flatten();
         // SAFETY: every version has this function.
-        let is_understood = unsafe { api.libversion_number() } <= NEWEST_UNDERSTOOD;
+        let is_certified = releases::is_certified(unsafe { api.libversion_number() });
         Self {
             sqlite: api.as_ptr().addr(),
             counters: scratch.as_ref().and_then(counters::Place::find),
-            layout: scratch.as_ref().filter(|_| is_understood).and_then(proof::prove),
+            layout: scratch.as_ref().filter(|_| is_certified).and_then(proof::prove),
+            is_certified,
             next: OnceLock::new(),
         }
     }
