@@ -88,27 +88,89 @@ fn hot_names_the_statements_that_fall_back_to_pages_without_their_values() {
 }
 
 #[test]
-fn hot_suggests_loose_ids_only_where_they_would_help() {
+fn hot_suggests_the_kind_of_ids_that_would_help_each_table() {
     let pagefold = Pagefold::serve_with(&["--force-rows", "--turn-lease", "0"]);
     let (one, other) = (pagefold.open("shop"), pagefold.open("shop"));
-    one.run("CREATE TABLE counted(id INTEGER PRIMARY KEY AUTOINCREMENT); CREATE TABLE plain(id INTEGER PRIMARY KEY)");
-    for table in ["counted", "plain"] {
-        let insert = format!("INSERT INTO {table} VALUES (NULL)");
-        other.run(&format!("{insert}; {insert}"));
-        one.run(&format!("BEGIN IMMEDIATE; {insert}"));
+    pagefold.command(&["set", "shop", "ids", "exact"]);
+    one.run(
+        "CREATE TABLE counted(id INTEGER PRIMARY KEY AUTOINCREMENT, k); CREATE TABLE plain(id INTEGER PRIMARY KEY, k);
+         CREATE TABLE keyless(k); CREATE TABLE named(k TEXT PRIMARY KEY)",
+    );
+    for table in ["counted", "plain", "keyless", "named"] {
+        let insert = |key| format!("INSERT INTO {table}(k) VALUES ('{key}');");
+        other.run(&(insert("a") + &insert("b")));
+        one.run(&format!("BEGIN IMMEDIATE; {}", insert("c")));
         // It takes the id that the other has been promised.
-        other.run(&format!("INSERT INTO {table} VALUES (3)"));
+        other.run(&format!("INSERT INTO {table}(rowid, k) VALUES (3, 'd')"));
         assert!(is_busy(&one.execute_batch("COMMIT").unwrap_err()));
         _ = one.execute_batch("ROLLBACK");
         one.run("SELECT * FROM plain");
     }
-    let suggested_for = || {
+    let told = |words: &str| {
         let trees: Vec<Value> = serde_json::from_str(&pagefold.command(&["hot", "shop", "--json"])).unwrap();
-        let suggests =
-            |tree: &&Value| tree["advice"].as_str().unwrap().contains("pagefold set shop ids loose");
-        trees.iter().filter(suggests).map(|tree| tree["tree"].clone()).collect::<Vec<_>>()
+        let told = trees.iter().filter(|tree| tree["advice"].as_str().unwrap().contains(words));
+        let mut names: Vec<_> = told.map(|tree| tree["tree"].as_str().unwrap().to_owned()).collect();
+        names.sort();
+        names
     };
-    assert_eq!(suggested_for(), ["table counted"]);
+    assert_eq!(told("pagefold set shop ids loose"), ["table counted", "table keyless", "table plain"]);
+    assert_eq!(told("pagefold set shop ids declared"), ["table named"]);
     pagefold.command(&["set", "shop", "ids", "loose"]);
-    assert!(suggested_for().is_empty());
+    assert!(told("pagefold set").is_empty());
+}
+
+/// What `obstacles.py` has logged on standard error, and what an operator is then shown.
+struct Told {
+    log: String,
+    server_log: String,
+    hot: String,
+    causes: Vec<String>,
+}
+
+fn told_of(case: &str, environment: &[(&str, &str)], options: &[&str]) -> Told {
+    let pagefold = Pagefold::serve_with(&[&["--metrics=+1"], options].concat());
+    let mut python = pagefold.client("/usr/bin/python3");
+    python.envs(environment.iter().copied()).args(["-c", include_str!("obstacles.py")]);
+    let result = python.arg(extension()).arg(case).output().unwrap();
+    let log = String::from_utf8(result.stderr).unwrap();
+    assert!(result.status.success(), "{case}: {log}");
+    let metrics = pagefold.monitor("/metrics");
+    let causes = metrics.lines().filter_map(|line| {
+        let cause = line.strip_prefix(r#"pagefold_connection_fallbacks_total{database="db",cause=""#)?;
+        Some(cause.split_once('"')?.0.to_owned())
+    });
+    let server_log = std::fs::read_to_string(pagefold.path("log")).unwrap();
+    Told { log, server_log, hot: pagefold.command(&["hot", "db"]), causes: causes.collect() }
+}
+
+#[test]
+fn what_keeps_a_connection_from_rows_is_said_once_in_the_logs_and_in_hot_and_in_a_metric() {
+    for (cause, words) in [
+        ("trace_callback", "trace callback"),
+        ("cache_spill_off", "cache_spill"),
+        ("mmap_refused", "an authorizer"),
+        ("attached", "is attached"),
+        ("internals_off", "PAGEFOLD_SQLITE_INTERNALS is off"),
+        ("newer_sqlite", "scripts/certify-sqlite"),
+    ] {
+        let internals = if cause == "internals_off" { "off" } else { "on" };
+        // Certifying one release allows no other.
+        let environment =
+            [("PAGEFOLD_SQLITE_INTERNALS", internals), ("PAGEFOLD_SQLITE_CERTIFIED", "3.999.1")];
+        let Told { log, server_log, hot, causes } = told_of(cause, &environment, &["--force-rows"]);
+        assert_eq!(causes, [cause]);
+        assert!(log.lines().count() == 1 && log.contains(words), "{cause}: {log}");
+        assert_eq!(server_log.matches(words).count(), 1, "{cause}: {server_log}");
+        assert!(hot.contains(words), "{cause}: {hot}");
+    }
+}
+
+#[test]
+fn nothing_is_said_of_a_connection_that_loses_nothing() {
+    let rows = &["--force-rows"][..];
+    for (case, options) in [("harmless", rows), ("newer_sqlite", rows), ("alone", &[])] {
+        let told = told_of(case, &[("PAGEFOLD_SQLITE_CERTIFIED", "3.999.0")], options);
+        assert_eq!((&*told.log, &*told.causes), ("", &[][..]), "{case}");
+        assert_eq!(told.hot.contains("Commits: 10 as rows"), options == rows, "{case}: {}", told.hot);
+    }
 }

@@ -13,9 +13,11 @@ pub mod proof;
 mod reader;
 mod schema;
 mod table;
+mod trees;
 pub mod value;
 
 pub use blame::{Blame, Change, blame};
 pub use diff::{Diff, RowChange, SchemaChange, TableDiff};
 pub use error::Error;
 pub use table::{Row, Table};
+pub use trees::{TreeKind, tree_kinds};

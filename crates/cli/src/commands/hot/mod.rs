@@ -1,8 +1,12 @@
+mod advice;
+
 use std::cmp::Reverse;
 
-use pagefold_client::{Activity, Admin, Fallback, Ids, Name, TreeReport, ValidationReport};
+use pagefold_client::{Activity, Admin, Fallback, Name, Obstacle, TreeReport, ValidationReport};
+use pagefold_inspect::tree_kinds;
 use serde_json::{Value, json};
 
+use self::advice::Advisor;
 use crate::options::admin;
 use crate::output::{Format, harmless, print};
 
@@ -29,7 +33,7 @@ pub struct Args {
 pub fn run(Args { name, statements, format }: Args) -> anyhow::Result<()> {
     let admin = admin()?;
     let mut validation = admin.validation(name.as_str())?;
-    validation.statements.fallbacks.sort_by_key(|fallback| Reverse(fallback.count));
+    validation.statements.fallbacks.sort_by_key(|it| Reverse((Obstacle::of(it).is_some(), it.count)));
     match (statements, format.json) {
         (true, true) => print(json!({
             "row_commits": validation.row_commits,
@@ -58,9 +62,14 @@ fn show_validation(report: &ValidationReport, most: usize) -> anyhow::Result<()>
         "Statements: {} by their rows, {} fell back to pages.",
         statements.by_rows, statements.by_pages
     ))?;
-    for Fallback { statement, reason, count } in statements.fallbacks.iter().take(most) {
+    for fallback @ Fallback { statement, reason, count } in statements.fallbacks.iter().take(most) {
         let times = if *count == 1 { "Once".into() } else { format!("{count} times") };
-        print(format!("\n{times}, because {}:\n  {}", harmless(reason), harmless(statement)))?;
+        print(match Obstacle::of(fallback) {
+            Some(obstacle) => {
+                format!("\n{times}, whatever the statement, because {reason}.\n  {}", obstacle.remedy())
+            }
+            None => format!("\n{times}, because {}:\n  {}", harmless(reason), harmless(statement)),
+        })?;
     }
     if statements.fallbacks.len() > most {
         print("\n--statements shows more.")?;
@@ -69,32 +78,29 @@ fn show_validation(report: &ValidationReport, most: usize) -> anyhow::Result<()>
 }
 
 /// A database's trees, and what is needed to give advice on them.
-pub struct Trees<'a> {
-    activity: Activity,
-    validation: &'a ValidationReport,
-    ids: Ids,
-}
+pub struct Trees<'a>(Advisor<'a>);
 
 impl<'a> Trees<'a> {
     pub fn of(admin: &Admin, name: &Name, validation: &'a ValidationReport) -> anyhow::Result<Self> {
-        Ok(Self {
-            activity: admin.activity(name.as_str())?,
-            validation,
-            ids: admin.settings(name.as_str())?.ids,
-        })
+        let (activity, settings) = (admin.activity(name.as_str())?, admin.settings(name.as_str())?);
+        let roots: Vec<_> = activity.trees.iter().map(|(_, report)| report.root).collect();
+        // The counts are worth having even if the schema can't be read, as when the database is encrypted.
+        let kinds =
+            admin.inspect(name.as_str()).ok().and_then(|inspector| tree_kinds(inspector, &roots).ok());
+        Ok(Self(Advisor { activity, validation, settings, kinds: kinds.unwrap_or_default() }))
     }
 
     pub fn with_advice(&self) -> Vec<Value> {
         let row = |(tree, report): &(String, TreeReport)| {
             let mut row = counts(tree, report);
-            row["advice"] = self.advise(tree, report).into();
+            row["advice"] = self.0.advise(report).into();
             row
         };
-        self.activity.trees.iter().map(row).collect()
+        self.0.activity.trees.iter().map(row).collect()
     }
 
     fn show(&self, format: &Format) -> anyhow::Result<()> {
-        let Activity { name, trees, waited, conflicts, .. } = &self.activity;
+        let Activity { name, trees, waited, conflicts, .. } = &self.0.activity;
         if trees.is_empty() {
             return print(format!("No writer of {name} has waited for a page or lost a conflict."));
         }
@@ -102,35 +108,12 @@ impl<'a> Trees<'a> {
         for (tree, report) in trees {
             let share_of_waiting = report.waited.as_secs_f64() / waited.as_secs_f64().max(1e-9);
             let share_of_conflicts = report.conflicts as f64 / (*conflicts).max(1) as f64;
-            if share_of_waiting.max(share_of_conflicts) >= NOTABLE {
-                print(format!("\n{}:\n  {}", harmless(tree), self.advise(tree, report)))?;
+            if share_of_waiting.max(share_of_conflicts) >= NOTABLE || self.0.is_bottleneck(report) {
+                print(format!("\n{}:\n  {}", harmless(tree), harmless(&self.0.advise(report))))?;
             }
         }
         Ok(())
     }
-
-    fn advise(&self, tree: &str, report: &TreeReport) -> String {
-        let could_be_loose =
-            self.ids == Ids::Exact && self.validation.autoincrement_tables.contains(&report.root);
-        let loosen = format!(
-            "If its ids may have gaps and commit out of order, run `pagefold set {} ids loose`.",
-            self.activity.name
-        );
-        match could_be_loose {
-            true if is_appended_to(report) => format!("Inserts wait for each other's ids. {loosen}"),
-            true if report.conflicts > report.waits => {
-                format!(
-                    "{} Inserts also lose when another takes their id. {loosen}",
-                    usual_advice(tree, report)
-                )
-            }
-            _ => usual_advice(tree, report).into(),
-        }
-    }
-}
-
-fn is_appended_to(report: &TreeReport) -> bool {
-    2 * report.waits_to_append > report.waits
 }
 
 fn counts(tree: &str, report: &TreeReport) -> Value {
@@ -141,30 +124,4 @@ fn counts(tree: &str, report: &TreeReport) -> Value {
         "waited_ms": report.waited.as_millis() as u64,
         "conflicts": report.conflicts,
     })
-}
-
-fn usual_advice(tree: &str, report: &TreeReport) -> &'static str {
-    let is_appended_to = is_appended_to(report);
-    let is_index = tree.starts_with("index ");
-    match tree {
-        "the schema" => "Schema changes make every open write start over. Make them together, and seldom.",
-        "table sqlite_sequence" => {
-            "AUTOINCREMENT makes every insert update this one page. Drop the keyword, or use random ids."
-        }
-        _ if is_appended_to && is_index => {
-            "New keys all sort last, so inserts take turns. Drop the index, or put a varied column first in it."
-        }
-        _ if is_appended_to => {
-            "Each new id is the last plus one, so inserts take turns. Let the application choose random ids; \
-             failing that, insert last in the transaction."
-        }
-        _ if report.conflicts > report.waits => {
-            "Transactions read this and then find it changed. Keep them short, and if any that write start \
-             with plain BEGIN, make it BEGIN IMMEDIATE."
-        }
-        _ => {
-            "Writers want the same few pages. Spread popular rows over more pages, and do slow work before \
-             BEGIN or after COMMIT."
-        }
-    }
 }
