@@ -77,6 +77,8 @@ fn writers_go_by_rows_beside_the_indexer_and_the_index_catches_up() {
         let (pagefold, recipe) = (Pagefold::serve_with(&["--force-rows"]), Recipe::printed());
         let indexer = pagefold.open("db");
         indexer.run(recipe.schema);
+        // With AUTOINCREMENT a table's first row always goes as pages.
+        indexer.run("INSERT INTO notes(body) VALUES ('first')");
         pagefold.command(&["set", "db", "ids", ids]);
         let write = |db: Connection, writer: usize| {
             let run =
