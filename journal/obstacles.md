@@ -38,4 +38,8 @@ The command reads the schema itself, with the reader that `diff` uses. The owner
 
 The counts don't tell a lost rowid from another conflict in the same table, nor what the holder of a row was waiting for. So the advice
 names both causes of a conflict, and sends the reader from a hot row to any table whose inserts queue, which is a likely cause and not a
-proven one. Whether writers go mostly by pages is judged for the whole database, not for each tree.
+proven one. At first any such table was named, and TPC-B's `branches` was blamed on `history`, which had 3 ms of 60 s of waiting. A queue
+now needs 1% of it: TPC-C's `order_line` had 19%.
+
+Whether writers go mostly by pages is judged for the whole database, not for each tree, and from the counts of statements. Those leave out
+a kind of transaction that has stopped trying rows, so the judgement errs towards rows.

@@ -9,6 +9,9 @@ use pagefold_format::PageNo;
 use pagefold_inspect::TreeKind;
 
 const RECIPE: &str = "docs/full-text-search.md";
+/// A queue with less of all the waiting is not blamed for the rest. The share is small, since one holder's wait there is
+/// counted again for each writer that waits for the holder.
+const BOTTLENECK_SHARE: f64 = 0.01;
 
 /// What is known of one database.
 pub struct Advisor<'a> {
@@ -43,8 +46,9 @@ impl Advisor<'_> {
     /// Whether a tree may be why locks on others are held for long: its writers queue for it while they hold those.
     pub fn is_bottleneck(&self, report: &TreeReport) -> bool {
         let kind = self.kinds.get(&report.root);
-        matches!(kind, Some(TreeKind::FullText(_)))
-            || is_appended_to(report) && self.way_to_loose_ids(kind).is_some()
+        let is_queue = matches!(kind, Some(TreeKind::FullText(_)))
+            || is_appended_to(report) && self.way_to_loose_ids(kind).is_some();
+        is_queue && report.waited > self.activity.waited.mul_f64(BOTTLENECK_SHARE)
     }
 
     fn on_appends(&self, kind: Option<&TreeKind>) -> String {
@@ -149,8 +153,13 @@ mod tests {
 
     use super::*;
 
-    const APPENDS: TreeReport =
-        TreeReport { root: PageNo(2), waits: 10, waits_to_append: 9, waited: Duration::ZERO, conflicts: 1 };
+    const APPENDS: TreeReport = TreeReport {
+        root: PageNo(2),
+        waits: 10,
+        waits_to_append: 9,
+        waited: Duration::from_secs(1),
+        conflicts: 1,
+    };
     const WAITS: TreeReport = TreeReport { root: PageNo(3), waits_to_append: 0, ..APPENDS };
 
     /// The advice on `asked`, where inserts queue in `orders`, which is of this kind.
@@ -163,7 +172,7 @@ mod tests {
             stored_bytes: 0,
             unfolded_commits: 0,
             waits: 20,
-            waited: Duration::ZERO,
+            waited: APPENDS.waited + asked.waited,
             conflicts: 2,
             trees: vec![("table warehouse".into(), WAITS), ("table orders".into(), APPENDS)],
         };
@@ -199,5 +208,7 @@ mod tests {
         let behind_ids = advice(TreeKind::HiddenRowid, Ids::Exact, Validation::Rows, WAITS);
         assert!(behind_ids.contains("see to table orders first") && !behind_ids.contains("page"));
         assert!(!advice(TreeKind::HiddenRowid, Ids::Loose, Validation::Rows, WAITS).contains("orders"));
+        let far_longer = TreeReport { waited: 1000 * APPENDS.waited, ..WAITS };
+        assert!(!advice(TreeKind::HiddenRowid, Ids::Exact, Validation::Rows, far_longer).contains("orders"));
     }
 }
