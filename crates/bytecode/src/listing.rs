@@ -36,6 +36,8 @@ pub enum P4 {
     Integers(Vec<u32>),
     /// The columns of a STRICT table.
     Table(Vec<StrictColumn>),
+    /// The table of an `Insert`, if it has a PRIMARY KEY that is not its rowid.
+    TableWithOtherKey,
     /// What a `Program` calls.
     Routine {
         /// Its place among the routines, where the statement's own is 0.

@@ -27,6 +27,8 @@ pub struct Program {
     written: Vec<usize>,
     /// Which of them is `sqlite_sequence`, if AUTOINCREMENT uses that.
     pub(crate) sequence: Option<usize>,
+    /// The roots of the tables that it inserts into, and whose PRIMARY KEY is not their rowid.
+    tables_with_other_keys: Vec<PageNo>,
     schema_cookie: Option<u32>,
 }
 
@@ -73,7 +75,8 @@ impl Program {
         }
         let mut program = Self::default();
         for routine in routines {
-            let instructions = routine.iter().map(|listed| program.instruction(listed)).collect();
+            let instructions: Vec<_> = routine.iter().map(|listed| program.instruction(listed)).collect();
+            program.find_other_keys(routine, &instructions);
             program.routines.push(instructions);
         }
         program.find_sequence()?;
@@ -93,6 +96,11 @@ impl Program {
     /// The root of `sqlite_sequence`, if AUTOINCREMENT uses that.
     pub fn sequence_root(&self) -> Option<PageNo> {
         self.sequence.map(|index| self.trees[index].root)
+    }
+
+    /// Whether SQLite's schema says that a table which it inserts into has a PRIMARY KEY other than its rowid.
+    pub fn has_other_key(&self, table: PageNo) -> bool {
+        self.tables_with_other_keys.contains(&table)
     }
 
     /// The functions that it calls, in lower case.
@@ -221,6 +229,19 @@ impl Program {
             self.written.push(index);
         }
         (self.trees[index] == tree).then_some(index)
+    }
+
+    /// An `Insert` names its table's definition, and the last `OpenWrite` of its cursor names the root.
+    fn find_other_keys(&mut self, routine: &[Listed], instructions: &[Instruction]) {
+        for (address, insert) in routine.iter().enumerate().filter(|(_, it)| it.p4 == P4::TableWithOtherKey) {
+            let is_opening =
+                |it: &&Instruction| it.opcode == Opcode::OpenWrite && it.p1 == insert.operands[0];
+            if let Some(Instruction { p4: Operand::Tree(tree), .. }) =
+                instructions[..address].iter().rfind(is_opening)
+            {
+                self.tables_with_other_keys.push(self.trees[*tree].root);
+            }
+        }
     }
 
     /// AUTOINCREMENT reads `sqlite_sequence` in the prologue, where nothing else opens a table, and writes it back

@@ -1,7 +1,7 @@
 //! Reading a statement's own instructions and bound values. This runs no SQL, changes nothing, and never comes to a file.
 //!
 //! A pointer is followed only if it leads to memory that the statement or its connection owns. The one exception is a
-//! STRICT table, which is looked at only while the schema is the one that the statement was prepared for.
+//! table, which is looked at only while the schema is the one that the statement was prepared for.
 
 use std::ffi::{CStr, c_int, c_void};
 use std::slice;
@@ -56,11 +56,11 @@ pub struct Listing {
 }
 
 impl Listing {
-    /// Whether a later listing is of the same program. That one may lack the STRICT tables, if the schema has been
+    /// Whether a later listing is of the same program. That one may lack the tables, if the schema has been
     /// dropped meanwhile. They are the same all the same, since `Transaction` names the schema that they are from.
     pub fn is_same_program(&self, later: &Self) -> bool {
         let is_same = |(own, later): (&Listed, &Listed)| match (&own.p4, &later.p4) {
-            (P4::Table(_), P4::Other) => {
+            (P4::Table(_) | P4::TableWithOtherKey, P4::Other) => {
                 (own.opcode, own.operands, own.p5) == (later.opcode, later.operands, later.p5)
             }
             _ => own == later,
@@ -227,6 +227,11 @@ impl Reader<'_> {
                 }
                 (Some(P4Type::SubProgram), _) => self.call(pointer.cast()),
                 (Some(P4Type::Table), "TypeCheck") if self.is_schema_current() => self.table(pointer.cast()),
+                (Some(P4Type::Table), "Insert") if self.is_schema_current() => {
+                    let table = pointer.cast::<Table>();
+                    let has_other_key = (*table).flags & TF_HAS_PRIMARY_KEY != 0 && (*table).rowid_column < 0;
+                    if has_other_key { P4::TableWithOtherKey } else { P4::Other }
+                }
                 (None, "String8" | "Affinity" | "MakeRecord") => {
                     self.literal(pointer, CStr::from_ptr(pointer.cast()).count_bytes(), |it| {
                         Value::Text(it.into())

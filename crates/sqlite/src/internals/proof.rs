@@ -20,6 +20,9 @@ const LAST_OPCODE: &[u8] = b"Abortable";
 const SCHEMA: &CStr = c"CREATE TABLE s(a INT DEFAULT 7, b TEXT AS (a), c REAL AS (a) STORED, d ANY) STRICT; \
     CREATE TRIGGER own AFTER INSERT ON s BEGIN DELETE FROM s WHERE a = 'text'; END";
 
+const KEYED_TABLES: &CStr = c"CREATE TABLE other_key(a INT PRIMARY KEY, b); \
+    CREATE TABLE rowid_key(a INTEGER PRIMARY KEY, b UNIQUE); CREATE TABLE no_key(a UNIQUE, b)";
+
 /// Between them, these have a `p4` of every type.
 const SAMPLES: [&str; 4] = [
     "SELECT ? < ? COLLATE BINARY, ? < ? COLLATE NOCASE, ? < ? COLLATE RTRIM, 2.5, 12345678901, x'0a'",
@@ -74,6 +77,7 @@ pub fn prove(scratch: &Scratch) -> Option<Layout> {
         all.extend(listing.routines.into_iter().flatten().map(|listed| listed.p4));
     }
     let is_proved = has_what_explain_leaves_out(&all)
+        && tells_other_keys(scratch, &layout) == Some(true)
         && has_bindings(scratch, &layout) == Some(true)
         && has_plain_collations(scratch, &layout) == Some(true);
     is_proved.then_some(layout)
@@ -180,6 +184,17 @@ fn has_what_explain_leaves_out(all: &[P4]) -> bool {
         && all.contains(&P4::Value(Value::Blob(vec![0x0a].into())))
 }
 
+fn tells_other_keys(scratch: &Scratch, layout: &Layout) -> Option<bool> {
+    scratch.execute(KEYED_TABLES)?;
+    let has_other_key = |table: &str| {
+        let insert = scratch.query(&format!("INSERT INTO {table} VALUES (1, 2)"))?;
+        // SAFETY: the statement is ours alone.
+        let listing = unsafe { layout.listing(scratch.api(), insert.raw()) }.ok()?;
+        Some(listing.routines[0].iter().any(|listed| listed.p4 == P4::TableWithOtherKey))
+    };
+    Some(has_other_key("other_key")? && !has_other_key("rowid_key")? && !has_other_key("no_key")?)
+}
+
 fn has_bindings(scratch: &Scratch, layout: &Layout) -> Option<bool> {
     let values = [Value::Integer(0x5041_4745), Value::Text("text".into()), Value::Real(0.1)];
     let mut query = scratch.query("SELECT ?, ?, ?")?;
@@ -254,6 +269,6 @@ fn is_shown_as(p4: &P4, text: &str) -> bool {
         }),
         P4::Integers(numbers) => text == format!("{numbers:?}").replace(' ', ""),
         P4::Routine { .. } => text == "program",
-        P4::Value(_) | P4::Table(_) | P4::Other => true,
+        P4::Value(_) | P4::Table(_) | P4::TableWithOtherKey | P4::Other => true,
     }
 }

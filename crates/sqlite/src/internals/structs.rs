@@ -130,8 +130,10 @@ pub struct Table {
     _name: Pointer,
     pub columns: *const Column,
     _parts: [Pointer; 3],
-    _root_references_and_flags: [u32; 3],
-    _key: i16,
+    _root_and_references: [u32; 2],
+    pub flags: u32,
+    /// The column that is its rowid, or else -1.
+    pub rowid_column: i16,
     pub count: i16,
 }
 
@@ -145,5 +147,6 @@ pub struct Column {
     pub flags: u16,
 }
 
+pub const TF_HAS_PRIMARY_KEY: u32 = 0x04;
 pub const COLFLAG_VIRTUAL: u16 = 0x20;
 pub const COLFLAG_GENERATED: u16 = 0x60;
