@@ -113,7 +113,7 @@ fn draft(
     let scratch = scratch.filter(|number| *number != view.page_size.lock_page());
     let mut source = Source::new(connection, base, layer, OnMiss::Fetch);
     let pages = tree::WorkBudget::UNLIMITED.on(|number| tree::Pages::page(&mut source, number));
-    let mut draft = Draft::new(pages, view.page_size, scratch);
+    let mut draft = Draft::new(pages, view.page_size, scratch).leaving_sparse_pages();
     let edits = changes.iter().try_for_each(|change| draft.apply(change)).map(|()| draft.finish());
     source.check()?;
     Ok(edits.ok().map(|edits| (edits, source.used)))

@@ -177,7 +177,8 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
             if let Some(edited) = in_place(&page, &splice)? {
                 let is_sparse = match path.is_empty() {
                     true => edited.used() == 0 && node(&page).is_interior(),
-                    false => edited.used() < page.len() / SPARSE,
+                    false if self.joins_sparse_pages => edited.used() < page.len() / SPARSE,
+                    false => edited.used() == 0,
                 };
                 if !(shrinks && is_sparse) {
                     return self.replace(number, edited.finish());

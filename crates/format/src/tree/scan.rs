@@ -72,6 +72,15 @@ impl BTree {
         Ok(last.and_then(|entry| entry.row().rowid))
     }
 
+    /// Whether a range has any row.
+    pub fn has_row_in(&self, range: &KeyRange, pages: &mut impl Pages) -> Result<bool, Error> {
+        // The error only stops the walk at the first row.
+        match self.each_in(range, pages, |_, _| Err(Error::Mismatch)) {
+            Err(Error::Mismatch) => Ok(true),
+            result => result.map(|()| false),
+        }
+    }
+
     /// Shows `visit` each row of a range, in order.
     pub fn each_in<P: Pages>(
         &self,
