@@ -76,6 +76,19 @@ fn import_takes_the_write_ahead_log_along_and_touches_nothing() {
 }
 
 #[test]
+fn import_says_which_tables_will_have_loose_rowids() {
+    let pagefold = Pagefold::serve();
+    let original = local(&pagefold, "file", "");
+    original.run("CREATE TABLE bare(k UNIQUE); CREATE TABLE clustered(k PRIMARY KEY) WITHOUT ROWID");
+    assert!(!pagefold.command(&["import", "file", "plain"]).contains("rowid"));
+
+    original.run("CREATE TABLE keyed(k TEXT PRIMARY KEY)");
+    let notice = pagefold.command(&["import", "file", "shop"]);
+    assert!(notice.contains("(keyed)") && notice.contains("`pagefold set shop ids exact`"), "{notice}");
+    assert!(pagefold.command(&["info", "shop"]).contains("declared"));
+}
+
+#[test]
 fn import_leaves_out_a_transaction_that_never_committed() {
     let pagefold = Pagefold::serve();
     let original = local(&pagefold, "file", "PRAGMA cache_size = 5");

@@ -86,10 +86,6 @@ impl IdLog {
 }
 
 impl Table {
-    fn is_exact(&self, ids: Ids) -> bool {
-        ids == Ids::Exact || self.source != Source::Sequence
-    }
-
     fn by_id(&self) -> Vec<Committed> {
         let mut commits = self.commits.clone();
         commits.sort_by_key(|&Committed(id, ..)| id);
@@ -115,12 +111,12 @@ impl Table {
             seen.retain(|id| id >= first);
         }
         let skipped = seen.last()?.abs_diff(*seen.first()?) + 1 - seen.len() as u64;
-        (self.is_exact(ids) && skipped > unknown).then(|| format!("{skipped} ids were skipped"))
+        (ids != Ids::Loose && skipped > unknown).then(|| format!("{skipped} ids were skipped"))
     }
 
     /// A commit that was acknowledged before another was asked for came first, and so must have the lower id.
     fn disorder(&self, ids: Ids) -> Option<String> {
-        if !self.is_exact(ids) || self.source == Source::Recycled {
+        if ids == Ids::Loose || self.source == Source::Recycled {
             return None;
         }
         let mut last_asked: Option<(Moment, i64)> = None;
@@ -153,7 +149,8 @@ mod tests {
         let loose = [(8, 0, 1), (5, 2, 3), (6, 0, 9)];
         let both = "t: id 8 was committed before id 5; t: 1 ids were skipped";
         assert_eq!(complaints(Source::Sequence, Ids::Exact, 0, &loose), both);
-        assert_eq!(complaints(Source::Append, Ids::Loose, 0, &loose), both);
+        assert_eq!(complaints(Source::Append, Ids::Declared, 0, &loose), both);
+        assert_eq!(complaints(Source::Append, Ids::Loose, 0, &loose), "");
         assert_eq!(complaints(Source::Sequence, Ids::Loose, 0, &loose), "");
     }
 

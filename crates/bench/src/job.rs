@@ -41,7 +41,9 @@ impl Keys {
 pub enum Ids {
     /// They rise in commit order, without gaps.
     Exact,
-    /// Those of AUTOINCREMENT tables are only unique.
+    /// The same, apart from hidden rowids, which no scenario looks at.
+    Declared,
+    /// They are only unique.
     Loose,
 }
 

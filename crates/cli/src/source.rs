@@ -57,6 +57,16 @@ impl Source {
         Ok(())
     }
 
+    /// The tables that have a hidden rowid beside their PRIMARY KEY.
+    pub fn tables_with_other_keys(&self) -> rusqlite::Result<Vec<String>> {
+        let db = Connection::open_with_flags(&self.path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+        let mut query = db.prepare(
+            "SELECT t.name FROM pragma_table_list t, pragma_index_list(t.name) i
+             WHERE t.type = 'table' AND NOT t.wr AND i.origin = 'pk' ORDER BY 1",
+        )?;
+        query.query_map([], |row| row.get(0))?.collect()
+    }
+
     /// Lets SQLite replay the log or the journal, and drop the pointer maps, in the private copy.
     fn settle(&self) -> anyhow::Result<()> {
         if self.path == self.original {

@@ -1,7 +1,8 @@
 //! What the messages of a transaction carry if it is validated by rows.
 
 use bytes::Bytes;
-use pagefold_format::tree::{BTree, Change, Digest, KeyRange};
+use pagefold_format::row::Value;
+use pagefold_format::tree::{BTree, Bound, Change, Digest, KeyRange};
 use pagefold_format::{Epoch, PageNo, PageSet, Version};
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +24,7 @@ pub const MOST_COUNTERS: usize = 16;
 /// What an owner tells a writer that may have its transaction validated by rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ValidationMode {
-    /// What is promised of AUTOINCREMENT's ids.
+    /// What is promised of the ids that SQLite assigns.
     pub ids: Ids,
     /// For tests: whether to try rows even where they have lately been of no use.
     pub is_forced: bool,
@@ -129,6 +130,19 @@ pub struct RowidAllocation {
     pub loose: Option<Epoch>,
 }
 
+impl RowidAllocation {
+    /// The last of its ids. One with no limit counts as having none.
+    pub fn last_id(&self) -> i64 {
+        self.max_rowid.saturating_add(self.count.unwrap_or(0).into())
+    }
+
+    /// Its ids, as keys of its table.
+    pub fn ids(&self) -> KeyRange {
+        let after = |id| Bound::new([Value::Integer(id)], true);
+        KeyRange { low: after(self.max_rowid), high: after(self.last_id()) }
+    }
+}
+
 /// A running transaction's request for what its next statement needs. Any owner can answer it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Acquire {
@@ -200,6 +214,9 @@ pub enum MaxRowid {
     AtLeast(Sequence, i64),
     /// Nobody else has been given these ids.
     Loose(Counter, RowidAllocation),
+    /// Nothing, but the table with this root has another PRIMARY KEY. Under `ids declared` a commit must say so of each
+    /// table in which its ids are loose, which tells it from one that began under `ids loose`.
+    Hidden(PageNo),
 }
 
 /// The part of a commit that is about rows.

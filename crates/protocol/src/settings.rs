@@ -26,11 +26,14 @@ pub enum Validation {
 /// What is promised of the ids that SQLite assigns.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ids {
-    /// They are what one SQLite would have made: rising in commit order, without gaps.
+    /// They are what one SQLite would have made: rising in commit order, without gaps. A database that has no
+    /// such setting stored has this one.
     #[default]
     Exact,
-    /// In an AUTOINCREMENT table they are unique, but may have gaps and commit out of order.
+    /// They are unique, but may have gaps and commit out of order.
     Loose,
+    /// The hidden rowids of a table with another PRIMARY KEY are loose, and all others exact.
+    Declared,
 }
 
 /// One setting, with a value.
@@ -63,10 +66,14 @@ impl DatabaseSettings {
 }
 
 impl Setting {
-    const ALL: [Self; 4] = [
+    /// What is stored for a database as it is created, once every server has this release.
+    pub const FOR_NEW_DATABASES: Self = Self::Ids(Ids::Declared);
+
+    const ALL: [Self; 5] = [
         Self::Validation(Validation::Rows),
         Self::Validation(Validation::Pages),
         Self::Ids(Ids::Exact),
+        Self::Ids(Ids::Declared),
         Self::Ids(Ids::Loose),
     ];
 
@@ -82,6 +89,7 @@ impl Setting {
             Self::Validation(Validation::Rows) => ("validation", "rows"),
             Self::Validation(Validation::Pages) => ("validation", "pages"),
             Self::Ids(Ids::Exact) => ("ids", "exact"),
+            Self::Ids(Ids::Declared) => ("ids", "declared"),
             Self::Ids(Ids::Loose) => ("ids", "loose"),
         }
     }

@@ -10,9 +10,9 @@ use std::borrow::Borrow;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::{Finding, Inquiry};
-use crate::rows::MaxRowid;
+use crate::rows::{MaxRowid, Rows};
 use crate::transaction::{self, AbortReason, AdvisoryLock, Want};
-use crate::{Answer, Ids, Refusal, Request, Setting, Validation, admin, recovery};
+use crate::{Answer, DatabaseSettings, Ids, Refusal, Request, Setting, Validation, admin, recovery};
 
 /// A version of the protocol. Each release that adds a message or a stored record has a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -76,14 +76,19 @@ impl transaction::Request {
             | Self::Renew
             | Self::GiveUp
             | Self::End { .. } => V2,
-            Self::BeginWriting { .. } | Self::Acquire(_) | Self::PredicateLock(_) | Self::Report(_) => V3,
-            Self::CommitRows(_, rows) => {
-                v3_if(rows.max_rowids.iter().all(|it| {
-                    matches!(it, MaxRowid::Exactly(..) | MaxRowid::AtLeast(..) | MaxRowid::Loose(..))
-                }))
-            }
+            Self::BeginWriting { .. } | Self::Acquire(_) | Self::Report(_) => V3,
+            Self::CommitRows(_, rows) => rows.since(),
+            Self::PredicateLock(wanted) => wanted.rows.since(),
             _ => NEW,
         }
+    }
+}
+
+impl Rows {
+    fn since(&self) -> ProtocolVersion {
+        let is_listed =
+            |it: &MaxRowid| matches!(it, MaxRowid::Exactly(..) | MaxRowid::AtLeast(..) | MaxRowid::Loose(..));
+        v3_if(self.max_rowids.iter().all(is_listed))
     }
 }
 
@@ -154,11 +159,20 @@ impl admin::Cluster {
 }
 
 impl Setting {
-    fn since(self) -> ProtocolVersion {
+    /// The first version whose servers honour this.
+    pub fn since(self) -> ProtocolVersion {
         v3_if(matches!(
             self,
             Self::Validation(Validation::Rows | Validation::Pages) | Self::Ids(Ids::Exact | Ids::Loose)
         ))
+    }
+}
+
+impl DatabaseSettings {
+    /// These settings, as a client of `version` can understand them. Before version 4 the nearest to `declared` is
+    /// `exact`, which is also what such a client's own inserts get.
+    pub fn for_version(self, version: ProtocolVersion) -> Self {
+        if Setting::Ids(self.ids).since() > version { self.with(Setting::Ids(Ids::Exact)) } else { self }
     }
 }
 

@@ -193,7 +193,7 @@ impl Node {
             Manage::Validation => admin::Answer::Validation(owner.validation()).into(),
             Manage::Settings => admin::Answer::Settings(owner.settings()).into(),
             Manage::Set(setting) => {
-                self.require_upgrade(ProtocolVersion::V3, "set").await?;
+                self.require_upgrade(setting.since(), &format!("set {setting}")).await?;
                 owner.set(setting).await.map(|()| Answer::Done)?
             }
             Manage::Move(server) => {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pagefold_format::Author;
 use pagefold_history::Reservation;
-use pagefold_protocol::{Answer, Handle, ProtocolVersion, Refusal, Response, frame};
+use pagefold_protocol::{Answer, Handle, ProtocolVersion, Refusal, Response, admin, frame};
 
 use crate::budget::Charge;
 use crate::overload::WorkPermit;
@@ -85,6 +85,9 @@ impl Reply {
 
     pub fn send(mut self, result: Result<impl Into<Answer>, Refusal>) {
         let response = match result.map(Into::into) {
+            Ok(Answer::Admin(admin::Answer::Settings(settings))) => {
+                Ok(admin::Answer::Settings(settings.for_version(self.version)).into())
+            }
             Ok(answer) if answer.since() > self.version => {
                 // It would break the connection that all of the client's threads share.
                 tracing::error!(version = %self.version, "an answer was too new for its client");

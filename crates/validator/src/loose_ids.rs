@@ -3,6 +3,9 @@
 //! A loose allocation is good if it was issued here and is still *open*. It closes when it commits, and when a writer
 //! without it uses one of its ids. Looking for that writer's row would not do, since the row may have been deleted again.
 //!
+//! A writer of pages has no allocation, and takes the id after the highest. That is the very id that the next holder
+//! has, time after time. So once that has happened in a table, its allocations leave a *margin* of ids between them.
+//!
 //! Forgetting an allocation costs its holder an attempt, and nothing else. So all are forgotten when the schema changes,
 //! which may give a root page to another table, and so are old ones that no predicate lock counts on.
 
@@ -18,8 +21,14 @@ use pagefold_protocol::rows::{Counter, MaxRowid, RowidAllocation};
 const MOST_TABLES: usize = 4096;
 const MOST_NAMES_FOR_A_ROOT: usize = 4;
 const LONGEST_RUN: u32 = 1 << 16;
-/// An allocation stays open until at least this many others have been issued. Nobody says that one has been abandoned.
+/// An allocation stays open until this many others have been issued, and as many are open. Nobody says that one has
+/// been abandoned.
 const ALLOCATIONS_REMEMBERED: u64 = 16 * 1024;
+/// A margin grows by this factor each time that it proves too narrow, up to a limit. It is halved whenever so many
+/// allocations have been issued without that.
+const MARGIN_GROWTH: u32 = 4;
+const WIDEST_MARGIN: u32 = 1024;
+const MARGIN_HALF_LIFE: u32 = 64;
 
 /// The open allocations of all tables, by their roots.
 ///
@@ -39,6 +48,15 @@ struct Table {
     last: i64,
     /// By their last ids.
     open: BTreeMap<i64, Open>,
+    margin: Margin,
+}
+
+/// The ids that are left out before each allocation, for writers who have none.
+#[derive(Default)]
+struct Margin {
+    width: u32,
+    /// How many allocations have had this width.
+    uses: u32,
 }
 
 struct Open {
@@ -46,6 +64,8 @@ struct Open {
     max_rowid: i64,
     /// How many allocations were issued before it.
     serial: u64,
+    /// The width of the margin before it.
+    margin: u32,
 }
 
 impl LooseIds {
@@ -63,15 +83,17 @@ impl LooseIds {
                     max_rowid,
                     last: max_rowid,
                     open: BTreeMap::new(),
+                    margin: Margin::default(),
                 });
             }
         }
         self.observe(counter, max_rowid);
         let (serial, count) = (self.issued, count.clamp(1, LONGEST_RUN));
         let table = self.table_mut(counter)?;
-        let max_rowid = max_rowid.max(table.last);
+        let margin = table.margin.take();
+        let max_rowid = max_rowid.max(table.last).checked_add(margin.into())?;
         table.last = max_rowid.checked_add(count.into())?;
-        table.open.insert(table.last, Open { max_rowid, serial });
+        table.open.insert(table.last, Open { max_rowid, serial, margin });
         self.issued += 1;
         Some((max_rowid, count))
     }
@@ -88,7 +110,7 @@ impl LooseIds {
 
     pub fn is_open(&self, counter: &Counter, allocation: &RowidAllocation) -> bool {
         let mut tables = self.tables.get(&counter.table).into_iter().flatten();
-        let open = tables.find(|it| it.counter == *counter).and_then(|it| it.open.get(&last_id(allocation)));
+        let open = tables.find(|it| it.counter == *counter).and_then(|it| it.open.get(&allocation.last_id()));
         open.is_some_and(|open| open.max_rowid == allocation.max_rowid)
     }
 
@@ -96,8 +118,10 @@ impl LooseIds {
     /// accounted for.
     pub fn redeem(&mut self, counter: &Counter, allocation: &RowidAllocation, max_rowid: Option<i64>) {
         let Some(table) = self.table_mut(counter) else { return };
-        table.open.remove(&last_id(allocation));
-        table.max_rowid = max_rowid.unwrap_or(table.max_rowid.max(last_id(allocation)));
+        table.open.remove(&allocation.last_id());
+        // Only AUTOINCREMENT must not repeat the id of a row that has gone. A row that is still there is found anyway.
+        let accounted_for = if counter.sequence.is_some() { i64::MIN } else { allocation.last_id() };
+        table.max_rowid = max_rowid.unwrap_or(table.max_rowid.max(accounted_for));
     }
 
     /// Closes the allocations whose ids a commit has given to rows. The maximum rowid does not show an id below it.
@@ -109,7 +133,8 @@ impl LooseIds {
 
     /// Whether it is time for [`LooseIds::forget_old`].
     pub fn is_due_to_forget(&self) -> bool {
-        self.issued.is_multiple_of(ALLOCATIONS_REMEMBERED)
+        let open = || self.tables.values().flatten().map(|table| table.open.len() as u64).sum::<u64>();
+        self.issued.is_multiple_of(ALLOCATIONS_REMEMBERED) && open() >= ALLOCATIONS_REMEMBERED
     }
 
     /// Closes the allocations that were issued long ago, apart from those in `kept`.
@@ -118,7 +143,7 @@ impl LooseIds {
         for max_rowid in kept {
             if let MaxRowid::Loose(counter, allocation) = max_rowid
                 && let Some(open) =
-                    self.table_mut(counter).and_then(|it| it.open.get_mut(&last_id(allocation)))
+                    self.table_mut(counter).and_then(|it| it.open.get_mut(&allocation.last_id()))
             {
                 open.serial = now;
             }
@@ -150,11 +175,25 @@ impl Table {
         while let Some((&last, open)) = self.open.range(ids.start()..).next()
             && open.max_rowid < *ids.end()
         {
+            self.margin.widen_beyond(open.margin);
             self.open.remove(&last);
         }
     }
 }
 
-fn last_id(allocation: &RowidAllocation) -> i64 {
-    allocation.max_rowid.saturating_add(allocation.count.unwrap_or(0).into())
+impl Margin {
+    /// Its width for the next allocation.
+    fn take(&mut self) -> u32 {
+        self.uses += 1;
+        if self.uses > MARGIN_HALF_LIFE {
+            *self = Self { width: self.width / 2, uses: 1 };
+        }
+        self.width
+    }
+
+    /// All the allocations that one writer overruns had much the same margin, so together they widen it once.
+    fn widen_beyond(&mut self, too_narrow: u32) {
+        let width = (too_narrow.max(1) * MARGIN_GROWTH).min(WIDEST_MARGIN);
+        *self = Self { width: width.max(self.width), uses: 0 };
+    }
 }

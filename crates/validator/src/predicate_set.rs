@@ -104,10 +104,10 @@ impl PredicateSet {
             self.max_rowids.iter().any(|it| matches!(it, MaxRowid::Loose(own, _) if own.table == table))
         };
         let (table, lowest) = match max_rowid {
-            MaxRowid::AtLeast(..) => return false,
+            MaxRowid::AtLeast(..) | MaxRowid::Hidden(_) => return false,
             // Its own rowid allocation has other ids, but the application may have given it one of these as well.
             MaxRowid::Loose(counter, allocation) if is_loose_too(counter.table) => {
-                let last = allocation.max_rowid.saturating_add(allocation.count.unwrap_or(0).into());
+                let KeyRange { low, high } = allocation.ids();
                 let is_same = |own: &MaxRowid| match own {
                     MaxRowid::Loose(it, own) => {
                         (it.table, own.max_rowid) == (counter.table, allocation.max_rowid)
@@ -115,12 +115,7 @@ impl PredicateSet {
                     _ => false,
                 };
                 return self.max_rowids.iter().any(is_same)
-                    || self.writes_between(
-                        counter.table,
-                        after(allocation.max_rowid),
-                        after(last),
-                        work_budget,
-                    );
+                    || self.writes_between(counter.table, low, high, work_budget);
             }
             MaxRowid::Loose(counter, allocation) => (counter.table, allocation.max_rowid),
             MaxRowid::Exactly(counter, highest) => (counter.table, *highest),
@@ -132,10 +127,6 @@ impl PredicateSet {
     }
 }
 
-fn after(rowid: i64) -> Bound {
-    Bound::new([Value::Integer(rowid)], true)
-}
-
 /// Whether some maximum rowids are few and short enough to be kept.
 fn are_few(max_rowids: &[MaxRowid]) -> bool {
     max_rowids.len() <= MOST_COUNTERS && max_rowids.iter().filter_map(sequence_of).all(Sequence::is_short)
@@ -145,5 +136,6 @@ fn sequence_of(max_rowid: &MaxRowid) -> Option<&Sequence> {
     match max_rowid {
         MaxRowid::Exactly(counter, _) | MaxRowid::Loose(counter, _) => counter.sequence.as_ref(),
         MaxRowid::AtLeast(sequence, _) => Some(sequence),
+        MaxRowid::Hidden(_) => None,
     }
 }

@@ -100,8 +100,14 @@ fn check_max_rowid(
         MaxRowid::AtLeast(sequence, value) => (sequence.root, value_of(sequence, pages)? >= Some(*value)),
         MaxRowid::Loose(counter, allocation) => {
             loose_ids.observe(counter, max_rowid_of(counter, pages)?);
-            (counter.table, loose_ids.is_open(counter, allocation))
+            // A commit of pages may have given a row one of its ids, below the maximum rowid.
+            let is_taken = BTree::table(counter.table).has_row_in(&allocation.ids(), pages);
+            (
+                counter.table,
+                loose_ids.is_open(counter, allocation) && !is_taken.map_err(blame(counter.table))?,
+            )
         }
+        MaxRowid::Hidden(_) => return Ok(()),
     };
     if holds { Ok(()) } else { Err(Rejection::Stale(root)) }
 }

@@ -244,6 +244,7 @@ fn one_that_version_3_made_is_recovered_and_added_to() {
     let (is_done, printed) = attempt(&new, &[&BACKUP[..], &["--verify"]].concat());
     assert!(is_done && printed.lines().count() == 1, "{printed}");
     let (newer, _) = restored(&new);
+    assert!(newer.command(&["info", "shop"]).contains("exact"), "an old database took the new default");
     let rows = |uri: String| connect(&uri).unwrap().number("SELECT count(*) FROM t");
     assert_eq!(
         [newer.uri("shop"), newer.uri("trial"), newer.uri("shop") + "&version=2"].map(rows),

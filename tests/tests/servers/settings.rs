@@ -13,7 +13,10 @@ fn settings_outlive_their_owner_and_pass_to_a_fork() {
     let (pagefold, admin) = (&cluster.pagefold, admin(&cluster.pagefold.url));
     let shop = pagefold.open("shop");
     shop.run("CREATE TABLE t(x)");
-    assert_eq!(admin.settings("shop").unwrap(), DatabaseSettings::default());
+    let first = DatabaseSettings { validation: Validation::Rows, ids: Ids::Declared };
+    assert_eq!(admin.settings("shop").unwrap(), first);
+    pagefold.command(&["fork", "shop", "early"]);
+    assert_eq!(admin.settings("early").unwrap(), first);
 
     shop.run("BEGIN; INSERT INTO t VALUES (1)");
     assert_eq!(pagefold.command(&["set", "shop", "ids", "loose"]), "shop has ids loose.\n");

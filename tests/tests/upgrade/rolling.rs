@@ -98,6 +98,12 @@ fn can_set_loose_ids(server: &Pagefold) -> bool {
     server.client(binary()).args(["set", DATABASES[0], "ids", "loose"]).output().unwrap().status.success()
 }
 
+fn ids_of_new_database(server: &Pagefold, name: &str) -> String {
+    server.open(name).execute_batch("CREATE TABLE IF NOT EXISTS t(x)").unwrap();
+    let info: serde_json::Value = serde_json::from_str(&server.command(&["info", name, "--json"])).unwrap();
+    info["ids"].as_str().unwrap().into()
+}
+
 #[test]
 fn three_releases_run_side_by_side_and_each_is_shut_out_once_its_last_server_has_left() {
     let [Some(oldest), Some(older)] = [ProtocolVersion::V2, ProtocolVersion::V3].map(Release::earlier) else {
@@ -114,11 +120,17 @@ fn three_releases_run_side_by_side_and_each_is_shut_out_once_its_last_server_has
     wait_until("version 3 is complete", || can_set_loose_ids(&last));
     load.progress();
     assert!(!is_upgraded(&last));
+    assert_eq!(ids_of_new_database(&last, "during"), "exact");
+    let declare = last.client(binary()).args(["set", "during", "ids", "declared"]).output().unwrap();
+    assert!(!declare.status.success());
     assert_cannot_start(&oldest, &second.path("stray"), &stores.arguments(1));
 
     second.stop();
     [&first, &last].into_iter().for_each(wait_until_upgraded);
     load.check();
+    assert_eq!(["during", "after"].map(|name| ids_of_new_database(&last, name)), ["exact", "declared"]);
+    // The previous release's command has no word for that, and still works.
+    output(last.client(&older.binary).args(["info", "after"]));
     assert_cannot_start(&older, &second.data(), &stores.arguments(1));
 }
 

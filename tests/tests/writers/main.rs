@@ -3,6 +3,7 @@
 mod checks;
 mod exclusive;
 mod generality;
+mod loose_rowids;
 mod one_writer;
 mod open_statements;
 mod predicate_locks;

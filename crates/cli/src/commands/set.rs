@@ -8,8 +8,9 @@ use crate::output;
 /// `validation rows`, the default, lets transactions that change different rows of one page commit side by side.
 /// `validation pages` turns that off.
 ///
-/// With `ids exact`, the default, the ids that SQLite assigns rise in commit order and have no gaps. `ids loose`
-/// lets those of AUTOINCREMENT tables have gaps and commit out of order, so that no writer waits for another's id.
+/// With `ids exact` the ids that SQLite assigns rise in commit order and have no gaps. `ids loose` lets them have gaps
+/// and commit out of order, so that no writer waits for another's id. `ids declared`, the default for new databases,
+/// allows that only of the hidden rowids of a table with another PRIMARY KEY.
 ///
 /// `pagefold info` shows the settings, and a fork starts with those of its parent.
 #[derive(clap::Args)]
@@ -18,7 +19,7 @@ pub struct Args {
     name: Name,
     /// `validation` or `ids`
     setting: String,
-    /// `rows` or `pages` for validation, `exact` or `loose` for ids
+    /// `rows` or `pages` for validation, `exact`, `declared` or `loose` for ids
     value: String,
 }
 

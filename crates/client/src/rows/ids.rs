@@ -3,12 +3,14 @@
 //! SQLite takes the highest id that it sees, and adds one. To have it start from an allocation's maximum rowid instead, it
 //! is shown a *mark* for the length of one statement: a higher value in `sqlite_sequence`, or else an empty row at the
 //! maximum rowid. The dry run has shown that the statement looks at that row for nothing else.
+//!
+//! A loose id must be above every row that its transaction sees. So a loose allocation lasts until it is used up, or
+//! until the snapshot moves to a version with higher ids. The transaction then takes another.
 
 use pagefold_bytecode::{AccessSet, Assignment, Read, Unsupported};
 use pagefold_format::row::Value;
 use pagefold_format::tree::{self, Action, BTree, Bound, Change, KeyRange, Pages, SequenceRow};
 use pagefold_format::{PageNo, record};
-use pagefold_protocol::Ids;
 use pagefold_protocol::rows::{
     AllocationKind, Counter, IdRequest, MOST_COUNTERS, MaxRowid, RowidAllocation, Sequence,
 };
@@ -20,9 +22,11 @@ use super::statement_stats::IdStats;
 pub struct IdState {
     tables: Vec<Table>,
     max_rowids: Vec<MaxRowid>,
-    /// Whether it has an id that is right only if others commit first.
+    /// Whether it has an id that is higher than SQLite would have picked at its snapshot.
     has_gap: bool,
     /// Whether that id is an exact one.
+    has_exact_gap: bool,
+    /// Whether it has an exact id that is right only if others commit first.
     counts_on_others: bool,
 }
 
@@ -33,6 +37,10 @@ struct Table {
     allocation: Option<RowidAllocation>,
     /// How many ids its statements have taken.
     taken: u32,
+    /// How many of them are on this allocation.
+    taken_lately: u32,
+    /// Whether it has needed more than one loose allocation.
+    has_run_out: bool,
 }
 
 /// What SQLite would find in one version of the database.
@@ -45,7 +53,7 @@ pub struct Highest {
 /// What must be done to the transaction's pages before a statement, and after it.
 #[derive(Default)]
 pub struct Marks {
-    /// Whether the statement can bear one for exact ids in the table at hand.
+    /// Whether the statement can bear one in the table at hand.
     pub are_allowed: bool,
     pub before: Vec<Change>,
     pub after: Vec<Change>,
@@ -83,6 +91,10 @@ impl IdState {
         self.has_gap
     }
 
+    pub fn has_exact_gap(&self) -> bool {
+        self.has_exact_gap
+    }
+
     /// Whether its ids can be found wrong even though nobody has committed since its snapshot.
     pub fn rests_on_allocations(&self) -> bool {
         self.has_gap
@@ -96,20 +108,10 @@ impl IdState {
             MaxRowid::Exactly(counter, own) => {
                 Highest::of(counter, pages).is_ok_and(|now| now.max_rowid() > *own).then_some(counter.table)
             }
-            MaxRowid::Loose(Counter { table, .. }, RowidAllocation { max_rowid, count, .. }) => {
-                let after = |id| Bound::new([Value::Integer(id)], true);
-                let ids = KeyRange {
-                    low: after(*max_rowid),
-                    high: after(max_rowid.saturating_add(count.unwrap_or(0).into())),
-                };
-                let mut is_taken = false;
-                let looked = BTree::table(*table).each_in(&ids, pages, |_, _| {
-                    is_taken = true;
-                    Ok(())
-                });
-                (looked.is_ok() && is_taken).then_some(*table)
+            MaxRowid::Loose(Counter { table, .. }, allocation) => {
+                (BTree::table(*table).has_row_in(&allocation.ids(), pages) == Ok(true)).then_some(*table)
             }
-            MaxRowid::AtLeast(..) => None,
+            MaxRowid::AtLeast(..) | MaxRowid::Hidden(_) => None,
         })
     }
 
@@ -119,7 +121,7 @@ impl IdState {
             MaxRowid::Exactly(counter, own) => {
                 !Highest::of(counter, pages).is_ok_and(|now| now.max_rowid() >= *own)
             }
-            MaxRowid::AtLeast(..) | MaxRowid::Loose(..) => false,
+            MaxRowid::AtLeast(..) | MaxRowid::Loose(..) | MaxRowid::Hidden(_) => false,
         });
     }
 
@@ -137,9 +139,35 @@ impl IdState {
     }
 
     pub fn is_loose(&self, root: PageNo) -> bool {
-        self.tables
-            .iter()
-            .any(|table| table.root == root && table.allocation.is_some_and(|it| it.loose.is_some()))
+        self.table(root).is_some_and(Table::is_loose)
+    }
+
+    /// The last id of the latest loose allocation that it has used in a table.
+    pub fn last_loose_id(&self, root: PageNo) -> Option<i64> {
+        self.max_rowids.iter().rev().find_map(|max_rowid| match max_rowid {
+            MaxRowid::Loose(counter, allocation) if counter.table == root => Some(allocation.last_id()),
+            _ => None,
+        })
+    }
+
+    /// The tables in which it has taken loose ids, and still has a loose allocation.
+    pub fn loose_counters(&self) -> Vec<Counter> {
+        let counter = |table: &Table| {
+            self.max_rowids.iter().find_map(|max_rowid| match max_rowid {
+                MaxRowid::Loose(counter, _) if counter.table == table.root => Some(counter.clone()),
+                _ => None,
+            })
+        };
+        self.tables.iter().filter(|table| table.is_loose()).filter_map(counter).collect()
+    }
+
+    /// From now on SQLite picks a table's ids unaided.
+    pub fn forgo(&mut self, root: PageNo) {
+        self.tables.iter_mut().filter(|table| table.root == root).for_each(|table| table.allocation = None);
+    }
+
+    fn table(&self, root: PageNo) -> Option<&Table> {
+        self.tables.iter().find(|table| table.root == root)
     }
 
     /// The first statement that took an id in a table, and how many have been taken there in all.
@@ -155,7 +183,9 @@ impl IdState {
         own: Option<Highest>,
         wish: Wish,
     ) -> Option<IdRequest> {
-        let known = self.tables.iter().find(|table| table.root == counter.table);
+        let known = self.table(counter.table);
+        // Until it has taken one of its loose ids, it can still do without them.
+        let known = known.filter(|table| wish.is_loose || !table.is_loose() || table.taken > 0);
         let used = match known.map(|table| table.allocation) {
             Some(Some(allocation)) if own.is_none_or(|own| covers(&allocation, own, count)) => return None,
             Some(Some(allocation)) => own.map_or(0, |own| {
@@ -166,11 +196,9 @@ impl IdState {
             None if self.tables.len() >= MOST_COUNTERS => return None,
             None => 0,
         };
-        let (kind, count) = if wish.ids == Ids::Loose && counter.sequence.is_some() {
-            (
-                AllocationKind::Loose,
-                Some(if wish.is_last_statement { count } else { count.max(wish.prediction.most()) }),
-            )
+        let (kind, count) = if known.map_or(wish.is_loose, Table::is_loose) {
+            let foreseen = known.map_or(wish.prediction.lately_most(), Table::foreseen_count);
+            (AllocationKind::Loose, Some(if wish.is_last_statement { count } else { count.max(foreseen) }))
         } else {
             let foretold = wish.prediction.count(count).filter(|total| known.is_none() && *total >= count);
             let kind = if wish.needs_certainty || wish.prediction.needs_certainty() {
@@ -183,14 +211,42 @@ impl IdState {
         Some(IdRequest { counter, count, kind })
     }
 
+    /// What to add to a request that is being made anyway, since it may move the snapshot past the loose ids that the
+    /// transaction has left. That is worth it where the statement takes ids, and where they have run out before.
+    pub fn renewals(&self, asked: &[IdRequest], assignments: &[Assignment]) -> Vec<IdRequest> {
+        let renewal = |counter: Counter| {
+            let table = self.table(counter.table)?;
+            let needed = assignments.iter().find(|it| it.table == table.root).map(|it| it.count);
+            let count = needed.or(table.has_run_out.then_some(1))?.max(table.foreseen_count());
+            Some(IdRequest { counter, count: Some(count), kind: AllocationKind::Loose })
+        };
+        let is_unasked = |counter: &Counter| asked.iter().all(|request| request.counter != *counter);
+        self.loose_counters().into_iter().filter(is_unasked).filter_map(renewal).collect()
+    }
+
     /// Takes the owner's answer to some requests.
     pub fn receive(&mut self, statement: u64, requests: &[IdRequest], allocations: &[RowidAllocation]) {
         for root in requests.iter().map(|request| request.counter.table) {
             let allocation = allocations.iter().find(|allocation| allocation.table == root).copied();
             match self.tables.iter_mut().find(|table| table.root == root) {
-                Some(table) => table.allocation = allocation,
-                None => self.tables.push(Table { root, statement, allocation, taken: 0 }),
+                Some(table) => {
+                    table.has_run_out |= table.is_loose();
+                    (table.allocation, table.taken_lately) = (allocation, 0);
+                }
+                None => {
+                    let (taken, taken_lately, has_run_out) = Default::default();
+                    self.tables.push(Table { root, statement, allocation, taken, taken_lately, has_run_out })
+                }
             }
+        }
+    }
+
+    /// Takes the answer to one of [`IdState::renewals`], unless more is left of the allocation that it has.
+    pub fn renew(&mut self, offered: RowidAllocation, own: Option<Highest>) {
+        let Some(table) = self.tables.iter_mut().find(|table| table.root == offered.table) else { return };
+        let count = offered.count.unwrap_or(0);
+        if !table.allocation.zip(own).is_some_and(|(allocation, own)| covers(&allocation, own, count)) {
+            (table.allocation, table.taken_lately) = (Some(offered), 0);
         }
     }
 
@@ -209,7 +265,9 @@ impl IdState {
             }
             _ => counter.sequence.is_none() && stored.last_rowid <= own.last_rowid,
         };
-        if !is_in_order {
+        // A loose id rests on no other row. But only a sequence that is in order can be marked.
+        let is_loose = self.is_loose(counter.table);
+        if !(is_in_order || is_loose && counter.sequence.is_none()) {
             return Err(Refusal::Unsupported(Unsupported::Feature(
                 "a new rowid after the highest was taken back".into(),
             )));
@@ -217,29 +275,34 @@ impl IdState {
         let table = self.tables.iter_mut().find(|table| table.root == counter.table);
         let allocation = table.and_then(|table| {
             table.taken += count;
+            table.taken_lately += count;
             table.allocation
         });
         if allocation.is_some_and(|allocation| !covers(&allocation, own, count)) {
             return Err(Refusal::TooFew);
         }
-        let max_rowid =
-            allocation.map_or(stored.max_rowid(), |allocation| allocation.max_rowid.max(stored.max_rowid()));
+        let max_rowid = match allocation {
+            Some(allocation) if is_loose => allocation.max_rowid,
+            Some(allocation) => allocation.max_rowid.max(stored.max_rowid()),
+            None => stored.max_rowid(),
+        };
         if max_rowid > own.max_rowid() {
-            // Its result would rest on rows that are yet to come, and might be a failure that nobody validates.
+            // It might find the mark. Or its result would rest on rows that are yet to come, and might be a failure that
+            // nobody validates.
             let (tree, after) = (BTree::table(counter.table), |id| Bound::new([Value::Integer(id)], true));
             let gap = KeyRange { low: after(own.max_rowid()), high: after(max_rowid) };
             let is_in_gap = |read: &Read| read.tree == tree && tree.order.overlap(&read.range, &gap);
-            let is_exact = allocation.is_none_or(|it| it.loose.is_none());
-            if is_exact && (!marks.are_allowed || access_set.reads.iter().any(is_in_gap)) {
+            let is_harmless = is_loose && counter.sequence.is_some();
+            if !is_harmless && (!marks.are_allowed || access_set.reads.iter().any(is_in_gap)) {
                 return Err(Refusal::SeesTheMark);
             }
             marks.add(&counter, own, max_rowid);
         }
         self.has_gap |= max_rowid > stored.max_rowid();
-        self.counts_on_others |=
-            max_rowid > stored.max_rowid() && allocation.is_some_and(|it| it.loose.is_none());
+        self.has_exact_gap |= max_rowid > stored.max_rowid() && !is_loose;
+        self.counts_on_others |= max_rowid > stored.max_rowid() && !is_loose;
         self.rest_on(match allocation {
-            Some(allocation) if allocation.loose.is_some() => MaxRowid::Loose(counter, allocation),
+            Some(allocation) if is_loose => MaxRowid::Loose(counter, allocation),
             _ => MaxRowid::Exactly(counter, max_rowid),
         });
         Ok(())
@@ -259,10 +322,21 @@ impl IdState {
     }
 }
 
+impl Table {
+    fn is_loose(&self) -> bool {
+        self.allocation.is_some_and(|it| it.loose.is_some())
+    }
+
+    /// How many ids its next loose allocation should have. Doubling keeps both the requests and the waste few.
+    fn foreseen_count(&self) -> u32 {
+        self.taken_lately.max(1).saturating_mul(2)
+    }
+}
+
 /// What a statement would like of an allocation.
 #[derive(Clone, Copy)]
 pub struct Wish {
-    pub ids: Ids,
+    pub is_loose: bool,
     pub prediction: IdStats,
     /// Whether the transaction ends with it.
     pub is_last_statement: bool,

@@ -37,6 +37,7 @@ use pagefold_format::btree::{Kind, Node};
 use pagefold_format::header::Header;
 use pagefold_format::tree::{Action, BTree, Change, KeyRange, Pages};
 use pagefold_format::{Page, PageNo, PageSet};
+use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::rows::{
     GrantedLocks, MOST_BOUND_BYTES, MOST_CHANGED_BYTES, MOST_RANGES, MOST_ROWS, Need, Needs, RangeRead, Rows,
     ValidationMode,
@@ -114,6 +115,7 @@ const UNEXPLAINED: &str = "SQLite's pages were not those that the list of change
 const MARK_STAYS: &str = "a statement that had been given ids ahead of other writers did not end as planned";
 const NOT_AS_PAGES: &str =
     "the transaction had counted on being validated by rows, and then did what can't be";
+const NOT_LAST: &str = "the transaction looked at the end of a table in which it had been given loose ids";
 const COUNTS_ON_OTHERS: &str = "the transaction was given an id that counts on commits still to come";
 
 /// Why a statement is not validated by its rows.
@@ -585,7 +587,10 @@ impl RowTransaction {
             return;
         }
         self.depend_on_sources(connection);
-        let are_pages_true = !self.overlay.is_synthetic() && !self.ids.has_gap();
+        // Rows with loose ids are as good as any, but an owner before version 4 takes none in a commit of pages.
+        let is_old = connection.remote.is_before(ProtocolVersion::V4);
+        let has_wrong_ids = if is_old { self.ids.has_gap() } else { self.ids.has_exact_gap() };
+        let are_pages_true = !self.overlay.is_synthetic() && !has_wrong_ids;
         self.degrade(if are_pages_true { Mode::Pages } else { Mode::Uncommittable(NOT_AS_PAGES) });
     }
 
@@ -637,7 +642,9 @@ impl RowTransaction {
     }
 
     /// Teaches it from one that has lost on this page, or in the tree whose root that is.
-    pub fn learn_from_loss(&mut self, connection: &Connection, root: PageNo) {
+    pub fn learn_from_loss(&mut self, connection: &mut Connection, root: PageNo) {
+        // Its pages include the last leaf of a table that others are adding to. Only a lock on that leaf would help.
+        connection.retries_by_pages |= self.is_paged() && self.ids.has_gap();
         // A change of the schema makes every kind of transaction lose.
         if std::mem::replace(&mut self.has_taught, true) || root == PageNo::FIRST {
             return;

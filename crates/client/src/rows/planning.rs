@@ -1,19 +1,20 @@
 //! Getting ready for a statement: a dry run, and at most a few round trips for its locks, rowid allocations and pages.
 
 use pagefold_bytecode::{AccessSet, Environment, Program, Read, Unsupported, dry_run};
-use pagefold_format::tree::{self, Action, Direction, SequenceRow};
+use pagefold_format::tree::{self, Action, BTree, Bound, Direction, SequenceRow};
 use pagefold_format::{PageNo, PageSet, header};
-use pagefold_protocol::Ids;
 use pagefold_protocol::rows::{
-    Acquire, Counter, GrantedLocks, LockMode, MOST_NEEDS, MaxRowid, Need, Needs, RangeRead, Sequence,
+    Acquire, Counter, GrantedLocks, IdRequest, LockMode, MOST_NEEDS, MaxRowid, Need, Needs, RangeRead,
+    Sequence,
 };
 use pagefold_protocol::transaction::{AbortReason, Answer, Fetched, Request, Snapshot};
+use pagefold_protocol::{Ids, ProtocolVersion};
 
 use super::ids::{Highest, Marks, Refusal, Wish, counter_of};
 use super::source::{BasePages, Layer, OnMiss, Source};
 use super::statement_scope::{StatementScope, UsedPages};
 use super::write_overlay::WriteOverlay;
-use super::{FallbackReason, RowTransaction};
+use super::{FallbackReason, Mode, NOT_LAST, RowTransaction};
 use crate::{BusyHandler, Connection, Error, Purpose};
 
 /// After this many requests for one statement, what it still lacks is fetched page by page.
@@ -67,6 +68,7 @@ impl<'a> Planner<'a> {
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<StatementScope, FallbackReason> {
         self.check_schema()?;
+        self.forgo_loose_ids_on_trial();
         let mut requests = 0;
         let access_set = loop {
             let may_ask = requests < MOST_REQUESTS && self.connection.failure.is_none();
@@ -79,7 +81,7 @@ impl<'a> Planner<'a> {
             if !may_ask || access_set.is_complete && !is_urgent {
                 break access_set;
             }
-            self.acquire(needs, busy_handler)?;
+            self.acquire(needs, &access_set, busy_handler)?;
             requests += 1;
         };
         if self.connection.failure.is_some() {
@@ -89,6 +91,7 @@ impl<'a> Planner<'a> {
         self.prediction(|it| {
             it.learn_assignments(|table| access_set.assignments.iter().any(|it| it.table == table))
         });
+        self.check_own_ids_come_last(&access_set)?;
         let ranges = self.digests(&access_set)?;
         let (marks, generation) = (self.assign_ids(&access_set)?, self.rows.overlay.generation());
         if !marks.before.is_empty()
@@ -175,7 +178,8 @@ impl<'a> Planner<'a> {
                 leads_to: read.leads_to,
             });
         }
-        for write in &access_set.writes {
+        let appended_to = self.loose_tables_at_hand(access_set);
+        for write in access_set.writes.iter().filter(|write| !appended_to.contains(&write.tree.root)) {
             let is_read =
                 |read: &Read| read.tree == write.tree && read.tree.order.covers(&read.range, &write.place);
             if !access_set.reads.iter().any(is_read) {
@@ -190,17 +194,19 @@ impl<'a> Planner<'a> {
         needs.keys.truncate(MOST_NEEDS);
         for assignment in &access_set.assignments {
             let counter = counter_of(assignment, self.statement.program.sequence_root());
-            let own = Highest::of(&counter, &mut self.source(Layer::Own, OnMiss::Report)).ok();
+            if self.may_have_loose_ids(&counter) && self.is_on_trial(&counter) {
+                continue;
+            }
+            let own = self.highest_at_hand(&counter);
             let wish = Wish {
-                ids: self.rows.validation_mode.ids,
+                is_loose: self.wants_loose_ids(&counter, access_set),
                 prediction: self.prediction(|prediction| *prediction.ids(counter.table)),
                 is_last_statement: self.statement.is_autocommit,
                 needs_certainty: self.statement.answers_early
                     || !self.may_be_marked(&counter)
                     || self.connection.turn.losses() >= LOSSES_BEFORE_CERTAINTY,
             };
-            let is_harmless = wish.ids == Ids::Loose && counter.sequence.is_some();
-            if !access_set.is_complete && !wish.prediction.always_takes() && !is_harmless {
+            if !access_set.is_complete && !wish.prediction.always_takes() && !wish.is_loose {
                 continue;
             }
             needs.ids.extend(self.rows.ids.request(counter, assignment.count, own, wish));
@@ -217,6 +223,76 @@ impl<'a> Planner<'a> {
         counter.sequence.is_some()
             || !self.statement.returns_rows
             || self.prediction(|prediction| prediction.is_proven())
+    }
+
+    /// Whether the statement has yet to show that it can bear a mark, and has not shown the opposite.
+    fn is_on_trial(&self, counter: &Counter) -> bool {
+        !self.may_be_marked(counter) && !self.prediction(|prediction| prediction.has_misbehaved())
+    }
+
+    fn may_have_loose_ids(&self, counter: &Counter) -> bool {
+        match self.rows.validation_mode.ids {
+            Ids::Exact => false,
+            Ids::Declared => self.statement.program.has_other_key(counter.table),
+            Ids::Loose => counter.sequence.is_some() || !self.has_old_owner(),
+        }
+    }
+
+    /// Exact ids keep every promise that loose ones do, so a statement that could meet its mark takes those.
+    fn wants_loose_ids(&self, counter: &Counter, access_set: &AccessSet) -> bool {
+        let reads_to_the_end = tables_read_to_the_end(access_set).any(|table| table == counter.table);
+        self.may_have_loose_ids(counter)
+            && (counter.sequence.is_some() || self.may_be_marked(counter) && !reads_to_the_end)
+    }
+
+    /// A statement that is on trial takes SQLite's own ids. It may well lose, but it runs at once, and so is proven.
+    fn forgo_loose_ids_on_trial(&mut self) {
+        for counter in self.rows.ids.loose_counters() {
+            let is_written = self.statement.program.written_trees().any(|tree| tree.root == counter.table);
+            if is_written && self.is_on_trial(&counter) {
+                self.rows.ids.forgo(counter.table);
+            }
+        }
+    }
+
+    /// Fails the attempt. The next is by pages, and so has the ids that SQLite gives.
+    fn give_up_loose_ids(&mut self) -> FallbackReason {
+        self.rows.degrade(Mode::Unreadable(NOT_LAST));
+        FallbackReason::Lost
+    }
+
+    fn has_old_owner(&self) -> bool {
+        self.connection.remote.is_before(ProtocolVersion::V4)
+    }
+
+    /// The tables to which the statement adds rows with loose ids, and whose last pages it has. Those change all the
+    /// time, so to ask for them would only move the snapshot.
+    fn loose_tables_at_hand(&mut self, access_set: &AccessSet) -> Vec<PageNo> {
+        let mut tables = Vec::new();
+        for assignment in &access_set.assignments {
+            let counter = counter_of(assignment, self.statement.program.sequence_root());
+            if self.rows.ids.is_loose(counter.table) && self.highest_at_hand(&counter).is_some() {
+                tables.push(counter.table);
+                tables.extend(counter.sequence.map(|sequence| sequence.root));
+            }
+        }
+        tables
+    }
+
+    fn highest_at_hand(&mut self, counter: &Counter) -> Option<Highest> {
+        Highest::of(counter, &mut self.source(Layer::Own, OnMiss::Report)).ok()
+    }
+
+    /// A move of the snapshot can bring rows with higher ids than the loose ones that the transaction has been given. One
+    /// that then asks for the table's last rows, as with `max(rowid)`, expects its own, and must not be shown those.
+    fn check_own_ids_come_last(&mut self, access_set: &AccessSet) -> Result<(), FallbackReason> {
+        for table in tables_read_to_the_end(access_set) {
+            let Some(own) = self.rows.ids.last_loose_id(table) else { continue };
+            if self.read(Layer::Snapshot, |source| BTree::table(table).last_rowid(source))? > Some(own) {
+                return Err(self.give_up_loose_ids());
+            }
+        }
+        Ok(())
     }
 
     fn prediction<T>(&self, use_it: impl FnOnce(&mut super::statement_stats::Prediction) -> T) -> T {
@@ -289,7 +365,15 @@ impl<'a> Planner<'a> {
             || source.last_written > recent
     }
 
-    fn acquire(&mut self, needs: Needs, busy_handler: &mut dyn BusyHandler) -> Result<(), Error> {
+    fn acquire(
+        &mut self,
+        mut needs: Needs,
+        access_set: &AccessSet,
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<(), Error> {
+        let (asked, renewals) =
+            (needs.ids.len(), self.rows.ids.renewals(&needs.ids, &access_set.assignments));
+        needs.ids.extend(renewals);
         let (connection, rows) = (&mut *self.connection, &mut *self.rows);
         let as_need = |change: &tree::Change| Need {
             tree: change.tree.clone(),
@@ -309,13 +393,24 @@ impl<'a> Planner<'a> {
         }));
         connection.turn.note_request();
         let answer = connection.await_turn(&request, busy_handler)?;
-        let Request::Acquire(acquire) = request else { unreachable!("it was made just above") };
+        let Request::Acquire(mut acquire) = request else { unreachable!("it was made just above") };
+        let renewals = acquire.needs.ids.split_off(asked);
         match answer {
             Answer::Acquired { moved, pages, grant } => {
                 self.take_grant(&acquire.needs, &grant);
-                let Some((snapshot, changes)) = moved else { return self.keep(pages) };
-                self.connection.process.cache.advance(self.connection.remote.database(), &changes);
-                self.move_to(snapshot, pages, &grant.kept)
+                if let Some((snapshot, changes)) = moved {
+                    self.connection.process.cache.advance(self.connection.remote.database(), &changes);
+                    self.move_to(snapshot, pages, &grant.kept)?;
+                } else {
+                    self.keep(pages)?;
+                }
+                for IdRequest { counter, .. } in &renewals {
+                    if let Some(offered) = grant.allocations.iter().find(|it| it.table == counter.table) {
+                        let own = self.highest_at_hand(counter);
+                        self.rows.ids.renew(*offered, own);
+                    }
+                }
+                Ok(())
             }
             Answer::Lost(loss) => {
                 self.lose(loss);
@@ -432,10 +527,15 @@ impl<'a> Planner<'a> {
             let stored = self.read(Layer::Snapshot, |source| Highest::of(&counter, source))?;
             let own = self.read(Layer::Own, |source| Highest::of(&counter, source))?;
             // A statement that writes nothing has no commit at which an id that counts on others could be validated.
-            marks.are_allowed = self.may_be_marked(&counter) && !access_set.writes.is_empty();
+            let is_loose = self.rows.ids.is_loose(table);
+            marks.are_allowed = self.may_be_marked(&counter) && (is_loose || !access_set.writes.is_empty());
+            if is_loose && self.rows.validation_mode.ids == Ids::Declared {
+                self.rows.ids.rest_on(MaxRowid::Hidden(table));
+            }
             match self.rows.ids.assign(counter, assignment.count, [stored, own], access_set, &mut marks) {
                 Ok(()) => continue,
                 Err(Refusal::Unsupported(reason)) => return Err(reason.into()),
+                Err(Refusal::SeesTheMark) if is_loose => return Err(self.give_up_loose_ids()),
                 Err(Refusal::SeesTheMark) => {
                     self.prediction(|prediction| prediction.ids(table).saw_the_gap())
                 }
@@ -452,4 +552,12 @@ impl<'a> Planner<'a> {
         }
         Ok(marks)
     }
+}
+
+/// The tables in which a statement passes the last row, or starts there.
+fn tables_read_to_the_end(access_set: &AccessSet) -> impl Iterator<Item = PageNo> {
+    let is_to_the_end = |Read { tree, range, .. }: &&Read| {
+        tree.order.is_rowid() && tree.order.compare_bounds(&range.high, &Bound::END).is_eq()
+    };
+    access_set.reads.iter().filter(is_to_the_end).map(|read| read.tree.root)
 }

@@ -18,6 +18,8 @@ const CONTENTION_MEMORY: u16 = 256;
 /// foretold when it has come up this often in a row: at first, and after it has varied.
 const FIRST_STREAK: u16 = 3;
 const LATER_STREAK: u16 = 64;
+/// The most ids that a transaction is thought to take fall by one part in so many with each that takes fewer.
+const COUNT_MEMORY: f32 = 32.0;
 /// Once a kind of transaction has gone as pages this often in a row, so many of them don't try rows at all.
 const FAILURES_TO_GIVE_UP: u8 = 3;
 const GIVE_UP_FOR: u16 = 48;
@@ -55,7 +57,8 @@ pub struct TreeStats {
 #[derive(Clone, Copy, Default)]
 pub struct IdStats {
     last: u32,
-    most: u32,
+    /// The most that it has taken lately, and 0 if it has never been seen to take any.
+    most: f32,
     /// How many more times in a row it must be the same before it is foretold.
     doubt: u16,
     needs_certainty_for: u16,
@@ -103,6 +106,10 @@ impl Prediction {
     /// Whether it can be counted on to stay within a predicate lock.
     pub fn is_proven(&self) -> bool {
         self.plain_runs >= if self.has_misbehaved { LATER_PROOF } else { FIRST_PROOF }
+    }
+
+    pub fn has_misbehaved(&self) -> bool {
+        self.has_misbehaved
     }
 
     /// It could not be outlined for a predicate lock, which may have been a passing matter.
@@ -168,23 +175,23 @@ impl TreeStats {
 impl IdStats {
     /// How many ids it will take, if that can be foretold, given that the statement itself takes `own`.
     pub fn count(&self, own: u32) -> Option<u32> {
-        (self.doubt == 0).then_some(if self.most == 0 { own } else { self.last })
+        (self.doubt == 0).then_some(if self.most == 0.0 { own } else { self.last })
     }
 
     /// Whether it is sure enough to take an id to ask for one before its pages have shown that it will. A rowid allocation
     /// that is not used holds up all that are behind it.
     pub fn always_takes(&self) -> bool {
-        self.most > 0 && self.may_skip_for == 0
+        self.most > 0.0 && self.may_skip_for == 0
     }
 
     /// It has taken more than it was foretold.
     pub fn fell_short(&mut self) {
-        self.doubt = if self.most == 0 { FIRST_STREAK } else { LATER_STREAK };
+        self.doubt = if self.most == 0.0 { FIRST_STREAK } else { LATER_STREAK };
     }
 
-    /// The most that it has taken.
-    pub fn most(&self) -> u32 {
-        self.most
+    /// The most that it has taken lately. One large transaction leaves wide gaps only for a while.
+    pub fn lately_most(&self) -> u32 {
+        self.most.ceil() as u32
     }
 
     /// Whether it reads the ids before its own, and so can't count on commits that are still to come.
@@ -193,11 +200,11 @@ impl IdStats {
     }
 
     pub fn took(&mut self, count: u32) {
-        let is_first = self.most == 0;
+        let is_first = self.most == 0.0;
         self.doubt = if count == self.last || is_first { self.doubt.saturating_sub(1) } else { LATER_STREAK };
         self.last = count;
         self.may_skip_for = self.may_skip_for.saturating_sub(1);
-        self.most = self.most.max(count);
+        self.most = (self.most - self.most / COUNT_MEMORY).max(count as f32);
         self.needs_certainty_for = self.needs_certainty_for.saturating_sub(1);
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use pagefold_format::{DatabaseId, Version};
 use pagefold_history::{Archive, Clock, Options};
-use pagefold_protocol::{ProtocolVersion, Refusal};
+use pagefold_protocol::{ProtocolVersion, Refusal, Setting};
 use pagefold_store::PackStore;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -111,9 +111,20 @@ impl Node {
         let placed = groups.clone();
         let placement =
             move |id| placed.known(id).expect("a database is opened through its group").store.clone();
-        let upgrade = groups.upgrade();
-        let options =
-            Options { may_prove: Arc::new(move || upgrade.is_complete(ProtocolVersion::V3)), ..options };
+        let [for_proofs, for_settings] = [(); 2].map(|()| groups.upgrade());
+        let options = Options {
+            may_prove: Arc::new(move || for_proofs.is_complete(ProtocolVersion::V3)),
+            first_settings: Arc::new(move || {
+                let setting =
+                    Some(Setting::FOR_NEW_DATABASES).filter(|it| for_settings.is_complete(it.since()));
+                setting
+                    .map(Setting::words)
+                    .into_iter()
+                    .map(|(name, value)| (name.into(), value.into()))
+                    .collect()
+            }),
+            ..options
+        };
         Arc::new(Self {
             actions: Actions::new(groups.clone(), packs.clone(), options.clock.clone()),
             address,

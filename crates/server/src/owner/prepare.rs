@@ -111,18 +111,25 @@ impl Owner {
         }
     }
 
-    /// A tree in which a commit counts on a validation mode that no longer holds: on rows being validated at all, or on a
-    /// loose allocation from another owner, whose ids this one may have given out again.
+    /// A tree in which a commit counts on a validation mode that no longer holds: on rows being validated at all, on its ids
+    /// being loose, or on a loose allocation from another owner, whose ids this one may have given out again.
     pub(super) fn first_lapsed(&self, rows: &Rows, client: ProtocolVersion) -> Option<PageNo> {
         let Some(validation_mode) = self.validation_mode(client) else {
             let trees = rows.ranges.iter().map(|it| &it.tree).chain(rows.changes.iter().map(|it| &it.tree));
             return trees.map(|tree| tree.root).next().or(rows.max_rowids.first().map(|_| PageNo::FIRST));
         };
-        let is_good = |allocation: &RowidAllocation| {
-            validation_mode.ids == Ids::Loose && allocation.loose == Some(self.history.epoch())
+        let may_be_loose = |table| match validation_mode.ids {
+            Ids::Exact => false,
+            Ids::Declared => rows.max_rowids.contains(&MaxRowid::Hidden(table)),
+            Ids::Loose => true,
+        };
+        let is_good = |table, allocation: &RowidAllocation| {
+            may_be_loose(table) && allocation.loose == Some(self.history.epoch())
         };
         rows.max_rowids.iter().find_map(|max_rowid| match max_rowid {
-            MaxRowid::Loose(counter, allocation) if !is_good(allocation) => Some(counter.table),
+            MaxRowid::Loose(counter, allocation) if !is_good(counter.table, allocation) => {
+                Some(counter.table)
+            }
             _ => None,
         })
     }

@@ -7,7 +7,7 @@ use pagefold_format::row::Value;
 use pagefold_format::tree::{self, BTree, Bound, Direction, KeyRange, Pages, SequenceRow, WorkBudget};
 use pagefold_format::{Page, PageNo, Version};
 use pagefold_history::{History, Stored};
-use pagefold_protocol::rows::{IdRequest, MOST_NEEDS, Need, Needs, RangeRead, Sequence};
+use pagefold_protocol::rows::{AllocationKind, IdRequest, MOST_NEEDS, Need, Needs, RangeRead, Sequence};
 use pagefold_protocol::transaction::Changes;
 use pagefold_sequencer::{Rejection, check_ranges};
 
@@ -47,7 +47,12 @@ impl<'a> Walk<'a> {
     /// Finds the pages that a statement will use. One that can't be read is left for it to ask for.
     pub async fn supply(&mut self, needs: &Needs) {
         self.visit(&needs.keys).await;
-        for IdRequest { counter, .. } in needs.ids.iter().take(MOST_NEEDS) {
+        self.visit_counters(needs, |_| true).await;
+    }
+
+    /// Finds the pages that hold the maximum rowids of the tables in which it asks for some kinds of allocation.
+    pub async fn visit_counters(&mut self, needs: &Needs, is_meant: fn(AllocationKind) -> bool) {
+        for IdRequest { counter, .. } in needs.ids.iter().take(MOST_NEEDS).filter(|it| is_meant(it.kind)) {
             self.persist(|walk| BTree::table(counter.table).last_rowid(walk).map(drop)).await;
             if let Some(Sequence { root, name }) = &counter.sequence {
                 self.persist(|walk| SequenceRow::find(*root, name, walk).map(drop)).await;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use pagefold_format::btree::{Kind, Node};
 use pagefold_format::{CommitId, Page, PageNo, PageSet, Version};
 use pagefold_history::{History, Staged};
-use pagefold_protocol::rows::{self, Acquire, Needs, ValidationMode};
+use pagefold_protocol::rows::{self, Acquire, AllocationKind, Needs, ValidationMode};
 use pagefold_protocol::transaction::{
     AbortReason, AdvisoryLock, Answer, LockHints, Lookup, Snapshot, Want, WriterHints,
 };
@@ -446,7 +446,9 @@ impl Owner {
         mut grant: rows::GrantedLocks,
     ) -> Answer {
         let mut walk = Walk::new(&self.history, newest.map_or(acquire.snapshot, |newest| newest.version));
-        walk.supply(&acquire.needs).await;
+        walk.visit(&acquire.needs.keys).await;
+        // Loose ids suit any snapshot, so they are no reason to move.
+        walk.visit_counters(&acquire.needs, |kind| kind != AllocationKind::Loose).await;
         let to = newest.filter(|_| walk.has_changed_since(acquire.snapshot));
         if to.is_some() {
             if let Some(root) = walk.first_stale(&acquire.ranges).await {
@@ -455,6 +457,7 @@ impl Owner {
                 self.proceed(state);
                 return Answer::Lost(AbortReason::Stale(root));
             }
+            walk.visit_counters(&acquire.needs, |kind| kind == AllocationKind::Loose).await;
             walk.visit(&acquire.changed).await;
         }
         let moved = to.map(|to| (to, self.changes(seen, to.version)));

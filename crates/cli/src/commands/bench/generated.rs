@@ -28,7 +28,7 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', default_value = "1,32,200")]
     processes: Vec<usize>,
     /// Set the databases' `ids` to this, and check ids against it
-    #[arg(long, default_value = "exact")]
+    #[arg(long, default_value = "declared")]
     ids: Ids,
     /// Run one kind of transaction alone, such as a
     #[arg(long, value_name = "KIND")]
@@ -102,6 +102,7 @@ impl Args {
         };
         let ids = match self.ids {
             Ids::Exact => pagefold_client::Ids::Exact,
+            Ids::Declared => pagefold_client::Ids::Declared,
             Ids::Loose => pagefold_client::Ids::Loose,
         };
         let driver = Driver { worker: &|| site.worker(), servers: site.processes()? };

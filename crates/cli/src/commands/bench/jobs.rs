@@ -20,7 +20,7 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', default_value = "random")]
     keys: Vec<Keys>,
     /// Set the databases' `ids` to this, and check ids against it
-    #[arg(long, default_value = "exact")]
+    #[arg(long, default_value = "declared")]
     ids: Ids,
     /// Set the databases' `validation` to this
     #[arg(long, default_value = "rows", value_parser = ["rows", "pages"])]
@@ -123,6 +123,7 @@ impl Args {
             validation: if self.validation == "pages" { Validation::Pages } else { Validation::Rows },
             ids: match self.ids {
                 Ids::Exact => pagefold_client::Ids::Exact,
+                Ids::Declared => pagefold_client::Ids::Declared,
                 Ids::Loose => pagefold_client::Ids::Loose,
             },
         }

@@ -7,12 +7,15 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
-use pagefold_client::{At, Client, Connection, Name, Purpose, Target};
+use pagefold_client::{At, Client, Connection, Ids, Name, Purpose, Target};
 use pagefold_format::{Version, header};
 
-use crate::options::busy_handler;
+use crate::options::{admin, busy_handler};
 use crate::output;
 use crate::source::Source;
+
+/// How many tables a notice lists.
+const MOST_NAMED: usize = 5;
 
 /// Copy a SQLite file into a new database, in one commit
 ///
@@ -40,7 +43,27 @@ fn import(Args { file, name }: &Args) -> anyhow::Result<()> {
     output::print(format!(
         "Imported {} as {name}, version {version}.",
         output::size(source.shape.file_size())
-    ))
+    ))?;
+    // The import has succeeded, whatever becomes of this.
+    let tables = source.tables_with_other_keys().unwrap_or_default();
+    let is_exact = || anyhow::Ok(admin()?.settings(name.as_str())?.ids == Ids::Exact);
+    if tables.is_empty() || is_exact().unwrap_or(false) {
+        Ok(())
+    } else {
+        output::print(notice(&tables, name))
+    }
+}
+
+fn notice(tables: &[String], name: &Name) -> String {
+    let mut names = tables[..tables.len().min(MOST_NAMED)].join(", ");
+    if tables.len() > MOST_NAMED {
+        names += &format!(" and {} more", tables.len() - MOST_NAMED);
+    }
+    format!(
+        "In tables whose PRIMARY KEY is not their rowid ({}), new rowids may have gaps and commit out of order.\n\
+         If the application polls one with `rowid > ?`, run `pagefold set {name} ids exact`.",
+        output::harmless(&names)
+    )
 }
 
 fn copy(source: &Source, client: Client, name: &Name, progress: &ProgressBar) -> anyhow::Result<Version> {
