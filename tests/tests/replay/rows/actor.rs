@@ -139,7 +139,7 @@ impl<'a> Actor<'a> {
             let statement = self.statement(session);
             self.run_inside(session, statement)?;
         }
-        for sql in self.stage.schema.change(self.stage.ids == Ids::Exact, &mut self.rng) {
+        for sql in self.stage.schema.change(self.stage.ids != Ids::Loose, &mut self.rng) {
             self.run(session, Query::plain(&sql))?;
             self.steps.last().filter(|step| step.answer.error.is_none())?;
         }
@@ -289,7 +289,7 @@ impl<'a> Actor<'a> {
         let has_sequences = self.stage.schema.has_sequences();
         let verb = match self.rng.u32(..300) {
             0..6 if has_sequences => Verb::ReadSequence,
-            6 if has_sequences && self.stage.ids == Ids::Exact => Verb::WriteSequence,
+            6 if has_sequences && self.stage.ids != Ids::Loose => Verb::WriteSequence,
             _ => pick(&mut self.rng, self.stage.verbs),
         };
         self.write(session, verb)

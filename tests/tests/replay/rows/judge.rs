@@ -43,7 +43,9 @@ pub struct Judge<'a> {
     script: Arc<Mutex<Script>>,
     /// The tables whose ids are loose.
     loose: Vec<String>,
-    /// Every loose id that has been saved, and the highest that each sequence has been seen at.
+    /// Those of them that have AUTOINCREMENT.
+    loose_sequences: Vec<String>,
+    /// Every id that has been saved in those, and the highest that each sequence has been seen at.
     saved_ids: HashSet<(String, i64)>,
     sequences: BTreeMap<String, i64>,
     pub counts: Counts,
@@ -95,17 +97,20 @@ impl<'a> Judge<'a> {
         session
             .db
             .run(&format!("{}; ATTACH ':memory:' AS judge; CREATE TABLE judge.last(x)", schema.pragmas));
-        let loose =
-            schema.tables.iter().filter(|table| ids == Ids::Loose && table.kind == Kind::Autoincrement);
+        let loose = schema.tables.iter().filter(|table| table.has_loose_ids(ids));
+        let loose_sequences = loose.clone().filter(|table| table.kind == Kind::Autoincrement);
+        let loose_sequences = loose_sequences.map(|table| table.name.clone()).collect();
         let loose = loose.map(|table| table.name.clone()).collect();
         let (saved_ids, sequences, counts) = Default::default();
-        Self { session, schema, script, loose, saved_ids, sequences, counts }
+        Self { session, schema, script, loose, loose_sequences, saved_ids, sequences, counts }
     }
 
     /// Replays an attempt, once every commit before it has been.
     pub fn replay(&mut self, attempt: &Attempt) -> Result<(), String> {
         if let Place::Made(_) = attempt.place {
-            return self.play(attempt, self.loose.clone()).and_then(|()| self.check_loose_ids(attempt));
+            self.play(attempt, self.loose.clone())?;
+            self.count_gaps();
+            return self.check_loose_ids(attempt);
         }
         let all = self.schema.tables.iter().map(|table| table.name.clone());
         self.play(attempt, if attempt.may_have_other_ids() { all.collect() } else { self.loose.clone() })?;
@@ -120,15 +125,15 @@ impl<'a> Judge<'a> {
     pub fn compare(&mut self, other: &Session) -> Result<(), String> {
         let tables = self.schema.tables.iter().map(|it| format!("SELECT {}, * FROM {}", it.rowid(), it.name));
         let rest = ["PRAGMA integrity_check", "SELECT name FROM sqlite_schema", "PRAGMA user_version"];
-        let sequences =
-            (self.schema.has_sequences() && self.loose.is_empty()).then_some("SELECT * FROM sqlite_sequence");
+        let sequences = (self.schema.has_sequences() && self.loose_sequences.is_empty())
+            .then_some("SELECT * FROM sqlite_sequence");
         for sql in tables.chain(rest.into_iter().chain(sequences).map(String::from)) {
             let [found, expected] = [other, &self.session].map(|session| session.run(&Query::plain(&sql)));
             if (&found.rows, found.error) != (&expected.rows, expected.error) {
                 return Err(format!("{sql}\n{}", difference(&found, &expected)));
             }
         }
-        for table in &self.loose {
+        for table in &self.loose_sequences {
             let sql = format!("SELECT coalesce(max(seq), 0) FROM sqlite_sequence WHERE name = '{table}'");
             let (found, least) = (other.db.number(&sql), self.sequences.entry(table.clone()).or_default());
             *least = self.session.db.number(&sql).max(*least);
@@ -194,7 +199,7 @@ impl<'a> Judge<'a> {
                         most_rows: most_rows(query.most_rows),
                         ..query.clone()
                     });
-                    if is_dictating && query.sql.contains("sqlite_sequence") {
+                    if query.sql.contains("sqlite_sequence") && self.dictates_a_sequence() {
                         continue;
                     }
                     expected
@@ -219,11 +224,26 @@ impl<'a> Judge<'a> {
             })
     }
 
-    /// No id that SQLite picks in a commit has been saved before.
+    fn dictates_a_sequence(&self) -> bool {
+        let dictated = &self.script.lock().unwrap().tables;
+        self.schema.tables.iter().any(|it| it.kind == Kind::Autoincrement && dictated.contains(&it.name))
+    }
+
+    /// Counts the rows that a commit has added above an unused id, in tables without AUTOINCREMENT.
+    fn count_gaps(&mut self) {
+        let dictated = &self.script.lock().unwrap().dictated;
+        for (table, id) in dictated.iter().filter(|(table, _)| !self.loose_sequences.contains(table)) {
+            let sql = format!("SELECT total(rowid) = {id} FROM {table} WHERE rowid IN ({id} - 1, {id})");
+            self.counts.add("loose rowids that left a gap", self.session.db.number(&sql) as u64);
+        }
+    }
+
+    /// No id that AUTOINCREMENT picks in a commit has been saved before. In any table, a dictated id that is in use would
+    /// have broken a constraint, or replaced a row.
     fn check_loose_ids(&mut self, attempt: &Attempt) -> Result<(), String> {
         let edits = attempt.steps.iter().flat_map(|step| &step.answer.edits);
         let inserted: HashSet<_> = edits
-            .filter(|edit| edit.is_insert && self.loose.contains(&edit.table))
+            .filter(|edit| edit.is_insert && self.loose_sequences.contains(&edit.table))
             .map(|edit| (edit.table.clone(), edit.rowid))
             .collect();
         for id @ (table, rowid) in &inserted {

@@ -15,6 +15,7 @@ use std::thread;
 use std::time::Duration;
 
 use fastrand::Rng;
+use pagefold_client::{Ids, Setting};
 use pagefold_tests::{Pagefold, Sql, connect};
 
 use self::actor::Actor;
@@ -48,12 +49,6 @@ pub struct Stage {
     pauses: Pauses,
     /// Whether each connection falsifies what it hears of its statements.
     has_false_hints: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ids {
-    Exact,
-    Loose,
 }
 
 /// What is done to the system while the rounds go on.
@@ -97,14 +92,47 @@ fn false_hints_cost_attempts_and_never_an_answer() {
     }
 }
 
+#[test]
+fn declared_ids_match_a_serial_run_and_leave_the_other_tables_exact() {
+    play_every_way(Ids::Declared, 500);
+}
+
+#[test]
+fn loose_ids_in_every_table_match_a_serial_run() {
+    play_every_way(Ids::Loose, 600);
+}
+
+fn play_every_way(ids: Ids, first: u64) {
+    for (turn_lease, order, upheaval, seeds) in [
+        ("0", Order::Seeded, Upheaval::None, first..first + 12),
+        ("50ms", Order::Free, Upheaval::None, first + 20..first + 26),
+        ("50ms", Order::Free, Upheaval::CrashesAndSwitches, first + 40..first + 43),
+        ("0", Order::Seeded, Upheaval::FalseHints, first + 60..first + 66),
+    ] {
+        let counts = play_with(Some(ids), turn_lease, order, upheaval, seeds);
+        counts.assert_some(&["commits as rows", "loose rowids that left a gap"]);
+    }
+}
+
 fn play(turn_lease: &str, order: Order, upheaval: Upheaval, usual_seeds: Range<u64>) -> Counts {
+    play_with(None, turn_lease, order, upheaval, usual_seeds)
+}
+
+/// With `ids`, every round has that setting, and most tables have hidden rowids.
+fn play_with(
+    ids: Option<Ids>,
+    turn_lease: &str,
+    order: Order,
+    upheaval: Upheaval,
+    usual_seeds: Range<u64>,
+) -> Counts {
     let pagefold = &RwLock::new(Pagefold::serve_with(&["--force-rows", "--turn-lease", turn_lease]));
     let crash = || {
         let mut pagefold = pagefold.write().unwrap();
         pagefold.kill();
         pagefold.start();
     };
-    let rounds = || play_rounds(usual_seeds, |seed| play_round(pagefold, order, upheaval, seed));
+    let rounds = || play_rounds(usual_seeds, |seed| play_round(pagefold, ids, order, upheaval, seed));
     let counts = beside(upheaval, Duration::from_secs(4), crash, rounds);
     println!("{} on SQLite {}: {counts}", thread::current().name().unwrap(), rusqlite::version());
     if upheaval == Upheaval::None {
@@ -115,13 +143,20 @@ fn play(turn_lease: &str, order: Order, upheaval: Upheaval, usual_seeds: Range<u
 }
 
 /// Panics unless all that happened could have happened one transaction at a time.
-fn play_round(pagefold: &RwLock<Pagefold>, order: Order, upheaval: Upheaval, seed: u64) -> Counts {
+fn play_round(
+    pagefold: &RwLock<Pagefold>,
+    ids: Option<Ids>,
+    order: Order,
+    upheaval: Upheaval,
+    seed: u64,
+) -> Counts {
     let (mut rng, name) = (Rng::with_seed(seed), format!("round-{seed}"));
     let (uri, actors) = (pagefold.read().unwrap().uri(&name), rng.usize(2..8));
     let command = |arguments: &[&str]| pagefold.read().unwrap().command(arguments);
-    let (schema, is_regular) = (Schema::new(&mut rng), rng.u32(..5) < 2);
+    let (schema, is_regular) = (Schema::new(ids.is_some(), &mut rng), rng.u32(..5) < 2);
+    let usual_ids = if schema.has_sequences() && seed.is_multiple_of(3) { Ids::Loose } else { Ids::Exact };
     let stage = Stage {
-        ids: if schema.has_sequences() && seed.is_multiple_of(3) { Ids::Loose } else { Ids::Exact },
+        ids: ids.unwrap_or(usual_ids),
         schema,
         verbs: if is_regular {
             &[Select, Select, Select, Update, Update, Update, Delete]
@@ -135,9 +170,7 @@ fn play_round(pagefold: &RwLock<Pagefold>, order: Order, upheaval: Upheaval, see
     };
     let (session, setup) = (Session::new(connect(&uri).unwrap()), stage.schema.setup(&mut rng));
     session.db.run(&setup);
-    if stage.ids == Ids::Loose {
-        command(&["set", &name, "ids", "loose"]);
-    }
+    command(&["set", &name, "ids", Setting::Ids(stage.ids).words().1]);
     let first = session.db.version();
 
     let mut settings = ["pages", "rows", "rows"].into_iter().cycle();

@@ -9,6 +9,7 @@ use std::sync::atomic::AtomicI64;
 
 use fastrand::Rng;
 
+use super::Ids;
 use crate::workload::pick;
 
 const INDEXES: &[&str] = &[
@@ -71,17 +72,24 @@ pub enum Kind {
 }
 
 impl Schema {
-    pub fn new(rng: &mut Rng) -> Self {
+    pub fn new(favours_hidden_rowids: bool, rng: &mut Rng) -> Self {
+        use Kind::*;
+        let kinds = match favours_hidden_rowids {
+            true => [Serial, HiddenRowid, Autoincrement, HiddenRowid, HiddenRowid, HiddenRowid],
+            false => [Serial, Serial, Autoincrement, Autoincrement, HiddenRowid, WithoutRowid],
+        };
         let page_size = pick(rng, &[512, 512, 512, 512, 512, 1024, 1024, 4096, 4096, 65536]);
-        let tables =
-            (0..rng.usize(1..5)).map(|number| Table::new(number, page_size.min(4096), rng)).collect();
+        let tables = (0..rng.usize(1..5))
+            .map(|number| Table::new(number, pick(rng, &kinds), page_size.min(4096), rng))
+            .collect();
         let pragmas = format!(
             "PRAGMA foreign_keys = {}; PRAGMA recursive_triggers = {}",
             rng.u32(..4) > 0,
             rng.u32(..4) == 0
         );
         let encoding = if rng.u32(..30) == 0 { pick(rng, &["UTF-16le", "UTF-16be"]) } else { "UTF-8" };
-        Self { page_size, tables, pragmas, encoding }
+        // A database in UTF-16 is validated by pages, and so never has a loose id.
+        Self { page_size, tables, pragmas, encoding: if favours_hidden_rowids { "UTF-8" } else { encoding } }
     }
 
     /// Makes the database, in one commit.
@@ -173,9 +181,8 @@ impl Schema {
 }
 
 impl Table {
-    fn new(number: usize, page_size: usize, rng: &mut Rng) -> Self {
+    fn new(number: usize, kind: Kind, page_size: usize, rng: &mut Rng) -> Self {
         use Kind::*;
-        let kind = pick(rng, &[Serial, Serial, Autoincrement, Autoincrement, HiddenRowid, WithoutRowid]);
         let (id, constraints) = match kind {
             Serial => (pick(rng, &["INTEGER PRIMARY KEY", "INTEGER PRIMARY KEY ON CONFLICT REPLACE"]), ")"),
             Autoincrement => ("INTEGER PRIMARY KEY AUTOINCREMENT", ")"),
@@ -235,6 +242,14 @@ impl Table {
     /// Whether `id` is the rowid.
     pub fn assigns_ids(&self) -> bool {
         matches!(self.kind, Kind::Serial | Kind::Autoincrement)
+    }
+
+    pub fn has_loose_ids(&self, ids: Ids) -> bool {
+        match ids {
+            Ids::Exact => false,
+            Ids::Declared => self.kind == Kind::HiddenRowid && self.columns.contains("PRIMARY KEY"),
+            Ids::Loose => self.kind != Kind::WithoutRowid,
+        }
     }
 
     /// The name of the rowid, or of the next best thing.
