@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use pagefold_protocol::Setting;
 
 use crate::client::pool::Pool;
 use crate::client::{DATABASES, Subject};
@@ -24,7 +25,7 @@ pub struct Setup {
     /// How many client processes run, each with three clients, spread over four databases of lists
     #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u16).range(8..))]
     pub clients: u16,
-    /// How many more run SQL with bad habits on rich schemas, in six more databases
+    /// How many more run SQL with bad habits on rich schemas, in seven more databases
     #[arg(long, default_value_t = 18)]
     pub sql_clients: u16,
     /// The folder with `pagefold` and `libpagefold.so`
@@ -178,8 +179,9 @@ pub(crate) fn prepare(
     let sql_workers = usize::from(setup.sql_clients);
     let sql = Vec::from_iter((0..sql::client::DATABASES.len().min(sql_workers)).map(Subject::Sql));
     clients.create(&sql)?;
-    for database in sql::client::DATABASES[..sql.len()].iter().filter(|database| database.has_loose_ids) {
-        cluster.command(&["set", &cluster.name(database.name), "ids", "loose"])?;
+    for database in &sql::client::DATABASES[..sql.len()] {
+        let (setting, value) = Setting::Ids(database.ids).words();
+        cluster.command(&["set", &cluster.name(database.name), setting, value])?;
     }
     clients.start_workers(&sql, sql_workers)
 }

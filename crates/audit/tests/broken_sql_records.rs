@@ -4,6 +4,7 @@ use pagefold_audit::record::{Mark, Micros, SECOND};
 use pagefold_audit::sql::call::{Call, Error, Kind, Output};
 use pagefold_audit::sql::check::check;
 use pagefold_audit::sql::record::{Exchange, Record, Reply, Session};
+use pagefold_protocol::Ids;
 use rusqlite::Connection;
 use rusqlite::ffi::{
     SQLITE_ABORT, SQLITE_BUSY, SQLITE_BUSY_SNAPSHOT, SQLITE_CONSTRAINT_CHECK, SQLITE_CORRUPT_VTAB,
@@ -14,6 +15,7 @@ use tempfile::TempDir;
 const SCHEMA: &str = "
     CREATE TABLE t(id INTEGER PRIMARY KEY, n CHECK (n >= 0)); INSERT INTO t VALUES (1, 0), (2, 0);
     CREATE TABLE bills(id INTEGER PRIMARY KEY AUTOINCREMENT, n);
+    CREATE TABLE tags(name TEXT PRIMARY KEY); CREATE TABLE notes(text UNIQUE);
     CREATE VIRTUAL TABLE text4 USING fts4(body); INSERT INTO text4 VALUES ('one'), ('two');
     CREATE VIRTUAL TABLE text5 USING fts5(body); INSERT INTO text5 VALUES ('one'), ('two');
     CREATE VIRTUAL TABLE zones USING rtree(id, west, east); INSERT INTO zones VALUES (1, 0, 1);";
@@ -114,8 +116,18 @@ impl Story {
     }
 
     fn loose(&mut self) -> &mut Self {
-        self.record.has_loose_ids = true;
+        self.record.ids = Ids::Loose;
         self
+    }
+
+    fn declared(&mut self) -> &mut Self {
+        self.record.ids = Ids::Declared;
+        self
+    }
+
+    /// Inserts into the table that has another key.
+    fn tag(&mut self, name: &str, id: i64) -> &mut Self {
+        self.insert(&format!("INSERT INTO tags(name) VALUES ('{name}') RETURNING rowid"), id)
     }
 
     /// Adds a copy in which the bills have these ids.
@@ -395,12 +407,35 @@ fn only_an_attempt_that_does_not_commit_may_count_on_ids_to_come() {
     Story::new().begin().add(5).add(6).sum(14).lose_commit().roll_back().breaks(&[]);
     Story::new().begin().bill(5).roll_back().breaks(&[]);
     Story::new().begin().add(5).sum(14).roll_back().breaks(&[REPLAY]);
-    Story::new().begin().add(5).add(4).roll_back().breaks(&[REPLAY]);
+    Story::new().begin().add(5).add(4).roll_back().breaks(&[REPLAY, IDS]);
     Story::new().begin().add(5).amend(|reply| reply.output.id = Some(6)).roll_back().breaks(&[REPLAY]);
     let saved = ["INSERT INTO t VALUES (5, 7)"];
     Story::new().begin().add(5).commit().at(2).holds(2, &saved).breaks(&[REPLAY]);
     Story::new().begin().add(5).commit().is_killed().holds(2, &saved).breaks(&[REPLAY]);
-    Story::new().loose().add(5).at(2).holds(2, &saved).breaks(&[REPLAY]);
+    Story::new().declared().add(5).at(2).holds(2, &saved).breaks(&[REPLAY]);
+    Story::new().loose().add(5).at(2).holds(2, &saved).breaks(&[]);
+}
+
+#[test]
+fn declared_ids_are_loose_only_beside_another_primary_key() {
+    let saved = ["INSERT INTO tags(rowid, name) VALUES (5, 'a')"];
+    Story::new().declared().tag("a", 5).at(2).holds(2, &saved).breaks(&[]);
+    Story::new().tag("a", 5).at(2).holds(2, &saved).breaks(&[REPLAY]);
+    Story::new().declared().tag("a", 4).at(2).holds(2, &saved).breaks(&[REPLAY]);
+    Story::new().declared().bill(5).at(2).holds_bills(2, &[5], "").breaks(&[REPLAY, IDS]);
+    let (note, saved) = (
+        "INSERT INTO notes(text) VALUES ('a') RETURNING rowid",
+        ["INSERT INTO notes(rowid, text) VALUES (5, 'a')"],
+    );
+    Story::new().declared().insert(note, 5).at(2).holds(2, &saved).breaks(&[REPLAY]);
+}
+
+#[test]
+fn a_loose_rowid_is_free_and_above_the_transactions_own_rows() {
+    let saved = ["INSERT INTO tags(rowid, name) VALUES (5, 'a')"];
+    Story::new().declared().tag("a", 5).at(2).tag("b", 5).at(3).holds(3, &saved).breaks(&[REPLAY]);
+    Story::new().declared().begin().tag("a", 5).tag("b", 9).roll_back().breaks(&[]);
+    Story::new().declared().begin().tag("a", 5).tag("b", 4).roll_back().breaks(&[IDS]);
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use pagefold_protocol::{Ids, Setting};
 use serde::{Deserialize, Serialize};
 
 use super::call::{Call, Output};
@@ -113,8 +114,8 @@ pub struct Session {
 pub struct Record {
     /// The database's name.
     pub database: String,
-    /// Whether it was set to `ids loose`.
-    pub has_loose_ids: bool,
+    /// What its `ids` were set to.
+    pub ids: Ids,
     /// All connections to it.
     pub sessions: Vec<Session>,
     /// Copies by version. The first was made before any session began, and the last after all had ended.
@@ -127,9 +128,9 @@ impl Record {
         folder.join(format!("{version}.sqlite"))
     }
 
-    /// The file whose presence says that a database has loose ids.
-    pub fn loose_ids_path(folder: &Path) -> PathBuf {
-        folder.join("ids-loose")
+    /// The file whose presence says that a database has this setting.
+    pub fn ids_path(folder: &Path, ids: Ids) -> PathBuf {
+        folder.join(format!("ids-{}", Setting::Ids(ids).words().1))
     }
 
     /// Reads the folder of each database that a round's record has one for.
@@ -140,8 +141,8 @@ impl Record {
     /// Reads one database's folder.
     pub fn load(folder: &Path) -> Result<Self> {
         let stem = |path: &Path| path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
-        let has_loose_ids = Self::loose_ids_path(folder).exists();
-        let mut record = Self { database: stem(folder), has_loose_ids, ..Self::default() };
+        let ids = [Ids::Declared, Ids::Loose].into_iter().find(|ids| Self::ids_path(folder, *ids).exists());
+        let mut record = Self { database: stem(folder), ids: ids.unwrap_or(Ids::Exact), ..Self::default() };
         for path in files_in(folder)? {
             match path.extension().and_then(|extension| extension.to_str()) {
                 Some("jsonl") => read_events(&path, |event| record.add(event))?,

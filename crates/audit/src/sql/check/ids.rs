@@ -1,14 +1,15 @@
 //! `AUTOINCREMENT` never gives an id twice, and `sqlite_sequence` never falls. Exact ids also rise in the order of
-//! their commits, and skip none.
+//! their commits, and skip none. In every table, and loose or not, a transaction's ids rise above those that it has added.
 //!
 //! This reads only what the clients were told and the copies, so it holds where the replay has lost its way. A commit of
 //! unknown outcome has taken the ids that its version has and the one before lacks. That the id seen is the id saved is
-//! the replay's to show, and so is every id of a table without `AUTOINCREMENT`, which may rightly repeat.
+//! the replay's to show, and so is the rest about a table without `AUTOINCREMENT`, which may rightly repeat.
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use anyhow::Result;
+use pagefold_protocol::Ids;
 
 use super::plain::Plain;
 use crate::sql::attempt::{Attempt, Outcome};
@@ -20,7 +21,28 @@ pub fn check(record: &Record, attempts: &[Attempt]) -> Vec<String> {
         Outcome::Made(version) => Some((version, attempt)),
         _ => None,
     });
-    walk(record, &makers.collect()).unwrap_or_else(|error| vec![format!("a copy can't be read: {error:#}")])
+    let walked = walk(record, &makers.collect());
+    let mut violations = walked.unwrap_or_else(|error| vec![format!("a copy can't be read: {error:#}")]);
+    violations.extend(attempts.iter().filter_map(falling_id));
+    violations
+}
+
+/// An id that is no higher than a row which the same attempt has added, and so can see.
+fn falling_id(attempt: &Attempt) -> Option<String> {
+    let mut highest = BTreeMap::new();
+    for step in attempt.steps() {
+        if step.call.kind == Kind::Savepoint || step.call.sql.starts_with("DELETE") {
+            highest.clear();
+        }
+        let has_succeeded = step.output().is_some_and(|output| output.failure().is_none());
+        let Some((table, id)) = step.call.assigns_id_in().zip(step.id()).filter(|_| has_succeeded) else {
+            continue;
+        };
+        if let Some(earlier) = highest.insert(table, id).filter(|earlier| *earlier >= id) {
+            return Some(format!("{attempt} was given id {id} in {table}, after it had added {earlier}"));
+        }
+    }
+    None
 }
 
 fn walk(record: &Record, makers: &BTreeMap<u64, &Attempt>) -> Result<Vec<String>> {
@@ -40,7 +62,7 @@ fn walk(record: &Record, makers: &BTreeMap<u64, &Attempt>) -> Result<Vec<String>
             match (makers.get(&version), &previous, &copy) {
                 (Some(maker), ..) => {
                     for id in kept_ids(maker, &sequence.table) {
-                        violations.extend(sequence.take(id, maker, record.has_loose_ids));
+                        violations.extend(sequence.take(id, maker, record.ids == Ids::Loose));
                     }
                 }
                 (None, Some(before), Some(after)) => {
@@ -48,7 +70,7 @@ fn walk(record: &Record, makers: &BTreeMap<u64, &Attempt>) -> Result<Vec<String>
                     for id in &after.rowids(&sequence.table)? - &before.rowids(&sequence.table)? {
                         // It may have deleted rows that it had made, so a gap proves nothing.
                         sequence.is_known = false;
-                        violations.extend(sequence.take(id, &maker, record.has_loose_ids));
+                        violations.extend(sequence.take(id, &maker, record.ids == Ids::Loose));
                     }
                 }
                 (None, ..) => sequence.is_known = false,

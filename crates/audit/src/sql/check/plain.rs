@@ -5,6 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
+use pagefold_protocol::Ids;
 use rusqlite::Connection;
 use tempfile::NamedTempFile;
 
@@ -70,6 +71,16 @@ impl Plain {
 
     pub fn autoincrement_tables(&self) -> Result<Vec<String>> {
         self.names("SELECT name FROM sqlite_schema WHERE type = 'table' AND sql LIKE '% AUTOINCREMENT%'")
+    }
+
+    /// Whether a setting lets a table's ids be loose.
+    pub fn has_loose_ids(&self, table: &str, ids: Ids) -> Result<bool> {
+        let other_key = format!("SELECT name FROM pragma_index_list('{table}') WHERE origin = 'pk'");
+        Ok(match ids {
+            Ids::Exact => false,
+            Ids::Declared => !self.names(&other_key)?.is_empty(),
+            Ids::Loose => true,
+        })
     }
 
     /// A table's value in `sqlite_sequence`, or 0 if it has none yet.

@@ -5,13 +5,14 @@
 //! whose outcome is unknown, or change no row. After a commit that differs, the replay resumes from the next copy.
 //!
 //! Two things about ids may differ from one SQLite, and the replay then gives the insert the id that it was told of.
-//! An attempt that does not commit may get a higher id, which counts on commits still to come. And with loose ids, an
-//! `AUTOINCREMENT` table may give any id that is free.
+//! An attempt that does not commit may get a higher id, which counts on commits still to come. And a table whose ids
+//! are loose may give any id that is free.
 
 use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use pagefold_protocol::Ids;
 use rusqlite::ffi::SQLITE_CONSTRAINT;
 
 use super::plain::{Contents, Plain};
@@ -29,7 +30,7 @@ struct Place<'a> {
 /// Which ids an attempt may have been given, besides those of one SQLite.
 #[derive(Clone, Copy)]
 struct Leeway<'a> {
-    has_loose_ids: bool,
+    ids: Ids,
     may_be_ahead: bool,
     /// The contents after and before a version that nobody was told of, which show the id that it took.
     change: Option<(&'a Contents, &'a Contents)>,
@@ -39,7 +40,7 @@ impl Leeway<'_> {
     /// The call with which plain SQLite does what a step did.
     fn call_for(self, plain: &Plain, step: &Exchange) -> Result<Call> {
         let Some(table) = step.call.assigns_id_in() else { return Ok(step.call.clone()) };
-        let is_loose = self.has_loose_ids && plain.autoincrement_tables()?.iter().any(|name| name == table);
+        let is_loose = plain.has_loose_ids(table, self.ids)?;
         let saved_id = || self.change.and_then(|(after, before)| after.new_rowid(before, table));
         Ok(match step.id().or_else(saved_id) {
             Some(id) if is_loose || self.may_be_ahead && id > plain.next_id(table)? => step.call.with_id(id),
@@ -62,7 +63,7 @@ pub fn check(record: &Record, attempts: &[Attempt]) -> Vec<String> {
         }
     }
     let in_doubt = attempts.iter().copied().filter(|attempt| attempt.outcome() == Outcome::Unknown).collect();
-    let leeway = Leeway { has_loose_ids: record.has_loose_ids, may_be_ahead: false, change: None };
+    let leeway = Leeway { ids: record.ids, may_be_ahead: false, change: None };
     let mut replay = Replay { plain: None, leeway, in_doubt, violations: Vec::new() };
     for version in first..=last {
         let place = places.remove(&version).unwrap_or_default();

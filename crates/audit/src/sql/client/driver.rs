@@ -99,11 +99,12 @@ impl<'a> Driver<'a> {
                 thread::sleep(Duration::from_millis(self.rng.u64(..longest)));
             }
             step.hasty = self.habits.hasty && step.writes();
+            let is_child = step.parameters.contains(&LAST_ID);
             for parameter in step.parameters.iter_mut().filter(|parameter| **parameter == LAST_ID) {
                 *parameter = Parameter::Integer(self.last_id);
             }
             let output = self.call(step)?;
-            self.last_id = output.id.unwrap_or(self.last_id);
+            self.last_id = output.id.filter(|_| !is_child).unwrap_or(self.last_id);
             wrote |= output.changes > 0;
             if output.error.is_some_and(|error| !error.is(ffi::SQLITE_CONSTRAINT)) && !self.habits.carries_on
             {

@@ -1,6 +1,7 @@
 //! Which statements a client runs. They are written for `schema.sql`, and each has one right answer on any plan.
 
 use fastrand::Rng;
+use pagefold_protocol::Ids::{Declared, Exact, Loose};
 
 use crate::sql::call::Kind::{Blob, Insert, Maintain, Read, Savepoint, Write};
 use crate::sql::call::{Call, Parameter};
@@ -30,8 +31,8 @@ pub struct Database {
     pub name: &'static str,
     pub page_size: u32,
     pub encoding: &'static str,
-    /// Whether it is set to `ids loose`. Its topics must then take no id that the client isn't told of.
-    pub has_loose_ids: bool,
+    /// What its `ids` are set to. Its topics must take no loose id that the client isn't told of.
+    pub ids: pagefold_protocol::Ids,
     /// A topic is drawn as often as it is listed.
     topics: &'static [Topic],
     /// How many transactions in a thousand change the schema, the statistics or a module's layout.
@@ -39,10 +40,10 @@ pub struct Database {
 }
 
 const USUAL: Database =
-    Database { name: "", page_size: 512, encoding: "UTF-8", has_loose_ids: false, topics: &[], upkeep: 0 };
+    Database { name: "", page_size: 512, encoding: "UTF-8", ids: Exact, topics: &[], upkeep: 0 };
 
 /// The databases of the SQL clients. All have the same schema.
-pub const DATABASES: [Database; 6] = [
+pub const DATABASES: [Database; 7] = [
     Database { name: "keyed", page_size: 4096, topics: &[Keyed], ..USUAL },
     Database { name: "shop", encoding: "UTF-16le", topics: &[Keyed, Orders, Orders], upkeep: 30, ..USUAL },
     Database { name: "search", page_size: 1024, topics: &[Text, Text, Text, Keyed], upkeep: 20, ..USUAL },
@@ -54,11 +55,12 @@ pub const DATABASES: [Database; 6] = [
         upkeep: 5,
         ..USUAL
     },
+    Database { name: "loose", page_size: 1024, ids: Loose, topics: &[Ids, Orders], upkeep: 5, ..USUAL },
     Database {
-        name: "loose",
+        name: "declared",
         page_size: 1024,
-        has_loose_ids: true,
-        topics: &[Ids, Orders],
+        ids: Declared,
+        topics: &[Ids, Orders, Orders],
         upkeep: 5,
         ..USUAL
     },
@@ -84,7 +86,7 @@ const TEXT_UPKEEP: [&str; 6] = [
 
 const ORDER: &str = "INSERT INTO orders(customer, stamp) VALUES (?, ?)";
 
-/// As a parameter, stands for the id that the transaction's last insert was given.
+/// As a parameter, stands for the id that the last insert was given that had no such parameter itself.
 pub const LAST_ID: Parameter = Parameter::Integer(i64::MIN);
 
 /// What a client does next.
@@ -285,12 +287,13 @@ impl Workload {
     }
 
     fn new_order(&mut self, customer: i64) -> Vec<Call> {
-        const ITEM: &str = "INSERT INTO items VALUES (?, ?, ?, (SELECT id FROM slots WHERE id = ?), ?)";
+        const ITEM: &str = "INSERT INTO items(\"order\", line, price, slot, stamp) \
+            VALUES (?, ?, ?, (SELECT id FROM slots WHERE id = ?), ?)";
         let returning = self.pick(&["", " RETURNING id"]);
         let order = format!("{ORDER}{returning}");
         let mut calls = vec![call!(Insert, order, customer, self.stamp())];
         for line in 0..self.rng.i64(0..4) {
-            calls.push(call!(Write, ITEM, LAST_ID, line, self.rng.i64(1..90), self.key(300), self.stamp()));
+            calls.push(call!(Insert, ITEM, LAST_ID, line, self.rng.i64(1..90), self.key(300), self.stamp()));
         }
         calls
     }
