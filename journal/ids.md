@@ -70,6 +70,10 @@ an early build made 78 commits a second with exact ids and 3,775 with loose ones
 includes the fault above with unlimited rowid allocations, and has not been measured since.) If the *number* of ids varies, as with an order's
 items, the next transaction can't have its rowid allocation until this one commits. `pagefold hot` suggests `ids loose` in both cases.
 
+## Hidden rowids
+
+[loose-rowids.md](loose-rowids.md) says how loose ids came to cover tables without `AUTOINCREMENT`, and why that is the default for some.
+
 ## What is open
 
 **A predicate lock is not airtight.** A blob that is written beside a predicate-locked statement, or a write after the trace callback has been
