@@ -227,6 +227,26 @@ fn a_stricter_setting_holds_for_transactions_that_are_under_way() {
 }
 
 #[test]
+fn ids_that_were_asked_for_under_an_earlier_setting_are_not_used() {
+    let (pagefold, db, _) = two_writers(&format!(
+        "{KEYED}; CREATE TABLE chain(id INTEGER PRIMARY KEY, next, padding);
+        WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 1000)
+        INSERT INTO chain SELECT i, i + 90, zeroblob(900) FROM s"
+    ));
+    // A fork has none of its pages in this process's cache, so these lookups use up all of a statement's requests.
+    let lookups =
+        (0..10).fold("1".into(), |id: String, _| format!("(SELECT next FROM chain WHERE id = {id})"));
+    db.run("UPDATE u SET n = 1");
+    pagefold.command(&["fork", "db", "cold"]);
+    pagefold.command(&["set", "cold", "ids", "loose"]);
+    let db = pagefold.open("cold");
+    db.run("BEGIN IMMEDIATE; INSERT INTO u(n) VALUES (0); ROLLBACK");
+    pagefold.command(&["set", "cold", "ids", "declared"]);
+    db.run(&format!("INSERT INTO u(n) VALUES ({lookups})"));
+    assert_eq!(db.number("SELECT max(id) FROM u"), 2);
+}
+
+#[test]
 fn a_connection_with_one_writer_gets_the_ids_that_sqlite_would_give() {
     let (pagefold, db, _) = two_writers(KEYED);
     let one = connect(&format!("{}&writers=one", pagefold.uri("db"))).unwrap();

@@ -340,7 +340,7 @@ impl RowTransaction {
         self.kind.get_or_insert(statement.fingerprint);
         let mut planner = Planner::new(connection, self, statement);
         if let Some(Opening { needs, grant, .. }) = opening {
-            planner.take_grant(&needs, &grant);
+            planner.take_opening_grant(needs, &grant);
         }
         let scope = planner.plan(environment, busy_handler)?;
         for tree in &scope.written_trees {

@@ -4,8 +4,8 @@ use pagefold_bytecode::{AccessSet, Environment, Program, Read, Unsupported, dry_
 use pagefold_format::tree::{self, Action, BTree, Bound, Direction, SequenceRow};
 use pagefold_format::{PageNo, PageSet, header};
 use pagefold_protocol::rows::{
-    Acquire, Counter, GrantedLocks, IdRequest, LockMode, MOST_NEEDS, MaxRowid, Need, Needs, RangeRead,
-    Sequence,
+    Acquire, AllocationKind, Counter, GrantedLocks, IdRequest, LockMode, MOST_NEEDS, MaxRowid, Need, Needs,
+    RangeRead, Sequence,
 };
 use pagefold_protocol::transaction::{AbortReason, Answer, Fetched, Request, Snapshot};
 use pagefold_protocol::{Ids, ProtocolVersion};
@@ -420,8 +420,14 @@ impl<'a> Planner<'a> {
         }
     }
 
+    /// Takes what was asked for before the transaction began, and so perhaps under a looser setting than it has.
+    pub fn take_opening_grant(&mut self, mut needs: Needs, grant: &GrantedLocks) {
+        needs.ids.retain(|it| it.kind != AllocationKind::Loose || self.may_have_loose_ids(&it.counter));
+        self.take_grant(&needs, grant);
+    }
+
     /// Notes the locks and rowid allocations that some needs have been given.
-    pub fn take_grant(&mut self, needs: &Needs, grant: &GrantedLocks) {
+    fn take_grant(&mut self, needs: &Needs, grant: &GrantedLocks) {
         self.rows.locks.extend(needs.keys.iter().filter(|need| need.lock.is_some()).cloned());
         self.rows.ids.receive(self.statement.fingerprint, &needs.ids, &grant.allocations);
         if let Some(root) = grant.waited_in {
@@ -529,7 +535,8 @@ impl<'a> Planner<'a> {
             // A statement that writes nothing has no commit at which an id that counts on others could be validated.
             let is_loose = self.rows.ids.is_loose(table);
             marks.are_allowed = self.may_be_marked(&counter) && (is_loose || !access_set.writes.is_empty());
-            if is_loose && self.rows.validation_mode.ids == Ids::Declared {
+            if is_loose && self.rows.validation_mode.ids == Ids::Declared && self.may_have_loose_ids(&counter)
+            {
                 self.rows.ids.rest_on(MaxRowid::Hidden(table));
             }
             match self.rows.ids.assign(counter, assignment.count, [stored, own], access_set, &mut marks) {
