@@ -26,7 +26,7 @@ pub struct Setup {
     #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u16).range(8..))]
     pub clients: u16,
     /// How many more run SQL with bad habits on rich schemas, in seven more databases
-    #[arg(long, default_value_t = 18)]
+    #[arg(long, default_value_t = 21)]
     pub sql_clients: u16,
     /// The folder with `pagefold` and `libpagefold.so`
     #[arg(long, default_value = "target/release")]

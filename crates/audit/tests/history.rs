@@ -37,5 +37,5 @@ fn careless_clients_of_rich_schemas_lose_nothing_through_outages_and_damaged_dis
         "Server:DamagedDisk",
         "Leader:DamagedInCrash",
     ];
-    play(&["--seconds=55", "--sql-clients=24", "--only", &faults.join(",")]);
+    play(&["--seconds=55", "--sql-clients=28", "--only", &faults.join(",")]);
 }
