@@ -251,10 +251,13 @@ impl Node {
         self.groups.first().records.learn_stage().await?;
         self.groups.refresh().await?;
         self.report().await?;
-        if !self.upgrade.is_complete(ProtocolVersion::CURRENT)
-            && let Err(refusal) = self.upgrader().try_to_complete().await
-        {
-            tracing::debug!(%refusal, "left the upgrade for later");
+        if !self.upgrade.is_complete(ProtocolVersion::CURRENT) {
+            match self.upgrader().try_to_complete().await {
+                Ok(()) => {}
+                // A new cluster that took its first database now would have to wait, as if old servers were stopping.
+                Err(refusal @ Refusal::Later(_)) => return Err(refusal),
+                Err(refusal) => tracing::debug!(%refusal, "left the upgrade for later"),
+            }
         }
         self.allow_short_terms_if_useful();
         Ok(())
