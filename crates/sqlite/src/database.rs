@@ -579,6 +579,7 @@ impl Database {
         if let (true, Some(host)) = (may_succeed_at_once, &self.host)
             && self.rerun.allows(host, &mut self.waiter)
         {
+            self.tracker.is_rerun = true;
             return Err(Failure::quiet(ffi::SCHEMA));
         }
         result.map_err(|error| self.commit_failed(error))?;

@@ -52,6 +52,8 @@ pub struct Tracker {
     stale: Option<usize>,
     /// The statement that the trace callback is resetting.
     resetting: Option<usize>,
+    /// Whether the statement that is ending has lost, and is about to be run again.
+    pub is_rerun: bool,
     /// Whether the trace callback has been asked for each row.
     hears_rows: bool,
     /// Why SQLite must be shown no more of this transaction, until the file has taken that over.
@@ -221,6 +223,26 @@ impl<'a> IdleFile<'a> {
         Some(())
     }
 
+    /// The same for one that has lost outside a transaction. Were it to go as pages, it would take its ids and rows from
+    /// those who have waited for them, and they would run again in turn.
+    fn rerun(self, statement: Statement<'_>) -> Option<()> {
+        if statement.has_outlived_schema() {
+            return None;
+        }
+        let mut database = self.enter()?;
+        let is_wanted = !database.is_locked()
+            && database.connection.expects_rows()
+            && database.connection.may_write(Purpose::Write)
+            && database.tracker.hints.verb(statement).is_some_and(|verb| sql::is_any(verb, VERBS_FOR_ROWS));
+        drop(database);
+        if !is_wanted || self.host.obstacle().is_some() || self.host.running().next().is_some() {
+            return None;
+        }
+        self.plan(statement, self.compile(statement)?, false);
+        self.enter()?.tracker.run.as_mut()?.reprepares += 1;
+        Some(())
+    }
+
     fn plan(self, statement: Statement<'_>, compiled: Arc<Compiled>, is_open: bool) -> Option<()> {
         // One that begins a transaction starts with an empty cache, but must not be planned if it can't end with one.
         let may_end = || {
@@ -259,6 +281,10 @@ impl<'a> IdleFile<'a> {
     fn end(self, statement: Statement<'_>) -> Option<()> {
         let mut database = self.enter()?;
         let Database { tracker, connection, hears_every_read, .. } = &mut *database;
+        if std::mem::take(&mut tracker.is_rerun) {
+            drop(database);
+            return self.rerun(statement);
+        }
         if tracker.stale.take() == Some(statement.id()) {
             drop(database);
             return self.start_again(statement);
@@ -411,6 +437,7 @@ impl Tracker {
             return;
         }
         self.stale.take_if(|_| !is_nested);
+        self.is_rerun = false;
         // One that was expected to run again may never have.
         self.heard.retain(|(id, _)| is_nested || *id != statement.id());
         if !self.has_heard(statement) {

@@ -1,12 +1,14 @@
 //! Every transaction gets through, and one that loses is told why.
 
+use std::sync::Mutex;
 use std::thread;
 use std::time::Duration;
 
 use pagefold_tests::{Sql, is_busy, retry};
+use rusqlite::Connection;
 
 use crate::traffic::Traffic;
-use crate::{bank, up_to};
+use crate::{bank, overlap, up_to};
 
 /// Without priority, these transactions would lose for ever.
 const MOST_ATTEMPTS: u32 = 30;
@@ -75,4 +77,31 @@ fn a_conflict_names_the_table_or_index() {
         let error = db.text("PRAGMA pagefold_error");
         assert!(error.contains(culprit), "{error}");
     }
+}
+
+#[test]
+fn a_lone_statement_that_loses_is_run_again_as_rows() {
+    let pagefold = bank("0");
+    let insert = |db: &Connection| db.run("INSERT INTO letters(body) VALUES ('dear')");
+    let count = |db: &Connection, name| -> i64 {
+        let stats: String = db.query_row("PRAGMA pagefold_stats", [], |row| row.get(0)).unwrap();
+        db.query_row("SELECT ?1 ->> ?2", (stats, name), |row| row.get(0)).unwrap()
+    };
+    let (mut db, other) = (pagefold.open("db"), pagefold.open("db"));
+    overlap(&db, &other);
+    insert(&db);
+    // The other connection gets in between the first run's read and its commit.
+    let other = Mutex::new(Some(other));
+    db.update_hook(Some(move |_, _: &str, _: &str, _| {
+        other
+            .lock()
+            .unwrap()
+            .take()
+            .inspect(|other| other.run("UPDATE accounts SET balance = balance + 1 WHERE id = 1"));
+    }))
+    .unwrap();
+    let before = count(&db, "row_commits");
+    db.run("UPDATE accounts SET balance = balance + 1 WHERE id = 1");
+    assert_eq!((count(&db, "conflicts"), count(&db, "row_commits") - before), (1, 1));
+    assert_eq!(db.number("SELECT balance FROM accounts WHERE id = 1"), 2);
 }
