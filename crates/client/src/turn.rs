@@ -100,6 +100,12 @@ impl Turn {
         self.lock_hints.as_ref().is_some_and(|lock_hints| lock_hints.escalated_locks.contains(&page))
     }
 
+    /// Whether the owner has asked writers to lock what they read in a tree.
+    pub fn is_crowded(&self, root: PageNo) -> bool {
+        let is_writer = !self.is_tentative || self.is_writing;
+        is_writer && self.lock_hints.as_ref().is_some_and(|lock_hints| lock_hints.crowded.contains(&root))
+    }
+
     pub fn is_exclusive(&self) -> bool {
         self.is_exclusive
     }

@@ -206,7 +206,7 @@ pub struct LockHints {
     pub headroom: u32,
     /// Leaves written after this version are worth locking even if they are cached.
     pub recent: Version,
-    /// The classes that should ask for admission.
+    /// The trees that a writer should ask before it reads: for a permit if it is the first, and for locks on its rows.
     pub crowded: Vec<PageNo>,
     /// The interior pages that are worth locking.
     #[serde(rename = "gates")]

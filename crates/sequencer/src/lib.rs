@@ -22,7 +22,7 @@ use pagefold_protocol::transaction::{AbortReason, AdvisoryLock, LockHints, TreeR
 
 pub use self::scheduling::Gauges;
 use self::scheduling::tuning::exclusive::FEW_READS;
-use self::scheduling::{Prospect, Scheduler};
+use self::scheduling::{Class, Prospect, Scheduler};
 pub use pagefold_validator::{
     Effects, MOST_EDITED_BYTES, Past, Precheck, Proposal, RESERVATION_TIMEOUT, Rejection, Repairs, Rewrite,
     Validator, WriterId, check_ranges,
@@ -64,6 +64,11 @@ pub struct Acquisition {
     position: Position,
     /// That of the owner, which loose allocations carry.
     epoch: Epoch,
+    /// The first tree that its transaction has read, or is about to.
+    class: Option<PageNo>,
+    /// Whether its transaction has read and changed no rows yet.
+    is_first: bool,
+    has_awaited_permit: bool,
     /// Since when it has had to wait for its locks, and in which tree.
     queued: Option<(Instant, PageNo)>,
     allocations: Vec<RowidAllocation>,
@@ -78,7 +83,23 @@ impl Acquisition {
         let is_short =
             |request: &&IdRequest| request.counter.sequence.as_ref().is_none_or(Sequence::is_short);
         let ids = needs.ids.iter().take(MOST_COUNTERS).filter(is_short).rev().cloned().collect();
-        Self { locks, ids, position, epoch, queued: None, allocations: Vec::new() }
+        let class = needs.keys.first().map(|need| need.tree.root);
+        Self {
+            locks,
+            ids,
+            position,
+            epoch,
+            class,
+            is_first: true,
+            has_awaited_permit: false,
+            queued: None,
+            allocations: Vec::new(),
+        }
+    }
+
+    /// The same for a transaction that has already used rows, the first of them in this tree.
+    pub fn after(self, first_tree: Option<PageNo>) -> Self {
+        Self { class: first_tree.or(self.class), is_first: first_tree.is_none(), ..self }
     }
 }
 
@@ -166,14 +187,21 @@ impl<T, C> Sequencer<T, C> {
     }
 
     /// Takes a request. Each gets exactly one answer from [`Sequencer::poll`], now or later.
-    pub fn submit(&mut self, id: WriterId, request: Request<C>, token: T, past: &impl Past, now: Instant) {
+    pub fn submit(
+        &mut self,
+        id: WriterId,
+        mut request: Request<C>,
+        token: T,
+        past: &impl Past,
+        now: Instant,
+    ) {
         self.withdraw(id, now);
         match &request {
             // Either is the start of something new, which must not rest on what was reserved for the old.
             Request::Begin(_) | Request::Lock(_) => self.validator.reservations.release(id),
             _ => self.validator.reservations.renew(id, now),
         }
-        match &request {
+        match &mut request {
             Request::Begin(WriterHints { tentative: true, .. }) => {
                 self.scheduler.end(id, now);
                 return self.decided.push_back((token, Answer::Begin(self.lock_hints(id, now))));
@@ -188,7 +216,14 @@ impl<T, C> Sequencer<T, C> {
                 return self.decided.push_back((token, answer));
             }
             Request::Lock(_) => self.scheduler.queue_for_lock(id, now),
-            Request::Commit(..) => self.scheduler.ask_to_commit(id, now),
+            Request::Commit(proposal, _) => {
+                self.scheduler.ask_to_commit(id, now);
+                proposal
+                    .rows
+                    .ranges
+                    .first()
+                    .inspect(|read| self.scheduler.classify(id, Class::Rows(read.tree.root), now));
+            }
             // Others wait for a reservation's holder whatever it waits for, so it must not wait at all.
             Request::AdvisoryLock { advisory_lock, .. } if self.has_reservation(id) => {
                 let answer = Answer::Proceed {
@@ -205,10 +240,21 @@ impl<T, C> Sequencer<T, C> {
                 };
                 return self.decided.push_back((token, answer));
             }
-            Request::Acquire(acquisition) => self.scheduler.enrol(id, acquisition.position.losses, now),
+            Request::Acquire(acquisition) => match (acquisition.class, acquisition.position.losses) {
+                (Some(class), losses) if acquisition.is_first => {
+                    acquisition.has_awaited_permit |=
+                        self.scheduler.admit(id, Class::Rows(class), losses, now)
+                }
+                (class, losses) => {
+                    self.scheduler.enrol(id, losses, now);
+                    class.inspect(|class| self.scheduler.classify(id, Class::Rows(*class), now));
+                }
+            },
             Request::PredicateLock(_) => self.scheduler.enrol(id, 0, now),
             Request::AdvisoryLock { advisory_lock, is_leaf } => match advisory_lock.want {
-                Want::Admission => self.scheduler.admit(id, advisory_lock.class, advisory_lock.losses, now),
+                Want::Admission => {
+                    _ = self.scheduler.admit(id, Class::Pages(advisory_lock.class), advisory_lock.losses, now)
+                }
                 // It would only keep others waiting.
                 _ if let Err(page) = self.snapshot_for(advisory_lock, *is_leaf, past) => {
                     self.scheduler.lose(id, page, now);
@@ -292,6 +338,7 @@ impl<T, C> Sequencer<T, C> {
     /// once there is nothing more to poll.
     pub fn check_invariants(&self) {
         self.validator.check_invariants();
+        self.scheduler.check_invariants();
         let scheduled = self.scheduler.reserved_writers();
         assert_eq!(scheduled.len(), self.validator.reservations.holders().count());
         for holder in self.validator.reservations.holders() {
@@ -345,8 +392,20 @@ impl<T, C> Sequencer<T, C> {
     /// A writer has finished without a commit, and perhaps blames a tree for that.
     pub fn end(&mut self, id: WriterId, blamed: Option<PageNo>, now: Instant) {
         self.withdraw(id, now);
+        if let Some(tree) = blamed {
+            self.scheduler.blame(tree);
+            // Some losses are found by the client.
+            if self.scheduler.is_writing(id) {
+                self.scheduler.lose(id, tree, now);
+            }
+        }
         self.release(id, now);
-        blamed.inspect(|tree| self.scheduler.blame(*tree));
+    }
+
+    /// A writer can't commit, since rows that it has read in this tree have changed.
+    pub fn lose(&mut self, id: WriterId, tree: PageNo, now: Instant) {
+        self.withdraw(id, now);
+        self.reject(id, Rejection::Stale(tree), now);
     }
 
     /// A client has gone.
@@ -554,7 +613,9 @@ impl<T, C> Sequencer<T, C> {
         past: &impl Past,
         now: Instant,
     ) -> Result<Option<Answer<C>>, Rejection> {
-        let Acquisition { locks, ids, position, epoch, queued, allocations } = acquisition;
+        let Acquisition {
+            locks, ids, position, epoch, class, has_awaited_permit, queued, allocations, ..
+        } = acquisition;
         if !locks.is_empty() && !self.scheduler.lock_ranges(id, locks, queued, now) {
             return Ok(None);
         }
@@ -590,7 +651,7 @@ impl<T, C> Sequencer<T, C> {
         let grant = GrantedLocks {
             allocations: std::mem::take(allocations),
             kept: Vec::new(),
-            waited_in: queued.map(|(_, root)| root),
+            waited_in: queued.map(|(_, root)| root).or(class.filter(|_| *has_awaited_permit)),
         };
         Ok(Some(Answer::Acquired { newest: newest.unwrap_or(*snapshot), grant }))
     }

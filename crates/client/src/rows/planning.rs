@@ -305,7 +305,8 @@ impl<'a> Planner<'a> {
     /// The lock that a read should have, and has not yet.
     fn lock_for(&self, read: &Read, access_set: &AccessSet) -> Option<LockMode> {
         let prediction = self.prediction(|prediction| *prediction.tree(read.tree.root));
-        let has_lost = prediction.is_blamed() || self.connection.turn.losses() > 0;
+        let turn = &self.connection.turn;
+        let has_lost = prediction.is_blamed() || turn.losses() > 0 || turn.is_crowded(read.tree.root);
         let is_likely_written = || {
             let is_writer = !matches!(self.connection.purpose, Some(Purpose::Unsure { .. }));
             prediction.leads_to_write().unwrap_or(is_writer)
@@ -353,11 +354,13 @@ impl<'a> Planner<'a> {
 
     /// Rows in a leaf that nobody has written for a while are unlikely to be written in the next moment.
     fn is_worth_a_request(&mut self, read: &Read) -> bool {
-        if self.connection.turn.losses() > 0 {
+        let is_crowded = self.connection.turn.is_crowded(read.tree.root);
+        // The first request is also the one for a permit.
+        if self.connection.turn.losses() > 0 || is_crowded && !self.rows.has_begun() {
             return true;
         }
         let Some(recent) = self.connection.turn.recent() else { return false };
-        if !self.prediction(|prediction| prediction.tree(read.tree.root).is_contended()) {
+        if !is_crowded && !self.prediction(|prediction| prediction.tree(read.tree.root).is_contended()) {
             return false;
         }
         let mut source = self.source(Layer::Snapshot, OnMiss::Report);

@@ -1,58 +1,78 @@
 //! Giving out the permits of each class's concurrency limit.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use pagefold_format::PageNo;
-
-use super::concurrency_limit::ConcurrencyLimit;
-use super::writer::Place;
+use super::concurrency_limit::{Class, ConcurrencyLimit, Outcome};
+use super::writer::{Membership, Place};
 use super::{HEAD_START, Scheduler, WriterId};
 
 /// Classes are roots of trees, so only a hostile client would name more.
 const MOST_CLASSES: usize = 4096;
 
 impl Scheduler {
-    /// A writer asks for a permit in its class's concurrency limit, before its first read.
-    pub fn admit(&mut self, id: WriterId, class: PageNo, losses: u8, now: Instant) {
-        // One who is alone or holds a page can't wait for a permit: those who have them may be waiting for it.
-        let is_exempt = self.is_sole(id) || self.lease.is_zero();
-        let writer = self.writer(id, losses, now);
-        let needs_permit = writer.permit.is_none() && writer.page_locks.is_empty() && !is_exempt;
-        match self.concurrency_limit(class).filter(|_| needs_permit) {
+    /// A writer asks for a permit in its class's concurrency limit, before its first read. Says whether it has to wait.
+    pub fn admit(&mut self, id: WriterId, class: Class, losses: u8, now: Instant) -> bool {
+        // A statement that has not passed the entry queue may be a reader's.
+        let may_only_read = matches!(class, Class::Rows(_)) && !self.is_writing(id);
+        let is_new = self.writer(id, losses, now).membership.is_none();
+        self.classify(id, class, now);
+        let has_to_wait = is_new
+            && !may_only_read
+            && self.writers[&id].membership.is_some_and(|it| !it.has_permit)
+            && !self.is_exempt_from_admission(id, losses);
+        match self.concurrency_limits.get_mut(&class).filter(|_| has_to_wait) {
             Some(concurrency_limit) => {
-                concurrency_limit.line.join(id, now, HEAD_START * 10 * losses.into());
+                concurrency_limit.load.line.join(id, now, HEAD_START * 10 * losses.into());
                 self.wait(id, Place::ConcurrencyLimit(class), now);
-                self.fill_concurrency_limit(class, now);
             }
             None => self.wake(id, now),
         }
+        has_to_wait
     }
 
-    pub(super) fn concurrency_limit(&mut self, class: PageNo) -> Option<&mut ConcurrencyLimit> {
-        let has_room =
+    /// Notes a writer's class, unless it has one, and counts it in if there is room. It's too late to make it wait.
+    pub fn classify(&mut self, id: WriterId, class: Class, now: Instant) {
+        let present = self.writers.get(&id).and_then(|writer| writer.membership);
+        match (present.map(|it| it.class), class) {
+            (None, _) => {}
+            // Fewer writers of rows would not spare it a conflict on a page.
+            (Some(Class::Rows(_)), Class::Pages(_)) => self.leave_class(id, Outcome::Ended, now),
+            (Some(_), _) => return,
+        }
+        let is_known =
             self.concurrency_limits.len() < MOST_CLASSES || self.concurrency_limits.contains_key(&class);
-        has_room.then(|| self.concurrency_limits.entry(class).or_default())
+        let Some(writer) = self.writers.get_mut(&id).filter(|_| is_known) else { return };
+        let concurrency_limit =
+            self.concurrency_limits.entry(class).or_insert_with(|| ConcurrencyLimit::new(class));
+        let has_permit = concurrency_limit.has_room();
+        concurrency_limit.load.inside += usize::from(has_permit);
+        let outside = if writer.is_committing { Duration::ZERO } else { now - writer.since };
+        writer.membership = Some(Membership { class, has_permit, outside });
     }
 
-    pub(super) fn permit(&mut self, id: WriterId, class: PageNo) {
-        if let Some(concurrency_limit) = self.concurrency_limit(class) {
-            concurrency_limit.enter();
-            self.writers.entry(id).and_modify(|writer| writer.permit = Some(class));
+    /// Passes on a writer's permit.
+    pub(super) fn leave_class(&mut self, id: WriterId, outcome: Outcome, now: Instant) {
+        let membership = self.writers.get_mut(&id).and_then(|writer| writer.membership.take());
+        let Some(Membership { class, has_permit, .. }) = membership else { return };
+        self.concurrency_limits
+            .entry(class)
+            .and_modify(|it| it.leave(has_permit, outcome, &mut self.losses, now));
+        while let Some(next) = self.concurrency_limits.get_mut(&class).and_then(ConcurrencyLimit::admit_next)
+        {
+            let membership = self.writers.get_mut(&next).and_then(|writer| writer.membership.as_mut());
+            membership.expect("one that waits for a permit has a class").has_permit = true;
+            self.wake(next, now);
         }
     }
 
-    pub(super) fn unseat(&mut self, id: WriterId, has_lost: bool, now: Instant) {
-        let Some(class) = self.writers.get_mut(&id).and_then(|writer| writer.permit.take()) else { return };
-        let concurrency_limit = self.concurrency_limits.entry(class).or_default();
-        concurrency_limit.learn(has_lost, &mut self.losses);
-        concurrency_limit.exit();
-        self.fill_concurrency_limit(class, now);
+    fn is_exempt_from_admission(&self, id: WriterId, losses: u8) -> bool {
+        // Those who have the permits may be waiting for one that holds anything, or for a loser to take its ids again.
+        self.holds_anything(id) || losses > 0 && self.allocations.has_released() || self.lease.is_zero()
     }
 
-    fn fill_concurrency_limit(&mut self, class: PageNo, now: Instant) {
-        while let Some(id) = self.concurrency_limits.get_mut(&class).and_then(ConcurrencyLimit::next) {
-            self.permit(id, class);
-            self.wake(id, now);
-        }
+    pub(super) fn holds_anything(&self, id: WriterId) -> bool {
+        self.is_sole(id)
+            || self.trees_held_by(id).next().is_some()
+            || !self.writers[&id].page_locks.is_empty()
     }
 }

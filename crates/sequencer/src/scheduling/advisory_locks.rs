@@ -5,8 +5,8 @@ use std::time::Instant;
 use pagefold_format::PageNo;
 use pagefold_protocol::transaction::Route;
 
-use super::writer::{Place, State};
-use super::{HEAD_START, Scheduler, WriterId};
+use super::writer::Place;
+use super::{Class, HEAD_START, Scheduler, WriterId};
 
 impl Scheduler {
     /// A writer is about to read a page.
@@ -20,12 +20,8 @@ impl Scheduler {
         now: Instant,
     ) {
         let Route { page, tree, parent, is_last_child } = route;
-        // One who started without asking is counted in if there is room. It's too late to make it wait.
-        if self.writer(id, losses, now).permit.is_none()
-            && self.concurrency_limit(class).is_some_and(|it| it.has_room())
-        {
-            self.permit(id, class);
-        }
+        self.writer(id, losses, now);
+        self.classify(id, Class::Pages(class), now);
         if is_leaf {
             self.writer(id, losses, now).note_leaf(page, tree);
             parent.inspect(|parent| self.escalated_locks.passed(*parent, is_last_child));
@@ -94,21 +90,5 @@ impl Scheduler {
         let Some(id) = self.page_locks.pass_on(page) else { return };
         self.wake(id, now);
         self.writers.entry(id).and_modify(|writer| writer.page_locks.push(page));
-    }
-
-    /// Whether `from` is `to`, or waits for one who does, and so on.
-    pub(super) fn waits_for(&self, from: WriterId, to: WriterId) -> bool {
-        self.chain_from(from).any(|id| id == to)
-    }
-
-    /// A writer, the one that it waits for, and so on.
-    pub(super) fn chain_from(&self, first: WriterId) -> impl Iterator<Item = WriterId> {
-        let next = |id: &WriterId| match self.writers.get(id)?.state {
-            State::Waiting { at: Place::PageLock { page, .. }, .. } => self.page_locks.holder(page),
-            State::Waiting { at: Place::Behind(other, _), .. } => Some(other),
-            State::Waiting { at: Place::Exit, .. } => self.sole,
-            _ => None,
-        };
-        std::iter::successors(Some(first), next).take(self.writers.len())
     }
 }

@@ -10,7 +10,7 @@ use std::time::Instant;
 use pagefold_protocol::transaction::WriterHints;
 
 use super::tuning::exclusive::{DRAIN, LONGEST_DRAIN};
-use super::writer::Place;
+use super::writer::{Place, Wait};
 use super::{Scheduler, WriterId};
 
 /// What a writer waits in the entry queue for.
@@ -44,6 +44,7 @@ impl Scheduler {
 
     fn join_entry_queue(&mut self, id: WriterId, entry: Entry, losses: u8, now: Instant) {
         self.end(id, now);
+        self.slow_writers.forget(id);
         self.writer(id, losses, now);
         self.wait(id, Place::EntryQueue, now);
         self.entry_queue.push_back((id, entry));
@@ -74,6 +75,7 @@ impl Scheduler {
     /// A writer wants to commit.
     pub fn ask_to_commit(&mut self, id: WriterId, now: Instant) {
         self.writer(id, 0, now).is_committing = true;
+        self.wake_followers(id, |wait| matches!(wait, Wait::LockOrder(_)), now);
         self.wake(id, now);
     }
 

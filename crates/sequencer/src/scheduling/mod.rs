@@ -1,12 +1,11 @@
 //! Whose turn it is. All of this is advice: it avoids work that would be wasted, and decides nothing.
 //! Losing all of it costs only conflicts.
 //!
-//! Any writer can wait in the *entry queue*, while another has the database to itself, and behind one that has a
-//! reservation. One that is validated by rows waits
-//! for a *range lock*, and for the holders of earlier *rowid allocations*. One that is validated by pages waits at its
-//! class's *concurrency limit*, before it has read anything that can go stale, and for a *page lock*, the exclusive use of
-//! a leaf. Range locks and page locks pass on when the holder's commit is durable. Whoever falls silent for a lease loses
-//! all that it has.
+//! Any writer can wait in the *entry queue*, while another has the database to itself, at its class's *concurrency limit*,
+//! before it has read anything that can go stale, and behind one that has a reservation. One that is validated by rows
+//! waits for a *range lock*, and for the holders of earlier *rowid allocations*. One that is validated by pages waits for a
+//! *page lock*, the exclusive use of a leaf. [`wait_graph`] says who waits for whom. Range locks and page locks pass on
+//! when the holder's commit is durable. Whoever falls silent for a lease loses all that it has.
 
 mod admission;
 mod advisory_locks;
@@ -14,14 +13,17 @@ mod concurrency_limit;
 mod entry_queue;
 mod escalation;
 mod exclusive_budget;
+mod frequency;
 mod page_locks;
 mod range_locks;
 mod reserved;
 mod rowid_allocations;
 mod rows;
 mod saving;
+mod slow_writers;
 mod trees;
 pub mod tuning;
+mod wait_graph;
 mod wait_queue;
 mod writer;
 
@@ -32,7 +34,8 @@ use foldhash::HashMap;
 use pagefold_format::{PageNo, PageSize, Version};
 use pagefold_protocol::transaction::{LockHints, TreeReport};
 
-use self::concurrency_limit::{ConcurrencyLimit, LossRate};
+pub use self::concurrency_limit::Class;
+use self::concurrency_limit::{ConcurrencyLimit, LossRate, Outcome};
 use self::entry_queue::Entry;
 use self::escalation::EscalatedLocks;
 use self::exclusive_budget::ExclusiveBudget;
@@ -41,6 +44,7 @@ use self::range_locks::RangeLocks;
 pub use self::reserved::Prospect;
 use self::reserved::Reserved;
 use self::rowid_allocations::RowidAllocations;
+use self::slow_writers::SlowWriters;
 use self::trees::Trees;
 use self::tuning::{CONTENTION_MEMORY, HEAD_START, headroom};
 use self::writer::{Place, State, Wait, Writer};
@@ -80,8 +84,9 @@ pub struct Scheduler {
     /// Whether the one who is alone came for the lock, and so is not bound by the budget.
     is_sole_for_lock: bool,
     exclusive_budget: ExclusiveBudget,
-    concurrency_limits: HashMap<PageNo, ConcurrencyLimit>,
+    concurrency_limits: HashMap<Class, ConcurrencyLimit>,
     losses: LossRate,
+    slow_writers: SlowWriters,
     page_locks: PageLocks,
     range_locks: RangeLocks,
     allocations: RowidAllocations,
@@ -135,6 +140,10 @@ impl Scheduler {
         self.writers.len() < MOST_WRITERS || self.writers.contains_key(&id)
     }
 
+    pub fn is_writing(&self, id: WriterId) -> bool {
+        self.writers.contains_key(&id)
+    }
+
     pub fn is_sole(&self, id: WriterId) -> bool {
         self.sole == Some(id)
     }
@@ -147,13 +156,18 @@ impl Scheduler {
     pub fn lock_hints(&self, id: WriterId, page_size: PageSize, now: Instant) -> Option<LockHints> {
         let max_headroom = (headroom::MOST_BYTES / page_size.bytes()).min(headroom::MOST_PAGES) as u32;
         (self.is_contended(now) && !self.is_sole(id)).then(|| LockHints {
-            headroom: headroom::LEAST_PAGES + max_headroom.min((headroom::COMMITS * self.growth) as u32),
+            headroom: headroom::LEAST_PAGES
+                + max_headroom.min(
+                    (headroom::COMMITS * self.growth) as u32
+                        + (headroom::FOR_EACH_WRITER * self.writers.len()) as u32,
+                ),
             recent: self.marks[0],
             crowded: self
                 .concurrency_limits
                 .iter()
                 .filter(|(_, w)| w.is_crowded(self.writers.len()))
-                .map(|(class, _)| *class)
+                .map(|(class, _)| class.root())
+                .chain(self.trees.with_costly_reads())
                 .collect(),
             escalated_locks: self.escalated_locks(),
         })
@@ -177,6 +191,9 @@ impl Scheduler {
         let counts = page != PageNo::FIRST;
         if counts {
             self.escalated_locks.blamed(page, now);
+            self.trees.cost_an_attempt(page, now);
+            self.slow_writers.lost(id, now);
+            self.expect_other_writers(now);
         }
         self.forget(id, counts, now);
     }
@@ -193,7 +210,7 @@ impl Scheduler {
             match at {
                 Place::EntryQueue => self.entry_queue.retain(|(other, _)| *other != id),
                 Place::ConcurrencyLimit(class) => {
-                    self.concurrency_limits.entry(class).or_default().line.leave(id)
+                    self.concurrency_limits.entry(class).and_modify(|it| it.load.line.leave(id));
                 }
                 Place::PageLock { page, .. } => self.page_locks.leave(page, id),
                 Place::Behind(leader, _) => {
@@ -203,7 +220,7 @@ impl Scheduler {
             }
         }
         self.set_state(id, State::Running { heard: now });
-        self.unseat(id, has_lost, now);
+        self.leave_class(id, if has_lost { Outcome::Lost } else { Outcome::Ended }, now);
         self.ready.retain(|other| *other != id);
         self.release_rows(id, now);
         for page in self.writers.remove(&id).map(|writer| writer.page_locks).unwrap_or_default() {
@@ -229,13 +246,34 @@ impl Scheduler {
         for id in self.find(|id, writer| writer.has_lapsed(self.lease, self.is_sole(id), now)) {
             // One whose answer is due is not the one that is silent.
             if !self.ready.contains(&id) {
-                self.end(id, now);
+                self.end_unless_slow(id, now);
             }
         }
         self.open_entry_queue(now);
         self.escalated_locks.expire(now);
         self.allocations.tick(now);
         self.wake_nudged(now);
+    }
+
+    /// Ends a writer whose own lease has run out, unless the writers of its trees are known to need longer.
+    fn end_unless_slow(&mut self, id: WriterId, now: Instant) {
+        let Some(writer @ &Writer { state: State::Running { heard }, .. }) = self.writers.get(&id) else {
+            return;
+        };
+        // Any writer of a table's ids may be the slow one. But if its rows are, it can be told by its having lost before.
+        let locked = self.range_locks.trees_of(id).filter(|_| writer.losses > 0);
+        let learned = self.slow_writers.lease(self.allocations.tables_of(id).chain(locked), now);
+        if now <= heard.min(writer.since + learned) + learned {
+            return;
+        }
+        let (trees, lease) = (self.trees_held_by(id).collect(), writer.lease(self.lease).max(learned));
+        self.slow_writers.lapsed(id, trees, heard, lease);
+        self.end(id, now);
+    }
+
+    /// The trees in which a writer has a rowid allocation, or has or awaits a range lock.
+    fn trees_held_by(&self, id: WriterId) -> impl Iterator<Item = PageNo> {
+        self.allocations.tables_of(id).chain(self.range_locks.trees_of(id))
     }
 
     /// The writers that came over one link.
@@ -260,13 +298,15 @@ impl Scheduler {
     }
 
     pub fn gauges(&self) -> Gauges {
-        let awaited =
-            self.concurrency_limits.values().filter(|concurrency_limit| !concurrency_limit.line.is_empty());
+        let awaited = self
+            .concurrency_limits
+            .values()
+            .filter(|concurrency_limit| !concurrency_limit.load.line.is_empty());
         Gauges {
             writers: self.writers.len(),
             waiting: self.find(|_, writer| matches!(writer.state, State::Waiting { .. })).len(),
-            lockers: self.range_locks.writer_count(),
-            allocation_holders: self.allocations.holder_count(),
+            lockers: self.range_locks.holders().len(),
+            allocation_holders: self.allocations.holders().len(),
             escalated_locks: self.escalated_locks.pages().count(),
             lowest_concurrency_limit: awaited.map(ConcurrencyLimit::limit).min().unwrap_or(0),
         }
@@ -286,7 +326,7 @@ impl Scheduler {
             losses,
             since: now,
             state: State::Running { heard: now },
-            permit: None,
+            membership: None,
             page_locks: Vec::new(),
             leaves: Vec::new(),
             followers: Vec::new(),
@@ -313,7 +353,9 @@ impl Scheduler {
                 Place::PageLock { page, tree } => {
                     self.trees.waited(tree, now - since, self.escalated_locks.is_for_appends(page))
                 }
-                Place::Behind(_, Wait::Lock(tree)) => self.trees.waited(tree, now - since, false),
+                Place::Behind(_, Wait::Lock(tree) | Wait::LockOrder(tree)) => {
+                    self.trees.waited(tree, now - since, false)
+                }
                 Place::Behind(_, Wait::RowidAllocation(table)) => self.trees.waited(table, now - since, true),
                 _ => {}
             }
@@ -327,11 +369,12 @@ impl Scheduler {
     fn set_state(&mut self, id: WriterId, state: State) {
         let Some(writer) = self.writers.get_mut(&id) else { return };
         let is_blocked = |state| matches!(state, State::Waiting { at: Place::PageLock { .. }, .. });
-        if let Some(concurrency_limit) =
-            writer.permit.and_then(|class| self.concurrency_limits.get_mut(&class))
+        let permit = writer.membership.filter(|it| it.has_permit);
+        if let Some(ConcurrencyLimit { load, .. }) =
+            permit.and_then(|it| self.concurrency_limits.get_mut(&it.class))
         {
-            concurrency_limit.blocked = concurrency_limit.blocked + usize::from(is_blocked(state))
-                - usize::from(is_blocked(writer.state));
+            load.blocked =
+                load.blocked + usize::from(is_blocked(state)) - usize::from(is_blocked(writer.state));
         }
         writer.state = state;
     }

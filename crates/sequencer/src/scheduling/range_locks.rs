@@ -3,7 +3,7 @@
 //! A client chooses its keys, and so how long they take to compare. Each pass over the locks therefore has a work budget,
 //! and once that has run out, it finds no obstacle and records no lock. Validation still finds any conflict.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use pagefold_format::PageNo;
@@ -28,6 +28,8 @@ pub struct RangeLocks {
     writers: HashMap<WriterId, Vec<PageNo>>,
     /// The memory that the entries take.
     bytes: usize,
+    /// When the last writer began to wait.
+    last_queued: Option<Instant>,
 }
 
 struct Entry {
@@ -83,8 +85,19 @@ impl RangeLocks {
         })
     }
 
+    /// A time for a writer that begins to wait now, which is later than that of all who wait already.
+    pub fn next_in_order(&self, now: Instant) -> Instant {
+        self.last_queued.map_or(now, |last| now.max(last + Duration::from_nanos(1)))
+    }
+
+    /// The trees in which a writer has a lock, or waits for one.
+    pub fn trees_of(&self, writer: WriterId) -> impl Iterator<Item = PageNo> {
+        self.writers.get(&writer).into_iter().flatten().copied()
+    }
+
     /// Records that a writer waits for some locks.
     pub fn queue(&mut self, writer: WriterId, locks: &[RangeLock], since: Instant) {
+        self.last_queued = Some(since);
         self.add_all(writer, locks, Some(since));
     }
 
@@ -101,8 +114,8 @@ impl RangeLocks {
         self.add_all(writer, locks, None);
     }
 
-    pub fn writer_count(&self) -> usize {
-        self.writers.len()
+    pub fn holders(&self) -> impl ExactSizeIterator<Item = WriterId> {
+        self.writers.keys().copied()
     }
 
     pub fn release(&mut self, writer: WriterId) {

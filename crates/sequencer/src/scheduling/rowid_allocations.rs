@@ -13,10 +13,14 @@ use pagefold_format::{PageNo, Version};
 use pagefold_protocol::rows::{AllocationKind, Counter, IdRequest, MOST_COUNTERS};
 
 use super::WriterId;
-use super::tuning::rows::{CASUALTY_GROWTH, RELEASED_ALLOCATION_TIMEOUT};
+use super::frequency::Frequency;
+use super::tuning::rows::{
+    CASUALTY_GROWTH, RELEASED_ALLOCATION_TIMEOUT, RELEASES_BEFORE_DISTRUST, WRONG_COUNTS,
+};
 
 /// A client chooses these.
 const MOST_TABLES: usize = 4096;
+const MOST_RELEASERS: usize = 64;
 const LONGEST_RUN: u32 = 1 << 16;
 
 /// The allocations of exact ids of all of a database's tables, by their roots. Loose ones are validation's.
@@ -36,6 +40,10 @@ struct WaitQueue {
     last_commit: Version,
     /// How many holders to give up on next, if the allocation at the front stays vacant.
     casualties: usize,
+    /// How often a holder takes another number of ids than it foretold.
+    wrong_counts: Frequency,
+    /// How many allocations each link has given back since it last committed one.
+    releases: HashMap<u64, u8>,
 }
 
 struct Slot {
@@ -44,6 +52,8 @@ struct Slot {
     max_rowid: Option<i64>,
     /// `None` if it has no limit, so that no allocation can come after it.
     count: Option<u32>,
+    /// How many ids its holder has said that it will take, whether or not it was believed.
+    foretold: Option<u32>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -86,7 +96,8 @@ impl RowidAllocations {
         max_rowid: i64,
         saved: Version,
     ) -> Result<Option<(i64, Option<u32>)>, Obstacle> {
-        let (table, count) = (request.counter.table, request.count.map(|count| count.clamp(1, LONGEST_RUN)));
+        let (table, foretold) =
+            (request.counter.table, request.count.map(|count| count.clamp(1, LONGEST_RUN)));
         if self.lines.len() >= MOST_TABLES {
             self.lines.retain(|_, line| !line.slots.is_empty());
         }
@@ -100,10 +111,13 @@ impl RowidAllocations {
             slots: VecDeque::new(),
             last_commit: saved,
             casualties: 1,
+            wrong_counts: Frequency::default(),
+            releases: HashMap::default(),
         };
         let line = self.lines.entry(table).or_insert_with(new_line);
         // The line may have been started by a statement that was planned before a change of the schema.
         line.counter.clone_from(&request.counter);
+        let count = foretold.filter(|_| line.believes(writer));
         let Some(place) = line.place_of(writer).or_else(|| line.join(writer, request.kind, count, max_rowid))
         else {
             return Ok(None);
@@ -126,6 +140,10 @@ impl RowidAllocations {
         if is_last {
             slot.count = count;
         }
+        // It asks again only if it has run out.
+        if std::mem::replace(&mut slot.foretold, foretold).is_some() {
+            line.wrong_counts.note_event(WRONG_COUNTS);
+        }
         Ok(slot.max_rowid.map(|max_rowid| (max_rowid, slot.count)))
     }
 
@@ -142,9 +160,19 @@ impl RowidAllocations {
         self.lines.get(&table).is_some_and(|line| !line.slots.is_empty() && line.place_of(writer).is_none())
     }
 
-    /// The tables in which a writer has an allocation.
+    /// The counters of the tables in which a writer has an allocation.
     pub fn counters_of(&self, writer: WriterId) -> Vec<Counter> {
         self.tables_of(writer).filter_map(|table| Some(self.lines.get(&table)?.counter.clone())).collect()
+    }
+
+    /// Notes where a writer's commit has left a table's maximum rowid, before its allocation is taken back.
+    pub fn note_use(&mut self, writer: WriterId, table: PageNo, max_rowid: i64) {
+        let Some(line) = self.lines.get_mut(&table) else { return };
+        let slot = line.place_of(writer).map(|place| &line.slots[place]);
+        match slot.and_then(|slot| slot.max_rowid?.checked_add(slot.foretold?.into())) {
+            Some(foretold) if foretold != max_rowid => line.wrong_counts.note_event(WRONG_COUNTS),
+            _ => line.wrong_counts.note_occasion(),
+        }
     }
 
     /// Takes a writer's allocations back. If it has committed, [`RowidAllocations::settle`] then says which it used.
@@ -153,7 +181,8 @@ impl RowidAllocations {
             let Some(line) = self.lines.get_mut(&table) else { continue };
             line.last_commit = commit.unwrap_or(line.last_commit);
             if let Some(place) = line.place_of(writer) {
-                line.slots[place].holder = Holder::VacantSince(now);
+                (line.slots[place].holder, line.slots[place].foretold) = (Holder::VacantSince(now), None);
+                line.note_release(writer, commit.is_some(), place + 1 < line.slots.len());
             }
             line.trim();
         }
@@ -207,8 +236,24 @@ impl RowidAllocations {
         self.tables_of(writer).any(|table| self.lines.get(&table).is_some_and(is_ahead))
     }
 
-    pub fn holder_count(&self) -> usize {
-        self.writers.len()
+    /// Those who have earlier allocations in a table than a writer has, the nearest first.
+    pub fn ahead_of(&self, writer: WriterId, table: PageNo) -> impl Iterator<Item = WriterId> {
+        let earlier =
+            self.lines.get(&table).and_then(|line| Some(line.slots.range(..line.place_of(writer)?)));
+        earlier.into_iter().flatten().rev().filter_map(|slot| slot.holder.writer())
+    }
+
+    pub fn share_a_line(&self, writer: WriterId, other: WriterId) -> bool {
+        self.tables_of(writer).any(|table| self.tables_of(other).any(|it| it == table))
+    }
+
+    pub fn holders(&self) -> impl ExactSizeIterator<Item = WriterId> {
+        self.writers.keys().copied()
+    }
+
+    /// Whether any line has an allocation that was given back, and waits for a new holder.
+    pub fn has_released(&self) -> bool {
+        self.lines.values().any(|line| line.slots.iter().any(|slot| slot.holder.writer().is_none()))
     }
 
     /// The writers whose place in a line has changed since the last call.
@@ -216,12 +261,32 @@ impl RowidAllocations {
         std::mem::take(&mut self.nudged)
     }
 
-    fn tables_of(&self, writer: WriterId) -> impl Iterator<Item = PageNo> {
+    /// The tables in which a writer has an allocation.
+    pub fn tables_of(&self, writer: WriterId) -> impl Iterator<Item = PageNo> {
         self.writers.get(&writer).into_iter().flatten().copied()
     }
 }
 
 impl WaitQueue {
+    /// Whether others should be given ids that count on a writer's taking as many as it says. If not, they wait until it
+    /// has ended, and lose nothing whatever it does.
+    fn believes(&self, writer: WriterId) -> bool {
+        !self.wrong_counts.exceeds(WRONG_COUNTS)
+            && self.releases.get(&writer.link).is_none_or(|count| *count < RELEASES_BEFORE_DISTRUST)
+    }
+
+    fn note_release(&mut self, writer: WriterId, has_committed: bool, was_counted_on: bool) {
+        if has_committed {
+            self.releases.remove(&writer.link);
+        } else if was_counted_on {
+            if self.releases.len() >= MOST_RELEASERS {
+                self.releases.clear();
+            }
+            let count = self.releases.entry(writer.link).or_default();
+            *count = count.saturating_add(1);
+        }
+    }
+
     fn place_of(&self, writer: WriterId) -> Option<usize> {
         self.slots.iter().position(|slot| slot.holder == Holder::Writer(writer))
     }
@@ -258,7 +323,7 @@ impl WaitQueue {
             None => max_rowid,
         };
         let (max_rowid, count) = if is_certain { (None, None) } else { (Some(max_rowid), count) };
-        self.slots.push_back(Slot { holder, max_rowid, count });
+        self.slots.push_back(Slot { holder, max_rowid, count, foretold: None });
         Some(self.slots.len() - 1)
     }
 

@@ -31,22 +31,49 @@ impl Scheduler {
         if since.is_none() {
             locks.retain(|lock| !lock.is_speculative() || self.trees.has_lately_changed(lock.root(), now));
         }
-        let seniority =
-            now.checked_sub(self.seniority()).map(|senior| since.map_or(senior, |since| since.min(senior)));
-        if let Some((other, root)) = self.range_locks.obstacle(id, locks, seniority, |_| true)
-            && self.follow(id, other, Wait::Lock(root), now)
+        let is_in_line = self.allocations.tables_of(id).next().is_some();
+        let ordered =
+            locks.iter().map(RangeLock::root).find(|root| is_in_line && self.trees.is_locked_in_order(*root));
+        if let Some(root) = ordered.filter(|_| since.is_none())
+            && let Some(other) = self.ahead_and_yet_to_lock(id, root)
+            && self.follow(id, other, Wait::LockOrder(root), now)
         {
-            if since.is_none() {
-                *queued = Some((now, root));
-                self.range_locks.queue(id, locks, now);
-            }
             return false;
         }
-        match since {
-            Some(_) => self.range_locks.promote(id),
-            None => self.range_locks.grant(id, locks),
+        let place = since.unwrap_or_else(|| self.range_locks.next_in_order(now));
+        let seniority = match ordered {
+            Some(_) => Some(place),
+            None => now.checked_sub(self.seniority()).map(|senior| place.min(senior)),
+        };
+        let obstacle = self.range_locks.obstacle(id, locks, seniority, |_| true);
+        if let Some(first) = locks.first().filter(|_| is_in_line && since.is_none()) {
+            let rival = obstacle.filter(|(other, _)| self.allocations.share_a_line(id, *other));
+            let root = rival.map(|(_, root)| root).or(ordered).unwrap_or(first.root());
+            self.trees.locked_in_line(root, rival.is_some());
         }
-        true
+        let waits_in = obstacle.filter(|(other, root)| self.follow(id, *other, Wait::Lock(*root), now));
+        match (waits_in, since) {
+            (Some((_, root)), None) => {
+                *queued = Some((place, root));
+                self.range_locks.queue(id, locks, place);
+            }
+            (Some(_), Some(_)) => {}
+            (None, None) => self.range_locks.grant(id, locks),
+            (None, Some(_)) => self.range_locks.promote(id),
+        }
+        self.wake_followers(id, |wait| matches!(wait, Wait::LockOrder(_)), now);
+        waits_in.is_none()
+    }
+
+    /// The nearest writer with an earlier rowid allocation that may yet ask for a lock in a tree.
+    ///
+    /// Were this one to take the lock first, each would wait for the other: one for the lock, and one to commit.
+    fn ahead_and_yet_to_lock(&self, id: WriterId, root: PageNo) -> Option<WriterId> {
+        self.allocations.tables_of(id).find_map(|table| {
+            // One that has asked has itself waited for those ahead of it.
+            let nearest = self.allocations.ahead_of(id, table).find(|other| !self.is_committing(*other))?;
+            self.range_locks.trees_of(nearest).all(|it| it != root).then_some(nearest)
+        })
     }
 
     /// Whether a writer may ask for a rowid allocation now. If not, it has been made to wait.
@@ -124,10 +151,11 @@ impl Scheduler {
         keys.iter().for_each(|key| self.trees.changed(key.root(), now));
         self.end_reservation(id, now);
         let counters = self.allocations.counters_of(id);
+        let max_rowids: Vec<_> =
+            counters.iter().filter_map(|it| Some((it.table, max_rowid_of(it)?))).collect();
+        max_rowids.iter().for_each(|(table, max_rowid)| self.allocations.note_use(id, *table, *max_rowid));
         self.allocations.release(id, Some(version), now);
-        for counter in counters {
-            max_rowid_of(&counter).inspect(|max_rowid| self.allocations.settle(counter.table, *max_rowid));
-        }
+        max_rowids.into_iter().for_each(|(table, max_rowid)| self.allocations.settle(table, max_rowid));
         self.wake_nudged(now);
         let committing = self.writers.get(&id).map(|writer| writer.followers.clone()).unwrap_or_default();
         let committing: Vec<_> = committing.into_iter().filter(|other| self.is_committing(*other)).collect();
@@ -197,11 +225,7 @@ impl Scheduler {
         if self.is_sole(id) {
             return false;
         }
-        // All who are behind a rowid allocation wait with its holder, so it waits only for a lock that will soon be free.
-        if matches!(wait, Wait::Lock(_) | Wait::Page)
-            && self.allocations.is_ahead_of_any(id)
-            && self.is_blocked(other)
-        {
+        if self.is_impatient(id, wait) && self.is_blocked(other) {
             return false;
         }
         let is_forced = |writer: &mut super::Writer| std::mem::take(&mut writer.skips_next_lock);
@@ -214,7 +238,10 @@ impl Scheduler {
             let is_for_lock = |it: &WriterId| {
                 matches!(
                     self.state_of(*it),
-                    Some(State::Waiting { at: Place::Behind(_, Wait::Lock(_) | Wait::Page), .. })
+                    Some(State::Waiting {
+                        at: Place::Behind(_, Wait::Lock(_) | Wait::LockOrder(_) | Wait::Page),
+                        ..
+                    })
                 )
             };
             let breakable = self.chain_from(other).take_while(|it| *it != id).find(is_for_lock);
@@ -237,11 +264,25 @@ impl Scheduler {
         if matches!(wait, Wait::Lock(_)) {
             let followers = self.writers.get(&id).map(|writer| writer.followers.clone()).unwrap_or_default();
             for follower in followers {
-                if self.allocations.is_ahead_of_any(follower) {
-                    self.wake_if_behind(follower, id, |wait| matches!(wait, Wait::Lock(_) | Wait::Page), now);
+                if let Some(State::Waiting { at: Place::Behind(leader, wait), .. }) = self.state_of(follower)
+                    && leader == id
+                    && self.is_impatient(follower, wait)
+                {
+                    self.wake(follower, now);
                 }
             }
         }
+    }
+
+    /// All who are behind a rowid allocation wait with its holder, so it waits only for a lock that will soon be free. But
+    /// where holders often want the same rows, going on without the lock would cost them more.
+    fn is_impatient(&self, id: WriterId, wait: Wait) -> bool {
+        let may_be_passed_over = match wait {
+            Wait::Lock(root) => !self.trees.is_locked_in_order(root),
+            Wait::Page => true,
+            Wait::RowidAllocation(_) | Wait::LockOrder(_) | Wait::Reservation => false,
+        };
+        may_be_passed_over && self.allocations.is_ahead_of_any(id)
     }
 
     /// Whether a writer is itself in line for a lock, a page or a permit.

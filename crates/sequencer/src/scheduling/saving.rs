@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use pagefold_format::{PageNo, Version};
 
+use super::concurrency_limit::Outcome;
 use super::tuning::rows::DURATION_MEMORY;
 use super::tuning::{RECENT, headroom};
 use super::writer::{Place, State};
@@ -20,6 +21,7 @@ impl Scheduler {
         now: Instant,
     ) {
         self.last_commit = Some(now);
+        self.trees.committed();
         self.growth += (new_pages as f32 - self.growth) / headroom::MEMORY;
         let Some(writer) = self.writers.get_mut(&id) else { return };
         for page in &writer.page_locks {
@@ -32,9 +34,10 @@ impl Scheduler {
         for (page, tree) in writer.leaves.drain(..) {
             self.trees.locked(tree, wrote.contains(&page));
         }
+        let useful = writer.time_inside(now);
         self.set_state(id, State::Saving(version));
         self.at_log.push(id);
-        self.unseat(id, false, now);
+        self.leave_class(id, Outcome::Committed(useful), now);
     }
 
     /// Notes which interior pages a commit of pages has rewritten.

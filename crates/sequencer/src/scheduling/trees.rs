@@ -6,34 +6,76 @@ use foldhash::HashMap;
 use pagefold_format::PageNo;
 use pagefold_protocol::transaction::TreeReport;
 
+use super::frequency::Frequency;
 use super::tuning::CONTENTION_MEMORY;
 use super::tuning::page_locks::{WRITTEN_MEMORY, WRITTEN_SHARE};
+use super::tuning::rows::{CONFLICTS_IN_LINE, COSTLY_READS};
 
 const MOST_TREES: usize = 4096;
+/// Each commit goes through all of these, and each writer is told of them.
+const MOST_BLAMED: usize = 64;
 
 /// Trees, by their roots.
 #[derive(Default)]
-pub struct Trees(HashMap<PageNo, Seen>);
+pub struct Trees {
+    seen: HashMap<PageNo, Seen>,
+    /// Those whose rows have lately cost attempts.
+    blamed: HashMap<PageNo, Frequency>,
+}
 
 struct Seen {
     written_share: f32,
     /// When a commit last changed its rows.
     changed: Option<Instant>,
+    /// How often a request for one of its locks meets a writer that is in the same line for ids.
+    conflicts_in_line: Frequency,
     report: TreeReport,
 }
 
 impl Trees {
     /// Whether a writer that reads one of the tree's leaves may well write it. If not, it can share the leaf.
     pub fn is_written(&self, root: PageNo) -> bool {
-        self.0.get(&root).is_none_or(|seen| seen.written_share > WRITTEN_SHARE)
+        self.seen.get(&root).is_none_or(|seen| seen.written_share > WRITTEN_SHARE)
     }
 
     pub fn has_lately_changed(&self, root: PageNo, now: Instant) -> bool {
-        self.0.get(&root).and_then(|seen| seen.changed).is_some_and(|then| now < then + CONTENTION_MEMORY)
+        self.seen.get(&root).and_then(|seen| seen.changed).is_some_and(|then| now < then + CONTENTION_MEMORY)
     }
 
     pub fn changed(&mut self, root: PageNo, now: Instant) {
         self.update(root, |seen| seen.changed = Some(now));
+    }
+
+    /// Notes that a writer has lost on a page, which says something of rows if that is the root of a tree that has them.
+    pub fn cost_an_attempt(&mut self, page: PageNo, now: Instant) {
+        let has_room = self.blamed.len() < MOST_BLAMED || self.blamed.contains_key(&page);
+        if has_room && self.has_lately_changed(page, now) {
+            self.blamed.entry(page).or_default().note_event(COSTLY_READS);
+        }
+    }
+
+    /// Notes a commit to any of them.
+    pub fn committed(&mut self) {
+        self.blamed.values_mut().for_each(Frequency::note_occasion);
+        self.blamed.retain(|_, losses| !losses.is_forgotten());
+    }
+
+    /// Those in which every writer should lock what it reads, and not learn that by losing.
+    pub fn with_costly_reads(&self) -> impl Iterator<Item = PageNo> {
+        self.blamed.iter().filter(|(_, losses)| losses.exceeds(COSTLY_READS)).map(|(root, _)| *root)
+    }
+
+    /// Notes that the holder of a rowid allocation has asked for a lock, and whether it met another in the same line.
+    pub fn locked_in_line(&mut self, root: PageNo, has_met_another: bool) {
+        self.update(root, |seen| match has_met_another {
+            true => seen.conflicts_in_line.note_event(CONFLICTS_IN_LINE),
+            false => seen.conflicts_in_line.note_occasion(),
+        });
+    }
+
+    /// Whether its locks should be granted in the order of the writers' ids.
+    pub fn is_locked_in_order(&self, root: PageNo) -> bool {
+        self.seen.get(&root).is_some_and(|seen| seen.conflicts_in_line.exceeds(CONFLICTS_IN_LINE))
     }
 
     pub fn locked(&mut self, root: PageNo, was_written: bool) {
@@ -55,14 +97,23 @@ impl Trees {
     }
 
     pub fn report(&self) -> Vec<TreeReport> {
-        self.0.values().map(|seen| seen.report).filter(|report| report.waits + report.conflicts > 0).collect()
+        self.seen
+            .values()
+            .map(|seen| seen.report)
+            .filter(|report| report.waits + report.conflicts > 0)
+            .collect()
     }
 
     fn update(&mut self, root: PageNo, change: impl FnOnce(&mut Seen)) {
-        if self.0.len() < MOST_TREES || self.0.contains_key(&root) {
+        if self.seen.len() < MOST_TREES || self.seen.contains_key(&root) {
             let report =
                 TreeReport { root, waits: 0, waits_to_append: 0, waited: Duration::ZERO, conflicts: 0 };
-            change(self.0.entry(root).or_insert(Seen { written_share: 0.5, changed: None, report }));
+            change(self.seen.entry(root).or_insert(Seen {
+                written_share: 0.5,
+                changed: None,
+                conflicts_in_line: Frequency::default(),
+                report,
+            }));
         }
     }
 }

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use super::frequency::Threshold;
+
 /// The database counts as contended for this long after two writers overlap.
 pub const CONTENTION_MEMORY: Duration = Duration::from_secs(2);
 /// A page that has not been written for this long is unlikely to be written in the next moment.
@@ -15,6 +17,8 @@ pub const HEAD_START: Duration = Duration::from_millis(100);
 /// How far a view is padded beyond the end of the file, so that its snapshot can move.
 pub mod headroom {
     pub const LEAST_PAGES: u32 = 256;
+    /// And this many for each writer that is under way, since it may have to wait for them all.
+    pub const FOR_EACH_WRITER: usize = 16;
     /// It has room for what this many commits allocate, by the average of the last `MEMORY`.
     pub const COMMITS: f32 = 4096.0;
     pub const MEMORY: f32 = 256.0;
@@ -33,11 +37,26 @@ pub mod silence {
     pub const WHEN_EXCLUSIVE: Duration = Duration::from_millis(500);
     /// However lively, any other writer keeps nothing for longer than this many of those times.
     pub const MOST_LEASES: u32 = 100;
+    /// After a slow writer has lost, the lease of its trees is this many times its silence. But it is at most
+    /// `LEASE_GROWTH` times the lease that it had.
+    pub const MARGIN: u32 = 2;
+    pub const LEASE_GROWTH: u32 = 8;
+    pub const LONGEST_LEASE: Duration = Duration::from_secs(30);
+    pub const LEASE_MEMORY: Duration = Duration::from_secs(60);
 }
 
 /// Range locks and rowid allocations.
 pub mod rows {
-    use super::Duration;
+    use super::{Duration, Threshold};
+
+    /// Every writer locks what it reads in a tree whose rows cost this many attempts, for each commit to the database.
+    pub const COSTLY_READS: Threshold = Threshold { once_in: 128, memory: 2048 };
+    /// A tree's locks are granted in the order of the writers' ids, if this many requests meet a writer in the same line.
+    pub const CONFLICTS_IN_LINE: Threshold = Threshold { once_in: 64, memory: 4096 };
+    /// A table's allocations have no limit, if this many commits take another number of ids than they foretold.
+    pub const WRONG_COUNTS: Threshold = Threshold { once_in: 32, memory: 128 };
+    /// Nor have those of a process that has given back this many in a row.
+    pub const RELEASES_BEFORE_DISTRUST: u8 = 2;
 
     /// A writer may take a lock that another is waiting for, until that one has waited for as long as this many
     /// transactions take. Strict order would make everyone who overlaps the waiter wait for what the waiter waits for.
@@ -82,8 +101,27 @@ pub mod page_locks {
     pub const MOST_WRITES: usize = 32;
 }
 
+/// The limit on how many transactions of one class, validated by rows, may be under way.
+pub mod row_concurrency {
+    pub const FIRST_LIMIT: f32 = 32.0;
+    pub const LOWEST_LIMIT: f32 = 4.0;
+    /// As good as none.
+    pub const HIGHEST_LIMIT: f32 = 8192.0;
+    /// The limit grows quickly after this many commits in a row.
+    pub const CALM: u32 = 24;
+    pub const QUICK_GROWTH: f32 = 2.0;
+    /// Otherwise it is adjusted after this many attempts. It grows cautiously unless too many of those were lost.
+    pub const ROUND: u32 = 48;
+    pub const TOO_MANY_LOSSES: u32 = 6;
+    pub const CAUTIOUS_GROWTH: f32 = 1.25;
+    /// If they were, there are this many permits for each transaction that was doing useful work.
+    pub const PERMITS_FOR_EACH_AT_WORK: f32 = 2.5;
+    /// But one round leaves at least this share of the permits that are in use.
+    pub const DEEPEST_CUT: f32 = 0.5;
+}
+
 /// The limit on how many transactions of one class, validated by pages, may be under way.
-pub mod concurrency_limit {
+pub mod page_concurrency {
     pub const FIRST_LIMIT: f32 = 8.0;
     pub const HIGHEST_LIMIT: f32 = 4096.0;
     /// A class may have this many waiting for pages, or a quarter of those inside if that is more.

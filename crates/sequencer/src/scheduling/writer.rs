@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use pagefold_format::{PageNo, Version};
 
 use super::WriterId;
-
+use super::concurrency_limit::Class;
 use super::tuning::silence::{MOST_DOUBLINGS, MOST_LEASES, WHEN_EXCLUSIVE};
 
 /// The leaves that are remembered of one writer. They are only a sample, and it can ask for any number.
@@ -16,8 +16,7 @@ pub struct Writer {
     pub losses: u8,
     pub since: Instant,
     pub state: State,
-    /// The class in whose concurrency limit it has a permit.
-    pub permit: Option<PageNo>,
+    pub membership: Option<Membership>,
     pub page_locks: Vec<PageNo>,
     /// The leaves that it asked for, each with its tree.
     pub leaves: Vec<(PageNo, PageNo)>,
@@ -30,6 +29,16 @@ pub struct Writer {
     pub skips_next_lock: bool,
 }
 
+/// A writer's place in its class's concurrency limit.
+#[derive(Clone, Copy)]
+pub struct Membership {
+    pub class: Class,
+    /// One that began without asking may go on without a permit. It is too late to make it wait.
+    pub has_permit: bool,
+    /// How long it had run before it was counted in.
+    pub outside: Duration,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum State {
     Running { heard: Instant },
@@ -37,10 +46,10 @@ pub enum State {
     Saving(Version),
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Place {
     EntryQueue,
-    ConcurrencyLimit(PageNo),
+    ConcurrencyLimit(Class),
     PageLock {
         page: PageNo,
         tree: PageNo,
@@ -56,12 +65,14 @@ pub enum Place {
 }
 
 /// What one writer has that another waits for.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
     /// A range of the tree that has this root.
     Lock(PageNo),
     /// A rowid allocation for the table that has this root.
     RowidAllocation(PageNo),
+    /// An earlier rowid allocation, while it has yet to ask for its own locks in the tree that has this root.
+    LockOrder(PageNo),
     /// A page lock on a page that the other's changes would rewrite.
     Page,
     /// A reservation, or a commit that waits for one to end.
@@ -76,9 +87,19 @@ impl Writer {
         }
     }
 
+    /// How long it has run since it was counted in its class, apart from its waits.
+    pub fn time_inside(&self, now: Instant) -> Duration {
+        (now - self.since).saturating_sub(self.membership.map_or(Duration::ZERO, |it| it.outside))
+    }
+
+    /// How long it may be silent, if that is usually `lease`.
+    pub fn lease(&self, lease: Duration) -> Duration {
+        lease * (1 << self.losses.min(MOST_DOUBLINGS))
+    }
+
     pub fn has_lapsed(&self, lease: Duration, is_sole: bool, now: Instant) -> bool {
         let State::Running { heard } = self.state else { return false };
-        let lease = lease * (1 << self.losses.min(MOST_DOUBLINGS));
+        let lease = self.lease(lease);
         if self.is_reserved {
             false
         } else if is_sole {

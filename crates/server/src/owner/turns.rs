@@ -160,8 +160,10 @@ impl Owner {
     pub(super) fn acquire(self: &Arc<Self>, caller: Caller, mut acquire: Box<Acquire>, reply: Reply) {
         let Acquire { snapshot, seen, ceiling, losses, .. } = *acquire;
         let position = Position { snapshot, reads: std::mem::take(&mut acquire.reads), ceiling, losses };
-        let request =
-            Request::Acquire(Acquisition::new(&acquire.needs, position, self.history.epoch()).into());
+        let first_tree =
+            acquire.ranges.iter().map(|it| &it.tree).chain(acquire.changed.iter().map(|it| &it.tree)).next();
+        let acquisition = Acquisition::new(&acquire.needs, position, self.history.epoch());
+        let request = Request::Acquire(acquisition.after(first_tree.map(|tree| tree.root)).into());
         let waiter =
             Waiter { statement: Some(WaitingStatement::Later(acquire)), ..Waiter::new(caller, reply, seen) };
         self.submit_unless_behind(request, seen.map_or(snapshot, |seen| seen.max(snapshot)), waiter);
@@ -436,7 +438,8 @@ impl Owner {
         Ok(Answer::BegunWriting { snapshot, epoch, changes, lock_hints, validation_mode, pages, grant })
     }
 
-    /// The answer to a later statement. Its snapshot moves only if a page that it needs has changed.
+    /// The answer to a later statement. Its snapshot moves only if a page that it needs has changed, or if it has waited
+    /// before its first read, so that its later ones would be stale.
     async fn acquired(
         self: &Arc<Self>,
         caller: Caller,
@@ -449,11 +452,13 @@ impl Owner {
         walk.visit(&acquire.needs.keys).await;
         // Loose ids suit any snapshot, so they are no reason to move.
         walk.visit_counters(&acquire.needs, |kind| kind != AllocationKind::Loose).await;
-        let to = newest.filter(|_| walk.has_changed_since(acquire.snapshot));
+        let starts_late =
+            grant.waited_in.is_some() && acquire.ranges.is_empty() && acquire.changed.is_empty();
+        let to = newest.filter(|_| starts_late || walk.has_changed_since(acquire.snapshot));
         if to.is_some() {
             if let Some(root) = walk.first_stale(&acquire.ranges).await {
                 let mut state = self.state.lock();
-                state.sequencer.end(caller.into(), None, now());
+                state.sequencer.lose(caller.into(), root, now());
                 self.proceed(state);
                 return Answer::Lost(AbortReason::Stale(root));
             }

@@ -1,6 +1,7 @@
 //! Writers that are validated by rows, in virtual time, on a few small tables.
 
 mod exclusive;
+mod fairness;
 mod locks;
 mod precheck;
 mod predicate_locks;

@@ -1,0 +1,110 @@
+//! Admission control: how many transactions of one class may be under way.
+//!
+//! A transaction that waits for a lock holds others, and has read what may go stale. One that waits here holds nothing and
+//! can't lose. The permits and their line are the same for all classes, but the limit is steered in one of two ways.
+
+mod by_losses;
+mod by_throughput;
+
+use std::time::{Duration, Instant};
+
+use pagefold_format::PageNo;
+
+use self::by_losses::ByLosses;
+pub use self::by_losses::LossRate;
+use self::by_throughput::ByThroughput;
+use super::WriterId;
+use super::wait_queue::WaitQueue;
+
+/// A kind of transaction, known by the root of the first tree that it reads, and by how it reads it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Class {
+    Rows(PageNo),
+    Pages(PageNo),
+}
+
+/// How an attempt has ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Outcome {
+    /// After running for this long, apart from its waits for others.
+    Committed(Duration),
+    Lost,
+    /// In any other way.
+    Ended,
+}
+
+/// The concurrency limit of one class.
+pub struct ConcurrencyLimit {
+    steering: Steering,
+    pub load: Load,
+}
+
+/// Those who have a class's permits, and those who wait for one.
+#[derive(Default)]
+pub struct Load {
+    pub inside: usize,
+    /// How many of those inside are waiting for a page.
+    pub blocked: usize,
+    pub line: WaitQueue,
+}
+
+enum Steering {
+    Rows(ByThroughput),
+    Pages(ByLosses),
+}
+
+impl Class {
+    pub fn root(self) -> PageNo {
+        let (Self::Rows(root) | Self::Pages(root)) = self;
+        root
+    }
+}
+
+impl ConcurrencyLimit {
+    pub fn new(class: Class) -> Self {
+        let steering = match class {
+            Class::Rows(_) => Steering::Rows(ByThroughput::default()),
+            Class::Pages(_) => Steering::Pages(ByLosses::default()),
+        };
+        Self { steering, load: Load::default() }
+    }
+
+    pub fn limit(&self) -> usize {
+        match &self.steering {
+            Steering::Rows(steering) => steering.limit(),
+            Steering::Pages(steering) => steering.limit(),
+        }
+    }
+
+    /// Whether newcomers should ask before they start, while the database has so many writers. Otherwise they save the
+    /// round trip.
+    pub fn is_crowded(&self, writers: usize) -> bool {
+        match &self.steering {
+            Steering::Rows(steering) => steering.is_crowded(writers),
+            Steering::Pages(steering) => steering.is_crowded(&self.load, writers),
+        }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.load.inside < self.limit()
+    }
+
+    /// Gives a permit to the next in line, if there is room.
+    pub fn admit_next(&mut self) -> Option<WriterId> {
+        let next = if self.has_room() { self.load.line.next() } else { None };
+        self.load.inside += usize::from(next.is_some());
+        next
+    }
+
+    /// Adjusts the limit for an attempt that has just ended, and takes its permit back if it had one.
+    pub fn leave(&mut self, had_permit: bool, outcome: Outcome, overall: &mut LossRate, now: Instant) {
+        match &mut self.steering {
+            Steering::Rows(steering) => steering.learn(outcome, self.load.inside, now),
+            Steering::Pages(steering) if had_permit => {
+                steering.learn(outcome == Outcome::Lost, &self.load, overall)
+            }
+            Steering::Pages(_) => {}
+        }
+        self.load.inside -= usize::from(had_permit);
+    }
+}
