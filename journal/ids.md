@@ -85,5 +85,5 @@ deleted and given again unnoticed.
 
 **Varying numbers of ids.** Each process has to learn for itself that a transaction's number of ids varies, and learns it by losing. Its rowid allocations then come
 back, and others lose with it. In a three-second run of `scripts/bench-orders django` with 48 new processes and exact ids, 58% of attempts were
-lost, at 38 commits a second; with loose ids it was 0.2% and 560, on the same crowded machine. The owner sees every shortfall, and could
-give unlimited rowid allocations for that table to all processes from the first one on.
+lost, at 38 commits a second; with loose ids it was 0.2% and 560, on the same crowded machine. The owner sees every shortfall, and
+[now](lock-manager.md) gives unlimited rowid allocations for that table to all processes. That run has not been repeated since.
