@@ -203,7 +203,7 @@ impl<T, C> Sequencer<T, C> {
         }
         match &mut request {
             Request::Begin(WriterHints { tentative: true, .. }) => {
-                self.scheduler.end(id, now);
+                self.scheduler.start_afresh(id, now);
                 return self.decided.push_back((token, Answer::Begin(self.lock_hints(id, now))));
             }
             Request::Begin(writer_hints) => self.scheduler.begin(id, *writer_hints, now),

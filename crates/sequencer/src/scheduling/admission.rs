@@ -22,7 +22,7 @@ impl Scheduler {
             && !self.is_exempt_from_admission(id, losses);
         match self.concurrency_limits.get_mut(&class).filter(|_| has_to_wait) {
             Some(concurrency_limit) => {
-                concurrency_limit.load.line.join(id, now, HEAD_START * 10 * losses.into());
+                concurrency_limit.join(id, HEAD_START * 10 * losses.into(), now);
                 self.wait(id, Place::ConcurrencyLimit(class), now);
             }
             None => self.wake(id, now),
@@ -63,6 +63,13 @@ impl Scheduler {
             membership.expect("one that waits for a permit has a class").has_permit = true;
             self.wake(next, now);
         }
+    }
+
+    /// Lets those in line go on without permits, in each class that has stalled.
+    pub(super) fn admit_past_stalls(&mut self, now: Instant) {
+        let limits = self.concurrency_limits.values_mut();
+        let passed: Vec<_> = limits.flat_map(|it| std::iter::from_fn(|| it.next_if_stalled(now))).collect();
+        passed.into_iter().for_each(|id| self.wake(id, now));
     }
 
     fn is_exempt_from_admission(&self, id: WriterId, losses: u8) -> bool {

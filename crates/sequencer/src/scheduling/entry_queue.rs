@@ -42,9 +42,14 @@ impl Scheduler {
         self.join_entry_queue(id, Entry::Lock, 0, now);
     }
 
-    fn join_entry_queue(&mut self, id: WriterId, entry: Entry, losses: u8, now: Instant) {
+    /// Any transaction is beginning, so the writer's last one is over.
+    pub fn start_afresh(&mut self, id: WriterId, now: Instant) {
         self.end(id, now);
         self.slow_writers.forget(id);
+    }
+
+    fn join_entry_queue(&mut self, id: WriterId, entry: Entry, losses: u8, now: Instant) {
+        self.start_afresh(id, now);
         self.writer(id, losses, now);
         self.wait(id, Place::EntryQueue, now);
         self.entry_queue.push_back((id, entry));

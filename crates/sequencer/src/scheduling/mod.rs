@@ -250,6 +250,7 @@ impl Scheduler {
             }
         }
         self.open_entry_queue(now);
+        self.admit_past_stalls(now);
         self.escalated_locks.expire(now);
         self.allocations.tick(now);
         self.wake_nudged(now);

@@ -54,7 +54,10 @@ impl SlowWriters {
         self.leases.retain(|_, (_, until)| now < *until);
         for root in trees.into_iter().take(MOST_TREES.saturating_sub(self.leases.len())) {
             let known = self.leases.entry(root).or_insert((needed, now));
-            *known = (known.0.max(needed), now + LEASE_MEMORY);
+            // A short pause is no sign that a long lease is still needed.
+            if needed >= known.0 {
+                *known = (needed, now + LEASE_MEMORY);
+            }
         }
     }
 

@@ -103,6 +103,10 @@ pub mod page_locks {
 
 /// The limit on how many transactions of one class, validated by rows, may be under way.
 pub mod row_concurrency {
+    use super::Duration;
+
+    /// If no holder of a permit commits for this long, those in line go on without one.
+    pub const LONGEST_STALL: Duration = Duration::from_millis(500);
     pub const FIRST_LIMIT: f32 = 32.0;
     pub const LOWEST_LIMIT: f32 = 4.0;
     /// As good as none.

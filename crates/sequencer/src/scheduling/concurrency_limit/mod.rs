@@ -14,6 +14,7 @@ use self::by_losses::ByLosses;
 pub use self::by_losses::LossRate;
 use self::by_throughput::ByThroughput;
 use super::WriterId;
+use super::tuning::row_concurrency::LONGEST_STALL;
 use super::wait_queue::WaitQueue;
 
 /// A kind of transaction, known by the root of the first tree that it reads, and by how it reads it.
@@ -37,6 +38,8 @@ pub enum Outcome {
 pub struct ConcurrencyLimit {
     steering: Steering,
     pub load: Load,
+    /// When the line formed, or when the holder of a permit last committed if that is later.
+    last_progress: Option<Instant>,
 }
 
 /// Those who have a class's permits, and those who wait for one.
@@ -66,7 +69,7 @@ impl ConcurrencyLimit {
             Class::Rows(_) => Steering::Rows(ByThroughput::default()),
             Class::Pages(_) => Steering::Pages(ByLosses::default()),
         };
-        Self { steering, load: Load::default() }
+        Self { steering, load: Load::default(), last_progress: None }
     }
 
     pub fn limit(&self) -> usize {
@@ -89,6 +92,23 @@ impl ConcurrencyLimit {
         self.load.inside < self.limit()
     }
 
+    /// Puts a writer in line for a permit.
+    pub fn join(&mut self, writer: WriterId, head_start: Duration, now: Instant) {
+        if self.load.line.is_empty() {
+            self.last_progress = Some(now);
+        }
+        self.load.line.join(writer, now, head_start);
+    }
+
+    /// The next in line, who is to go on without a permit, if those who have them are getting nowhere.
+    ///
+    /// They may all be waiting for a row whose holder has a reservation or a long lease. Writers of other rows must not.
+    pub fn next_if_stalled(&mut self, now: Instant) -> Option<WriterId> {
+        let is_stalled = matches!(self.steering, Steering::Rows(_))
+            && self.last_progress.is_some_and(|then| now > then + LONGEST_STALL);
+        if is_stalled { self.load.line.next() } else { None }
+    }
+
     /// Gives a permit to the next in line, if there is room.
     pub fn admit_next(&mut self) -> Option<WriterId> {
         let next = if self.has_room() { self.load.line.next() } else { None };
@@ -106,5 +126,8 @@ impl ConcurrencyLimit {
             Steering::Pages(_) => {}
         }
         self.load.inside -= usize::from(had_permit);
+        if had_permit && matches!(outcome, Outcome::Committed(_)) {
+            self.last_progress = Some(now);
+        }
     }
 }

@@ -7,6 +7,7 @@ mod precheck;
 mod predicate_locks;
 mod random;
 mod rowid_allocations;
+mod stalls;
 mod validation;
 
 use std::collections::{HashMap, HashSet};

@@ -1,0 +1,74 @@
+//! One writer that takes long holds up only those who need what it has, and for no longer than slow ones have needed.
+
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn take_id(db: &mut Database, writer: Writer) -> Outcome {
+    db.allocation(writer, ORDERS, AllocationKind::InOrder, None)
+}
+
+fn pause(db: &mut Database, writer: Writer, time: Duration) {
+    db.silent.insert(writer);
+    db.pass(time);
+    db.silent.remove(&writer);
+}
+
+fn lose(db: &mut Database, writer: Writer) {
+    assert_eq!(db.commit(writer, insert(ORDERS, 1000)), Lost);
+}
+
+/// Whether a writer that takes an id and falls silent is waited for beyond the usual lease.
+fn is_lease_lengthened(db: &mut Database) -> bool {
+    for writer in [8, 9] {
+        db.begin(writer, false);
+        take_id(db, writer);
+    }
+    pause(db, 8, 2 * LEASE);
+    let is_waiting = db.outcome(9) == Waiting;
+    db.roll_back(8);
+    db.roll_back(9);
+    is_waiting
+}
+
+#[test]
+fn those_who_wait_for_a_predicate_lock_do_not_keep_the_writers_of_other_rows_from_a_permit() {
+    let mut db = Database::with(1..=100);
+    db.lock(1, 1..=1, LockMode::Exclusive);
+    assert_eq!(db.predicate_lock(1, &db.increment(1)), PredicateLocked);
+    (2..100).for_each(|writer| assert_eq!(db.lock(writer, 1..=1, LockMode::Exclusive), Waiting));
+    db.lock(100, 8..=8, LockMode::Exclusive);
+    db.pass(SECOND);
+    assert_eq!(db.outcome(100), Granted);
+    assert_eq!(db.commit(100, db.increment(8)), Committed);
+    assert_eq!(db.commit(1, db.increment(1)), Committed);
+}
+
+#[test]
+fn short_pauses_do_not_keep_a_long_lease_alive() {
+    let mut db = Database::with(1..=1);
+    take_id(&mut db, 1);
+    pause(&mut db, 1, SECOND);
+    lose(&mut db, 1);
+    assert!(is_lease_lengthened(&mut db));
+    let keys = vec![Need { lock: Some(LockMode::Exclusive), ..need(ORDERS, 1..=1) }];
+    let needs = Needs { keys, ..Needs::default() };
+    db.pass(40 * SECOND);
+    db.begin(1, false);
+    db.acquire(1, &needs);
+    pause(&mut db, 1, LEASE + 5 * STEP);
+    lose(&mut db, 1);
+    db.pass(40 * SECOND);
+    assert!(!is_lease_lengthened(&mut db));
+}
+
+#[test]
+fn a_pause_is_not_blamed_for_the_loss_of_a_later_transaction() {
+    let mut db = Database::with(1..=1);
+    take_id(&mut db, 1);
+    pause(&mut db, 1, SECOND);
+    db.roll_back(1);
+    db.ask(1, Request::Begin(WriterHints { tentative: true, ..WriterHints::default() }));
+    lose(&mut db, 1);
+    assert!(!is_lease_lengthened(&mut db));
+}
