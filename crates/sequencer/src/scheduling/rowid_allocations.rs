@@ -118,13 +118,15 @@ impl RowidAllocations {
         // The line may have been started by a statement that was planned before a change of the schema.
         line.counter.clone_from(&request.counter);
         let count = foretold.filter(|_| line.believes(writer));
-        let Some(place) = line.place_of(writer).or_else(|| line.join(writer, request.kind, count, max_rowid))
-        else {
+        let held = line.place_of(writer);
+        let Some(place) = held.or_else(|| line.join(writer, request.kind, count, max_rowid)) else {
             return Ok(None);
         };
         let tables = self.writers.entry(writer).or_default();
         if !tables.contains(&table) {
             tables.push(table);
+        }
+        if held.is_none() {
             self.nudged.extend(line.slots.range(place + 1..).find_map(|behind| behind.holder.writer()));
         }
         if line.slots[place].max_rowid.is_none() {

@@ -72,3 +72,20 @@ fn a_pause_is_not_blamed_for_the_loss_of_a_later_transaction() {
     lose(&mut db, 1);
     assert!(!is_lease_lengthened(&mut db));
 }
+
+#[test]
+fn a_deadlock_is_seen_though_one_in_it_has_lost_its_ids_and_taken_others() {
+    let take_one =
+        |db: &mut Database, writer| db.allocation(writer, ORDERS, AllocationKind::InOrder, Some(1));
+    let mut db = Database::with(1..=4);
+    assert_eq!([1, 2].map(|writer| take_one(&mut db, writer)), [After(0), After(1)]);
+    // Nobody takes the first id, so the holder of the second loses that, and is not told.
+    db.roll_back(1);
+    db.pass(10 * STEP);
+    assert_eq!([3, 4].map(|writer| take_one(&mut db, writer)), [After(0), After(1)]);
+    db.lock(4, 1..=1, LockMode::Exclusive);
+    db.roll_back(3);
+    db.commit(4, insert(ORDERS, 1));
+    assert_eq!(take_one(&mut db, 2), After(0));
+    assert_eq!(db.lock(2, 1..=1, LockMode::Exclusive), Granted);
+}
