@@ -29,9 +29,14 @@ a class that loses an eighth of its attempts gets 2.5 times that many permits.
 | that a tree's rows often cost attempts | tells all writers to lock what they read there |
 | that a table's writers often take another number of ids than they said | gives allocations without a limit, so the next writer waits and loses nothing |
 | a process give back two allocations in a row that others counted on | does the same for that process alone, until it commits |
-| a silent writer come back and lose | lengthens the lease for that table's ids, up to eightfold at a time and to 30 s, for a minute. For range locks that goes only for retries. |
+| a silent writer come back and lose | lengthens the lease for that table's ids, up to eightfold at a time and to 4 s, for a minute. For range locks that goes only for retries. |
 
-The price of the last is that a writer which freezes within that minute holds up that table's inserts for the longer lease.
+The price of the last is that a writer which freezes within that minute holds up that table's inserts for the longer lease. The limit was
+30 s at first. A reader then froze one inserter four times in a row, for 0.3, 2, 8 and 20 s, and another writer stood still for 0.06, 0.42, 3.2
+and 16 s, where it used to be 0.07 s each time. The waits for several frozen writers add up, too. So 4 s is a compromise, and not the cure.
+
+**A class whose permits are all stalled is passed.** Waiters for one row could take every permit, and so keep out the writers of all other
+rows. If no holder of a permit has committed for 500 ms, the line goes on without permits. The figures below are from before this rule.
 
 **A lone statement that loses is run again as rows** (`sqlite/tracker.rs`). It used to be run again as pages, and so took the id of a
 writer of rows, who was run again as pages in turn.
@@ -83,4 +88,6 @@ Two runs of the final design on those machines were worse than the old code's ne
   their trees, taken before their first read, which the owner would have to learn for their class.
 - **Sysbench with 200 clients makes 0.69 of its rate with 32,** and we wanted 0.8. The mix makes 0.83 of it, and is unsteady. With plain
   `BEGIN` the mix still lost 6.5% (20% before): a transaction that may only read is never made to wait for a permit.
+- **A slow writer can't be told from a frozen one.** The longer lease should go only to a process whose heartbeat is heard, and then needs no
+  limit. Until then an insert that is followed by a pause of over 4 s can starve beside other inserts.
 - A class that loses between 5% and an eighth of its attempts is not limited at all.

@@ -41,7 +41,8 @@ pub mod silence {
     /// `LEASE_GROWTH` times the lease that it had.
     pub const MARGIN: u32 = 2;
     pub const LEASE_GROWTH: u32 = 8;
-    pub const LONGEST_LEASE: Duration = Duration::from_secs(30);
+    /// A frozen writer looks the same, so this is below the 5 s that most drivers wait for a lock.
+    pub const LONGEST_LEASE: Duration = Duration::from_secs(4);
     pub const LEASE_MEMORY: Duration = Duration::from_secs(60);
 }
 
