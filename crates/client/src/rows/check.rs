@@ -72,3 +72,26 @@ where
         Ok((&self.numbers - &comparison.compared).iter().map(PageNo).all(is_unchanged))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_of_a_tree_that_nobody_has_named_must_be_unchanged() {
+        let page_size = PageSize::new(512).unwrap();
+        let is_explained = |byte: u8| {
+            let written = Written {
+                snapshot: |_| Ok(Page::from(vec![0; 512])),
+                own: |_| Ok(Page::from(vec![byte; 512])),
+                numbers: [2].into_iter().collect(),
+                sources: &PageSet::new(),
+                trees: &[],
+                page_size,
+                highest: PageNo(2),
+            };
+            written.is_explained_by(&[])
+        };
+        assert_eq!([0, 1].map(is_explained), [Ok(true), Ok(false)]);
+    }
+}
