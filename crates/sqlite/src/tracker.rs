@@ -581,8 +581,14 @@ impl Tracker {
         let is_alone = is_predicate_locked || host.only_running().is_some();
         // Committing uses page 1.
         let is_untouched = |since: u32| is_predicate_locked || accesses.wrapping_sub(since) <= 1;
+        // A predicate-locked run was checked as it took its snapshot, and did all of its work before its first row. What
+        // the application has since done to its values or its counts must not turn it to pages, which are not locked.
+        let is_its_run = |run: &Run, it: Statement<'_>| match is_predicate_locked {
+            true => run.statement == it.id(),
+            false => run.is_one_run_of(it),
+        };
         let is_sound = |run: &Run| {
-            host.running().any(|it| it.writes() && run.is_one_run_of(it))
+            host.running().any(|it| it.writes() && is_its_run(run, it))
                 && match run.kind {
                     Kind::Write(at_first_row) => at_first_row.is_none_or(is_untouched),
                     Kind::Reset { accesses, .. } => is_untouched(accesses),

@@ -192,6 +192,22 @@ fn a_statement_that_reads_more_than_it_has_reserved_is_run_again_before_its_firs
 }
 
 #[test]
+fn a_predicate_locked_statement_is_saved_though_its_values_are_cleared_before_it_is_reset() {
+    let pagefold = shop("exact");
+    let (db, other) = (practised(&pagefold, COUNT, [1]), pagefold.open("db"));
+    let mut count = db.prepare(COUNT).unwrap();
+    count.raw_bind_parameter(1, 1).unwrap();
+    let mut rows = count.raw_query();
+    let given: i64 = rows.next().unwrap().unwrap().get(0).unwrap();
+    // That leaves the statement at its row.
+    std::mem::forget(rows);
+    other.run("UPDATE counts SET n = 1 WHERE id = 2");
+    count.clear_bindings();
+    drop(count);
+    assert_eq!(other.number("SELECT n FROM counts WHERE id = 1"), given);
+}
+
+#[test]
 fn a_write_that_is_not_heard_of_beside_a_predicate_locked_statement_fails_alone() {
     let pagefold = Pagefold::serve_with(&["--force-rows"]);
     pagefold.open("db").run("CREATE TABLE t(id INTEGER PRIMARY KEY, n)");
