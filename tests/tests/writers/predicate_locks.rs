@@ -208,6 +208,27 @@ fn a_predicate_locked_statement_is_saved_though_its_values_are_cleared_before_it
 }
 
 #[test]
+fn a_predicate_locked_statement_is_saved_though_it_deletes_the_entry_before_a_long_one() {
+    const TAKE: &str = "DELETE FROM jobs WHERE id = ?1 RETURNING id";
+    let pagefold = shop("exact");
+    let other = pagefold.open("db");
+    other.run(
+        "CREATE TABLE jobs(id INTEGER PRIMARY KEY, rank, body); CREATE INDEX by_rank ON jobs(rank, body);
+         WITH ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < 250)
+         INSERT INTO jobs SELECT id, id, iif(id = 101, printf('%.1500c', 'x'), NULL) FROM ids",
+    );
+    let db = pagefold.open("db");
+    (1..=5).for_each(|id| _ = first_row(&db, TAKE, [id]));
+    // SQLite's search of the index does not meet the long entry, so its overflow page is never read.
+    let mut take = db.prepare(TAKE).unwrap();
+    let mut rows = take.query([100]).unwrap();
+    rows.next().unwrap().unwrap();
+    other.run("UPDATE jobs SET body = 1 WHERE id = 240");
+    drop(rows);
+    assert_eq!(other.number("SELECT count(*) FROM jobs WHERE id = 100"), 0);
+}
+
+#[test]
 fn a_write_that_is_not_heard_of_beside_a_predicate_locked_statement_fails_alone() {
     let pagefold = Pagefold::serve_with(&["--force-rows"]);
     pagefold.open("db").run("CREATE TABLE t(id INTEGER PRIMARY KEY, n)");

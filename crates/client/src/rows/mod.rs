@@ -362,7 +362,9 @@ impl RowTransaction {
         let Some(scope) = &self.running else { return Ok(()) };
         let is_as_foretold =
             !self.is_paged() && steps.is_none_or(|steps| scope.access_set.allows_steps(steps));
-        let effect = scope.effect(&connection.write_set.blocks, &self.base, connection.highest_page());
+        let highest = connection.highest_page();
+        let effect =
+            scope.effect(Source::new(connection, &mut self.base, Layer::Own, OnMiss::Fetch), highest);
         let late_reads = effect.as_ref().and_then(|effect| scope.access_set.late_reads(&effect.changes));
         let late_ranges = late_reads.and_then(|reads| self.digest(connection, reads));
         let Some((effect, late_ranges)) = effect.filter(|_| is_as_foretold).zip(late_ranges) else {

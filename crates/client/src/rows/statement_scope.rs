@@ -1,14 +1,15 @@
 //! What SQLite does to the file during one statement, between two emptyings of its cache.
 
+use std::cell::RefCell;
+
 use pagefold_bytecode::{AccessSet, SizeBound};
 use pagefold_format::btree::{Kind, Node};
-use pagefold_format::tree::{self, Action, BTree, Change, Difference, Versions};
+use pagefold_format::tree::{self, Action, BTree, Change, Difference, Pages, Versions};
 use pagefold_format::{Page, PageNo, PageSet};
 use pagefold_protocol::rows::RangeRead;
 
 use super::change_log::BeforeImages;
-use super::source::BasePages;
-use crate::blocks::Blocks;
+use super::source::Source;
 
 /// A statement that is running, and what its dry run has foretold.
 pub struct StatementScope {
@@ -91,15 +92,15 @@ impl StatementScope {
     }
 
     /// Compares the pages before and after. `None` if that fails, or shows a change that was not foretold.
-    pub fn effect(&self, own: &Blocks, base: &BasePages, highest: PageNo) -> Option<Effect> {
-        let may_be_overflow = |(number, _): &(PageNo, _)| match own.get(*number) {
-            Ok(Some(page)) => {
-                matches!(Node::new(*number, &page, highest).kind(), Kind::Overflow | Kind::Uncertain)
-            }
-            _ => true,
+    ///
+    /// `after` must fetch what it lacks: a key beside a change may have overflow pages that SQLite has not read.
+    pub fn effect(&self, mut after: Source<'_>, highest: PageNo) -> Option<Effect> {
+        let may_be_overflow = |(number, _): &(PageNo, _)| match after.own(*number) {
+            Ok(page) => matches!(Node::new(*number, &page, highest).kind(), Kind::Overflow | Kind::Uncertain),
+            Err(_) => true,
         };
         let wrote_overflow = self.pages.written.iter().any(may_be_overflow);
-        let versions = BeforeAndAfter { pages: &self.pages, own, base, wrote_overflow };
+        let versions = BeforeAndAfter { pages: &self.pages, after: RefCell::new(after), wrote_overflow };
         let mut difference = Difference::default();
         for tree in self.written_trees.iter().filter(|_| self.pages.has_writes()) {
             difference.add(tree, &versions).ok()?;
@@ -119,14 +120,13 @@ impl StatementScope {
     }
 }
 
-struct BeforeAndAfter<'a> {
+struct BeforeAndAfter<'a, 'b> {
     pages: &'a UsedPages,
-    own: &'a Blocks,
-    base: &'a BasePages,
+    after: RefCell<Source<'b>>,
     wrote_overflow: bool,
 }
 
-impl Versions for BeforeAndAfter<'_> {
+impl Versions for BeforeAndAfter<'_, '_> {
     fn was_used(&self, number: PageNo) -> bool {
         self.pages.contains(number)
     }
@@ -140,11 +140,9 @@ impl Versions for BeforeAndAfter<'_> {
     }
 
     fn page(&self, number: PageNo, is_after: bool) -> Result<Page, tree::Error> {
-        let missing = tree::Error::Missing(number);
-        let own = match self.pages.written.iter().find(|(other, _)| *other == number && !is_after) {
-            Some((_, before)) => before.clone(),
-            None => self.own.get(number).map_err(|_| missing)?,
-        };
-        own.or_else(|| self.base.get(number).cloned()).ok_or(missing)
+        match self.pages.written.iter().find(|(other, _)| *other == number && !is_after) {
+            Some((_, before)) => before.clone().ok_or(tree::Error::Missing(number)),
+            None => self.after.borrow_mut().page(number),
+        }
     }
 }
