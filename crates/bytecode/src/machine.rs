@@ -652,8 +652,9 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
     fn seek_range(&mut self, opcode: Opcode, cursor: i32, otherwise: i32, registers: Range<i32>) -> Outcome {
         let Open { id, seeks_equal, .. } = *self.frame.cursor(cursor)?;
         let is_table = self.cursors.order(id).is_rowid();
+        let mut is_after = matches!(opcode, SeekGT | SeekLE);
         let key = match is_table {
-            true => [self.get_as(registers.start, NUMERIC)].into(),
+            true => [as_rowid(self.get_as(registers.start, NUMERIC), &mut is_after)].into(),
             false => self.values(registers),
         };
         if is_table && key[0] == Value::Null {
@@ -661,7 +662,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         }
         let direction =
             if matches!(opcode, SeekGE | SeekGT) { Direction::Forward } else { Direction::Backward };
-        let mut found = self.cursors.seek(id, &key, matches!(opcode, SeekGT | SeekLE), direction)?;
+        let mut found = self.cursors.seek(id, &key, is_after, direction)?;
         if !seeks_equal || is_table {
             if found == Some(false) {
                 self.limit_by(self.frame.address + 1, cursor)?;
@@ -961,4 +962,12 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         let value = change(self.get(from)).unwrap_or_default();
         self.set(to, value)
     }
+}
+
+/// SQLite seeks a real as the rowid next to it. That is the same place, but it may be reached through another leaf.
+fn as_rowid(key: Value, is_after: &mut bool) -> Value {
+    let Value::Real(real) = key else { return key };
+    let rowid = Value::Integer(real as i64);
+    *is_after = rowid.compare(&key, None).filter(|order| order.is_ne()).map_or(*is_after, Ordering::is_lt);
+    rowid
 }

@@ -229,6 +229,24 @@ fn a_predicate_locked_statement_is_saved_though_it_deletes_the_entry_before_a_lo
 }
 
 #[test]
+fn a_predicate_locked_statement_is_saved_though_it_seeks_a_fraction_between_two_leaves() {
+    const NEXT: &str = "UPDATE counts SET n = n + 1 WHERE id > ?1 AND id <= ?2 RETURNING n";
+    let pagefold = shop("exact");
+    let other = pagefold.open("db");
+    // A leaf holds three of these.
+    (1..=12).for_each(|id| other.run(&format!("REPLACE INTO counts VALUES ({id}, 0, zeroblob(1200))")));
+    let db = practised(&pagefold, NEXT, (10.5, 11));
+    let mut next = db.prepare(NEXT).unwrap();
+    for id in 2..=8 {
+        let mut rows = next.query((f64::from(id) - 0.5, id)).unwrap();
+        let given: i64 = rows.next().unwrap().unwrap().get(0).unwrap();
+        other.run(&format!("UPDATE counts SET n = n + 1 WHERE id = {}", id - 1));
+        drop(rows);
+        assert_eq!(other.number(&format!("SELECT n FROM counts WHERE id = {id}")), given);
+    }
+}
+
+#[test]
 fn a_write_that_is_not_heard_of_beside_a_predicate_locked_statement_fails_alone() {
     let pagefold = Pagefold::serve_with(&["--force-rows"]);
     pagefold.open("db").run("CREATE TABLE t(id INTEGER PRIMARY KEY, n)");
