@@ -109,6 +109,26 @@ A reader who had not written these checks was asked to lose a write, and found n
   the pragma that lifts it.
 - **Ids at the edges.** A maximum rowid of 0 also stood for an empty table, and a commit as pages could hide an id beyond its loose allocation.
 
+## What a third reading found
+
+A new reader found no way to make `COMMIT` succeed without a write, but three ways to lose the write of a `RETURNING` statement outside a
+transaction, with no fault. One needed only plain SQL.
+
+| trigger | cause |
+| --- | --- |
+| `sqlite3_clear_bindings` between the row and the reset | The cure for changing inputs, above, took it for another run. |
+| Deleting an index entry beside one with a long key | The comparison lacked an overflow page that SQLite had had no need to read. |
+| `WHERE id > 3.5`, where rowid 3 ends a leaf | SQLite seeks rowid 3, and so read a leaf that the dry run had not. |
+
+They are one kind. **Our checks fail safe by falling back to pages, and under a predicate lock that is not safe,** since the lock covers no page
+and the row is already out. The statement then loses to a writer of a neighbouring row. We had thought of the checks as costing only attempts.
+The replay missed all three because it makes none of those calls or keys, and even then a rival must commit to that page in the same moment.
+
+Each trigger is fixed and has a test. **The kind is not cured:** wherever the dry run and SQLite still differ under a predicate lock, the write can be lost, and
+the application hears of it only at the connection's next use. Committing as rows regardless would trade that for a result that no serial order gives.
+What is left is to make every such check before the first row, where the statement can still be run again, or to have the owner validate the
+stray pages by the rows that they hold.
+
 ## What it costs
 
 With 200 writers of `hot` and 1 ms on every link, the client's processor time for a commit rose from 992 to 1,199 µs with random keys, and from 1,026 to
