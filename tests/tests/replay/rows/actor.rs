@@ -112,7 +112,8 @@ impl<'a> Actor<'a> {
         let is_saved = std::mem::replace(&mut self.commits, commits) < commits;
         self.hear_of_late_failure(session, is_saved);
         let place = if is_saved { Place::Made(version) } else { Place::Read(version) };
-        self.attempts.push(Attempt { steps: std::mem::take(&mut self.steps), place, last_insert_rowid });
+        let (steps, number) = (std::mem::take(&mut self.steps), self.attempts.len());
+        self.attempts.push(Attempt { steps, place, actor: self.number, number, last_insert_rowid });
     }
 
     /// A lone statement that is reset before its last row commits only then. If a crash or a stall makes that fail,

@@ -25,6 +25,9 @@ const UNUSED_ID: i64 = -1 << 40;
 pub struct Attempt {
     pub steps: Vec<Step>,
     pub place: Place,
+    /// Who made it, and how many attempts that actor had made before.
+    pub actor: usize,
+    pub number: usize,
     /// As it was before the first step.
     pub last_insert_rowid: i64,
 }
@@ -64,6 +67,11 @@ struct Script {
 }
 
 impl Attempt {
+    /// Whether one of its own statements has ended it. Any other is rolled back.
+    fn has_ended_itself(&self) -> bool {
+        self.steps.iter().any(|it| matches!(it.operation, Operation::Run(_)) && !it.answer.is_in_transaction)
+    }
+
     /// For one that made no version: whether it tried to write, and has not been told that it committed.
     fn may_have_other_ids(&self) -> bool {
         let has = |test: fn(&Query, &Answer) -> bool| {
@@ -112,8 +120,13 @@ impl<'a> Judge<'a> {
             self.count_gaps();
             return self.check_loose_ids(attempt);
         }
+        let read = |sql: String| (self.session.run(&Query::plain(&sql)), sql);
+        let before: Vec<_> = self.contents().filter(|_| attempt.has_ended_itself()).map(read).collect();
         let all = self.schema.tables.iter().map(|table| table.name.clone());
         self.play(attempt, if attempt.may_have_other_ids() { all.collect() } else { self.loose.clone() })?;
+        for (found, sql) in before {
+            self.expect(&sql, &found).map_err(|it| format!("it made no version, yet it changes {it}"))?;
+        }
         if let Some((table, id)) = self.script.lock().unwrap().dictated.first() {
             let highest = self.session.db.number(&format!("SELECT coalesce(max(rowid), 0) FROM {table}"));
             self.counts.add("failed attempts whose ids left a gap", u64::from(*id > highest + 1));
@@ -123,15 +136,8 @@ impl<'a> Judge<'a> {
 
     /// Whether a connection sees a sound file, which holds what the replay has come to.
     pub fn compare(&mut self, other: &Session) -> Result<(), String> {
-        let tables = self.schema.tables.iter().map(|it| format!("SELECT {}, * FROM {}", it.rowid(), it.name));
-        let rest = ["PRAGMA integrity_check", "SELECT name FROM sqlite_schema", "PRAGMA user_version"];
-        let sequences = (self.schema.has_sequences() && self.loose_sequences.is_empty())
-            .then_some("SELECT * FROM sqlite_sequence");
-        for sql in tables.chain(rest.into_iter().chain(sequences).map(String::from)) {
-            let [found, expected] = [other, &self.session].map(|session| session.run(&Query::plain(&sql)));
-            if (&found.rows, found.error) != (&expected.rows, expected.error) {
-                return Err(format!("{sql}\n{}", difference(&found, &expected)));
-            }
+        for sql in self.contents().chain(["PRAGMA integrity_check".into()]) {
+            self.expect(&sql, &other.run(&Query::plain(&sql)))?;
         }
         for table in &self.loose_sequences {
             let sql = format!("SELECT coalesce(max(seq), 0) FROM sqlite_sequence WHERE name = '{table}'");
@@ -142,6 +148,21 @@ impl<'a> Judge<'a> {
             }
         }
         Ok(())
+    }
+
+    /// The queries that show all that a database holds.
+    fn contents(&self) -> impl Iterator<Item = String> {
+        let tables = self.schema.tables.iter().map(|it| format!("SELECT {}, * FROM {}", it.rowid(), it.name));
+        let rest = ["SELECT name FROM sqlite_schema", "PRAGMA user_version"];
+        let sequences = (self.schema.has_sequences() && self.loose_sequences.is_empty())
+            .then_some("SELECT * FROM sqlite_sequence");
+        tables.chain(rest.into_iter().chain(sequences).map(String::from))
+    }
+
+    fn expect(&self, sql: &str, found: &Answer) -> Result<(), String> {
+        let expected = self.session.run(&Query::plain(sql));
+        let is_same = (&found.rows, found.error) == (&expected.rows, expected.error);
+        if is_same { Ok(()) } else { Err(format!("{sql}\n{}", difference(found, &expected))) }
     }
 
     fn play(&mut self, attempt: &Attempt, tables: Vec<String>) -> Result<(), String> {
@@ -208,7 +229,11 @@ impl<'a> Judge<'a> {
                 Operation::Blob { table, rowid, byte } => self.session.use_blob(table, *rowid, *byte),
             };
             if if found.is_cut_short() { found.rows != expected.rows } else { *found != expected } {
-                return Err(format!("{operation:?}\n{}", difference(found, &expected)));
+                let plan = match operation {
+                    Operation::Run(query) => format!("\n  by the plan {:?}", self.session.plan(query)),
+                    _ => String::new(),
+                };
+                return Err(format!("{operation:?}\n{}{plan}", difference(found, &expected)));
             }
         }
         Ok(())

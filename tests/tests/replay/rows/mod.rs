@@ -240,11 +240,28 @@ fn review(
             let past = Session::new(connect(&format!("{uri}&version={version}")).unwrap());
             verdict = verdict.and_then(|()| judge.compare(&past));
         }
-        verdict.map_err(|complaint| format!("{complaint}\nin:\n{}", describe(attempt)))?;
+        verdict.map_err(|complaint| format!("{complaint}\n{}", describe_among(attempt, attempts)))?;
     }
     let last = Session::new(connect(uri).unwrap());
     judge.compare(&last)?;
     if last.db.version() == version { Ok(()) } else { Err(format!("nobody made version {}", version + 1)) }
+}
+
+/// An attempt, and those that may have left something behind for it, in its connection or in the judge.
+fn describe_among(attempt: &Attempt, all: &[Attempt]) -> String {
+    let recent = attempt.number.saturating_sub(3)..attempt.number;
+    let own = all.iter().filter(|it| it.actor == attempt.actor && recent.contains(&it.number));
+    let (Place::Made(version) | Place::Read(version)) = attempt.place;
+    let neighbours = all
+        .iter()
+        .take_while(|it| !std::ptr::eq(*it, attempt))
+        .filter(|it| [Place::Made(version), Place::Read(version)].contains(&it.place));
+    format!(
+        "in:\n{}\nThe actor's last attempts were:\n{}\nBefore it, the judge had replayed at that version:\n{}",
+        describe(attempt),
+        own.map(describe).collect::<String>(),
+        neighbours.map(describe).collect::<String>(),
+    )
 }
 
 fn describe(attempt: &Attempt) -> String {
@@ -252,7 +269,8 @@ fn describe(attempt: &Attempt) -> String {
         .steps
         .iter()
         .map(|step| format!("  {:?}\n    {:.400}\n", step.operation, format!("{:?}", step.answer)));
-    format!("{:?}\n{}", attempt.place, steps.collect::<String>())
+    let Attempt { place, actor, number, .. } = attempt;
+    format!("{place:?}, attempt {number} of actor {actor}\n{}", steps.collect::<String>())
 }
 
 /// Does some work, and if there is to be an upheaval, disturbs it at intervals.

@@ -165,6 +165,12 @@ impl Session {
         answer
     }
 
+    /// How SQLite would now run a statement.
+    pub fn plan(&self, query: &Query) -> Result<Vec<String>> {
+        let mut statement = self.db.prepare(&format!("EXPLAIN QUERY PLAN {}", query.sql))?;
+        query.start(&mut statement)?.mapped(|row| row.get("detail")).collect()
+    }
+
     /// Keeps a query open while `meanwhile` runs. That is not called if the query can't be prepared.
     pub fn with_cursor<T>(&self, query: &Query, meanwhile: impl FnOnce(&mut Rows<'_>) -> T) -> Option<T> {
         let mut statement = self.db.prepare_cached(&query.sql).ok()?;
