@@ -31,7 +31,24 @@ under the usual locks and rowid allocations; and the same while the server is ki
 
 The judge is the same SQLite, so it has the same plans, and rows are compared in their order. So are extended error codes,
 what the update hook heard, both counts of changes, `last_insert_rowid` and whether a transaction is still open. One version
-in a hundred is compared whole. After a failure every version is, which names the commit that first went wrong.
+in a hundred is compared whole. After a failure every version is, which names the commit that first went wrong. An attempt that
+made no version must leave the judge's database as it was.
+
+### The same plans need the same estimates
+
+One round failed on a lone `SELECT max(n), id FROM t0`: Pagefold gave (9, 40) and the judge (9, 99), with every version equal. We
+suspected a lost write or a stale page, and added the check on attempts without a version. The round failed again without tripping it.
+Both rows had `n = 9`, and the judge was scanning an index on `(g, n)` where the actor scanned the table.
+
+Sixty versions earlier, another actor's `CREATE UNIQUE INDEX` had failed on a duplicate. As SQLite prepares that statement it raises its
+estimate of an analyzed table to 1,000 rows (`sqlite3DefaultRowEst`), and a failure does not take that back. The judge is one connection
+that replays everybody's attempts, so it had the raised estimate and this actor did not. A later `DROP TRIGGER` made it plan the query again.
+
+So after an attempt that tries to create or drop an index, the judge loads its schema again, and in a round with statistics so does
+the actor. Plans then depend on the database alone. To accept either row of a tie would have given up the comparison of order, and to leave out
+`ANALYZE` its plans. The price is that in that fifth of the rounds, an actor does not go on with the schema that such an attempt left in its memory.
+
+The seed alone passed about 85 times. It failed only after other rounds in the same process, where its history took another course.
 
 ### How the judge allows for rowid allocations
 
@@ -79,7 +96,7 @@ a crowded machine, on five successive builds, since the engine was still changin
 Eleven more rounds failed. Nine were put down to the test, which has been mended for each kind: a query that was interrupted
 as it was prepared, ids that `OR FAIL` leaves uncounted, and ids that the judge had to make up. One was SQLite's fault, above.
 In the last, on 3.40.1, a lone `SELECT` gave the right rows in another order. The two connections seem to have had different
-plans after `ANALYZE`. That has not been confirmed, and the judge would still fail it. In a later round a connection went on after an
+plans after `ANALYZE`, perhaps for the reason [above](#the-same-plans-need-the-same-estimates). That has not been confirmed. In a later round a connection went on after an
 interruption that had ended its transaction, which it now takes for the end of its attempt.
 
 A later round had a blob refused that the judge could open. Its table had had an index on an expression, for which SQLite refuses any blob that

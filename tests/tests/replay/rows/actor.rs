@@ -113,7 +113,12 @@ impl<'a> Actor<'a> {
         self.hear_of_late_failure(session, is_saved);
         let place = if is_saved { Place::Made(version) } else { Place::Read(version) };
         let (steps, number) = (std::mem::take(&mut self.steps), self.attempts.len());
-        self.attempts.push(Attempt { steps, place, actor: self.number, number, last_insert_rowid });
+        let attempt = Attempt { steps, place, actor: self.number, number, last_insert_rowid };
+        // Only where it is needed, since to go on with the schema in memory is worth testing too.
+        if attempt.touches_an_index() && self.stage.setup.contains("ANALYZE") {
+            session.reload_statistics();
+        }
+        self.attempts.push(attempt);
     }
 
     /// A lone statement that is reset before its last row commits only then. If a crash or a stall makes that fail,

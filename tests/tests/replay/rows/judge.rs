@@ -67,6 +67,14 @@ struct Script {
 }
 
 impl Attempt {
+    /// Whether it has tried to create or drop an index.
+    pub fn touches_an_index(&self) -> bool {
+        let is_one = |sql: &str| {
+            ["CREATE INDEX", "CREATE UNIQUE INDEX", "DROP INDEX"].iter().any(|it| sql.starts_with(it))
+        };
+        self.steps.iter().any(|step| matches!(&step.operation, Operation::Run(query) if is_one(&query.sql)))
+    }
+
     /// Whether one of its own statements has ended it. Any other is rolled back.
     fn has_ended_itself(&self) -> bool {
         self.steps.iter().any(|it| matches!(it.operation, Operation::Run(_)) && !it.answer.is_in_transaction)
@@ -176,6 +184,9 @@ impl<'a> Judge<'a> {
         let outcome = self.play_steps(&mut attempt.steps.iter(), None);
         let is_open = !db.is_autocommit();
         self.session.end_attempt();
+        if attempt.touches_an_index() {
+            self.session.reload_statistics();
+        }
         match attempt.place {
             Place::Made(_) if is_open => outcome.and(Err("it was saved, though it was not told so".into())),
             _ => outcome,

@@ -40,6 +40,8 @@ const MIXES: [&[Verb]; 4] = [
 /// What a round's actors share.
 pub struct Stage {
     schema: Schema,
+    /// What has made the database.
+    setup: String,
     ids: Ids,
     verbs: &'static [Verb],
     /// Whether each transaction also has one `Append`, so that its ids can be foretold and rowid allocations stand in line.
@@ -157,7 +159,6 @@ fn play_round(
     let usual_ids = if schema.has_sequences() && seed.is_multiple_of(3) { Ids::Loose } else { Ids::Exact };
     let stage = Stage {
         ids: ids.unwrap_or(usual_ids),
-        schema,
         verbs: if is_regular {
             &[Select, Select, Select, Update, Update, Update, Delete]
         } else {
@@ -167,9 +168,11 @@ fn play_round(
         shapes: seed << 16..(seed << 16) + pick(&mut rng, &[2, 6, 20, 60]),
         pauses: Pauses::new(order, actors, rng.fork()),
         has_false_hints: upheaval == Upheaval::FalseHints,
+        setup: schema.setup(&mut rng),
+        schema,
     };
-    let (session, setup) = (Session::new(connect(&uri).unwrap()), stage.schema.setup(&mut rng));
-    session.db.run(&setup);
+    let (session, setup) = (Session::new(connect(&uri).unwrap()), &stage.setup);
+    session.db.run(setup);
     command(&["set", &name, "ids", Setting::Ids(stage.ids).words().1]);
     let first = session.db.version();
 
@@ -178,10 +181,10 @@ fn play_round(
     let (attempts, mut counts) =
         beside(upheaval, Duration::from_millis(150), switch, || act(&uri, &stage, actors, &mut rng));
 
-    let mut judge = Judge::new(&stage.schema, &setup, stage.ids);
+    let mut judge = Judge::new(&stage.schema, setup, stage.ids);
     if let Err(complaint) = review(&mut judge, &attempts, first, &uri, || rng.u32(..100) == 0) {
         // The first version that is wrong says more than a later attempt that has noticed.
-        let mut judge = Judge::new(&stage.schema, &setup, stage.ids);
+        let mut judge = Judge::new(&stage.schema, setup, stage.ids);
         let complaint = review(&mut judge, &attempts, first, &uri, || true).err().unwrap_or(complaint);
         panic!("{complaint}\nafter, with {:?} ids:\n{setup};\n{}", stage.ids, stage.schema.pragmas);
     }

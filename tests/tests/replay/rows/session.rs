@@ -149,6 +149,14 @@ impl Session {
         *self.hooks.lock().unwrap() = Hooks::default();
     }
 
+    /// Has SQLite plan by what the database holds, as a new connection would.
+    ///
+    /// Preparing `CREATE INDEX` raises SQLite's estimate of an analyzed table to 1,000 rows, in this connection alone and
+    /// even if the statement fails. `DROP INDEX` leaves the estimate as it was. Only loading the schema sets it right.
+    pub fn reload_statistics(&self) {
+        self.db.run("PRAGMA writable_schema = RESET");
+    }
+
     pub fn run(&self, query: &Query) -> Answer {
         self.has_deferred_keys.update(|has| has || query.sql == DEFER_KEYS);
         let mut answer = self.observe(|rows| {
@@ -249,4 +257,19 @@ fn show(value: ValueRef<'_>) -> String {
             text
         }
     }
+}
+
+/// This is about plain SQLite, and is why the actors and the judge reload their statistics.
+#[test]
+fn a_failed_index_changes_a_connections_answers_until_it_reloads_its_statistics() {
+    let session = Session::new(Connection::open_in_memory().unwrap());
+    session.db.run(
+        "CREATE TABLE t(id, g, n); CREATE INDEX t_0 ON t(g, n); INSERT INTO t VALUES (40, 3, 9), (99, 0, 9); ANALYZE",
+    );
+    let first_of_a_tie = || session.run(&Query::plain("SELECT max(n), id FROM t")).rows;
+    assert_eq!(first_of_a_tie(), ["9 40 "]);
+    session.db.execute_batch("CREATE UNIQUE INDEX t_1 ON t(n)").unwrap_err();
+    assert_eq!(first_of_a_tie(), ["9 99 "]);
+    session.reload_statistics();
+    assert_eq!(first_of_a_tie(), ["9 40 "]);
 }
