@@ -75,6 +75,7 @@ committed in the judge's database.
 | After the application took the trace callback, `ROLLBACK TO` could bring back pages of an older snapshot. The commit was refused, but reads before it were wrong. | reading | The cache is emptied after every statement of such a transaction, and the first use of a page by a statement that was not heard to start fails it. |
 | A savepoint that was opened inside an application's function was unknown, so rolling back to it dropped the changes from before it. | reading | Such a transaction goes as pages. |
 | An insert failed on a key to its own table, only because a rowid allocation had given it a later id than SQLite would have. It had written nothing, so `COMMIT` succeeded with nothing validated. | 1 round, outside the long run | A statement that looks between the highest id and its exact allocation loses, with AUTOINCREMENT too. |
+| An insert that added no row left `sqlite_sequence` alone, and the snapshot then moved to where another had lowered or deleted that sequence. `COMMIT` had nothing to send, and succeeded, though a serial run would have raised the sequence. | the check on attempts without a version, in 1 round | After such a move, a commit that changes nothing is refused. One with changes always was. |
 | The first cure for the trace callback failed lone statements with `RETURNING` that were reset early. | the replay, before it was on main | It applies only inside a transaction. |
 
 It also met a fault of SQLite 3.40.1's own. With `INTEGER PRIMARY KEY ON CONFLICT REPLACE` and a deferred key to the same

@@ -84,6 +84,21 @@ fn an_undone_id_is_not_confirmed_at_a_snapshot_from_which_the_highest_row_has_go
 }
 
 #[test]
+fn an_insert_that_left_a_sequence_alone_is_not_confirmed_at_a_snapshot_in_which_it_would_not_have() {
+    for lower in ["UPDATE sqlite_sequence SET seq = 1", "DELETE FROM sqlite_sequence"] {
+        let (_pagefold, db, other) = two_writers(&format!(
+            "{COUNTERS}; CREATE TABLE a(id INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO a VALUES (5)"
+        ));
+        // Though it adds no row, it raises a sequence that is below 5.
+        db.run("BEGIN IMMEDIATE; INSERT OR IGNORE INTO a VALUES (5)");
+        other.run(&format!("BEGIN; {lower}; UPDATE u SET n = 1; COMMIT"));
+        db.run("SAVEPOINT s; INSERT INTO u(n) VALUES (0); ROLLBACK TO s");
+        assert_eq!(db.number("SELECT n FROM u WHERE id = 1"), 1, "it has not moved");
+        assert!(db.execute_batch("COMMIT").is_err_and(|error| is_busy(&error)), "{lower}");
+    }
+}
+
+#[test]
 fn a_rollback_to_a_savepoint_that_is_not_heard_of_never_brings_back_an_older_snapshot() {
     for is_cache_warm in [false, true] {
         let (_pagefold, mut db, other) = two_writers(COUNTERS);

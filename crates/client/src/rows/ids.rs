@@ -26,7 +26,7 @@ pub struct IdState {
     has_gap: bool,
     /// Whether that id is an exact one.
     has_exact_gap: bool,
-    /// Whether it has an exact id that is right only if others commit first.
+    /// Whether it has an exact id, or has left a sequence alone, which is right only if others commit first.
     counts_on_others: bool,
 }
 
@@ -115,13 +115,16 @@ impl IdState {
         })
     }
 
-    /// The snapshot is moving to these pages. If a highest row has gone from them, its ids now count on others too.
+    /// The snapshot is moving to these pages. If a highest row has gone from them, or a sequence has fallen, its ids now
+    /// count on others too.
     pub fn note_move(&mut self, pages: &mut impl Pages) {
         self.counts_on_others |= self.max_rowids.iter().any(|max_rowid| match max_rowid {
             MaxRowid::Exactly(counter, own) => {
                 !Highest::of(counter, pages).is_ok_and(|now| now.max_rowid() >= *own)
             }
-            MaxRowid::AtLeast(..) | MaxRowid::Loose(..) | MaxRowid::Hidden(_) => false,
+            MaxRowid::AtLeast(Sequence { root, name }, least) => !SequenceRow::find(*root, name, pages)
+                .is_ok_and(|now| now.is_some_and(|it| it.value >= *least)),
+            MaxRowid::Loose(..) | MaxRowid::Hidden(_) => false,
         });
     }
 
