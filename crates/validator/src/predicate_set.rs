@@ -14,6 +14,8 @@ pub struct PredicateSet {
     max_rowids: Vec<MaxRowid>,
     /// All but those that only raise a sequence.
     writes: Vec<RangeLock>,
+    /// The roots of the trees in which it may raise a sequence. That disturbs only those who read one as a table.
+    raises: Vec<PageNo>,
     /// Whether it may change anything at all.
     is_unbounded: bool,
 }
@@ -37,6 +39,7 @@ impl PredicateSet {
             reads: reads.collect::<Option<_>>()?,
             max_rowids: rows.max_rowids.clone(),
             writes: writes.collect::<Option<_>>()?,
+            raises: rows.max_rowids.iter().filter_map(sequence_of).map(|it| it.root).collect(),
             is_unbounded: false,
         })
     }
@@ -44,10 +47,14 @@ impl PredicateSet {
     /// That of a commit. One with no changes to rows writes pages.
     pub fn of_commit(rows: &Rows) -> Self {
         let is_bounded = (1..=MOST_NEEDS).contains(&rows.changes.len()) && are_few(&rows.max_rowids);
-        let changes = rows.changes.iter().filter(|change| change.action != Action::Raise);
+        let is_raise = |change: &&Change| change.action == Action::Raise;
+        let changes = rows.changes.iter().filter(|change| !is_raise(change));
         let writes = changes.map(|it| RangeLock::new(&it.tree, it.key(), LockMode::Exclusive));
         match is_bounded.then(|| writes.collect()).flatten() {
-            Some(writes) => Self { writes, max_rowids: rows.max_rowids.clone(), ..Self::default() },
+            Some(writes) => {
+                let raises = rows.changes.iter().filter(is_raise).map(|it| it.tree.root).collect();
+                Self { writes, raises, max_rowids: rows.max_rowids.clone(), ..Self::default() }
+            }
             None => Self::unbounded(),
         }
     }
@@ -70,18 +77,22 @@ impl PredicateSet {
     /// Whether a commit does no more than this says, however many changes it has and however long their keys are.
     pub fn includes(&self, rows: &Rows) -> bool {
         let is_foretold = |change: &Change| {
+            if change.action == Action::Raise {
+                return self.raises.contains(&change.tree.root);
+            }
             let key = change.key();
             // Running out would break the predicate lock. Only this writer's own ranges and changes are compared.
             self.writes.iter().any(|write| write.covers(&change.tree, &key, &mut { WorkBudget::UNLIMITED }))
         };
         !rows.changes.is_empty()
             && rows.max_rowids.iter().all(|max_rowid| self.max_rowids.contains(max_rowid))
-            && rows.changes.iter().all(|change| change.action == Action::Raise || is_foretold(change))
+            && rows.changes.iter().all(is_foretold)
     }
 
     /// Whether this transaction's commit might make the other's fail. Yes, if the work budget runs out.
     pub fn disturbs(&self, other: &Self, work_budget: &mut WorkBudget) -> bool {
         self.is_unbounded
+            || other.reads.iter().any(|read| self.raises.contains(&read.root()))
             || other.reads.iter().any(|read| self.writes_in(read, work_budget))
             || other.max_rowids.iter().any(|max_rowid| self.may_move(max_rowid, work_budget))
     }

@@ -247,6 +247,30 @@ fn a_predicate_locked_statement_is_saved_though_it_seeks_a_fraction_between_two_
 }
 
 #[test]
+fn a_statement_that_reads_a_sequence_as_a_table_is_saved_though_another_would_raise_it() {
+    const SKIP: &str = "UPDATE sqlite_sequence SET seq = seq + 100 WHERE name = 'orders' RETURNING seq";
+    const COPY: &str = "UPDATE counts SET n = n + (SELECT seq FROM sqlite_sequence) WHERE id = 1 RETURNING n";
+    let cases = [(SKIP, "SELECT seq FROM sqlite_sequence"), (COPY, "SELECT n FROM counts WHERE id = 1")];
+    // The other writer comes with a predicate lock of its own, or with only its commit.
+    for raise in [INSERT, "INSERT INTO orders(who) VALUES (?1)"] {
+        for (sql, saved) in cases {
+            let pagefold = shop("loose");
+            let other = practised(&pagefold, INSERT, [0]);
+            other.busy_timeout(std::time::Duration::from_millis(100)).unwrap();
+            let db = practised(&pagefold, sql, []);
+            let mut statement = db.prepare(sql).unwrap();
+            let mut rows = statement.query([]).unwrap();
+            let given: i64 = rows.next().unwrap().unwrap().get(0).unwrap();
+            other.run("UPDATE counts SET n = 1 WHERE id = 2");
+            let raised = other.prepare(raise).and_then(|mut it| it.query([1])?.next().map(drop));
+            drop(rows);
+            assert_eq!(other.number(saved), given, "{sql} beside {raise}");
+            assert!(raised.as_ref().is_err_and(is_busy), "{raised:?}");
+        }
+    }
+}
+
+#[test]
 fn a_write_that_is_not_heard_of_beside_a_predicate_locked_statement_fails_alone() {
     let pagefold = Pagefold::serve_with(&["--force-rows"]);
     pagefold.open("db").run("CREATE TABLE t(id INTEGER PRIMARY KEY, n)");
