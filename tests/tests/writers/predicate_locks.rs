@@ -271,6 +271,23 @@ fn a_statement_that_reads_a_sequence_as_a_table_is_saved_though_another_would_ra
 }
 
 #[test]
+fn a_statement_that_suddenly_splits_many_large_pages_loses_nothing() {
+    const ADD: &str = "INSERT INTO t(body) VALUES (?1) RETURNING id";
+    let pagefold = Pagefold::serve_with(&["--force-rows"]);
+    let other = pagefold.open("db");
+    other.run(
+        "PRAGMA page_size = 65536; CREATE TABLE t(id INTEGER PRIMARY KEY, body);
+         WITH ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < 2000)
+         INSERT INTO t SELECT id, printf('%.100d', id) FROM ids",
+    );
+    // The leaves of a new index are full.
+    (0..44).for_each(|it| other.run(&format!("CREATE INDEX i{it} ON t(body) WHERE body IS NOT NULL")));
+    let db = practised(&pagefold, ADD, [None::<&str>]);
+    let id = first_row(&db, ADD, [&format!("{:099}xxx", 5)]);
+    assert_eq!(other.number("SELECT max(id) FROM t"), id);
+}
+
+#[test]
 fn a_write_that_is_not_heard_of_beside_a_predicate_locked_statement_fails_alone() {
     let pagefold = Pagefold::serve_with(&["--force-rows"]);
     pagefold.open("db").run("CREATE TABLE t(id INTEGER PRIMARY KEY, n)");
