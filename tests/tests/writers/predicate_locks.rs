@@ -288,6 +288,25 @@ fn a_statement_that_suddenly_splits_many_large_pages_loses_nothing() {
 }
 
 #[test]
+fn a_statement_is_saved_though_a_key_of_megabytes_takes_the_place_of_the_one_that_it_deletes() {
+    const TAKE: &str = "DELETE FROM jobs WHERE id = ?1 RETURNING id";
+    let pagefold = shop("exact");
+    let other = pagefold.open("db");
+    // In the index, job 9 is the last of the first leaf, and job 10 is the divider after it.
+    other.run(
+        "CREATE TABLE jobs(id INTEGER PRIMARY KEY, rank, body);
+         WITH ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < 60)
+         INSERT INTO jobs SELECT id, id, zeroblob(iif(id = 9, 9000000, 400)) FROM ids;
+         CREATE INDEX by_rank ON jobs(rank, body)",
+    );
+    let db = pagefold.open("db");
+    for id in [60, 59, 58, 57, 56, 10] {
+        first_row(&db, TAKE, [id]);
+        assert_eq!(other.number(&format!("SELECT count(*) FROM jobs WHERE id = {id}")), 0);
+    }
+}
+
+#[test]
 fn a_write_that_is_not_heard_of_beside_a_predicate_locked_statement_fails_alone() {
     let pagefold = Pagefold::serve_with(&["--force-rows"]);
     pagefold.open("db").run("CREATE TABLE t(id INTEGER PRIMARY KEY, n)");

@@ -520,14 +520,13 @@ impl RowTransaction {
         if let Some(scope) = &mut self.running {
             scope.pages.note_read(number);
         }
+        let node = Node::new(number, &page, connection.highest_page());
         // A digest covers a row's cell. What lies beyond that is validated by its pages.
-        if matches!(
-            Node::new(number, &page, connection.highest_page()).kind(),
-            Kind::Overflow | Kind::Uncertain
-        ) {
-            if self.is_predicate_locked {
-                return Err(self.outgrow_predicate_lock(connection));
-            }
+        let is_beyond_cells = matches!(node.kind(), Kind::Overflow | Kind::Uncertain);
+        if self.is_predicate_locked && (is_beyond_cells || predicate_lock::has_long_key(&node, page.len())) {
+            return Err(self.outgrow_predicate_lock(connection));
+        }
+        if is_beyond_cells {
             connection.read_set.add(number, &page);
         }
         Ok(Some(page))

@@ -6,6 +6,7 @@
 //! page meanwhile.
 
 use pagefold_bytecode::Write;
+use pagefold_format::btree::{Kind, Node, Tree};
 use pagefold_format::tree::{self, Bound, KeyRange};
 use pagefold_protocol::rows::{MOST_CHANGED_BYTES, Need, PredicateLock, RangeRead, Rows};
 use pagefold_protocol::transaction::{Answer, Request};
@@ -16,6 +17,17 @@ use crate::{BusyHandler, Connection, Error};
 
 /// A statement that has written more pages than this might next time have too many changes to go as rows.
 const MOST_PAGES: u64 = 32;
+
+/// The owner can read several keys with this much on overflow pages for each change, within its work budget.
+const MOST_OVERFLOW_BYTES: usize = 64 << 10;
+
+/// Whether a page has a key that the owner might not afford to read as it makes a change nearby. It reads some that
+/// SQLite does not, such as the one that takes a deleted divider's place.
+pub(super) fn has_long_key(node: &Node<'_>, page_size: usize) -> bool {
+    let mut chains = (0..node.cell_count()).filter_map(|index| node.row(index)?.overflow);
+    matches!(node.kind(), Kind::Leaf(Tree::Index) | Kind::Interior(Tree::Index))
+        && chains.any(|chain| chain.length as usize > MOST_OVERFLOW_BYTES / page_size)
+}
 
 impl Connection {
     /// Whether a statement with this fingerprint should ask for a predicate lock, rather than for the whole database.
