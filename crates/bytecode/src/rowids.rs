@@ -31,17 +31,21 @@ impl NewRowids {
         self.counters.iter().find(|(own, _)| *own == register).map(|(_, name)| name.clone())
     }
 
-    /// One has been picked. With AUTOINCREMENT that matters at once, since it raises the sequence.
+    /// One has been picked. With AUTOINCREMENT that matters at once, since it raises the sequence, and the id is used up
+    /// even if no row gets it.
     pub fn note_pick(&mut self, tree: usize, assignment: Assignment) {
         if self.tables.iter().all(|table| table.tree != tree) {
             self.tables.push(Table { tree, matters: assignment.sequence.is_some(), assignment });
+        }
+        for table in self.tables.iter_mut().filter(|table| table.tree == tree) {
+            table.assignment.count += u32::from(table.assignment.sequence.is_some());
         }
     }
 
     /// A row has been added with one. False if none was picked in that tree.
     pub fn note_insert(&mut self, tree: usize) -> bool {
         let table = self.tables.iter_mut().find(|table| table.tree == tree);
-        table.map(|table| table.assignment.count += 1).is_some()
+        table.map(|table| table.assignment.count += u32::from(table.assignment.sequence.is_none())).is_some()
     }
 
     /// One of a tree's has been looked at, or else any of them may have been.

@@ -307,6 +307,22 @@ fn a_statement_is_saved_though_a_key_of_megabytes_takes_the_place_of_the_one_tha
 }
 
 #[test]
+fn a_row_that_is_ignored_uses_up_one_of_its_statements_own_loose_ids() {
+    const ADD: &str = "INSERT OR IGNORE INTO orders(who) VALUES (?1), (?2) RETURNING id";
+    let pagefold = shop("loose");
+    let (db, other) = (pagefold.open("db"), pagefold.open("db"));
+    other.run("CREATE UNIQUE INDEX once ON orders(who)");
+    (0..5).for_each(|who| _ = first_row(&db, ADD, [who, who + 10]));
+    (20..25).for_each(|who| _ = first_row(&other, INSERT, [who]));
+    let mut add = db.prepare(ADD).unwrap();
+    let mut rows = add.query([0, 30]).unwrap();
+    let id: i64 = rows.next().unwrap().unwrap().get(0).unwrap();
+    other.run("INSERT INTO orders(who) VALUES (31)");
+    drop(rows);
+    assert!(orders(&other).contains(&(id, 30)));
+}
+
+#[test]
 fn a_write_that_is_not_heard_of_beside_a_predicate_locked_statement_fails_alone() {
     let pagefold = Pagefold::serve_with(&["--force-rows"]);
     pagefold.open("db").run("CREATE TABLE t(id INTEGER PRIMARY KEY, n)");
