@@ -125,6 +125,7 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
         }
         Some(Recovery::RollBack) => host.execute(c"ROLLBACK"),
         Some(Recovery::Reopen) => _ = idle.reopen(),
+        None if event == Event::End && statement.writes() => idle.end_leftover_read(),
         None => {}
     }
 }

@@ -1,6 +1,6 @@
 //! Opening the past, and the pragmas that say where a connection is.
 
-use pagefold_tests::{Sql, code, connect};
+use pagefold_tests::{Pagefold, Sql, code, connect};
 use rusqlite::ffi::SQLITE_READONLY;
 
 use crate::{add, count, counter, why};
@@ -54,4 +54,18 @@ fn a_prepared_pragma_gives_a_fresh_answer_each_time() {
     assert_eq!((version(), db.stat("commits")), (before + 1, commits + 1));
     assert_eq!(why(&db), "");
     db.execute_batch("PRAGMA pagefold_verison").unwrap_err();
+}
+
+#[test]
+fn a_failed_write_to_an_r_tree_leaves_no_snapshot_for_the_next_statement() {
+    let pagefold = Pagefold::serve();
+    let (db, other) = (pagefold.open("db"), pagefold.open("db"));
+    db.run("CREATE VIRTUAL TABLE zones USING rtree(id, west, east); INSERT INTO zones VALUES (1, 1, 2)");
+    db.run("CREATE TABLE t(n); INSERT INTO t VALUES (0)");
+    for (n, start) in (1..).zip(["UPDATE", "BEGIN; UPDATE OR ROLLBACK"]) {
+        let error = db.execute_batch(&format!("{start} zones SET west = 9 WHERE id = 1")).unwrap_err();
+        assert!(error.to_string().contains("rtree constraint failed"), "{error}");
+        other.run("UPDATE t SET n = n + 1");
+        assert_eq!(db.number("SELECT n FROM t"), n);
+    }
 }
