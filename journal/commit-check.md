@@ -129,9 +129,38 @@ the application hears of it only at the connection's next use. Committing as row
 What is left is to make every such check before the first row, where the statement can still be run again, or to have the owner validate the
 stray pages by the rows that they hold.
 
+## What a fourth reading found
+
+The next reader found no more of that kind in 20,000 predicate-locked commits of 42 shapes, but four more lost writes of a second kind: **the statement
+stays as rows, and the owner refuses it for something that the grant never checked.**
+
+| trigger | now |
+| --- | --- |
+| It reads `sqlite_sequence` as a table, and another writer's insert raises a sequence. | That insert waits. |
+| With 64 KiB pages, one insert splits 44 full indexes, which is more than a commit may edit. | No predicate lock unless 32 pages for each change would fit. |
+| A deleted divider is replaced by a key of 9 MB, which the owner can't afford to read. | A key of over 64 KiB nearby means the exclusive lock. |
+| `INSERT OR IGNORE` of several rows with loose ids used up more ids than were counted, and handed out another writer's. | Ids are counted as they are picked. |
+
+The middle two are cautious bounds, and not proofs. Two suspects were seen by reading and not tried: a statement that stays open for longer than history is
+kept, and a commit that is refused for a full log or the history quota.
+
+Seven bugs in one mechanism say that it is the wrong one. It reserves a *forecast*, and so every limit and check of the commit has to be forecast too. SQLite
+has made all of its changes before the first row, so the client could send the real ones then, for the owner to check and reserve, and run the statement again under
+the exclusive lock if they are refused. The obstacle is that SQLite won't write out pages while its cursors are open. That has not been built.
+
 ## What it costs
 
 With 200 writers of `hot` and 1 ms on every link, the client's processor time for a commit rose from 992 to 1,199 µs with random keys, and from 1,026 to
 1,319 with serial ones (medians of three alternating runs, 9bf803e against e85e5e2). That includes reading each statement's own instructions. The rates
 of those runs overlap. A profile put a sixth of the client's time in the comparison, nearly all of it listing the rows of leaves that had the same cells.
 Comparing those directly halved it.
+
+Three alternating runs of 9bf803e and f384b67, with 200 writers and 1 ms on every link. That commit also has `ids declared` and the new
+rules for waiting. These are medians, with ranges. No run lost more than 0.1% of its attempts.
+
+| | commits a second, before | after | client's µs for a commit, before | after |
+| --- | --- | --- | --- | --- |
+| `hot`, random keys, 50 MB | 4,020 (3,829 to 4,155) | 4,059 (3,269 to 4,616) | 1,020 | 1,161 |
+| `hot`, serial keys, 50 MB | 3,670 (3,475 to 4,178) | 3,645 (3,267 to 4,100) | 1,036 | 1,318 |
+| `hot`, serial keys, 4 MB | 2,560 (2,385 to 2,673) | 2,510 (2,442 to 2,648) | 1,113 | 1,194 |
+| `returning`, loose ids | 3,838 (3,478 to 4,465) | 5,125 (3,407 to 5,166) | 558 | 609 |

@@ -178,3 +178,15 @@ cursor, the connection's next use fails too. It does that even if the applicatio
 The test was wrong once too. It first demanded that the application hear of every refused request. But SQLite may start
 over by itself, through the busy handler or by loading the schema again, and then nothing has failed. That now passes if the
 transaction had no snapshot yet, and the answers are compared as ever.
+
+## A snapshot that outlived its statement
+
+The fault check found a transaction that began at version 36 when 41 was known. Its connection's last statement, an `UPDATE` of an R-tree outside a
+transaction, had failed in an outage. Our first guess was that running a lone statement again as rows had kept its snapshot. That was wrong.
+
+R-tree keeps a blob open while it writes. When the statement fails, SQLite rolls the file back first, and keeps its shared lock for the sake of that blob. The blob
+is then closed while the failed write still counts as running, so nobody gives the lock up until the next statement ends. No fault is needed: a row that breaks
+R-tree's own constraint does it, and a local file in WAL mode then reads the past as well.
+
+No call comes to the file in between, so the file can't help. At the end of a write that leaves the file locked with nothing running, the trace callback runs
+a pragma that reads the header, and SQLite lets go at the end of that. A connection whose application has taken the callback still behaves as a local file does.

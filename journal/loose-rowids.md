@@ -91,6 +91,6 @@ index can still find another's higher rowid after the transaction's own.
 **Rows that commit out of order are not appended,** so the owner splits the last leaf in halves more often than before. We have not measured
 what that costs in space.
 
-**One round of the replay has failed, and we don't know why.** It was seed 1010 of the rounds with `declared` and false hints, on a loaded
-machine. A lone `SELECT max(n), id FROM t0` gave another `id` than plain SQLite, though every version before it had the right rows. No table
-of that round has loose ids. Some 85 more runs of the seed passed, but it is not fully deterministic.
+**Two patterns lose attempts that `exact` does not.** An insert with a high rowid of its own, followed by one without, loses three or four. And
+`ROLLBACK TO` after an insert that left a gap can make the commit busy: 3% of random sequences of savepoints did, against 0.1%. Both were seen
+with rows forced, and neither has lost data.
