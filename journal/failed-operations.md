@@ -189,4 +189,5 @@ is then closed while the failed write still counts as running, so nobody gives t
 R-tree's own constraint does it, and a local file in WAL mode then reads the past as well.
 
 No call comes to the file in between, so the file can't help. At the end of a write that leaves the file locked with nothing running, the trace callback runs
-a pragma that reads the header, and SQLite lets go at the end of that. A connection whose application has taken the callback still behaves as a local file does.
+a pragma that reads the header, and SQLite lets go at the end of that. Where that can't run, the connection still behaves as a local file does, which breaks
+[promise 3](../docs/promises.md#3-one-version). A cure for all cases would have to fail the next read of a snapshot that has outlived its statement.
