@@ -97,6 +97,9 @@ its uses. Changes are also dropped from the list, as a mistake in the comparison
 has already been given and such a mistake can only be reported. Its first run showed that a mark could still be met if two events in a row were
 lost, which is why `query_only` is set with the mark and not when the next statement is heard.
 
+One check has no test that fails without it: the one that refuses a write to a page which SQLite was not given. `scripts/break-rules` says so, and
+twelve rounds of false hints don't notice either.
+
 One kind at a time is a real limit. If a cursor's pages stay in the cache and the figure for memory lies as well, nothing at the file can tell.
 
 ## What a second reading found
