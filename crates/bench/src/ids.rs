@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Ids;
 
+/// The complaint of a rule that holds only where ids are exact.
+pub const GAPS: &str = "the log has gaps";
+
 /// The id of a row that a transaction has inserted, as the application saw it.
 #[derive(Clone, Copy)]
 pub(crate) struct NewId {

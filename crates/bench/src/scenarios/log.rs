@@ -15,7 +15,7 @@ const DATA: Data = Data {
     sizes: "SELECT 0",
     balance: "SELECT count(*) FROM entries",
     rules: &[
-        ("the log has gaps", "SELECT max(id) - count(*) FROM entries"),
+        (crate::ids::GAPS, "SELECT max(id) - count(*) FROM entries"),
         ("an entry has the wrong length", "SELECT count(*) FROM entries WHERE length(body) != 1024"),
     ],
 };
