@@ -8,8 +8,9 @@ use pagefold_format::CommitId;
 
 use crate::cache::Cache;
 use crate::net::{Credentials, Network};
-use crate::rows::{KnownValidationModes, StatementStats};
 use crate::statement_prefetch::KeyModels;
+use crate::statement_stats::StatementStats;
+use crate::validation_mode::KnownValidationModes;
 use crate::write_predictor::WritePredictor;
 use crate::{Error, Settings};
 

@@ -1,48 +1,34 @@
 //! Transactions on a Pagefold database, for a blocking caller.
 //!
 //! This crate runs inside other people's processes, so it has no async runtime, survives `fork`, and
-//! bounds every wait. A [`Connection`] keeps a transaction's snapshot, read set and write buffer; `net`
-//! gets its messages to whichever server owns the database.
-//!
-//! A transaction goes through `snapshot`, `read`, `write`, `plan` and `commit`, and is shown the file by `view`.
-//! `turn`, `write_predictor`, `prefetch` and `statement_prefetch` only make it faster.
+//! bounds every wait. A [`Connection`] is idle, or has one transaction, which is a value of `pagefold-transaction`.
+//! `context` serves that with pages and sends its commit, and `net` gets the messages to whichever server owns the
+//! database. `advice`, `write_predictor`, `prefetch`, `statement_prefetch` and `statement_stats` only make it faster.
 
 mod admin;
+mod advice;
 mod ahead;
-mod blocks;
 mod cache;
 mod client;
-mod commit;
 mod connection;
-mod error;
-mod exclusive;
+mod context;
 mod fallbacks;
 mod inspector;
 mod net;
-mod plan;
-mod post_commit;
 mod prefetch;
-mod read;
-mod read_set;
 mod recovery;
-mod relocate;
 mod restore;
-mod rows;
+mod session;
 mod settings;
-mod snapshot;
 mod statement_prefetch;
+mod statement_stats;
 mod stats;
-mod turn;
-mod view;
-mod write;
+mod validation_mode;
 mod write_predictor;
-mod write_set;
 
 pub use admin::Admin;
 pub use client::Client;
 pub use connection::{Connection, Target};
-pub use error::Error;
-pub use exclusive::Writers;
 pub use inspector::Inspector;
 pub use pagefold_protocol::admin::{Activity, Info, Listing, LogEntry, NodeStatus, Status};
 pub use pagefold_protocol::audit::{Action, Attested, Gap, LogPart, Outcome, Trace};
@@ -51,12 +37,13 @@ pub use pagefold_protocol::obstacle::Obstacle;
 pub use pagefold_protocol::transaction::RENEW_AFTER;
 pub use pagefold_protocol::transaction::{Snapshot, TreeReport};
 pub use pagefold_protocol::{At, DatabaseSettings, Ids, Name, ProtocolVersion, Setting, Validation};
+pub use pagefold_transaction::{Error, FallbackReason, StatementInfo};
 pub use recovery::DroppedDatabase;
-pub use rows::{FallbackReason, StatementInfo};
+pub use session::{BusyHandler, Writers};
 pub use settings::{SCHEME, Settings, TLS_SCHEME};
 pub use statement_prefetch::Statements;
 pub use stats::Stats;
-pub use turn::BusyHandler;
+
 pub use write_predictor::Purpose;
 
 /// Locks a mutex even if a thread panicked in it, so that one caught panic does not take every other

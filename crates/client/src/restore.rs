@@ -7,7 +7,9 @@ use pagefold_format::row::Chain;
 use pagefold_format::{Label, PageNo, PageSet, Version, free_list, header};
 use pagefold_protocol::admin::{self, Manage};
 use pagefold_protocol::{Answer, ProtocolVersion};
+use pagefold_transaction::Plan;
 
+use crate::context::TransactionContext;
 use crate::{Admin, At, BusyHandler, Connection, Error, Purpose, Target};
 
 /// How long a restore waits for other writers.
@@ -44,8 +46,8 @@ impl Admin {
                 false => self.differences(name, searched, live.version())?,
             };
             searched = live.version();
-            let outcome = live.overwrite(&mut past, pages.clone());
-            match outcome.and_then(|()| live.save_directly_after(searched, &mut busy_handler)) {
+            let outcome = overwrite(&mut live, &mut past, pages.clone());
+            match outcome.and_then(|()| save_directly_after(&mut live, searched, &mut busy_handler)) {
                 // Its turn lapsed, or the owner changed, and another writer got in.
                 Err(Error::Conflict { .. } | Error::Busy(_)) if busy_handler().is_some() => {}
                 outcome => return outcome.map(|()| live.version()),
@@ -62,48 +64,47 @@ impl Admin {
     }
 }
 
-impl Connection {
-    /// A restore reads only the pages that differ, yet a commit to any other page would spoil it too.
-    fn save_directly_after(
-        &mut self,
-        version: Version,
-        busy_handler: &mut dyn BusyHandler,
-    ) -> Result<(), Error> {
-        self.failure.clone().map_or(Ok(()), Err)?;
-        let mut plan = self.plan()?;
-        if plan.footprint.snapshot != version {
-            return Err(Error::no_turn());
-        }
-        plan.footprint.reshapes = true;
-        self.save(plan, busy_handler)
+/// A restore reads only the pages that differ, yet a commit to any other page would spoil it too.
+fn save_directly_after(
+    live: &mut Connection,
+    version: Version,
+    busy_handler: &mut dyn BusyHandler,
+) -> Result<(), Error> {
+    let (transaction, mut context) = live.require_active()?;
+    let mut plan = Plan::new(transaction, &mut context)?;
+    if plan.footprint().snapshot != version {
+        return Err(Error::no_turn());
     }
+    plan.insist_on_snapshot();
+    context.save(transaction, plan, busy_handler)
+}
 
-    /// Makes this file the same as `past`, from which it differs only in `pages` and in what is not stored.
-    fn overwrite(&mut self, past: &mut Self, mut pages: PageSet) -> Result<(), Error> {
-        self.inspect()?;
-        let mut present = [0; header::LENGTH];
-        self.read(&mut present, 0, &mut || None)?;
+/// Makes `live` the same as `past`, from which it differs only in `pages` and in what is not stored.
+fn overwrite(live: &mut Connection, past: &mut Connection, mut pages: PageSet) -> Result<(), Error> {
+    live.inspect()?;
+    let mut present = [0; header::LENGTH];
+    live.read(&mut present, 0, &mut || None)?;
 
-        let shape = past.snapshot.shape;
-        past.load_free_pages()?;
-        let free = past.view.free_pages().cloned().unwrap_or_default();
-        pages -= &*free;
-        pages.extend(free.iter().filter(|page| free_list::is_trunk(&free, PageNo(*page), shape.page_size)));
-        pages.insert(PageNo::FIRST.0);
+    let (transaction, mut context) = past.require_active()?;
+    let (snapshot, free) = (transaction.file().snapshot(), transaction.free_pages(&mut context)?);
+    let shape = snapshot.shape;
+    pages -= &free;
+    pages.extend(free.iter().filter(|page| free_list::is_trunk(&free, PageNo(*page), shape.page_size)));
+    pages.insert(PageNo::FIRST.0);
 
-        let mut content = vec![0; shape.page_size.bytes()];
-        let batch = past.pages_in_a_batch();
-        for (count, page) in pages.range(..=shape.page_count).enumerate() {
-            if count % batch == 0 {
-                past.fetch_early(pages.range(page..).take(batch).map(PageNo).map(Chain::single).collect())?;
-            }
-            let offset = u64::from(page - 1) * content.len() as u64;
-            past.read(&mut content, offset, &mut || None)?;
-            if page == PageNo::FIRST.0 {
-                header::supersede_schema(&mut content, &present);
-            }
-            self.write(&content, offset)?;
+    let mut content = vec![0; shape.page_size.bytes()];
+    let batch = TransactionContext::pages_in_a_batch(snapshot);
+    for (count, page) in pages.range(..=shape.page_count).enumerate() {
+        if count % batch == 0 {
+            let chains = pages.range(page..).take(batch).map(PageNo).map(Chain::single).collect();
+            past.require_active()?.1.fetch_early(snapshot, chains)?;
         }
-        self.truncate(shape.file_size())
+        let offset = u64::from(page - 1) * content.len() as u64;
+        past.read(&mut content, offset, &mut || None)?;
+        if page == PageNo::FIRST.0 {
+            header::supersede_schema(&mut content, &present);
+        }
+        live.write(&content, offset)?;
     }
+    live.truncate(shape.file_size())
 }

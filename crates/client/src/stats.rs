@@ -2,8 +2,6 @@
 
 use serde::Serialize;
 
-use crate::Connection;
-
 /// What a connection has cost so far.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Stats {
@@ -39,13 +37,4 @@ pub struct Stats {
     pub row_commits: u64,
     /// Commits that were refused for a conflict.
     pub conflicts: u64,
-}
-
-impl Connection {
-    /// What this connection has cost so far.
-    pub fn stats(&self) -> Stats {
-        let traffic = self.remote.traffic;
-        let (bytes_sent, bytes_received) = (traffic.bytes_sent, traffic.bytes_received);
-        Stats { round_trips: traffic.round_trips, bytes_sent, bytes_received, ..self.stats }
-    }
 }

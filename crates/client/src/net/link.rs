@@ -84,7 +84,7 @@ impl Link {
 
     /// What stands for the response to a request that the server would not understand, and so is not sent.
     pub fn too_old(&self) -> Refusal {
-        Refusal::Unavailable(format!("{} {}", self.address, crate::error::TOO_OLD))
+        Refusal::Unavailable(format!("{} {}", self.address, pagefold_transaction::TOO_OLD))
     }
 
     /// Makes room for a response, and returns its id. Follow it with [`Link::forget`].

@@ -14,11 +14,12 @@ use std::sync::{Arc, Mutex};
 
 use foldhash::HashMap;
 use pagefold_format::btree::Node;
-use pagefold_format::{Key, Page, PageNo, Version};
+use pagefold_format::{Key, Page, PageNo};
 use pagefold_protocol::transaction::{Lookup, MOST_LOOKUPS, Table};
+use pagefold_transaction::ReadSet;
 
 use self::key_model::{AtHand, End, KeyModel};
-use crate::{Connection, lock};
+use crate::lock;
 
 /// The odds at which a page is worth its bytes.
 const WORTH_FETCHING: f32 = 0.45;
@@ -83,27 +84,30 @@ pub enum Occasion {
     AdvisoryLock(PageNo),
 }
 
-impl Connection {
-    /// Lets the connection see the statements that it reads for, which spares round trips.
+impl StatementPrefetcher {
     pub fn watch(&mut self, statements: impl Statements + 'static) {
-        self.statement_prefetcher.statements = Some(Box::new(statements));
+        self.statements = Some(Box::new(statements));
     }
 
-    /// What the running statement will probably need and the cache lacks, as of `version`.
-    pub(crate) fn lookups(&mut self, occasion: Occasion, version: Version) -> Vec<Lookup> {
-        let Some((key_model, values)) = self.meet_statement() else { return Vec::new() };
+    /// What the running statement will probably need and the cache lacks. `escalated` are the pages to lock first.
+    pub fn lookups(
+        &mut self,
+        occasion: Occasion,
+        key_models: &KeyModels,
+        read_set: &ReadSet,
+        escalated: &[PageNo],
+        cached: AtHand<'_>,
+    ) -> Vec<Lookup> {
+        let Some((key_model, values)) = self.meet_statement(key_models, read_set) else { return Vec::new() };
         let (wanted, least_odds) = match occasion {
             Occasion::Begin => (None, WORTH_FETCHING),
             Occasion::Fetch(page) => (Some(page), WORTH_FETCHING),
             Occasion::AdvisoryLock(page) => (Some(page), WORTH_LOCKING),
         };
         // What lies under an escalated lock is for whoever holds that lock.
-        let is_shut = |page| matches!(occasion, Occasion::AdvisoryLock(_)) && self.turn.is_escalated(page);
-        let was_read = |page| self.read_set.page(page).filter(|_| occasion != Occasion::Begin);
-        let at_hand = |page| {
-            let cached = || Some(self.process.cache.peek(self.remote.database(), page, version)?.1);
-            was_read(page).cloned().or_else(cached).filter(|_| !is_shut(page))
-        };
+        let is_shut = |page| matches!(occasion, Occasion::AdvisoryLock(_)) && escalated.contains(&page);
+        let was_read = |page| read_set.page(page).filter(|_| occasion != Occasion::Begin);
+        let at_hand = |page| was_read(page).cloned().or_else(|| cached(page)).filter(|_| !is_shut(page));
         let mut lookups = Vec::new();
         key_model.foresee(&values.values(), WORTH_FOLLOWING, &at_hand, |tree, odds, key, end| {
             let (from, is_cached) = match end {
@@ -126,43 +130,41 @@ impl Connection {
         lookups
     }
 
-    /// Learns from the transaction that is ending.
-    pub(crate) fn study(&mut self) {
-        let met = std::mem::take(&mut self.statement_prefetcher.met);
-        let is_short = self.turn.touched() <= MOST_KEPT_PAGES;
+    /// Learns from the transaction that is ending, which has read or written `touched` pages.
+    pub fn study(&mut self, key_models: &KeyModels, read_set: &ReadSet, touched: usize) {
+        let met = std::mem::take(&mut self.met);
+        let is_short = touched <= MOST_KEPT_PAGES;
         for (statement, _) in &met {
             let count = |course: &mut Course| {
                 course.short_runs = if is_short { course.short_runs.saturating_add(1) } else { 0 }
             };
-            self.process.key_models.update(*statement, count);
+            key_models.update(*statement, count);
         }
         // If SQLite has not read page 1, it has kept its cache, and we have not seen all that it used.
         if !is_short
             || met.iter().all(|(_, values)| values.is_none())
-            || self.read_set.page(PageNo::FIRST).is_none()
+            || read_set.page(PageNo::FIRST).is_none()
         {
             return;
         }
         let is_root = |(number, page): &&(PageNo, Page)| {
             *number != PageNo::FIRST
                 && Node::guess(*number, page).is_interior()
-                && self.read_set.route(*number).parent.is_none()
+                && read_set.route(*number).parent.is_none()
         };
-        let trees: Vec<_> = self.read_set.pages().iter().filter(is_root).map(|(number, _)| *number).collect();
+        let trees: Vec<_> = read_set.pages().iter().filter(is_root).map(|(number, _)| *number).collect();
         for (statement, values) in met {
             let Some(values) = values else { continue };
-            let mut key_model =
-                self.process.key_models.update(statement, |course| KeyModel::clone(&course.key_model));
-            key_model.study(&values.values(), &trees, &|page| self.read_set.page(page).cloned());
-            self.process.key_models.update(statement, |course| course.key_model = key_model.into());
+            let mut key_model = key_models.update(statement, |course| KeyModel::clone(&course.key_model));
+            key_model.study(&values.values(), &trees, &|page| read_set.page(page).cloned());
+            key_models.update(statement, |course| course.key_model = key_model.into());
         }
     }
 
     /// The running statement's key model and values, if there is a use for them.
-    fn meet_statement(&mut self) -> Option<(Arc<KeyModel>, Key)> {
-        let (StatementPrefetcher { statements, met }, key_models) =
-            (&mut self.statement_prefetcher, &self.process.key_models);
-        let statements = statements.as_ref().filter(|_| self.read_set.pages().len() <= MOST_KEPT_PAGES)?;
+    fn meet_statement(&mut self, key_models: &KeyModels, read_set: &ReadSet) -> Option<(Arc<KeyModel>, Key)> {
+        let Self { statements, met } = self;
+        let statements = statements.as_ref().filter(|_| read_set.pages().len() <= MOST_KEPT_PAGES)?;
         let statement = statements.fingerprint()?;
         let is_new = met.len() < MOST_KEPT_PAGES && met.iter().all(|(other, _)| *other != statement);
         let Course { key_model, runs, short_runs, has_long_values } =

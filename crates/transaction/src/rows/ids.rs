@@ -15,16 +15,13 @@ use pagefold_protocol::rows::{
     AllocationKind, Counter, IdRequest, MOST_COUNTERS, MaxRowid, RowidAllocation, Sequence,
 };
 
-use super::statement_stats::IdStats;
-
 /// A transaction's allocations, and the ids that it has taken.
 #[derive(Default)]
 pub struct IdState {
     tables: Vec<Table>,
     max_rowids: Vec<MaxRowid>,
-    /// Whether it has an id that is higher than SQLite would have picked at its snapshot.
     has_gap: bool,
-    /// Whether that id is an exact one.
+    /// Whether an id that makes a gap is an exact one.
     has_exact_gap: bool,
     /// Whether it has an exact id, or has left a sequence alone, which is right only if others commit first.
     counts_on_others: bool,
@@ -79,31 +76,32 @@ pub fn counter_of(assignment: &Assignment, sequence_root: Option<PageNo>) -> Cou
 }
 
 impl IdState {
-    pub fn max_rowids(&self) -> &[MaxRowid] {
+    pub(crate) fn max_rowids(&self) -> &[MaxRowid] {
         &self.max_rowids
     }
 
-    pub fn counts_on_others(&self) -> bool {
+    pub(crate) fn counts_on_others(&self) -> bool {
         self.counts_on_others
     }
 
+    /// Whether it has an id that is higher than SQLite would have picked at its snapshot.
     pub fn has_gap(&self) -> bool {
         self.has_gap
     }
 
-    pub fn has_exact_gap(&self) -> bool {
+    pub(crate) fn has_exact_gap(&self) -> bool {
         self.has_exact_gap
     }
 
     /// Whether its ids can be found wrong even though nobody has committed since its snapshot.
-    pub fn rests_on_allocations(&self) -> bool {
+    pub(crate) fn rests_on_allocations(&self) -> bool {
         self.has_gap
             || self.counts_on_others
             || self.max_rowids.iter().any(|it| matches!(it, MaxRowid::Loose(..)))
     }
 
     /// A table in which others have by now taken its ids, or gone beyond them, if there is one.
-    pub fn overtaken(&self, pages: &mut impl Pages) -> Option<PageNo> {
+    pub(crate) fn overtaken(&self, pages: &mut impl Pages) -> Option<PageNo> {
         self.max_rowids.iter().find_map(|max_rowid| match max_rowid {
             MaxRowid::Exactly(counter, own) => {
                 Highest::of(counter, pages).is_ok_and(|now| now.max_rowid() > *own).then_some(counter.table)
@@ -117,7 +115,7 @@ impl IdState {
 
     /// The snapshot is moving to these pages. If a highest row has gone from them, or a sequence has fallen, its ids now
     /// count on others too.
-    pub fn note_move(&mut self, pages: &mut impl Pages) {
+    pub(crate) fn note_move(&mut self, pages: &mut impl Pages) {
         self.counts_on_others |= self.max_rowids.iter().any(|max_rowid| match max_rowid {
             MaxRowid::Exactly(counter, own) => {
                 !Highest::of(counter, pages).is_ok_and(|now| now.max_rowid() >= *own)
@@ -129,7 +127,7 @@ impl IdState {
     }
 
     /// For each table with an allocation, the maximum rowid that SQLite is to be shown.
-    pub fn allocation_max_rowids(&self) -> Vec<(PageNo, i64)> {
+    pub(crate) fn allocation_max_rowids(&self) -> Vec<(PageNo, i64)> {
         self.tables.iter().filter_map(|table| Some((table.root, table.allocation?.max_rowid))).collect()
     }
 
@@ -141,12 +139,13 @@ impl IdState {
             .map(|table| (table.statement, table.root, table.taken))
     }
 
+    /// Whether a table's allocation is a loose one.
     pub fn is_loose(&self, root: PageNo) -> bool {
         self.table(root).is_some_and(Table::is_loose)
     }
 
     /// The last id of the latest loose allocation that it has used in a table.
-    pub fn last_loose_id(&self, root: PageNo) -> Option<i64> {
+    pub(crate) fn last_loose_id(&self, root: PageNo) -> Option<i64> {
         self.max_rowids.iter().rev().find_map(|max_rowid| match max_rowid {
             MaxRowid::Loose(counter, allocation) if counter.table == root => Some(allocation.last_id()),
             _ => None,
@@ -165,7 +164,7 @@ impl IdState {
     }
 
     /// From now on SQLite picks a table's ids unaided.
-    pub fn forgo(&mut self, root: PageNo) {
+    pub(crate) fn forgo(&mut self, root: PageNo) {
         self.tables.iter_mut().filter(|table| table.root == root).for_each(|table| table.allocation = None);
     }
 
@@ -179,7 +178,7 @@ impl IdState {
     }
 
     /// What to ask for, unless the transaction has all the ids that a statement takes. `own` is what it now sees.
-    pub fn request(
+    pub(crate) fn request(
         &self,
         counter: Counter,
         count: u32,
@@ -200,15 +199,11 @@ impl IdState {
             None => 0,
         };
         let (kind, count) = if known.map_or(wish.is_loose, Table::is_loose) {
-            let foreseen = known.map_or(wish.prediction.lately_most(), Table::foreseen_count);
+            let foreseen = known.map_or(wish.lately_most, Table::foreseen_count);
             (AllocationKind::Loose, Some(if wish.is_last_statement { count } else { count.max(foreseen) }))
         } else {
-            let foretold = wish.prediction.count(count).filter(|total| known.is_none() && *total >= count);
-            let kind = if wish.needs_certainty || wish.prediction.needs_certainty() {
-                AllocationKind::Certain
-            } else {
-                AllocationKind::InOrder
-            };
+            let foretold = wish.foretold.filter(|total| known.is_none() && *total >= count);
+            let kind = if wish.needs_certainty { AllocationKind::Certain } else { AllocationKind::InOrder };
             (kind, if wish.is_last_statement { Some(used + count) } else { foretold })
         };
         Some(IdRequest { counter, count, kind })
@@ -216,7 +211,7 @@ impl IdState {
 
     /// What to add to a request that is being made anyway, since it may move the snapshot past the loose ids that the
     /// transaction has left. That is worth it where the statement takes ids, and where they have run out before.
-    pub fn renewals(&self, asked: &[IdRequest], assignments: &[Assignment]) -> Vec<IdRequest> {
+    pub(crate) fn renewals(&self, asked: &[IdRequest], assignments: &[Assignment]) -> Vec<IdRequest> {
         let renewal = |counter: Counter| {
             let table = self.table(counter.table)?;
             let needed = assignments.iter().find(|it| it.table == table.root).map(|it| it.count);
@@ -228,7 +223,12 @@ impl IdState {
     }
 
     /// Takes the owner's answer to some requests.
-    pub fn receive(&mut self, statement: u64, requests: &[IdRequest], allocations: &[RowidAllocation]) {
+    pub(crate) fn receive(
+        &mut self,
+        statement: u64,
+        requests: &[IdRequest],
+        allocations: &[RowidAllocation],
+    ) {
         for root in requests.iter().map(|request| request.counter.table) {
             let allocation = allocations.iter().find(|allocation| allocation.table == root).copied();
             match self.tables.iter_mut().find(|table| table.root == root) {
@@ -245,7 +245,7 @@ impl IdState {
     }
 
     /// Takes the answer to one of [`IdState::renewals`], unless more is left of the allocation that it has.
-    pub fn renew(&mut self, offered: RowidAllocation, own: Option<Highest>) {
+    pub(crate) fn renew(&mut self, offered: RowidAllocation, own: Option<Highest>) {
         let Some(table) = self.tables.iter_mut().find(|table| table.root == offered.table) else { return };
         let count = offered.count.unwrap_or(0);
         if !table.allocation.zip(own).is_some_and(|(allocation, own)| covers(&allocation, own, count)) {
@@ -254,7 +254,7 @@ impl IdState {
     }
 
     /// Records what a statement's new ids in one table rest on, and adds the marks that make SQLite pick them.
-    pub fn assign(
+    pub(crate) fn assign(
         &mut self,
         counter: Counter,
         count: u32,
@@ -312,13 +312,13 @@ impl IdState {
     }
 
     /// A statement has not taken the ids that it was assigned.
-    pub fn put_back(&mut self, root: PageNo, count: u32) {
+    pub(crate) fn put_back(&mut self, root: PageNo, count: u32) {
         for table in self.tables.iter_mut().filter(|table| table.root == root) {
             table.taken = table.taken.saturating_sub(count);
         }
     }
 
-    pub fn rest_on(&mut self, max_rowid: MaxRowid) {
+    pub(crate) fn rest_on(&mut self, max_rowid: MaxRowid) {
         if !self.max_rowids.contains(&max_rowid) {
             self.max_rowids.push(max_rowid);
         }
@@ -339,10 +339,15 @@ impl Table {
 /// What a statement would like of an allocation.
 #[derive(Clone, Copy)]
 pub struct Wish {
+    /// Whether its ids may be loose.
     pub is_loose: bool,
-    pub prediction: IdStats,
+    /// How many ids its transaction is thought to take, if that can be foretold.
+    pub foretold: Option<u32>,
+    /// The most that such a transaction has taken lately.
+    pub lately_most: u32,
     /// Whether the transaction ends with it.
     pub is_last_statement: bool,
+    /// Whether its ids must count on no commit that is still to come.
     pub needs_certainty: bool,
 }
 

@@ -15,6 +15,7 @@ pub struct ReadSet {
 }
 
 impl ReadSet {
+    /// Every page that has been read.
     pub fn reads(&self) -> &PageSet {
         &self.reads
     }
@@ -24,7 +25,7 @@ impl ReadSet {
         self.kept.len() < MOST_KEPT
     }
 
-    pub fn add(&mut self, number: PageNo, page: &Page) {
+    pub(crate) fn add(&mut self, number: PageNo, page: &Page) {
         if self.reads.insert(number.0) && self.is_short() {
             self.kept.push((number, page.clone()));
         }
@@ -41,12 +42,12 @@ impl ReadSet {
     }
 
     /// Lets go of the contents. The pages stay in the read set.
-    pub fn release(&mut self) {
+    pub(crate) fn release(&mut self) {
         self.kept.clear();
     }
 
     /// Starts again from a commit, after which SQLite still holds these pages.
-    pub fn keep(&mut self, pages: PageSet) {
+    pub(crate) fn keep(&mut self, pages: PageSet) {
         *self = Self { reads: pages, kept: Vec::new() };
     }
 

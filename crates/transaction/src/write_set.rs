@@ -3,7 +3,7 @@
 use pagefold_format::{Page, PageNo, PageSize, Shape};
 
 use crate::Error;
-use crate::blocks::Blocks;
+use crate::blocks::{Blocks, OpenSpillFile};
 
 /// Blocks laid over a snapshot. A block is as large as the snapshot's pages, whatever the size of the pages
 /// being written: `VACUUM` and backups can change that.
@@ -17,9 +17,19 @@ pub struct WriteSet {
 }
 
 impl WriteSet {
-    pub fn over(shape: Shape) -> Self {
+    pub fn over(shape: Shape, open_spill_file: OpenSpillFile) -> Self {
         let (block_size, inherited) = (shape.page_size, shape.page_count);
-        Self { block_size, blocks: Blocks::new(block_size), size: shape.file_size(), inherited }
+        Self {
+            block_size,
+            blocks: Blocks::new(block_size, open_spill_file),
+            size: shape.file_size(),
+            inherited,
+        }
+    }
+
+    /// Starts afresh over a file of this shape, and returns what had been written.
+    pub fn take(&mut self, shape: Shape) -> Self {
+        std::mem::replace(self, Self::over(shape, self.blocks.open_spill_file()))
     }
 
     /// The block that holds `offset`, and the place in it.

@@ -9,14 +9,10 @@ use pagefold_bytecode::Write;
 use pagefold_format::btree::{Kind, Node, Tree};
 use pagefold_format::tree::{self, Bound, KeyRange};
 use pagefold_protocol::rows::{MOST_CHANGED_BYTES, Need, PredicateLock, RangeRead, Rows};
-use pagefold_protocol::transaction::{Answer, Request};
 
 use super::RowTransaction;
 use super::source::{Layer, OnMiss, Source};
-use crate::{BusyHandler, Connection, Error};
-
-/// A statement that has written more pages than this might next time have too many changes to go as rows.
-const MOST_PAGES: u64 = 32;
+use crate::{Context, Error, FileState};
 
 /// The owner can read several keys with this much on overflow pages for each change, within its work budget.
 const MOST_OVERFLOW_BYTES: usize = 64 << 10;
@@ -29,65 +25,25 @@ pub(super) fn has_long_key(node: &Node<'_>, page_size: usize) -> bool {
         && chains.any(|chain| chain.length as usize > MOST_OVERFLOW_BYTES / page_size)
 }
 
-impl Connection {
-    /// Whether a statement with this fingerprint should ask for a predicate lock, rather than for the whole database.
-    pub fn expects_predicate_lock(&self, statement: u64) -> bool {
-        self.expects_rows()
-            && self.process.statement_stats.with((self.remote.database(), statement), |it| it.is_proven())
-    }
-
-    /// Learns from a statement that is about to commit after it has handed out rows.
-    pub fn learn_of_early_answer(&self, statement: u64, was_alone: bool) {
-        if self.is_predicate_locked() {
-            return;
-        }
-        let is_plain = was_alone && self.write_set.blocks.numbers().len() <= MOST_PAGES;
-        self.process
-            .statement_stats
-            .with((self.remote.database(), statement), |it| it.learn_conduct(is_plain));
-    }
-
-    /// Has the owner promise that the statement that has just been planned will meet no conflict. Returns whether it
-    /// has. If not, the transaction must begin again.
-    pub fn ask_for_predicate_lock(
-        &mut self,
-        statement: u64,
-        busy_handler: &mut dyn BusyHandler,
-    ) -> Result<bool, Error> {
-        let wanted = self.with_rows(RowTransaction::outline).transpose()?.flatten();
-        let Some(wanted) = wanted else {
-            self.process.statement_stats.with((self.remote.database(), statement), |it| it.doubt());
-            return Ok(false);
-        };
-        self.turn.note_request();
-        match self.await_turn(&Request::PredicateLock(wanted.into()), busy_handler)? {
-            Answer::PredicateLocked => {
-                self.rows.iter_mut().for_each(|rows| rows.is_predicate_locked = true);
-                self.keep_exclusive();
-                Ok(true)
-            }
-            Answer::Lost(_) => Ok(false),
-            _ => Err(Error::unexpected_answer()),
-        }
-    }
-
-    /// Whether the open transaction has been promised that.
-    pub fn is_predicate_locked(&self) -> bool {
-        self.rows.as_ref().is_some_and(|rows| rows.is_predicate_locked)
-    }
-
-    /// Goes on as any other transaction, whose commit may be refused.
-    pub fn give_up_predicate_lock(&mut self) {
-        self.rows.iter_mut().for_each(|rows| rows.is_predicate_locked = false);
-    }
-}
-
 impl RowTransaction {
+    /// Whether the owner has promised that its one statement will meet no conflict.
+    pub fn is_predicate_locked(&self) -> bool {
+        self.is_predicate_locked
+    }
+
+    pub(crate) fn set_predicate_locked(&mut self, is_locked: bool) {
+        self.is_predicate_locked = is_locked;
+    }
+
     /// What to lock, if the running statement is all that the transaction has done, and is all rows.
-    fn outline(&mut self, connection: &mut Connection) -> Result<Option<PredicateLock>, Error> {
+    pub(crate) fn outline(
+        &mut self,
+        file: &FileState,
+        context: &mut dyn Context,
+    ) -> Result<Option<PredicateLock>, Error> {
         let Some(scope) = &self.running else { return Ok(None) };
         // Overflow pages are validated as pages, and are not known to have been read until they have.
-        let mut source = Source::new(connection, &mut self.base, Layer::Snapshot, OnMiss::Fetch);
+        let mut source = Source::new(file, context, &mut self.base, Layer::Snapshot, OnMiss::Fetch);
         let mut longest = 0;
         let is_short = |RangeRead { tree, range, .. }: &RangeRead| {
             let check = |entry: &tree::Entry, _: &mut _| {
@@ -113,8 +69,8 @@ impl RowTransaction {
         };
         let writes = scope.access_set.writes.iter().filter(|it| Some(it.tree.root) != scope.sequence_root);
         Ok(Some(PredicateLock {
-            snapshot: connection.snapshot.version,
-            reads: connection.read_set.reads().clone(),
+            snapshot: file.snapshot.version,
+            reads: file.read_set.reads().clone(),
             rows: Rows {
                 ranges: scope.ranges.clone(),
                 max_rowids: self.ids.max_rowids().to_vec(),
@@ -125,9 +81,9 @@ impl RowTransaction {
     }
 
     /// The statement needs what its predicate lock does not cover. It has given no row yet, and must not go on.
-    pub(super) fn outgrow_predicate_lock(&mut self, connection: &Connection) -> Error {
+    pub(super) fn outgrow_predicate_lock(&mut self, context: &mut dyn Context) -> Error {
         self.is_predicate_locked = false;
-        self.running.as_ref().inspect(|scope| self.learn_conduct(connection, scope, false));
+        self.note_overlap(context);
         Error::Busy("a statement with RETURNING outside a transaction read more than it had reserved".into())
     }
 }

@@ -10,6 +10,7 @@ use pagefold_protocol::rows::RangeRead;
 
 use super::change_log::BeforeImages;
 use super::source::Source;
+use crate::{Context, Event};
 
 /// A statement that is running, and what its dry run has foretold.
 pub struct StatementScope {
@@ -89,6 +90,13 @@ impl StatementScope {
     /// Whether it is being shown a row that does not exist.
     pub fn has_row_mark(&self) -> bool {
         self.cleanup.iter().any(|mark| mark.action == Action::Delete)
+    }
+
+    /// Tells whether a write that gives rows has had its connection to itself until it ended.
+    pub fn report_conduct(&self, was_alone: bool, context: &mut dyn Context) {
+        if self.returns_rows {
+            context.observe(Event::Answered { statement: self.fingerprint, was_alone });
+        }
     }
 
     /// Compares the pages before and after. `None` if that fails, or shows a change that was not foretold.

@@ -5,60 +5,68 @@ use pagefold_format::{Page, PageNo, PageSet};
 use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::Footprint;
 
-use crate::relocate::Relocation;
+use super::relocate::Relocation;
+use crate::post_commit::PostCommitCursor;
 use crate::view::FreeList;
-use crate::{Connection, Error};
+use crate::{Context, Error, FileState, Transaction};
 
 /// What a commit does, in the page size that its header names.
 pub struct Plan {
-    pub header: Header,
+    pub(super) header: Header,
     /// Page 1 as SQLite wrote it.
-    pub first_page: Page,
-    pub footprint: Footprint,
+    pub(super) first_page: Page,
+    pub(super) footprint: Footprint,
     /// The pages whose content it sets.
-    pub written: PageSet,
+    pub(super) written: PageSet,
     /// The free list that it leaves, unless it never looked at one.
-    pub free_list: Option<FreeList>,
+    pub(super) free_list: Option<FreeList>,
     /// Where its new pages have moved, if it is to be staged. The sets above have their new numbers.
-    pub relocation: Option<Relocation>,
+    pub(super) relocation: Option<Relocation>,
     /// What it read as rows, and what it changes as rows if it writes no pages.
-    pub rows: Rows,
+    pub(super) rows: Rows,
 }
 
-impl Connection {
-    pub(crate) fn plan(&mut self) -> Result<Plan, Error> {
+impl Plan {
+    /// Works out what a transaction's commit does. Fails if it has failed.
+    pub fn new(transaction: &mut Transaction, context: &mut dyn Context) -> Result<Self, Error> {
+        transaction.file.status.check()?;
+        if transaction.is_post_commit() {
+            return Err(PostCommitCursor::error());
+        }
         let mut start = [0; header::LENGTH];
-        self.read_file(&mut start, 0, &mut || None)?;
+        transaction.read(&mut start, 0, context)?;
         let header = Header::parse(&start).ok_or_else(|| damaged("page 1 has no SQLite header"))?;
         // SQLite shrinks the file only after the commit, so the header knows the size better than we do.
         let (page_size, page_count) = (header.page_size, header.page_count);
-        if page_count == 0 || u64::from(page_count - 1) * page_size.bytes() as u64 >= self.write_set.size {
+        if page_count == 0 || u64::from(page_count - 1) * page_size.bytes() as u64 >= transaction.file.size()
+        {
             return Err(damaged("the page count in the header does not fit the file"));
         }
-        let first_page = self.write_set.page(PageNo::FIRST, page_size)?;
-        if self.tracks_rows() && self.changes_more_than_stamp(&first_page)? {
-            self.go_as_pages();
+        let first_page = transaction.file.write_set.page(PageNo::FIRST, page_size)?;
+        if transaction.tracks_rows() && changes_more_than_stamp(&transaction.file, &first_page, context)? {
+            transaction.go_as_pages(context);
         }
-        let rows = self.with_rows(|rows, connection| rows.prepare_commit(connection, &header));
+        let rows = transaction.rows_mut().map(|(rows, file)| rows.prepare_commit(file, context, &header));
         let rows = rows.transpose()?.unwrap_or_default();
-        self.failure.clone().map_or(Ok(()), Err)?;
-        if self.tracks_rows() {
-            return Ok(self.plan_changes(header, first_page, rows));
+        transaction.file.status.check()?;
+        if transaction.tracks_rows() {
+            return Ok(Self::of_changes(&transaction.file, header, first_page, rows));
         }
-        let shape = self.view.shape();
+        let shape = transaction.file.view.shape();
         let is_resized = page_size != shape.page_size;
         let reshapes = is_resized || page_count < shape.page_count;
         if reshapes {
-            self.inspect()?;
+            transaction.inspect(context)?;
         }
+        let file = &mut transaction.file;
 
         // The view's pages keep their meaning up to here.
         let inherited = if is_resized { 0 } else { shape.page_count };
-        let mut written = self.write_set.blocks.numbers().clone();
+        let mut written = file.write_set.blocks.numbers().clone();
         written.insert_range(if is_resized {
             1..=page_count
         } else {
-            self.write_set.inherited + 1..=inherited
+            file.write_set.inherited + 1..=inherited
         });
         written.remove_range(page_count.saturating_add(1)..);
         written.remove(page_size.lock_page().0);
@@ -66,16 +74,16 @@ impl Connection {
         let has_same_list = (header.first_trunk, header.free_count) == (shape.first_free, shape.free_count);
         if reshapes
             || !has_same_list
-            || written.range(..=inherited).any(|page| !self.read_set.reads().contains(page))
+            || written.range(..=inherited).any(|page| !file.read_set.reads().contains(page))
         {
-            self.load_free_pages()?;
+            file.load_free_pages(context)?;
         }
         let (mut allocated, mut freed, mut free_list) = (PageSet::new(), PageSet::new(), None);
-        if let Some(was_free) = self.view.free_pages() {
+        if let Some(was_free) = file.view.free_pages() {
             let read_written = |page: PageNo| {
-                written.contains(page.0).then(|| self.write_set.page(page, page_size)).transpose()
+                written.contains(page.0).then(|| file.write_set.page(page, page_size)).transpose()
             };
-            let list = self.view.read_free_list(&header, &written, read_written)?;
+            let list = file.view.read_free_list(&header, &written, read_written)?;
             let list = free_list.insert(list.ok_or_else(|| damaged("the free list is malformed"))?);
             written -= &*list.pages;
             allocated = &written & &**was_free;
@@ -90,35 +98,28 @@ impl Connection {
         allocated.extend(written.range(inherited.saturating_add(1)..));
 
         let footprint = Footprint {
-            snapshot: self.snapshot.version,
+            snapshot: file.snapshot.version,
             reads: (&written - &allocated)
                 | &freed
-                | self.read_set.reads()
+                | file.read_set.reads()
                 | PageSet::from([PageNo::FIRST.0]),
             allocated,
             freed,
             page_size,
             page_count,
-            exact: self.view.is_exact(),
+            exact: file.view.is_exact(),
             reshapes,
             opaque: header.reserved_bytes != 0,
         };
         Ok(Plan { header, first_page, footprint, written, free_list, relocation: None, rows })
     }
 
-    /// Whether SQLite has changed any of page 1 that is stored, such as the schema.
-    fn changes_more_than_stamp(&mut self, first_page: &Page) -> Result<bool, Error> {
-        let mut unstamped = first_page.to_vec();
-        header::unstamp(&mut unstamped);
-        Ok(self.stored_page(PageNo::FIRST)?.is_none_or(|stored| stored != unstamped))
-    }
-
     /// The plan of a transaction that has changed nothing but rows that it knows of.
-    fn plan_changes(&self, header: Header, first_page: Page, rows: Rows) -> Plan {
-        let shape = self.snapshot.shape;
+    fn of_changes(file: &FileState, header: Header, first_page: Page, rows: Rows) -> Plan {
+        let shape = file.snapshot.shape;
         let footprint = Footprint {
-            snapshot: self.snapshot.version,
-            reads: self.read_set.reads() | PageSet::from([PageNo::FIRST.0]),
+            snapshot: file.snapshot.version,
+            reads: file.read_set.reads() | PageSet::from([PageNo::FIRST.0]),
             page_size: shape.page_size,
             page_count: shape.page_count,
             ..Footprint::default()
@@ -134,21 +135,32 @@ impl Connection {
         }
     }
 
-    /// One of a plan's pages, as it is to be stored.
-    pub(crate) fn planned_page(&self, plan: &Plan, number: PageNo) -> Result<Page, Error> {
-        let origin = plan.relocation.as_ref().map_or(number, |relocation| relocation.origin(number));
+    /// One of its pages, as it is to be stored.
+    pub fn page(&self, file: &FileState, number: PageNo) -> Result<Page, Error> {
+        let origin = self.relocation.as_ref().map_or(number, |relocation| relocation.origin(number));
         let page = if number == PageNo::FIRST {
-            let mut page = plan.first_page.to_vec();
+            let mut page = self.first_page.to_vec();
             header::unstamp(&mut page);
             page.into()
         } else {
-            self.write_set.page(origin, plan.header.page_size)?
+            file.write_set.page(origin, self.header.page_size)?
         };
-        Ok(match &plan.relocation {
-            Some(relocation) => relocation.mend(number, &page, PageNo(plan.header.page_count)),
+        Ok(match &self.relocation {
+            Some(relocation) => relocation.mend(number, &page, PageNo(self.header.page_count)),
             None => page,
         })
     }
+}
+
+/// Whether SQLite has changed any of page 1 that is stored, such as the schema.
+fn changes_more_than_stamp(
+    file: &FileState,
+    first_page: &Page,
+    context: &mut dyn Context,
+) -> Result<bool, Error> {
+    let mut unstamped = first_page.to_vec();
+    header::unstamp(&mut unstamped);
+    Ok(file.stored_page(PageNo::FIRST, context)?.is_none_or(|stored| stored != unstamped))
 }
 
 fn damaged(what: &str) -> Error {

@@ -1,7 +1,7 @@
 //! Written blocks, in memory while they are few and in a temporary file beyond that.
 
 use std::collections::BTreeMap;
-use std::fs::File;
+
 use std::io;
 use std::os::unix::fs::FileExt;
 
@@ -12,28 +12,34 @@ use crate::Error;
 /// The most that one transaction keeps in memory.
 const IN_MEMORY_BYTES: usize = 16 << 20;
 
+/// An empty file that nobody else uses.
+pub type SpillFile = Box<dyn FileExt + Send + Sync>;
+
+/// Makes one, when a transaction first has too many blocks to keep in memory.
+pub type OpenSpillFile = fn() -> io::Result<SpillFile>;
+
 /// Blocks of one size, by their place in the database's file.
 pub struct Blocks {
     size: PageSize,
     numbers: PageSet,
     /// These override the file.
     recent: BTreeMap<PageNo, Page>,
-    /// Has each block at its own offset, so it needs no index, and holes for the rest. It has no name, so a
-    /// crash leaves nothing behind.
-    spilled: Option<File>,
+    /// Has each block at its own offset, so it needs no index, and holes for the rest.
+    spilled: Option<SpillFile>,
+    open_spill_file: OpenSpillFile,
 }
 
 impl Blocks {
-    pub fn new(size: PageSize) -> Self {
-        Self { size, numbers: PageSet::new(), recent: BTreeMap::new(), spilled: None }
+    pub fn new(size: PageSize, open_spill_file: OpenSpillFile) -> Self {
+        Self { size, numbers: PageSet::new(), recent: BTreeMap::new(), spilled: None, open_spill_file }
+    }
+
+    pub fn open_spill_file(&self) -> OpenSpillFile {
+        self.open_spill_file
     }
 
     pub fn numbers(&self) -> &PageSet {
         &self.numbers
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.numbers.is_empty()
     }
 
     pub fn get(&self, number: PageNo) -> Result<Option<Page>, Error> {
@@ -71,7 +77,7 @@ impl Blocks {
 
     fn spill(&mut self) -> io::Result<()> {
         if self.spilled.is_none() {
-            self.spilled = Some(tempfile::tempfile()?);
+            self.spilled = Some((self.open_spill_file)()?);
         }
         if let Some(file) = &self.spilled {
             self.recent

@@ -9,7 +9,7 @@ use pagefold_format::{PageNo, PageSet};
 
 use super::change_log::ChangeLog;
 use super::source::{BasePages, Layer, OnMiss, Source};
-use crate::{Connection, Error};
+use crate::{Context, Error, FileState};
 
 /// The last pages of the view's padding are kept for pages that we add. SQLite adds its own beyond them.
 const SCRATCH_PAGES: u32 = 192;
@@ -52,48 +52,51 @@ impl WriteOverlay {
     /// Throws the pages away, and makes them anew. If that can't be done, they stay as they were.
     pub fn redo(
         &mut self,
-        connection: &mut Connection,
+        file: &mut FileState,
+        context: &mut dyn Context,
         base: &mut BasePages,
         log: &ChangeLog,
     ) -> Result<bool, Error> {
         if log.has_freed() {
             return Ok(false);
         }
-        let Some((edits, sources)) = draft(connection, base, Layer::Snapshot, 0, log.changes())? else {
+        let Some((edits, sources)) = draft(file, context, base, Layer::Snapshot, 0, log.changes())? else {
             return Ok(false);
         };
         // Page 1 is SQLite's own.
-        connection.write_set.blocks.truncate(PageNo::FIRST.0);
+        file.write_set.blocks.truncate(PageNo::FIRST.0);
         let generation = self.generation + u32::from(log.statement_count() > 0);
         *self = Self { generation, sources, ..Self::default() };
-        self.install(connection, edits).map(|()| true)
+        self.install(file, edits).map(|()| true)
     }
 
     /// Makes some changes to the pages as they are.
     pub fn amend(
         &mut self,
-        connection: &mut Connection,
+        file: &mut FileState,
+        context: &mut dyn Context,
         base: &mut BasePages,
         changes: &[Change],
     ) -> Result<bool, Error> {
-        let Some((edits, sources)) = draft(connection, base, Layer::Own, self.scratch_used, changes)? else {
+        let Some((edits, sources)) = draft(file, context, base, Layer::Own, self.scratch_used, changes)?
+        else {
             return Ok(false);
         };
         self.sources |= sources;
         self.generation += 1;
-        self.install(connection, edits).map(|()| true)
+        self.install(file, edits).map(|()| true)
     }
 
-    fn install(&mut self, connection: &mut Connection, Edits { written, freed }: Edits) -> Result<(), Error> {
+    fn install(&mut self, file: &mut FileState, Edits { written, freed }: Edits) -> Result<(), Error> {
         self.is_synthetic |= !freed.is_empty();
-        freed.into_keys().for_each(|number| connection.write_set.blocks.remove(number));
-        let top = connection.view.shape().page_count;
+        freed.into_keys().for_each(|number| file.write_set.blocks.remove(number));
+        let top = file.view.shape().page_count;
         for (number, (before, page)) in written {
             if before.is_none() {
                 self.is_synthetic = true;
                 self.scratch_used = self.scratch_used.max(top - number.0 + 1);
             }
-            connection.write_set.blocks.insert(number, page)?;
+            file.write_set.blocks.insert(number, page)?;
         }
         Ok(())
     }
@@ -101,17 +104,18 @@ impl WriteOverlay {
 
 /// The pages that some changes make, and the stored ones that this took. `None` if they don't fit.
 fn draft(
-    connection: &mut Connection,
+    file: &FileState,
+    context: &mut dyn Context,
     base: &mut BasePages,
     layer: Layer,
     scratch_used: u32,
     changes: &[Change],
 ) -> Result<Option<(Edits, PageSet)>, Error> {
-    let (view, stored) = (connection.view.shape(), connection.snapshot.shape.page_count);
+    let (view, stored) = (file.view.shape(), file.snapshot.shape.page_count);
     let lowest = view.page_count.saturating_sub(SCRATCH_PAGES).max(stored) + 1;
     let scratch = (lowest..=view.page_count.saturating_sub(scratch_used)).rev().map(PageNo);
     let scratch = scratch.filter(|number| *number != view.page_size.lock_page());
-    let mut source = Source::new(connection, base, layer, OnMiss::Fetch);
+    let mut source = Source::new(file, context, base, layer, OnMiss::Fetch);
     let pages = tree::WorkBudget::UNLIMITED.on(|number| tree::Pages::page(&mut source, number));
     let mut draft = Draft::new(pages, view.page_size, scratch).leaving_sparse_pages();
     let edits = changes.iter().try_for_each(|change| draft.apply(change)).map(|()| draft.finish());

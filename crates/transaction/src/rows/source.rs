@@ -3,9 +3,8 @@
 use foldhash::HashMap;
 use pagefold_format::tree::{self, Pages};
 use pagefold_format::{Page, PageNo, PageSet, Version};
-use pagefold_protocol::transaction::{Answer, Request};
 
-use crate::{Connection, Error};
+use crate::{Context, Error, FileState};
 
 /// The snapshot's pages that a transaction has used for rows, each with the version that wrote it. It keeps them
 /// itself, since the process's cache moves on.
@@ -17,8 +16,8 @@ impl BasePages {
         self.0.get(&number).map(|(_, page)| page)
     }
 
-    pub fn insert(&mut self, number: PageNo, written: Version, page: Page) {
-        self.0.insert(number, (written, page));
+    pub fn extend(&mut self, pages: Vec<(PageNo, Version, Page)>) {
+        self.0.extend(pages.into_iter().map(|(number, written, page)| (number, (written, page))));
     }
 
     pub fn numbers(&self) -> impl Iterator<Item = PageNo> {
@@ -39,16 +38,19 @@ pub enum Layer {
     Own,
 }
 
-/// What a [`Source`] does about a page that is not in memory.
+/// What is done about a page that is not in memory.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum OnMiss {
+    /// It is reported as missing.
     Report,
+    /// It is fetched.
     Fetch,
 }
 
 /// One version of the database, for reading trees from.
 pub struct Source<'a> {
-    connection: &'a mut Connection,
+    file: &'a FileState,
+    context: &'a mut dyn Context,
     base: &'a mut BasePages,
     layer: Layer,
     on_miss: OnMiss,
@@ -64,13 +66,15 @@ pub struct Source<'a> {
 
 impl<'a> Source<'a> {
     pub fn new(
-        connection: &'a mut Connection,
+        file: &'a FileState,
+        context: &'a mut dyn Context,
         base: &'a mut BasePages,
         layer: Layer,
         on_miss: OnMiss,
     ) -> Self {
         Self {
-            connection,
+            file,
+            context,
             base,
             layer,
             on_miss,
@@ -89,21 +93,11 @@ impl<'a> Source<'a> {
     /// A page of the snapshot. `None` if it is free, or is not in memory and not to be fetched.
     pub fn stored(&mut self, number: PageNo) -> Result<Option<Page>, Error> {
         if !self.base.0.contains_key(&number) {
-            let connection = &mut *self.connection;
-            let found = match connection.cached(number) {
-                Some(found) => found,
-                None if self.on_miss == OnMiss::Report => return Ok(None),
-                None => match connection
-                    .remote
-                    .ask(&Request::Fetch { snapshot: connection.snapshot.version, page: number })?
-                {
-                    Answer::Page(Some(fetched)) => {
-                        (fetched.written, connection.receive_page(number, fetched)?)
-                    }
-                    Answer::Page(None) => return Ok(None),
-                    _ => return Err(Error::unexpected_answer()),
-                },
+            let found = match self.context.cached(self.file.snapshot.version, number) {
+                None if self.on_miss == OnMiss::Fetch => self.context.fetch(self.file.snapshot, number)?,
+                found => found,
             };
+            let Some(found) = found else { return Ok(None) };
             self.base.0.insert(number, found);
         }
         let (written, page) = &self.base.0[&number];
@@ -114,14 +108,14 @@ impl<'a> Source<'a> {
 
     /// One of the transaction's own pages, whatever the layer.
     pub fn own(&mut self, number: PageNo) -> Result<Page, tree::Error> {
-        let page = self.connection.write_set.blocks.get(number).map_err(|error| self.failure = Some(error));
+        let page = self.file.write_set.blocks.get(number).map_err(|error| self.failure = Some(error));
         page.ok().flatten().ok_or(tree::Error::Missing(number))
     }
 
     fn find(&mut self, number: PageNo) -> Result<Option<Page>, Error> {
         self.visited.insert(number.0);
         if self.layer == Layer::Own
-            && let Some(own) = self.connection.write_set.blocks.get(number)?
+            && let Some(own) = self.file.write_set.blocks.get(number)?
         {
             return Ok(Some(own));
         }

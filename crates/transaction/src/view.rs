@@ -15,7 +15,6 @@ use crate::Error;
 
 /// A snapshot dressed up as an ordinary file.
 pub struct View {
-    /// What page 1 says.
     shape: Shape,
     change_counter: u32,
     is_exact: bool,
@@ -41,7 +40,7 @@ pub struct FreeList {
 
 impl View {
     /// The snapshot as it is: every page is in use or on the free list.
-    pub fn exact(shape: Shape, change_counter: u32) -> Self {
+    pub(crate) fn exact(shape: Shape, change_counter: u32) -> Self {
         let mut view =
             Self { shape, change_counter, is_exact: true, free: None, left_behind: HashMap::default() };
         if shape.free_count == 0 {
@@ -53,42 +52,44 @@ impl View {
     /// A view that also fits later snapshots, until the file has grown by `headroom` pages.
     ///
     /// It has no free pages, so SQLite puts new ones past its end, where no such snapshot has any.
-    pub fn open(shape: Shape, headroom: u32, change_counter: u32) -> Self {
+    pub(crate) fn open(shape: Shape, headroom: u32, change_counter: u32) -> Self {
         let page_count = shape.page_count.saturating_add(headroom);
         let shape = Shape { page_count, free_count: 0, first_free: None, ..shape };
         Self { is_exact: false, ..Self::exact(shape, change_counter) }
     }
 
+    /// What page 1 says.
     pub fn shape(&self) -> Shape {
         self.shape
     }
 
-    pub fn change_counter(&self) -> u32 {
+    pub(crate) fn change_counter(&self) -> u32 {
         self.change_counter
     }
 
+    /// Whether it has the true length and free list.
     pub fn is_exact(&self) -> bool {
         self.is_exact
     }
 
     /// The free pages, if they are known.
-    pub fn free_pages(&self) -> Option<&Arc<PageSet>> {
+    pub(crate) fn free_pages(&self) -> Option<&Arc<PageSet>> {
         self.free.as_ref().map(|free| &free.now)
     }
 
-    pub fn set_free_pages(&mut self, pages: Arc<PageSet>) {
+    pub(crate) fn set_free_pages(&mut self, pages: Arc<PageSet>) {
         self.free = Some(FreePages { at_start: pages.clone(), now: pages });
     }
 
     /// Page 1, from its stored form.
-    pub fn first_page(&self, stored: &[u8]) -> Page {
+    pub(crate) fn first_page(&self, stored: &[u8]) -> Page {
         let mut page = stored.to_vec();
         header::stamp(&mut page, self.change_counter, &self.shape);
         page.into()
     }
 
     /// The page, if it is known not to be a stored one.
-    pub fn own_page(&self, number: PageNo) -> Option<Page> {
+    pub(crate) fn own_page(&self, number: PageNo) -> Option<Page> {
         self.left_behind.get(&number).cloned().or_else(|| {
             let free = self.free.as_ref().filter(|free| free.now.contains(number.0))?;
             Some(free_list::page(&free.at_start, number, self.shape.page_size))
@@ -96,7 +97,7 @@ impl View {
     }
 
     /// Reads the free list that a transaction has left. `None` if it isn't one, or the free pages are unknown.
-    pub fn read_free_list(
+    pub(crate) fn read_free_list(
         &self,
         header: &Header,
         written: &PageSet,
@@ -132,7 +133,7 @@ impl View {
     }
 
     /// SQLite has committed, and may go on with what it has cached.
-    pub fn keep(&mut self, header: &Header, first_page: Page, free_list: Option<FreeList>) {
+    pub(crate) fn keep(&mut self, header: &Header, first_page: Page, free_list: Option<FreeList>) {
         if header.page_size != self.shape.page_size {
             self.set_free_pages(Arc::default());
         }

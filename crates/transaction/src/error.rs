@@ -4,7 +4,7 @@ use pagefold_format::PageNo;
 use pagefold_protocol::{BadName, Name, Refusal};
 
 /// What is said of a server that does not know a request.
-pub(crate) const TOO_OLD: &str = "runs an older release, which cannot do that; upgrade it";
+pub const TOO_OLD: &str = "runs an older release, which cannot do that; upgrade it";
 
 /// Why an operation failed. Only [`Error::Unknown`] leaves any doubt about what was saved.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -51,7 +51,13 @@ impl Error {
         matches!(self, Self::Unavailable(why) if why.ends_with(TOO_OLD))
     }
 
-    pub(crate) fn no_turn() -> Self {
+    /// Another writer has committed since the transaction began, and so it can't take the exclusive lock.
+    pub fn overtaken() -> Self {
+        Self::Busy("another writer has committed since this one began".into())
+    }
+
+    /// The busy handler has given up.
+    pub fn no_turn() -> Self {
         Self::Busy("other writers were ahead for longer than the busy timeout allows".into())
     }
 
@@ -59,16 +65,18 @@ impl Error {
         Self::Invalid("the offset is beyond the largest database that SQLite allows".into())
     }
 
-    pub(crate) fn unexpected_answer() -> Self {
+    /// The server has answered another question.
+    pub fn unexpected_answer() -> Self {
         Self::Unavailable("the server's answer does not fit the request; check that versions match".into())
     }
 
-    pub(crate) fn no_database(name: &Name) -> Self {
+    /// No database has this name.
+    pub fn no_database(name: &Name) -> Self {
         Self::NotFound(format!("there is no database named {name}; `pagefold list` shows those there are"))
     }
 
     /// The error for a refusal that concerns the database `name`.
-    pub(crate) fn refused(refusal: Refusal, name: &Name) -> Self {
+    pub fn refused(refusal: Refusal, name: &Name) -> Self {
         match refusal {
             Refusal::NoDatabase => Self::no_database(name),
             other => other.into(),

@@ -1,0 +1,29 @@
+//! What one transaction does to wait less and lose less. A wrong guess here costs time or an attempt, and no more.
+
+mod rows;
+mod turn;
+
+use pagefold_protocol::transaction::{LockHints, WriterHints};
+
+pub use self::rows::{Opening, RowAdvice};
+pub use self::turn::Turn;
+use crate::Purpose;
+use crate::ahead::Ahead;
+
+/// It is made and dropped with its transaction.
+#[derive(Default)]
+pub struct TransactionAdvice {
+    /// What the transaction is for. A statement that is only being tried out has none.
+    pub purpose: Option<Purpose>,
+    pub turn: Turn,
+    pub ahead: Ahead,
+    pub rows: RowAdvice,
+    /// Whether a refused commit has been counted, as it is once however often SQLite tries it.
+    pub has_counted_loss: bool,
+}
+
+impl TransactionAdvice {
+    pub fn new(purpose: Purpose, writer_hints: Option<WriterHints>, lock_hints: Option<LockHints>) -> Self {
+        Self { purpose: Some(purpose), turn: Turn::new(writer_hints, lock_hints), ..Self::default() }
+    }
+}

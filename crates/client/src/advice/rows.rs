@@ -1,0 +1,127 @@
+//! What a transaction that is validated by rows has asked for, and what the process learns from it.
+
+use pagefold_bytecode::{AccessSet, Read};
+use pagefold_format::PageNo;
+use pagefold_protocol::rows::{GrantedLocks, Need, Needs, RangeRead};
+use pagefold_transaction::{FileState, IdFailure, RowTransaction};
+
+use crate::session::ClientSession;
+
+/// A statement's guess at its needs, made before its transaction has a snapshot, and what came of it.
+pub struct Opening {
+    pub fingerprint: u64,
+    pub needs: Needs,
+    pub grant: GrantedLocks,
+}
+
+#[derive(Default)]
+pub struct RowAdvice {
+    pub opening: Option<Opening>,
+    /// The fingerprint of its first statement, by which transactions of its kind are known.
+    pub kind: Option<u64>,
+    /// The range locks that it holds.
+    pub locks: Vec<Need>,
+    /// Whether the process has learned from its loss. What it does after that says nothing of its kind.
+    has_taught: bool,
+}
+
+impl RowAdvice {
+    /// Notes the locks that a statement's needs have been given.
+    pub fn take_grant(
+        &mut self,
+        session: &ClientSession,
+        statement: u64,
+        needs: &Needs,
+        grant: &GrantedLocks,
+    ) {
+        self.locks.extend(needs.keys.iter().filter(|need| need.lock.is_some()).cloned());
+        if let Some(root) = grant.waited_in {
+            session.prediction(statement, |prediction| prediction.tree(root).waited());
+        }
+    }
+
+    /// Takes a range that has shifted during a wait for locked, so that a later statement does not ask for its row.
+    pub fn widen_locks(&mut self, access_set: &AccessSet) {
+        for held in &mut self.locks {
+            let is_wider =
+                |read: &&Read| read.tree == held.tree && read.tree.order.covers(&read.range, &held.range);
+            if let Some(read) = access_set.reads.iter().find(is_wider) {
+                held.range = read.range.clone();
+            }
+        }
+    }
+
+    /// Teaches the process from a transaction that has run to its end.
+    pub fn learn(&self, session: &ClientSession, file: &FileState, rows: &RowTransaction) {
+        if let Some(kind) = self.kind.filter(|_| !rows.validation_mode().is_forced) {
+            session.prediction(kind, |prediction| prediction.learn_outcome(file.status().is_paged()));
+        }
+        let keys: Vec<_> = rows.changes().iter().map(|change| (change.tree.root, change.key())).collect();
+        for run in rows.ranges().chunk_by(|(a, one), (b, other)| (a, one.tree.root) == (b, other.tree.root)) {
+            let (statement, RangeRead { tree, .. }) = &run[0];
+            let is_changed = |(_, read): &(u64, RangeRead)| {
+                keys.iter().any(|(root, key)| *root == tree.root && tree.order.overlap(key, &read.range))
+            };
+            session.prediction(*statement, |prediction| {
+                prediction.tree(tree.root).committed(run.iter().any(is_changed))
+            });
+        }
+
+        for (statement, table, count) in rows.ids().usage() {
+            session.prediction(statement, |prediction| prediction.ids(table).took(count));
+        }
+    }
+
+    /// Teaches it from one that rows have failed. Its next attempt does without them.
+    pub fn learn_from_failure(&mut self, session: &mut ClientSession) {
+        if let (Some(kind), false) = (self.kind, std::mem::replace(&mut self.has_taught, true)) {
+            session.prediction(kind, |it| it.learn_outcome(true));
+        }
+        session.retries_by_pages = true;
+    }
+
+    /// Teaches it from a statement that could not have its ids in a table.
+    pub fn learn_of_ids(
+        session: &ClientSession,
+        rows: &RowTransaction,
+        statement: u64,
+        (table, failure): (PageNo, IdFailure),
+    ) {
+        match (failure, rows.ids().usage_of(table)) {
+            (IdFailure::SeesTheMark, _) => session.prediction(statement, |it| it.ids(table).saw_the_gap()),
+            // Loose allocations are for the most that it has been seen to take.
+            (IdFailure::TooFew, Some((first, count))) if rows.ids().is_loose(table) => {
+                session.prediction(first, |it| it.ids(table).took(2 * count))
+            }
+            (IdFailure::TooFew, Some((first, _))) => {
+                session.prediction(first, |it| it.ids(table).fell_short())
+            }
+            (IdFailure::TooFew, None) | (IdFailure::Overtaken, _) => {}
+        }
+    }
+
+    /// Teaches it from one that has lost on this page, or in the tree whose root that is.
+    pub fn learn_from_loss(
+        &mut self,
+        session: &mut ClientSession,
+        file: &FileState,
+        rows: &RowTransaction,
+        root: PageNo,
+    ) {
+        let is_paged = file.status().is_paged();
+        // Its pages include the last leaf of a table that others are adding to. Only a lock on that leaf would help.
+        session.retries_by_pages |= is_paged && rows.ids().has_gap();
+        // A change of the schema makes every kind of transaction lose.
+        if std::mem::replace(&mut self.has_taught, true) || root == PageNo::FIRST {
+            return;
+        }
+        if let Some(kind) = self.kind {
+            let needed_pages = is_paged
+                || rows.has_ordinary_reads() && rows.ranges().iter().all(|(_, it)| it.tree.root != root);
+            session.prediction(kind, |it| it.learn_outcome(needed_pages));
+        }
+        for (statement, _) in rows.ranges().iter().filter(|(_, range)| range.tree.root == root) {
+            session.prediction(*statement, |prediction| prediction.tree(root).lost());
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! Beginning a transaction: which version it reads, and in which view.
+
+use std::time::Duration;
+
+use pagefold_format::Version;
+use pagefold_protocol::rows::ValidationMode;
+use pagefold_protocol::transaction::{
+    AbortReason, Answer, LockHints, Lookup, Request, Snapshot, WriterHints,
+};
+use pagefold_transaction::{ReadSet, Start};
+
+use super::{Connection, State};
+use crate::advice::{Opening, TransactionAdvice};
+use crate::cache::Moment;
+use crate::statement_prefetch::Occasion;
+use crate::{At, BusyHandler, Error, Purpose, Writers};
+
+impl Connection {
+    /// Lets a reader take a snapshot that is up to this old, and so make no round trip. It still sees every
+    /// commit of this process.
+    pub fn accept_staleness(&mut self, staleness: Duration) {
+        self.staleness = staleness;
+    }
+
+    /// Takes a snapshot.
+    pub fn begin(&mut self, purpose: Purpose, busy_handler: &mut dyn BusyHandler) -> Result<(), Error> {
+        self.follow_fork()?;
+        let opening = if let State::Idle(_, opening) = &mut self.state { opening.take() } else { None };
+        self.end();
+        if self.fixed {
+            self.activate(Start::reader(self.latest()), TransactionAdvice::new(Purpose::Read, None, None));
+            return Ok(());
+        }
+        let (purpose, writer_hints) = self.standing_for(purpose);
+        if writer_hints.is_none()
+            && !self.staleness.is_zero()
+            && !self.is_unproven
+            && let Some((snapshot, epoch)) =
+                self.session.process.cache.head(self.session.remote.database(), self.staleness)
+        {
+            self.session.epoch = epoch;
+            self.start(snapshot, purpose, None, None, None);
+            return Ok(());
+        }
+        let is_locking = purpose == Purpose::Exclusive && writer_hints.is_some();
+        let may_use_rows = self.session.writers == Writers::Many && !is_locking;
+        let seen = self.session.seen();
+        if let Some((writer_hints, seen)) =
+            writer_hints.zip(seen).filter(|_| !self.is_unproven && may_use_rows)
+            && self.session.has_rows()
+        {
+            let begun = self.begin_writing(purpose, writer_hints, seen, opening, busy_handler);
+            // During an upgrade the database may just have moved to a server that is still old.
+            if begun.is_ok() || self.session.has_rows() {
+                return begun;
+            }
+        }
+        let was_new = seen.is_none() || self.is_unproven;
+        let mut take_snapshot = |this: &mut Self| match is_locking {
+            true => this.begin_locked(busy_handler),
+            false => this.take_snapshot(At::Latest, purpose, writer_hints, busy_handler),
+        };
+        match take_snapshot(self) {
+            Err(Error::NotFound(_)) if self.is_unproven => {
+                self.session.remote.find_or_create()?;
+                self.is_unproven = false;
+                take_snapshot(self)?;
+            }
+            result => result?,
+        }
+        self.is_unproven = false;
+        // A connection's first request can't ask for rows. Among other writers, those are worth a second one.
+        if was_new
+            && may_use_rows
+            && matches!(&self.state, State::Active(active) if active.advice.turn.can_move())
+            && self.session.has_rows()
+        {
+            self.deactivate();
+            return self.begin(purpose, busy_handler);
+        }
+        Ok(())
+    }
+
+    /// What a transaction is to begin as, and what it tells the owner unless it begins as a reader.
+    fn standing_for(&mut self, purpose: Purpose) -> (Purpose, Option<WriterHints>) {
+        let (purpose, writer_hints) = match (self.session.writers, purpose) {
+            (Writers::Many, _) => {
+                (purpose, self.session.retry_state.begin(purpose, &self.session.process.write_predictor))
+            }
+            (Writers::One, Purpose::Read) => (purpose, None),
+            // It waits for nobody, and among other writers is shown a view that can move when it takes the lock.
+            (Writers::One, Purpose::Unsure { .. }) => {
+                (purpose, Some(WriterHints { tentative: true, ..WriterHints::default() }))
+            }
+            (Writers::One, _) => (Purpose::Exclusive, Some(WriterHints::default())),
+        };
+        (purpose, writer_hints.filter(|_| !self.read_only))
+    }
+
+    pub(super) fn take_snapshot(
+        &mut self,
+        at: At,
+        purpose: Purpose,
+        writer_hints: Option<WriterHints>,
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<(), Error> {
+        let database = self.session.remote.database();
+        let seen = self.session.process.cache.seen(database);
+        // A writer may have to wait for its pages, and they may change meanwhile.
+        let lookups = match seen.filter(|_| writer_hints.is_none_or(|writer_hints| writer_hints.tentative)) {
+            Some(seen) => self.first_lookups(seen),
+            None => Vec::new(),
+        };
+        let request = Request::Begin { at, seen, writer_hints, lookups };
+        let asked = Moment::now(database);
+        let answer = match writer_hints {
+            Some(_) => self.await_start(&request, busy_handler)?,
+            None => self.session.remote.ask(&request)?,
+        };
+        match answer {
+            Answer::Begun { snapshot, epoch, changes, lock_hints, first_pages, found } => {
+                if at == At::Latest {
+                    self.session.confirm(snapshot, epoch, &changes, asked);
+                } else {
+                    self.session.advance(&changes);
+                    self.session.epoch = epoch;
+                }
+                self.start(snapshot, purpose, writer_hints, lock_hints, None);
+                self.require_active()?.1.keep_ahead(snapshot, found)?;
+                first_pages.into_iter().try_for_each(|(number, page)| {
+                    self.session.receive_page(snapshot, number, page).map(drop)
+                })
+            }
+            Answer::Lost(AbortReason::NoTurn) => Err(Error::no_turn()),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+
+    /// Takes a writer's snapshot, along with what its first statement is thought to need.
+    fn begin_writing(
+        &mut self,
+        purpose: Purpose,
+        writer_hints: WriterHints,
+        seen: Version,
+        opening: Option<Box<Opening>>,
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<(), Error> {
+        let database = self.session.remote.database();
+        let needs = Box::new(opening.as_ref().map(|opening| opening.needs.clone()).unwrap_or_default());
+        let is_enrolled = !needs.ids.is_empty() || needs.keys.iter().any(|need| need.lock.is_some());
+        let lookups =
+            if writer_hints.tentative && opening.is_none() { self.first_lookups(seen) } else { Vec::new() };
+        let asked = Moment::now(database);
+        let answer =
+            self.await_start(&Request::BeginWriting { seen, writer_hints, lookups, needs }, busy_handler)?;
+        let Answer::BegunWriting { snapshot, epoch, changes, lock_hints, validation_mode, pages, grant } =
+            answer
+        else {
+            return Err(if let Answer::Lost(_) = answer {
+                Error::no_turn()
+            } else {
+                Error::unexpected_answer()
+            });
+        };
+        self.session.confirm(snapshot, epoch, &changes, asked);
+        self.session.learn_terms(validation_mode);
+        let may_use_rows = !std::mem::take(&mut self.session.retries_by_pages);
+        self.start(
+            snapshot,
+            purpose,
+            Some(writer_hints),
+            lock_hints,
+            validation_mode.filter(|_| may_use_rows),
+        );
+        let (_, mut context) = self.require_active()?;
+        if is_enrolled {
+            context.advice.turn.note_request();
+        }
+        context.advice.rows.opening = opening.map(|opening| Opening { grant, ..*opening });
+        context.keep_ahead(snapshot, pages)
+    }
+
+    /// Begins a transaction on what the owner has answered.
+    pub(super) fn start(
+        &mut self,
+        snapshot: Snapshot,
+        purpose: Purpose,
+        writer_hints: Option<WriterHints>,
+        lock_hints: Option<LockHints>,
+        validation_mode: Option<ValidationMode>,
+    ) {
+        let wants_exact_view = writer_hints.is_some_and(|writer_hints| {
+            std::mem::take(&mut self.session.wants_exact_view) || writer_hints.alone
+        });
+        let lock_hints = lock_hints.filter(|_| snapshot.shape.page_count > 0 && !wants_exact_view);
+        let headroom = lock_hints.as_ref().map(|lock_hints| lock_hints.headroom);
+        let start = Start { snapshot, is_reader: purpose == Purpose::Read, headroom, validation_mode };
+        self.activate(start, TransactionAdvice::new(purpose, writer_hints, lock_hints));
+        self.session.remote.pin_snapshot(Some(snapshot.version));
+    }
+
+    /// Waits for the answer to a request that begins a transaction.
+    pub(super) fn await_start(
+        &mut self,
+        request: &Request,
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<Answer, Error> {
+        let was_concurrent = matches!(&self.state, State::Idle(idle, _) if !idle.view().is_exact());
+        self.session.await_turn(request, was_concurrent, busy_handler)
+    }
+
+    fn first_lookups(&mut self, seen: Version) -> Vec<Lookup> {
+        self.session.lookups(Occasion::Begin, seen, &ReadSet::default(), &[])
+    }
+}

@@ -1,0 +1,381 @@
+//! What one SQLite connection keeps of a database, from opening it to closing it.
+
+mod begin;
+mod exclusive;
+mod statements;
+
+use std::time::Duration;
+
+use pagefold_format::{Epoch, Label, Timestamp, Version};
+use pagefold_protocol::ProtocolVersion;
+use pagefold_protocol::transaction::{Request, Snapshot};
+use pagefold_transaction::{FileState, Idle, Plan, RowTransaction, Start, Transaction};
+
+use crate::advice::{Opening, TransactionAdvice};
+use crate::context::{Reservation, TransactionContext};
+use crate::net::Remote;
+use crate::session::ClientSession;
+use crate::{At, BusyHandler, Client, Error, Purpose, Statements, Stats};
+
+/// What to open.
+#[derive(Clone, Debug)]
+pub struct Target {
+    /// The database's name.
+    pub name: String,
+    /// Its version. Anything but the latest is read-only.
+    pub at: At,
+    /// Whether to create it if it is missing.
+    pub create: bool,
+    /// Whether to refuse writes.
+    pub read_only: bool,
+}
+
+/// A database seen as a file, one transaction at a time.
+pub struct Connection {
+    client: Client,
+    session: ClientSession,
+    state: State,
+    /// Whether it was opened in the past, and so keeps one snapshot for life.
+    fixed: bool,
+    read_only: bool,
+    /// Whether its name may have been dropped before it was opened, which its first snapshot will tell.
+    is_unproven: bool,
+    staleness: Duration,
+}
+
+enum State {
+    /// With a guess at what the statement needs that is about to begin a transaction.
+    Idle(Idle, Option<Box<Opening>>),
+    /// From SQLite's first lock to its last unlock, which may be after a commit.
+    Active(Box<Active>),
+}
+
+/// All that lasts for one transaction.
+struct Active {
+    transaction: Transaction,
+    reservation: Reservation,
+    advice: TransactionAdvice,
+}
+
+impl Default for State {
+    fn default() -> Self {
+        // The file has no name, so a crash leaves nothing behind.
+        Self::Idle(Idle::new(|| Ok(Box::new(tempfile::tempfile()?))), None)
+    }
+}
+
+impl State {
+    fn into_idle(self) -> Idle {
+        match self {
+            Self::Idle(idle, _) => idle,
+            Self::Active(active) => active.transaction.end(),
+        }
+    }
+}
+
+impl Connection {
+    /// Opens a database, and learns its newest version.
+    pub fn open(client: Client, target: Target) -> Result<Self, Error> {
+        let mut connection = Self::open_lazily(client, target)?;
+        connection.look()?;
+        Ok(connection)
+    }
+
+    /// The same, but it may spare a round trip and leave the connection [unread](Self::is_unread).
+    pub fn open_lazily(client: Client, target: Target) -> Result<Self, Error> {
+        let (process, name, fixed) = (client.process()?, target.name.parse()?, target.at != At::Latest);
+        let read_only = target.read_only || fixed;
+        let create = target.create && !read_only;
+        Remote::open(&process.network, &name, create, |remote, exists| {
+            let mut connection = Self {
+                client: client.clone(),
+                read_only: read_only || !remote.is_writable(),
+                session: ClientSession::new(process.clone(), remote),
+                state: State::default(),
+                fixed,
+                is_unproven: false,
+                staleness: Duration::ZERO,
+            };
+            // A name that was looked up just now needs no second proof that its database exists. Nor does
+            // opening depend on one, if a missing database would be made.
+            connection.is_unproven = !exists && create && !connection.read_only;
+            if fixed || !exists && !connection.is_unproven {
+                match connection.take_snapshot(target.at, Purpose::Read, None, &mut || None) {
+                    // An owner that is too busy for it is proof enough.
+                    Err(Error::Busy(_)) if !fixed => {}
+                    taken => taken?,
+                }
+                connection.end();
+            }
+            Ok(connection)
+        })
+    }
+
+    /// The open transaction.
+    fn transaction(&self) -> Option<&Transaction> {
+        if let State::Active(active) = &self.state { Some(&active.transaction) } else { None }
+    }
+
+    /// The open transaction, and what serves it.
+    pub(crate) fn active(&mut self) -> Option<(&mut Transaction, TransactionContext<'_>)> {
+        let State::Active(active) = &mut self.state else { return None };
+        let Active { transaction, reservation, advice } = &mut **active;
+        Some((
+            transaction,
+            TransactionContext { session: &mut self.session, advice, reservation, busy_handler: None },
+        ))
+    }
+
+    /// The same, for what makes no sense without one.
+    pub(crate) fn require_active(&mut self) -> Result<(&mut Transaction, TransactionContext<'_>), Error> {
+        self.active()
+            .ok_or_else(|| Error::Invalid("a write needs a transaction; do not turn locking off".into()))
+    }
+
+    fn file(&self) -> Option<&FileState> {
+        self.transaction().map(Transaction::file)
+    }
+
+    fn rows(&self) -> Option<&RowTransaction> {
+        self.transaction()?.rows()
+    }
+
+    /// Makes a transaction.
+    fn activate(&mut self, start: Start, advice: TransactionAdvice) {
+        let idle = std::mem::take(&mut self.state).into_idle();
+        if !idle.keeps_cache(&start) {
+            self.session.predictor = Default::default();
+        }
+        let (transaction, reservation) = (idle.begin(start), Reservation::default());
+        self.state = State::Active(Active { transaction, reservation, advice }.into());
+    }
+
+    /// Drops it, without a word to the owner.
+    fn deactivate(&mut self) {
+        self.state = State::Idle(std::mem::take(&mut self.state).into_idle(), None);
+    }
+
+    /// Drops the buffered writes and the snapshot.
+    pub fn end(&mut self) {
+        let fixed = self.fixed;
+        let Some((transaction, mut context)) = self.active() else { return };
+        let file = transaction.file();
+        if context.session.process.is_current() {
+            if let Some(Purpose::Unsure { statement }) = context.advice.purpose {
+                context.session.process.write_predictor.learn(statement, file.is_writing());
+            }
+            context.study(file);
+            if let Some(rows) =
+                transaction.rows().filter(|_| !file.is_writing() && !file.status().has_failed())
+            {
+                context.advice.rows.learn(context.session, file, rows);
+            }
+            context.session.remote.pin_snapshot(fixed.then_some(file.snapshot().version));
+            context.session.fallbacks.report_if_due(&mut context.session.remote);
+        }
+        context.release_turn();
+        self.session.predictor.rest();
+        self.deactivate();
+    }
+
+    /// The file's length, as this transaction sees it.
+    pub fn size(&self) -> u64 {
+        match &self.state {
+            State::Idle(idle, _) => idle.size(),
+            State::Active(active) => active.transaction.file().size(),
+        }
+    }
+
+    /// Reads from the file, and returns how many bytes it had. The rest of `buffer` is zeroed.
+    ///
+    /// Outside a transaction, as when SQLite peeks at the header on opening, this reads the last
+    /// snapshot, or an empty file if there has been none. SQLite looks again once it has a lock.
+    pub fn read(
+        &mut self,
+        buffer: &mut [u8],
+        offset: u64,
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<usize, Error> {
+        let is_peek = self.transaction().is_none();
+        match is_peek {
+            true => self.start(self.latest(), Purpose::Read, None, None, None),
+            false => self.follow_fork()?,
+        }
+        let (transaction, context) = self.require_active()?;
+        let result = transaction.read(
+            buffer,
+            offset,
+            &mut TransactionContext { busy_handler: Some(busy_handler), ..context },
+        );
+        if is_peek {
+            self.end();
+        }
+        result
+    }
+
+    /// Says that the transaction is about to write.
+    pub fn begin_write(&mut self) -> Result<(), Error> {
+        if self.read_only {
+            return Err(Error::ReadOnly);
+        }
+        let (transaction, context) = self.require_active()?;
+        let is_first = !transaction.file().is_writing();
+        transaction.begin_write()?;
+        context.advice.turn.is_large |= is_first && context.session.retry_state.needs_protection();
+        Ok(())
+    }
+
+    /// Says that the open transaction is about to write much of the database.
+    pub fn expect_bulk(&mut self) {
+        if let Some((_, context)) = self.active() {
+            context.advice.turn.is_large = true;
+        }
+    }
+
+    /// Buffers a write.
+    pub fn write(&mut self, bytes: &[u8], offset: u64) -> Result<(), Error> {
+        self.begin_write()?;
+        self.follow_fork()?;
+        let (transaction, mut context) = self.require_active()?;
+        transaction.write(bytes, offset, &mut context)
+    }
+
+    /// Buffers a change of the file's length.
+    pub fn truncate(&mut self, size: u64) -> Result<(), Error> {
+        self.begin_write()?;
+        let (transaction, mut context) = self.require_active()?;
+        transaction.truncate(size, &mut context)
+    }
+
+    /// Drops the buffered writes, and keeps the snapshot and the read set.
+    pub fn rollback(&mut self) {
+        if let Some((transaction, mut context)) = self.active() {
+            transaction.roll_back();
+            context.release_turn();
+        }
+    }
+
+    /// Saves the buffered writes. A failure repeats until [`Connection::end`], or at least the rollback.
+    ///
+    /// SQLite keeps its cache across a commit while a cursor is open. If the commit directly followed its
+    /// snapshot, that cache is the new version, and the connection carries on from there. Otherwise it is
+    /// in its *post-commit* state until the cursor closes: it can't write, and reads only what the others left alone.
+    pub fn commit(&mut self, busy_handler: &mut dyn BusyHandler) -> Result<(), Error> {
+        let Some(file) = self.file().filter(|file| file.written_count() > 0) else { return Ok(()) };
+        let ready = file.status().check().and_then(|()| self.follow_fork());
+        let (transaction, mut context) = self.require_active()?;
+        let plan = ready.and_then(|()| Plan::new(transaction, &mut context));
+        plan.and_then(|plan| context.save(transaction, plan, busy_handler)).inspect_err(|error| {
+            context.note_failure(transaction, error);
+            transaction.fail(error.clone());
+        })
+    }
+
+    /// Fails if this transaction's view would not pass SQLite's integrity check. The next one's then will,
+    /// and so will the next one's if none is open: the check may be what begins it.
+    pub fn inspect(&mut self) -> Result<(), Error> {
+        let Some((transaction, mut context)) = self.active() else {
+            self.want_exact_view();
+            return Ok(());
+        };
+        transaction.inspect(&mut context)
+    }
+
+    /// Has the next transaction see the file's true length and free list.
+    pub fn want_exact_view(&mut self) {
+        self.session.wants_exact_view = true;
+    }
+
+    /// Whether the open transaction sees a file that would fail SQLite's integrity check.
+    pub fn is_padded(&self) -> bool {
+        self.file().is_some_and(|file| !file.view().is_exact())
+    }
+
+    /// Whether no snapshot has been taken yet.
+    pub fn is_unread(&self) -> bool {
+        self.session.epoch == Epoch::default()
+    }
+
+    /// Learns the newest version, if no snapshot has been taken yet.
+    pub fn look(&mut self) -> Result<(), Error> {
+        if self.is_unread() {
+            self.begin(Purpose::Read, &mut || None)?;
+            self.end();
+        }
+        Ok(())
+    }
+
+    /// The version that this connection last read or committed.
+    pub fn version(&self) -> Version {
+        self.latest().version
+    }
+
+    /// When that version was committed.
+    pub fn time(&self) -> Timestamp {
+        self.latest().time
+    }
+
+    fn latest(&self) -> Snapshot {
+        match &self.state {
+            State::Idle(idle, _) => idle.snapshot(),
+            State::Active(active) => active.transaction.latest(),
+        }
+    }
+
+    /// Lets the connection see the statements that it reads for, which spares round trips.
+    pub fn watch(&mut self, statements: impl Statements + 'static) {
+        self.session.statement_prefetcher.watch(statements);
+    }
+
+    /// What this connection has cost so far.
+    pub fn stats(&self) -> Stats {
+        let traffic = self.session.remote.traffic;
+        let (bytes_sent, bytes_received) = (traffic.bytes_sent, traffic.bytes_received);
+        Stats { round_trips: traffic.round_trips, bytes_sent, bytes_received, ..self.session.stats }
+    }
+
+    /// What the database's owner understands. It is exact from a transaction's first answer until a failover.
+    pub fn server_version(&self) -> ProtocolVersion {
+        self.session.remote.version()
+    }
+
+    /// What this connection's commits keep beside their token's subject.
+    pub fn note(&self) -> Option<&Label> {
+        self.session.remote.note.as_ref()
+    }
+
+    /// Sets that, for the open transaction too, until it is set again.
+    pub fn set_note(&mut self, note: Option<Label>) {
+        self.session.remote.note = note;
+    }
+
+    /// Whether writes are refused.
+    pub fn is_read_only(&self) -> bool {
+        self.read_only
+    }
+
+    /// Lets a connection that was inherited through `fork` go on with sockets and a cache of the child's own.
+    fn follow_fork(&mut self) -> Result<(), Error> {
+        if !self.session.process.is_current() {
+            self.session.process = self.client.process()?;
+            self.session.remote = self.session.remote.reopen(&self.session.process.network);
+            self.session.process.cache.start_at(self.session.remote.database(), self.latest().version);
+            let pinned = self.file().map(FileState::snapshot).or(self.fixed.then(|| self.latest()));
+            self.session.remote.pin_snapshot(pinned.map(|snapshot| snapshot.version));
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.end();
+        if self.session.process.is_current() {
+            self.session.fallbacks.report(&mut self.session.remote);
+        }
+        if self.fixed && self.session.process.is_current() {
+            self.session.remote.pin_snapshot(None);
+            self.session.remote.tell(&Request::End { blamed: None });
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! Fetching pages before SQLite asks for them, keeping a turn, and learning from what a transaction does.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use pagefold_format::row::Chain;
+use pagefold_format::{Key, PageNo};
+use pagefold_protocol::transaction::{Answer, Fetched, Lookup, PREFETCH_BYTES, Request, Snapshot, Want};
+use pagefold_transaction::{Advisor, Event, FileState, Movable};
+
+use super::TransactionContext;
+use crate::Error;
+use crate::session::ClientSession;
+use crate::statement_prefetch::Occasion;
+
+/// A process's connections share its sockets. When more than this many prefetch at once, their batches shrink.
+const SIDE_BY_SIDE: usize = 4;
+
+impl Advisor for TransactionContext<'_> {
+    /// If a page has to be fetched, and others are likely to follow it, fetches them all.
+    fn prefetch(&mut self, file: &FileState, number: PageNo) -> Result<(), Error> {
+        let ClientSession { predictor, process, remote, .. } = &mut *self.session;
+        if !predictor.is_awake() {
+            return Ok(());
+        }
+        let (most, ahead) = (Self::pages_in_a_batch(file.snapshot()), &self.advice.ahead);
+        let (database, snapshot) = (remote.database(), file.snapshot().version);
+        let at_hand = |page| {
+            let found = ahead.get(page, snapshot).or_else(|| process.cache.peek(database, page, snapshot));
+            found.map(|(_, content)| content)
+        };
+        if at_hand(number).is_some() || file.read_set().page(number).is_some() {
+            return Ok(());
+        }
+        let window = most / 2 * SIDE_BY_SIDE / SIDE_BY_SIDE.max(process.prefetches.load(Relaxed) + 1);
+        let chains = predictor.predict(number, window.max(1), &at_hand);
+        self.fetch_early(file.snapshot(), chains)
+    }
+
+    /// Fetches a page along with the others that the running statement will need, if any are known.
+    fn look_ahead(&mut self, file: &FileState, number: PageNo) -> Result<(), Error> {
+        let snapshot = file.snapshot().version;
+        let mut lookups = self.lookups(file, Occasion::Fetch(number));
+        if lookups.is_empty() {
+            return Ok(());
+        }
+        if lookups.iter().all(|lookup| lookup.from != number) {
+            lookups.push(Lookup {
+                tree: number,
+                from: number,
+                is_cached: false,
+                key: Key::default(),
+                table: None,
+            });
+        }
+        match self.session.remote.ask(&Request::LookUp { snapshot, lookups })? {
+            Answer::Pages(pages) => self.keep_ahead(file.snapshot(), pages),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+
+    fn keep_turn(&mut self, file: &mut Movable<'_>) {
+        self.advice.turn.touch();
+        if self.advice.turn.is_large && file.is_writing() {
+            self.protect(file);
+        }
+        self.renew_turn();
+    }
+
+    fn before_staging(&mut self, file: &mut Movable<'_>) {
+        self.advice.turn.is_large = true;
+        self.advice.turn.stay();
+        self.protect(file);
+    }
+
+    fn observe(&mut self, event: Event<'_>) {
+        let Self { session, advice, .. } = self;
+        match event {
+            Event::Wanted(number) => session.predictor.approach(number),
+            Event::CacheHit => session.stats.cache_hits += 1,
+            Event::Read(number, page) => {
+                session.predictor.add(number, page);
+                session.stats.prefetch_hits += u64::from(advice.ahead.remove(number));
+            }
+            Event::ReadForRows(number, page) => session.predictor.add(number, page),
+            Event::UnvisitedPage => session.stats.unvisited_pages += 1,
+            Event::Answered { statement, was_alone } => {
+                session.prediction(statement, |it| it.learn_conduct(was_alone))
+            }
+            Event::Moved(version) => {
+                session.remote.pin_snapshot(Some(version));
+                session.stats.snapshot_moves += 1;
+            }
+            Event::Lost(tree) => advice.turn.note_loss(tree),
+            Event::RowsFailed => advice.rows.learn_from_failure(session),
+            Event::NeedsExactView => session.wants_exact_view = true,
+            Event::NeedsToRunAlone => (advice.turn.is_large, session.wants_exact_view) = (true, true),
+        }
+    }
+}
+
+impl TransactionContext<'_> {
+    pub(super) fn renew_turn(&mut self) {
+        if self.advice.turn.is_due_to_renew() {
+            self.session.remote.tell(&Request::Renew);
+        }
+    }
+
+    /// Asks that nobody else commit before this transaction.
+    fn protect(&mut self, file: &mut Movable<'_>) {
+        if !file.status().has_failed() && !std::mem::replace(&mut self.advice.turn.is_protected, true) {
+            // If the owner can't be reached, the commit will say so.
+            let mut busy_handler = Some(self.session.process.network.timeout);
+            if let Err(error) = self.advisory_lock(file, Want::Protection, &mut || busy_handler.take()) {
+                file.fail(error);
+            }
+        }
+    }
+
+    pub(super) fn lookups(&mut self, file: &FileState, occasion: Occasion) -> Vec<Lookup> {
+        self.session.lookups(occasion, file.snapshot().version, file.read_set(), self.advice.turn.escalated())
+    }
+
+    /// Learns from the transaction that is ending which pages its statements' values lead to.
+    pub fn study(&mut self, file: &FileState) {
+        let ClientSession { statement_prefetcher, process, .. } = &mut *self.session;
+        statement_prefetcher.study(&process.key_models, file.read_set(), self.advice.turn.touched());
+    }
+
+    /// Fetches as many of these pages as one message holds.
+    pub fn fetch_early(&mut self, snapshot: Snapshot, chains: Vec<Chain>) -> Result<(), Error> {
+        if chains.is_empty() {
+            return Ok(());
+        }
+        if self.advice.ahead.prefetched.len() > 2 * Self::pages_in_a_batch(snapshot) {
+            self.advice.ahead.prefetched.clear();
+        }
+        self.session.process.prefetches.fetch_add(1, Relaxed);
+        let answer = self.session.remote.ask(&Request::Prefetch { snapshot: snapshot.version, chains });
+        self.session.process.prefetches.fetch_sub(1, Relaxed);
+        let Answer::Pages(pages) = answer? else { return Err(Error::unexpected_answer()) };
+        self.session.stats.prefetched += pages.len() as u64;
+        for (number, fetched) in pages {
+            self.session.receive_page(snapshot, number, fetched.clone())?;
+            self.advice.ahead.prefetched.insert(number, fetched);
+        }
+        Ok(())
+    }
+
+    /// Takes the pages that lookups have led to.
+    pub fn keep_ahead(&mut self, snapshot: Snapshot, pages: Vec<(PageNo, Fetched)>) -> Result<(), Error> {
+        if self.advice.ahead.foreseen.len() > Self::pages_in_a_batch(snapshot) {
+            self.advice.ahead.foreseen.clear();
+        }
+        self.session.stats.foreseen += pages.len() as u64;
+        for (number, fetched) in pages {
+            self.session.receive_page(snapshot, number, fetched.clone())?;
+            self.advice.ahead.foreseen.insert(number, fetched);
+        }
+        Ok(())
+    }
+
+    pub fn pages_in_a_batch(snapshot: Snapshot) -> usize {
+        PREFETCH_BYTES / snapshot.shape.page_size.bytes()
+    }
+}

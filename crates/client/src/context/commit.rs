@@ -1,0 +1,179 @@
+//! Saving a transaction exactly once.
+//!
+//! An attempt is sent once. If its answer is lost, the client asks what became of it, and only when it is
+//! sure that nothing was saved does it make another attempt, under a new id.
+
+use pagefold_format::{CommitId, PageNo, PageSet};
+use pagefold_protocol::ProtocolVersion;
+use pagefold_protocol::rows::Rows;
+use pagefold_protocol::transaction::{Answer, BATCH_BYTES, Batch, Changes, Commit, Fetched, Request};
+use pagefold_transaction::{FileState, Parcel, Plan, Saved, Transaction};
+
+use super::TransactionContext;
+use crate::net::{Deadline, Outcome};
+use crate::{BusyHandler, Error, cache};
+
+impl TransactionContext<'_> {
+    /// Carries out a plan.
+    pub fn save(
+        &mut self,
+        transaction: &mut Transaction,
+        mut plan: Plan,
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<(), Error> {
+        let Some(parcel) = plan.pack(transaction, self)? else {
+            self.release_turn();
+            self.note_success(transaction);
+            plan.changed_nothing(transaction);
+            return Ok(());
+        };
+        // The clock starts at the first failure, since a large commit can take any time.
+        let (network, mut retries) = (self.session.process.network.clone(), None);
+        let mut retry = |reason: &str| retries.get_or_insert_with(|| network.deadline()).retry(reason);
+        loop {
+            match self.attempt(transaction.file(), &plan, &parcel, busy_handler)? {
+                Outcome::Answered(Answer::Saved { snapshot, changes, altered, read_no_stale_page }) => {
+                    self.session.stats.commits += 1;
+                    self.session.stats.row_commits += u64::from(!plan.rows().changes.is_empty());
+                    cache::count_commit(self.session.remote.database());
+                    self.remember(transaction.file(), &plan, &parcel, &changes, altered.as_ref());
+                    self.note_success(transaction);
+                    plan.saved(
+                        transaction,
+                        Saved { snapshot, altered: altered.as_ref(), read_no_stale_page },
+                    );
+                    if !transaction.is_post_commit() {
+                        self.session.remote.pin_snapshot(Some(snapshot.version));
+                    }
+                    return Ok(());
+                }
+                Outcome::Answered(Answer::Lost(loss)) => return Err(transaction.lose(loss, self)),
+                Outcome::Answered(Answer::NotSaved(epoch)) => {
+                    self.session.epoch = epoch;
+                    retry("the commit was interrupted")?;
+                }
+                Outcome::Answered(_) => return Err(Error::Unknown(Error::unexpected_answer().to_string())),
+                Outcome::Again(reason) | Outcome::Lost(reason) => retry(&reason)?,
+                Outcome::Failed(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Makes one attempt. Whatever is returned but `Saved` or [`Error::Unknown`], nothing was saved.
+    fn attempt(
+        &mut self,
+        file: &FileState,
+        plan: &Plan,
+        parcel: &Parcel,
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<Outcome, Error> {
+        let id = self.session.process.commit_id();
+        let batches = match self.stage(file, id, plan, &parcel.staged) {
+            Ok(batches) => batches,
+            Err(interruption) => return Ok(*interruption),
+        };
+        let commit = Commit {
+            id,
+            epoch: self.session.epoch,
+            seen: self.session.seen(),
+            footprint: plan.footprint().clone(),
+            writes: parcel.inline.clone(),
+            batches,
+        };
+        let Rows { ranges, max_rowids, changes } = plan.rows();
+        let request = match ranges.is_empty() && max_rowids.is_empty() && changes.is_empty() {
+            _ if self.reservation.is_insisted_on && !self.session.remote.is_before(ProtocolVersion::V4) => {
+                Request::CommitLocked(commit, plan.rows().clone())
+            }
+            true => Request::Commit(commit),
+            false => Request::CommitRows(commit, plan.rows().clone()),
+        };
+        let mut deadline = self.session.process.network.deadline();
+        let outcome = self.session.await_once(&request, !file.view().is_exact(), busy_handler, &mut deadline);
+        self.advice.turn.note_answer();
+        match outcome {
+            Outcome::Lost(_) => self.resolve(file, id).map(Outcome::Answered),
+            outcome => Ok(outcome),
+        }
+    }
+
+    fn resolve(&mut self, file: &FileState, id: CommitId) -> Result<Answer, Error> {
+        let request = Request::Resolve { id, snapshot: file.snapshot().version, epoch: self.session.epoch };
+        let mut deadline = Deadline::after(3 * self.session.process.network.timeout);
+        self.session
+            .remote
+            .ask_until(&request, &mut deadline)
+            .map_err(|error| Error::Unknown(error.to_string()))
+    }
+
+    /// Sends pages ahead, and returns the number of batches, or else what interrupted them.
+    fn stage(
+        &mut self,
+        file: &FileState,
+        attempt: CommitId,
+        plan: &Plan,
+        pages: &PageSet,
+    ) -> Result<u32, Box<Outcome>> {
+        let (snapshot, page_size) = (file.snapshot().version, plan.page_size());
+        let (mut numbers, mut batches, mut sent) = (pages.iter().map(PageNo), 0, None);
+        loop {
+            // Each batch is read while the owner works on the one before.
+            let content = |page: PageNo| Ok((page, plan.staged_page(file, page)?));
+            let pages = numbers.by_ref().take(BATCH_BYTES / page_size.bytes()).map(content);
+            let pages: Vec<_> = pages.collect::<Result<_, _>>().map_err(Outcome::Failed)?;
+            let mut deadline = self.session.process.network.deadline();
+            match sent.take().map(|call| self.session.remote.answer(call, &mut deadline)) {
+                None | Some(Outcome::Answered(Answer::Staged)) if pages.is_empty() => return Ok(batches),
+                None | Some(Outcome::Answered(Answer::Staged)) => {}
+                Some(outcome) => return Err(outcome.into()),
+            }
+            let request = Request::Stage(Batch { attempt, number: batches, snapshot, page_size, pages });
+            sent = Some(self.session.remote.send(&request, &mut deadline).map_err(Outcome::Failed)?);
+            batches += 1;
+        }
+    }
+
+    /// Brings the cache up to the version just saved, so that the next transaction need not fetch it.
+    fn remember(
+        &self,
+        file: &FileState,
+        plan: &Plan,
+        parcel: &Parcel,
+        changes: &Changes,
+        altered: Option<&PageSet>,
+    ) {
+        let (cache, database, version) =
+            (&self.session.process.cache, self.session.remote.database(), changes.to);
+        cache.advance(database, changes);
+        for (number, _) in &parcel.inline {
+            if altered.is_some_and(|altered| !altered.contains(number.0))
+                && let Ok(content) = plan.page(file, *number)
+            {
+                cache.insert(database, *number, Fetched { written: version, until: version, content });
+            }
+        }
+    }
+
+    fn note_success(&mut self, transaction: &Transaction) {
+        self.study(transaction.file());
+        if let Some(rows) = transaction.rows() {
+            self.advice.rows.learn(self.session, transaction.file(), rows);
+        }
+        self.finish_turn();
+        self.session.retry_state.end();
+    }
+
+    /// Learns from a commit that has failed.
+    pub fn note_failure(&mut self, transaction: &Transaction, error: &Error) {
+        let Self { session, advice, .. } = self;
+        if let (Error::Conflict { page, .. }, Some(rows)) = (error, transaction.rows()) {
+            advice.rows.learn_from_loss(session, transaction.file(), rows, *page);
+        }
+        if let (Error::Conflict { .. } | Error::Busy(_), Some(purpose)) = (error, advice.purpose)
+            && !std::mem::replace(&mut advice.has_counted_loss, true)
+        {
+            session.stats.conflicts += 1;
+            session.retry_state.lost(purpose, advice.turn.is_large);
+        }
+    }
+}

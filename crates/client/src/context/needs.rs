@@ -1,0 +1,188 @@
+//! Guessing what a statement should ask the owner for: range locks, rowid allocations and pages.
+
+use pagefold_bytecode::{AccessSet, Read};
+use pagefold_format::PageNo;
+use pagefold_format::tree::{self, Action};
+use pagefold_protocol::rows::{Counter, LockMode, MOST_NEEDS, Need, Needs};
+use pagefold_transaction::{Planner, StatementInfo, Wish, counter_of, tables_read_to_the_end};
+
+use super::TransactionContext;
+use crate::Purpose;
+use crate::statement_stats::Prediction;
+
+/// After this many losses in a row, a transaction's ids count on nobody.
+const LOSSES_BEFORE_CERTAINTY: u8 = 2;
+
+/// A statement that is being planned, and what is known of it.
+pub struct StatementAdvisor<'a, 'b, 'c> {
+    pub context: &'a mut TransactionContext<'b>,
+    pub planner: Planner<'c>,
+    pub statement: StatementInfo<'c>,
+}
+
+impl StatementAdvisor<'_, '_, '_> {
+    /// What to ask for, and whether there is more to that than pages.
+    pub fn needs(&mut self, access_set: &AccessSet) -> (Needs, bool) {
+        let (mut needs, mut is_urgent) = (Needs::default(), false);
+        for read in &access_set.reads {
+            let lock = self.lock_for(read, access_set);
+            is_urgent =
+                is_urgent || lock.is_some() && access_set.is_complete && self.is_worth_a_request(read);
+            needs.keys.push(Need {
+                tree: read.tree.clone(),
+                range: read.range.clone(),
+                lock,
+                leads_to: read.leads_to,
+            });
+        }
+        let appended_to = self.loose_tables_at_hand(access_set);
+        for write in access_set.writes.iter().filter(|write| !appended_to.contains(&write.tree.root)) {
+            let is_read =
+                |read: &Read| read.tree == write.tree && read.tree.order.covers(&read.range, &write.place);
+            if !access_set.reads.iter().any(is_read) {
+                needs.keys.push(Need {
+                    tree: write.tree.clone(),
+                    range: write.place.clone(),
+                    lock: None,
+                    leads_to: None,
+                });
+            }
+        }
+        needs.keys.truncate(MOST_NEEDS);
+        for assignment in &access_set.assignments {
+            let counter = counter_of(assignment, self.statement.program.sequence_root());
+            if self.planner.may_have_loose_ids(&counter, self.context) && self.is_on_trial(&counter) {
+                continue;
+            }
+            let prediction = self.prediction(|prediction| *prediction.ids(counter.table));
+            let wish = Wish {
+                is_loose: self.wants_loose_ids(&counter, access_set),
+                foretold: prediction.count(assignment.count),
+                lately_most: prediction.lately_most(),
+                is_last_statement: self.statement.is_autocommit,
+                needs_certainty: self.statement.answers_early
+                    || !self.may_be_marked(&counter)
+                    || self.context.advice.turn.losses() >= LOSSES_BEFORE_CERTAINTY
+                    || prediction.needs_certainty(),
+            };
+            if !access_set.is_complete && !prediction.always_takes() && !wish.is_loose {
+                continue;
+            }
+            needs.ids.extend(self.planner.id_request(counter, assignment.count, wish, self.context));
+        }
+        is_urgent |= !needs.ids.is_empty();
+        if is_urgent || !access_set.is_complete || self.context.advice.purpose.is_none() {
+            needs.cached = self.planner.kept_pages().take(2 * MOST_NEEDS).collect();
+        }
+        (needs, is_urgent)
+    }
+
+    /// A row that marks a rowid allocation stays for as long as its statement is open, and another statement could meet it.
+    pub fn may_bear_mark(&self) -> bool {
+        !self.statement.returns_rows || self.prediction(|prediction| prediction.is_proven())
+    }
+
+    fn may_be_marked(&self, counter: &Counter) -> bool {
+        counter.sequence.is_some() || self.may_bear_mark()
+    }
+
+    /// Whether the statement has yet to show that it can bear a mark, and has not shown the opposite.
+    fn is_on_trial(&self, counter: &Counter) -> bool {
+        !self.may_be_marked(counter) && !self.prediction(|prediction| prediction.has_misbehaved())
+    }
+
+    /// Exact ids keep every promise that loose ones do, so a statement that could meet its mark takes those.
+    fn wants_loose_ids(&self, counter: &Counter, access_set: &AccessSet) -> bool {
+        let reads_to_the_end = tables_read_to_the_end(access_set).any(|table| table == counter.table);
+        self.planner.may_have_loose_ids(counter, self.context)
+            && (counter.sequence.is_some() || self.may_be_marked(counter) && !reads_to_the_end)
+    }
+
+    /// A statement that is on trial takes SQLite's own ids. It may well lose, but it runs at once, and so is proven.
+    pub fn forgo_loose_ids_on_trial(&mut self) {
+        for counter in self.planner.rows().ids().loose_counters() {
+            let is_written = self.statement.program.written_trees().any(|tree| tree.root == counter.table);
+            if is_written && self.is_on_trial(&counter) {
+                self.planner.forgo_allocation(counter.table);
+            }
+        }
+    }
+
+    /// The tables to which the statement adds rows with loose ids, and whose last pages it has. Those change all the
+    /// time, so to ask for them would only move the snapshot.
+    fn loose_tables_at_hand(&mut self, access_set: &AccessSet) -> Vec<PageNo> {
+        let mut tables = Vec::new();
+        for assignment in &access_set.assignments {
+            let counter = counter_of(assignment, self.statement.program.sequence_root());
+            if self.planner.rows().ids().is_loose(counter.table)
+                && self.planner.has_highest_at_hand(&counter, self.context)
+            {
+                tables.push(counter.table);
+                tables.extend(counter.sequence.map(|sequence| sequence.root));
+            }
+        }
+        tables
+    }
+
+    pub fn prediction<T>(&self, use_it: impl FnOnce(&mut Prediction) -> T) -> T {
+        self.context.session.prediction(self.statement.fingerprint, use_it)
+    }
+
+    fn is_crowded(&self, root: PageNo) -> bool {
+        self.context.advice.turn.is_crowded(root, self.planner.file().is_writing())
+    }
+
+    /// The lock that a read should have, and has not yet.
+    fn lock_for(&self, read: &Read, access_set: &AccessSet) -> Option<LockMode> {
+        let prediction = self.prediction(|prediction| *prediction.tree(read.tree.root));
+        let turn = &self.context.advice.turn;
+        let has_lost = prediction.is_blamed() || turn.losses() > 0 || self.is_crowded(read.tree.root);
+        let is_likely_written = || {
+            let is_writer = !matches!(self.context.advice.purpose, Some(Purpose::Unsure { .. }));
+            prediction.leads_to_write().unwrap_or(is_writer)
+        };
+        let mode = match access_set.writes_in(read) || is_likely_written() {
+            // Only when its page is missing does AUTOINCREMENT's own look count as a read. Rowid allocations see to that
+            // row.
+            _ if Some(read.tree.root) == self.statement.program.sequence_root() => return None,
+            // A scan whose first page is missing has not passed any key yet.
+            _ if read.range.low == read.range.high => return None,
+            // Two writers seldom add the same new key.
+            _ if read.is_empty && !has_lost => return None,
+            true if prediction.leads_to_write().is_none() && !has_lost && !access_set.writes_in(read) => {
+                LockMode::Speculative
+            }
+            true => LockMode::Exclusive,
+            false if has_lost => LockMode::Shared,
+            false => return None,
+        };
+        // A loop that ends at the first row has a range that shifts with that row. It is the same lock all the same.
+        let is_held = |held: &Need| {
+            held.tree == read.tree
+                && held.lock >= Some(mode)
+                && read.tree.order.overlap(&held.range, &read.range)
+        };
+        let is_own_row = |change: &tree::Change| {
+            change.action == Action::Insert
+                && change.tree == read.tree
+                && read.tree.order.covers(&change.key(), &read.range)
+        };
+        (!self.context.advice.rows.locks.iter().any(is_held)
+            && !self.planner.rows().changes().iter().any(is_own_row))
+        .then_some(mode)
+    }
+
+    /// Rows in a leaf that nobody has written for a while are unlikely to be written in the next moment.
+    fn is_worth_a_request(&mut self, read: &Read) -> bool {
+        let is_crowded = self.is_crowded(read.tree.root);
+        // The first request is also the one for a permit.
+        if self.context.advice.turn.losses() > 0 || is_crowded && !self.planner.rows().has_begun() {
+            return true;
+        }
+        let Some(recent) = self.context.advice.turn.recent() else { return false };
+        if !is_crowded && !self.prediction(|prediction| prediction.tree(read.tree.root).is_contended()) {
+            return false;
+        }
+        self.planner.last_written(read, self.context).is_none_or(|written| written > recent)
+    }
+}

@@ -1,0 +1,254 @@
+//! What a connection keeps from one transaction to the next, and how it waits for its turn.
+
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pagefold_format::{Epoch, Page, PageNo, Version};
+use pagefold_protocol::ProtocolVersion;
+use pagefold_protocol::rows::ValidationMode;
+use pagefold_protocol::transaction::{
+    AdvisoryLock, Answer, Changes, Fetched, Lookup, Request, Snapshot, Want,
+};
+use pagefold_transaction::ReadSet;
+
+use crate::cache::{Head, Moment};
+use crate::client::Process;
+use crate::fallbacks::Fallbacks;
+use crate::net::{Deadline, Outcome, Remote};
+use crate::prefetch::Predictor;
+use crate::statement_prefetch::{Occasion, StatementPrefetcher};
+use crate::statement_stats::Prediction;
+use crate::write_predictor::RetryState;
+use crate::{Error, Stats};
+
+/// An answer that comes this soon doesn't trouble the application's busy handler.
+const GRACE: Duration = Duration::from_millis(40);
+/// How long a concurrent writer polls for an answer before it sleeps, if answers can come that soon.
+const STAY_AWAKE: Duration = Duration::from_micros(200);
+
+/// How long the caller will wait for a turn.
+pub trait BusyHandler {
+    /// Asked once a wait has lasted a while: how much longer from when it returns, or `None` to stop waiting.
+    fn more(&mut self) -> Option<Duration>;
+}
+
+impl<F: FnMut() -> Option<Duration>> BusyHandler for F {
+    fn more(&mut self) -> Option<Duration> {
+        self()
+    }
+}
+
+/// How many connections may write a database beside this one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Writers {
+    /// Any number. A transaction may lose a conflict as it commits.
+    #[default]
+    Many,
+    /// None, as on a local file. A transaction takes the lock before it writes.
+    One,
+}
+
+impl FromStr for Writers {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        match text {
+            "many" => Ok(Self::Many),
+            "one" => Ok(Self::One),
+            _ => Err(Error::Invalid(format!("writers= and PAGEFOLD_WRITERS take one or many, not {text:?}"))),
+        }
+    }
+}
+
+/// A connection's line to the owner, and what it has learned.
+pub struct ClientSession {
+    pub process: Arc<Process>,
+    pub remote: Remote,
+    pub writers: Writers,
+    /// That of the owner which gave the last snapshot.
+    pub epoch: Epoch,
+    /// It lasts as long as SQLite's cache does.
+    pub predictor: Predictor,
+    pub statement_prefetcher: StatementPrefetcher,
+    /// What the owner last told a writer of this connection, or at first of this process, about rows.
+    pub last_validation_mode: Option<ValidationMode>,
+    /// Whether rows have failed the last transaction, so that the next one does without.
+    pub retries_by_pages: bool,
+    /// Whether the next transaction needs the file's true length and free list.
+    pub wants_exact_view: bool,
+    pub retry_state: RetryState,
+    pub fallbacks: Fallbacks,
+    pub stats: Stats,
+    quickest_answer: Duration,
+}
+
+impl ClientSession {
+    pub fn new(process: Arc<Process>, remote: Remote) -> Self {
+        Self {
+            last_validation_mode: process.known_validation_modes.get(remote.database()),
+            process,
+            remote,
+            writers: Writers::Many,
+            epoch: Epoch::default(),
+            predictor: Predictor::default(),
+            statement_prefetcher: StatementPrefetcher::default(),
+            retries_by_pages: false,
+            wants_exact_view: false,
+            retry_state: RetryState::default(),
+            fallbacks: Fallbacks::default(),
+            stats: Stats::default(),
+            quickest_answer: Duration::MAX,
+        }
+    }
+
+    /// The version up to which the process's cache is right.
+    pub fn seen(&self) -> Option<Version> {
+        self.process.cache.seen(self.remote.database())
+    }
+
+    /// Brings that cache up to a later version.
+    pub fn advance(&self, changes: &Changes) {
+        self.process.cache.advance(self.remote.database(), changes);
+    }
+
+    /// Takes the news of the newest version, which was asked for at `asked`.
+    pub fn confirm(&mut self, snapshot: Snapshot, epoch: Epoch, changes: &Changes, asked: Moment) {
+        self.advance(changes);
+        self.process.cache.confirm(self.remote.database(), Head { snapshot, epoch, asked });
+        self.epoch = epoch;
+    }
+
+    /// Takes a page of `snapshot` from the owner.
+    pub fn receive_page(
+        &mut self,
+        snapshot: Snapshot,
+        number: PageNo,
+        fetched: Fetched,
+    ) -> Result<Page, Error> {
+        if fetched.content.len() != snapshot.shape.page_size.bytes() {
+            return Err(Error::unexpected_answer());
+        }
+        self.stats.cache_misses += 1;
+        self.process.cache.insert(self.remote.database(), number, fetched.clone());
+        Ok(fetched.content)
+    }
+
+    /// Whether the owner is known to take requests about rows.
+    pub fn has_rows(&self) -> bool {
+        self.remote.version() >= ProtocolVersion::V3
+    }
+
+    /// Notes what the owner tells writers about rows, for the next transaction's sake.
+    pub fn learn_terms(&mut self, validation_mode: Option<ValidationMode>) {
+        if self.writers == Writers::Many
+            && std::mem::replace(&mut self.last_validation_mode, validation_mode) != validation_mode
+        {
+            self.process.known_validation_modes.set(self.remote.database(), validation_mode);
+        }
+    }
+
+    /// What the process has learned of the statement with this fingerprint.
+    pub fn prediction<T>(&self, statement: u64, use_it: impl FnOnce(&mut Prediction) -> T) -> T {
+        self.process.statement_stats.with((self.remote.database(), statement), use_it)
+    }
+
+    /// What the running statement will probably need and the cache lacks, as of `version`.
+    pub fn lookups(
+        &mut self,
+        occasion: Occasion,
+        version: Version,
+        read_set: &ReadSet,
+        escalated: &[PageNo],
+    ) -> Vec<Lookup> {
+        let cached = |page| Some(self.process.cache.peek(self.remote.database(), page, version)?.1);
+        self.statement_prefetcher.lookups(occasion, &self.process.key_models, read_set, escalated, &cached)
+    }
+
+    /// Sends a request that may have to wait its turn, and that is safe to repeat, until it is answered.
+    /// `is_concurrent` says that the connection is writing beside others.
+    pub fn await_turn(
+        &mut self,
+        request: &Request,
+        is_concurrent: bool,
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<Answer, Error> {
+        // A reservation is kept from the moment at which it is granted, whenever this thread gets to read of that.
+        let is_for_reservation = matches!(request, Request::Lock { .. } | Request::PredicateLock(_));
+        if is_for_reservation {
+            self.remote.keep_alive()?;
+        }
+        let mut deadline = self.process.network.deadline();
+        let answer = loop {
+            match self.await_once(request, is_concurrent, busy_handler, &mut deadline) {
+                Outcome::Answered(answer) => break Ok(answer),
+                Outcome::Again(reason) | Outcome::Lost(reason) => match deadline.retry(&reason) {
+                    Ok(()) => {}
+                    Err(error) => break Err(error),
+                },
+                Outcome::Failed(error) => break Err(error),
+            }
+        };
+        if is_for_reservation && !matches!(answer, Ok(Answer::Locked { .. } | Answer::PredicateLocked)) {
+            self.remote.stop_keeping_alive();
+        }
+        answer
+    }
+
+    /// Sends a request once. When the busy handler gives up, it has the owner answer at once.
+    ///
+    /// The busy handler bounds the wait for other writers, and the deadline the wait for the cluster. Neither uses up
+    /// the other, or a long line would be reported as an outage.
+    pub fn await_once(
+        &mut self,
+        request: &Request,
+        is_concurrent: bool,
+        busy_handler: &mut dyn BusyHandler,
+        deadline: &mut Deadline,
+    ) -> Outcome {
+        let mut call = match self.remote.send(request, deadline) {
+            Ok(call) => call,
+            Err(error) => return Outcome::Failed(error),
+        };
+        let sent = Instant::now();
+        // Others may be queueing behind this writer, and going to sleep costs as much as a nearby server does.
+        let is_prompt = matches!(
+            request,
+            Request::AdvisoryLock(AdvisoryLock { want: Want::Page { .. }, .. }, _) | Request::Begin { .. }
+        );
+        if is_prompt && self.quickest_answer < STAY_AWAKE && is_concurrent {
+            call.link.watch(STAY_AWAKE);
+        }
+        // When to ask the busy handler for more time, unless that has run out.
+        let mut allowed = Some(sent + GRACE);
+        loop {
+            // Every call of the busy handler, which may sleep for any time, is followed by a look for the answer.
+            let is_overdue = allowed.is_some_and(|until| until <= Instant::now());
+            if is_overdue {
+                call.link.read_pending();
+            }
+            if let Some(outcome) =
+                self.remote.wait(&mut call, if is_overdue { Duration::ZERO } else { GRACE })
+            {
+                self.quickest_answer = self.quickest_answer.min(sent.elapsed());
+                self.stats.waits += u64::from(allowed != Some(sent + GRACE));
+
+                return outcome;
+            }
+            let Some(until) = allowed else {
+                if deadline.passed() {
+                    return Outcome::Lost(call.overdue());
+                }
+                continue;
+            };
+            let asked = Instant::now();
+            if until <= asked {
+                allowed = busy_handler.more().map(|more| until + asked.elapsed() + more);
+                if allowed.is_none() {
+                    self.remote.tell(&Request::GiveUp);
+                }
+            }
+            deadline.skip();
+        }
+    }
+}
