@@ -11,7 +11,7 @@ and no hole was found in the six rules. The faults were all around them:
 | what happened | why | now |
 | --- | --- | --- |
 | A commit lost 12,288 of its 15,000 updates, and succeeded. | The process had forked inside it, and the child merely exited. Its rollback wrote the old pages into the temporary file that it shared with its parent. The test of `fork` was too small to spill. | A child writes neither to that file nor to the journal. |
-| Replacing a 1.5 MB value 100 times beside one small writer took the file from 369 pages to 6,246,584. At that rate SQLite's limit was 16,000 commits away. | The owner can't renumber staged pages, so they stayed behind the padding, and the padding grew with the size of commits. | 2,070 pages. The client moves them into holes (`client/relocate.rs`). |
+| Replacing a 1.5 MB value 100 times beside one small writer took the file from 369 pages to 6,246,584. At that rate SQLite's limit was 16,000 commits away. | The owner can't renumber staged pages, so they stayed behind the padding, and the padding grew with the size of commits. | 2,070 pages. The client moves them into holes (`transaction/commit/relocate.rs`). |
 | With reserved bytes, 122 pages of rows were in a file of 184,429 after four seconds. | Such pages are not renumbered either. | Their writers get exact views, and so take no turns and conflict more. |
 | A copy into a temporary table failed busy, and 992 of its 2,000 rows stayed. | A connection that was left in its post-commit state by an open cursor could not read on, and SQLite undoes half a statement only for an I/O error. | That one case is an I/O error. |
 | A statement with a bound value of 200 MB took 9.2 s and 400 MB more. | Statement prefetch had SQLite print the value before it looked at its length. | 0.18 s. |
@@ -121,7 +121,7 @@ constant, and kept them in another 366 faults and 6,240,057 transactions.
 
 | what happened | why | now |
 | --- | --- | --- |
-| A large commit failed with an I/O error, "staged page 0 is out of order", 16 times in four rounds. It needs no fault, and no wrong data came of it in those rounds. | roaring 0.11.3's `remove_smallest` turns a run inside out if the cut falls on its end, so the holes that `client/relocate.rs` chose grew by 65,536 pages. | roaring 0.11.5 (a78ac29). The four seeds pass. In 60,000 random sequences of set operations beside a `BTreeSet`, 0.11.3 differed in 2,012 and 0.11.5 in none. |
+| A large commit failed with an I/O error, "staged page 0 is out of order", 16 times in four rounds. It needs no fault, and no wrong data came of it in those rounds. | roaring 0.11.3's `remove_smallest` turns a run inside out if the cut falls on its end, so the holes that `transaction/commit/relocate.rs` chose grew by 65,536 pages. | roaring 0.11.5 (a78ac29). The four seeds pass. In 60,000 random sequences of set operations beside a `BTreeSet`, 0.11.3 differed in 2,012 and 0.11.5 in none. |
 | By reading, as another reader had warned: reads that were stuck on the pack store could shut every database of their server out. | They counted as the server's backlog. | A database with no reads under way is let in (a78ac29). Only a unit test covers it. |
 | Promise 7 said that a returning replica's vote could decide nothing. | After a restart of everything, it is that vote which elects the leader. | It says that an old disk may vote before it has caught up, but only for a replica that has every commit. That is less than the design's words, "catches up before it votes": see [rejoin.md](rejoin.md). |
 

@@ -48,7 +48,7 @@ conflict. It costs 16 bytes a range.
 
 A transaction that has waited for a lock must move to a later snapshot, or it has waited in vain. With pages that is possible only
 if not a byte that it read has changed. With rows, its own pages are thrown away between two statements, when SQLite's cache is
-empty, and made again from its changes (`client/rows/write_overlay.rs`). The same b-tree code then serves the owner and the client.
+empty, and made again from its changes (`transaction/rows/write_overlay.rs`). The same b-tree code then serves the owner and the client.
 
 This made the worst bug of the work. An ordinary statement's dirty pages reach the file only at the next cache flush. The statement after
 that cache flush had already been picked to go as rows, and when its snapshot moved, the pages were made again without the ordinary

@@ -74,7 +74,7 @@ But a *new* statement saw the same, and no version need have been in that state:
 
 A VFS can't tell the two statements' reads apart. Refusing the commit would have made every forgotten cursor a
 conflict, and refusing all reads would have broken the loop that drains one. Now a further page is given only if it is
-the same in the old snapshot and in the new version, and is a busy error otherwise (`client/src/post_commit.rs`). The
+the same in the old snapshot and in the new version, and is a busy error otherwise (`transaction/src/post_commit.rs`). The
 replay holds such reads to the version that the connection committed.
 
 ## Does it catch a broken rule?
