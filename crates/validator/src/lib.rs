@@ -27,6 +27,7 @@
 mod form;
 mod interior;
 mod loose_ids;
+mod outcome;
 mod precheck;
 mod predicate_set;
 mod proposal;
@@ -48,16 +49,17 @@ use pagefold_protocol::rows::{Counter, MaxRowid, PredicateLock, Rows};
 use pagefold_protocol::transaction::{Changes, Footprint, Patch, Position};
 
 use self::loose_ids::LooseIds;
+use self::outcome::RowEdits;
+pub use self::outcome::{Effects, MOST_EDITED_BYTES, Rejection, Repairs, Rewrite};
 pub use self::precheck::Precheck;
 pub use self::predicate_set::PredicateSet;
-pub use self::proposal::{Effects, Proposal, Rejection, Repairs, Rewrite};
+pub use self::proposal::Proposal;
 pub use self::range_lock::RangeLock;
 use self::recent::Recent;
 pub use self::reservations::RESERVATION_TIMEOUT;
 pub use self::reservations::Reservations;
 use self::reservations::Scope;
-use self::rows::RowEdits;
-pub use self::rows::{MOST_EDITED_BYTES, check_ranges};
+pub use self::rows::check_ranges;
 use self::space::Space;
 
 /// A longer delta of an interior page isn't sent to clients unasked.

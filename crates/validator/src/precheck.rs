@@ -8,7 +8,7 @@ use pagefold_format::tree::{self, Draft, Pages, WorkBudget};
 use pagefold_format::{Page, PageNo, PageSize, Version};
 use pagefold_protocol::rows::{MOST_ROWS, RangeRead, Rows};
 
-use super::rows::RowEdits;
+use super::outcome::RowEdits;
 use super::{MOST_EDITED_BYTES, Past};
 
 /// A commit that asks for pages more often than this has the rest of its work done in its turn.

@@ -1,13 +1,11 @@
 //! Rules 7 to 10: validating a transaction by the rows that it read, and making its changes in the newest tree.
 
-use pagefold_format::tree::{self, BTree, Draft, Edits, Pages, SequenceRow, WorkBudget};
+use pagefold_format::tree::{self, BTree, Draft, Pages, SequenceRow, WorkBudget};
 use pagefold_format::{Page, PageNo, PageSet, PageSize};
 use pagefold_protocol::rows::{Counter, MOST_ROWS, MaxRowid, RangeRead, Rows, Sequence};
 
-use super::{LooseIds, Precheck, Rejection, Rewrite};
-
-/// The most bytes of pages that one commit's changes may write and free.
-pub const MOST_EDITED_BYTES: usize = 8 << 20;
+use super::outcome::RowEdits;
+use super::{LooseIds, MOST_EDITED_BYTES, Precheck, Rejection};
 
 /// What is set aside for a change that has not been made yet. It may split or join pages at every level of its tree.
 const PAGES_FOR_A_CHANGE: usize = 32;
@@ -15,27 +13,6 @@ const PAGES_FOR_A_CHANGE: usize = 32;
 /// Whether so many short changes can be counted on to stay within [`MOST_EDITED_BYTES`].
 pub fn has_room_for(changes: usize, page_size: PageSize) -> bool {
     changes * PAGES_FOR_A_CHANGE * page_size.bytes() <= MOST_EDITED_BYTES
-}
-
-/// The pages that some changes to rows write and free.
-#[derive(Clone, Debug, Default)]
-pub struct RowEdits {
-    pub writes: Vec<Rewrite>,
-    /// Each with what it had held.
-    pub freed: Vec<(PageNo, Page)>,
-}
-
-impl From<Edits> for RowEdits {
-    fn from(Edits { written, freed }: Edits) -> Self {
-        let writes = written.into_iter().map(|(number, (before, after))| Rewrite::new(number, before, after));
-        Self { writes: writes.collect(), freed: freed.into_iter().collect() }
-    }
-}
-
-impl RowEdits {
-    pub fn pages(&self) -> impl Iterator<Item = PageNo> {
-        self.writes.iter().map(|write| write.number).chain(self.freed.iter().map(|(number, _)| *number))
-    }
 }
 
 /// Rules 7, 8 and 10. `newest` is the version that the commit is to follow, and all of `precheck` holds there.
