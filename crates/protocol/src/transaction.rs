@@ -371,6 +371,35 @@ pub enum AbortReason {
     Stale(PageNo),
     /// It gave up waiting.
     NoTurn,
+    /// Its snapshot is so old that the owner no longer knows which pages have changed since.
+    SnapshotTooOld,
+    /// It asked for the lock after another had committed, and its view does not fit the newer version.
+    CannotMove,
+    /// It shrinks the file, changes the page size or restores, and another has committed since its snapshot.
+    NotAlone,
+    /// It counted on the exclusive lock, and another has committed since its snapshot.
+    LockLost,
+    /// Fitting its pages in after the commits since its snapshot would take too much work, or too many bytes.
+    TooHardToFit,
+    /// It would leave a gap in the file while an earlier commit's gap is not yet durable.
+    SecondGap,
+    /// Two of the trees that it changes share a page, so one of them has been dropped.
+    TreeDropped,
+    /// The validation mode under which it used this tree has lapsed, with a change of the settings or of the owner.
+    ModeLapsed(PageNo),
+    /// The owner could not keep the pages in memory that it needed to judge it. This is the last that it lacked, or page 1.
+    Unchecked(PageNo),
+}
+
+impl AbortReason {
+    /// The page that is to blame, which is page 1 if it is the file as a whole. `None` if nothing is.
+    pub fn page(self) -> Option<PageNo> {
+        match self {
+            Self::NoTurn => None,
+            Self::Stale(page) | Self::ModeLapsed(page) | Self::Unchecked(page) => Some(page),
+            _ => Some(PageNo::FIRST),
+        }
+    }
 }
 
 /// What an owner answers.

@@ -188,6 +188,13 @@ impl Answer {
     }
 }
 
+impl AbortReason {
+    /// This reason, as a client of `version` can understand it. Before version 4 every conflict is a stale page.
+    pub fn for_version(self, version: ProtocolVersion) -> Self {
+        self.page().filter(|_| version < ProtocolVersion::V4).map_or(self, Self::Stale)
+    }
+}
+
 impl transaction::Answer {
     fn since(&self) -> ProtocolVersion {
         match self {

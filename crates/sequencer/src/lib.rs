@@ -256,9 +256,9 @@ impl<T, C> Sequencer<T, C> {
                     _ = self.scheduler.admit(id, Class::Pages(advisory_lock.class), advisory_lock.losses, now)
                 }
                 // It would only keep others waiting.
-                _ if let Err(page) = self.snapshot_for(advisory_lock, *is_leaf, past) => {
-                    self.scheduler.lose(id, page, now);
-                    return self.decided.push_back((token, Answer::Lost(AbortReason::Stale(page))));
+                _ if let Err(reason) = self.snapshot_for(advisory_lock, *is_leaf, past) => {
+                    self.scheduler.lose(id, reason.page().unwrap_or(PageNo::FIRST), now);
+                    return self.decided.push_back((token, Answer::Lost(reason)));
                 }
                 Want::Page { route, .. } => self.scheduler.advisory_lock(
                     id,
@@ -402,10 +402,10 @@ impl<T, C> Sequencer<T, C> {
         self.release(id, now);
     }
 
-    /// A writer can't commit, since rows that it has read in this tree have changed.
-    pub fn lose(&mut self, id: WriterId, tree: PageNo, now: Instant) {
+    /// A writer can't commit, since rows that it has read have changed, or could not be checked.
+    pub fn lose(&mut self, id: WriterId, reason: AbortReason, now: Instant) {
         self.withdraw(id, now);
-        self.reject(id, Rejection::Stale(tree), now);
+        self.reject(id, reason.into(), now);
     }
 
     /// A client has gone.
@@ -543,7 +543,7 @@ impl<T, C> Sequencer<T, C> {
             Request::AdvisoryLock { advisory_lock, is_leaf } => {
                 let proceed =
                     |to| Answer::Proceed { want: advisory_lock.want, from: advisory_lock.snapshot, to };
-                self.snapshot_for(advisory_lock, *is_leaf, past).map(proceed).map_err(Rejection::Stale)
+                self.snapshot_for(advisory_lock, *is_leaf, past).map(proceed).map_err(Rejection::from)
             }
             Request::Acquire(acquisition) => match self.acquire(id, acquisition, past, now).transpose() {
                 Some(outcome) => outcome,
@@ -585,6 +585,10 @@ impl<T, C> Sequencer<T, C> {
             Rejection::Stale(page) | Rejection::Missing(page) => {
                 self.scheduler.lose(id, page, now);
                 Answer::Lost(AbortReason::Stale(page))
+            }
+            Rejection::Aborted(reason) => {
+                self.scheduler.lose(id, reason.page().unwrap_or(PageNo::FIRST), now);
+                Answer::Lost(reason)
             }
             Rejection::Malformed(complaint) => {
                 self.scheduler.end(id, now);
@@ -647,7 +651,7 @@ impl<T, C> Sequencer<T, C> {
             ids.pop();
         }
         let Position { snapshot, reads, ceiling, .. } = position;
-        let newest = self.newest_snapshot(*snapshot, reads, *ceiling, past).map_err(Rejection::Stale)?;
+        let newest = self.newest_snapshot(*snapshot, reads, *ceiling, past).map_err(Rejection::from)?;
         let grant = GrantedLocks {
             allocations: std::mem::take(allocations),
             kept: Vec::new(),
@@ -764,28 +768,28 @@ impl<T, C> Sequencer<T, C> {
         advisory_lock: &AdvisoryLock,
         is_leaf: bool,
         past: &impl Past,
-    ) -> Result<Version, PageNo> {
+    ) -> Result<Version, AbortReason> {
         let AdvisoryLock { snapshot, reads, ceiling, want, .. } = advisory_lock;
         match (self.newest_snapshot(*snapshot, reads, *ceiling, past)?, want) {
             (Ok(newest), _) => Ok(newest),
             (Err(obstacle), Want::Page { route, .. })
                 if is_leaf && self.validator.lately_changed(route.page, *snapshot) =>
             {
-                Err(if obstacle == PageNo::FIRST { route.page } else { obstacle })
+                Err(AbortReason::Stale(if obstacle == PageNo::FIRST { route.page } else { obstacle }))
             }
             (Err(_), _) => Ok(*snapshot),
         }
     }
 
     /// The saved version if a transaction's pages let it move there, or else the page that keeps it where it is.
-    /// The outer error is a page for which it is sure to lose.
+    /// The outer error is why it is sure to lose.
     fn newest_snapshot(
         &self,
         snapshot: Version,
         reads: &PageSet,
         ceiling: u32,
         past: &impl Past,
-    ) -> Result<Result<Version, PageNo>, PageNo> {
+    ) -> Result<Result<Version, PageNo>, AbortReason> {
         let newest = self.validator.advance(snapshot, reads, ceiling, past);
         // Behind changed interior pages it stays where it is, and may well commit all the same.
         let is_hopeless = |page: &PageNo| {
@@ -796,7 +800,7 @@ impl<T, C> Sequencer<T, C> {
         let hopeless = newest
             .err()
             .and_then(|_| self.validator.stale(snapshot, reads, past).into_iter().find(is_hopeless));
-        hopeless.map_or(Ok(newest), Err)
+        hopeless.map_or(Ok(newest), |page| Err(self.validator.why_stale(page, snapshot, past)))
     }
 }
 

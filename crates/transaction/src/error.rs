@@ -9,13 +9,13 @@ pub const TOO_OLD: &str = "runs an older release, which cannot do that; upgrade 
 /// Why an operation failed. Only [`Error::Unknown`] leaves any doubt about what was saved.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// The transaction's reads went stale. Nothing was saved: run it again.
-    #[error("another transaction changed {what} first; nothing was saved, so roll back and try again")]
+    /// The transaction has lost to another's commit. Nothing was saved: run it again.
+    #[error("{why}; nothing was saved, so roll back and try again")]
     Conflict {
-        /// A page that was read and has changed since.
+        /// A page that was read and has changed since, or page 1 if it is the file as a whole.
         page: PageNo,
-        /// That page's table or index, or else its number, in words.
-        what: String,
+        /// What happened, in words. For a page, they name its table or index.
+        why: String,
     },
     /// There was no turn in time, the server is overloaded, or the owner changed. Nothing was saved: run it again.
     #[error("{0}; nothing was saved, so roll back and try again")]

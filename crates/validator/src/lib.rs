@@ -46,7 +46,7 @@ use pagefold_format::btree::Node;
 use pagefold_format::tree::{self, WorkBudget};
 use pagefold_format::{Checksum, Page, PageNo, PageSet, Shape, Version};
 use pagefold_protocol::rows::{Counter, MaxRowid, PredicateLock, Rows};
-use pagefold_protocol::transaction::{Changes, Footprint, Patch, Position};
+use pagefold_protocol::transaction::{AbortReason, Changes, Footprint, Patch, Position};
 
 use self::loose_ids::LooseIds;
 use self::outcome::RowEdits;
@@ -179,6 +179,16 @@ impl Validator {
         stale.iter().take(MOST_STALE).map(PageNo).collect()
     }
 
+    /// What to tell a transaction that loses for one of those pages, which may only have been taken for changed.
+    pub fn why_stale(&self, page: PageNo, snapshot: Version, past: &impl Past) -> AbortReason {
+        let horizon = self.recent.horizon();
+        let is_forgotten = || horizon > snapshot && past.changed(snapshot, horizon).is_none();
+        match page == PageNo::FIRST && !self.recent.changed_after(page, snapshot) && is_forgotten() {
+            true => AbortReason::SnapshotTooOld,
+            false => AbortReason::Stale(page),
+        }
+    }
+
     /// Lets a running transaction move its snapshot up to the saved version, or names a page that forbids it.
     ///
     /// SQLite keeps what it has read, so not a byte of that may differ. Nor will it follow a link past the
@@ -235,7 +245,12 @@ impl Validator {
     pub fn check_move_to_head(&self, position: &Position, past: &impl Past) -> Result<(), Rejection> {
         let Position { snapshot, reads, ceiling, .. } = position;
         if *snapshot != self.head() {
-            self.advance(*snapshot, reads, *ceiling, past).map_err(Rejection::Stale)?;
+            self.advance(*snapshot, reads, *ceiling, past).map_err(|page| {
+                match self.stale(*snapshot, reads, past).is_empty() {
+                    true => AbortReason::CannotMove,
+                    false => self.why_stale(page, *snapshot, past),
+                }
+            })?;
         }
         Ok(())
     }
@@ -254,7 +269,7 @@ impl Validator {
         }
         self.reservations.check_request(writer, &scope)?;
         if let Some(page) = self.stale(wanted.snapshot, &wanted.reads, past).first() {
-            return Err(Rejection::Stale(*page));
+            return Err(self.why_stale(*page, wanted.snapshot, past).into());
         }
         self.edits_of(&wanted.rows, &mut Precheck::default(), past)?;
         self.reservations.grant(writer, scope, now);
@@ -319,24 +334,24 @@ impl Validator {
         assert_eq!(rows.head, self.head(), "rows were checked against another version");
         self.check_form(&proposal).map_err(Rejection::Malformed)?;
         let footprint = &proposal.footprint;
-        let stale = self.stale(footprint.snapshot, &footprint.reads, past);
+        let (snapshot, stale) = (footprint.snapshot, self.stale(footprint.snapshot, &footprint.reads, past));
         let is_alone = footprint.snapshot == self.head();
         if (footprint.reshapes || proposal.is_exclusive) && !is_alone {
-            return Err(Rejection::Stale(PageNo::FIRST));
+            return Err(if footprint.reshapes { AbortReason::NotAlone } else { AbortReason::LockLost }.into());
         }
         if stale.len() == MOST_STALE {
-            return Err(Rejection::Stale(stale[0]));
+            return Err(self.why_stale(stale[0], snapshot, past).into());
         }
         let mut repairs = Repairs::default();
         let mut page_count = if is_alone && footprint.exact {
             footprint.page_count
         } else {
-            self.place_new_pages(&mut proposal, &mut repairs).map_err(Rejection::Stale)?
+            self.place_new_pages(&mut proposal, &mut repairs)?
         };
         let mut allowance = MOST_COMPARED_BYTES;
         for page in stale {
             self.reconcile(page, &mut proposal, &mut repairs, &mut allowance, past)
-                .ok_or(Rejection::Stale(page))?;
+                .ok_or_else(|| self.why_stale(page, snapshot, past))?;
         }
         if !proposal.rows.changes.is_empty() {
             repairs.is_from_rows = true;
@@ -345,7 +360,7 @@ impl Validator {
         }
         if proposal.writes.iter().map(|write| write.delta.as_bytes().len()).sum::<usize>() > MOST_DELTA_BYTES
         {
-            return Err(Rejection::Stale(PageNo::FIRST));
+            return Err(AbortReason::TooHardToFit.into());
         }
         self.check_space(&proposal, page_count).map_err(Rejection::Malformed)?;
         if !self.allows_length(rows.writer, &proposal, page_count) {
@@ -354,7 +369,7 @@ impl Validator {
         // Each gap costs the history a pack, so they may not come faster than the log's back pressure can answer.
         if self.space.would_gain_gap(&proposal.footprint.allocated, page_count) {
             if self.last_gap > self.saved {
-                return Err(Rejection::Stale(PageNo::FIRST));
+                return Err(AbortReason::SecondGap.into());
             }
             self.last_gap = self.head().next();
         }

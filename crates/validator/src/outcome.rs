@@ -2,6 +2,7 @@
 
 use pagefold_format::tree::Edits;
 use pagefold_format::{Checksum, Delta, Page, PageNo, PageSet, Shape, Version};
+use pagefold_protocol::transaction::AbortReason;
 
 use super::WriterId;
 
@@ -69,6 +70,8 @@ pub struct Repairs {
 pub enum Rejection {
     /// Another commit got to this page first, or to rows of the tree whose root it is.
     Stale(PageNo),
+    /// It has lost for another reason than that.
+    Aborted(AbortReason),
     /// It can't be judged until this page of the newest version is in the [`Past`](super::Past).
     Missing(PageNo),
     /// No correct client would have sent it.
@@ -81,6 +84,12 @@ pub enum Rejection {
     Unreservable,
     /// No reservations are being granted, since the database is about to move.
     Suspended,
+}
+
+impl From<AbortReason> for Rejection {
+    fn from(reason: AbortReason) -> Self {
+        if let AbortReason::Stale(page) = reason { Self::Stale(page) } else { Self::Aborted(reason) }
+    }
 }
 
 /// The pages that some changes to rows write and free.

@@ -7,6 +7,7 @@
 use foldhash::{HashMap, HashMapExt};
 use pagefold_format::btree::{Node, write_link};
 use pagefold_format::{PageNo, PageSet};
+use pagefold_protocol::transaction::AbortReason;
 
 use super::{MOST_DELTA_BYTES, Proposal, Repairs, Rewrite, Validator};
 
@@ -14,23 +15,23 @@ use super::{MOST_DELTA_BYTES, Proposal, Repairs, Rewrite, Validator};
 const MOST_CELLS: usize = 4 << 20;
 
 impl Validator {
-    /// Rule 5. Returns the file's new length, or a page that is taken and can't move.
+    /// Rule 5. Returns the file's new length. A page that is taken and can't move counts as stale.
     pub(super) fn place_new_pages(
         &self,
         proposal: &mut Proposal,
         repairs: &mut Repairs,
-    ) -> Result<u32, PageNo> {
+    ) -> Result<u32, AbortReason> {
         let Proposal { footprint, writes, staged, .. } = proposal;
         let may_move = !footprint.allocated.is_empty() && !footprint.opaque && staged.is_empty();
         if may_move && cell_count(writes) > MOST_CELLS {
-            return Err(PageNo::FIRST);
+            return Err(AbortReason::TooHardToFit);
         }
         let links =
             may_move.then(|| Links::find(writes, &footprint.allocated, self.highest(footprint))).flatten();
         let movable = links.as_ref().map(Links::movable).unwrap_or_default();
         let fixed = &footprint.allocated - &movable;
         if let Some(taken) = fixed.iter().find(|page| !self.space.is_vacant(*page)) {
-            return Err(PageNo(taken));
+            return Err(AbortReason::Stale(PageNo(taken)));
         }
         let places: PageSet = self
             .space
@@ -41,7 +42,7 @@ impl Validator {
         if let Some(links) = links {
             let moves = movable.iter().map(PageNo).zip(places.iter().map(PageNo));
             let moves = moves.filter(|(from, to)| from != to).collect();
-            links.renumber(writes, &moves, &mut repairs.altered).ok_or(PageNo::FIRST)?;
+            links.renumber(writes, &moves, &mut repairs.altered).ok_or(AbortReason::TooHardToFit)?;
             repairs.renumbered = moves.len() as u64;
         }
         footprint.allocated = fixed | places;

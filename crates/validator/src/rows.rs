@@ -3,6 +3,7 @@
 use pagefold_format::tree::{self, BTree, Draft, Pages, SequenceRow, WorkBudget};
 use pagefold_format::{Page, PageNo, PageSet, PageSize};
 use pagefold_protocol::rows::{Counter, MOST_ROWS, MaxRowid, RangeRead, Rows, Sequence};
+use pagefold_protocol::transaction::AbortReason;
 
 use super::outcome::RowEdits;
 use super::{LooseIds, MOST_EDITED_BYTES, Precheck, Rejection};
@@ -49,7 +50,7 @@ pub fn check(
     // Trees share a page if one has been dropped, and its root is now inside the other.
     let distinct: PageSet = edits.pages().map(|page| page.0).collect();
     if distinct.len() < edits.pages().count() as u64 {
-        return Err(Rejection::Stale(PageNo::FIRST));
+        return Err(AbortReason::TreeDropped.into());
     }
     Ok(edits)
 }

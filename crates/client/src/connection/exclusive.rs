@@ -116,8 +116,8 @@ impl Connection {
                 Answer::Locked { snapshot, epoch, changes, validation_mode, first_pages, is_full } => {
                     (snapshot, epoch, changes, validation_mode, first_pages, is_full)
                 }
-                Answer::Lost(AbortReason::Stale(_)) => return Err(Error::overtaken()),
-                Answer::Lost(_) => return Err(Error::no_turn()),
+                Answer::Lost(AbortReason::NoTurn) => return Err(Error::no_turn()),
+                Answer::Lost(_) => return Err(Error::overtaken()),
                 _ => return Err(Error::unexpected_answer()),
             };
         self.session.confirm(snapshot, epoch, &changes, asked);

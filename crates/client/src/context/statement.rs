@@ -2,7 +2,7 @@
 
 use pagefold_bytecode::Environment;
 use pagefold_protocol::rows::Needs;
-use pagefold_protocol::transaction::{AbortReason, Answer, Request};
+use pagefold_protocol::transaction::{Answer, Request};
 use pagefold_transaction::{DryRun, OnMiss, Transaction};
 
 use super::TransactionContext;
@@ -126,7 +126,7 @@ fn acquire(
             planner.take_answer(acquire.needs.ids.split_at(asked).into(), &grant, moved, pages, context)
         }
         Answer::Lost(loss) => {
-            if let AbortReason::Stale(root) = loss {
+            if let Some(root) = loss.page() {
                 context.advice.rows.learn_from_loss(context.session, planner.file(), planner.rows(), root);
             }
             planner.lose(loss, context);

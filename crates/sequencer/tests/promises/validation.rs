@@ -1,6 +1,7 @@
 //! Each rule in a case of its own, among them those that SQLite reaches too rarely for the serial replay.
 
 use pagefold_format::{Page, PageNo, Version};
+use pagefold_protocol::transaction::AbortReason;
 use pagefold_sequencer::{Effects, Past, Proposal, Rejection, Validator, WriterId};
 
 use crate::world::{Versions, interior, leaf};
@@ -75,6 +76,25 @@ fn a_changed_leaf_is_a_conflict_even_once_the_validator_has_forgotten_the_commit
     world.assert_loses(world.early_reader_of(&[ROOT, 5]), 5);
     world.validator.trim(0);
     world.assert_loses(world.early_reader_of(&[ROOT, 5]), 5);
+}
+
+#[test]
+fn a_snapshot_whose_later_commits_nobody_remembers_is_not_told_that_the_schema_changed() {
+    struct Forgetful;
+    impl Past for Forgetful {
+        fn page(&self, _: PageNo, _: Version) -> Option<Page> {
+            None
+        }
+
+        fn changed(&self, _: Version, _: Version) -> Option<pagefold_format::PageSet> {
+            None
+        }
+    }
+    let mut world = World::new();
+    world.write(&[(5, leaf("j k"))]);
+    world.validator.trim(0);
+    let outcome = world.validator.commit(ANYONE, world.early_reader_of(&[]), &Forgetful);
+    assert_eq!(outcome.err(), Some(AbortReason::SnapshotTooOld.into()));
 }
 
 #[test]
@@ -215,7 +235,7 @@ fn the_file_shrinks_only_if_nobody_has_committed_meanwhile() {
     let mut shrink = world.early(&[ELSEWHERE], &[]);
     shrink.footprint.freed.insert(ELSEWHERE);
     (shrink.footprint.exact, shrink.footprint.reshapes, shrink.footprint.page_count) = (true, true, 6);
-    world.assert_loses(shrink, 1);
+    assert_eq!(world.commit(shrink).err(), Some(AbortReason::NotAlone.into()));
 }
 
 #[test]
@@ -243,7 +263,10 @@ fn only_one_commit_that_leaves_a_gap_is_on_its_way_to_the_log_at_a_time() {
     let (mut versions, mut validator) = Versions::new([], 1);
     let root_at = |page, versions: &Versions| versions.propose(Version(0), &[], &[(page, leaf("a"))]);
     let first = validator.commit(ANYONE, root_at(500, &versions), &versions).unwrap();
-    assert!(matches!(validator.commit(ANYONE, root_at(900, &versions), &versions), Err(Rejection::Stale(_))));
+    assert!(matches!(
+        validator.commit(ANYONE, root_at(900, &versions), &versions),
+        Err(Rejection::Aborted(AbortReason::SecondGap))
+    ));
     versions.append(&first);
     validator.mark_saved(first.version);
     validator.commit(ANYONE, root_at(900, &versions), &versions).unwrap();
@@ -253,6 +276,7 @@ fn only_one_commit_that_leaves_a_gap_is_on_its_way_to_the_log_at_a_time() {
 fn one_who_counts_on_the_lock_loses_to_any_later_commit() {
     let mut world = World::new();
     world.write(&[(5, leaf("j k"))]);
-    world.assert_loses(Proposal { is_exclusive: true, ..world.early_reader_of(&[]) }, 1);
+    let locked = Proposal { is_exclusive: true, ..world.early_reader_of(&[]) };
+    assert_eq!(world.commit(locked).err(), Some(AbortReason::LockLost.into()));
     world.commit(world.early_reader_of(&[])).unwrap();
 }

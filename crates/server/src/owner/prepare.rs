@@ -58,7 +58,7 @@ impl Owner {
         if let Some(root) = self.first_lapsed(&rows, reply.version)
             && !self.has_reservation(caller)
         {
-            return reply.answer(Answer::Lost(AbortReason::Stale(root)));
+            return reply.answer(Answer::Lost(AbortReason::ModeLapsed(root)));
         }
         let pause = match self.admit_commit(limits) {
             Ok(pause) => pause,

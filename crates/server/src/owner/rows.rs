@@ -8,6 +8,7 @@ use pagefold_format::tree::{self, BTree, Bound, Direction, KeyRange, Pages, Sequ
 use pagefold_format::{Page, PageNo, Version};
 use pagefold_history::{History, Stored};
 use pagefold_protocol::rows::{AllocationKind, IdRequest, MOST_NEEDS, Need, Needs, RangeRead, Sequence};
+use pagefold_protocol::transaction::AbortReason;
 use pagefold_protocol::transaction::Changes;
 use pagefold_sequencer::{Rejection, check_ranges};
 
@@ -66,15 +67,15 @@ impl<'a> Walk<'a> {
         }
     }
 
-    /// The root of a tree in which one of a transaction's ranges does not hold what it read there, if there is one.
-    pub async fn first_stale(&mut self, ranges: &[RangeRead]) -> Option<PageNo> {
+    /// Why a transaction has lost, unless each of its ranges is found to hold what it read there.
+    pub async fn first_stale(&mut self, ranges: &[RangeRead]) -> Option<AbortReason> {
         (self.is_collecting, self.work_budget) = (false, WorkBudget::TRANSACTION);
         let stale = loop {
             match check_ranges(ranges, self) {
                 Ok(()) => break None,
                 Err(Rejection::Missing(page)) if self.load(page).await => {}
-                Err(Rejection::Stale(root)) => break Some(root),
-                Err(_) => break Some(PageNo::FIRST),
+                Err(Rejection::Stale(root)) => break Some(AbortReason::Stale(root)),
+                Err(_) => break Some(AbortReason::Unchecked(PageNo::FIRST)),
             }
         };
         self.is_collecting = true;

@@ -403,7 +403,7 @@ impl Owner {
                 self.submit(request, Waiter { loads: waiter.loads + 1, ..waiter });
                 tokio::task::yield_now().await;
             }
-            Ok(_) => waiter.reply.answer(Answer::Lost(AbortReason::Stale(page))),
+            Ok(_) => waiter.reply.answer(Answer::Lost(AbortReason::Unchecked(page))),
             Err(error) => waiter.reply.refuse(self.failed(error)),
         }
     }
@@ -456,11 +456,11 @@ impl Owner {
             grant.waited_in.is_some() && acquire.ranges.is_empty() && acquire.changed.is_empty();
         let to = newest.filter(|_| starts_late || walk.has_changed_since(acquire.snapshot));
         if to.is_some() {
-            if let Some(root) = walk.first_stale(&acquire.ranges).await {
+            if let Some(reason) = walk.first_stale(&acquire.ranges).await {
                 let mut state = self.state.lock();
-                state.sequencer.lose(caller.into(), root, now());
+                state.sequencer.lose(caller.into(), reason, now());
                 self.proceed(state);
-                return Answer::Lost(AbortReason::Stale(root));
+                return Answer::Lost(reason);
             }
             walk.visit_counters(&acquire.needs, |kind| kind == AllocationKind::Loose).await;
             walk.visit(&acquire.changed).await;

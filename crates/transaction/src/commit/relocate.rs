@@ -93,7 +93,9 @@ impl Plan {
             return Ok(());
         }
         context.observe(Event::NeedsToRunAlone);
-        Err(Error::Conflict { page: PageNo::FIRST, what: "the file's free space".into() })
+        let why =
+            "a new table or index would lengthen a file that is mostly free space, unless it is made alone";
+        Err(Error::Conflict { page: PageNo::FIRST, why: why.into() })
     }
 
     /// The new pages that can move, which a root can't. `None` if some page's links can't be known.

@@ -5,6 +5,7 @@ mod context;
 use std::sync::Arc;
 
 use pagefold_format::{Page, PageNo, schema};
+use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::transaction::{AbortReason, Snapshot};
 
 pub use self::context::{Advisor, Context, Event, Movable, PageSource};
@@ -96,20 +97,46 @@ impl FileState {
 
     /// Notes that the transaction can't commit, and says why in the user's terms.
     pub(crate) fn lose(&mut self, reason: AbortReason, context: &mut dyn Context) -> Error {
-        let (error, tree) = match reason {
-            AbortReason::NoTurn => (Error::no_turn(), None),
-            AbortReason::Stale(page) => {
-                let tree = self.read_set.route(page).tree;
-                let what = match page {
-                    // It stands for the schema, but also for a file that has outgrown the view, or for changes too old to tell apart.
-                    PageNo::FIRST => Some("the database".into()),
-                    _ => schema::describe(tree, |number| self.page_at_hand(number, context)),
-                };
-                (Error::Conflict { page, what: what.unwrap_or_else(|| format!("page {page}")) }, Some(tree))
-            }
-        };
-        context.observe(Event::Lost(tree));
+        let why = self.explain(reason, context);
+        let error = reason.page().map_or_else(Error::no_turn, |page| Error::Conflict { page, why });
+        context.observe(Event::Lost(reason.page().map(|page| self.read_set.route(page).tree)));
         self.status.fail(error.clone());
         error
+    }
+
+    fn explain(&self, reason: AbortReason, context: &dyn Context) -> String {
+        let name = |page| match page {
+            // An old owner names it for every conflict that is not about one page.
+            PageNo::FIRST if context.is_before(ProtocolVersion::V4) => "the database".into(),
+            PageNo::FIRST => "the schema or the file's header".into(),
+            _ => {
+                schema::describe(self.read_set.route(page).tree, |number| self.page_at_hand(number, context))
+                    .unwrap_or_else(|| format!("page {page}"))
+            }
+        };
+        match reason {
+            AbortReason::Stale(page) => return format!("another transaction changed {} first", name(page)),
+            AbortReason::NoTurn => "other writers were ahead for longer than the busy timeout allows",
+            AbortReason::SnapshotTooOld => {
+                "so much has been committed since this transaction began that it can no longer be checked"
+            }
+            AbortReason::CannotMove => "another writer has committed since this one began",
+            AbortReason::NotAlone => {
+                "another transaction committed while this one was rewriting or shrinking the whole file"
+            }
+            AbortReason::LockLost => "the exclusive lock was lost, and another transaction has committed",
+            AbortReason::TooHardToFit => {
+                "this transaction is too large to be fitted in after those that committed beside it"
+            }
+            AbortReason::SecondGap => "another transaction that lengthens the file was still being saved",
+            AbortReason::TreeDropped => "another transaction dropped a table or index that this one changes",
+            AbortReason::ModeLapsed(_) => {
+                "the database's settings or its server changed while this transaction was using rows or ids"
+            }
+            AbortReason::Unchecked(_) => {
+                "the server could not keep in memory the pages with which to check this transaction"
+            }
+        }
+        .into()
     }
 }
