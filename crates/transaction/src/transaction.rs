@@ -379,12 +379,15 @@ impl Transaction {
         while !bytes.is_empty() {
             let (number, start) = self.file.write_set.locate(offset).ok_or_else(Error::too_large)?;
             let (part, rest) = bytes.split_at(bytes.len().min(block_size - start));
-            let mut block = vec![0; block_size];
-            if part.len() < block_size {
+            let block = if part.len() == block_size {
+                Page::copy_from_slice(part)
+            } else {
+                let mut block = vec![0; block_size];
                 self.read(&mut block, offset - start as u64, context)?;
-            }
-            block[start..][..part.len()].copy_from_slice(part);
-            self.write_block(number, block.into(), context).inspect_err(|error| self.fail(error.clone()))?;
+                block[start..][..part.len()].copy_from_slice(part);
+                block.into()
+            };
+            self.write_block(number, block, context).inspect_err(|error| self.fail(error.clone()))?;
             (bytes, offset) = (rest, offset + part.len() as u64);
             self.file.write_set.size = self.file.write_set.size.max(offset);
         }
