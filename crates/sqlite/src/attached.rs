@@ -6,7 +6,8 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
-use crate::failure::Failure;
+use pagefold_callbacks::Failure;
+
 use crate::ffi;
 
 const PADDED: &str = "a transaction that writes beside others cannot check an attached database's \

@@ -12,13 +12,11 @@ use std::mem::{MaybeUninit, offset_of};
 use std::ptr::{self, null_mut};
 use std::sync::{Mutex, PoisonError};
 
+use pagefold_callbacks::{EXCLUSIVE_MODE_REFUSED, Failure};
+
 use crate::api::Api;
-use crate::failure::Failure;
 use crate::file::{self, guard};
 use crate::{attached, ffi};
-
-pub const REFUSED: &str = "locking_mode=EXCLUSIVE would hide transactions from Pagefold and never see \
-    other writers' commits; leave it NORMAL, or set it for a local database by name before attaching";
 
 /// A file control of our own, which only a file with a listener answers.
 const IS_LISTENING: c_int = i32::from_be_bytes(*b"PgFd");
@@ -81,7 +79,9 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
             let code = guard(ffi::ERROR, || {
                 let (name, value) = (file::lower_case(*name).unwrap_or_default(), file::lower_case(*value));
                 let verdict = match (&*name, value.as_deref()) {
-                    ("locking_mode", Some("exclusive")) => Err(Failure::new(ffi::ERROR, REFUSED)),
+                    ("locking_mode", Some("exclusive")) => {
+                        Err(Failure::new(ffi::ERROR, EXCLUSIVE_MODE_REFUSED))
+                    }
                     (name, value) => attached::forward(file.addr(), name, value),
                 };
                 let Err(failure) = verdict else { return ffi::OK };

@@ -5,30 +5,7 @@
 
 use std::ffi::{c_char, c_int, c_uint, c_void};
 
-pub const OK: c_int = 0;
-pub const ERROR: c_int = 1;
-pub const BUSY: c_int = 5;
-pub const READONLY: c_int = 8;
-pub const INTERRUPT: c_int = 9;
-pub const IOERR: c_int = 10;
-pub const CORRUPT: c_int = 11;
-pub const NOTFOUND: c_int = 12;
-pub const FULL: c_int = 13;
-pub const CANTOPEN: c_int = 14;
-pub const SCHEMA: c_int = 17;
-pub const AUTH: c_int = 23;
-pub const WARNING: c_int = 28;
-pub const ROW: c_int = 100;
-pub const DONE: c_int = 101;
-pub const OK_LOAD_PERMANENTLY: c_int = 1 << 8;
-pub const ABORT_ROLLBACK: c_int = 4 | 2 << 8;
-pub const BUSY_SNAPSHOT: c_int = BUSY | 2 << 8;
-pub const IOERR_READ: c_int = IOERR | 1 << 8;
-pub const IOERR_SHORT_READ: c_int = IOERR | 2 << 8;
-pub const IOERR_WRITE: c_int = IOERR | 3 << 8;
-pub const IOERR_FSYNC: c_int = IOERR | 4 << 8;
-pub const IOERR_LOCK: c_int = IOERR | 15 << 8;
-pub const IOERR_DATA: c_int = IOERR | 32 << 8;
+pub use pagefold_callbacks::codes::*;
 
 pub const OPEN_READONLY: c_int = 0x1;
 pub const OPEN_READWRITE: c_int = 0x2;
@@ -36,10 +13,6 @@ pub const OPEN_CREATE: c_int = 0x4;
 pub const OPEN_MAIN_DB: c_int = 0x100;
 pub const OPEN_MAIN_JOURNAL: c_int = 0x800;
 pub const OPEN_NOMUTEX: c_int = 0x8000;
-
-pub const LOCK_NONE: c_int = 0;
-pub const LOCK_SHARED: c_int = 1;
-pub const LOCK_RESERVED: c_int = 2;
 
 pub const FCNTL_FILE_POINTER: c_int = 7;
 pub const FCNTL_VFSNAME: c_int = 12;

@@ -5,13 +5,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::slice;
 use std::sync::Mutex;
 
-use crate::abort::Recovery;
+use pagefold_callbacks::{Event, Failure, Recovery, StatementView};
+
 use crate::api::{Api, optional};
 use crate::database::Database;
-use crate::failure::Failure;
 use crate::host::{Host, Statement};
 use crate::journal::Journal;
-use crate::trace::Event;
 use crate::tracker::IdleFile;
 use crate::{attached, ffi, pragma};
 

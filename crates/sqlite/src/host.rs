@@ -4,16 +4,19 @@ use std::ffi::{CStr, c_int};
 use std::iter;
 use std::marker::PhantomData;
 use std::ptr::{self, null_mut};
+use std::sync::Arc;
 
 use pagefold_bytecode::{Unsupported, Value};
+use pagefold_callbacks::{HostView, StatementView, sql};
 use pagefold_client::{Obstacle, Statements};
 use pagefold_format::Key;
 
 use crate::api::{Api, optional};
 use crate::database::Database;
 use crate::internals::{Counters, Internals, Listing};
+use crate::programs::Compiled;
 use crate::query::{Calculator, Query};
-use crate::{exclusive, ffi, file, sql, trace, values};
+use crate::{exclusive, ffi, file, trace, values};
 
 /// A statement that is longer than this with its values written out is not looked into.
 const LONGEST_EXPANSION: usize = 8 << 10;
@@ -54,11 +57,6 @@ impl Host {
     fn db(&self) -> *mut ffi::Db {
         // SAFETY: the pointer lives as long as the file.
         unsafe { *self.db }
-    }
-
-    pub fn autocommit(&self) -> bool {
-        // SAFETY: the connection is open.
-        unsafe { self.api.get_autocommit(self.db()) != 0 }
     }
 
     pub fn counters(&self) -> Counters {
@@ -108,16 +106,6 @@ impl Host {
         unsafe { self.api.db_release_memory(self.db()) };
     }
 
-    /// The memory that the connection's pages take.
-    pub fn cache_size(&self) -> i32 {
-        self.status(ffi::DBSTATUS_CACHE_USED)
-    }
-
-    /// How often SQLite has found a page in its cache, and how often not. The application may set either back to 0.
-    pub fn hits_and_misses(&self) -> [u32; 2] {
-        [ffi::DBSTATUS_CACHE_HIT, ffi::DBSTATUS_CACHE_MISS].map(|which| self.status(which) as u32)
-    }
-
     /// Whether the transaction has broken a foreign key and not yet mended it.
     pub fn has_violations(&self) -> bool {
         self.status(ffi::DBSTATUS_DEFERRED_FKS) != 0
@@ -151,22 +139,6 @@ impl Host {
         unsafe { self.api.interruptx(self.db()) }
     }
 
-    pub fn running(&self) -> impl Iterator<Item = Statement<'_>> {
-        // SAFETY: the connection is open, and each statement comes from its own list.
-        let after =
-            |previous| Some(unsafe { self.api.next_stmt(self.db(), previous) }).filter(|raw| !raw.is_null());
-        iter::successors(after(null_mut()), move |&raw| after(raw))
-            // SAFETY: as above.
-            .filter(|&raw| unsafe { self.api.stmt_busy(raw) != 0 })
-            .map(|raw| Statement { api: self.api, raw, _lifetime: PhantomData })
-    }
-
-    /// The running statement, if there is exactly one.
-    pub fn only_running(&self) -> Option<Statement<'_>> {
-        let mut running = self.running();
-        running.next().filter(|_| running.next().is_none())
-    }
-
     /// The connection's open databases, main first.
     pub fn schemas(&self) -> impl Iterator<Item = Schema<'_>> {
         // SAFETY: the connection is open.
@@ -178,35 +150,6 @@ impl Host {
         self.schemas().next().filter(|main| !main.is_this_file()).map(|main| main.file.addr())
     }
 
-    /// Whether an error from the file might not reach the application, because it would go to a statement that
-    /// one of SQLite's modules runs inside another, or to one that loads the schema. Those have no text.
-    /// A module's statements run alone as it is connected, while another is being prepared. R-tree ignores an error from
-    /// the statistics there, and SQLite may forget any error by preparing again.
-    pub fn may_hide_errors(&self) -> bool {
-        let mut running = self.running();
-        running.next().is_some_and(|first| {
-            // `run_pragma` drops its error, which would have ended a transaction that the application has begun.
-            let is_ours = || !self.autocommit() && first.is_pragma("schema_version");
-            first.sql().is_none() || is_ours() || first.looks_like_a_modules() || running.next().is_some()
-        })
-    }
-
-    /// Whether a write can only be a backup's, since any statement that is running is a query that waits at a row.
-    pub fn is_between_statements(&self) -> bool {
-        self.running().all(Statement::is_waiting_query)
-    }
-
-    /// The statement that `sqlite3_serialize` keeps open while it reads the pages.
-    pub fn serializer(&self) -> Option<Statement<'_>> {
-        let is_its_text = |text: &[u8]| text.starts_with(b"PRAGMA \"") && text.ends_with(b"\".page_count");
-        self.running().find(|statement| statement.sql().is_some_and(is_its_text))
-    }
-
-    /// Whether `PRAGMA integrity_check` or `quick_check` is running.
-    pub fn is_checking_integrity(&self) -> bool {
-        self.running().any(|it| it.is_pragma("integrity_check") || it.is_pragma("quick_check"))
-    }
-
     /// The connection's open databases other than this file.
     pub fn others(&self) -> impl Iterator<Item = Schema<'_>> {
         self.schemas().filter(|schema| !schema.is_this_file())
@@ -215,13 +158,6 @@ impl Host {
     /// How many those are, unless one of them is in a transaction.
     pub fn idle_others(&self) -> Option<usize> {
         self.others().try_fold(0, |count, other| other.is_idle().then_some(count + 1))
-    }
-
-    /// Whether a statement may be halfway through changing another database, in a transaction that outlasts it.
-    pub fn is_writing_elsewhere(&self) -> bool {
-        !self.autocommit()
-            && self.running().any(Statement::writes)
-            && self.others().any(|other| other.is_writing())
     }
 
     /// Applies a pragma to this file's database, of the kind that acts as it is prepared. The file must not be
@@ -330,39 +266,111 @@ impl Statements for Host {
     }
 }
 
-impl<'a> Statement<'a> {
-    /// The statement must outlive the result.
-    pub unsafe fn new(api: Api, raw: *mut ffi::Stmt) -> Self {
-        Self { api, raw, _lifetime: PhantomData }
+impl HostView for Host {
+    type Statement<'a> = Statement<'a>;
+    type Program = Arc<Compiled>;
+
+    fn is_program_of(program: &Arc<Compiled>, statement: Statement<'_>) -> bool {
+        program.is_program_of(statement)
     }
 
-    /// Tells it from any other statement that exists now, and survives its being prepared again.
-    pub fn id(self) -> usize {
+    fn has_routines(compiled: &Arc<Compiled>) -> bool {
+        compiled.program.has_routines()
+    }
+
+    fn autocommit(&self) -> bool {
+        // SAFETY: the connection is open.
+        unsafe { self.api.get_autocommit(self.db()) != 0 }
+    }
+
+    fn running(&self) -> impl Iterator<Item = Statement<'_>> {
+        // SAFETY: the connection is open, and each statement comes from its own list.
+        let after =
+            |previous| Some(unsafe { self.api.next_stmt(self.db(), previous) }).filter(|raw| !raw.is_null());
+        iter::successors(after(null_mut()), move |&raw| after(raw))
+            // SAFETY: as above.
+            .filter(|&raw| unsafe { self.api.stmt_busy(raw) != 0 })
+            .map(|raw| Statement { api: self.api, raw, _lifetime: PhantomData })
+    }
+
+    fn is_writing_elsewhere(&self) -> bool {
+        !self.autocommit()
+            && self.running().any(Statement::writes)
+            && self.others().any(|other| other.is_writing())
+    }
+
+    fn hits_and_misses(&self) -> [u32; 2] {
+        [ffi::DBSTATUS_CACHE_HIT, ffi::DBSTATUS_CACHE_MISS].map(|which| self.status(which) as u32)
+    }
+
+    fn cache_size(&self) -> i32 {
+        self.status(ffi::DBSTATUS_CACHE_USED)
+    }
+}
+
+impl<'a> StatementView<'a> for Statement<'a> {
+    fn id(self) -> usize {
         self.raw.addr()
     }
 
-    /// Its text. An open blob has none.
-    pub fn sql(self) -> Option<&'a [u8]> {
+    fn sql(self) -> Option<&'a [u8]> {
         // SAFETY: the text lasts as long as the statement.
         unsafe { optional(self.api.sql(self.raw)).map(CStr::to_bytes) }
     }
 
-    /// Whether it has been stepped, and has not ended or been reset.
-    pub fn is_running(self) -> bool {
+    fn is_running(self) -> bool {
         // SAFETY: the statement exists.
         unsafe { self.api.stmt_busy(self.raw) != 0 }
+    }
+
+    fn is_expired(self) -> bool {
+        // SAFETY: the statement exists.
+        unsafe { self.api.expired(self.raw) }
+    }
+
+    fn runs(self) -> u32 {
+        self.status(ffi::STMTSTATUS_RUN)
+    }
+
+    fn reprepares(self) -> u32 {
+        self.status(ffi::STMTSTATUS_REPREPARE)
+    }
+
+    fn steps(self) -> u32 {
+        self.status(ffi::STMTSTATUS_VM_STEP)
+    }
+
+    fn null_parameters(self) -> usize {
+        // SAFETY: the statement exists, and SQLite holds its connection's mutex.
+        Internals::of(self.api).layout().map_or(0, |it| unsafe { it.null_bindings(self.api, self.raw) })
+    }
+
+    fn may_be_at_a_row(self) -> bool {
+        // SAFETY: the statement exists.
+        self.sql().is_none() || unsafe { self.api.data_count(self.raw) > 0 }
+    }
+
+    fn writes(self) -> bool {
+        // SAFETY: the statement exists.
+        unsafe { self.api.stmt_readonly(self.raw) == 0 }
+    }
+
+    fn returns_rows(self) -> bool {
+        // SAFETY: the statement exists.
+        unsafe { self.api.column_count(self.raw) > 0 }
+    }
+}
+
+impl Statement<'_> {
+    /// The statement must outlive the result.
+    pub unsafe fn new(api: Api, raw: *mut ffi::Stmt) -> Self {
+        Self { api, raw, _lifetime: PhantomData }
     }
 
     /// Resets it, and says whether that has succeeded. Only for the trace callback, as SQLite is about to do the same.
     pub fn reset(self) -> bool {
         // SAFETY: the statement exists, and is not inside `sqlite3_step`.
         unsafe { self.api.reset(self.raw) == ffi::OK }
-    }
-
-    /// Whether it is known that SQLite must prepare it again before it runs.
-    pub fn is_expired(self) -> bool {
-        // SAFETY: the statement exists.
-        unsafe { self.api.expired(self.raw) }
     }
 
     /// Whether it is known to be inside a trigger or a foreign key's action. That can only be asked while it is stepped.
@@ -387,21 +395,6 @@ impl<'a> Statement<'a> {
         unsafe { layout.listing(self.api, self.raw) }
     }
 
-    /// How often it has been started, and any of its triggers has.
-    pub fn runs(self) -> u32 {
-        self.status(ffi::STMTSTATUS_RUN)
-    }
-
-    /// How often SQLite has prepared it again.
-    pub fn reprepares(self) -> u32 {
-        self.status(ffi::STMTSTATUS_REPREPARE)
-    }
-
-    /// How many opcodes it has run, up to the end of its last step.
-    pub fn steps(self) -> u32 {
-        self.status(ffi::STMTSTATUS_VM_STEP)
-    }
-
     fn status(self, which: c_int) -> u32 {
         // SAFETY: the statement exists.
         unsafe { self.api.stmt_status(self.raw, which, 0) as u32 }
@@ -412,75 +405,6 @@ impl<'a> Statement<'a> {
         let layout = Internals::of(self.api).layout();
         // SAFETY: the statement exists, and SQLite holds its connection's mutex.
         layout.map_or(Value::Unknown, |layout| unsafe { layout.binding(self.api, self.raw, index) })
-    }
-
-    /// How many of its values are NULL. While it runs none can be bound, but `sqlite3_clear_bindings` still works.
-    pub fn null_parameters(self) -> usize {
-        // SAFETY: the statement exists, and SQLite holds its connection's mutex.
-        Internals::of(self.api).layout().map_or(0, |it| unsafe { it.null_bindings(self.api, self.raw) })
-    }
-
-    /// Whether it is `COMMIT`, or a `RELEASE` that may be one.
-    pub fn commits(self) -> bool {
-        self.verb().is_some_and(|verb| sql::is_any(verb, &["commit", "end", "release"]))
-    }
-
-    /// Whether it is `ROLLBACK`, perhaps only to a savepoint.
-    pub fn rolls_back(self) -> bool {
-        self.verb().is_some_and(|verb| sql::is_any(verb, &["rollback"]))
-    }
-
-    /// Whether it is `ROLLBACK TO`.
-    pub fn rolls_back_to_savepoint(self) -> bool {
-        let mut tokens = sql::tokens(self.sql().unwrap_or_default());
-        self.rolls_back() && tokens.any(|token| sql::is_any(token, &["to"]))
-    }
-
-    /// Its first word.
-    pub fn verb(self) -> Option<&'a [u8]> {
-        sql::tokens(self.sql()?).next()
-    }
-
-    /// Whether it names a database in single quotes, as SQLite's modules do and hardly any application.
-    pub fn looks_like_a_modules(self) -> bool {
-        let pieces = || sql::pieces(self.sql().unwrap_or_default());
-        pieces().zip(pieces().skip(1)).any(|pair| matches!(pair, ([b'\'', ..], [b'.'])))
-    }
-
-    /// Whether it is the pragma of this name.
-    pub fn is_pragma(self, name: &str) -> bool {
-        let mut tokens = sql::tokens(self.sql().unwrap_or_default());
-        tokens.next().is_some_and(|verb| sql::is_any(verb, &["pragma"]))
-            && tokens.take(3).any(|token| sql::is_any(sql::unquoted(token), &[name]))
-    }
-
-    /// Whether it writes, and gives the application a result before it ends: rows, or an open blob. Outside a
-    /// transaction it may then commit as it is reset or closed, from where few drivers pass on an error.
-    pub fn answers_before_it_ends(self) -> bool {
-        let is_pragma = || self.verb().is_some_and(|verb| sql::is_any(verb, &["pragma"]));
-        self.writes() && (self.sql().is_none() || self.returns_rows() && !is_pragma())
-    }
-
-    /// Whether it is a query that waits at a row: an open cursor.
-    pub fn is_waiting_query(self) -> bool {
-        self.sql().is_some() && !self.writes() && self.may_be_at_a_row()
-    }
-
-    /// False if it is sure to be inside `sqlite3_step`.
-    pub fn may_be_at_a_row(self) -> bool {
-        // SAFETY: the statement exists.
-        self.sql().is_none() || unsafe { self.api.data_count(self.raw) > 0 }
-    }
-
-    /// Whether it may write. `BEGIN IMMEDIATE` may; `COMMIT` and `RELEASE` do not.
-    pub fn writes(self) -> bool {
-        // SAFETY: the statement exists.
-        unsafe { self.api.stmt_readonly(self.raw) == 0 }
-    }
-
-    pub fn returns_rows(self) -> bool {
-        // SAFETY: the statement exists.
-        unsafe { self.api.column_count(self.raw) > 0 }
     }
 }
 

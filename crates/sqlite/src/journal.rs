@@ -8,8 +8,8 @@ use std::process;
 
 use tempfile::SpooledTempFile;
 
-use crate::database::FORKED;
-use crate::failure::Failure;
+use pagefold_callbacks::{FORKED, Failure};
+
 use crate::ffi;
 use crate::file::Contents;
 
@@ -41,30 +41,28 @@ impl Journal {
 impl Contents for Journal {
     fn read(&mut self, buffer: &mut [u8], offset: u64) -> Result<usize, Failure> {
         let found = self.size()?.saturating_sub(offset).min(buffer.len() as u64) as usize;
-        self.file()?.seek(SeekFrom::Start(offset))?;
-        self.file()?.read_exact(&mut buffer[..found])?;
+        self.file()?.seek(SeekFrom::Start(offset)).map_err(cannot_keep)?;
+        self.file()?.read_exact(&mut buffer[..found]).map_err(cannot_keep)?;
         buffer[found..].fill(0);
         Ok(found)
     }
 
     fn write(&mut self, bytes: &[u8], offset: u64) -> Result<(), Failure> {
-        self.file()?.seek(SeekFrom::Start(offset))?;
-        Ok(self.file()?.write_all(bytes)?)
+        self.file()?.seek(SeekFrom::Start(offset)).map_err(cannot_keep)?;
+        self.file()?.write_all(bytes).map_err(cannot_keep)
     }
 
     fn truncate(&mut self, size: u64) -> Result<(), Failure> {
-        Ok(self.file()?.set_len(size)?)
+        self.file()?.set_len(size).map_err(cannot_keep)
     }
 
     fn size(&mut self) -> Result<u64, Failure> {
-        Ok(self.file()?.seek(SeekFrom::End(0))?)
+        self.file()?.seek(SeekFrom::End(0)).map_err(cannot_keep)
     }
 }
 
-impl From<io::Error> for Failure {
-    fn from(error: io::Error) -> Self {
-        let code = if error.kind() == io::ErrorKind::StorageFull { ffi::FULL } else { ffi::IOERR };
-        let advice = "set TMPDIR to a writable folder with room";
-        Self::new(code, format!("cannot keep a large transaction's journal: {error}; {advice}"))
-    }
+fn cannot_keep(error: io::Error) -> Failure {
+    let code = if error.kind() == io::ErrorKind::StorageFull { ffi::FULL } else { ffi::IOERR };
+    let advice = "set TMPDIR to a writable folder with room";
+    Failure::new(code, format!("cannot keep a large transaction's journal: {error}; {advice}"))
 }

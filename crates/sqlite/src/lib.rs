@@ -1,17 +1,16 @@
 //! Pagefold as a SQLite VFS, and the loadable extension that registers it.
 //!
 //! This crate turns what SQLite does to a file into calls on a [`pagefold_client::Connection`].
-//! `database` is the heart of it. The modules that allow unsafe code are the border with C: they hold
+//! What the calls mean is decided in `pagefold-callbacks`, and `database` and `tracker` act on that.
+//! The modules that allow unsafe code are the border with C: they hold
 //! all of it in the project, and let no panic through.
 
 #![warn(clippy::undocumented_unsafe_blocks)]
 
-mod abort;
 #[allow(unsafe_code)]
 mod api;
 mod attached;
 mod busy_handler;
-mod cookie;
 mod database;
 #[cfg(test)]
 mod differential;
@@ -19,12 +18,10 @@ mod differential;
 mod entry;
 #[allow(unsafe_code)]
 mod exclusive;
-mod failure;
 mod ffi;
 #[allow(unsafe_code)]
 mod file;
 mod files;
-mod hints;
 #[allow(unsafe_code)]
 mod host;
 #[allow(unsafe_code)]
@@ -42,7 +39,6 @@ mod query;
 #[allow(unsafe_code)]
 mod register;
 mod rerun;
-mod sql;
 #[allow(unsafe_code)]
 mod trace;
 mod tracker;

@@ -5,11 +5,11 @@ use std::ffi::{CStr, c_int};
 use std::path::Path;
 use std::time::Duration;
 
+use pagefold_callbacks::{During, Failure};
 use pagefold_client::{At, Client, Connection, Error, Settings, Target, Writers};
 use pagefold_format::{Timestamp, Version};
 
 use crate::database::Database;
-use crate::failure::{During, Failure};
 use crate::ffi;
 use crate::files::{Files, Place};
 

@@ -1,8 +1,7 @@
 //! A statement's text without its values, which may leave the application's machine.
 
+use pagefold_callbacks::sql;
 use pagefold_client::LONGEST_STATEMENT;
-
-use crate::sql;
 
 /// After one of these words, whatever is in double quotes is a name.
 const BEFORE_NAMES: &[&str] = &["as", "from", "into", "join", "set", "update"];

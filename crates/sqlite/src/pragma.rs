@@ -1,11 +1,11 @@
 //! Our own pragmas, and those of SQLite's that we must know about or refuse.
 
 use jiff::Timestamp;
+use pagefold_callbacks::{During, EXCLUSIVE_MODE_REFUSED, Failure, sql};
 use pagefold_format::Label;
 
 use crate::database::{Database, NO_AUTO_VACUUM, RESERVED};
-use crate::failure::{During, Failure};
-use crate::{exclusive, ffi, sql};
+use crate::ffi;
 
 /// Sees a pragma being prepared, with its name in lower case. Returns its answer, or `None` to leave it to SQLite.
 pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<Option<String>, Failure> {
@@ -19,7 +19,7 @@ pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<O
     if name == "cache_spill" {
         let is_yes = |value: &str| sql::is_any(value.as_bytes(), &["on", "yes", "true"]);
         let is_on = |value: &str| value.parse().map_or(is_yes(value), |pages: i32| pages != 0);
-        database.tracker.may_not_spill |= value.is_some_and(|value| !is_on(value));
+        database.dry_runs.may_not_spill |= value.is_some_and(|value| !is_on(value));
     }
     if name == "query_only" && value.is_some() {
         database.is_query_only = value == Some("1");
@@ -51,14 +51,14 @@ pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<O
         ("pagefold_fallback", None) => Ok(Some(connection.last_fallback().into())),
         ("pagefold_stats", None) => Ok(serde_json::to_string(&connection.stats()).ok()),
         ("pagefold_falsify_hints", Some(seed)) if let Ok(seed) = seed.parse() => {
-            database.tracker.hints.falsify(seed);
+            database.machine.tracker.hints.falsify(seed);
             Ok(None)
         }
         _ if name.starts_with("pagefold_") => refuse(
             "Pagefold's pragmas are pagefold_note and, with no value, pagefold_version, pagefold_time, \
              pagefold_error, pagefold_fallback and pagefold_stats",
         ),
-        ("locking_mode", Some("exclusive")) => refuse(exclusive::REFUSED),
+        ("locking_mode", Some("exclusive")) => refuse(EXCLUSIVE_MODE_REFUSED),
         ("auto_vacuum", Some("1" | "2" | "full" | "incremental")) => refuse(NO_AUTO_VACUUM),
         ("journal_mode", Some(mode)) => {
             database.note_journal_mode(mode);

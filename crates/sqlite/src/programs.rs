@@ -8,11 +8,12 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use pagefold_bytecode::{Environment, Program, Unsupported, Value};
+use pagefold_callbacks::{StatementView, sql};
 
 use crate::host::{Host, Statement};
 use crate::internals::Listing;
+use crate::outline;
 use crate::query::Calculator;
-use crate::{outline, sql};
 
 /// When the texts and listings that one connection keeps take more memory than this, they are all dropped.
 const MOST_BYTES: usize = 8 << 20;

@@ -3,10 +3,10 @@
 //! SQLite tells a file that it will write only after reading from it. The scheduler wants to know
 //! sooner. A wrong guess costs a wait or a conflict, and never a right answer.
 
+use pagefold_callbacks::{HostView, StatementView, sql};
 use pagefold_client::{Purpose, Writers};
 
 use crate::host::{Host, Statement};
-use crate::sql;
 
 /// What the transaction that is now taking its snapshot is likely to do to this file.
 pub fn guess(host: &Host) -> Purpose {

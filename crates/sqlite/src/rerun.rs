@@ -7,6 +7,8 @@
 
 use std::time::{Duration, Instant};
 
+use pagefold_callbacks::{HostView, StatementView};
+
 use crate::busy_handler::Waiter;
 use crate::host::Host;
 use crate::internals::Counters;

@@ -7,23 +7,12 @@
 use std::ffi::{c_char, c_int, c_uint, c_void};
 use std::ptr;
 
+use pagefold_callbacks::Event;
+
 use crate::api::Api;
 use crate::file::guard;
 use crate::host::{self, Statement};
 use crate::{ffi, file};
-
-/// What a statement has just done.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Event {
-    /// The application has started it.
-    Start,
-    /// It has been started inside another, or one of its triggers has.
-    NestedStart,
-    /// It has a row. This is heard only while [`listen`] has asked for it.
-    Row,
-    /// It has run to its end, has failed, or is about to be reset.
-    End,
-}
 
 /// Has SQLite call [`listen`] on every connection that it opens from now on.
 pub fn listen_to_new_connections(api: Api) {

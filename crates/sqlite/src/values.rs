@@ -1,9 +1,8 @@
 //! The values in a statement's text, once SQLite has written its parameters into it.
 
+use pagefold_callbacks::sql;
 use pagefold_format::Key;
 use pagefold_format::row::Value;
-
-use crate::sql;
 
 /// Its numbers, strings, blobs and NULLs, in order.
 pub fn of(text: &[u8]) -> Key {

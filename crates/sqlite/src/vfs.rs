@@ -6,11 +6,11 @@ use std::ptr;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use pagefold_callbacks::Failure;
 use pagefold_client::Writers;
 
 use crate::api::{Api, optional};
 use crate::busy_handler;
-use crate::failure::Failure;
 use crate::ffi::{self, Vfs};
 use crate::file::{self, guard};
 use crate::files::{Files, Place};

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
 use bytes::Bytes;
 use pagefold_bytecode::{AccessSet, Program, Unsupported, dry_run};
+use pagefold_callbacks::StatementView;
 use pagefold_format::tree::{self, Action, BTree, Bound, Change, KeyRange, Pages};
 use pagefold_format::{Page, PageNo, record};
 use rusqlite::functions::FunctionFlags;

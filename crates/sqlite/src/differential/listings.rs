@@ -3,6 +3,8 @@
 use fastrand::Rng;
 use pagefold_bytecode::P4;
 
+use pagefold_callbacks::StatementView;
+
 use super::database::Database;
 use super::grammar::{STATEMENTS, Sql};
 use super::{TRIALS_FOR_EACH_SEED, filled, seeds};

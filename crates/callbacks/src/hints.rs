@@ -7,8 +7,7 @@
 
 use fastrand::Rng;
 
-use crate::host::{Host, Statement};
-use crate::trace::Event;
+use crate::{Event, HostView, StatementView};
 
 /// While a kind of hint is being falsified, one in so many is wrong.
 const ONE_IN: u32 = 4;
@@ -41,6 +40,7 @@ enum Kind {
 }
 
 impl Hints {
+    /// Starts to falsify them.
     pub fn falsify(&mut self, seed: u64) {
         self.falsifier = Some(Falsifier { rng: Rng::with_seed(seed), kind: Kind::Events });
     }
@@ -66,7 +66,7 @@ impl Hints {
     }
 
     /// A statement's first word.
-    pub fn verb<'a>(&mut self, statement: Statement<'a>) -> Option<&'a [u8]> {
+    pub fn verb<'a>(&mut self, statement: impl StatementView<'a>) -> Option<&'a [u8]> {
         match self.lie(Kind::Verbs) {
             Some(_) => self.pick([&b"select"[..], b"update", b"savepoint", b"rollback"]),
             None => statement.verb(),
@@ -74,13 +74,13 @@ impl Hints {
     }
 
     /// A statement's count of opcodes.
-    pub fn steps(&mut self, statement: Statement<'_>) -> u32 {
+    pub fn steps<'a>(&mut self, statement: impl StatementView<'a>) -> u32 {
         statement.steps().wrapping_add_signed(self.lie(Kind::Steps).map_or(0, |rng| rng.i32(-3..=3)))
     }
 
     /// The connection's count of the times that it has used a page. It leaps if SQLite's statistics have been reset
     /// since the last look, so that later uses can't make up the old number.
-    pub fn page_accesses(&mut self, host: &Host) -> u32 {
+    pub fn page_accesses(&mut self, host: &impl HostView) -> u32 {
         let [hits, misses] = host.hits_and_misses();
         let [hits_before, misses_before] = std::mem::replace(&mut self.hits_and_misses, [hits, misses]);
         self.falls = self.falls.wrapping_add((hits < hits_before || misses < misses_before).into());
@@ -90,7 +90,7 @@ impl Hints {
     }
 
     /// Whether the connection's caches take the memory that they did when they were empty.
-    pub fn is_cache_empty(&mut self, host: &Host, size_when_empty: i32) -> bool {
+    pub fn is_cache_empty(&mut self, host: &impl HostView, size_when_empty: i32) -> bool {
         self.lie(Kind::CacheSize).map_or_else(|| host.cache_size() == size_when_empty, Rng::bool)
     }
 

@@ -6,11 +6,9 @@
 //! nothing more may succeed in it. SQLite answers from its cache without calling the file, so it is *poisoned*
 //! with two of SQLite's own settings. journal/failed-operations.md has the reasons.
 
-use pagefold_client::Error;
+use pagefold_transaction::Error;
 
-use crate::failure::Failure;
-use crate::host::{Host, Statement};
-use crate::{ffi, sql};
+use crate::{Failure, HostView, StatementView, codes, sql};
 
 /// Makes SQLite call `xFetch`, which can fail, for each page that a query reads from its cache.
 pub const CHECK_EVERY_READ: &str = "mmap_size = 1";
@@ -21,7 +19,7 @@ const ABANDONED: &str =
     "a transaction that had failed was left open, and has now been rolled back; this statement has not run";
 
 /// What to do to SQLite's transaction, from the trace callback.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Recovery {
     /// Ends a poisoned transaction that the application has left open. The statement that is starting fails with
     /// one of the codes after which SQLite may have rolled back. A busy error would invite a retry of that
@@ -36,7 +34,7 @@ pub enum Recovery {
 
 impl Recovery {
     /// How to fail the statement that is starting. Beside an open cursor an interruption would last until that is reset.
-    pub fn before_statement(host: &Host) -> Self {
+    pub(crate) fn before_statement(host: &impl HostView) -> Self {
         if host.only_running().is_some() { Self::RollBackAndInterrupt } else { Self::RollBack }
     }
 }
@@ -45,6 +43,10 @@ impl Recovery {
 #[derive(Default)]
 pub struct Abort {
     reason: Option<Error>,
+    /// Whether all that has failed in the transaction is a query, so that its pages are still whole.
+    pub has_only_failed_to_read: bool,
+    /// Why SQLite must be shown no more of the transaction, until the file is next used and that becomes the reason.
+    pub fatal: Option<Error>,
     /// A failure that the application may not have heard of. It outlasts the transaction.
     unreported: Option<Failure>,
     /// Why a transaction was rolled back, for as long as an empty one may be open in its place.
@@ -71,11 +73,11 @@ struct Interrupted {
 }
 
 impl Interrupted {
-    fn is_run_again(&self, statement: Statement<'_>) -> bool {
+    fn is_run_again<'a>(&self, statement: impl StatementView<'a>) -> bool {
         statement.id() == self.statement && statement.reprepares() > self.reprepares
     }
 
-    fn is_due(&self, host: &Host) -> bool {
+    fn is_due(&self, host: &impl HostView) -> bool {
         self.is_latest || host.running().any(|statement| self.is_run_again(statement))
     }
 }
@@ -133,16 +135,16 @@ impl Abort {
 
     /// Fails a statement that takes a snapshot in what may be that empty transaction, and so has SQLite end it.
     /// With the trace callback it has been ended before.
-    pub fn end_emptied(&mut self, host: &Host) -> Result<(), Failure> {
+    pub fn end_emptied(&mut self, host: &impl HostView) -> Result<(), Failure> {
         match self.emptied.take().filter(|_| !host.autocommit()) {
-            Some(reason) => Err(Failure { code: ffi::IOERR_LOCK, ..abandoned(&reason) }),
+            Some(reason) => Err(Failure { code: codes::IOERR_LOCK, ..abandoned(&reason) }),
             None => Ok(()),
         }
     }
 
     /// The transaction has been rolled back.
     pub fn clear(&mut self) {
-        self.reason = None;
+        (self.reason, self.has_only_failed_to_read) = (None, false);
         self.wanted = Poison::default();
     }
 
@@ -152,14 +154,14 @@ impl Abort {
     }
 
     /// What the statements that are running must fail with.
-    pub fn unreported(&self, host: Option<&Host>) -> Option<&Failure> {
+    pub fn unreported(&self, host: Option<&impl HostView>) -> Option<&Failure> {
         let due = || self.interrupted.as_ref().filter(|it| host.is_some_and(|host| it.is_due(host)));
         self.unreported.as_ref().or_else(|| Some(&due()?.failure))
     }
 
     pub fn mark_reported(&mut self) {
         // An I/O error also makes SQLite end the empty transaction.
-        self.emptied.take_if(|_| self.unreported.as_ref().is_some_and(|it| it.code == ffi::IOERR_LOCK));
+        self.emptied.take_if(|_| self.unreported.as_ref().is_some_and(|it| it.code == codes::IOERR_LOCK));
         self.unreported = None;
         self.interrupted = None;
         self.lost = None;
@@ -200,7 +202,11 @@ impl Abort {
     /// must then do [`Recovery::before_statement`].
     ///
     /// Beside an open cursor, the only statement that is stopped is one that would commit an empty transaction.
-    pub fn note_start(&mut self, host: &Host, starting: Statement<'_>) -> Option<Failure> {
+    pub fn note_start<'a>(
+        &mut self,
+        host: &impl HostView,
+        starting: impl StatementView<'a>,
+    ) -> Option<Failure> {
         // A module's statement runs alone while it is being connected, and the module may ignore what becomes of it.
         let has_failed = self.reason.is_some() || self.emptied.is_some() || self.interrupted.is_some();
         if !has_failed || starting.looks_like_a_modules() {
@@ -233,7 +239,7 @@ impl Abort {
     }
 
     /// A statement has ended or is about to be reset. `was_stepping` unless it ran inside another.
-    pub fn note_end(&mut self, ending: Statement<'_>, was_stepping: bool) -> Option<Recovery> {
+    pub fn note_end<'a>(&mut self, ending: impl StatementView<'a>, was_stepping: bool) -> Option<Recovery> {
         if let Some(unheard) = self.interrupted.take_if(|it| it.is_run_again(ending)) {
             // It has been run again, and did not come to this file.
             self.report_later(unheard.failure);
@@ -245,12 +251,12 @@ impl Abort {
         self.lost.as_ref().map(|_| Recovery::Reopen)
     }
 
-    fn is_second_run(&self, statement: Statement<'_>) -> bool {
+    fn is_second_run<'a>(&self, statement: impl StatementView<'a>) -> bool {
         self.expired.is_some_and(|(id, before)| id == statement.id() && statement.reprepares() > before)
     }
 
     /// Whether a write is being stepped whose end the trace callback will hear, and so can do [`Recovery::Reopen`].
-    pub fn will_hear_write_end(&self, host: &Host, stepping: Option<usize>) -> bool {
+    pub fn will_hear_write_end(&self, host: &impl HostView, stepping: Option<usize>) -> bool {
         host.running().any(|it| it.writes() && (stepping == Some(it.id()) || self.is_second_run(it)))
     }
 }
@@ -259,27 +265,29 @@ impl Abort {
 ///
 /// Nothing tells the end from the middle, so this holds for any statement that runs inside or beside such a write.
 /// While `SAVEPOINT` runs, any write is a module's own.
-pub fn may_be_flushing(host: &Host) -> bool {
+pub fn may_be_flushing(host: &impl HostView) -> bool {
     !host.autocommit()
-        && !host.running().filter_map(Statement::verb).any(|verb| sql::is_any(verb, &["savepoint"]))
+        && !host.running().filter_map(StatementView::verb).any(|verb| sql::is_any(verb, &["savepoint"]))
         && host.running().any(|it| it.writes() && it.sql().is_some())
         && host.running().filter(|it| !it.is_waiting_query()).nth(1).is_some()
 }
 
-/// Sees to it that the outermost `RELEASE` can't be repeated, if its commit is failing in a way that rolls back.
+/// Whether to run `BEGIN` now, so that the outermost `RELEASE` can't be repeated, if its commit is failing in a way that rolls back.
 ///
 /// SQLite would keep the savepoint, and releasing it again would succeed without a call to any file. While it commits it
 /// is in autocommit mode, where `BEGIN` does nothing but drop all savepoints and leave that mode, as it is about to anyway.
-pub fn forget_savepoints(host: Option<Host>, failure: &Failure) {
-    let Some(host) = host.filter(|host| failure.code != ffi::BUSY && host.autocommit()) else { return };
-    let is_release = |it: Statement<'_>| it.verb().is_some_and(|verb| sql::is_any(verb, &["release"]));
-    if host.running().any(is_release) && !host.running().any(Statement::writes) {
-        host.execute(c"BEGIN");
-    }
+pub fn must_forget_savepoints(host: &impl HostView, failure: &Failure) -> bool {
+    failure.code != codes::BUSY
+        && host.autocommit()
+        && host.running().filter_map(StatementView::verb).any(|verb| sql::is_any(verb, &["release"]))
+        && !host.running().any(StatementView::writes)
 }
 
 fn abandoned(reason: &Error) -> Failure {
     // A conflict is never an I/O error.
     let is_conflict = matches!(reason, Error::Conflict { .. } | Error::Busy(_));
-    Failure::new(if is_conflict { ffi::INTERRUPT } else { ffi::IOERR_LOCK }, format!("{ABANDONED}: {reason}"))
+    Failure::new(
+        if is_conflict { codes::INTERRUPT } else { codes::IOERR_LOCK },
+        format!("{ABANDONED}: {reason}"),
+    )
 }

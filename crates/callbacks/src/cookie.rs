@@ -12,7 +12,7 @@
 
 use std::ops::Range;
 
-use crate::host::{Host, Statement};
+use crate::{HostView, StatementView};
 
 /// The cookie's place in the file.
 const COOKIE: Range<usize> = 40..44;
@@ -34,8 +34,8 @@ pub enum User {
 }
 
 impl User {
-    pub fn of(host: &Host) -> Self {
-        let is_applications = |it: Statement<'_>| match it.sql() {
+    pub fn of<H: HostView>(host: &H) -> Self {
+        let is_applications = |it: H::Statement<'_>| match it.sql() {
             // A blob has no columns, and the statements that load the schema do.
             None => !it.returns_rows(),
             Some(_) => it.writes() || !it.is_waiting_query() && !it.looks_like_a_modules(),
@@ -44,7 +44,7 @@ impl User {
             Self::CookieQuery
         } else if host.running().any(is_applications) {
             Self::Application
-        } else if host.running().all(Statement::is_waiting_query) {
+        } else if host.running().all(StatementView::is_waiting_query) {
             Self::Nobody
         } else {
             Self::Preparation { is_inherited: !host.autocommit() }

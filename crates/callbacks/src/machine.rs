@@ -1,0 +1,505 @@
+//! One file's state, and what each of SQLite's calls does to it.
+//!
+//! | SQLite | means |
+//! | --- | --- |
+//! | `xLock(SHARED)` | take a snapshot |
+//! | `xLock(RESERVED)` | this transaction will write |
+//! | `SQLITE_FCNTL_SYNC` | commit, if page 1 has a new change counter; otherwise it ends a rollback |
+//! | `SQLITE_FCNTL_COMMIT_PHASETWO` | the application is about to be told that it committed |
+//! | `xUnlock(SHARED)` | the write is over, but a cursor may keep the snapshot |
+//! | `xUnlock(NONE)` | drop the snapshot |
+//!
+//! journal/commit-point.md says why.
+
+use std::ffi::c_int;
+
+use pagefold_format::header::Header;
+use pagefold_transaction::Error;
+
+use crate::abort::{Abort, Recovery, may_be_flushing};
+use crate::cookie::{CookieSkew, User};
+use crate::{Account, During, Failure, HostView, StatementView, Tracker, codes, sql};
+
+/// What is said when `locking_mode` is EXCLUSIVE.
+pub const EXCLUSIVE_MODE_REFUSED: &str = "locking_mode=EXCLUSIVE would hide transactions from Pagefold and never see \
+    other writers' commits; leave it NORMAL, or set it for a local database by name before attaching";
+/// What a child process is told of its parent's transaction.
+pub const FORKED: &str = "this transaction began before a fork, and only the parent can commit it";
+const OUTLIVED: &str =
+    "a statement was left open as its transaction ended beside other writers, and must be reset";
+const OUTDATED_SCHEMA: &str = "a read failed as a statement was prepared; run the transaction again";
+const NOT_SAVED: &str = "SQLite ended a commit that Pagefold did not recognize; nothing was saved";
+const ALREADY_SAVED: &str = "the last commit is saved, but SQLite has not ended its transaction: \
+    either an attached file failed to commit with it, or locking_mode is EXCLUSIVE";
+
+/// The header's bytes from the change counter on. SQLite reads them as each transaction begins, and
+/// keeps its cache if they are as it left them.
+const CACHE_CHECK: std::ops::Range<usize> = 24..40;
+
+/// All that is remembered of SQLite's use of one file. It has no host until SQLite has introduced its connection.
+pub struct Machine<H: HostView> {
+    /// Which statement is running, and whether it can be validated by its rows.
+    pub tracker: Tracker<H>,
+    lock: c_int,
+    write: Write,
+    abort: Abort,
+    cookie: CookieSkew,
+    /// The statement that was heard to start last, until it is heard to end.
+    stepping: Option<usize>,
+    /// The change counter that a rollback would restore.
+    counter: u32,
+    /// Whether SQLite's cache may hold something that was never saved.
+    cache_is_suspect: bool,
+    /// Whether `locking_mode` was found EXCLUSIVE, so that this snapshot may have outlived its transaction.
+    held_exclusively: bool,
+}
+
+/// How far a transaction's writing has come.
+enum Write {
+    Nothing,
+    /// Writes are buffered, page 1 among them if there is a header.
+    Buffered(Option<Header>),
+    Saved,
+}
+
+/// What to do about a page that SQLite can't have.
+#[derive(Debug)]
+pub struct RefusedRead {
+    /// What to tell it.
+    pub failure: Failure,
+    /// Whether to interrupt it too. An integrity check would otherwise call a page damaged that it was only refused.
+    pub interrupts: bool,
+}
+
+impl From<Failure> for RefusedRead {
+    fn from(failure: Failure) -> Self {
+        Self { failure, interrupts: false }
+    }
+}
+
+impl<H: HostView> Default for Machine<H> {
+    fn default() -> Self {
+        Self {
+            tracker: Tracker::default(),
+            lock: codes::LOCK_NONE,
+            write: Write::Nothing,
+            abort: Abort::default(),
+            cookie: CookieSkew::default(),
+            stepping: None,
+            counter: 0,
+            cache_is_suspect: false,
+            held_exclusively: false,
+        }
+    }
+}
+
+/// The trace callback.
+impl<H: HostView> Machine<H> {
+    /// The statement that was heard to start last, until it is heard to end.
+    pub fn stepping(&self) -> Option<usize> {
+        self.stepping
+    }
+
+    /// A statement is starting. If it must not run, this says why, and how to stop it.
+    pub fn note_start(&mut self, host: &H, statement: H::Statement<'_>) -> Option<(Failure, Recovery)> {
+        self.stepping = Some(statement.id());
+        Some((self.abort.note_start(host, statement)?, Recovery::before_statement(host)))
+    }
+
+    /// A statement has ended, or is about to be reset.
+    pub fn note_end(&mut self, statement: H::Statement<'_>) -> Option<Recovery> {
+        let was_stepping = self.stepping.take_if(|id| *id == statement.id()).is_some();
+        self.abort.note_end(statement, was_stepping)
+    }
+
+    /// A statement has failed as the trace callback reset it. The application's own reset will succeed, so its
+    /// transaction has to tell of this.
+    pub fn note_failed_reset(&mut self, host: &H) -> Option<Recovery> {
+        let error = Error::Busy("a statement failed as it was reset".into());
+        if host.autocommit() {
+            self.abort.note_rollback_at_reset(error);
+            return Some(Recovery::Reopen);
+        }
+        self.abort.fatal = Some(error);
+        None
+    }
+
+    /// [`Recovery::Reopen`] has been done.
+    pub fn note_reopened(&mut self) {
+        self.abort.note_reopened(self.is_locked());
+    }
+
+    /// The client has found that SQLite must be shown no more of this transaction.
+    pub fn note_fatal(&mut self, error: Error) {
+        self.abort.fatal = Some(error);
+    }
+
+    /// The client's transaction has ended before SQLite knew of it.
+    pub fn forget_transaction(&mut self) {
+        self.tracker.forget_run();
+        self.abort.fatal = None;
+    }
+
+    /// The pragmas that bring SQLite into line. A transaction that has not failed is poisoned too: against writes while it
+    /// `is_reserved` for one statement, and altogether while SQLite's cache `is_inconsistent`.
+    pub fn take_pragmas(&mut self, is_reserved: bool, is_inconsistent: bool) -> Vec<&'static str> {
+        self.abort.take_pragmas(is_reserved, is_inconsistent)
+    }
+
+    /// SQLite has not taken one of those.
+    pub fn put_back_pragma(&mut self, pragma: &str) {
+        self.abort.put_back_pragma(pragma);
+    }
+}
+
+/// Locks.
+impl<H: HostView> Machine<H> {
+    /// Whether SQLite has a snapshot.
+    pub fn is_locked(&self) -> bool {
+        self.lock != codes::LOCK_NONE
+    }
+
+    /// Whether it has said that it will write.
+    pub fn is_writing(&self) -> bool {
+        self.lock >= codes::LOCK_RESERVED
+    }
+
+    /// Fails with what the application has yet to hear of, until that is sure to reach it.
+    pub fn report_late(&mut self, host: Option<&H>) -> Result<(), Failure> {
+        let Some(failure) = self.abort.unreported(host).cloned() else { return Ok(()) };
+        // The application's statement takes the first lock itself, before any module's runs inside it.
+        let is_nested = |host: &H| host.running().nth(1).is_some() || host.is_serializing();
+        let is_connecting = |host: &H| host.only_running().is_some_and(StatementView::looks_like_a_modules);
+        if host.is_some_and(|host| self.lock != codes::LOCK_NONE && is_nested(host) || is_connecting(host)) {
+            self.cookie.force_reload();
+            return Err(Failure { code: codes::BUSY_SNAPSHOT, ..failure });
+        }
+        self.abort.mark_reported();
+        Err(failure)
+    }
+
+    /// SQLite is about to be given a snapshot. Fails if that would be for an empty transaction in place of a failed one.
+    pub fn before_snapshot(&mut self, host: Option<&H>) -> Result<(), Failure> {
+        if let Some(host) = host {
+            self.abort.end_emptied(host)?;
+            self.cache_is_suspect |= self.cookie.begin(|| User::of(host));
+        }
+        self.counter = 0;
+        Ok(())
+    }
+
+    /// Fails if the transaction has.
+    pub fn check(&self) -> Result<(), Error> {
+        self.abort.reason().cloned().map_or(Ok(()), Err)
+    }
+
+    /// SQLite has been given a lock.
+    pub fn note_lock(&mut self, level: c_int) {
+        self.lock = self.lock.max(level);
+    }
+
+    /// Tells SQLite that it can't have one.
+    pub fn lock_failed(&mut self, host: Option<&H>, error: &Error) -> Failure {
+        let failure = Failure::of(error, During::Lock);
+        if failure.code == codes::IOERR_LOCK && host.is_some_and(|host| host.may_hide_errors()) {
+            self.cookie.force_reload();
+            return Failure::of(error, During::Nested);
+        }
+        failure
+    }
+
+    /// Whether SQLite has more than this lock.
+    pub fn is_above(&self, level: c_int) -> bool {
+        self.lock > level
+    }
+
+    /// SQLite is giving up its write, or its snapshot too, and the client has yet to hear of that.
+    pub fn before_unlock(&mut self, host: Option<&H>) -> Option<Account> {
+        self.cache_is_suspect |= matches!(self.write, Write::Buffered(_));
+        self.look_for_unasked_rollback(host);
+        self.tracker.spoil().then_some(Account::Abandon)
+    }
+
+    /// Now it has. `is_mixed` says that SQLite's cache holds pages that are of no one version, as when a rollback has put
+    /// them there from the journal. Returns whether an open cursor must be kept from those.
+    pub fn note_unlock(&mut self, level: c_int, is_mixed: bool) -> bool {
+        let is_outlived = (self.abort.fatal.take().is_some() || is_mixed) && level != codes::LOCK_NONE;
+        if level == codes::LOCK_NONE {
+            self.tracker.note_idle();
+        }
+        self.write = Write::Nothing;
+        self.held_exclusively &= level != codes::LOCK_NONE;
+        self.lock = level;
+        self.abort.clear();
+        if is_outlived {
+            self.abort.defer(Error::Busy(OUTLIVED.into()));
+        }
+        is_outlived
+    }
+
+    /// Sees to it that the application hears, if a failed transaction is ending at the end of one of its statements.
+    fn look_for_unasked_rollback(&mut self, host: Option<&H>) {
+        let has_failed = self.lock >= codes::LOCK_RESERVED && self.abort.reason().is_some();
+        let Some(host) = host.filter(|_| has_failed) else { return };
+        if host.running().any(StatementView::rolls_back) {
+            return;
+        }
+        let is_in_transaction = !host.autocommit() && host.running().any(StatementView::writes);
+        if is_in_transaction || self.being_reset(host).next().is_some() {
+            let will_hear =
+                self.tracker.is_resetting() || self.abort.will_hear_write_end(host, self.stepping);
+            self.abort.note_unasked_rollback(is_in_transaction && will_hear);
+        }
+    }
+
+    /// Fails from when `locking_mode` is found EXCLUSIVE until SQLite lets go of the snapshot.
+    pub fn refuse_exclusive_mode(
+        &mut self,
+        code: c_int,
+        is_exclusive: impl FnOnce() -> bool,
+    ) -> Result<(), Failure> {
+        self.held_exclusively = self.held_exclusively || is_exclusive();
+        if self.held_exclusively { Err(Failure::new(code, EXCLUSIVE_MODE_REFUSED)) } else { Ok(()) }
+    }
+}
+
+/// Reads.
+impl<H: HostView> Machine<H> {
+    /// Takes the verdict of the client and the tracker on whether SQLite may be shown more of the transaction.
+    pub fn heed(&mut self, checked: Result<(), Error>) {
+        if let Some(error) = self.abort.fatal.take().or(checked.err()) {
+            self.abort.has_only_failed_to_read = false;
+            self.abort.defer(error);
+        }
+    }
+
+    /// Fails if SQLite must not use a page, because the transaction has failed.
+    pub fn check_read(&mut self, host: Option<&H>) -> Result<(), RefusedRead> {
+        // A module may have ignored a failure as the check was prepared. Only an interruption could stop it now, and
+        // beside an open cursor that would last.
+        let is_excused =
+            self.abort.has_only_failed_to_read && host.is_some_and(|it| it.is_checking_integrity());
+        if let Some(reason) = self.abort.reason().filter(|_| !is_excused).cloned() {
+            // The transaction stays as it is. It is for the application to roll back, or else the trace callback does.
+            self.abort.poison(reason.clone(), self.lock >= codes::LOCK_RESERVED);
+            self.cookie.force_reload();
+            let interrupts = host.is_some_and(|host| stops_integrity_check(host, &reason));
+            return Err(RefusedRead { failure: self.nested_failure(host, &reason), interrupts });
+        }
+        Ok(())
+    }
+
+    /// Whether a read should be tried again, because SQLite would make a wrong answer or a silent loss of its failure.
+    ///
+    /// `sqlite3_serialize` puts zeros for the page, and an integrity check calls it damaged. A full-text index may
+    /// read as a statement with `RETURNING` is reset, and SQLite then rolls back the whole transaction.
+    pub fn must_wait_out(&self, host: Option<&H>, error: &Error) -> bool {
+        let Some(host) = host else { return false };
+        let has_written = self.lock >= codes::LOCK_RESERVED && !host.autocommit();
+        let is_resetting = || has_written && self.being_reset(host).any(|it| it.sql().is_some());
+        matches!(error, Error::Unavailable(_) | Error::Busy(_))
+            && (host.is_serializing() || host.is_checking_integrity() || is_resetting())
+    }
+
+    /// Whether a read must not fail at all: a module is reading as a write is reset, and the trace callback is not
+    /// doing that reset. SQLite would roll back, nothing of ours would run afterwards, and `commit()` would succeed.
+    pub fn must_not_fail(&self, host: Option<&H>) -> bool {
+        let is_at_risk = self.lock >= codes::LOCK_RESERVED && !self.tracker.is_resetting();
+        let Some(host) = host.filter(|host| is_at_risk && !host.autocommit()) else { return false };
+        let Some(reset) = self.being_reset(host).find(|it| it.sql().is_some()) else { return false };
+        let others = || host.running().filter(|it| it.id() != reset.id() && !it.is_waiting_query());
+        others().next().is_some() && others().all(|it| it.sql().is_none() || it.looks_like_a_modules())
+    }
+
+    /// The statements that have given the application a result, and may now be ending where it does not listen.
+    fn being_reset<'a>(&self, host: &'a H) -> impl Iterator<Item = H::Statement<'a>> + use<'a, H> {
+        let stepping = self.stepping;
+        host.running().filter(move |it| {
+            it.answers_before_it_ends() && it.may_be_at_a_row() && stepping != Some(it.id())
+        })
+    }
+
+    /// Tells SQLite of a failed read, in a way that leaves nothing resting on it.
+    pub fn read_failed(&mut self, host: Option<&H>, error: &Error) -> RefusedRead {
+        let Some(host) = host else { return Failure::of(error, During::Open).into() };
+        if host.is_serializing() {
+            let message = format!("sqlite3_serialize left out a page: {error}");
+            self.abort.report_later(Failure::new(codes::IOERR_READ, message));
+        }
+        let interrupts = stops_integrity_check(host, error);
+        let (is_hidden, has_written) = (host.may_hide_errors(), self.lock >= codes::LOCK_RESERVED);
+        if is_hidden {
+            self.cookie.force_reload();
+        }
+        // A reader that is told busy can still read other pages. A writer is left with half of a statement.
+        let must_poison = if matches!(error, Error::Busy(_)) { has_written } else { is_hidden };
+        if must_poison {
+            let is_query = !host.running().any(|it| it.writes() || it.commits());
+            self.abort.has_only_failed_to_read = is_query && self.abort.reason().is_none();
+            self.abort.poison(error.clone(), has_written);
+            return RefusedRead { failure: self.nested_failure(Some(host), error), interrupts };
+        }
+        let during = if host.is_writing_elsewhere() { During::Copy } else { During::Read };
+        RefusedRead { failure: Failure::of(error, during), interrupts }
+    }
+
+    /// After a busy error the application takes its transaction to be open, so that must be so.
+    ///
+    /// If a module reads as the transaction commits, SQLite keeps it open for a plain busy error alone. If it reads as
+    /// a write ends, SQLite rolls back whatever the code, and only the trace callback could make up for that.
+    fn nested_failure(&self, host: Option<&H>, error: &Error) -> Failure {
+        let failure = Failure::of(error, During::Nested);
+        let Some(host) = host.filter(|_| failure.code == codes::BUSY_SNAPSHOT) else { return failure };
+        if host.running().any(StatementView::commits) {
+            Failure { code: codes::BUSY, ..failure }
+        } else if may_be_flushing(host) && !self.abort.will_hear_write_end(host, self.stepping) {
+            Failure::new(codes::ABORT_ROLLBACK, format!("the transaction has failed as a whole: {error}"))
+        } else {
+            failure
+        }
+    }
+
+    /// Alters bytes that were read at `offset`, so that SQLite's modules forget what they may have failed to read.
+    pub fn skew_cookie(&self, bytes: &mut [u8], offset: u64) {
+        self.cookie.apply(bytes, offset);
+    }
+
+    /// SQLite is reading a table. False if that has failed the transaction, which can't be shown the cookie that would have
+    /// the modules' memory dropped.
+    pub fn note_table_read(&mut self, host: Option<&H>) -> bool {
+        // The statements that load the schema have no text, and check no cookie.
+        let has_checked = |it: H::Statement<'_>| it.sql().is_some() && !it.is_waiting_query();
+        let host = host.filter(|host| self.cookie.is_unseen() && host.running().any(has_checked));
+
+        let is_refused = host.is_some_and(|host| !self.cookie.allows_table_read(User::of(host)));
+        if is_refused {
+            self.abort.defer(Error::Busy(OUTDATED_SCHEMA.into()));
+        }
+        !is_refused
+    }
+
+    /// Notes the change counter in bytes that were read at `offset`, and spoils it if SQLite must not keep its cache.
+    pub fn watch_counter(&mut self, buffer: &mut [u8], offset: u64) {
+        if let Write::Nothing = self.write
+            && let Some(at) = (CACHE_CHECK.start as u64).checked_sub(offset)
+            && let Some(counter) = buffer.get(at as usize..).and_then(<[u8]>::first_chunk)
+        {
+            self.counter = u32::from_be_bytes(*counter);
+            if at == 0 && buffer.len() == CACHE_CHECK.len() && std::mem::take(&mut self.cache_is_suspect) {
+                // No file has these bytes, which say that every one of its pages is free.
+                buffer.fill(0xfe);
+            }
+        }
+    }
+}
+
+/// Writes and commits.
+impl<H: HostView> Machine<H> {
+    /// The true form of bytes that are written at `offset`, if that is not what they are.
+    pub fn unskew_cookie(&self, bytes: &[u8], offset: u64) -> Option<Vec<u8>> {
+        self.cookie.undo(bytes, offset)
+    }
+
+    /// What is being saved is not quite what SQLite has in its cache.
+    pub fn distrust_cache(&mut self) {
+        self.cache_is_suspect = true;
+    }
+
+    /// Whether the commit has been saved, and SQLite has yet to unlock.
+    pub fn is_saved(&self) -> bool {
+        matches!(self.write, Write::Saved)
+    }
+
+    /// SQLite is changing the file. `header` is what that leaves in page 1, if it touches that. Says whether to buffer it.
+    pub fn note_change(&mut self, header: Option<Option<Header>>, is_forked: bool) -> Result<bool, Failure> {
+        let before = match self.write {
+            Write::Nothing => None,
+            Write::Buffered(header) => header,
+            Write::Saved => return Err(Failure::new(codes::IOERR_WRITE, ALREADY_SAVED)),
+        };
+        self.write = Write::Buffered(header.unwrap_or(before));
+        self.abort.has_only_failed_to_read = false;
+        if is_forked {
+            // Even a rollback would write to the temporary file that holds the parent's pages.
+            self.abort.defer(Error::Invalid(FORKED.into()));
+        }
+        Ok(self.abort.reason().is_none())
+    }
+
+    /// The client has not taken that change. The write may be part of a rollback, so most failures wait for the commit.
+    pub fn change_failed(&mut self, error: Error) -> Result<(), Failure> {
+        if !matches!(error, Error::Conflict { .. } | Error::Busy(_) | Error::Unavailable(_)) {
+            return Err(Failure::of(&error, During::Write));
+        }
+        self.abort.defer(error);
+        Ok(())
+    }
+
+    /// A `ROLLBACK TO` has left outdated pages in SQLite's cache.
+    pub fn playback_failed(&mut self, error: &Error) -> Failure {
+        self.abort.poison(error.clone(), true);
+        Failure::of(error, During::Nested)
+    }
+
+    /// SQLite has written all that it has. Returns the header if that is for a commit, and not for a rollback.
+    pub fn sync(&self) -> Result<Option<Header>, Failure> {
+        match self.write {
+            Write::Buffered(Some(header)) if header.change_counter != self.counter => Ok(Some(header)),
+            // Only a failed rollback makes SQLite empty its cache, from which it would go on answering.
+            _ if self.held_exclusively => Err(Failure::new(codes::IOERR_WRITE, EXCLUSIVE_MODE_REFUSED)),
+            _ => Ok(None),
+        }
+    }
+
+    /// That commit is durable.
+    pub fn note_saved(&mut self, header: &Header) {
+        (self.counter, self.write) = (header.change_counter, Write::Saved);
+    }
+
+    /// Tells SQLite of a failed commit, in a way that reaches the application.
+    pub fn commit_failed(&mut self, host: Option<&H>, error: Error, is_predicate_locked: bool) -> Failure {
+        let failure = Failure::of(&error, During::Commit);
+        let Some(host) = host else { return failure };
+        if host.is_between_statements() && failure.code == codes::BUSY {
+            // A backup takes any other busy error to mean that it should repeat this very commit.
+            return Failure { code: codes::BUSY_SNAPSHOT, ..failure };
+        }
+        // With a predicate lock, what we have heard can't be trusted: the trace callback may since have been replaced.
+        if self.being_reset(host).next().is_some() || is_predicate_locked {
+            let message = format!("a statement that had seemed to succeed failed as it was reset: {error}");
+            self.abort.report_later(Failure::new(codes::IOERR_LOCK, message));
+        }
+        // After a busy error from `COMMIT` or `RELEASE`, SQLite keeps the transaction open.
+        if failure.code == codes::BUSY && !host.running().any(StatementView::writes) {
+            self.abort.poison(error, true);
+        } else if host.running().filter_map(StatementView::verb).any(|verb| sql::is_any(verb, &["release"])) {
+            // Without the trace callback, a `COMMIT` of the empty transaction can't be told from a rollback.
+            // Beside an open cursor, its statements take no snapshot and can't be interrupted.
+            if self.stepping.is_none() || host.only_running().is_none() {
+                let message = format!("the last transaction's RELEASE failed: {error}");
+                self.abort.report_later(Failure::new(codes::IOERR_LOCK, message));
+            }
+            self.abort.note_failed_release(error);
+        }
+        failure
+    }
+
+    /// The last chance to keep SQLite from reporting a commit that was not made.
+    /// No known path gets here with writes, but a faked commit is the worst thing that a VFS can do.
+    pub fn confirm(&self, check_as_reader: impl FnOnce() -> Result<(), Error>) -> Result<(), Failure> {
+        match self.write {
+            // A statement that failed unseen may be why there is nothing to save.
+            Write::Nothing if let Some(reason) = self.abort.reason() => {
+                Err(Failure::of(reason, During::Write))
+            }
+            // It is too late to keep the transaction open, which is what SQLite would try after a plain busy error.
+            Write::Nothing => check_as_reader().map_err(|error| Failure::of(&error, During::Nested)),
+            Write::Saved => Ok(()),
+            Write::Buffered(_) => Err(Failure::new(codes::IOERR_WRITE, NOT_SAVED)),
+        }
+    }
+}
+
+fn stops_integrity_check(host: &impl HostView, error: &Error) -> bool {
+    !matches!(error, Error::Damaged(_)) && host.is_checking_integrity()
+}

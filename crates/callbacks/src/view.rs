@@ -1,0 +1,169 @@
+//! What can be seen of a SQLite connection and its statements. Nothing here changes either.
+
+use crate::sql;
+
+/// What a statement has just done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// The application has started it.
+    Start,
+    /// It has been started inside another, or one of its triggers has.
+    NestedStart,
+    /// It has a row. This is heard only while [`listen`] has asked for it.
+    Row,
+    /// It has run to its end, has failed, or is about to be reset.
+    End,
+}
+
+/// The connection that a file belongs to.
+pub trait HostView {
+    /// One of its statements.
+    type Statement<'a>: StatementView<'a>
+    where
+        Self: 'a;
+    /// A statement's instructions, as they were when it was given a dry run.
+    type Program;
+
+    /// Whether a statement has exactly that program at this moment.
+    fn is_program_of(program: &Self::Program, statement: Self::Statement<'_>) -> bool;
+
+    /// Whether the program has triggers, or foreign keys' actions.
+    fn has_routines(program: &Self::Program) -> bool;
+
+    /// Whether no `BEGIN` or `SAVEPOINT` is open.
+    fn autocommit(&self) -> bool;
+
+    /// The statements that have been stepped, and have not ended or been reset.
+    fn running(&self) -> impl Iterator<Item = Self::Statement<'_>>;
+
+    /// Whether a statement may be halfway through changing another database, in a transaction that outlasts it.
+    fn is_writing_elsewhere(&self) -> bool;
+
+    /// How often SQLite has found a page in its cache, and how often not. The application may set either back to 0.
+    fn hits_and_misses(&self) -> [u32; 2];
+
+    /// The memory that the connection's pages take.
+    fn cache_size(&self) -> i32;
+
+    /// The running statement, if there is exactly one.
+    fn only_running(&self) -> Option<Self::Statement<'_>> {
+        let mut running = self.running();
+        running.next().filter(|_| running.next().is_none())
+    }
+
+    /// Whether an error from the file might not reach the application, because it would go to a statement that
+    /// one of SQLite's modules runs inside another, or to one that loads the schema. Those have no text.
+    /// A module's statements run alone as it is connected, while another is being prepared. R-tree ignores an error from
+    /// the statistics there, and SQLite may forget any error by preparing again.
+    fn may_hide_errors(&self) -> bool {
+        let mut running = self.running();
+        running.next().is_some_and(|first| {
+            // `run_pragma` drops its error, which would have ended a transaction that the application has begun.
+            let is_ours = || !self.autocommit() && first.is_pragma("schema_version");
+            first.sql().is_none() || is_ours() || first.looks_like_a_modules() || running.next().is_some()
+        })
+    }
+
+    /// Whether a write can only be a backup's, since any statement that is running is a query that waits at a row.
+    fn is_between_statements(&self) -> bool {
+        self.running().all(StatementView::is_waiting_query)
+    }
+
+    /// The statement that `sqlite3_serialize` keeps open while it reads the pages.
+    fn serializer(&self) -> Option<Self::Statement<'_>> {
+        let is_its_text = |text: &[u8]| text.starts_with(b"PRAGMA \"") && text.ends_with(b"\".page_count");
+        self.running().find(|statement| statement.sql().is_some_and(is_its_text))
+    }
+
+    /// Whether `PRAGMA integrity_check` or `quick_check` is running.
+    fn is_checking_integrity(&self) -> bool {
+        self.running().any(|it| it.is_pragma("integrity_check") || it.is_pragma("quick_check"))
+    }
+
+    /// Whether pages are being read for `sqlite3_serialize`.
+    fn is_serializing(&self) -> bool {
+        self.serializer().is_some_and(StatementView::may_be_at_a_row)
+    }
+}
+
+/// A prepared statement, or an open blob.
+pub trait StatementView<'a>: Copy {
+    /// Tells it from any other statement that exists now, and survives its being prepared again.
+    fn id(self) -> usize;
+
+    /// Its text. An open blob has none.
+    fn sql(self) -> Option<&'a [u8]>;
+
+    /// Whether it has been stepped, and has not ended or been reset.
+    fn is_running(self) -> bool;
+
+    /// Whether it is known that SQLite must prepare it again before it runs.
+    fn is_expired(self) -> bool;
+
+    /// How often it has been started, and any of its triggers has.
+    fn runs(self) -> u32;
+
+    /// How often SQLite has prepared it again.
+    fn reprepares(self) -> u32;
+
+    /// How many opcodes it has run, up to the end of its last step.
+    fn steps(self) -> u32;
+
+    /// How many of its values are NULL. While it runs none can be bound, but `sqlite3_clear_bindings` still works.
+    fn null_parameters(self) -> usize;
+
+    /// False if it is sure to be inside `sqlite3_step`.
+    fn may_be_at_a_row(self) -> bool;
+
+    /// Whether it may write. `BEGIN IMMEDIATE` may; `COMMIT` and `RELEASE` do not.
+    fn writes(self) -> bool;
+
+    /// Whether it has columns.
+    fn returns_rows(self) -> bool;
+
+    /// Whether it is `COMMIT`, or a `RELEASE` that may be one.
+    fn commits(self) -> bool {
+        self.verb().is_some_and(|verb| sql::is_any(verb, &["commit", "end", "release"]))
+    }
+
+    /// Whether it is `ROLLBACK`, perhaps only to a savepoint.
+    fn rolls_back(self) -> bool {
+        self.verb().is_some_and(|verb| sql::is_any(verb, &["rollback"]))
+    }
+
+    /// Whether it is `ROLLBACK TO`.
+    fn rolls_back_to_savepoint(self) -> bool {
+        let mut tokens = sql::tokens(self.sql().unwrap_or_default());
+        self.rolls_back() && tokens.any(|token| sql::is_any(token, &["to"]))
+    }
+
+    /// Its first word.
+    fn verb(self) -> Option<&'a [u8]> {
+        sql::tokens(self.sql()?).next()
+    }
+
+    /// Whether it names a database in single quotes, as SQLite's modules do and hardly any application.
+    fn looks_like_a_modules(self) -> bool {
+        let pieces = || sql::pieces(self.sql().unwrap_or_default());
+        pieces().zip(pieces().skip(1)).any(|pair| matches!(pair, ([b'\'', ..], [b'.'])))
+    }
+
+    /// Whether it is the pragma of this name.
+    fn is_pragma(self, name: &str) -> bool {
+        let mut tokens = sql::tokens(self.sql().unwrap_or_default());
+        tokens.next().is_some_and(|verb| sql::is_any(verb, &["pragma"]))
+            && tokens.take(3).any(|token| sql::is_any(sql::unquoted(token), &[name]))
+    }
+
+    /// Whether it writes, and gives the application a result before it ends: rows, or an open blob. Outside a
+    /// transaction it may then commit as it is reset or closed, from where few drivers pass on an error.
+    fn answers_before_it_ends(self) -> bool {
+        let is_pragma = || self.verb().is_some_and(|verb| sql::is_any(verb, &["pragma"]));
+        self.writes() && (self.sql().is_none() || self.returns_rows() && !is_pragma())
+    }
+
+    /// Whether it is a query that waits at a row: an open cursor.
+    fn is_waiting_query(self) -> bool {
+        self.sql().is_some() && !self.writes() && self.may_be_at_a_row()
+    }
+}

@@ -1,0 +1,5 @@
+//! What is made of SQLite's calls, tested with no SQLite.
+
+mod failures;
+mod statements;
+mod world;
