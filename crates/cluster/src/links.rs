@@ -97,6 +97,10 @@ impl Links {
         &self.plan.machines[self.machine]
     }
 
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
     pub fn view(&self) -> Option<View> {
         let is_withdrawn = self.withdrawal().is_some();
         self.latest.lock().as_ref().map(|round| View { is_withdrawn, ..round.mine.clone() })
@@ -131,8 +135,21 @@ impl Links {
 
     /// Whether one neighbour says that it reaches another, and steadily.
     pub fn is_up_between(&self, one: &str, other: &str) -> bool {
-        let link = |round: &Round| round.theirs.get(one)?.links.get(other).copied();
-        self.latest.lock().as_ref().and_then(link) == Some(Link::Up)
+        self.latest.lock().as_ref().and_then(|round| round.link_between(one, other)) == Some(Link::Up)
+    }
+
+    /// The neighbours of a machine that could pass a question on to it. Those known to reach both of us come first.
+    pub fn relays(&self, machine: usize) -> Vec<usize> {
+        let name = |machine: usize| self.plan.machines[machine].name.as_str();
+        let mut relays = self.plan.neighbours(machine);
+        relays.retain(|relay| *relay != self.machine);
+        fastrand::shuffle(&mut relays);
+        if let Some(round) = &*self.latest.lock() {
+            relays.sort_by_key(|relay| {
+                round.link_between(name(*relay), name(machine)).is_none_or(|link| link == Link::Silent)
+            });
+        }
+        relays
     }
 
     /// Whether a neighbour is known to be of no use.
@@ -240,6 +257,11 @@ impl Round {
         links.any(|(name, link)| self.mine.links.get(name).is_some_and(|mine| mine != link))
     }
 
+    /// What a neighbour that answered us says of its link to another.
+    fn link_between(&self, one: &str, other: &str) -> Option<Link> {
+        self.theirs.get(one)?.links.get(other).copied()
+    }
+
     fn witnesses(&self, machine: &str, link: Link) -> usize {
         self.theirs.values().filter(|view| view.links.get(machine) == Some(&link)).count()
     }
@@ -259,20 +281,39 @@ impl fmt::Display for Fault {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::layout::Layout;
 
-    /// The machines, of those named `a` to `h`, that blame themselves when these links are broken.
-    fn blamed(is_broken: impl Fn(char, char) -> bool) -> String {
+    /// What one of the machines named `a` to `h` finds when these links are broken.
+    fn round(me: char, is_broken: impl Fn(char, char) -> bool) -> Round {
         let reaches = |a, b| !is_broken(a, b) && !is_broken(b, a);
         let others = |me| ('a'..='h').filter(move |other| *other != me);
         let view = |me| {
             let link = |other| if reaches(me, other) { Link::Up } else { Link::Silent };
             View { links: others(me).map(|other| (other.into(), link(other))).collect(), is_withdrawn: false }
         };
-        let is_blamed = |me: &char| {
-            let theirs = others(*me).filter(|it| reaches(*me, *it)).map(|it| (it.into(), view(it))).collect();
-            Round { me: me.to_string(), mine: view(*me), theirs, disputed: None }.verdict().is_some()
-        };
-        ('a'..='h').filter(is_blamed).collect()
+        let theirs = others(me).filter(|it| reaches(me, *it)).map(|it| (it.into(), view(it))).collect();
+        Round { me: me.to_string(), mine: view(me), theirs, disputed: None }
+    }
+
+    /// The machines that blame themselves.
+    fn blamed(is_broken: impl Fn(char, char) -> bool) -> String {
+        ('a'..='h').filter(|me| round(*me, &is_broken).verdict().is_some()).collect()
+    }
+
+    #[test]
+    fn a_question_goes_first_through_the_machines_that_reach_both_ends() {
+        let list: String =
+            ('a'..='h').zip(1..).map(|(name, n)| format!("{name} 10.0.0.{n} r{n} 4\n")).collect();
+        let configuration = Layout { cell_size: 8 }.extend("name = 'test'\ndata = '/data'", &list).unwrap();
+        let plan = Arc::new(crate::config::parse(&configuration).unwrap());
+        let index = |name: &str| plan.machines.iter().position(|it| it.name == name).unwrap();
+        let links = Links::new(plan.clone(), index("e"));
+        *links.latest.lock() = Some(round('e', |a, b| "ah".contains(a) && "bef".contains(b)));
+        // The order among equals is random.
+        for _ in 0..100 {
+            let relays = links.relays(index("a"));
+            assert!(["c", "d", "g"].iter().all(|name| relays[..3].contains(&index(name))), "{relays:?}");
+        }
     }
 
     #[test]

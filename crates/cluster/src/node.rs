@@ -231,7 +231,7 @@ impl Node {
     }
 
     async fn positions_of_peers(&self) -> Result<[ReplicaPosition; 2]> {
-        let asked = self.plan.peers(&self.me).map(|peer| report::replica_position(&self.plan, peer));
+        let asked = self.plan.peers(&self.me).map(|peer| report::replica_position(&self.links, peer));
         Ok(try_join_all(asked).await?.try_into().expect("a plan's groups have three voters"))
     }
 
@@ -351,7 +351,7 @@ impl Node {
     async fn lacks_what_a_damaged_peer_has(&self) -> Result<bool> {
         for peer in self.plan.peers(&self.me) {
             if !report::is_settled(&self.plan, peer).await?
-                && report::replica_position(&self.plan, peer).await?.is_damaged()
+                && report::replica_position(&self.links, peer).await?.is_damaged()
             {
                 let others = self.positions_of_peers().await?;
                 let me = self.replica_position().await?;

@@ -116,9 +116,9 @@ pub async fn refound_member(
 }
 
 /// Asks a voter's supervisor, which may be this one, about it.
-pub async fn replica_position(plan: &Plan, voter: &NodePlan) -> Result<ReplicaPosition> {
+pub async fn replica_position(links: &Links, voter: &NodePlan) -> Result<ReplicaPosition> {
     let answer =
-        ask_any_way(plan, voter.machine, Question::ReplicaPosition(voter.name.clone()), MACHINE_LIMIT).await;
+        ask_any_way(links, voter.machine, Question::ReplicaPosition(voter.name.clone()), MACHINE_LIMIT).await;
     answer.with_context(|| format!("there is no word of {}", voter.name))
 }
 
@@ -134,10 +134,10 @@ pub async fn view(plan: &Plan, machine: usize) -> Result<Option<View>> {
 }
 
 /// Asks an etcd member's supervisor for its log from an index on.
-pub async fn excerpt(plan: &Plan, member: &NodePlan, index: u64) -> Result<Excerpt> {
+pub async fn excerpt(links: &Links, member: &NodePlan, index: u64) -> Result<Excerpt> {
     let question = Question::Excerpt(member.name.clone(), index);
-    let answer: Encrypted = ask_any_way(plan, member.machine, question, SLOW_QUESTION_LIMIT).await?;
-    Ok(Excerpt::decode(&*answer.decrypt(&plan.key(EXCERPT_KEY))?)?)
+    let answer: Encrypted = ask_any_way(links, member.machine, question, SLOW_QUESTION_LIMIT).await?;
+    Ok(Excerpt::decode(&*answer.decrypt(&links.plan().key(EXCERPT_KEY))?)?)
 }
 
 /// Asks a monitor's supervisor to run a Ceph query.
@@ -149,17 +149,18 @@ pub async fn ceph_query(plan: &Plan, monitor: &NodePlan, ceph_query: CephQuery) 
 
 /// Goes through a neighbour if the direct link is broken. Otherwise one such link could keep a whole group from starting.
 async fn ask_any_way<T: DeserializeOwned>(
-    plan: &Plan,
+    links: &Links,
     machine: usize,
     question: Question,
     limit: Duration,
 ) -> Result<T> {
+    let plan = links.plan();
     let why = match ask(plan, machine, question.clone(), limit).await {
         Err(why) if why.is::<Unreachable>() => why,
         answer => return answer,
     };
     let relayed = Question::Relay(plan.machines[machine].name.clone(), Box::new(question));
-    let relays = fastrand::choose_multiple(plan.neighbours(machine), RELAYS).into_iter();
+    let relays = links.relays(machine).into_iter().take(RELAYS);
     let mut answers: FuturesUnordered<_> =
         relays.map(|relay| ask(plan, relay, relayed.clone(), limit)).collect();
     while let Some(answer) = answers.next().await {
@@ -244,7 +245,7 @@ impl Reporter {
             "a lost group is replaced only from one of the cluster's machines, with its --supervisor"
         );
         let _turns = self.surveys.acquire_many(MAX_SURVEYS as u32).await?;
-        generation::refound_lost_groups(&self.plan).await
+        generation::refound_lost_groups(&self.links).await
     }
 
     async fn excerpt(&self, member: &str, index: u64) -> Result<Encrypted> {
@@ -285,8 +286,8 @@ impl Reporter {
     }
 
     async fn machine_health(&self, machine: usize) -> Vec<Health> {
-        let plan = &self.plan;
-        ask_any_way(plan, machine, Question::Machine, MACHINE_LIMIT).await.unwrap_or_else(|why| {
+        let (plan, links) = (&self.plan, &self.links);
+        ask_any_way(links, machine, Question::Machine, MACHINE_LIMIT).await.unwrap_or_else(|why| {
             let trouble =
                 format!("may be down: machine {} gives no report ({why:#})", plan.machines[machine].name);
             let nodes = plan.nodes.iter().filter(|node| node.machine == machine);

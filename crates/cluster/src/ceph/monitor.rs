@@ -92,7 +92,7 @@ impl Voter for Monitor {
         if !election::leads_only(node, link.third).await? {
             return Ok(false);
         }
-        let peer = report::replica_position(&node.plan, link.peer).await?;
+        let peer = report::replica_position(&node.links, link.peer).await?;
         Ok(peer.running && peer.disk.position != Position::Empty)
     }
 

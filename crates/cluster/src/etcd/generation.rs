@@ -11,8 +11,9 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use uuid::Uuid;
 
+use crate::links::Links;
 use crate::node::Node;
-use crate::plan::{NodePlan, Plan, Role};
+use crate::plan::{NodePlan, Role};
 use crate::rejoin::{Position, ReplicaPosition};
 use crate::{files, report};
 
@@ -52,13 +53,14 @@ fn is_lost(member: &ReplicaPosition) -> bool {
 }
 
 /// Founds each group anew whose members all have empty disks, and returns their numbers.
-pub async fn refound_lost_groups(plan: &Plan) -> Result<Vec<usize>> {
+pub async fn refound_lost_groups(links: &Links) -> Result<Vec<usize>> {
+    let plan = links.plan();
     let mut refounded = Vec::new();
     for group in 0..plan.etcd_groups().len() {
         let members: Vec<&NodePlan> = plan.with_role(Role::Etcd { group }).collect();
         // A group whose machines do not all answer may still have a disk.
         let replica_positions =
-            try_join_all(members.iter().map(|member| report::replica_position(plan, member))).await;
+            try_join_all(members.iter().map(|member| report::replica_position(links, member))).await;
         if replica_positions
             .is_ok_and(|all| all.iter().all(is_lost) && all.iter().any(|member| member.founded))
         {

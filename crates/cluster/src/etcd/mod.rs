@@ -158,7 +158,7 @@ impl Service for Member {
         }
         let folder = node.folder();
         let mut receiver = spawn_blocking(move || Receiver::open(&folder)).await??;
-        while receiver.receive(report::excerpt(&node.plan, source, receiver.next_index()).await?)? {
+        while receiver.receive(report::excerpt(&node.links, source, receiver.next_index()).await?)? {
             let (name, index) = (&node.me.name, receiver.next_index());
             tracing::warn!("{name} has copied the damaged log of {} up to entry {index}", source.name);
         }
