@@ -210,7 +210,7 @@ impl Node {
             return Ok(Admission::Needed { term: 0 });
         }
         let settled =
-            join_all(self.plan.peers(&self.me).map(|peer| report::is_settled(&self.plan, peer))).await;
+            join_all(self.plan.peers(&self.me).map(|peer| report::is_settled(&self.links, peer))).await;
         // After a restart of everything, nobody can give the proof, and asking would only cost time.
         let worth_asking = settled.into_iter().any(|settled| settled.unwrap_or(true));
         if worth_asking && let Ok(Ok(())) = timeout(PROOF_LIMIT, covered()).await {
@@ -350,7 +350,7 @@ impl Node {
     /// The cheapest questions come first.
     async fn lacks_what_a_damaged_peer_has(&self) -> Result<bool> {
         for peer in self.plan.peers(&self.me) {
-            if !report::is_settled(&self.plan, peer).await?
+            if !report::is_settled(&self.links, peer).await?
                 && report::replica_position(&self.links, peer).await?.is_damaged()
             {
                 let others = self.positions_of_peers().await?;

@@ -1,6 +1,7 @@
 //! What supervisors tell each other and `pagefold status`.
 //!
-//! No question goes through etcd, which may be the thing that is down.
+//! No question goes through etcd, which may be the thing that is down. And no voter's start may depend on one link:
+//! whatever it must learn of a particular peer it can learn here, where a neighbour passes the question on if need be.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,6 +47,8 @@ const SLOW_QUESTION_LIMIT: Duration = Duration::from_secs(60);
 enum Question {
     /// Whether a node has caught up since it started.
     Settled(String),
+    /// Fails unless an etcd member has applied all that its group had committed when this was asked.
+    Current(String),
     /// A voter's [`ReplicaPosition`].
     #[serde(rename = "Standing")]
     ReplicaPosition(String),
@@ -104,7 +107,7 @@ pub async fn refound(supervisor: &str) -> Result<Vec<usize>> {
     exchange::ask(supervisor, None, &Question::Refound, SLOW_QUESTION_LIMIT).await
 }
 
-/// Tells a member's supervisor of its group's new generation.
+/// Tells a member's supervisor of its group's new generation. It is not passed on, since it must not arrive twice.
 pub async fn refound_member(
     plan: &Plan,
     member: &NodePlan,
@@ -123,8 +126,13 @@ pub async fn replica_position(links: &Links, voter: &NodePlan) -> Result<Replica
 }
 
 /// Asks a node's supervisor whether it has caught up since it started.
-pub async fn is_settled(plan: &Plan, node: &NodePlan) -> Result<bool> {
-    ask(plan, node.machine, Question::Settled(node.name.clone()), SETTLED_LIMIT).await
+pub async fn is_settled(links: &Links, node: &NodePlan) -> Result<bool> {
+    ask_any_way(links, node.machine, Question::Settled(node.name.clone()), SETTLED_LIMIT).await
+}
+
+/// Has an etcd member's supervisor confirm that it has applied all that its group has committed by now.
+pub async fn confirm_current(links: &Links, member: &NodePlan) -> Result<()> {
+    ask_any_way(links, member.machine, Question::Current(member.name.clone()), MACHINE_LIMIT).await
 }
 
 /// Fails only if a machine can't be reached. Its kernel connects even if its supervisor is busy or of an earlier release.
@@ -140,10 +148,10 @@ pub async fn excerpt(links: &Links, member: &NodePlan, index: u64) -> Result<Exc
     Ok(Excerpt::decode(&*answer.decrypt(&links.plan().key(EXCERPT_KEY))?)?)
 }
 
-/// Asks a monitor's supervisor to run a Ceph query.
+/// Asks a monitor's supervisor to run a Ceph query. It is not passed on, since another monitor's will do.
 pub async fn ceph_query(plan: &Plan, monitor: &NodePlan, ceph_query: CephQuery) -> Result<Value> {
     // One that is paused would otherwise hold us up for the whole limit.
-    is_settled(plan, monitor).await?;
+    ask::<bool>(plan, monitor.machine, Question::Settled(monitor.name.clone()), SETTLED_LIMIT).await?;
     ask(plan, monitor.machine, Question::CephQuery(ceph_query), SLOW_QUESTION_LIMIT).await
 }
 
@@ -219,6 +227,9 @@ impl Reporter {
             }
             Question::Settled(name) => {
                 call.answer(self.node(&name).map(|it| it.state.borrow().settled)).await
+            }
+            Question::Current(name) => {
+                call.answer(async { etcd::confirm_current(self.node(&name)?).await }.await).await
             }
             Question::ReplicaPosition(name) => {
                 call.answer(async { self.node(&name)?.replica_position().await }.await).await

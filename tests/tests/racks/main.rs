@@ -5,6 +5,7 @@
 mod load;
 mod site;
 
+use std::os::unix::fs::symlink;
 use std::time::Duration;
 use std::{env, fs, thread};
 
@@ -12,7 +13,7 @@ use pagefold_tests::{Sql, connect};
 use serde_json::Value;
 
 use crate::load::{Load, uri};
-use crate::site::{Site, host, until};
+use crate::site::{Site, host, until, voters};
 
 fn scaled(racks: &[usize]) -> Vec<usize> {
     racks.repeat(env::var("PAGEFOLD_TEST_SCALE").map_or(1, |scale| scale.parse().unwrap()))
@@ -126,6 +127,56 @@ fn voters_that_start_late_and_cannot_reach_their_leaders_catch_up() {
         assert!(!logs.contains(&format!("{voter} stopped (")), "{logs}");
         assert!(logs.contains(&format!("{voter} steps down")), "no {voter} was ever left out: {logs}");
     }
+}
+
+/// A voter that was merely left out must not be taken for a damaged one.
+fn assert_no_voter_stopped(site: &Site) {
+    let logs: String = site.all().map(|machine| site.log(machine)).collect();
+    assert!(!site.all().flat_map(voters).any(|name| logs.contains(&format!("{name} stopped ("))), "{logs}");
+}
+
+#[test]
+fn voters_join_groups_that_were_founded_without_them_behind_a_broken_link() {
+    let Some(mut site) = Site::new(&[0, 1, 2], 3) else { return };
+    // Its supervisor reports empty disks, and can start neither voter until their folders are there.
+    let disks = voters(1).map(|name| (site.path(&name), site.path("m1").join(name)));
+    fs::create_dir(site.path("m1")).unwrap();
+    disks.iter().for_each(|(disk, folder)| symlink(disk, folder).unwrap());
+    site.set_link(0, 1, false);
+    site.all().for_each(|machine| site.power_on(machine));
+    site.until_voters_are_well(2, &[0, 2]);
+
+    disks.iter().for_each(|(disk, _)| fs::create_dir(disk).unwrap());
+    site.until_voters_are_well(2, &[0, 1, 2]);
+    assert!(site.log(1).contains("joins its group as a new member"), "{}", site.log(1));
+    assert_no_voter_stopped(&site);
+}
+
+#[test]
+fn voters_with_new_disks_join_behind_a_broken_link_whoever_leads_and_though_they_are_interrupted() {
+    let Some(mut site) = Site::new(&[0, 1, 2], 3) else { return };
+    start_all(&mut site);
+    let load = Load::start(&site, &names(1));
+    // Each round leaves its third as the leader. So m0 can't reach the leader in the second, and m1 can in the last.
+    for (new, unreachable, third, is_interrupted) in [(2, 0, 1, true), (0, 1, 2, false), (1, 0, 2, false)] {
+        site.power_off(new);
+        for name in voters(new) {
+            fs::rename(site.path(&format!("m{new}/{name}")), site.path(&name)).unwrap();
+        }
+        site.set_link(unreachable, new, false);
+        site.power_on(new);
+        if is_interrupted {
+            until(|| site.log(new).contains("as a new member").then_some(()).ok_or("it has not begun"));
+            site.power_off(new);
+            site.power_on(new);
+        }
+        site.until_voters_are_well(third, &[0, 1, 2]);
+        site.set_link(unreachable, new, true);
+    }
+    assert_no_voter_stopped(&site);
+    // All three etcd members have been filled from the others.
+    site.until_only_troubled(0, &[]);
+    load.check(&site);
 }
 
 #[test]

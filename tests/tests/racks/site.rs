@@ -173,6 +173,19 @@ impl Site {
         })
     }
 
+    /// Waits until `status`, asked of one machine, finds the etcd members and the monitors of these machines well.
+    pub fn until_voters_are_well(&self, asked: usize, machines: &[usize]) {
+        let supervisor = format!("{}:7434", host(asked));
+        let names: Vec<_> = machines.iter().flat_map(|machine| voters(*machine)).collect();
+        until(|| {
+            let status = self.command(&["status", "--json", "--supervisor", &supervisor]);
+            let mut rows: Vec<Value> = serde_json::from_slice(&status.stdout).unwrap_or_default();
+            rows.retain(|row| names.iter().any(|name| row["name"] == **name));
+            let well = rows.iter().filter(|row| row["healthy"] == true).count();
+            if well == names.len() { Ok(()) } else { Err(rows) }
+        });
+    }
+
     /// For each of a cell's placement groups, the machines that hold it.
     pub fn holders(&self, asked: usize) -> Vec<Vec<usize>> {
         let ceph = |words: [&str; 2]| -> Value {
@@ -231,6 +244,11 @@ impl Machine {
 
 pub fn host(machine: usize) -> String {
     format!("10.9.0.{}", machine + 1)
+}
+
+/// The names of a machine's etcd member and monitor, in the first cell.
+pub fn voters(machine: usize) -> [String; 2] {
+    ["etcd0", "mon"].map(|role| format!("m{machine}-{role}"))
 }
 
 fn shell(script: &str) {

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
+use futures::future::{select_ok, try_join_all};
 use pagefold_store::etcd::MemberClient;
 use pagefold_store::{CommitStore, Etcd, MAX_WRITE_BYTES, MAX_WRITE_OPS, Write};
 use tokio::process::Command;
@@ -105,10 +106,10 @@ impl Service for Member {
     async fn settle(&self, node: &Node) -> Result<()> {
         if joining_mark(node).exists() {
             ask_for_vote(node).await?;
-            client(node, &node.me)?.confirm_current().await?;
+            confirm_current(node).await?;
             files::remove(&joining_mark(node))?;
         }
-        client(node, &node.me)?.confirm_current().await?;
+        confirm_current(node).await?;
         node.mark_founded()
     }
 
@@ -221,11 +222,22 @@ async fn replace_identity(node: &Node) -> Result<Vec<&NodePlan>> {
 
     let members: Vec<_> =
         peer.members().await?.iter().flat_map(|member| &member.peer_urls).filter_map(planned).collect();
-    // The newcomer asks any of the others for the list of members, and must find itself there.
-    for other in members.iter().filter(|it| it.name != node.me.name) {
-        client(node, other)?.confirm_current().await?;
-    }
+    // The newcomer takes its identity from the first of the others that gives it a list of members. One that is out
+    // of its reach now may not be by then, so none may still list the old identity.
+    let others = members.iter().filter(|it| it.name != node.me.name);
+    try_join_all(others.map(|other| confirm_peer_is_current(node, other))).await?;
     Ok(members)
+}
+
+/// Succeeds if a node's member has applied all that its group has committed by now.
+pub async fn confirm_current(node: &Node) -> Result<()> {
+    Ok(client(node, &node.me)?.confirm_current().await?)
+}
+
+/// The member itself may be behind a broken link, and its supervisor of a release that does not know the question.
+async fn confirm_peer_is_current(node: &Node, peer: &NodePlan) -> Result<()> {
+    let Err(why) = client(node, peer)?.confirm_current().await else { return Ok(()) };
+    report::confirm_current(&node.links, peer).await.context(why)
 }
 
 async fn ask_for_vote(node: &Node) -> Result<()> {
@@ -252,7 +264,7 @@ async fn group(node: &Node) -> Result<(MemberClient, Vec<pagefold_store::etcd::M
             anyhow::Ok((peer, members))
         })
     });
-    Ok(futures::future::select_ok(attempts).await?.0)
+    Ok(select_ok(attempts).await?.0)
 }
 
 fn command(node: &Node) -> Command {
