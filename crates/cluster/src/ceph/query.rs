@@ -19,8 +19,36 @@ use crate::node::Node;
 use crate::plan::{Role, VOTERS};
 use crate::report;
 
-/// Counts this process's failed Ceph queries. Each makes it turn to the next monitor's supervisor.
-static FAILURES: AtomicUsize = AtomicUsize::new(0);
+/// Which monitor's supervisor this process asks.
+static MONITORS: Rotation = Rotation(AtomicUsize::new(0));
+
+/// Turns to the next monitor after each query that brings no answer, whether it fails or its caller stops waiting.
+/// A supervisor that can't reach the active manager, say, takes longer to fail than a check of an OSD may take.
+struct Rotation(AtomicUsize);
+
+/// Moves its rotation on when it is dropped, unless it has been answered.
+struct Attempt<'a> {
+    rotation: &'a Rotation,
+    turn: usize,
+    is_answered: bool,
+}
+
+impl Rotation {
+    /// Gives `ask` the number of a monitor.
+    async fn ask<T, F: Future<Output = Result<T>>>(&self, ask: impl FnOnce(usize) -> F) -> Result<T> {
+        let mut attempt =
+            Attempt { rotation: self, turn: self.0.load(Ordering::Relaxed), is_answered: false };
+        let answer = ask(attempt.turn % VOTERS).await;
+        attempt.is_answered = answer.is_ok();
+        answer
+    }
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        self.rotation.0.fetch_max(self.turn + usize::from(!self.is_answered), Ordering::Relaxed);
+    }
+}
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum CephQuery {
@@ -44,12 +72,9 @@ struct Outcome {
 impl CephQuery {
     /// Has the Ceph query run, beginning after this call does.
     pub async fn request<T: DeserializeOwned>(self, node: &Node) -> Result<T> {
-        let failures = FAILURES.load(Ordering::Relaxed);
-        let monitor = node.cell().with_role(Role::Mon).nth(failures % VOTERS).unwrap_or(&node.me);
-        let outcome = report::ceph_query(&node.plan, monitor, self).await.inspect_err(|_| {
-            FAILURES.fetch_max(failures + 1, Ordering::Relaxed);
-        });
-        Ok(serde_json::from_value(outcome?)?)
+        let monitor = |number| node.cell().with_role(Role::Mon).nth(number).unwrap_or(&node.me);
+        let outcome = MONITORS.ask(|number| report::ceph_query(&node.plan, monitor(number), self)).await?;
+        Ok(serde_json::from_value(outcome)?)
     }
 
     /// How long before the request it may have begun.
@@ -81,5 +106,25 @@ impl CephQueries {
             },
         };
         latest.insert(outcome).answer.clone().map_err(|why| anyhow!(why))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_monitor_is_asked_until_it_fails_or_is_not_waited_for() {
+        let rotation = Rotation(AtomicUsize::new(0));
+        let asked = || rotation.ask(|monitor| ready(Ok(monitor))).now_or_never().unwrap().unwrap();
+        assert_eq!([asked(), asked()], [0, 0]);
+        rotation.ask(|_| ready(Err::<(), _>(anyhow!("no")))).now_or_never();
+        assert_eq!(asked(), 1);
+        rotation.ask(|_| pending::<Result<()>>()).now_or_never();
+        assert_eq!(asked(), 2);
     }
 }
