@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use async_trait::async_trait;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::node::Node;
 use crate::plan::NodePlan;
@@ -28,11 +28,33 @@ pub struct BrokenLink<'a> {
     pub third: &'a NodePlan,
 }
 
+/// The wait after stepping down.
+#[derive(Clone, Copy)]
+struct Backoff {
+    began: Instant,
+    length: Duration,
+}
+
+impl Backoff {
+    fn after(previous: Option<Self>) -> Self {
+        let length = previous.map_or(SHORTEST_BACKOFF, |previous| (previous.length * 2).min(LONGEST_BACKOFF));
+        Self { began: Instant::now(), length }
+    }
+
+    /// The look that finds it so comes on top.
+    fn is_over(self) -> bool {
+        self.began.elapsed() >= self.length + LOOK_INTERVAL
+    }
+}
+
 /// What differs between etcd's members and Ceph's monitors.
 #[async_trait]
 pub trait Voter: Sync {
     /// Whether the node leads its group, and stepping down could change that.
     async fn should_step_down(&self, node: &Node, link: BrokenLink<'_>) -> Result<bool>;
+
+    /// Whether another leads the node. Behind a broken link, that can only be the third.
+    async fn follows(&self, node: &Node) -> Result<bool>;
 
     /// Gives up the lead. However this ends, the node takes part in its group afterwards.
     async fn step_down(&self, node: &Node, link: BrokenLink<'_>) -> Result<()>;
@@ -40,19 +62,23 @@ pub trait Voter: Sync {
 
 /// Watches a running voter, and has it step down whenever it leads without one that it can't reach.
 pub async fn keep_group_whole(node: &Node, voter: &impl Voter) -> Infallible {
-    let (name, mut backoff) = (&node.me.name, SHORTEST_BACKOFF);
+    let name = &node.me.name;
+    let mut backoff: Option<Backoff> = None;
     loop {
         let Some(link) = lasting_broken_link(node).await else {
-            backoff = SHORTEST_BACKOFF;
+            backoff = None;
             continue;
         };
-        if voter.should_step_down(node, link).await.unwrap_or(false) {
+        if backoff.is_none_or(Backoff::is_over) && voter.should_step_down(node, link).await.unwrap_or(false) {
             tracing::info!("{name} steps down as leader, since it can't reach {}", link.peer.name);
             if let Err(why) = voter.step_down(node, link).await {
                 tracing::warn!("{name} could not step down: {why:#}");
             }
-            sleep(backoff).await;
-            backoff = (backoff * 2).min(LONGEST_BACKOFF);
+            backoff = Some(Backoff::after(backoff));
+        }
+        // Then stepping down did good. A later election may make it the leader again, any number of times.
+        if backoff.is_some() && voter.follows(node).await.unwrap_or(false) {
+            backoff = None;
         }
     }
 }

@@ -180,6 +180,20 @@ fn voters_with_new_disks_join_behind_a_broken_link_whoever_leads_and_though_they
 }
 
 #[test]
+fn a_leader_behind_a_broken_link_steps_down_however_often_it_is_elected() {
+    let Some(mut site) = Site::new(&[0, 1, 2], 3) else { return };
+    site.set_link(0, 1, false);
+    site.all().for_each(|machine| site.power_on(machine));
+    site.until_voters_are_well(2, &[0, 1, 2]);
+    // A wait that doubled each time would by the last be longer than ours.
+    for _ in 0..8 {
+        site.move_etcd_leader(2, 0);
+    }
+    site.until_voters_are_well(2, &[0, 1, 2]);
+    assert_no_voter_stopped(&site);
+}
+
+#[test]
 fn with_the_first_cell_off_servers_start_and_the_other_cells_databases_work() {
     let Some(mut site) = Site::new(&[0, 1, 2, 0, 1, 2], 3) else { return };
     start_all(&mut site);

@@ -6,6 +6,7 @@ use std::process::{Child, Command, Output};
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
+use pagefold_store::etcd::{Credentials, MemberClient};
 use pagefold_tests::{Release, binary, output};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -117,6 +118,18 @@ impl Site {
     pub fn crash(&self, machine: usize, role: &str) {
         let node = self.nodes(machine).into_iter().find(|node| node["role"] == role).unwrap();
         kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
+    }
+
+    /// Waits until one machine's etcd member leads, and has it hand over to another's.
+    pub fn move_etcd_leader(&self, from: usize, to: usize) {
+        let key = |name| Some(self.path(&format!("m{from}/keys/{name}.pem")));
+        let credentials =
+            Credentials { authority: key("authority"), certificate: key("machine"), key: key("machine-key") };
+        let leader = MemberClient::new(&format!("https://{}:7643", host(from)), &credentials).unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let members = until(|| runtime.block_on(leader.members()));
+        let successor = members.iter().find(|it| it.peer_urls[0].contains(&format!("//{}:", host(to))));
+        until(|| runtime.block_on(leader.move_leader(successor.unwrap().id)));
     }
 
     pub fn nodes(&self, machine: usize) -> Vec<Value> {

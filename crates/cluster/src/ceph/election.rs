@@ -25,7 +25,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Whether the monitor leads this other one and no more, and an election could change that.
 pub async fn leads_only(node: &Node, follower: &NodePlan) -> Result<bool> {
-    let status: Value = serde_json::from_slice(&tell_own_monitor(node, "mon_status").await?)?;
+    let status = own_status(node).await?;
     let mut monitors = status["monmap"]["mons"].as_array().into_iter().flatten();
     let follower = monitors.find(|it| it["name"] == follower.name).context("the map lacks a monitor")?;
     Ok(status["state"] == "leader"
@@ -33,6 +33,11 @@ pub async fn leads_only(node: &Node, follower: &NodePlan) -> Result<bool> {
             .as_array()
             .is_some_and(|ranks| ranks.len() == 2 && ranks.contains(&follower["rank"]))
         && status["monmap"]["election_strategy"] == CONNECTIVITY)
+}
+
+/// Whether the monitor is in a quorum that another leads.
+pub async fn follows(node: &Node) -> Result<bool> {
+    Ok(own_status(node).await?["state"] == "peon")
 }
 
 pub async fn step_down(node: &Node) {
@@ -49,6 +54,10 @@ pub async fn step_down(node: &Node) {
 pub async fn drop_stale_reports(node: &Node) {
     while lasting_broken_link(node).await.is_none() {}
     insist(node, "connection scores reset").await;
+}
+
+async fn own_status(node: &Node) -> Result<Value> {
+    Ok(serde_json::from_slice(&tell_own_monitor(node, "mon_status").await?)?)
 }
 
 async fn insist(node: &Node, words: &str) {

@@ -96,6 +96,10 @@ impl Voter for Monitor {
         Ok(peer.running && peer.disk.position != Position::Empty)
     }
 
+    async fn follows(&self, node: &Node) -> Result<bool> {
+        election::follows(node).await
+    }
+
     async fn step_down(&self, node: &Node, _: BrokenLink<'_>) -> Result<()> {
         election::step_down(node).await;
         Ok(())

@@ -173,6 +173,11 @@ impl Voter for Member {
         Ok(client(node, &node.me)?.leads().await?)
     }
 
+    async fn follows(&self, node: &Node) -> Result<bool> {
+        confirm_current(node).await?;
+        Ok(!client(node, &node.me)?.leads().await?)
+    }
+
     /// The leader votes for its successor, so the group keeps its majority whatever state the peer is in.
     async fn step_down(&self, node: &Node, link: BrokenLink<'_>) -> Result<()> {
         let (me, url) = (client(node, &node.me)?, node.plan.peer_url(link.third));
