@@ -96,6 +96,8 @@ pub struct Scheduler {
     dirty_interior_pages: Vec<(Version, PageNo)>,
     trees: Trees,
     last_overlap: Option<Instant>,
+    /// The last writer whose lease ran out, until it ends or another comes. It holds nothing, but may yet commit.
+    lapsed: Option<WriterId>,
     last_commit: Option<Instant>,
     /// How long a transaction takes until it is durable, apart from its waits for others.
     usual_duration: Duration,
@@ -205,6 +207,7 @@ impl Scheduler {
 
     /// Passes on all that a writer held.
     fn forget(&mut self, id: WriterId, has_lost: bool, now: Instant) {
+        self.lapsed.take_if(|lapsed| *lapsed == id);
         let Some(state) = self.writers.get(&id).map(|writer| writer.state) else { return };
         if let State::Waiting { at, .. } = state {
             match at {
@@ -270,6 +273,7 @@ impl Scheduler {
         let (trees, lease) = (self.trees_held_by(id).collect(), writer.lease(self.lease).max(learned));
         self.slow_writers.lapsed(id, trees, heard, lease);
         self.end(id, now);
+        self.lapsed = Some(id);
     }
 
     /// The trees in which a writer has a rowid allocation, or has or awaits a range lock.
@@ -279,7 +283,9 @@ impl Scheduler {
 
     /// The writers that came over one link.
     pub fn writers_of(&self, link: u64) -> Vec<WriterId> {
-        self.find(|id, _| id.link == link)
+        let mut writers = self.find(|id, _| id.link == link);
+        writers.extend(self.lapsed.filter(|lapsed| lapsed.link == link));
+        writers
     }
 
     /// Forgets the lines of rowid allocations, since their root pages may now be those of other tables.
@@ -320,7 +326,8 @@ impl Scheduler {
     }
 
     fn writer(&mut self, id: WriterId, losses: u8, now: Instant) -> &mut Writer {
-        if self.writers.len() > usize::from(self.writers.contains_key(&id)) {
+        let is_beside_lapsed = self.lapsed.take().is_some_and(|lapsed| lapsed != id);
+        if is_beside_lapsed || self.writers.len() > usize::from(self.writers.contains_key(&id)) {
             self.last_overlap = Some(now);
         }
         self.writers.entry(id).or_insert_with(|| Writer {

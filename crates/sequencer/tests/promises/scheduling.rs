@@ -37,6 +37,26 @@ fn every_request_is_answered_once_and_nothing_stays_held() {
     assert!(commits > 1000 && waits > 1000, "{commits} commits and {waits} waits test too little");
 }
 
+#[test]
+fn a_writer_whose_lease_has_run_out_overlaps_with_the_next_unless_it_has_ended() {
+    let (slow, next) = (id(0), id(3));
+    let is_contended = |meanwhile: &dyn Fn(&mut Sequencer<u64>, Instant), next| {
+        let Run { mut sequencer, past, mut now, .. } = Run::new(0);
+        sequencer.submit(slow, Request::Begin(WriterHints::default()), 0, &past, now);
+        while sequencer.poll(&past, now).is_some() {}
+        now += Duration::from_secs(10);
+        sequencer.tick(now);
+        assert!(sequencer.is_idle());
+        meanwhile(&mut sequencer, now);
+        sequencer.submit(next, Request::Begin(WriterHints::default()), 1, &past, now);
+        sequencer.is_contended(now)
+    };
+    assert!(is_contended(&|_, _| (), next));
+    assert!(!is_contended(&|_, _| (), slow));
+    assert!(!is_contended(&|sequencer, now| sequencer.end(slow, None, now), next));
+    assert!(!is_contended(&|sequencer, now| sequencer.disconnect(slow.link, now), next));
+}
+
 struct Run {
     rng: Rng,
     now: Instant,
