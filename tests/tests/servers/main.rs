@@ -14,6 +14,7 @@ mod overload;
 mod rack;
 mod settings;
 mod snapshots;
+mod starting;
 mod supervision;
 
 use std::thread;

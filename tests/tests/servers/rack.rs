@@ -10,13 +10,13 @@ use bytes::Bytes;
 use pagefold_format::Timestamp;
 use pagefold_history::{Clock, SystemClock};
 use pagefold_server::{CommitStores, Config, Options, Server};
-use pagefold_store::{CommitStore, Guard, Memory, Objects, PackStore, StoreError, Write};
+use pagefold_store::{CommitStore, Guard, Memory, Objects, Op, PackStore, StoreError, Write};
 use tokio::runtime::{Builder, Runtime};
 
 /// One server's way to the commit store.
 #[derive(Default)]
 pub struct Cable {
-    store: Arc<Memory>,
+    pub store: Arc<Memory>,
     /// Calls wait until this is unset, and writes are then made, however late.
     pub cut: AtomicBool,
     /// Writes are made, and their answers are lost.
@@ -27,6 +27,8 @@ pub struct Cable {
     pub nameless: AtomicBool,
     /// The next write to a fence finds that a rival has raised it first.
     pub outrun: AtomicBool,
+    /// This many more writes of how far the upgrade has come get no answer, and are not made.
+    pub lost_markers: AtomicU64,
     /// Calls on any key of a database or a lease.
     pub database_calls: AtomicU64,
 }
@@ -58,6 +60,12 @@ impl CommitStore for Cable {
         self.carry(writes[0].guards.first().map_or(b"member/", |guard| &guard.key)).await;
         let gives_name = |guard: &Guard| guard.key.starts_with(b"name/") && guard.value.is_none();
         if self.nameless.load(SeqCst) && writes[0].guards.iter().any(gives_name) {
+            return Err(StoreError::Unknown("no answer came".into()));
+        }
+        let is_marker = |op: &Op| matches!(op, Op::Put(key, _) if key == "group/release");
+        if writes.iter().flat_map(|write| &write.ops).any(is_marker)
+            && self.lost_markers.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(1)).is_ok()
+        {
             return Err(StoreError::Unknown("no answer came".into()));
         }
         let is_fenced = writes[0].guards.first().is_some_and(|guard| guard.key.ends_with(b"fence"));
@@ -100,10 +108,15 @@ impl Clock for Hurried {
 impl Rack {
     pub fn of(count: usize) -> Self {
         let runtime = Builder::new_multi_thread().worker_threads(4).enable_all().build().unwrap();
-        let (servers, store, clock) = Default::default();
-        let mut rack = Self { servers, store, packs: Arc::new(Objects::memory()), clock, runtime };
+        let mut rack = Self::on(runtime);
         (0..count).for_each(|_| rack.add());
         rack
+    }
+
+    /// One without servers yet.
+    pub fn on(runtime: Runtime) -> Self {
+        let (servers, store, clock) = Default::default();
+        Self { servers, store, packs: Arc::new(Objects::memory()), clock, runtime }
     }
 
     pub fn add(&mut self) {
@@ -111,7 +124,12 @@ impl Rack {
     }
 
     pub fn add_with(&mut self, options: Options) {
-        let cable = Arc::new(Cable { store: self.store.clone(), ..Cable::default() });
+        self.add_on(Cable::default(), options);
+    }
+
+    /// Adds a server whose cable is as given from its start.
+    pub fn add_on(&mut self, cable: Cable, options: Options) {
+        let cable = Arc::new(Cable { store: self.store.clone(), ..cable });
         let config = Config {
             security: Default::default(),
             supervisor: None,
