@@ -43,7 +43,11 @@ impl Pagefold {
 
     /// The same, of any release.
     pub fn serve_release(release: &Release, more: &[&str]) -> Self {
-        let ports = Ports::claim();
+        Self::serve_at(Ports::claim(), release, more)
+    }
+
+    /// The same, at the first of these ports. The test may use the others.
+    pub fn serve_at(ports: Ports, release: &Release, more: &[&str]) -> Self {
         Self::launch(
             release,
             &[&["serve", "--listen", &format!("127.0.0.1:{}", ports.first)], more].concat(),

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::LazyLock;
 
-use pagefold_tests::{Pagefold, Ports, extension, output, repository};
+use pagefold_tests::{Pagefold, Ports, Release, extension, output, repository};
 
 /// A folder with the newest SQLite in it, under the name by which Python asks for the system's.
 static NEWEST_SQLITE: LazyLock<PathBuf> = LazyLock::new(|| {
@@ -42,12 +42,15 @@ fn run_in_every_way(program: &str, scenario: &str) {
     let ways =
         [None, Some(&*NEWEST_SQLITE)].map(|library| [(library, None), (library, Some("--force-rows"))]);
     let try_way = |(library, option): (Option<&PathBuf>, Option<&str>)| {
-        let proxy = Ports::claim();
-        let address = format!("127.0.0.1:{}", proxy.first);
-        let pagefold = Pagefold::serve_with(&[&["--advertise", &address], option.as_slice()].concat());
+        // One claim for both, since `cargo test` may run every way of every test at once.
+        let ports = Ports::claim();
+        let proxy = ports.first + 1;
+        let address = format!("127.0.0.1:{proxy}");
+        let arguments = [&["--advertise", &address], option.as_slice()].concat();
+        let pagefold = Pagefold::serve_at(ports, &Release::current(), &arguments);
         let mut python = pagefold.client("/usr/bin/python3");
         python.arg("-B").arg(repository().join("tests/tests/failed_requests").join(program)).arg(extension());
-        python.args([proxy.first, pagefold.port()].map(|port| port.to_string())).arg(scenario);
+        python.args([proxy, pagefold.port()].map(|port| port.to_string())).arg(scenario);
         let told = output(python.envs(library.map(|folder| ("LD_LIBRARY_PATH", folder))));
         print!("With the server's option {option:?}: {told}");
     };
