@@ -36,7 +36,7 @@ half-connected machines would have failed in this way whenever m0 won etcd's fir
 
 A leader steps down (`crates/cluster/src/leadership.rs`) if for 5 s its machine has not reached another voter's, and the third voter's reaches both. For a monitor, the one that is
 missed must also run and have a disk. Nothing is stored, each supervisor acts only on its own node, and to the others it looks like an election or a short partition, which the
-[rule for starting](rejoin.md) allows for. While all links work, it costs nothing. If it does no good, it is tried ever less often, down to once in ten minutes.
+[rule for starting](rejoin.md) allows for. While all links work, it costs nothing. If it does no good, it is tried ever less often, down to once in ten minutes. That count starts again once the third leads.
 
 - **A monitor** leaves the quorum, waits until the other two have formed one, and returns. The newcomer may then lead, and steps down in turn. Both have
   reported their links by then, so the third wins. The monitors were without a quorum for 3.3 s at the first step, and 2 s at the second.
@@ -50,8 +50,36 @@ It fails with 9bf803e, and it failed both of two runs when only the dropping of 
 Its late voters have been in their groups before. One that never has was staged by hand, by starting m1's monitor 8 s late in the test of
 half-connected machines. It joined after two steps. Without that delay, that test meets the case only by chance.
 
+## Every step that needs one particular peer
+
+The test of half-connected machines then waited five minutes again. We had listed as unsolved that an etcd member with an empty disk needs both others to take it in, and had
+thought of replaced disks alone. But two founders are a majority. If they elect a leader before the third has been admitted, that one has an empty disk in a group that works.
+It left the group, joined as a learner, failed to reach m0 for a last check, and began again, every five seconds.
+
+So we went through every step that speaks to another machine. The rule now is that **a step either takes any peer that answers, or has its question passed on** by a supervisor that reaches both ends.
+
+| step | whom it needs | behind one broken link |
+| --- | --- | --- |
+| the write that covers a voter | any peer, which forwards it to the leader | was sound |
+| word of the other two disks, and copying a damaged log | both | was passed on, but by four neighbours drawn at random. In that test all four are useless one time in 35, and `status` then said that a machine may be down. Those known to reach both ends now come first |
+| noticing that a peer is damaged | both | ended at the first peer that it could not reach. Now passed on |
+| removing, adding and promoting an etcd member | any peer | was sound |
+| checking that no peer still lists the old identity | both | **waited for ever.** Now passed on |
+| filling a voter | the leader | it steps down. But its wait doubled with each election that it won, and a starved machine has many. Now only a step that does no good lengthens it |
+| a query of Ceph for an OSD | any monitor's supervisor, which must reach the active manager | turned to the next after a failure. That takes 8 s, just as long as `status` waits, so it never came. Now a query that is not waited for counts as well |
+| revoking the [guard's](rejoin.md) permits | a supervisor that reaches all three monitors | was sound: the query goes round until it is the third's |
+| making the bucket | the first gateway that is present | was sound |
+
+The check of the old identity could have been skipped for a peer that is out of reach, since etcd can't ask that one either. But the link may mend in between, and the newcomer would then start with
+an empty disk under the identity of a voter. Passing the question on keeps the rule for starting as it was.
+
+Three tests in `tests/tests/racks` stage these orders, and leave nothing to the race between founders. One holds a founder's disks back until the other two work. One replaces the disks of each machine in turn, with the leader on
+either side of the broken link, and cuts the power once while a member is joining. One makes the same member the leader eight times. With f2818cd the first two fail with the very line that had been logged. The choice of
+neighbours and of a monitor's supervisor have unit tests; those two faults were found by reading, and have not been seen in a run. Noticing a damaged peer through a neighbour has no test of its own.
+
 ## What is not solved
 
-- An etcd member with an empty disk needs both others to take it in. Behind a broken link it waits for that to mend.
+- The two ends of a broken link do not compare their etcd stores until it mends, so a flipped bit there is caught only by the checksums of what is read.
+- `pagefold recover` founds a lost group anew only from a machine that reaches all three. That command is not passed on, since it must not arrive twice.
 - A monitor's leader can't tell whether the one that it misses is paused or stuck. If so, each try leaves the monitors without a quorum for some 8 s.
 - Monitors that were founded without racks elect by rank, so stepping down would not help them, and they don't.

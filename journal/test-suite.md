@@ -36,6 +36,17 @@ All on 32 cores that other work kept busy. We have no figure from an idle machin
 
 The run in the new clone used 170 minutes of processor time, so it got ten of the cores on average.
 
+## Tests that failed now and then
+
+| test | cause | cure |
+| --- | --- | --- |
+| `half_connected_and_flapping_machines…` | a founder of etcd that came late behind a broken link could never join | [in the supervisor](leaders.md#every-step-that-needs-one-particular-peer) |
+| `large_commits_leave_few_holes…` | it begins two writers so that the owner expects more. If the owner's timer fell between them, the first one's lease of 0 s ran out, and no overlap was seen. The next writer was then shown an exact file, and lost | in the scheduler: a writer whose lease has run out counts until it ends, as it may yet commit |
+| `failed_requests`, under `cargo test` with 32 threads | 31 tests in four ways each claimed two runs of ports, and there are 200 | a server and its proxy share one |
+
+The second failed once in 24 runs when twelve shared one core, which is a cheap way to starve a test without a busy machine: `taskset -c 0`. With a pause of 1.5 s between the
+two beginnings it failed at the same page. Eight other tests begin in the same way.
+
 ## Not explained
 
 In the slowest quick run, `rows_under_locks_and_rowid_allocations_match_a_serial_run` failed in the round of seed 100, and its message was not kept. That is why failures are
