@@ -127,29 +127,53 @@ They are one kind. **Our checks fail safe by falling back to pages, and under a 
 and the row is already out. The statement then loses to a writer of a neighbouring row. We had thought of the checks as costing only attempts.
 The replay missed all three because it makes none of those calls or keys, and even then a rival must commit to that page in the same moment.
 
-Each trigger is fixed and has a test. **The kind is not cured:** wherever the dry run and SQLite still differ under a predicate lock, the write can be lost, and
-the application hears of it only at the connection's next use. Committing as rows regardless would trade that for a result that no serial order gives.
-What is left is to make every such check before the first row, where the statement can still be run again, or to have the owner validate the
-stray pages by the rows that they hold.
+Each trigger is fixed and has a test.
 
 ## What a fourth reading found
 
 The next reader found no more of that kind in 20,000 predicate-locked commits of 42 shapes, but four more lost writes of a second kind: **the statement
 stays as rows, and the owner refuses it for something that the grant never checked.**
 
-| trigger | now |
+| trigger | the first fix |
 | --- | --- |
 | It reads `sqlite_sequence` as a table, and another writer's insert raises a sequence. | That insert waits. |
 | With 64 KiB pages, one insert splits 44 full indexes, which is more than a commit may edit. | No predicate lock unless 32 pages for each change would fit. |
 | A deleted divider is replaced by a key of 9 MB, which the owner can't afford to read. | A key of over 64 KiB nearby means the exclusive lock. |
 | `INSERT OR IGNORE` of several rows with loose ids used up more ids than were counted, and handed out another writer's. | Ids are counted as they are picked. |
 
-The middle two are cautious bounds, and not proofs. Two suspects were seen by reading and not tried: a statement that stays open for longer than history is
-kept, and a commit that is refused for a full log or the history quota.
+The middle two were cautious bounds, and not proofs. Another writer could add the long key between the snapshot and the grant. And a full log, the
+history's quota or an overloaded server could still refuse the commit.
 
-Seven bugs in one mechanism say that it is the wrong one. It reserves a *forecast*, and so every limit and check of the commit has to be forecast too. SQLite
-has made all of its changes before the first row, so the client could send the real ones then, for the owner to check and reserve, and run the statement again under
-the exclusive lock if they are refused. The obstacle is that SQLite won't write out pages while its cursors are open. That has not been built.
+## A fallback that is safe
+
+Seven bugs in one mechanism said that it was the wrong one. A predicate lock reserves a *forecast*, and so every limit of the commit had to be forecast
+too. Any other transaction that meets a limit starts again as pages, and this one can't start again.
+
+| option | what came of it |
+| --- | --- |
+| Send the real changes before the first row, and run the statement again if they are refused. | SQLite won't write out a page that a cursor holds, and nothing that we are told of between the last change and the first row can fail the statement. |
+| Rehearse the statement, reserve what it did, and run it again. | `random()` and the clock differ the second time, and the application's functions and hooks would run twice. |
+| Give predicate locks only to an `INSERT` of one row. | Its key can still land beside a long one. And ORMs that send every `UPDATE` with `RETURNING` would go one at a time. |
+| Lift the owner's limits for a holder. | A write token could then stall the server with a key of a gigabyte. |
+| **Convert the lock, and let the client do the work.** | Chosen. |
+
+Only the last was built. The lock has kept what the statement read, so its list of changes is as good in the newest version as in its snapshot. A holder
+that is refused keeps its lock and converts it, which shuts out all other commits. It then checks its ranges and makes its changes in the newest version, with the
+code that the owner would have used and no limit, and commits pages. Nothing can conflict with those, and they can be staged if they are many.
+
+For example, a `DELETE … RETURNING` removes a divider of an index, whose place is taken by a key of 9 MB. The owner won't read that key, and refuses. The client
+converts, fetches the key's 2,200 pages, and commits three. The others wait for that long, and the statement's row is gone as it was told.
+
+Two holders can't wait for each other's locks to end, so a converted lock does not exclude the other predicate locks. It only makes their commits wait, and
+its pages hold no change that its own predicate lock had not foretold. The two bounds above are deleted, and their tests now assert that the lock was converted.
+Removing them showed a third limit that nobody had listed: the client's own comparison refused rows of over 4 MiB.
+
+The other refusals pass with time, and have one rule. **A commit that is owed has no timeout while the owner confirms its reservation.** The client asks that
+after each failure, so a refusal that is added later needs no thought. When the owner or the connection is lost, the answer is no, and the usual timeout applies.
+
+What remains is a disagreement between the dry run and SQLite, which is a bug of ours and not a limit. If SQLite has read a leaf that the dry run did not
+visit, we can't tell before the first row whether it was to rebalance. Afterwards we can, and if it was not, and another writer has changed that leaf, the
+choice is between losing the row and committing what may not be serializable. We lose it, and say so at the connection's next use.
 
 ## What it costs
 

@@ -78,8 +78,7 @@ Taking the time limit away made everything that a *waiting* commit holds unlimit
 - **A reservation does not survive a failover,** nor a server that stops more than 5 s after it began to wait. The commit is validated
   by the next owner, and a loose allocation from the old one is refused.
 - Against a server of version 3 the client asks to be alone, as before, with the old risks.
-- A holder's commit can still be refused for a reason that is no conflict: a log that has filled up since the reservation
-  was granted, or one statement that takes the file more than 64 MiB past its limit on size. Without that margin, every statement
-  that grew a full database gave its row and lost it. What is already so at the request is refused before the first row.
+- A holder's commit is still refused if its one statement takes the file more than 64 MiB past its limit on size, and SQLite has
+  kept all of that in its cache. [commit-check.md](commit-check.md#a-fallback-that-is-safe) says how the other refusals were cured.
 - A holder that is frozen keeps its reservation for as long as its tenant is held back without a break.
 - The counts of waits and conflicts in `pagefold hot` are still kept by root page across a change of the schema. They decide nothing.

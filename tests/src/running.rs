@@ -208,6 +208,12 @@ impl Pagefold {
         response
     }
 
+    /// One of that server's counters.
+    pub fn counter(&self, name: &str) -> u64 {
+        let (metrics, prefix) = (self.monitor("/metrics"), format!("pagefold_{name}_total "));
+        metrics.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
+    }
+
     /// Runs the `pagefold` command, which must succeed, and returns what it printed.
     pub fn command(&self, arguments: &[&str]) -> String {
         output(self.client(binary()).args(arguments))

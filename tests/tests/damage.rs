@@ -21,23 +21,18 @@ fn uncached(pagefold: &Pagefold) -> Connection {
     connect(&pagefold.uri("db").replace("127.0.0.1", "localhost")).unwrap()
 }
 
-fn damage_counted(pagefold: &Pagefold) -> u64 {
-    let metrics = pagefold.monitor("/metrics");
-    metrics.lines().find_map(|line| line.strip_prefix("pagefold_damage_total ")).unwrap().parse().unwrap()
-}
-
 #[test]
 fn a_commit_that_meets_damage_says_so_and_is_counted() {
     let mut pagefold = filled("CREATE TABLE t(body, n)");
     let db = pagefold.open("db");
     let version = db.version();
     db.run("BEGIN; UPDATE t SET n = 1 WHERE rowid = 1000");
-    assert_eq!(damage_counted(&pagefold), 0);
+    assert_eq!(pagefold.counter("damage"), 0);
     pagefold.damage_a_pack();
 
     assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_IOERR_DATA);
     assert!(db.text("PRAGMA pagefold_error").contains("damaged"));
-    assert!(damage_counted(&pagefold) > 0);
+    assert!(pagefold.counter("damage") > 0);
     let other = pagefold.open("db");
     other.run("SELECT 1 FROM t WHERE rowid = 1");
     assert_eq!(other.version(), version);

@@ -55,6 +55,44 @@ fn without_the_pack_store_commits_go_on_until_a_bound_and_none_is_lost() {
     check_recovery(pagefold, db, saved);
 }
 
+#[test]
+fn a_row_that_is_out_waits_for_room_in_the_log() {
+    const COUNT: &str = "UPDATE counter SET n = n + 1 WHERE id = 1 RETURNING n";
+    let pagefold = Pagefold::serve_with(&["--force-rows", "--turn-lease=60s", "--metrics=+1"]);
+    let (db, filler) = (pagefold.open("shop"), pagefold.open("shop"));
+    db.run("CREATE TABLE t(body); CREATE TABLE counter(id INTEGER PRIMARY KEY, n); INSERT INTO counter VALUES (1, 0)");
+    // These are short enough to go as rows, and so to pass a predicate lock.
+    let fill = || filler.execute("INSERT INTO t VALUES (randomblob(400000))", []);
+    for _ in 0..5 {
+        db.query_row(COUNT, [], |_| Ok(())).unwrap();
+        fill().unwrap();
+    }
+    pagefold.command(&["gc", "shop"]);
+    let (packs, away) = (pagefold.data().join("packs"), pagefold.path("away"));
+    fs::rename(&packs, &away).unwrap();
+    fs::write(&packs, "not a folder").unwrap();
+
+    let mut count = db.prepare(COUNT).unwrap();
+    let mut rows = count.raw_query();
+    let given: i64 = rows.next().unwrap().unwrap().get(0).unwrap();
+    assert!((0..4000).any(|_| fill().is_err()), "the log has no bound");
+    let why = filler.text("PRAGMA pagefold_error");
+    assert!(why.contains("pack store"), "{why}");
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let deadline = Instant::now() + Duration::from_secs(120);
+            while pagefold.counter("overdue_commit_tries") < 3 {
+                assert!(Instant::now() < deadline, "the commit has not been tried again");
+                thread::sleep(Duration::from_millis(50));
+            }
+            fs::remove_file(&packs).unwrap();
+            fs::rename(&away, &packs).unwrap();
+        });
+        drop(rows);
+    });
+    assert_eq!(filler.number("SELECT n FROM counter"), given);
+}
+
 /// With extended result codes, which Python lacks, a module passes on the file's very code.
 #[test]
 fn a_full_text_index_that_cannot_read_at_commit_leaves_the_transaction_open() {

@@ -1,4 +1,4 @@
-//! How long a statement's changes can be, which must be known beforehand of one that could not fall back to pages.
+//! How long a statement's changes can be, which must be known beforehand of one that has to hold them in memory.
 
 use crate::opcode::Opcode;
 use crate::program::Operand;

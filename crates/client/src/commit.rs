@@ -8,7 +8,7 @@ use pagefold_format::{CommitId, Delta, PageNo, PageSet};
 use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::{
-    Answer, BATCH_BYTES, BATCH_PAGES, Batch, Changes, Commit, Fetched, Request,
+    Answer, BATCH_BYTES, BATCH_PAGES, Batch, Changes, Commit, Fetched, Request, Snapshot,
 };
 
 use crate::net::{Deadline, Outcome};
@@ -25,6 +25,13 @@ struct Parcel {
     inline: Vec<(PageNo, Delta)>,
     /// Those written or freed in batches.
     staged: PageSet,
+}
+
+/// What the owner says of a commit that it has saved.
+pub struct Saved {
+    snapshot: Snapshot,
+    altered: Option<PageSet>,
+    read_no_stale_page: bool,
 }
 
 impl Connection {
@@ -60,58 +67,71 @@ impl Connection {
 
     /// Commits the write buffer.
     pub(crate) fn save(&mut self, mut plan: Plan, busy_handler: &mut dyn BusyHandler) -> Result<(), Error> {
-        let parcel = self.pack(&mut plan)?;
+        let has_changes = !plan.rows.changes.is_empty();
+        let saved = match self.is_predicate_locked() && has_changes {
+            true => self.deliver_predicate_locked(&mut plan, busy_handler)?,
+            false => self.deliver(&mut plan, busy_handler)?,
+        };
+        let Some(Saved { snapshot, altered, read_no_stale_page }) = saved else {
+            // It changed nothing, so it is as good as a reader of its snapshot.
+            self.check_as_reader()?;
+            self.release_turn();
+            self.carry_on(plan);
+            return Ok(());
+        };
+        let is_successor = snapshot.version == self.snapshot.version.next()
+            && plan.relocation.is_none()
+            && !has_changes
+            && altered.map_or(plan.footprint.exact, |pages| pages.is_empty());
+        // Rows are checked by what they hold, whatever has become of their pages.
+        let read_no_stale_page = read_no_stale_page && plan.rows.ranges.is_empty() && !has_changes;
+        let writes = self.carry_on(plan);
+        if is_successor {
+            self.adopt(snapshot);
+        } else {
+            self.post_commit =
+                Some(PostCommitCursor { saved: snapshot, writes, read_no_stale_page, has_changes });
+        }
+        Ok(())
+    }
+
+    /// Has the owner save a plan, unless that changes nothing.
+    pub(crate) fn deliver(
+        &mut self,
+        plan: &mut Plan,
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<Option<Saved>, Error> {
+        let parcel = self.pack(plan)?;
         let has_changes = !plan.rows.changes.is_empty();
         if parcel.inline.is_empty()
             && parcel.staged.is_empty()
             && plan.footprint.freed.is_empty()
             && !has_changes
         {
-            // It changed nothing, so it is as good as a reader of its snapshot.
-            self.check_as_reader()?;
-            self.release_turn();
-            self.carry_on(plan);
-            return Ok(());
+            return Ok(None);
         }
         // The clock starts at the first failure, since a large commit can take any time.
         let (network, mut retries) = (self.process.network.clone(), None);
         let mut retry = |reason: &str| retries.get_or_insert_with(|| network.deadline()).retry(reason);
         loop {
-            match self.attempt(&plan, &parcel, busy_handler)? {
+            let may_retry = match self.attempt(plan, &parcel, busy_handler)? {
                 Outcome::Answered(Answer::Saved { snapshot, changes, altered, read_no_stale_page }) => {
                     self.stats.commits += 1;
                     self.stats.row_commits += u64::from(has_changes);
                     cache::count_commit(self.remote.database());
-                    self.remember(&plan, &parcel, &changes, altered.as_ref());
-                    let is_successor = snapshot.version == self.snapshot.version.next()
-                        && plan.relocation.is_none()
-                        && !has_changes
-                        && altered.map_or(plan.footprint.exact, |pages| pages.is_empty());
-                    // Rows are checked by what they hold, whatever has become of their pages.
-                    let read_no_stale_page =
-                        read_no_stale_page && plan.rows.ranges.is_empty() && !has_changes;
-                    let writes = self.carry_on(plan);
-                    if is_successor {
-                        self.adopt(snapshot);
-                    } else {
-                        self.post_commit = Some(PostCommitCursor {
-                            saved: snapshot,
-                            writes,
-                            read_no_stale_page,
-                            has_changes,
-                        });
-                    }
-                    return Ok(());
+                    self.remember(plan, &parcel, &changes, altered.as_ref());
+                    return Ok(Some(Saved { snapshot, altered, read_no_stale_page }));
                 }
                 Outcome::Answered(Answer::Lost(loss)) => return Err(self.lose(loss)),
                 Outcome::Answered(Answer::NotSaved(epoch)) => {
                     self.epoch = epoch;
-                    retry("the commit was interrupted")?;
+                    retry("the commit was interrupted")
                 }
                 Outcome::Answered(_) => return Err(Error::Unknown(Error::unexpected_answer().to_string())),
-                Outcome::Again(reason) | Outcome::Lost(reason) => retry(&reason)?,
-                Outcome::Failed(error) => return Err(error),
-            }
+                Outcome::Again(reason) | Outcome::Lost(reason) => retry(&reason),
+                Outcome::Failed(error) => Err(error),
+            };
+            may_retry.or_else(|error| self.remote.wait_out(error))?;
         }
     }
 

@@ -5,11 +5,17 @@
 
 use std::str::FromStr;
 
+use pagefold_format::PageNo;
 use pagefold_protocol::ProtocolVersion;
-use pagefold_protocol::transaction::{AbortReason, Answer, Position, Request, WriterHints};
+use pagefold_protocol::transaction::{
+    AbortReason, Answer, Position, RESERVED_MARGIN_BYTES, Request, WriterHints,
+};
 
 use crate::cache::{Head, Moment};
 use crate::{At, BusyHandler, Connection, Error, Purpose};
+
+const FULL: &str = "the database is over its limit, so no statement may give rows or open a blob before it \
+    commits; use a transaction, delete rows, or raise --max-database-size";
 
 /// The nearest that a server before version 4 has to a lock.
 const ALONE: WriterHints = WriterHints { losses: 0, alone: true, tentative: false };
@@ -57,13 +63,33 @@ impl Connection {
     /// Fails if the lock's holder could not count on its commit being saved, because there is no room.
     /// It then gives the lock up, since SQLite unlocks nothing for as long as a query is open.
     pub fn check_room(&mut self) -> Result<(), Error> {
-        const FULL: &str = "the database is over its limit, so no statement may give rows or open a blob before it \
-            commits; use a transaction, delete rows, or raise --max-database-size";
         if !self.turn.is_database_full {
             return Ok(());
         }
         self.release_turn();
         Err(Error::Invalid(FULL.into()))
+    }
+
+    /// Fails a write that takes the file far past its limit. A statement that is so large spills pages before its first
+    /// row, and what SQLite still has in its cache by then fits in the rest of the margin.
+    pub(crate) fn check_growth(&self, size: u64) -> Result<(), Error> {
+        let is_too_long = self.turn.longest_file.is_some_and(|longest| size > longest);
+        // SQLite never spills page 1, and writes it first as it commits.
+        if is_too_long
+            && !self.turn.insists_on_lock
+            && !self.write_set.blocks.numbers().contains(PageNo::FIRST.0)
+        {
+            return Err(Error::Invalid(FULL.into()));
+        }
+        Ok(())
+    }
+
+    /// Tells that the transaction is committing after it has handed out rows. For as long as it keeps its reservation,
+    /// it will wait out any failure that passes.
+    pub fn owe_commit(&mut self) {
+        if !self.turn.insists_on_lock {
+            self.remote.owe_commit();
+        }
     }
 
     /// Waits for the lock, and takes a snapshot under it.
@@ -132,15 +158,16 @@ impl Connection {
     ) -> Result<(), Error> {
         let (database, is_running) = (self.remote.database(), position.is_some());
         let (seen, asked) = (self.process.cache.seen(database), Moment::now(database));
-        let (snapshot, epoch, changes, validation_mode, first_pages, is_full) =
-            match self.await_turn(&Request::Lock { seen, position }, busy_handler)? {
-                Answer::Locked { snapshot, epoch, changes, validation_mode, first_pages, is_full } => {
-                    (snapshot, epoch, changes, validation_mode, first_pages, is_full)
-                }
-                Answer::Lost(AbortReason::Stale(_)) => return Err(overtaken()),
-                Answer::Lost(_) => return Err(Error::no_turn()),
-                _ => return Err(Error::unexpected_answer()),
-            };
+        let answer = self.await_turn(&Request::Lock { seen, position }, busy_handler)?;
+        let Answer::Locked { snapshot, epoch, changes, validation_mode, first_pages, is_full, size_limit } =
+            answer
+        else {
+            return Err(match answer {
+                Answer::Lost(AbortReason::Stale(_)) => overtaken(),
+                Answer::Lost(_) => Error::no_turn(),
+                _ => Error::unexpected_answer(),
+            });
+        };
         self.process.cache.advance(database, &changes);
         self.process.cache.confirm(database, Head { snapshot, epoch, asked });
         self.epoch = epoch;
@@ -155,6 +182,8 @@ impl Connection {
             self.stats.snapshot_moves += 1;
         }
         self.turn.is_database_full = is_full;
+        let allowed = size_limit.max(self.view.shape().file_size());
+        self.turn.longest_file = Some(allowed.saturating_add(RESERVED_MARGIN_BYTES / 16));
         first_pages.into_iter().try_for_each(|(number, page)| self.receive_page(number, page).map(drop))
     }
 

@@ -14,6 +14,7 @@ mod cache;
 mod client;
 mod commit;
 mod connection;
+mod conversion;
 mod error;
 mod exclusive;
 mod fallbacks;

@@ -37,6 +37,8 @@ pub struct Stats {
     pub commits: u64,
     /// Those of them that were sent as changes to rows.
     pub row_commits: u64,
+    /// Those that had a predicate lock, and had to convert it to make their changes themselves.
+    pub converted_commits: u64,
     /// Commits that were refused for a conflict.
     pub conflicts: u64,
 }

@@ -59,6 +59,8 @@ pub struct Turn {
     pub insists_on_lock: bool,
     /// What the owner said as it granted the lock.
     pub is_database_full: bool,
+    /// How long SQLite may make the file under that lock.
+    pub longest_file: Option<u64>,
     pub is_writing: bool,
     pub is_large: bool,
     pub has_lost: bool,
@@ -241,13 +243,13 @@ impl Connection {
         }
         let mut deadline = self.process.network.deadline();
         let answer = loop {
-            match self.await_once(request, busy_handler, &mut deadline) {
+            let may_retry = match self.await_once(request, busy_handler, &mut deadline) {
                 Outcome::Answered(answer) => break Ok(answer),
-                Outcome::Again(reason) | Outcome::Lost(reason) => match deadline.retry(&reason) {
-                    Ok(()) => {}
-                    Err(error) => break Err(error),
-                },
-                Outcome::Failed(error) => break Err(error),
+                Outcome::Again(reason) | Outcome::Lost(reason) => deadline.retry(&reason),
+                Outcome::Failed(error) => Err(error),
+            };
+            if let Err(error) = may_retry.or_else(|error| self.remote.wait_out(error)) {
+                break Err(error);
             }
         };
         if is_for_reservation && !matches!(answer, Ok(Answer::Locked { .. } | Answer::PredicateLocked)) {
@@ -297,7 +299,10 @@ impl Connection {
             }
             let Some(until) = allowed else {
                 if deadline.passed() {
-                    return Outcome::Lost(call.overdue());
+                    if !self.remote.is_commit_owed() {
+                        return Outcome::Lost(call.overdue());
+                    }
+                    *deadline = self.process.network.deadline();
                 }
                 continue;
             };

@@ -30,6 +30,7 @@ impl Connection {
     pub fn write(&mut self, mut bytes: &[u8], mut offset: u64) -> Result<(), Error> {
         self.begin_write()?;
         self.follow_fork()?;
+        self.check_growth(offset + bytes.len() as u64)?;
         if !self.is_in_statement() {
             self.keep_turn();
         }

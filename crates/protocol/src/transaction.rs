@@ -125,6 +125,14 @@ pub enum Request {
     },
     /// As [`Request::CommitRows`], for a transaction that must fail if it has lost the lock and another has committed.
     CommitLocked(Commit, Rows),
+    /// Keeps all other commits out, for the holder of a predicate lock who has to make its changes by itself.
+    /// [`Answer::Locked`] says in which version.
+    ConvertLock {
+        /// As in [`Request::Begin`].
+        seen: Option<Version>,
+    },
+    /// Asks whether the caller still has its reservation.
+    ConfirmReservation,
 }
 
 impl Request {
@@ -146,9 +154,14 @@ impl Request {
                 | PredicateLock(_)
                 | Report(_)
                 | Lock { .. }
+                | ConvertLock { .. }
+                | ConfirmReservation
         )
     }
 }
+
+/// By how much the holder of a reservation may grow a file that is at its limit on size.
+pub const RESERVED_MARGIN_BYTES: u64 = 64 << 20;
 
 /// Where a running transaction stands.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -474,7 +487,11 @@ pub enum Answer {
         first_pages: Vec<(PageNo, Fetched)>,
         /// Whether the database is over its limit on size, so that a commit which grows it will be refused.
         is_full: bool,
+        /// That limit, in bytes.
+        size_limit: u64,
     },
+    /// Whether the caller has a reservation.
+    Reserved(bool),
 }
 
 /// What one table or index has cost its writers.

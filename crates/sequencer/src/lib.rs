@@ -52,6 +52,8 @@ pub enum Request<C = ()> {
     PredicateLock(Box<PredicateLock>),
     /// For the exclusive lock, with which to start a transaction or to go on with one.
     Lock(Option<Position>),
+    /// To turn a predicate lock into one that keeps all other commits out.
+    ConvertLock,
     /// To finish a transaction. The `C` comes back if it is to be saved.
     Commit(Box<Proposal>, C),
 }
@@ -157,6 +159,8 @@ pub struct Sequencer<T, C = ()> {
     scheduler: Scheduler,
     waiting: HashMap<WriterId, (Request<C>, T)>,
     decided: VecDeque<(T, Answer<C>)>,
+    /// The holders of predicate locks who wait for one that is converted. The scheduler has no say in that.
+    behind_converter: Vec<WriterId>,
     /// Whether the last commit had reserved bytes, and so pages that can't be renumbered.
     is_opaque: bool,
     /// How long the holder of a reservation may be silent.
@@ -171,6 +175,7 @@ impl<T, C> Sequencer<T, C> {
             scheduler: Scheduler::new(lease),
             waiting: HashMap::default(),
             decided: VecDeque::new(),
+            behind_converter: Vec::new(),
             is_opaque: false,
             reservation_timeout: lease.max(RESERVATION_TIMEOUT),
         }
@@ -250,7 +255,7 @@ impl<T, C> Sequencer<T, C> {
                     class.inspect(|class| self.scheduler.classify(id, Class::Rows(*class), now));
                 }
             },
-            Request::PredicateLock(_) => self.scheduler.enrol(id, 0, now),
+            Request::PredicateLock(_) | Request::ConvertLock => self.scheduler.enrol(id, 0, now),
             Request::AdvisoryLock { advisory_lock, is_leaf } => match advisory_lock.want {
                 Want::Admission => {
                     _ = self.scheduler.admit(id, Class::Pages(advisory_lock.class), advisory_lock.losses, now)
@@ -291,6 +296,7 @@ impl<T, C> Sequencer<T, C> {
         mut has_time: impl FnMut() -> bool,
         mut find_room: impl FnMut(&mut T) -> bool,
     ) -> Option<(T, Answer<C>)> {
+        self.wake_behind_converter(now);
         while self.scheduler.has_ready()
             && has_time()
             && let Some(id) = self.scheduler.next_ready()
@@ -302,6 +308,13 @@ impl<T, C> Sequencer<T, C> {
             }
         }
         self.decided.pop_front()
+    }
+
+    fn wake_behind_converter(&mut self, now: Instant) {
+        if !self.behind_converter.is_empty() && self.validator.reservations.converter().is_none() {
+            let waiting = self.behind_converter.drain(..);
+            waiting.for_each(|id| self.scheduler.enrol(id, 0, now));
+        }
     }
 
     /// Whether there are requests to judge, for which [`Sequencer::poll_while`] had no time.
@@ -343,7 +356,11 @@ impl<T, C> Sequencer<T, C> {
         assert_eq!(scheduled.len(), self.validator.reservations.holders().count());
         for holder in self.validator.reservations.holders() {
             assert!(scheduled.contains(&holder), "the scheduler has forgotten {holder:?}");
-            assert!(!self.waiting.contains_key(&holder), "{holder:?} has a reservation, and waits");
+            let may_wait = self.validator.reservations.converter().is_some();
+            assert!(
+                may_wait || !self.waiting.contains_key(&holder),
+                "{holder:?} has a reservation, and waits"
+            );
         }
     }
 
@@ -362,7 +379,7 @@ impl<T, C> Sequencer<T, C> {
 
     /// A writer has run out of time. If it still waits for others, it loses.
     pub fn give_up(&mut self, id: WriterId, now: Instant) {
-        // One that has a reservation waits only for this owner to find the time.
+        // One that has a reservation waits only for a conversion, or for this owner to find the time.
         if !self.has_reservation(id) {
             self.withdraw(id, now);
         }
@@ -379,6 +396,7 @@ impl<T, C> Sequencer<T, C> {
     /// Passes on all that a writer has.
     fn release(&mut self, id: WriterId, now: Instant) {
         self.validator.reservations.release(id);
+        self.behind_converter.retain(|other| *other != id);
         self.scheduler.end(id, now);
     }
 
@@ -484,7 +502,7 @@ impl<T, C> Sequencer<T, C> {
     /// Every request that still waits, for an owner that is stopping.
     pub fn abandon(&mut self) -> impl Iterator<Item = T> {
         self.scheduler.reserved_writers().into_iter().for_each(|id| self.validator.reservations.release(id));
-        self.scheduler = Scheduler::default();
+        (self.scheduler, self.behind_converter) = Default::default();
         self.waiting
             .drain()
             .map(|(_, (_, token))| token)
@@ -505,7 +523,7 @@ impl<T, C> Sequencer<T, C> {
             | Request::AdvisoryLock { advisory_lock: AdvisoryLock { want: Want::Protection, .. }, .. } => {
                 self.scheduler.is_sole(id) && saved < self.validator.head()
             }
-            Request::Lock(_) => saved < self.validator.head(),
+            Request::Lock(_) | Request::ConvertLock => saved < self.validator.head(),
             Request::AdvisoryLock {
                 advisory_lock: AdvisoryLock { want: Want::Page { route, .. }, .. },
                 is_leaf,
@@ -534,6 +552,18 @@ impl<T, C> Sequencer<T, C> {
         past: &impl Past,
         now: Instant,
     ) -> Result<Answer<C>, Request<C>> {
+        if self.validator.reservations.converter().is_some_and(|other| other != id)
+            && self.has_reservation(id)
+        {
+            self.behind_converter.push(id);
+            return Err(request);
+        }
+        // The others are shut out first, or the log might never catch up.
+        if matches!(request, Request::ConvertLock)
+            && let Err(rejection) = self.validator.reservations.convert(id)
+        {
+            return Ok(self.reject(id, rejection, now));
+        }
         if self.needs_log(id, &request) {
             self.scheduler.await_log(id, now);
             return Err(request);
@@ -557,6 +587,7 @@ impl<T, C> Sequencer<T, C> {
                 self.scheduler.note_reservation(id, now);
                 Answer::Locked
             }),
+            Request::ConvertLock => Ok(Answer::Locked),
             Request::Commit(proposal, _) => match self.prepare_commit(id, proposal, past, now) {
                 Ok(None) => return Err(request),
                 Ok(Some((rows, keys))) => {
@@ -568,15 +599,26 @@ impl<T, C> Sequencer<T, C> {
                     };
                     let outcome = self.commit(id, *proposal, rows, &keys, past, now);
                     let save = |(effects, is_awaited)| Answer::Save { effects, is_awaited, cargo };
-                    return Ok(outcome.map_or_else(|rejection| self.reject(id, rejection, now), save));
+                    return Ok(outcome.map_or_else(|rejection| self.reject_commit(id, rejection, now), save));
                 }
-                Err(rejection) => Err(rejection),
+                Err(missing @ Rejection::Missing(_)) => Err(missing),
+                Err(rejection) => Ok(self.reject_commit(id, rejection, now)),
             },
         };
         Ok(outcome.unwrap_or_else(|rejection| match rejection {
             Rejection::Missing(page) => Answer::Missing(page, request),
             rejection => self.reject(id, rejection, now),
         }))
+    }
+
+    /// The holder of a predicate lock can have met no conflict, only a limit. It keeps the lock, so as to convert it.
+    fn reject_commit(&mut self, id: WriterId, rejection: Rejection, now: Instant) -> Answer<C> {
+        match rejection {
+            Rejection::Stale(page) if self.validator.reservations.may_convert(id) => {
+                Answer::Lost(AbortReason::Stale(page))
+            }
+            rejection => self.reject(id, rejection, now),
+        }
     }
 
     fn reject(&mut self, id: WriterId, rejection: Rejection, now: Instant) -> Answer<C> {

@@ -164,6 +164,8 @@ pub fn needed_to_transact(request: &transaction::Request) -> Access {
         | PredicateLock(_)
         | Report(_)
         | Lock { .. }
+        | ConvertLock { .. }
+        | ConfirmReservation
         | CommitLocked(..) => Access::Write,
     }
 }

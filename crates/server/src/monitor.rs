@@ -40,6 +40,9 @@ pub static REFUSED: LazyLock<Counter> = LazyLock::new(Counter::default);
 /// Requests that counted against their tenant's throttle.
 pub static LONG_REQUESTS: LazyLock<Counter> = LazyLock::new(Counter::default);
 
+/// Times that the holder of a reservation has asked whether it still has that, because its commit could not go through.
+pub static OVERDUE_COMMIT_TRIES: LazyLock<Counter> = LazyLock::new(Counter::default);
+
 /// The ways in which validation spares a commit a conflict, and how often each has applied.
 static REPAIRS: LazyLock<[(&str, &str, Counter); 5]> = LazyLock::new(|| {
     [
@@ -173,6 +176,11 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
         "long_requests",
         "Requests that counted against their tenant's share of time",
         LONG_REQUESTS.clone(),
+    );
+    registry.register(
+        "overdue_commit_tries",
+        "Further tries of commits whose rows are out, and that could not go through",
+        OVERDUE_COMMIT_TRIES.clone(),
     );
     registry.register("overloaded", "Requests that were refused, the server being too busy", REFUSED.clone());
     registry.register(

@@ -554,6 +554,10 @@ impl Database {
             if let Some(text) = answered {
                 self.connection.learn_of_early_answer(sql::fingerprint(text), !self.is_shared);
             }
+            if self.connection.is_predicate_locked() || host.running().any(Statement::answers_before_it_ends)
+            {
+                self.connection.owe_commit();
+            }
             self.tracker.note_commit(host, &mut self.connection);
         }
         self.heed_tracker();

@@ -1,12 +1,10 @@
 //! What no correct client gets wrong. These checks keep a hostile one from breaking the validator.
 
 use pagefold_format::{PageNo, PageSet};
+use pagefold_protocol::transaction::RESERVED_MARGIN_BYTES;
 
 use super::space::Space;
 use super::{Proposal, Rewrite, Validator, WriterId};
-
-/// How far beyond its limit on size a reservation can take a database.
-const RESERVED_MARGIN_BYTES: u64 = 64 << 20;
 
 impl Validator {
     /// Whether the proposal agrees with itself.
@@ -41,9 +39,9 @@ impl Validator {
     /// lock can be told of a failure, and has none.
     pub(super) fn allows_length(&self, writer: WriterId, proposal: &Proposal, page_count: u32) -> bool {
         let has_margin = self.reservations.is_held_by(writer) && !proposal.is_exclusive;
-        let limit = proposal.size_limit.saturating_add(if has_margin { RESERVED_MARGIN_BYTES } else { 0 });
-        let size = u64::from(page_count) * proposal.footprint.page_size.bytes() as u64;
-        page_count < u32::MAX && (size <= limit || size <= self.space.shape().file_size())
+        let margin = if has_margin { RESERVED_MARGIN_BYTES } else { 0 };
+        let limit = proposal.size_limit.max(self.space.shape().file_size()).saturating_add(margin);
+        page_count < u32::MAX && u64::from(page_count) * proposal.footprint.page_size.bytes() as u64 <= limit
     }
 
     /// Whether the proposal, its reads being current, agrees with the database.

@@ -247,9 +247,6 @@ impl Validator {
         now: Instant,
     ) -> Result<(), Rejection> {
         let scope = Scope::Statement(PredicateSet::of_statement(wanted).ok_or(Rejection::Unreservable)?);
-        if !rows::has_room_for(wanted.writes.len(), self.space.page_size()) {
-            return Err(Rejection::Unreservable);
-        }
         self.reservations.check_request(writer, &scope)?;
         if let Some(page) = self.stale(wanted.snapshot, &wanted.reads, past).first() {
             return Err(Rejection::Stale(*page));

@@ -4,6 +4,10 @@
 //! statement will read. It is granted only if its holder could commit now, and from then on every commit that might
 //! change that is refused. Who is let ask, and whether a refused commit waits, is the scheduler's business.
 //!
+//! The holder of a predicate lock may *convert* it, if the owner can't afford to make its changes. Nobody else then
+//! commits, other holders included, until it has made those changes in the newest version and committed the pages.
+//! They hold no other change than its predicate lock foretold, so the other predicate locks stay whole.
+//!
 //! A reservation ends with its holder's transaction, or when its holder falls silent. Nothing else ends it.
 
 use std::time::{Duration, Instant};
@@ -33,6 +37,7 @@ pub enum Scope {
 struct Reservation {
     holder: WriterId,
     scope: Scope,
+    is_converted: bool,
     heard: Instant,
 }
 
@@ -72,6 +77,25 @@ impl Reservations {
         self.granted.iter().any(|it| it.holder == writer)
     }
 
+    /// Whether this writer has a predicate lock that it has yet to convert.
+    pub fn may_convert(&self, writer: WriterId) -> bool {
+        self.granted
+            .iter()
+            .any(|it| it.holder == writer && it.scope.predicates().is_some() && !it.is_converted)
+    }
+
+    /// The writer who has converted its predicate lock. There is one at most.
+    pub fn converter(&self) -> Option<WriterId> {
+        self.granted.iter().find(|it| it.is_converted).map(|it| it.holder)
+    }
+
+    /// Converts a writer's predicate lock, unless it has done so already.
+    pub fn convert(&mut self, writer: WriterId) -> Result<(), Rejection> {
+        self.check_converter(writer)?;
+        let own = self.granted.iter_mut().find(|it| it.holder == writer && it.scope.predicates().is_some());
+        own.map(|it| it.is_converted = true).ok_or(Rejection::Unreservable)
+    }
+
     /// The writers that have one.
     pub fn holders(&self) -> impl Iterator<Item = WriterId> {
         self.granted.iter().map(|it| it.holder)
@@ -87,6 +111,7 @@ impl Reservations {
         if self.suspensions > 0 {
             return Err(Rejection::Suspended);
         }
+        self.check_converter(writer)?;
         let parts: usize = self.predicate_sets().map(PredicateSet::parts).sum();
         if self.granted.len() >= MOST_AT_ONCE || parts >= MOST_PARTS || self.is_held_by(writer) {
             return Err(Rejection::Unreservable);
@@ -97,11 +122,14 @@ impl Reservations {
 
     /// Grants what has just been checked.
     pub(super) fn grant(&mut self, holder: WriterId, scope: Scope, now: Instant) {
-        self.granted.push(Reservation { holder, scope, heard: now });
+        self.granted.push(Reservation { holder, scope, is_converted: false, heard: now });
     }
 
     /// Whether a commit leaves every other writer's reservation whole. One with no changes to rows writes pages.
     pub(super) fn check_commit(&self, writer: WriterId, rows: &Rows) -> Result<(), Rejection> {
+        if self.converter().is_some() {
+            return self.check_converter(writer);
+        }
         let mut others = self.granted.iter().filter(|it| it.holder != writer).peekable();
         // What a holder has foretold was compared with each of the others when the later of the two was granted.
         let foretells =
@@ -145,6 +173,7 @@ impl Reservations {
 
     /// Panics unless every holder could commit whatever the others do.
     pub(super) fn check_invariants(&self) {
+        assert!(self.granted.iter().filter(|it| it.is_converted).count() <= 1, "two locks are converted");
         for (place, one) in self.granted.iter().enumerate() {
             for other in &self.granted[..place] {
                 assert_ne!(one.holder, other.holder, "a writer has two reservations");
@@ -152,6 +181,10 @@ impl Reservations {
                 assert!(!clash, "{one:?} was granted beside {other:?}");
             }
         }
+    }
+
+    fn check_converter(&self, writer: WriterId) -> Result<(), Rejection> {
+        refuse_for(self.granted.iter().find(|it| it.is_converted && it.holder != writer))
     }
 
     fn predicate_sets(&self) -> impl Iterator<Item = &PredicateSet> {

@@ -9,14 +9,6 @@ use super::{LooseIds, Precheck, Rejection, Rewrite};
 /// The most bytes of pages that one commit's changes may write and free.
 pub const MOST_EDITED_BYTES: usize = 8 << 20;
 
-/// What is set aside for a change that has not been made yet. It may split or join pages at every level of its tree.
-const PAGES_FOR_A_CHANGE: usize = 32;
-
-/// Whether so many short changes can be counted on to stay within [`MOST_EDITED_BYTES`].
-pub fn has_room_for(changes: usize, page_size: PageSize) -> bool {
-    changes * PAGES_FOR_A_CHANGE * page_size.bytes() <= MOST_EDITED_BYTES
-}
-
 /// The pages that some changes to rows write and free.
 #[derive(Clone, Debug, Default)]
 pub struct RowEdits {

@@ -53,6 +53,53 @@ fn at_the_limit_a_statement_fails_before_its_first_row_or_is_saved() {
 }
 
 #[test]
+fn a_statement_that_would_go_far_past_the_limit_fails_before_its_first_row() {
+    let server = Guarded::start_with(&["--max-database-size=1MiB"]);
+    let db = server.open("ours/shop", &server.keys.token("ours/*", "write")).unwrap();
+    let count = || db.number("SELECT count(*) FROM t");
+    let before = count();
+    db.query_row("INSERT INTO t VALUES (zeroblob(80000000)) RETURNING rowid", [], |_| Ok(())).unwrap_err();
+    assert_eq!(count(), before);
+}
+
+#[test]
+fn rows_that_are_out_are_saved_though_together_they_go_far_past_the_limit() {
+    let server = Guarded::start_with(&["--max-database-size=1MiB", "--force-rows", "--turn-lease=60s"]);
+    let open = || server.open("ours/shop", &server.keys.token("ours/*", "write")).unwrap();
+    let writers: Vec<_> = (0..40).map(|_| open()).collect();
+    let columns: Vec<_> = (0..500).map(|it| format!("c{it}")).collect();
+    writers[0].run(&format!("CREATE TABLE wide(id INTEGER PRIMARY KEY, {})", columns.join(", ")));
+    let add = format!("INSERT INTO wide VALUES (?1{}) RETURNING id", ", ?2".repeat(columns.len()));
+    for (db, id) in writers.iter().flat_map(|db| [db; 4]).zip(1000..) {
+        db.query_row(&add, (id, 0), |_| Ok(())).unwrap();
+    }
+    let mut statements: Vec<_> = writers.iter().map(|db| db.prepare(&add).unwrap()).collect();
+    let mut open_rows = Vec::new();
+    for (statement, id) in statements.iter_mut().zip(1..) {
+        let mut rows = statement.query((id, vec![1u8; 4000])).unwrap();
+        rows.next().unwrap().unwrap();
+        open_rows.push(rows);
+    }
+    drop(open_rows);
+    assert_eq!(open().number("SELECT count(*) FROM wide WHERE length(c499) = 4000"), 40);
+}
+
+#[test]
+fn a_row_that_is_out_is_saved_though_the_history_passes_its_limit_meanwhile() {
+    let server = Guarded::start();
+    let token = token_with(&server.keys, "--max-history-size=1MB");
+    let db = server.open("ours/shop", &token).unwrap();
+    db.run(&"UPDATE t SET a = randomblob(400000);".repeat(4));
+    let mut update = db.prepare("UPDATE t SET a = 7 RETURNING a").unwrap();
+    let mut rows = update.raw_query();
+    rows.next().unwrap().unwrap();
+    server.command(&token, "gc ours/shop").unwrap();
+    drop(rows);
+    assert_eq!(db.number("SELECT a FROM t"), 7);
+    assert!(complaint(&db, "UPDATE t SET a = 1 RETURNING a").contains("history is over its limit"));
+}
+
+#[test]
 fn a_statement_that_is_refused_at_the_limit_keeps_no_lock_beside_an_open_query() {
     let server = Guarded::start_with(&["--max-database-size=1MiB"]);
     let [db, other] =

@@ -1,6 +1,7 @@
 //! Statements with `RETURNING` outside a transaction, whose drivers take the first row and ignore all that follows.
 
 use std::collections::BTreeSet;
+use std::sync::Barrier;
 use std::thread;
 
 use pagefold_tests::{Pagefold, Sql, is_busy};
@@ -284,7 +285,8 @@ fn a_statement_that_suddenly_splits_many_large_pages_loses_nothing() {
     (0..44).for_each(|it| other.run(&format!("CREATE INDEX i{it} ON t(body) WHERE body IS NOT NULL")));
     let db = practised(&pagefold, ADD, [None::<&str>]);
     let id = first_row(&db, ADD, [&format!("{:099}xxx", 5)]);
-    assert_eq!(other.number("SELECT max(id) FROM t"), id);
+    assert_eq!((other.number("SELECT max(id) FROM t"), db.stat("converted_commits")), (id, 1));
+    other.check();
 }
 
 #[test]
@@ -302,7 +304,68 @@ fn a_statement_is_saved_though_a_key_of_megabytes_takes_the_place_of_the_one_tha
     let db = pagefold.open("db");
     for id in [60, 59, 58, 57, 56, 10] {
         first_row(&db, TAKE, [id]);
-        assert_eq!(other.number(&format!("SELECT count(*) FROM jobs WHERE id = {id}")), 0);
+        assert_eq!(
+            other.number(&format!("SELECT count(*) FROM jobs WHERE id = {id}")),
+            0,
+            "{}",
+            db.text("PRAGMA pagefold_error")
+        );
+    }
+    assert!(db.stat("converted_commits") > 0);
+    other.check();
+}
+
+/// Makes a table, and a statement that adds a row to it with `?2` in each of 300 columns.
+fn wide_table(db: &Connection) -> String {
+    let columns: Vec<_> = (0..300).map(|it| format!("c{it}")).collect();
+    db.run(&format!("CREATE TABLE wide(id INTEGER PRIMARY KEY AUTOINCREMENT, who, {})", columns.join(", ")));
+    format!("INSERT INTO wide VALUES (NULL, ?1{}) RETURNING id", ", ?2".repeat(columns.len()))
+}
+
+#[test]
+fn statements_whose_changes_are_too_long_for_rows_are_all_saved_though_they_end_at_once() {
+    let pagefold = shop("loose");
+    let other = pagefold.open("db");
+    let (add, all_are_open) = (wide_table(&other), Barrier::new(WRITERS));
+    let run = |db: Connection, who: usize| {
+        // Some whose pages are sent whole, some whose pages are staged, and some that are short.
+        let length = [2000, 4000, 1][who % 3];
+        let mut statement = db.prepare(&add).unwrap();
+        let mut rows = statement.query((who as i64, vec![1u8; length])).unwrap();
+        let id = rows.next().map(|row| row.unwrap().get::<_, i64>(0));
+        all_are_open.wait();
+        drop(rows);
+        assert_eq!(db.stat("converted_commits"), u64::from(length > 1));
+        (id.unwrap().unwrap(), who as i64, length as i64)
+    };
+    let writers = [(); WRITERS].map(|()| practised(&pagefold, &add, (-1, 0)));
+    let given: BTreeSet<_> = thread::scope(|scope| {
+        let threads: Vec<_> =
+            writers.into_iter().zip(0..).map(|(db, who)| scope.spawn(move || run(db, who))).collect();
+        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    });
+    let mut all = other.prepare("SELECT id, who, length(c299) FROM wide WHERE who >= 0").unwrap();
+    let saved: BTreeSet<_> = all.query_map([], |row| row.try_into()).unwrap().map(Result::unwrap).collect();
+    assert_eq!(saved, given);
+    other.check();
+    pagefold.command(&["verify", "db"]);
+}
+
+#[test]
+fn a_converted_statement_keeps_what_others_have_committed_to_its_pages() {
+    let pagefold = shop("loose");
+    let other = pagefold.open("db");
+    let add = wide_table(&other);
+    let db = practised(&pagefold, &add, (0, 0));
+    let mut statement = db.prepare(&add).unwrap();
+    let mut rows = statement.query((1, vec![0u8; 2000])).unwrap();
+    rows.next().unwrap().unwrap();
+    first_row(&other, &add, (10, 0));
+    drop(rows);
+    assert_eq!(db.stat("converted_commits"), 1);
+    for db in [&db, &other] {
+        assert_eq!(db.number("SELECT sum(who) FROM wide"), 11);
+        db.check();
     }
 }
 

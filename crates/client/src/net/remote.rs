@@ -40,8 +40,22 @@ pub struct Remote {
     network: Arc<Network>,
     route: Arc<Route>,
     handle: Handle,
-    is_kept_alive: bool,
+    reservation: Reservation,
 }
+
+/// What rests on the connection's reservation.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reservation {
+    /// It has none, and has asked for none.
+    None,
+    /// The heartbeat keeps it.
+    KeptAlive,
+    /// That, and the application has had rows whose commit is still to be made.
+    Owed,
+}
+
+/// How long a commit that is owed waits between its tries, once it has tried for the usual time.
+const OWED_PAUSE: Duration = Duration::from_millis(100);
 
 impl Remote {
     /// Finds a database by name, and does `first` with it, telling it whether the database is known to exist.
@@ -60,7 +74,7 @@ impl Remote {
             network: network.clone(),
             route,
             handle: network.handle(),
-            is_kept_alive: false,
+            reservation: Reservation::None,
         };
         let ((route, is_old), round_trips) = match network.known_route(name) {
             Some(route) => ((route, true), 0),
@@ -90,7 +104,7 @@ impl Remote {
             network: network.clone(),
             route,
             handle: network.handle(),
-            is_kept_alive: false,
+            reservation: Reservation::None,
         }
     }
 
@@ -119,7 +133,12 @@ impl Remote {
 
     /// Sends a request that is safe to repeat until it is answered.
     pub fn ask(&mut self, request: &transaction::Request) -> Result<transaction::Answer, Error> {
-        self.ask_until(request, &mut self.network.deadline())
+        loop {
+            match self.ask_until(request, &mut self.network.deadline()) {
+                Err(error) => self.wait_out(error)?,
+                answer => return answer,
+            }
+        }
     }
 
     /// As [`Remote::ask`], with a deadline of the caller's.
@@ -196,14 +215,41 @@ impl Remote {
         self.network.heartbeat.start(self.handle, &self.route).map_err(|error| {
             Error::Unavailable(format!("the thread that would keep a lock could not be started: {error}"))
         })?;
-        self.is_kept_alive = true;
+        self.reservation = Reservation::KeptAlive;
         Ok(())
     }
 
     pub fn stop_keeping_alive(&mut self) {
-        if std::mem::take(&mut self.is_kept_alive) {
+        if std::mem::replace(&mut self.reservation, Reservation::None) != Reservation::None {
             self.network.heartbeat.stop(self.handle);
         }
+    }
+
+    /// Tells that the application has had rows under the reservation, and would not hear if their commit failed.
+    pub fn owe_commit(&mut self) {
+        if self.reservation == Reservation::KeptAlive {
+            self.reservation = Reservation::Owed;
+        }
+    }
+
+    /// Whether a commit is owed, and the owner says that it still keeps the reservation for it. No timeout applies then.
+    pub fn is_commit_owed(&mut self) -> bool {
+        if self.reservation != Reservation::Owed || self.is_before(ProtocolVersion::V4) {
+            return false;
+        }
+        let request = transaction::Request::ConfirmReservation;
+        let answer = self.ask_until(&request, &mut self.network.deadline());
+        // Only an owner that lives says that it is overloaded.
+        matches!(answer, Ok(transaction::Answer::Reserved(true)) | Err(Error::Busy(_)))
+    }
+
+    /// Pauses before another try if an error will pass and a commit is owed. Otherwise it fails with that error.
+    pub fn wait_out(&mut self, error: Error) -> Result<(), Error> {
+        if !matches!(error, Error::Unavailable(_) | Error::Busy(_)) || !self.is_commit_owed() {
+            return Err(error);
+        }
+        std::thread::sleep(OWED_PAUSE);
+        Ok(())
     }
 
     /// Pins a snapshot at the owner once more, for a [`Remote::pin_snapshot`].
@@ -211,8 +257,14 @@ impl Remote {
         // The database's other pins wait behind this one, and the next round will try again.
         let (request, mut deadline) =
             (Request::Pin(route.id, handle, snapshot), Deadline::after(Duration::from_secs(1)));
-        let mut remote =
-            Self { traffic: Traffic::default(), note: None, network, route, handle, is_kept_alive: false };
+        let mut remote = Self {
+            traffic: Traffic::default(),
+            note: None,
+            network,
+            route,
+            handle,
+            reservation: Reservation::None,
+        };
         while let call = remote.send_any(&request, &mut deadline)
             && let Outcome::Again(reason) | Outcome::Lost(reason) = remote.finish(call, &mut deadline)
             && deadline.retry(&reason).is_ok()
@@ -341,7 +393,7 @@ mod tests {
             traffic: Traffic::default(),
             note: None,
             handle: network.handle(),
-            is_kept_alive: false,
+            reservation: Reservation::None,
             network,
             route: Arc::new(route),
         }

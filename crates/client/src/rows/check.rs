@@ -5,7 +5,7 @@
 //! nothing of statements, callbacks or programs. It applies the list to the snapshot, as the owner will, and compares
 //! the rows of the result with those that SQLite has written.
 
-use pagefold_format::tree::{self, BTree, Change, Comparison, Draft, Edits, WorkBudget};
+use pagefold_format::tree::{self, BTree, Change, Comparison, Draft, Edits, RowsUpTo, WorkBudget};
 use pagefold_format::{Page, PageNo, PageSet, PageSize};
 
 /// What SQLite has made of a snapshot.
@@ -23,6 +23,8 @@ pub struct Written<'a, S, W> {
     pub page_size: PageSize,
     /// No page of either has a higher number.
     pub highest: PageNo,
+    /// No longer row is taken into memory.
+    pub longest_row: u64,
 }
 
 impl<S, W> Written<'_, S, W>
@@ -37,22 +39,26 @@ where
             scope.insert(number.0);
             (self.snapshot)(number)
         });
-        let mut draft =
-            Draft::new(noting, self.page_size, (self.highest.0..u32::MAX).map(|it| PageNo(it + 1)));
+        let mut draft = Draft::new(
+            RowsUpTo(self.longest_row, noting),
+            self.page_size,
+            (self.highest.0..u32::MAX).map(|it| PageNo(it + 1)),
+        );
         changes.iter().try_for_each(|change| draft.apply(change))?;
         let Edits { written, freed } = draft.finish();
 
         let mut changed = self.numbers.clone();
         changed.extend(written.keys().chain(freed.keys()).map(|number| number.0));
         scope |= &changed;
+        let expected =
+            |number| written.get(&number).map_or_else(|| (self.snapshot)(number), |(_, it)| Ok(it.clone()));
+        let actual = |number: PageNo| match self.numbers.contains(number.0) {
+            true => (self.own)(number),
+            false => (self.snapshot)(number),
+        };
         let mut comparison = Comparison {
-            expected: WorkBudget::UNLIMITED.on(|number| {
-                written.get(&number).map_or_else(|| (self.snapshot)(number), |(_, it)| Ok(it.clone()))
-            }),
-            actual: WorkBudget::UNLIMITED.on(|number: PageNo| match self.numbers.contains(number.0) {
-                true => (self.own)(number),
-                false => (self.snapshot)(number),
-            }),
+            expected: RowsUpTo(self.longest_row, WorkBudget::UNLIMITED.on(expected)),
+            actual: RowsUpTo(self.longest_row, WorkBudget::UNLIMITED.on(actual)),
             changed: &changed,
             scope: &scope,
             compared: PageSet::new(),
@@ -89,6 +95,7 @@ mod tests {
                 trees: &[],
                 page_size,
                 highest: PageNo(2),
+                longest_row: tree::LONGEST_ROW,
             };
             written.is_explained_by(&[])
         };

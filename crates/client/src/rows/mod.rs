@@ -255,6 +255,7 @@ impl RowTransaction {
         }
         numbers.remove(PageNo::FIRST.0);
         let (page_size, highest) = (connection.write_set.block_size, connection.highest_page());
+        let longest_row = self.longest_row();
         let source = RefCell::new(Source::new(connection, &mut self.base, Layer::Snapshot, OnMiss::Fetch));
         let written = Written {
             snapshot: |number| source.borrow_mut().page(number),
@@ -264,6 +265,7 @@ impl RowTransaction {
             trees: &self.written_trees,
             page_size,
             highest,
+            longest_row,
         };
         let is_explained = written.is_explained_by(self.log.changes());
         source.into_inner().check()?;
@@ -362,9 +364,9 @@ impl RowTransaction {
         let Some(scope) = &self.running else { return Ok(()) };
         let is_as_foretold =
             !self.is_paged() && steps.is_none_or(|steps| scope.access_set.allows_steps(steps));
-        let highest = connection.highest_page();
-        let effect =
-            scope.effect(Source::new(connection, &mut self.base, Layer::Own, OnMiss::Fetch), highest);
+        let (highest, longest_row) = (connection.highest_page(), self.longest_row());
+        let after = Source::new(connection, &mut self.base, Layer::Own, OnMiss::Fetch);
+        let effect = scope.effect(after, highest, longest_row);
         let late_reads = effect.as_ref().and_then(|effect| scope.access_set.late_reads(&effect.changes));
         let late_ranges = late_reads.and_then(|reads| self.digest(connection, reads));
         let Some((effect, late_ranges)) = effect.filter(|_| is_as_foretold).zip(late_ranges) else {
@@ -396,7 +398,10 @@ impl RowTransaction {
         self.remove_marks(connection, &cleanup)?;
         let changes = self.log.changes();
         let bytes: usize = changes.iter().map(|change| change.record.len()).sum();
-        if changes.len().max(self.log.statement_count()) > MOST_RANGES || bytes > MOST_CHANGED_BYTES {
+        let is_too_long =
+            changes.len().max(self.log.statement_count()) > MOST_RANGES || bytes > MOST_CHANGED_BYTES;
+        // A predicate lock has not kept the snapshot's pages as they were. It will be converted instead.
+        if is_too_long && !self.is_predicate_locked {
             self.go_as_pages(connection);
         }
         Ok(())
@@ -523,7 +528,7 @@ impl RowTransaction {
         let node = Node::new(number, &page, connection.highest_page());
         // A digest covers a row's cell. What lies beyond that is validated by its pages.
         let is_beyond_cells = matches!(node.kind(), Kind::Overflow | Kind::Uncertain);
-        if self.is_predicate_locked && (is_beyond_cells || predicate_lock::has_long_key(&node, page.len())) {
+        if self.is_predicate_locked && is_beyond_cells {
             return Err(self.outgrow_predicate_lock(connection));
         }
         if is_beyond_cells {

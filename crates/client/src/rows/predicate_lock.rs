@@ -1,14 +1,12 @@
 //! Statements that hand out rows before they commit, and so could not report a conflict.
 //!
 //! One way to be sure of none is to have the database to oneself. This is the other: the owner validates what the
-//! statement *will* read, and then keeps that as it is. It holds only for a statement that goes as rows from start to
-//! end. So it is given only to one whose changes are sure to be short, and the caller lets no other statement use a
-//! page meanwhile.
+//! statement *will* read, and then keeps that as it is. The caller lets no other statement use a
+//! page meanwhile. Nothing has to be foretold of what its changes will cost: see `conversion`.
 
 use pagefold_bytecode::Write;
-use pagefold_format::btree::{Kind, Node, Tree};
 use pagefold_format::tree::{self, Bound, KeyRange};
-use pagefold_protocol::rows::{MOST_CHANGED_BYTES, Need, PredicateLock, RangeRead, Rows};
+use pagefold_protocol::rows::{Need, PredicateLock, RangeRead, Rows};
 use pagefold_protocol::transaction::{Answer, Request};
 
 use super::RowTransaction;
@@ -18,16 +16,8 @@ use crate::{BusyHandler, Connection, Error};
 /// A statement that has written more pages than this might next time have too many changes to go as rows.
 const MOST_PAGES: u64 = 32;
 
-/// The owner can read several keys with this much on overflow pages for each change, within its work budget.
-const MOST_OVERFLOW_BYTES: usize = 64 << 10;
-
-/// Whether a page has a key that the owner might not afford to read as it makes a change nearby. It reads some that
-/// SQLite does not, such as the one that takes a deleted divider's place.
-pub(super) fn has_long_key(node: &Node<'_>, page_size: usize) -> bool {
-    let mut chains = (0..node.cell_count()).filter_map(|index| node.row(index)?.overflow);
-    matches!(node.kind(), Kind::Leaf(Tree::Index) | Kind::Interior(Tree::Index))
-        && chains.any(|chain| chain.length as usize > MOST_OVERFLOW_BYTES / page_size)
-}
+/// Changes that might be longer than this take the exclusive lock, under which they need not fit in memory.
+const MOST_BYTES: usize = 4 << 20;
 
 impl Connection {
     /// Whether a statement with this fingerprint should ask for a predicate lock, rather than for the whole database.
@@ -98,11 +88,8 @@ impl RowTransaction {
         };
         let are_all_short = scope.ranges.iter().all(is_short);
         source.check()?;
-        // Changes that are too long go as pages, which nothing has kept as they were.
         let most_bytes = scope.size.map(|size| size.of(&scope.access_set, longest));
-        if !are_all_short
-            || most_bytes.is_none_or(|bytes| bytes > MOST_CHANGED_BYTES)
-            || !scope.access_set.is_exact()
+        if !are_all_short || most_bytes.is_none_or(|bytes| bytes > MOST_BYTES) || !scope.access_set.is_exact()
         {
             return Ok(None);
         }
@@ -122,6 +109,11 @@ impl RowTransaction {
             },
             writes: writes.map(as_need).collect(),
         }))
+    }
+
+    /// A statement that has a predicate lock can't turn to pages, so it must bear with whatever lies beside its rows.
+    pub(super) fn longest_row(&self) -> u64 {
+        if self.is_predicate_locked { u64::MAX } else { tree::LONGEST_ROW }
     }
 
     /// The statement needs what its predicate lock does not cover. It has given no row yet, and must not go on.

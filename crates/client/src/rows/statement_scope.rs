@@ -94,13 +94,14 @@ impl StatementScope {
     /// Compares the pages before and after. `None` if that fails, or shows a change that was not foretold.
     ///
     /// `after` must fetch what it lacks: a key beside a change may have overflow pages that SQLite has not read.
-    pub fn effect(&self, mut after: Source<'_>, highest: PageNo) -> Option<Effect> {
+    pub fn effect(&self, mut after: Source<'_>, highest: PageNo, longest_row: u64) -> Option<Effect> {
         let may_be_overflow = |(number, _): &(PageNo, _)| match after.own(*number) {
             Ok(page) => matches!(Node::new(*number, &page, highest).kind(), Kind::Overflow | Kind::Uncertain),
             Err(_) => true,
         };
         let wrote_overflow = self.pages.written.iter().any(may_be_overflow);
-        let versions = BeforeAndAfter { pages: &self.pages, after: RefCell::new(after), wrote_overflow };
+        let versions =
+            BeforeAndAfter { pages: &self.pages, after: RefCell::new(after), wrote_overflow, longest_row };
         let mut difference = Difference::default();
         for tree in self.written_trees.iter().filter(|_| self.pages.has_writes()) {
             difference.add(tree, &versions).ok()?;
@@ -124,6 +125,7 @@ struct BeforeAndAfter<'a, 'b> {
     pages: &'a UsedPages,
     after: RefCell<Source<'b>>,
     wrote_overflow: bool,
+    longest_row: u64,
 }
 
 impl Versions for BeforeAndAfter<'_, '_> {
@@ -137,6 +139,10 @@ impl Versions for BeforeAndAfter<'_, '_> {
 
     fn may_have_written_overflow(&self) -> bool {
         self.wrote_overflow
+    }
+
+    fn longest_row(&self) -> u64 {
+        self.longest_row
     }
 
     fn page(&self, number: PageNo, is_after: bool) -> Result<Page, tree::Error> {

@@ -105,10 +105,8 @@ pub(super) fn walk_chain(
     pages: &mut impl Pages,
     mut visit: impl FnMut(PageNo, &Page),
 ) -> Result<(), Error> {
-    /// A row that is longer than this is not handled as a row.
-    const LONGEST: u64 = 4 << 20;
     let Some(Chain { first, length }) = row.overflow else { return Ok(()) };
-    if row.size > LONGEST {
+    if row.size > pages.longest_row() {
         return Err(Error::TooLarge);
     }
     pages.spend(row.size as usize)?;

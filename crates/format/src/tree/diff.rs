@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use bytes::Bytes;
 
 use super::cell::{node, whole_record};
-use super::{Action, BTree, Change, DEEPEST, Error, Pages};
+use super::{Action, BTree, Change, DEEPEST, Error, LONGEST_ROW, Pages};
 use crate::btree::Tree;
 use crate::row::Chain;
 use crate::{Page, PageNo, record};
@@ -23,6 +23,10 @@ pub trait Versions {
     fn may_have_written_overflow(&self) -> bool;
     /// A page as it was before the statement, or as it is after.
     fn page(&self, number: PageNo, is_after: bool) -> Result<Page, Error>;
+    /// As [`Pages::longest_row`].
+    fn longest_row(&self) -> u64 {
+        LONGEST_ROW
+    }
 }
 
 /// What a statement did to some trees.
@@ -62,6 +66,10 @@ impl<V: Versions> Pages for Reader<'_, V> {
     /// Only a client compares versions, and only of the pages that its own statement has used.
     fn spend(&mut self, _steps: usize) -> Result<(), Error> {
         Ok(())
+    }
+
+    fn longest_row(&self) -> u64 {
+        self.0.longest_row()
     }
 }
 

@@ -111,4 +111,8 @@ impl<P: Pages, V> Pages for Draft<P, V> {
     fn spend(&mut self, steps: usize) -> Result<(), Error> {
         self.base.spend(steps)
     }
+
+    fn longest_row(&self) -> u64 {
+        self.base.longest_row()
+    }
 }

@@ -40,6 +40,31 @@ pub trait Pages<E = Error> {
 
     /// Is told of work that is about to be done on the pages, and may forbid it. See [`WorkBudget`].
     fn spend(&mut self, steps: usize) -> Result<(), E>;
+
+    /// The longest row whose overflow pages may be gone through.
+    fn longest_row(&self) -> u64 {
+        LONGEST_ROW
+    }
+}
+
+/// A row that is longer than this is not usually handled as a row, which would take it all into memory.
+pub const LONGEST_ROW: u64 = 4 << 20;
+
+/// Pages with another [`Pages::longest_row`].
+pub struct RowsUpTo<P>(pub u64, pub P);
+
+impl<P: Pages> Pages for RowsUpTo<P> {
+    fn page(&mut self, number: PageNo) -> Result<Page, Error> {
+        self.1.page(number)
+    }
+
+    fn spend(&mut self, steps: usize) -> Result<(), Error> {
+        self.1.spend(steps)
+    }
+
+    fn longest_row(&self) -> u64 {
+        self.0
+    }
 }
 
 /// Why a tree could not be read or changed.

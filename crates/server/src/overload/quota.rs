@@ -171,6 +171,7 @@ impl Arrival {
                 | Request::Acquire(_)
                 | Request::PredicateLock(_)
                 | Request::Lock { .. }
+                | Request::ConvertLock { .. }
         )
     }
 

@@ -62,6 +62,7 @@ impl Owner {
             Request::Lock { seen, position } => {
                 seen.map_or(OPENING_BYTES, |_| 0) + position.as_ref().map_or(0, |it| listing(it.reads.len()))
             }
+            Request::ConvertLock { seen } => seen.map_or(OPENING_BYTES, |_| 0),
             Request::Commit(commit) | Request::CommitRows(commit, _) | Request::CommitLocked(commit, _) => {
                 let edited = if let Request::CommitRows(_, rows) | Request::CommitLocked(_, rows) = request {
                     self.edited_size(rows) + size_of_rows(rows)
@@ -76,6 +77,7 @@ impl Owner {
             }
             Request::Fetch { .. }
             | Request::Renew
+            | Request::ConfirmReservation
             | Request::GiveUp
             | Request::End { .. }
             | Request::Report(_) => 0,

@@ -229,6 +229,8 @@ impl Owner {
             Request::Acquire(acquire) => self.acquire(caller, acquire, reply),
             Request::PredicateLock(wanted) => self.predicate_lock(caller, limits, wanted, reply),
             Request::Lock { seen, position } => self.lock(caller, limits, seen, position, reply),
+            Request::ConvertLock { seen } => self.convert_lock(caller, limits, seen, reply),
+            Request::ConfirmReservation => reply.send(self.confirm_reservation(caller)),
             Request::Resolve { id, snapshot, epoch } => self.resolve(id, snapshot, epoch, reply),
             Request::Renew => {
                 // Or an owner that hears only from the lock's holder would seem to be cut off, and be asked to leave.

@@ -60,7 +60,7 @@ impl Owner {
         {
             return reply.answer(Answer::Lost(AbortReason::Stale(root)));
         }
-        let pause = match self.admit_commit(limits) {
+        let pause = match self.admit_commit(self.limits_for(caller, limits)) {
             Ok(pause) => pause,
             Err(refusal) => return reply.refuse(refusal),
         };

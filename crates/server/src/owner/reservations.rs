@@ -9,12 +9,13 @@ use std::time::Duration;
 use pagefold_format::Version;
 use pagefold_protocol::Refusal;
 use pagefold_protocol::rows::{PredicateLock, ValidationMode};
-use pagefold_protocol::transaction::{AbortReason, Answer, Position};
+use pagefold_protocol::transaction::{AbortReason, Answer, Position, RESERVED_MARGIN_BYTES};
 use pagefold_sequencer::{Request, Sequencer, WriterId};
 
 use super::turns::{Waiter, now};
 use super::{Owner, snapshot_of};
 use crate::limits::Limits;
+use crate::monitor;
 use crate::reply::{Caller, Reply};
 use crate::throttle::Throttle;
 
@@ -113,6 +114,34 @@ impl Owner {
         self.submit_unless_behind(Request::PredicateLock(wanted), snapshot, Waiter::new(caller, reply, None));
     }
 
+    /// Has the holder of a predicate lock wait until nobody else can commit.
+    pub(super) fn convert_lock(
+        self: &Arc<Self>,
+        caller: Caller,
+        limits: Limits,
+        seen: Option<Version>,
+        reply: Reply,
+    ) {
+        let waiter = Waiter { limits, ..Waiter::new(caller, reply, seen) };
+        self.submit_unless_behind(Request::ConvertLock, seen.unwrap_or_default(), waiter);
+    }
+
+    /// Tells a caller whose commit can't go through whether there is a point in trying further.
+    pub(super) fn confirm_reservation(&self, caller: Caller) -> Result<Answer, Refusal> {
+        monitor::OVERDUE_COMMIT_TRIES.inc();
+        Ok(Answer::Reserved(self.serving()?.sequencer.has_reservation(caller.into())))
+    }
+
+    /// The limits for a caller's commit. A holder's history was within its limit when the reservation was granted, and it
+    /// may have handed out rows since. So it is given room for one commit of any size.
+    pub(super) fn limits_for(&self, caller: Caller, limits: Limits) -> Limits {
+        if self.history.usage().pack_bytes <= limits.history_size || !self.has_reservation(caller) {
+            return limits;
+        }
+        let room = limits.database_size.saturating_add(RESERVED_MARGIN_BYTES);
+        Limits { history_size: limits.history_size.saturating_add(room), ..limits }
+    }
+
     /// The answer to a writer that has been granted the lock.
     pub(super) async fn locked(
         &self,
@@ -136,6 +165,7 @@ impl Owner {
             validation_mode,
             first_pages,
             is_full: limits.is_exceeded_by(snapshot.shape),
+            size_limit: limits.database_size,
         })
     }
 }

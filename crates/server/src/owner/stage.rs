@@ -51,7 +51,7 @@ impl Owner {
         if pages.len() * page_size.bytes() > BATCH_BYTES {
             return Err(Refusal::Invalid("a batch has too many pages".into()));
         }
-        limits.check_history(self.history.usage().pack_bytes)?;
+        self.limits_for(caller, limits).check_history(self.history.usage().pack_bytes)?;
         // The commit would be refused, but only after any amount had been sent to the pack store.
         let length = pages.last().map_or(0, |(page, _)| u64::from(page.0.saturating_sub(MOST_PADDING)));
         if length * page_size.bytes() as u64 > limits.database_size.max(self.history.head().shape.file_size())

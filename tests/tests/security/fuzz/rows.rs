@@ -40,6 +40,8 @@ impl Forger {
                 Request::PredicateLock(PredicateLock { snapshot, reads, rows, writes }.into())
             }
             6 if self.rng.u8(..4) == 0 => self.lock(),
+            6 if self.rng.u8(..4) == 0 => Request::ConvertLock { seen: Some(snapshot) },
+            6 if self.rng.u8(..8) == 0 => Request::ConfirmReservation,
             6 => Request::End { blamed: None },
             _ => {
                 let mut commit = self.commit();

@@ -220,6 +220,10 @@ impl Database {
         self.ask(writer, Request::PredicateLock(wanted.into()))
     }
 
+    fn convert(&mut self, writer: Writer) -> Outcome {
+        self.ask(writer, Request::ConvertLock)
+    }
+
     fn commit(&mut self, writer: Writer, rows: Rows) -> Outcome {
         let mut proposal = self.past.propose(self.saved(), &[], &[]);
         proposal.rows = rows;

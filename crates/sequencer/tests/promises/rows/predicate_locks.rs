@@ -174,3 +174,45 @@ fn what_was_read_as_pages_is_not_predicate_locked() {
     };
     assert_eq!(db.ask(1, Request::PredicateLock(wanted.into())), Lost);
 }
+
+#[test]
+fn a_holder_whose_commit_is_refused_keeps_its_lock_and_commits_pages_once_it_has_converted_that() {
+    let (mut db, mut rows) = predicate_locked(3);
+    rows.changes.push(change(COUNTS, Action::Insert, 1, 0));
+    assert_eq!(db.commit(1, rows), Lost);
+    assert_eq!([db.commit(2, db.increment(1)), db.commit(3, db.increment(2))], [Waiting, Committed]);
+    // It can't read a version that is not durable.
+    assert_eq!(db.convert(1), Waiting);
+    db.flush();
+    assert_eq!((db.outcome(1), db.commit_pages(1, 1), db.outcome(2)), (Locked, Committed, Lost));
+}
+
+#[test]
+fn nobody_gets_past_a_converted_lock_and_other_holders_keep_theirs() {
+    let (mut db, _) = predicate_locked(5);
+    let (second, third) = (db.increment(2), db.increment(3));
+    assert_eq!([db.predicate_lock(2, &second), db.predicate_lock(3, &third)], [PredicateLocked; 2]);
+    assert_eq!(db.convert(1), Locked);
+    assert_eq!([db.commit(2, second), db.convert(3)], [Waiting; 2]);
+    assert_eq!([db.commit(4, db.increment(4)), db.predicate_lock(5, &db.increment(5))], [Waiting; 2]);
+    db.sequencer.give_up(id(2), db.now);
+    db.pass(SECOND);
+    assert_eq!([db.commit_pages(1, 1), db.outcome(2)], [Committed; 2]);
+    db.flush();
+    assert_eq!([db.outcome(3), db.commit_pages(3, 3)], [Locked, Committed]);
+    db.flush();
+    assert_eq!(db.rows(COUNTS)[..3], [(1, 1), (2, 1), (3, 1)]);
+}
+
+#[test]
+fn a_converted_lock_ends_with_its_holders_silence() {
+    let (mut db, _) = predicate_locked(2);
+    let rows = db.increment(2);
+    assert_eq!(
+        [db.predicate_lock(2, &rows), db.convert(1), db.commit(2, rows)],
+        [PredicateLocked, Locked, Waiting]
+    );
+    db.silent.insert(1);
+    db.pass(4 * SECOND);
+    assert_eq!([db.outcome(2), db.convert(1)], [Committed, Lost]);
+}

@@ -99,6 +99,23 @@ fn beside_a_predicate_lock_nothing_that_might_break_it_is_committed_or_reserved(
 }
 
 #[test]
+fn beside_a_converted_lock_nothing_is_committed_reserved_or_converted() {
+    let mut db = Unscheduled::new();
+    let second = db.increment(2);
+    assert_eq!([db.predicate_lock(1, &db.increment(1)), db.predicate_lock(2, &second)], [Ok(()); 2]);
+    assert_eq!(db.validator.reservations.convert(id(3)), Err(Rejection::Unreservable));
+    db.validator.reservations.convert(id(1)).unwrap();
+    let attempts = [
+        db.commit(2, second.clone()),
+        db.commit(3, db.increment(3)),
+        db.predicate_lock(3, &db.increment(3)),
+        db.validator.reservations.convert(id(2)),
+    ];
+    assert_eq!(attempts, [Err(Rejection::Reserved(id(1))); 4]);
+    assert_eq!([db.touch(1, ITEMS), db.commit(2, second)], [Ok(()); 2]);
+}
+
+#[test]
 fn nothing_is_reserved_for_reads_that_are_stale() {
     let mut db = Unscheduled::new();
     let (snapshot, rows) = (db.validator.saved(), db.increment(1));
