@@ -188,6 +188,25 @@ R-tree keeps a blob open while it writes. When the statement fails, SQLite rolls
 is then closed while the failed write still counts as running, so nobody gives the lock up until the next statement ends. No fault is needed: a row that breaks
 R-tree's own constraint does it, and a local file in WAL mode then reads the past as well.
 
-No call comes to the file in between, so the file can't help. At the end of a write that leaves the file locked with nothing running, the trace callback runs
-a pragma that reads the header, and SQLite lets go at the end of that. Where that can't run, the connection still behaves as a local file does, which breaks
-[promise 3](../docs/promises.md#3-one-version). A cure for all cases would have to fail the next read of a snapshot that has outlived its statement.
+The first cure ran a pragma from the trace callback, since SQLite lets go at the end of any statement that reads. It missed four cases: a replaced callback, an authorizer
+that denies pragmas, an open query that reads no table, and a write that fails as it is reset, of which the callback hears only beforehand. It also rested on a wrong
+guess, that the file hears nothing. It does hear the rollback, as `xUnlock(SHARED)`, and can see then that a blob is open.
+
+| option | what came of it |
+| --- | --- |
+| Close the module's blob in `xUnlock`, before SQLite counts its readers. | Nothing tells it from the application's, whose next read would use freed memory. |
+| Have the modules roll back early. | Only `sqlite3_close` does that from outside, before it finds the connection busy. It also disconnects every virtual table. |
+| Fail `xUnlock`, which puts the pager in its error state. | It can't be taken back, so every cursor beside such a failure would die, and a constraint would be followed by an I/O error. |
+| Answer the next read with `SQLITE_SCHEMA`, so that SQLite runs the statement again. | A query may have given rows by then, and would give them twice. After `BEGIN`, or beside any open query, the lock stays all the same. |
+| End it from the rollback hook, which runs after the modules. | The failed write still counts as running, so no statement would let go. And the hook is the application's. |
+| **Refuse the snapshot after a rollback beside an open blob.** | Chosen (`leftover.rs`). `sqlite3_db_release_memory` empties the cache, which no authorizer can deny, so the next read or write comes to the file and is busy. That failure ends the lock. |
+
+A cursor may hold the snapshot by right, but nothing public says whether an open query reads a table. We first waited for it to read a page. From SQLite 3.41 a query that is being
+stepped looks like one that waits at a row, so a backup's read could have passed for its own. Now only the query that took the snapshot counts.
+
+The trace callback stays, to spare the application that error, and for what the file can't see. It asks SQLite itself, which counts its readers exactly: if the lock outlasts a statement
+that reads, a cursor holds it. Under an authorizer that statement is `DROP TRIGGER IF EXISTS` of a reserved name, about which none is asked. A write that is being reset with a deferred foreign key
+broken is stepped to its end first, so that its failure is heard.
+
+Two things remain without the callback, and [promise 3](../docs/promises.md#3-one-version) lists them. Page 1 stays in SQLite's cache while it has the lock, and is read with no call to the file. And a file that
+the failed write only read is told of no rollback. To refuse every write to a virtual table under another's trace callback would rule out both, and break every program that logs its SQL.

@@ -25,6 +25,7 @@ use crate::cookie::{CookieSkew, User};
 use crate::failure::{During, Failure};
 use crate::file::Contents;
 use crate::host::{Host, Statement};
+use crate::leftover::Leftover;
 use crate::rerun::Rerun;
 use crate::trace::Event;
 use crate::tracker::Tracker;
@@ -75,6 +76,7 @@ pub struct Database {
     pub hears_every_read: bool,
     /// Whether it has been told to start no write. An authorizer can prevent either.
     pub is_query_only: bool,
+    pub leftover: Leftover,
     mailbox: Mailbox,
     lock: c_int,
     write: Write,
@@ -127,6 +129,7 @@ impl Database {
             needs_every_read: false,
             hears_every_read: false,
             is_query_only: false,
+            leftover: Leftover::default(),
             mailbox: Mailbox::default(),
             lock: ffi::LOCK_NONE,
             write: Write::Nothing,
@@ -209,6 +212,7 @@ impl Database {
                 return Err(Failure::new(ffi::IOERR_LOCK, exclusive::REFUSED));
             }
             self.abort.end_emptied(&host)?;
+            self.leftover = Leftover::at_snapshot(&host);
             self.listen_for_pragmas(&host);
             if !self.connection.is_read_only() {
                 let is_retry = std::mem::take(&mut self.wants_exclusive)
@@ -268,6 +272,7 @@ impl Database {
 
     fn begin_write(&mut self) -> Result<(), Error> {
         self.abort.reason().cloned().map_or(Ok(()), Err)?;
+        self.leftover.check()?;
         let (host, writers) = (self.host.as_ref(), self.connection.writers());
         let needs_lock = host.is_some_and(purpose::needs_exclusive);
         if needs_lock
@@ -437,7 +442,7 @@ impl Database {
     }
 
     fn heed_tracker(&mut self) {
-        let checked = self.connection.check_readable().and_then(|()| {
+        let checked = self.leftover.check().and(self.connection.check_readable()).and_then(|()| {
             self.host.as_ref().map_or(Ok(()), |host| self.tracker.check_read(host, &self.connection))
         });
         if let Some(error) = self.tracker.take_fatal().or(checked.err()) {
@@ -503,6 +508,9 @@ impl Database {
                 self.tracker.note_idle();
             }
             _ => self.connection.rollback(),
+        }
+        if let Some(host) = self.host.filter(|_| level != ffi::LOCK_NONE) {
+            self.leftover.note_write_end(&host);
         }
         self.write = Write::Nothing;
         self.held_exclusively &= level != ffi::LOCK_NONE;
@@ -667,7 +675,7 @@ impl Database {
     /// The last chance to keep SQLite from reporting a commit that was not made.
     /// No known path gets here with writes, but a faked commit is the worst thing that a VFS can do.
     pub fn confirm(&mut self) -> Result<(), Failure> {
-        match self.write {
+        let verdict = match self.write {
             // A statement that failed unseen may be why there is nothing to save.
             Write::Nothing if let Some(reason) = self.abort.reason() => {
                 Err(Failure::of(reason, During::Write))
@@ -678,7 +686,8 @@ impl Database {
             }
             Write::Saved => Ok(()),
             Write::Buffered(_) => Err(Failure::new(ffi::IOERR_WRITE, NOT_SAVED)),
-        }
+        };
+        verdict.inspect(|()| self.leftover.note_commit())
     }
 
     /// Buffers a change to the file. `header` is what it leaves in page 1, if it touches that.

@@ -13,7 +13,7 @@ use crate::host::{Host, Statement};
 use crate::journal::Journal;
 use crate::trace::Event;
 use crate::tracker::IdleFile;
-use crate::{attached, ffi, pragma};
+use crate::{attached, ffi, leftover, pragma};
 
 /// What a database and a journal have in common.
 pub trait Contents {
@@ -110,6 +110,11 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
     // SAFETY: the caller passes an open file.
     let Some(cell) = (unsafe { as_database(file) }) else { return };
     let Ok(mut database) = cell.try_lock() else { return };
+    if event == Event::End && leftover::will_fail_at_reset(database.host, statement) {
+        // SQLite tells of a reset beforehand, and of nothing afterwards. The end of a step is heard.
+        drop(database);
+        return statement.finish();
+    }
     // A foreign key's action is announced just like the start of its statement.
     let event = if event == Event::Start && statement.is_in_routine() { Event::NestedStart } else { event };
     let (recovery, Some(host)) = (database.hear(event, statement), database.host) else { return };
@@ -125,9 +130,21 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
         }
         Some(Recovery::RollBack) => host.execute(c"ROLLBACK"),
         Some(Recovery::Reopen) => _ = idle.reopen(),
-        None if event == Event::End && statement.writes() => idle.end_leftover_read(),
+        None if event == Event::End => _ = release_leftover(cell, &host, statement),
         None => {}
     }
+}
+
+/// Sees to it that the file's snapshot does not outlast a statement that has ended, unless a cursor holds it.
+fn release_leftover(cell: &Mutex<Database>, host: &Host, ended: Statement<'_>) -> Option<()> {
+    let locked = || cell.try_lock().ok().filter(|database| database.is_locked());
+    let is_suspected = std::mem::take(&mut locked()?.leftover.is_suspected);
+    // A file that was only read is told nothing of the rollback.
+    let may_be_left = is_suspected || ended.writes() || ended.commits();
+    if may_be_left && !leftover::release(host) {
+        locked()?.leftover.is_suspected = is_suspected;
+    }
+    Some(())
 }
 
 fn apply_pragmas(cell: &Mutex<impl Contents>) {
@@ -261,7 +278,7 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
                 unread = database.host.filter(|_| database.connection.is_unread());
                 Ok(())
             });
-            unread.inspect(|host| host.run_pragma("schema_version"));
+            unread.map(|host| host.run_pragma("schema_version"));
         }
         enter::<Database>(file, on_panic, |database| {
             match operation {

@@ -229,26 +229,35 @@ impl Host {
     ///
     /// False if it is worth trying again: after `sqlite3_interrupt`, SQLite prepares nothing while a statement is running.
     pub fn set_pragma(&self, pragma: &str) -> bool {
-        let (statement, code) = self.prepare_pragma(pragma);
+        let (statement, code) = self.prepare(|schema| format!("PRAGMA {schema}.{pragma}"));
         // SAFETY: the statement is ours alone, and SQLite takes a null one.
         unsafe { self.api.finalize(statement) };
         code != ffi::INTERRUPT
     }
 
     /// Runs a pragma in the same way. An error shows again in the connection's next read.
-    pub fn run_pragma(&self, pragma: &str) {
-        let (statement, _) = self.prepare_pragma(pragma);
-        // SAFETY: the statement is ours alone, and SQLite takes a null one.
+    pub fn run_pragma(&self, pragma: &str) -> c_int {
+        self.run(|schema| format!("PRAGMA {schema}.{pragma}"))
+    }
+
+    /// Gives the result of one step of a statement, which is made from the quoted name of this file's database.
+    pub fn run(&self, sql: impl FnOnce(&str) -> String) -> c_int {
+        let (statement, code) = self.prepare(sql);
+        if statement.is_null() {
+            return code;
+        }
+        // SAFETY: the statement is ours alone.
         unsafe {
-            self.api.step(statement);
+            let code = self.api.step(statement);
             self.api.finalize(statement);
+            code
         }
     }
 
-    fn prepare_pragma(&self, pragma: &str) -> (*mut ffi::Stmt, c_int) {
+    fn prepare(&self, sql: impl FnOnce(&str) -> String) -> (*mut ffi::Stmt, c_int) {
         let (mut statement, mut code) = (null_mut(), ffi::OK);
         if let Some(schema) = self.schemas().find(Schema::is_this_file) {
-            let sql = format!("PRAGMA \"{}\".{pragma}", schema.name.to_string_lossy().replace('"', "\"\""));
+            let sql = sql(&format!("\"{}\"", schema.name.to_string_lossy().replace('"', "\"\"")));
             let length = sql.len() as c_int;
             // SAFETY: the connection is open.
             code = unsafe {
@@ -359,6 +368,12 @@ impl<'a> Statement<'a> {
         unsafe { self.api.reset(self.raw) == ffi::OK }
     }
 
+    /// Steps it past its remaining rows, in the same place. SQLite's reset then returns any error.
+    pub fn finish(self) {
+        // SAFETY: the statement exists, and is not inside `sqlite3_step`.
+        while unsafe { self.api.step(self.raw) } == ffi::ROW {}
+    }
+
     /// Whether it is known that SQLite must prepare it again before it runs.
     pub fn is_expired(self) -> bool {
         // SAFETY: the statement exists.
@@ -459,6 +474,11 @@ impl<'a> Statement<'a> {
     pub fn answers_before_it_ends(self) -> bool {
         let is_pragma = || self.verb().is_some_and(|verb| sql::is_any(verb, &["pragma"]));
         self.writes() && (self.sql().is_none() || self.returns_rows() && !is_pragma())
+    }
+
+    /// Whether it is an open blob. The statements that load the schema have no text either, but they have columns.
+    pub fn is_blob(self) -> bool {
+        self.sql().is_none() && !self.returns_rows()
     }
 
     /// Whether it is a query that waits at a row: an open cursor.

@@ -30,6 +30,7 @@ mod host;
 #[allow(unsafe_code)]
 mod internals;
 mod journal;
+mod leftover;
 mod obstacle;
 mod open;
 mod outline;

@@ -127,15 +127,6 @@ impl<'a> IdleFile<'a> {
         Some(())
     }
 
-    /// Sees to it that no snapshot outlasts its transaction. If a module has a blob open when a write fails, as R-tree
-    /// does, SQLite keeps the file locked until the end of the next statement, which would then read the past.
-    pub fn end_leftover_read(self) {
-        let is_locked = self.enter().is_some_and(|database| database.is_locked());
-        if is_locked && self.host.autocommit() && self.host.running().next().is_none() {
-            self.host.run_pragma("user_version");
-        }
-    }
-
     /// SQLite tells of a reset beforehand, and of nothing afterwards. Inside a transaction two things can't wait for the
     /// next event: a mark among the pages that the statement's cursors keep in the cache, and a rollback because a
     /// module has failed to flush. So the reset is done here and now, and SQLite's own then finds nothing left to do.

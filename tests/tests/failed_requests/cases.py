@@ -6,13 +6,14 @@ usage: cases.py EXTENSION PROXY_PORT SERVER_PORT CASE
 import itertools
 import sqlite3
 import sys
-from contextlib import closing, contextmanager, suppress
-from sqlite3 import SQLITE_ABORT, SQLITE_BUSY, SQLITE_ERROR, SQLITE_INTERRUPT, SQLITE_IOERR, SQLITE_IOERR_FSYNC
+from contextlib import ExitStack, closing, contextmanager, suppress
+from sqlite3 import SQLITE_ABORT, SQLITE_BUSY, SQLITE_CONSTRAINT, SQLITE_ERROR, SQLITE_INTERRUPT
+from sqlite3 import SQLITE_IOERR, SQLITE_IOERR_FSYNC
 
 import scenarios
 from proxy import DENIED, PREDICATE_LOCK, VICTIM, Fault, Proxy
 from scenarios import ALL_ORDERS, FIRST_HALF, HALVES, SCENARIOS, Kind, copy
-from trial import SERIAL_NUMBERS, connect, load
+from trial import SERIAL_NUMBERS, authorize, connect, load
 
 #: What an outage may give, short of a commit.
 OUTAGE_CODES = (SQLITE_BUSY, SQLITE_IOERR, SQLITE_INTERRUPT)
@@ -339,6 +340,107 @@ def a_predicate_locked_row_that_is_lost_after_the_trace_callback_was_taken_fails
             is_saved = other.execute("SELECT 1 FROM orders WHERE id = ?", [given]).fetchall()
             assert is_saved or failure_of(db, HALVES), "the row is lost, and nobody was told"
     assert predicate_locks > 0, "the statement never had a predicate lock"
+
+
+LEFTOVERS = """
+    CREATE VIRTUAL TABLE zones USING rtree(id, low, high);
+    INSERT INTO zones VALUES (1, 1, 2);
+    CREATE TABLE counter(n);
+    INSERT INTO counter VALUES (0), (0), (0);
+    CREATE TABLE places(id INTEGER PRIMARY KEY, parent REFERENCES places DEFERRABLE INITIALLY DEFERRED);
+    CREATE TRIGGER placed AFTER INSERT ON places BEGIN INSERT INTO zones VALUES (NULL, 1, 2); END;
+"""
+COUNT, COUNT_IN_PAGE_1 = "SELECT max(n) FROM counter", "PRAGMA user_version"
+
+
+def break_zone(db, opening=(), table="zones"):
+    conflict = "OR ROLLBACK" if opening else ""
+    code = failure_of(db, *opening, f"UPDATE {conflict} {table} SET low = 9 + ({COUNT})")
+    assert code & 0xFF == SQLITE_CONSTRAINT and not db.in_transaction, code
+
+
+def check_nothing_is_left(fail, kind=Kind.PLAIN, questions=(COUNT, COUNT_IN_PAGE_1), may_be_busy=False):
+    """After `fail`, the next transaction sees another's commit. One that `may_be_busy` does at its second attempt."""
+    for question, opening in itertools.product(questions, ([], ["BEGIN"], ["BEGIN IMMEDIATE"])):
+        with clients(scenarios.in_memory(LEFTOVERS), kind) as (db, other), ExitStack() as cursors:
+            db.execute(question).fetchall()
+            fail(db, cursors)
+            other.executescript("UPDATE counter SET n = 1; PRAGMA user_version = 1")
+            for is_last in (not may_be_busy, True):
+                try:
+                    for sql in opening:
+                        db.execute(sql)
+                    assert db.execute(question).fetchall() == [(1,)], f"a stale answer to {opening} {question}"
+                    break
+                except sqlite3.OperationalError as error:
+                    assert error.sqlite_errorcode & 0xFF == SQLITE_BUSY and not is_last, (opening, question, error)
+                    db.rollback()
+
+
+def a_failed_write_leaves_no_stale_answer_if_the_application_has_taken_the_trace_callback():
+    def fail(db, cursors, opening, query, is_guarded):
+        db.set_authorizer(authorize if is_guarded else None)
+        cursors.enter_context(closing(db.execute(query)))
+        break_zone(db, opening)
+
+    for ways in itertools.product(([], ["BEGIN"]), (NOTHING, "VALUES (1), (2), (3)"), (False, True)):
+        check_nothing_is_left(lambda *it: fail(*it, *ways), Kind.TRACED, [COUNT], may_be_busy=True)
+    with clients(scenarios.in_memory(LEFTOVERS), Kind.TRACED) as (db, _):
+        break_zone(db)
+        assert failure_of(db, "BEGIN IMMEDIATE") == SQLITE_BUSY
+
+
+def a_failed_write_leaves_no_snapshot_if_an_authorizer_denies_pragmas():
+    def fail(db, _):
+        db.set_authorizer(authorize)
+        break_zone(db)
+        db.set_authorizer(None)
+
+    check_nothing_is_left(fail)
+
+
+def a_failed_write_leaves_no_snapshot_beside_a_query_that_reads_no_table():
+    def fail(db, cursors):
+        cursors.enter_context(closing(db.execute("VALUES (1), (2), (3)")))
+        break_zone(db)
+
+    check_nothing_is_left(fail)
+
+
+def a_write_that_fails_at_its_reset_leaves_no_snapshot():
+    def fail(db, _):
+        db.execute("PRAGMA foreign_keys = ON")
+        db.execute("INSERT INTO places VALUES (1, 7), (2, 7), (3, 7) RETURNING id").close()
+
+    check_nothing_is_left(fail)
+    check_nothing_is_left(fail, Kind.TRACED, [COUNT], may_be_busy=True)
+
+
+def a_failed_write_to_another_database_leaves_no_snapshot():
+    def fail(db, _):
+        db.executescript("CREATE VIRTUAL TABLE temp.own USING rtree(id, low, high); INSERT INTO own VALUES (1, 1, 2)")
+        break_zone(db, table="own")
+
+    check_nothing_is_left(fail)
+
+
+def a_cursor_reads_on_beside_a_failed_write_to_an_r_tree():
+    """Without the trace callback, only the cursor that took the snapshot is known to hold it."""
+    for kind, earlier in ((Kind.PLAIN, "SELECT 1 FROM counter"), (Kind.TRACED, NOTHING)):
+        with clients(scenarios.in_memory(LEFTOVERS), kind) as (db, _):
+            with closing(db.execute(earlier)):
+                rows = db.execute("SELECT n FROM counter")
+            break_zone(db)
+            assert failure_of(db, COUNT, "UPDATE zones SET low = 0") == 0
+            assert rows.fetchall() == [(0,)] * 3
+
+
+def a_blob_reads_on_after_a_write_that_has_not_failed():
+    template = scenarios.in_memory(LEFTOVERS + "UPDATE counter SET n = 'text'")
+    for work in (["DELETE FROM places WHERE id = 1"], ["BEGIN", "INSERT INTO places VALUES (1, 1)", "ROLLBACK"]):
+        with clients(template, Kind.TRACED) as (db, _), db.blobopen("counter", "n", 1, readonly=True) as blob:
+            assert failure_of(db, *work) == 0
+            assert blob.read() == b"text"
 
 
 if __name__ == "__main__":

@@ -115,4 +115,11 @@ cases! {
     a_failed_flush_at_a_savepoint_leaves_the_transaction_open,
     a_release_that_has_failed_cannot_be_repeated,
     a_predicate_locked_row_that_is_lost_after_the_trace_callback_was_taken_fails_the_next_use,
+    a_failed_write_leaves_no_stale_answer_if_the_application_has_taken_the_trace_callback,
+    a_failed_write_leaves_no_snapshot_if_an_authorizer_denies_pragmas,
+    a_failed_write_leaves_no_snapshot_beside_a_query_that_reads_no_table,
+    a_write_that_fails_at_its_reset_leaves_no_snapshot,
+    a_failed_write_to_another_database_leaves_no_snapshot,
+    a_cursor_reads_on_beside_a_failed_write_to_an_r_tree,
+    a_blob_reads_on_after_a_write_that_has_not_failed,
 }
