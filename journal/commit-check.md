@@ -97,8 +97,9 @@ its uses. Changes are also dropped from the list, as a mistake in the comparison
 has already been given and such a mistake can only be reported. Its first run showed that a mark could still be met if two events in a row were
 lost, which is why `query_only` is set with the mark and not when the next statement is heard.
 
-One check has no test that fails without it: the one that refuses a write to a page which SQLite was not given. `scripts/break-rules` says so, and
-twelve rounds of false hints don't notice either.
+Twelve rounds of false hints did not notice when the check was taken out that refuses a write to a page which SQLite was not given. It takes two false figures
+for memory in a row, and then a commit as pages. The test that was meant for it never fooled the figure, so a second has another database give up a page
+in the middle of a statement. Without the check, that erases another writer's commit.
 
 One kind at a time is a real limit. If a cursor's pages stay in the cache and the figure for memory lies as well, nothing at the file can tell.
 

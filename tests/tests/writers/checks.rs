@@ -90,6 +90,28 @@ fn a_page_that_stays_dirty_through_a_cache_flush_erases_no_commit() {
 }
 
 #[test]
+fn a_dirty_page_that_the_figure_for_memory_hides_erases_no_commit() {
+    const SCRATCH: &str = "file:hides-a-dirty-page?mode=memory&cache=shared&vfs=unix";
+    let (_pagefold, mut db, other) = two_writers(COUNTERS);
+    let scratch = Connection::open(SCRATCH).unwrap();
+    scratch.run("PRAGMA auto_vacuum = full; CREATE TABLE filler AS SELECT zeroblob(5000)");
+    db.run(&format!("ATTACH '{SCRATCH}' AS scratch; PRAGMA scratch.cache_spill = off"));
+    // `BEGIN IMMEDIATE` would open both databases, so the process must learn that this begins a write.
+    (0..30).for_each(|_| db.run("BEGIN; UPDATE t SET n = 0 WHERE id = 1; COMMIT"));
+    // The other database gives up one page just as ours keeps one.
+    db.update_hook(Some(move |_, _: &str, _: &str, _| scratch.run("DELETE FROM filler"))).unwrap();
+    db.run("BEGIN; UPDATE t SET n = 1 WHERE id = 1");
+    other.run("UPDATE t SET n = 7 WHERE id = 2; UPDATE u SET n = 7");
+    db.run("INSERT INTO u(n) VALUES (0)");
+    assert_eq!(db.stat("snapshot_moves"), 1);
+
+    let outcome = db.execute_batch("COMMIT");
+    assert_eq!(other.text("SELECT group_concat(n) FROM t"), "0,7");
+    assert!(outcome.is_err_and(|error| is_busy(&error)));
+    assert!(db.text("PRAGMA pagefold_error").contains("should no longer have had"));
+}
+
+#[test]
 fn a_change_that_is_missing_from_the_list_costs_one_attempt_and_is_saved_by_the_next() {
     let (_pagefold, db, other) = two_writers(COUNTERS);
     db.run("PRAGMA pagefold_falsify_hints = 1");
