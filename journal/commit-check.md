@@ -172,6 +172,16 @@ Removing them showed a third limit that nobody had listed: the client's own comp
 The other refusals pass with time, and have one rule. **A commit that is owed has no timeout while the owner confirms its reservation.** The client asks that
 after each failure, so a refusal that is added later needs no thought. When the owner or the connection is lost, the answer is no, and the usual timeout applies.
 
+A reader of the first version lost rows with it in three ways. The validator took a converted commit for any commit of pages, and so closed the loose
+allocations below its own, other holders' among them. Now an allocation under a predicate lock is good whatever else has been noted of the table. The commit was owed only from when it began, but FTS5 reads and spills before that, as the statement is reset. So it is now owed from the first
+row. And a margin that counted from the file's present size let a holder of the exclusive lock grow it without end.
+
+The same reader got a write skew. A converted commit carries no ranges, since the client has checked those. With the network stalled for 5 s it lost its lock,
+and was validated by its pages alone. It now insists on the lock, and so commits only directly after the version that was checked.
+
+Taking the timeout away also made a deadlock: seventy commits that waited for a holder had all of their tenant's memory on the server, so the holder's own was refused for ever.
+Now those who wait are turned away when a holder has to ask for confirmation, and a holder behind a converted lock waits in its own process.
+
 What remains is a disagreement between the dry run and SQLite, which is a bug of ours and not a limit. If SQLite has read a leaf that the dry run did not
 visit, we can't tell before the first row whether it was to rebalance. Afterwards we can, and if it was not, and another writer has changed that leaf, the
 choice is between losing the row and committing what may not be serializable. We lose it, and say so at the connection's next use.

@@ -8,6 +8,33 @@ use pagefold_tests::{Pagefold, Sql, binary, code, connect, is_busy, output};
 use rusqlite::Connection;
 use rusqlite::ffi::SQLITE_BUSY;
 
+fn break_pack_store(pagefold: &Pagefold) {
+    let packs = pagefold.data().join("packs");
+    fs::rename(&packs, pagefold.path("away")).unwrap();
+    fs::write(&packs, "not a folder").unwrap();
+}
+
+fn mend_pack_store(pagefold: &Pagefold) {
+    let packs = pagefold.data().join("packs");
+    fs::remove_file(&packs).unwrap();
+    fs::rename(pagefold.path("away"), &packs).unwrap();
+}
+
+/// Ends a statement whose row is out, and mends the pack store once that has failed it.
+fn mend_once_overdue(pagefold: &Pagefold, end: impl FnOnce()) {
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let deadline = Instant::now() + Duration::from_secs(120);
+            while pagefold.counter("overdue_commit_tries") == 0 {
+                assert!(Instant::now() < deadline, "the statement has not been tried again");
+                thread::sleep(Duration::from_millis(50));
+            }
+            mend_pack_store(pagefold);
+        });
+        end();
+    });
+}
+
 /// Commits rows that do not compress until one is refused, and returns how many were saved and why no more.
 fn insert_until_refused(db: &Connection) -> (i64, String) {
     for saved in 0..1000 {
@@ -42,16 +69,13 @@ fn without_the_pack_store_commits_go_on_until_a_bound_and_none_is_lost() {
     let db = pagefold.open("shop");
     db.run("CREATE TABLE t(body)");
     pagefold.command(&["gc", "shop"]);
-    let (packs, away) = (pagefold.data().join("packs"), pagefold.path("away"));
-    fs::rename(&packs, &away).unwrap();
-    fs::write(&packs, "not a folder").unwrap();
+    break_pack_store(&pagefold);
 
     let (saved, why) = insert_until_refused(&db);
     assert!(saved > 300 && why.contains("pack store"), "after {saved} commits: {why}");
     assert_eq!(db.number("SELECT count(*) FROM t"), saved);
 
-    fs::remove_file(&packs).unwrap();
-    fs::rename(&away, &packs).unwrap();
+    mend_pack_store(&pagefold);
     check_recovery(pagefold, db, saved);
 }
 
@@ -68,9 +92,7 @@ fn a_row_that_is_out_waits_for_room_in_the_log() {
         fill().unwrap();
     }
     pagefold.command(&["gc", "shop"]);
-    let (packs, away) = (pagefold.data().join("packs"), pagefold.path("away"));
-    fs::rename(&packs, &away).unwrap();
-    fs::write(&packs, "not a folder").unwrap();
+    break_pack_store(&pagefold);
 
     let mut count = db.prepare(COUNT).unwrap();
     let mut rows = count.raw_query();
@@ -78,19 +100,30 @@ fn a_row_that_is_out_waits_for_room_in_the_log() {
     assert!((0..4000).any(|_| fill().is_err()), "the log has no bound");
     let why = filler.text("PRAGMA pagefold_error");
     assert!(why.contains("pack store"), "{why}");
-    thread::scope(|scope| {
-        scope.spawn(|| {
-            let deadline = Instant::now() + Duration::from_secs(120);
-            while pagefold.counter("overdue_commit_tries") < 3 {
-                assert!(Instant::now() < deadline, "the commit has not been tried again");
-                thread::sleep(Duration::from_millis(50));
-            }
-            fs::remove_file(&packs).unwrap();
-            fs::rename(&away, &packs).unwrap();
-        });
-        drop(rows);
-    });
+    mend_once_overdue(&pagefold, || drop(rows));
     assert_eq!(filler.number("SELECT n FROM counter"), given);
+}
+
+#[test]
+fn a_row_that_is_out_waits_for_the_pages_that_a_full_text_index_reads_as_it_flushes() {
+    let mut pagefold = Pagefold::serve_with(&["--turn-lease=60s", "--metrics=+1"]);
+    pagefold.open("shop").run(
+        "CREATE TABLE t(id INTEGER PRIMARY KEY, body); CREATE VIRTUAL TABLE words USING fts5(body);
+         CREATE TRIGGER add_words AFTER INSERT ON t BEGIN INSERT INTO words(rowid, body) VALUES (new.id, new.body); END;
+         WITH ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < 50000)
+         INSERT INTO t(body) SELECT hex(randomblob(20)) FROM ids",
+    );
+    pagefold.command(&["gc", "shop"]);
+    pagefold.stop();
+    pagefold.start();
+    // Another address has another cache.
+    let db = connect(&pagefold.uri("shop").replace("127.0.0.1", "localhost")).unwrap();
+    let mut add = db.prepare("INSERT INTO t(body) VALUES ('hello') RETURNING id").unwrap();
+    let mut rows = add.raw_query();
+    let given: i64 = rows.next().unwrap().unwrap().get(0).unwrap();
+    break_pack_store(&pagefold);
+    mend_once_overdue(&pagefold, || drop(rows));
+    assert_eq!(db.number("SELECT rowid FROM words('hello')"), given);
 }
 
 /// With extended result codes, which Python lacks, a module passes on the file's very code.

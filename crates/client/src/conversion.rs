@@ -35,6 +35,8 @@ impl Connection {
         let numbers = plan.footprint.reads.iter().map(PageNo);
         let read: Vec<_> = numbers.map(|it| Ok((it, self.stored_page(it)?))).collect::<Result<_, Error>>()?;
         let newest = self.convert_lock(busy_handler)?.ok_or(refusal)?;
+        // The pages will not say what was read. So if the lock is lost after all, they must follow this very version.
+        self.insist_on_lock();
         let saved = self.in_version(newest, |this| {
             this.check_unchanged(&read)?;
             let mut pages = this.plan_pages(plan)?;

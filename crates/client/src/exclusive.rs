@@ -5,7 +5,6 @@
 
 use std::str::FromStr;
 
-use pagefold_format::PageNo;
 use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::transaction::{
     AbortReason, Answer, Position, RESERVED_MARGIN_BYTES, Request, WriterHints,
@@ -70,22 +69,18 @@ impl Connection {
         Err(Error::Invalid(FULL.into()))
     }
 
-    /// Fails a write that takes the file far past its limit. A statement that is so large spills pages before its first
-    /// row, and what SQLite still has in its cache by then fits in the rest of the margin.
+    /// Fails a write that takes the file far past its limit, while no row is out. A statement that is so large spills
+    /// pages before its first row. The rest of the owner's margin is for what it writes after that.
     pub(crate) fn check_growth(&self, size: u64) -> Result<(), Error> {
         let is_too_long = self.turn.longest_file.is_some_and(|longest| size > longest);
-        // SQLite never spills page 1, and writes it first as it commits.
-        if is_too_long
-            && !self.turn.insists_on_lock
-            && !self.write_set.blocks.numbers().contains(PageNo::FIRST.0)
-        {
+        if is_too_long && !self.turn.insists_on_lock && !self.remote.has_answered() {
             return Err(Error::Invalid(FULL.into()));
         }
         Ok(())
     }
 
-    /// Tells that the transaction is committing after it has handed out rows. For as long as it keeps its reservation,
-    /// it will wait out any failure that passes.
+    /// Tells that the transaction has handed out rows. For as long as it keeps its reservation, it
+    /// will wait out any failure that passes.
     pub fn owe_commit(&mut self) {
         if !self.turn.insists_on_lock {
             self.remote.owe_commit();

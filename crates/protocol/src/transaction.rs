@@ -160,7 +160,7 @@ impl Request {
     }
 }
 
-/// By how much the holder of a reservation may grow a file that is at its limit on size.
+/// By how much the holder of the exclusive lock may take a file past its limit on size.
 pub const RESERVED_MARGIN_BYTES: u64 = 64 << 20;
 
 /// Where a running transaction stands.

@@ -136,6 +136,9 @@ pub enum Answer<C = ()> {
     Missing(PageNo, Request<C>),
     /// The commit's turn has come, but its caller has no room to save it. It may be submitted again.
     NoRoom,
+    /// Another has converted its lock. This holder keeps its own, and is to ask again. If it waited here, it would
+    /// keep memory that the other may need.
+    BehindConverter,
     /// Make this durable, and then call [`Sequencer::saved`].
     Save {
         /// What it does.
@@ -159,8 +162,6 @@ pub struct Sequencer<T, C = ()> {
     scheduler: Scheduler,
     waiting: HashMap<WriterId, (Request<C>, T)>,
     decided: VecDeque<(T, Answer<C>)>,
-    /// The holders of predicate locks who wait for one that is converted. The scheduler has no say in that.
-    behind_converter: Vec<WriterId>,
     /// Whether the last commit had reserved bytes, and so pages that can't be renumbered.
     is_opaque: bool,
     /// How long the holder of a reservation may be silent.
@@ -175,7 +176,6 @@ impl<T, C> Sequencer<T, C> {
             scheduler: Scheduler::new(lease),
             waiting: HashMap::default(),
             decided: VecDeque::new(),
-            behind_converter: Vec::new(),
             is_opaque: false,
             reservation_timeout: lease.max(RESERVATION_TIMEOUT),
         }
@@ -296,7 +296,6 @@ impl<T, C> Sequencer<T, C> {
         mut has_time: impl FnMut() -> bool,
         mut find_room: impl FnMut(&mut T) -> bool,
     ) -> Option<(T, Answer<C>)> {
-        self.wake_behind_converter(now);
         while self.scheduler.has_ready()
             && has_time()
             && let Some(id) = self.scheduler.next_ready()
@@ -308,13 +307,6 @@ impl<T, C> Sequencer<T, C> {
             }
         }
         self.decided.pop_front()
-    }
-
-    fn wake_behind_converter(&mut self, now: Instant) {
-        if !self.behind_converter.is_empty() && self.validator.reservations.converter().is_none() {
-            let waiting = self.behind_converter.drain(..);
-            waiting.for_each(|id| self.scheduler.enrol(id, 0, now));
-        }
     }
 
     /// Whether there are requests to judge, for which [`Sequencer::poll_while`] had no time.
@@ -356,7 +348,7 @@ impl<T, C> Sequencer<T, C> {
         assert_eq!(scheduled.len(), self.validator.reservations.holders().count());
         for holder in self.validator.reservations.holders() {
             assert!(scheduled.contains(&holder), "the scheduler has forgotten {holder:?}");
-            let may_wait = self.validator.reservations.converter().is_some();
+            let may_wait = self.validator.reservations.converter() == Some(holder);
             assert!(
                 may_wait || !self.waiting.contains_key(&holder),
                 "{holder:?} has a reservation, and waits"
@@ -379,7 +371,7 @@ impl<T, C> Sequencer<T, C> {
 
     /// A writer has run out of time. If it still waits for others, it loses.
     pub fn give_up(&mut self, id: WriterId, now: Instant) {
-        // One that has a reservation waits only for a conversion, or for this owner to find the time.
+        // One that has a reservation waits only for the log, or for this owner to find the time.
         if !self.has_reservation(id) {
             self.withdraw(id, now);
         }
@@ -396,7 +388,6 @@ impl<T, C> Sequencer<T, C> {
     /// Passes on all that a writer has.
     fn release(&mut self, id: WriterId, now: Instant) {
         self.validator.reservations.release(id);
-        self.behind_converter.retain(|other| *other != id);
         self.scheduler.end(id, now);
     }
 
@@ -405,6 +396,12 @@ impl<T, C> Sequencer<T, C> {
         let ids: Vec<_> =
             self.waiting.iter().filter(|(_, (request, _))| fits(request)).map(|(id, _)| *id).collect();
         ids.into_iter().for_each(|id| self.withdraw(id, now));
+    }
+
+    /// Has all requests give up that wait without a reservation.
+    pub fn make_way_for_holders(&mut self, now: Instant) {
+        let ids: Vec<_> = self.waiting.keys().copied().collect();
+        ids.into_iter().for_each(|id| self.give_up(id, now));
     }
 
     /// A writer has finished without a commit, and perhaps blames a tree for that.
@@ -502,7 +499,7 @@ impl<T, C> Sequencer<T, C> {
     /// Every request that still waits, for an owner that is stopping.
     pub fn abandon(&mut self) -> impl Iterator<Item = T> {
         self.scheduler.reserved_writers().into_iter().for_each(|id| self.validator.reservations.release(id));
-        (self.scheduler, self.behind_converter) = Default::default();
+        self.scheduler = Scheduler::default();
         self.waiting
             .drain()
             .map(|(_, (_, token))| token)
@@ -555,8 +552,7 @@ impl<T, C> Sequencer<T, C> {
         if self.validator.reservations.converter().is_some_and(|other| other != id)
             && self.has_reservation(id)
         {
-            self.behind_converter.push(id);
-            return Err(request);
+            return Ok(Answer::BehindConverter);
         }
         // The others are shut out first, or the log might never catch up.
         if matches!(request, Request::ConvertLock)

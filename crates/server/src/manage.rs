@@ -67,7 +67,7 @@ impl Node {
             }
             Cluster::Status => self.status().await,
             Cluster::Activity => {
-                let reports = stream::iter(self.owners()).map(async |owner| owner.activity().await);
+                let reports = stream::iter(self.owners()).map(|owner| async move { owner.activity().await });
                 admin::Answer::Activity(reports.buffered(REPORTS_AT_ONCE).collect().await)
             }
             Cluster::Actions { since, after } => {

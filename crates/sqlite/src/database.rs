@@ -107,6 +107,8 @@ pub struct Database {
     /// Reads since the transaction began, until it is known to be bulk.
     reads: Option<u32>,
     rerun: Rerun,
+    /// The statement that has taken a reservation and has yet to give a row, with its count of opcodes by then.
+    unanswered: Option<(usize, u32)>,
 }
 
 /// How far a transaction's writing has come.
@@ -148,6 +150,7 @@ impl Database {
             has_new_page_size: false,
             reads: None,
             rerun: Rerun::default(),
+            unanswered: None,
         }
     }
 
@@ -287,9 +290,22 @@ impl Database {
             }
         }
         self.connection.begin_write()?;
-        self.writer = process::id();
+        let reserver = self.host.filter(|_| needs_lock).and_then(|host| {
+            let statement = host.running().find(|it| it.answers_before_it_ends() && it.sql().is_some())?;
+            Some((statement.id(), statement.steps()))
+        });
+        (self.writer, self.unanswered) = (process::id(), reserver);
         self.look_for_bulk();
         Ok(())
+    }
+
+    /// Tells the client once that statement has given a row. SQLite adds to its count only as a step returns.
+    fn look_for_first_row(&mut self) {
+        let Some(((id, steps), host)) = self.unanswered.zip(self.host) else { return };
+        if host.running().any(|it| it.id() == id && (it.may_be_at_a_row() || it.steps() != steps)) {
+            self.unanswered = None;
+            self.connection.owe_commit();
+        }
     }
 
     /// Whether a predicate-locked statement has begun to write, so that no other may.
@@ -512,7 +528,7 @@ impl Database {
         if let Some(host) = self.host.filter(|_| level != ffi::LOCK_NONE) {
             self.leftover.note_write_end(&host);
         }
-        self.write = Write::Nothing;
+        (self.write, self.unanswered) = (Write::Nothing, None);
         self.held_exclusively &= level != ffi::LOCK_NONE;
         self.lock = level;
         self.abort.clear();
@@ -562,6 +578,7 @@ impl Database {
             if let Some(text) = answered {
                 self.connection.learn_of_early_answer(sql::fingerprint(text), !self.is_shared);
             }
+            // A blob has no rows, and what was written to it is owed from here on.
             if self.connection.is_predicate_locked() || host.running().any(Statement::answers_before_it_ends)
             {
                 self.connection.owe_commit();
@@ -710,6 +727,7 @@ impl Database {
         if self.abort.reason().is_some() {
             return Ok(());
         }
+        self.look_for_first_row();
         match change(&mut self.connection) {
             Err(error @ (Error::Conflict { .. } | Error::Busy(_) | Error::Unavailable(_))) => {
                 self.abort.defer(error);
@@ -745,6 +763,7 @@ impl Contents for Database {
                 self.look_for_bulk();
             }
         }
+        self.look_for_first_row();
         let (began, was_predicate_locked) = (Instant::now(), self.connection.is_predicate_locked());
         if self.is_reserved() && !(self.hears_every_read && self.is_query_only) {
             self.connection.note_overlap();

@@ -6,6 +6,9 @@ use pagefold_protocol::transaction::RESERVED_MARGIN_BYTES;
 use super::space::Space;
 use super::{Proposal, Rewrite, Validator, WriterId};
 
+/// By how much a statement with a predicate lock may grow the file. Its changes are a quarter of this at most.
+const PREDICATE_MARGIN_BYTES: u64 = 16 << 20;
+
 impl Validator {
     /// Whether the proposal agrees with itself.
     pub(super) fn check_form(&self, proposal: &Proposal) -> Result<(), &'static str> {
@@ -38,10 +41,17 @@ impl Validator {
     /// A reservation's holder may have handed out rows already, and so has a margin. One that counts on the exclusive
     /// lock can be told of a failure, and has none.
     pub(super) fn allows_length(&self, writer: WriterId, proposal: &Proposal, page_count: u32) -> bool {
-        let has_margin = self.reservations.is_held_by(writer) && !proposal.is_exclusive;
-        let margin = if has_margin { RESERVED_MARGIN_BYTES } else { 0 };
-        let limit = proposal.size_limit.max(self.space.shape().file_size()).saturating_add(margin);
-        page_count < u32::MAX && u64::from(page_count) * proposal.footprint.page_size.bytes() as u64 <= limit
+        let (limit, present) = (proposal.size_limit, self.space.shape().file_size());
+        let longest = if self.reservations.has_predicate_lock(writer) {
+            // Others may have grown the file since. None is granted once that is full, so this has an end.
+            limit.max(present).saturating_add(PREDICATE_MARGIN_BYTES)
+        } else if self.reservations.is_held_by(writer) && !proposal.is_exclusive {
+            limit.saturating_add(RESERVED_MARGIN_BYTES).max(present)
+        } else {
+            limit.max(present)
+        };
+        page_count < u32::MAX
+            && u64::from(page_count) * proposal.footprint.page_size.bytes() as u64 <= longest
     }
 
     /// Whether the proposal, its reads being current, agrees with the database.

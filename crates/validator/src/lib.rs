@@ -209,7 +209,7 @@ impl Validator {
     ) -> Result<Option<(i64, u32)>, Rejection> {
         let allocation = self.loose_ids.issue(counter, self.max_rowid(counter, past)?, count);
         if allocation.is_some() && self.loose_ids.is_due_to_forget() {
-            self.loose_ids.forget_old(self.reservations.max_rowids());
+            self.loose_ids.forget_old();
         }
         Ok(allocation)
     }
@@ -285,6 +285,7 @@ impl Validator {
             rows,
             precheck,
             &mut loose_ids,
+            &self.reservations,
             self.newest_pages(past),
             page_size,
             released_allocations,
@@ -381,14 +382,6 @@ impl Validator {
         assert!(self.saved <= self.head());
         self.reservations.check_invariants();
         self.loose_ids.check_invariants();
-        for max_rowid in self.reservations.max_rowids() {
-            if let MaxRowid::Loose(counter, allocation) = max_rowid {
-                assert!(
-                    self.loose_ids.is_open(counter, allocation),
-                    "a rowid allocation under a predicate lock has been closed"
-                );
-            }
-        }
     }
 
     fn apply(&mut self, proposal: Proposal, page_count: u32, repairs: Repairs) -> Effects {

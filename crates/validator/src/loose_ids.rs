@@ -7,7 +7,8 @@
 //! has, time after time. So once that has happened in a table, its allocations leave a *margin* of ids between them.
 //!
 //! Forgetting an allocation costs its holder an attempt, and nothing else. So all are forgotten when the schema changes,
-//! which may give a root page to another table, and so are old ones that no predicate lock counts on.
+//! which may give a root page to another table, and so are old ones. That does not hold for one under a predicate lock,
+//! whose ids are out. But nobody else can use those, so it stays good whatever is recorded here.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -15,7 +16,7 @@ use std::ops::RangeInclusive;
 use foldhash::HashMap;
 use pagefold_format::PageNo;
 use pagefold_format::tree::{Action, Change};
-use pagefold_protocol::rows::{Counter, MaxRowid, RowidAllocation};
+use pagefold_protocol::rows::{Counter, RowidAllocation};
 
 /// A client chooses all of these.
 const MOST_TABLES: usize = 4096;
@@ -137,17 +138,9 @@ impl LooseIds {
         self.issued.is_multiple_of(ALLOCATIONS_REMEMBERED) && open() >= ALLOCATIONS_REMEMBERED
     }
 
-    /// Closes the allocations that were issued long ago, apart from those in `kept`.
-    pub fn forget_old<'a>(&mut self, kept: impl Iterator<Item = &'a MaxRowid>) {
+    /// Closes the allocations that were issued long ago.
+    pub fn forget_old(&mut self) {
         let now = self.issued;
-        for max_rowid in kept {
-            if let MaxRowid::Loose(counter, allocation) = max_rowid
-                && let Some(open) =
-                    self.table_mut(counter).and_then(|it| it.open.get_mut(&allocation.last_id()))
-            {
-                open.serial = now;
-            }
-        }
         for table in self.tables.values_mut().flatten() {
             table.open.retain(|_, open| open.serial + ALLOCATIONS_REMEMBERED >= now);
         }

@@ -77,11 +77,14 @@ impl Reservations {
         self.granted.iter().any(|it| it.holder == writer)
     }
 
-    /// Whether this writer has a predicate lock that it has yet to convert.
+    /// Whether this writer has a predicate lock, converted or not.
+    pub fn has_predicate_lock(&self, writer: WriterId) -> bool {
+        self.granted.iter().any(|it| it.holder == writer && it.scope.predicates().is_some())
+    }
+
+    /// Whether it has yet to convert that.
     pub fn may_convert(&self, writer: WriterId) -> bool {
-        self.granted
-            .iter()
-            .any(|it| it.holder == writer && it.scope.predicates().is_some() && !it.is_converted)
+        self.has_predicate_lock(writer) && self.converter() != Some(writer)
     }
 
     /// The writer who has converted its predicate lock. There is one at most.

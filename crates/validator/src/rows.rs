@@ -4,7 +4,7 @@ use pagefold_format::tree::{self, BTree, Draft, Edits, Pages, SequenceRow, WorkB
 use pagefold_format::{Page, PageNo, PageSet, PageSize};
 use pagefold_protocol::rows::{Counter, MOST_ROWS, MaxRowid, RangeRead, Rows, Sequence};
 
-use super::{LooseIds, Precheck, Rejection, Rewrite};
+use super::{LooseIds, Precheck, Rejection, Reservations, Rewrite};
 
 /// The most bytes of pages that one commit's changes may write and free.
 pub const MOST_EDITED_BYTES: usize = 8 << 20;
@@ -35,6 +35,7 @@ pub fn check(
     rows: &Rows,
     precheck: &Precheck,
     loose_ids: &mut LooseIds,
+    reservations: &Reservations,
     mut newest: impl FnMut(PageNo) -> Result<Page, tree::Error>,
     page_size: PageSize,
     released_allocations: impl Iterator<Item = PageNo>,
@@ -42,7 +43,9 @@ pub fn check(
     let mut pages = WorkBudget::TRANSACTION.on(&mut newest);
     let unchecked = rows.ranges.iter().enumerate().filter(|(place, _)| !precheck.has_range(*place));
     check_ranges(unchecked.map(|(_, range)| range), &mut pages)?;
-    rows.max_rowids.iter().try_for_each(|max_rowid| check_max_rowid(max_rowid, loose_ids, &mut pages))?;
+    rows.max_rowids
+        .iter()
+        .try_for_each(|max_rowid| check_max_rowid(max_rowid, loose_ids, reservations, &mut pages))?;
 
     let ready = precheck.trees();
     let weight: usize = ready.iter().map(|tree| tree.edits.pages().count()).sum();
@@ -87,6 +90,7 @@ pub fn check_ranges<'a>(
 fn check_max_rowid(
     max_rowid: &MaxRowid,
     loose_ids: &mut LooseIds,
+    reservations: &Reservations,
     pages: &mut impl Pages,
 ) -> Result<(), Rejection> {
     let (root, holds) = match max_rowid {
@@ -102,10 +106,9 @@ fn check_max_rowid(
             loose_ids.observe(counter, max_rowid_of(counter, pages)?);
             // A commit of pages may have given a row one of its ids, below the maximum rowid.
             let is_taken = BTree::table(counter.table).has_row_in(&allocation.ids(), pages);
-            (
-                counter.table,
-                loose_ids.is_open(counter, allocation) && !is_taken.map_err(blame(counter.table))?,
-            )
+            let is_good =
+                loose_ids.is_open(counter, allocation) || reservations.max_rowids().any(|it| it == max_rowid);
+            (counter.table, is_good && !is_taken.map_err(blame(counter.table))?)
         }
         MaxRowid::Hidden(_) => return Ok(()),
     };

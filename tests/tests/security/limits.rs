@@ -63,6 +63,18 @@ fn a_statement_that_would_go_far_past_the_limit_fails_before_its_first_row() {
 }
 
 #[test]
+fn what_is_spilled_past_the_limit_after_the_first_row_does_not_cost_that_row() {
+    let server = Guarded::start_with(&["--max-database-size=1MiB"]);
+    let db = server.open("ours/shop", &server.keys.token("ours/*", "write")).unwrap();
+    let mut add = db.prepare("INSERT INTO t VALUES ('first') RETURNING rowid").unwrap();
+    let mut rows = add.raw_query();
+    rows.next().unwrap().unwrap();
+    db.run("INSERT INTO t VALUES (zeroblob(16000000))");
+    drop(rows);
+    assert_eq!(db.number("SELECT count(*) FROM t WHERE a = 'first'"), 1);
+}
+
+#[test]
 fn rows_that_are_out_are_saved_though_together_they_go_far_past_the_limit() {
     let server = Guarded::start_with(&["--max-database-size=1MiB", "--force-rows", "--turn-lease=60s"]);
     let open = || server.open("ours/shop", &server.keys.token("ours/*", "write")).unwrap();

@@ -27,9 +27,10 @@ struct Relay {
 }
 
 impl Relay {
-    fn before_a_server() -> (Arc<Self>, Pagefold) {
+    fn before_a_server(more: &[&str]) -> (Arc<Self>, Pagefold) {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let pagefold = Pagefold::serve_with(&["--advertise", &listener.local_addr().unwrap().to_string()]);
+        let address = listener.local_addr().unwrap().to_string();
+        let pagefold = Pagefold::serve_with(&[&["--advertise", &address], more].concat());
         let (port, this) = (pagefold.port(), Arc::new(Self::default()));
         let relay = this.clone();
         thread::spawn(move || {
@@ -60,7 +61,7 @@ impl Relay {
 
 #[test]
 fn a_restore_equals_the_old_commit_even_if_a_writer_gets_past_its_turn() {
-    let (relay, pagefold) = Relay::before_a_server();
+    let (relay, pagefold) = Relay::before_a_server(&[]);
     let db = pagefold.open("shop");
     db.run(&format!("CREATE TABLE other(n); INSERT INTO other VALUES (0); {FILL}"));
     let (old, admin) = (At::Version(Version(db.version())), admin(&pagefold.url));
@@ -76,8 +77,34 @@ fn a_restore_equals_the_old_commit_even_if_a_writer_gets_past_its_turn() {
 }
 
 #[test]
+fn a_converted_commit_that_has_lost_its_lock_does_not_follow_a_change_to_what_it_read() {
+    let (relay, pagefold) = Relay::before_a_server(&["--force-rows"]);
+    // Another address has another socket.
+    let (db, other) =
+        (pagefold.open("shop"), connect(&pagefold.uri("shop").replace("127.0.0.1", "localhost")).unwrap());
+    let columns: Vec<_> = (0..300).map(|it| format!("c{it}")).collect();
+    db.run(&format!("CREATE TABLE wide(id INTEGER PRIMARY KEY, saw, {})", columns.join(", ")));
+    db.run("CREATE TABLE flag(n); INSERT INTO flag VALUES (0)");
+    let sql =
+        format!("INSERT INTO wide VALUES (?1, (SELECT n FROM flag){}) RETURNING id", ", ?2".repeat(300));
+    let add =
+        move |db: &rusqlite::Connection, id, length| db.query_row(&sql, (id, vec![1u8; length]), |_| Ok(()));
+    (1..6).for_each(|id| add(&db, id, 0).unwrap());
+
+    relay.is_narrow.store(true, SeqCst);
+    let adding = thread::spawn(move || add(&db, 100, 2000));
+    eventually("the statement sent its pages", || relay.has_held_up.load(SeqCst));
+    retry(&other, || {
+        other.execute_batch("UPDATE flag SET n = 1 WHERE NOT EXISTS (SELECT 1 FROM wide WHERE id = 100)")
+    });
+    relay.is_narrow.store(false, SeqCst);
+    adding.join().unwrap().unwrap();
+    assert_eq!((other.number("SELECT n FROM flag"), other.number("SELECT max(id) FROM wide")), (1, 5));
+}
+
+#[test]
 fn an_open_snapshot_stays_pinned_when_its_connection_is_reset() {
-    let (relay, pagefold) = Relay::before_a_server();
+    let (relay, pagefold) = Relay::before_a_server(&[]);
     let db = pagefold.open("shop");
     db.run(FILL);
     // Another address has another cache, so these pages must come from the server.

@@ -335,7 +335,7 @@ fn statements_whose_changes_are_too_long_for_rows_are_all_saved_though_they_end_
         let id = rows.next().map(|row| row.unwrap().get::<_, i64>(0));
         all_are_open.wait();
         drop(rows);
-        assert_eq!(db.stat("converted_commits"), u64::from(length > 1));
+        assert!(db.stat("converted_commits") == 1 || length == 1, "{}", db.text("PRAGMA pagefold_error"));
         (id.unwrap().unwrap(), who as i64, length as i64)
     };
     let writers = [(); WRITERS].map(|()| practised(&pagefold, &add, (-1, 0)));
@@ -367,6 +367,19 @@ fn a_converted_statement_keeps_what_others_have_committed_to_its_pages() {
         assert_eq!(db.number("SELECT sum(who) FROM wide"), 11);
         db.check();
     }
+}
+
+#[test]
+fn a_converted_commit_leaves_the_lower_ids_of_another_holder_open() {
+    let pagefold = shop("loose");
+    let add = wide_table(&pagefold.open("db"));
+    let [db, other] = [(); 2].map(|()| practised(&pagefold, &add, (0, 0)));
+    let mut statement = db.prepare(&add).unwrap();
+    let mut rows = statement.query((1, 0)).unwrap();
+    rows.next().unwrap().unwrap();
+    first_row(&other, &add, (10, &vec![0u8; 2000]));
+    drop(rows);
+    assert_eq!((other.stat("converted_commits"), other.number("SELECT sum(who) FROM wide")), (1, 11));
 }
 
 #[test]

@@ -232,9 +232,13 @@ impl Remote {
         }
     }
 
+    pub fn has_answered(&self) -> bool {
+        self.reservation == Reservation::Owed
+    }
+
     /// Whether a commit is owed, and the owner says that it still keeps the reservation for it. No timeout applies then.
     pub fn is_commit_owed(&mut self) -> bool {
-        if self.reservation != Reservation::Owed || self.is_before(ProtocolVersion::V4) {
+        if !self.has_answered() || self.is_before(ProtocolVersion::V4) {
             return false;
         }
         let request = transaction::Request::ConfirmReservation;

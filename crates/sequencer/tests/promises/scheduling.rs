@@ -198,6 +198,7 @@ impl Run {
                 Answer::Acquired { .. }
                 | Answer::PredicateLocked
                 | Answer::Locked
+                | Answer::BehindConverter
                 | Answer::Suspended
                 | Answer::NoRoom
                 | Answer::Missing(..) => {

@@ -103,15 +103,14 @@ impl Owner {
         if let Err(refusal) = self.admit_commit(limits) {
             return reply.refuse(refusal);
         }
-        let is_full = limits.is_exceeded_by(self.state.lock().sequencer.validator().shape());
-        if is_full
-            || self.validation_mode(reply.version).is_none()
+        if self.validation_mode(reply.version).is_none()
             || self.first_lapsed(&wanted.rows, reply.version).is_some()
         {
             return reply.answer(Answer::Lost(AbortReason::NoTurn));
         }
         let snapshot = wanted.snapshot;
-        self.submit_unless_behind(Request::PredicateLock(wanted), snapshot, Waiter::new(caller, reply, None));
+        let waiter = Waiter { limits, ..Waiter::new(caller, reply, None) };
+        self.submit_unless_behind(Request::PredicateLock(wanted), snapshot, waiter);
     }
 
     /// Has the holder of a predicate lock wait until nobody else can commit.
@@ -127,9 +126,16 @@ impl Owner {
     }
 
     /// Tells a caller whose commit can't go through whether there is a point in trying further.
-    pub(super) fn confirm_reservation(&self, caller: Caller) -> Result<Answer, Refusal> {
+    pub(super) fn confirm_reservation(self: &Arc<Self>, caller: Caller) -> Result<Answer, Refusal> {
         monitor::OVERDUE_COMMIT_TRIES.inc();
-        Ok(Answer::Reserved(self.serving()?.sequencer.has_reservation(caller.into())))
+        let mut state = self.serving()?;
+        let is_reserved = state.sequencer.has_reservation(caller.into());
+        if is_reserved {
+            // Those who wait for it may have all of their tenant's memory.
+            state.sequencer.make_way_for_holders(now());
+            self.proceed(state);
+        }
+        Ok(Answer::Reserved(is_reserved))
     }
 
     /// The limits for a caller's commit. A holder's history was within its limit when the reservation was granted, and it

@@ -47,7 +47,7 @@ pub struct Waiter {
     pub loads: u16,
     /// The room in the log that its commit has given back for as long as it waits.
     pub deferred_room: Option<u64>,
-    /// What its token allows, if it asks for the lock.
+    /// What its token allows, if it asks for a reservation.
     pub limits: Limits,
 }
 
@@ -287,9 +287,18 @@ impl Owner {
                 Decision::Acquired { newest, grant } => {
                     Due::Acquired(Some(state.saved).filter(|saved| saved.version == newest), grant)
                 }
+                Decision::PredicateLocked
+                    if waiter.limits.is_exceeded_by(state.sequencer.validator().shape()) =>
+                {
+                    state.sequencer.end(waiter.caller.into(), None, now);
+                    Due::Verdict(Ok(Answer::Lost(AbortReason::NoTurn)))
+                }
                 Decision::PredicateLocked => Due::Verdict(Ok(Answer::PredicateLocked)),
                 Decision::Locked => Due::Locked(state.sequencer.is_contended(now)),
                 Decision::Suspended => Due::Verdict(Err(moving())),
+                Decision::BehindConverter => {
+                    Due::Verdict(Err(Refusal::Later("another writer has converted its lock".into())))
+                }
                 Decision::NoRoom => Due::Verdict(Err(log_is_full())),
                 Decision::Missing(page, request) => Due::Missing(page, state.saved.version, request),
                 Decision::Proceed { want, from, to } => {

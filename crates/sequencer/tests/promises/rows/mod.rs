@@ -53,6 +53,8 @@ enum Outcome {
     Locked,
     /// It is to ask again, since the database is about to move.
     Suspended,
+    /// It is to ask again, and keeps its predicate lock.
+    BehindConverter,
     Committed,
     Lost,
 }
@@ -123,6 +125,7 @@ impl Database {
             Answer::PredicateLocked => PredicateLocked,
             Answer::Locked => Locked,
             Answer::Suspended => Suspended,
+            Answer::BehindConverter => BehindConverter,
             Answer::NoRoom => unreachable!("there is always room"),
             Answer::Save { effects, .. } => {
                 self.log.push(effects);

@@ -193,13 +193,12 @@ fn nobody_gets_past_a_converted_lock_and_other_holders_keep_theirs() {
     let (second, third) = (db.increment(2), db.increment(3));
     assert_eq!([db.predicate_lock(2, &second), db.predicate_lock(3, &third)], [PredicateLocked; 2]);
     assert_eq!(db.convert(1), Locked);
-    assert_eq!([db.commit(2, second), db.convert(3)], [Waiting; 2]);
-    assert_eq!([db.commit(4, db.increment(4)), db.predicate_lock(5, &db.increment(5))], [Waiting; 2]);
-    db.sequencer.give_up(id(2), db.now);
+    assert_eq!([db.commit(2, second.clone()), db.convert(3)], [BehindConverter; 2]);
+    assert_eq!([db.commit(4, db.increment(2)), db.predicate_lock(5, &db.increment(5))], [Waiting; 2]);
     db.pass(SECOND);
-    assert_eq!([db.commit_pages(1, 1), db.outcome(2)], [Committed; 2]);
+    assert_eq!([db.commit_pages(1, 1), db.commit(2, second)], [Committed; 2]);
     db.flush();
-    assert_eq!([db.outcome(3), db.commit_pages(3, 3)], [Locked, Committed]);
+    assert_eq!([db.outcome(4), db.convert(3), db.commit_pages(3, 3)], [Lost, Locked, Committed]);
     db.flush();
     assert_eq!(db.rows(COUNTS)[..3], [(1, 1), (2, 1), (3, 1)]);
 }
@@ -207,12 +206,17 @@ fn nobody_gets_past_a_converted_lock_and_other_holders_keep_theirs() {
 #[test]
 fn a_converted_lock_ends_with_its_holders_silence() {
     let (mut db, _) = predicate_locked(2);
-    let rows = db.increment(2);
-    assert_eq!(
-        [db.predicate_lock(2, &rows), db.convert(1), db.commit(2, rows)],
-        [PredicateLocked, Locked, Waiting]
-    );
+    assert_eq!([db.convert(1), db.commit(2, db.increment(2))], [Locked, Waiting]);
     db.silent.insert(1);
     db.pass(4 * SECOND);
     assert_eq!([db.outcome(2), db.convert(1)], [Committed, Lost]);
+}
+
+#[test]
+fn those_who_wait_make_way_for_a_holder_that_cannot_get_through() {
+    let (mut db, rows) = predicate_locked(2);
+    assert_eq!(db.commit(2, rows.clone()), Waiting);
+    db.sequencer.make_way_for_holders(db.now);
+    db.poll();
+    assert_eq!([db.outcome(2), db.commit(1, rows)], [Lost, Committed]);
 }
