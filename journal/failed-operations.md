@@ -90,7 +90,7 @@ statement was busy or, if it was resetting a statement with `RETURNING`, nothing
 | **Open an empty transaction in its place.** | Done when the trace callback hears the step end. Beside an open cursor no statement can be interrupted, so that transaction is rolled back as its `COMMIT` starts, which then fails. |
 | **Wait out the outage or the overload.** | Done for a reset, of which the callback hears only beforehand, for up to ten minutes. Nothing public tells the end of a stepped statement from its middle, where the timeout must hold. |
 | **Do the reset in the trace callback.** | Done for every statement with `RETURNING` inside a transaction, since no wait cures damage. The callback then sees the rollback, and opens the empty transaction. With the application's own callback there is no call of ours after SQLite has gone back to autocommit, so see the next row. |
-| **Never fail that read.** | Done for a reset with the application's own callback. It waits without limit, even for a repair. We would rather have refused the combination before its first row, but a write whose pages are all cached makes no call to the file. |
+| **Never fail that read.** | Done for a reset with the application's own callback. It waits with no limit of time, even for a repair, since Python's `commit()` would succeed after one. It ends if the application interrupts it, which is known to roll back, or if the database or the snapshot is gone for good. The next use then fails. We would rather have refused the combination before its first row, but a write whose pages are all cached makes no call to the file. |
 | Give an I/O error or `SQLITE_INTERRUPT`, which are known to roll back. | They roll back in the module's own statement already. In the middle of a write, R-tree swallows that, which is the bug that this page began with. |
 | Write another code into the statement's memory. | It needs one more of SQLite's private fields. |
 | **Give `SQLITE_ABORT_ROLLBACK`.** | Done if the application has its own trace callback. SQLite documents it as "the transaction was rolled back", so nobody retries one statement on it, and yet it rolls nothing back by itself. It is true at the end of a write, and in the middle it leaves the transaction poisoned. SQLite often passes on only `SQLITE_ABORT`. |

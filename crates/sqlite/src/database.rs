@@ -337,19 +337,27 @@ impl Database {
     fn must_wait_out(&self, error: &Error) -> bool {
         let Some(host) = &self.host else { return false };
         let has_written = self.lock >= ffi::LOCK_RESERVED && !host.autocommit();
-        let is_resetting = || has_written && self.being_reset(host).any(|it| it.sql().is_some());
+        let is_resetting =
+            || has_written && self.being_reset(host).any(|it| it.sql().is_some()) && !host.is_interrupted();
         matches!(error, Error::Unavailable(_) | Error::Busy(_))
             && (is_serializing(host) || host.is_checking_integrity() || is_resetting())
     }
 
     /// Whether a read must not fail at all: a module is reading as a write is reset, and the trace callback is not
     /// doing that reset. SQLite would roll back, nothing of ours would run afterwards, and `commit()` would succeed.
-    fn must_not_fail(&self) -> bool {
-        let is_at_risk = self.lock >= ffi::LOCK_RESERVED && !self.tracker.is_resetting();
+    ///
+    /// It does fail if the database or its snapshot is gone, or if the application has interrupted it, after which SQLite is
+    /// known to roll back. The connection's next use then fails too.
+    fn must_not_fail(&self, error: &Error) -> bool {
+        let is_at_risk = self.lock >= ffi::LOCK_RESERVED
+            && !self.tracker.is_resetting()
+            && !matches!(error, Error::NotFound(_));
         let Some(host) = self.host.filter(|host| is_at_risk && !host.autocommit()) else { return false };
         let Some(reset) = self.being_reset(&host).find(|it| it.sql().is_some()) else { return false };
         let others = || host.running().filter(|it| it.id() != reset.id() && !it.is_waiting_query());
-        others().next().is_some() && others().all(|it| it.sql().is_none() || it.looks_like_a_modules())
+        others().next().is_some()
+            && others().all(|it| it.sql().is_none() || it.looks_like_a_modules())
+            && !host.is_interrupted()
     }
 
     /// The statements that have given the application a result, and may now be ending where it does not listen.
@@ -779,11 +787,11 @@ impl Contents for Database {
                     std::thread::sleep(Duration::from_millis(20));
                 }
                 // Only a page that the cluster has refused can come later, be it for overload.
-                Err(error) if self.must_not_fail() && self.connection.check_readable().is_ok() => {
+                Err(error) if self.must_not_fail(&error) && self.connection.check_readable().is_ok() => {
                     self.host
                         .inspect(|host| host.log(ffi::IOERR_READ, &format!("{WAITING_FOR_REPAIR}: {error}")));
                     std::thread::sleep(
-                        began.elapsed().clamp(Duration::from_millis(1), Duration::from_secs(10)),
+                        began.elapsed().clamp(Duration::from_millis(1), Duration::from_secs(1)),
                     );
                 }
                 Err(error) => {

@@ -151,6 +151,11 @@ impl Host {
         unsafe { self.api.interruptx(self.db()) }
     }
 
+    /// Whether that has been done. SQLite 3.40 tells only by refusing to prepare anything, even a blank.
+    pub fn is_interrupted(&self) -> bool {
+        self.run(|_| " ".into()) == ffi::INTERRUPT
+    }
+
     pub fn running(&self) -> impl Iterator<Item = Statement<'_>> {
         // SAFETY: the connection is open, and each statement comes from its own list.
         let after =

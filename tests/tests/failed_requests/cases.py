@@ -11,7 +11,7 @@ from sqlite3 import SQLITE_ABORT, SQLITE_BUSY, SQLITE_CONSTRAINT, SQLITE_ERROR, 
 from sqlite3 import SQLITE_IOERR, SQLITE_IOERR_FSYNC
 
 import scenarios
-from proxy import DENIED, PREDICATE_LOCK, VICTIM, Fault, Proxy
+from proxy import DENIED, DROPPED, OVERLOADED, PREDICATE_LOCK, UNAVAILABLE, VICTIM, Fault, Proxy
 from scenarios import ALL_ORDERS, FIRST_HALF, HALVES, SCENARIOS, Kind, copy
 from trial import SERIAL_NUMBERS, authorize, connect, load
 
@@ -298,6 +298,70 @@ def a_flush_at_a_reset_that_fails_for_good_fails_the_commit():
 
 def a_flush_at_a_reset_waits_if_the_application_has_taken_the_trace_callback():
     commit_after_a_refused_reset(Kind.TRACED)
+
+
+def reset_with_fault(kind, fault, check):
+    """Fails each request of a flush at a reset in turn. Later releases than 3.40 make none."""
+    template = SCENARIOS["flushes"]().template
+    for k in every_k() if sqlite3.sqlite_version_info < (3, 41) else []:
+        with clients(template, kind) as (db, other):
+            assert failure_of(db, "BEGIN", FIRST_HALF) == 0
+            cursor = db.execute(f"{ADD_ORDERS} RETURNING id")
+            proxy.arm(fault(db), k)
+            cursor.close()
+            proxy.disarm()
+            if proxy.has_struck:
+                check(db, other)
+
+
+def a_reset_waits_out_an_outage_or_an_overload_and_is_not_rolled_back():
+    def check(db, other):
+        assert db.execute(HALVES).fetchall() == [(1, 0)] and db.in_transaction
+        # Any request that has failed may cost the commit.
+        outcome = (failure_of(db, "COMMIT"), other.execute(HALVES).fetchall())
+        assert outcome in ((0, [(1, 0)]), (SQLITE_BUSY, [(0, 0)])), outcome
+
+    for kind, fault in itertools.product((Kind.PLAIN, Kind.TRACED), (Fault.REFUSAL, Fault.OVERLOAD)):
+        reset_with_fault(kind, lambda _: fault, check)
+
+
+def give_up_at_a_reset(answer, may_interrupt):
+    """Every request gets `answer`, until the reset has ended or has been patient for too long."""
+
+    def fault(db):
+        refusals = itertools.count()
+
+        def refuse():
+            count = next(refusals)
+            if count == 3 and may_interrupt:
+                db.interrupt()
+            # The test then fails, where it would otherwise hang.
+            if count == 20:
+                overruns.append(answer)
+                proxy.disarm()
+            return answer
+
+        return refuse
+
+    def check(db, other):
+        assert not overruns, "the reset went on waiting"
+        assert failure_of(db, HALVES), "nobody was told of the rollback"
+        assert other.execute(HALVES).fetchall() == [(0, 0)]
+        db.rollback()
+        assert succeeds_soon(db, "BEGIN", FIRST_HALF, "COMMIT")
+
+    overruns = []
+    for kind in (Kind.PLAIN, Kind.TRACED):
+        reset_with_fault(kind, fault, check)
+
+
+def a_reset_that_waits_for_a_page_can_be_interrupted_and_the_next_use_fails():
+    for answer in (DENIED, UNAVAILABLE, OVERLOADED):
+        give_up_at_a_reset(answer, may_interrupt=True)
+
+
+def a_reset_does_not_wait_for_a_database_that_has_been_dropped():
+    give_up_at_a_reset(DROPPED, may_interrupt=False)
 
 
 def a_release_that_has_failed_cannot_be_repeated():

@@ -21,6 +21,7 @@ NO_PAGES = bytes([0, 1, 2, 0])
 STALE = bytes([0, 1, 7, 0, 2])
 ABANDONED = bytes([1, 3])
 UNAVAILABLE = bytes([1, 4, 6]) + b"outage"
+DROPPED = bytes([1, 5])
 DENIED = bytes([1, 8, 6]) + b"denied"
 OVERLOADED = bytes([1, 9])
 
@@ -44,7 +45,10 @@ class Proxy:
         start(self.accept, socket.create_server(("127.0.0.1", port)))
 
     def arm(self, fault, k):
-        """Fails the victim's request number `k`, counting from 0, with a `Fault` or with these bytes for an answer."""
+        """Fails the victim's request number `k`, counting from 0, with a `Fault` or with these bytes for an answer.
+
+        A function gives the answer to that request and to every later one.
+        """
         self.fault, self.countdown = fault, k
         self.has_struck, self.refusals_left = False, 0
         #: Whether the victim has asked for a new snapshot since the fault.
@@ -71,6 +75,9 @@ class Proxy:
         if self.refusals_left:
             self.refusals_left -= 1
             return False, UNAVAILABLE
+        if callable(self.fault) and self.countdown <= 0:
+            self.has_struck = True
+            return False, self.fault()
         if self.fault is None or self.has_struck or self.fault is Fault.CONFLICT and kind not in CAN_LOSE:
             return True, None
         self.countdown -= 1
