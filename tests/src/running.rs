@@ -43,7 +43,11 @@ impl Pagefold {
 
     /// The same, of any release.
     pub fn serve_release(release: &Release, more: &[&str]) -> Self {
-        let ports = Ports::claim();
+        Self::serve_at(Ports::claim(), release, more)
+    }
+
+    /// The same, at the first of these ports. The test may use the others.
+    pub fn serve_at(ports: Ports, release: &Release, more: &[&str]) -> Self {
         Self::launch(
             release,
             &[&["serve", "--listen", &format!("127.0.0.1:{}", ports.first)], more].concat(),
@@ -202,6 +206,12 @@ impl Pagefold {
         write!(socket, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
         socket.read_to_string(&mut response).unwrap();
         response
+    }
+
+    /// One of that server's counters.
+    pub fn counter(&self, name: &str) -> u64 {
+        let (metrics, prefix) = (self.monitor("/metrics"), format!("pagefold_{name}_total "));
+        metrics.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
     }
 
     /// Runs the `pagefold` command, which must succeed, and returns what it printed.

@@ -296,19 +296,27 @@ impl<H: HostView> Machine<H> {
     pub fn must_wait_out(&self, host: Option<&H>, error: &Error) -> bool {
         let Some(host) = host else { return false };
         let has_written = self.lock >= codes::LOCK_RESERVED && !host.autocommit();
-        let is_resetting = || has_written && self.being_reset(host).any(|it| it.sql().is_some());
+        let is_resetting =
+            || has_written && self.being_reset(host).any(|it| it.sql().is_some()) && !host.is_interrupted();
         matches!(error, Error::Unavailable(_) | Error::Busy(_))
             && (host.is_serializing() || host.is_checking_integrity() || is_resetting())
     }
 
     /// Whether a read must not fail at all: a module is reading as a write is reset, and the trace callback is not
     /// doing that reset. SQLite would roll back, nothing of ours would run afterwards, and `commit()` would succeed.
-    pub fn must_not_fail(&self, host: Option<&H>) -> bool {
-        let is_at_risk = self.lock >= codes::LOCK_RESERVED && !self.tracker.is_resetting();
+    ///
+    /// It does fail if the database or its snapshot is gone, or if the application has interrupted it, after which SQLite is
+    /// known to roll back. The connection's next use then fails too.
+    pub fn must_not_fail(&self, host: Option<&H>, error: &Error) -> bool {
+        let is_at_risk = self.lock >= codes::LOCK_RESERVED
+            && !self.tracker.is_resetting()
+            && !matches!(error, Error::NotFound(_));
         let Some(host) = host.filter(|host| is_at_risk && !host.autocommit()) else { return false };
         let Some(reset) = self.being_reset(host).find(|it| it.sql().is_some()) else { return false };
         let others = || host.running().filter(|it| it.id() != reset.id() && !it.is_waiting_query());
-        others().next().is_some() && others().all(|it| it.sql().is_none() || it.looks_like_a_modules())
+        others().next().is_some()
+            && others().all(|it| it.sql().is_none() || it.looks_like_a_modules())
+            && !host.is_interrupted()
     }
 
     /// The statements that have given the application a result, and may now be ending where it does not listen.

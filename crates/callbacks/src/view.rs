@@ -33,6 +33,9 @@ pub trait HostView {
     /// Whether no `BEGIN` or `SAVEPOINT` is open.
     fn autocommit(&self) -> bool;
 
+    /// Whether the application has interrupted it.
+    fn is_interrupted(&self) -> bool;
+
     /// The statements that have been stepped, and have not ended or been reset.
     fn running(&self) -> impl Iterator<Item = Self::Statement<'_>>;
 
@@ -160,6 +163,11 @@ pub trait StatementView<'a>: Copy {
     fn answers_before_it_ends(self) -> bool {
         let is_pragma = || self.verb().is_some_and(|verb| sql::is_any(verb, &["pragma"]));
         self.writes() && (self.sql().is_none() || self.returns_rows() && !is_pragma())
+    }
+
+    /// Whether it is an open blob. The statements that load the schema have no text either, but they have columns.
+    fn is_blob(self) -> bool {
+        self.sql().is_none() && !self.returns_rows()
     }
 
     /// Whether it is a query that waits at a row: an open cursor.

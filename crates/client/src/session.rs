@@ -180,13 +180,13 @@ impl ClientSession {
         }
         let mut deadline = self.process.network.deadline();
         let answer = loop {
-            match self.await_once(request, is_concurrent, busy_handler, &mut deadline) {
+            let may_retry = match self.await_once(request, is_concurrent, busy_handler, &mut deadline) {
                 Outcome::Answered(answer) => break Ok(answer),
-                Outcome::Again(reason) | Outcome::Lost(reason) => match deadline.retry(&reason) {
-                    Ok(()) => {}
-                    Err(error) => break Err(error),
-                },
-                Outcome::Failed(error) => break Err(error),
+                Outcome::Again(reason) | Outcome::Lost(reason) => deadline.retry(&reason),
+                Outcome::Failed(error) => Err(error),
+            };
+            if let Err(error) = may_retry.or_else(|error| self.remote.wait_out(error)) {
+                break Err(error);
             }
         };
         if is_for_reservation && !matches!(answer, Ok(Answer::Locked { .. } | Answer::PredicateLocked)) {
@@ -237,7 +237,10 @@ impl ClientSession {
             }
             let Some(until) = allowed else {
                 if deadline.passed() {
-                    return Outcome::Lost(call.overdue());
+                    if !self.remote.is_commit_owed() {
+                        return Outcome::Lost(call.overdue());
+                    }
+                    *deadline = self.process.network.deadline();
                 }
                 continue;
             };

@@ -1,6 +1,7 @@
 //! What supervisors tell each other and `pagefold status`.
 //!
-//! No question goes through etcd, which may be the thing that is down.
+//! No question goes through etcd, which may be the thing that is down. And no voter's start may depend on one link:
+//! whatever it must learn of a particular peer it can learn here, where a neighbour passes the question on if need be.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,6 +47,8 @@ const SLOW_QUESTION_LIMIT: Duration = Duration::from_secs(60);
 enum Question {
     /// Whether a node has caught up since it started.
     Settled(String),
+    /// Fails unless an etcd member has applied all that its group had committed when this was asked.
+    Current(String),
     /// A voter's [`ReplicaPosition`].
     #[serde(rename = "Standing")]
     ReplicaPosition(String),
@@ -104,7 +107,7 @@ pub async fn refound(supervisor: &str) -> Result<Vec<usize>> {
     exchange::ask(supervisor, None, &Question::Refound, SLOW_QUESTION_LIMIT).await
 }
 
-/// Tells a member's supervisor of its group's new generation.
+/// Tells a member's supervisor of its group's new generation. It is not passed on, since it must not arrive twice.
 pub async fn refound_member(
     plan: &Plan,
     member: &NodePlan,
@@ -116,15 +119,20 @@ pub async fn refound_member(
 }
 
 /// Asks a voter's supervisor, which may be this one, about it.
-pub async fn replica_position(plan: &Plan, voter: &NodePlan) -> Result<ReplicaPosition> {
+pub async fn replica_position(links: &Links, voter: &NodePlan) -> Result<ReplicaPosition> {
     let answer =
-        ask_any_way(plan, voter.machine, Question::ReplicaPosition(voter.name.clone()), MACHINE_LIMIT).await;
+        ask_any_way(links, voter.machine, Question::ReplicaPosition(voter.name.clone()), MACHINE_LIMIT).await;
     answer.with_context(|| format!("there is no word of {}", voter.name))
 }
 
 /// Asks a node's supervisor whether it has caught up since it started.
-pub async fn is_settled(plan: &Plan, node: &NodePlan) -> Result<bool> {
-    ask(plan, node.machine, Question::Settled(node.name.clone()), SETTLED_LIMIT).await
+pub async fn is_settled(links: &Links, node: &NodePlan) -> Result<bool> {
+    ask_any_way(links, node.machine, Question::Settled(node.name.clone()), SETTLED_LIMIT).await
+}
+
+/// Has an etcd member's supervisor confirm that it has applied all that its group has committed by now.
+pub async fn confirm_current(links: &Links, member: &NodePlan) -> Result<()> {
+    ask_any_way(links, member.machine, Question::Current(member.name.clone()), MACHINE_LIMIT).await
 }
 
 /// Fails only if a machine can't be reached. Its kernel connects even if its supervisor is busy or of an earlier release.
@@ -134,32 +142,33 @@ pub async fn view(plan: &Plan, machine: usize) -> Result<Option<View>> {
 }
 
 /// Asks an etcd member's supervisor for its log from an index on.
-pub async fn excerpt(plan: &Plan, member: &NodePlan, index: u64) -> Result<Excerpt> {
+pub async fn excerpt(links: &Links, member: &NodePlan, index: u64) -> Result<Excerpt> {
     let question = Question::Excerpt(member.name.clone(), index);
-    let answer: Encrypted = ask_any_way(plan, member.machine, question, SLOW_QUESTION_LIMIT).await?;
-    Ok(Excerpt::decode(&*answer.decrypt(&plan.key(EXCERPT_KEY))?)?)
+    let answer: Encrypted = ask_any_way(links, member.machine, question, SLOW_QUESTION_LIMIT).await?;
+    Ok(Excerpt::decode(&*answer.decrypt(&links.plan().key(EXCERPT_KEY))?)?)
 }
 
-/// Asks a monitor's supervisor to run a Ceph query.
+/// Asks a monitor's supervisor to run a Ceph query. It is not passed on, since another monitor's will do.
 pub async fn ceph_query(plan: &Plan, monitor: &NodePlan, ceph_query: CephQuery) -> Result<Value> {
     // One that is paused would otherwise hold us up for the whole limit.
-    is_settled(plan, monitor).await?;
+    ask::<bool>(plan, monitor.machine, Question::Settled(monitor.name.clone()), SETTLED_LIMIT).await?;
     ask(plan, monitor.machine, Question::CephQuery(ceph_query), SLOW_QUESTION_LIMIT).await
 }
 
 /// Goes through a neighbour if the direct link is broken. Otherwise one such link could keep a whole group from starting.
 async fn ask_any_way<T: DeserializeOwned>(
-    plan: &Plan,
+    links: &Links,
     machine: usize,
     question: Question,
     limit: Duration,
 ) -> Result<T> {
+    let plan = links.plan();
     let why = match ask(plan, machine, question.clone(), limit).await {
         Err(why) if why.is::<Unreachable>() => why,
         answer => return answer,
     };
     let relayed = Question::Relay(plan.machines[machine].name.clone(), Box::new(question));
-    let relays = fastrand::choose_multiple(plan.neighbours(machine), RELAYS).into_iter();
+    let relays = links.relays(machine).into_iter().take(RELAYS);
     let mut answers: FuturesUnordered<_> =
         relays.map(|relay| ask(plan, relay, relayed.clone(), limit)).collect();
     while let Some(answer) = answers.next().await {
@@ -219,6 +228,9 @@ impl Reporter {
             Question::Settled(name) => {
                 call.answer(self.node(&name).map(|it| it.state.borrow().settled)).await
             }
+            Question::Current(name) => {
+                call.answer(async { etcd::confirm_current(self.node(&name)?).await }.await).await
+            }
             Question::ReplicaPosition(name) => {
                 call.answer(async { self.node(&name)?.replica_position().await }.await).await
             }
@@ -244,7 +256,7 @@ impl Reporter {
             "a lost group is replaced only from one of the cluster's machines, with its --supervisor"
         );
         let _turns = self.surveys.acquire_many(MAX_SURVEYS as u32).await?;
-        generation::refound_lost_groups(&self.plan).await
+        generation::refound_lost_groups(&self.links).await
     }
 
     async fn excerpt(&self, member: &str, index: u64) -> Result<Encrypted> {
@@ -285,8 +297,8 @@ impl Reporter {
     }
 
     async fn machine_health(&self, machine: usize) -> Vec<Health> {
-        let plan = &self.plan;
-        ask_any_way(plan, machine, Question::Machine, MACHINE_LIMIT).await.unwrap_or_else(|why| {
+        let (plan, links) = (&self.plan, &self.links);
+        ask_any_way(links, machine, Question::Machine, MACHINE_LIMIT).await.unwrap_or_else(|why| {
             let trouble =
                 format!("may be down: machine {} gives no report ({why:#})", plan.machines[machine].name);
             let nodes = plan.nodes.iter().filter(|node| node.machine == machine);

@@ -52,6 +52,8 @@ pub enum Request<C = ()> {
     PredicateLock(Box<PredicateLock>),
     /// For the exclusive lock, with which to start a transaction or to go on with one.
     Lock(Option<Position>),
+    /// To turn a predicate lock into one that keeps all other commits out.
+    ConvertLock,
     /// To finish a transaction. The `C` comes back if it is to be saved.
     Commit(Box<Proposal>, C),
 }
@@ -134,6 +136,9 @@ pub enum Answer<C = ()> {
     Missing(PageNo, Request<C>),
     /// The commit's turn has come, but its caller has no room to save it. It may be submitted again.
     NoRoom,
+    /// Another has converted its lock. This holder keeps its own, and is to ask again. If it waited here, it would
+    /// keep memory that the other may need.
+    BehindConverter,
     /// Make this durable, and then call [`Sequencer::saved`].
     Save {
         /// What it does.
@@ -250,7 +255,7 @@ impl<T, C> Sequencer<T, C> {
                     class.inspect(|class| self.scheduler.classify(id, Class::Rows(*class), now));
                 }
             },
-            Request::PredicateLock(_) => self.scheduler.enrol(id, 0, now),
+            Request::PredicateLock(_) | Request::ConvertLock => self.scheduler.enrol(id, 0, now),
             Request::AdvisoryLock { advisory_lock, is_leaf } => match advisory_lock.want {
                 Want::Admission => {
                     _ = self.scheduler.admit(id, Class::Pages(advisory_lock.class), advisory_lock.losses, now)
@@ -343,7 +348,11 @@ impl<T, C> Sequencer<T, C> {
         assert_eq!(scheduled.len(), self.validator.reservations.holders().count());
         for holder in self.validator.reservations.holders() {
             assert!(scheduled.contains(&holder), "the scheduler has forgotten {holder:?}");
-            assert!(!self.waiting.contains_key(&holder), "{holder:?} has a reservation, and waits");
+            let may_wait = self.validator.reservations.converter() == Some(holder);
+            assert!(
+                may_wait || !self.waiting.contains_key(&holder),
+                "{holder:?} has a reservation, and waits"
+            );
         }
     }
 
@@ -362,7 +371,7 @@ impl<T, C> Sequencer<T, C> {
 
     /// A writer has run out of time. If it still waits for others, it loses.
     pub fn give_up(&mut self, id: WriterId, now: Instant) {
-        // One that has a reservation waits only for this owner to find the time.
+        // One that has a reservation waits only for the log, or for this owner to find the time.
         if !self.has_reservation(id) {
             self.withdraw(id, now);
         }
@@ -387,6 +396,12 @@ impl<T, C> Sequencer<T, C> {
         let ids: Vec<_> =
             self.waiting.iter().filter(|(_, (request, _))| fits(request)).map(|(id, _)| *id).collect();
         ids.into_iter().for_each(|id| self.withdraw(id, now));
+    }
+
+    /// Has all requests give up that wait without a reservation.
+    pub fn make_way_for_holders(&mut self, now: Instant) {
+        let ids: Vec<_> = self.waiting.keys().copied().collect();
+        ids.into_iter().for_each(|id| self.give_up(id, now));
     }
 
     /// A writer has finished without a commit, and perhaps blames a tree for that.
@@ -505,7 +520,7 @@ impl<T, C> Sequencer<T, C> {
             | Request::AdvisoryLock { advisory_lock: AdvisoryLock { want: Want::Protection, .. }, .. } => {
                 self.scheduler.is_sole(id) && saved < self.validator.head()
             }
-            Request::Lock(_) => saved < self.validator.head(),
+            Request::Lock(_) | Request::ConvertLock => saved < self.validator.head(),
             Request::AdvisoryLock {
                 advisory_lock: AdvisoryLock { want: Want::Page { route, .. }, .. },
                 is_leaf,
@@ -534,6 +549,17 @@ impl<T, C> Sequencer<T, C> {
         past: &impl Past,
         now: Instant,
     ) -> Result<Answer<C>, Request<C>> {
+        if self.validator.reservations.converter().is_some_and(|other| other != id)
+            && self.has_reservation(id)
+        {
+            return Ok(Answer::BehindConverter);
+        }
+        // The others are shut out first, or the log might never catch up.
+        if matches!(request, Request::ConvertLock)
+            && let Err(rejection) = self.validator.reservations.convert(id)
+        {
+            return Ok(self.reject(id, rejection, now));
+        }
         if self.needs_log(id, &request) {
             self.scheduler.await_log(id, now);
             return Err(request);
@@ -557,6 +583,7 @@ impl<T, C> Sequencer<T, C> {
                 self.scheduler.note_reservation(id, now);
                 Answer::Locked
             }),
+            Request::ConvertLock => Ok(Answer::Locked),
             Request::Commit(proposal, _) => match self.prepare_commit(id, proposal, past, now) {
                 Ok(None) => return Err(request),
                 Ok(Some((rows, keys))) => {
@@ -568,15 +595,26 @@ impl<T, C> Sequencer<T, C> {
                     };
                     let outcome = self.commit(id, *proposal, rows, &keys, past, now);
                     let save = |(effects, is_awaited)| Answer::Save { effects, is_awaited, cargo };
-                    return Ok(outcome.map_or_else(|rejection| self.reject(id, rejection, now), save));
+                    return Ok(outcome.map_or_else(|rejection| self.reject_commit(id, rejection, now), save));
                 }
-                Err(rejection) => Err(rejection),
+                Err(missing @ Rejection::Missing(_)) => Err(missing),
+                Err(rejection) => Ok(self.reject_commit(id, rejection, now)),
             },
         };
         Ok(outcome.unwrap_or_else(|rejection| match rejection {
             Rejection::Missing(page) => Answer::Missing(page, request),
             rejection => self.reject(id, rejection, now),
         }))
+    }
+
+    /// The holder of a predicate lock can have met no conflict, only a limit. It keeps the lock, so as to convert it.
+    fn reject_commit(&mut self, id: WriterId, rejection: Rejection, now: Instant) -> Answer<C> {
+        match rejection {
+            Rejection::Stale(page) if self.validator.reservations.may_convert(id) => {
+                Answer::Lost(AbortReason::Stale(page))
+            }
+            rejection => self.reject(id, rejection, now),
+        }
     }
 
     fn reject(&mut self, id: WriterId, rejection: Rejection, now: Instant) -> Answer<C> {

@@ -17,6 +17,7 @@ use crate::attached::Mailbox;
 use crate::busy_handler::Waiter;
 use crate::file::Contents;
 use crate::host::{Host, Statement};
+use crate::leftover::Leftover;
 use crate::rerun::Rerun;
 use crate::tracker::{DryRuns, StatementAccounts};
 use crate::{ffi, obstacle, purpose};
@@ -56,6 +57,7 @@ pub struct Database {
     pub hears_every_read: bool,
     /// Whether it has been told to start no write. An authorizer can prevent either.
     pub is_query_only: bool,
+    pub leftover: Leftover,
     mailbox: Mailbox,
     /// Whether any statement has been heard to start since the last commit.
     has_heard_start: bool,
@@ -72,6 +74,8 @@ pub struct Database {
     /// Reads since the transaction began, until it is known to be bulk.
     reads: Option<u32>,
     rerun: Rerun,
+    /// The statement that has taken a reservation and has yet to give a row, with its count of opcodes by then.
+    unanswered: Option<(usize, u32)>,
 }
 
 impl Database {
@@ -87,6 +91,7 @@ impl Database {
             needs_every_read: false,
             hears_every_read: false,
             is_query_only: false,
+            leftover: Leftover::default(),
             mailbox: Mailbox::default(),
             has_heard_start: false,
             is_shared: false,
@@ -96,6 +101,7 @@ impl Database {
             has_new_page_size: false,
             reads: None,
             rerun: Rerun::default(),
+            unanswered: None,
         }
     }
 
@@ -156,6 +162,7 @@ impl Database {
         self.machine.before_snapshot(self.host.as_ref())?;
         let mut purpose = Purpose::Read;
         if let Some(host) = self.host {
+            self.leftover = Leftover::at_snapshot(&host);
             self.listen_for_pragmas(&host);
             if !self.connection.is_read_only() {
                 let is_retry = std::mem::take(&mut self.wants_exclusive)
@@ -216,6 +223,7 @@ impl Database {
 
     fn begin_write(&mut self) -> Result<(), Error> {
         self.machine.check()?;
+        self.leftover.check()?;
         let (host, writers) = (self.host.as_ref(), self.connection.writers());
         let needs_lock = host.is_some_and(purpose::needs_exclusive);
         if needs_lock
@@ -230,9 +238,22 @@ impl Database {
             }
         }
         self.connection.begin_write()?;
-        self.writer = process::id();
+        let reserver = self.host.filter(|_| needs_lock).and_then(|host| {
+            let statement = host.running().find(|it| it.answers_before_it_ends() && it.sql().is_some())?;
+            Some((statement.id(), statement.steps()))
+        });
+        (self.writer, self.unanswered) = (process::id(), reserver);
         self.look_for_bulk();
         Ok(())
+    }
+
+    /// Tells the client once that statement has given a row. SQLite adds to its count only as a step returns.
+    fn look_for_first_row(&mut self) {
+        let Some(((id, steps), host)) = self.unanswered.zip(self.host) else { return };
+        if host.running().any(|it| it.id() == id && (it.may_be_at_a_row() || it.steps() != steps)) {
+            self.unanswered = None;
+            self.connection.owe_commit();
+        }
     }
 
     /// Whether a predicate-locked statement has begun to write, so that no other may.
@@ -282,7 +303,7 @@ impl Database {
 
     fn heed_tracker(&mut self) {
         let Self { machine, connection, host, .. } = self;
-        let checked = connection.check_readable().and_then(|()| {
+        let checked = self.leftover.check().and(connection.check_readable()).and_then(|()| {
             let Some(host) = host else { return Ok(()) };
             machine.tracker.check_read(host, connection.is_in_statement(), connection.has_outlived_journal())
         });
@@ -339,6 +360,10 @@ impl Database {
             ffi::LOCK_NONE => self.connection.end(),
             _ => self.connection.rollback(),
         }
+        if let Some(host) = self.host.filter(|_| level != ffi::LOCK_NONE) {
+            self.leftover.note_write_end(&host);
+        }
+        self.unanswered = None;
         self.needs_every_read |= self.machine.note_unlock(level, is_mixed) && !self.hears_every_read;
         self.mailbox.set_padded(level != ffi::LOCK_NONE && self.connection.is_padded());
         self.waiter.renew();
@@ -356,7 +381,7 @@ impl Database {
 
     /// SQLite is about to tell the application that it has committed.
     pub fn confirm(&mut self) -> Result<(), Failure> {
-        self.machine.confirm(|| self.connection.check_as_reader())
+        self.machine.confirm(|| self.connection.check_as_reader()).inspect(|()| self.leftover.note_commit())
     }
 
     fn commit_failed(&mut self, error: Error) -> Failure {
@@ -372,6 +397,11 @@ impl Database {
             let answered = host.running().find(|it| it.answers_before_it_ends()).and_then(Statement::sql);
             if let Some(text) = answered {
                 self.connection.learn_of_early_answer(sql::fingerprint(text), !self.is_shared);
+            }
+            // A blob has no rows, and what was written to it is owed from here on.
+            if self.connection.is_predicate_locked() || host.running().any(Statement::answers_before_it_ends)
+            {
+                self.connection.owe_commit();
             }
             let account = self.machine.tracker.note_commit(host, self.connection.is_predicate_locked());
             self.account(Some(account));
@@ -460,6 +490,7 @@ impl Database {
         if !self.machine.note_change(header, self.writer != process::id())? {
             return Ok(());
         }
+        self.look_for_first_row();
         match change(&mut self.connection) {
             Err(error) => self.machine.change_failed(error),
             Ok(()) => self.check_playback(),
@@ -488,6 +519,7 @@ impl Contents for Database {
                 self.look_for_bulk();
             }
         }
+        self.look_for_first_row();
         let (began, was_predicate_locked) = (Instant::now(), self.connection.is_predicate_locked());
         if self.is_reserved() && !(self.hears_every_read && self.is_query_only) {
             self.connection.note_overlap();
@@ -507,13 +539,13 @@ impl Contents for Database {
                 }
                 // Only a page that the cluster has refused can come later, be it for overload.
                 Err(error)
-                    if self.machine.must_not_fail(self.host.as_ref())
+                    if self.machine.must_not_fail(self.host.as_ref(), &error)
                         && self.connection.check_readable().is_ok() =>
                 {
                     self.host
                         .inspect(|host| host.log(ffi::IOERR_READ, &format!("{WAITING_FOR_REPAIR}: {error}")));
                     std::thread::sleep(
-                        began.elapsed().clamp(Duration::from_millis(1), Duration::from_secs(10)),
+                        began.elapsed().clamp(Duration::from_millis(1), Duration::from_secs(1)),
                     );
                 }
                 Err(error) => {

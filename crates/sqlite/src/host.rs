@@ -165,26 +165,35 @@ impl Host {
     ///
     /// False if it is worth trying again: after `sqlite3_interrupt`, SQLite prepares nothing while a statement is running.
     pub fn set_pragma(&self, pragma: &str) -> bool {
-        let (statement, code) = self.prepare_pragma(pragma);
+        let (statement, code) = self.prepare(|schema| format!("PRAGMA {schema}.{pragma}"));
         // SAFETY: the statement is ours alone, and SQLite takes a null one.
         unsafe { self.api.finalize(statement) };
         code != ffi::INTERRUPT
     }
 
     /// Runs a pragma in the same way. An error shows again in the connection's next read.
-    pub fn run_pragma(&self, pragma: &str) {
-        let (statement, _) = self.prepare_pragma(pragma);
-        // SAFETY: the statement is ours alone, and SQLite takes a null one.
+    pub fn run_pragma(&self, pragma: &str) -> c_int {
+        self.run(|schema| format!("PRAGMA {schema}.{pragma}"))
+    }
+
+    /// Gives the result of one step of a statement, which is made from the quoted name of this file's database.
+    pub fn run(&self, sql: impl FnOnce(&str) -> String) -> c_int {
+        let (statement, code) = self.prepare(sql);
+        if statement.is_null() {
+            return code;
+        }
+        // SAFETY: the statement is ours alone.
         unsafe {
-            self.api.step(statement);
+            let code = self.api.step(statement);
             self.api.finalize(statement);
+            code
         }
     }
 
-    fn prepare_pragma(&self, pragma: &str) -> (*mut ffi::Stmt, c_int) {
+    fn prepare(&self, sql: impl FnOnce(&str) -> String) -> (*mut ffi::Stmt, c_int) {
         let (mut statement, mut code) = (null_mut(), ffi::OK);
         if let Some(schema) = self.schemas().find(Schema::is_this_file) {
-            let sql = format!("PRAGMA \"{}\".{pragma}", schema.name.to_string_lossy().replace('"', "\"\""));
+            let sql = sql(&format!("\"{}\"", schema.name.to_string_lossy().replace('"', "\"\"")));
             let length = sql.len() as c_int;
             // SAFETY: the connection is open.
             code = unsafe {
@@ -276,6 +285,11 @@ impl HostView for Host {
 
     fn has_routines(compiled: &Arc<Compiled>) -> bool {
         compiled.program.has_routines()
+    }
+
+    /// SQLite 3.40 tells only by refusing to prepare anything, even a blank.
+    fn is_interrupted(&self) -> bool {
+        self.run(|_| " ".into()) == ffi::INTERRUPT
     }
 
     fn autocommit(&self) -> bool {
@@ -371,6 +385,12 @@ impl Statement<'_> {
     pub fn reset(self) -> bool {
         // SAFETY: the statement exists, and is not inside `sqlite3_step`.
         unsafe { self.api.reset(self.raw) == ffi::OK }
+    }
+
+    /// Steps it past its remaining rows, in the same place. SQLite's reset then returns any error.
+    pub fn finish(self) {
+        // SAFETY: the statement exists, and is not inside `sqlite3_step`.
+        while unsafe { self.api.step(self.raw) } == ffi::ROW {}
     }
 
     /// Whether it is known to be inside a trigger or a foreign key's action. That can only be asked while it is stepped.

@@ -72,15 +72,6 @@ impl<'a> IdleFile<'a> {
         Some(())
     }
 
-    /// Sees to it that no snapshot outlasts its transaction. If a module has a blob open when a write fails, as R-tree
-    /// does, SQLite keeps the file locked until the end of the next statement, which would then read the past.
-    pub fn end_leftover_read(self) {
-        let is_locked = self.enter().is_some_and(|database| database.machine.is_locked());
-        if is_locked && self.host.autocommit() && self.host.running().next().is_none() {
-            self.host.run_pragma("user_version");
-        }
-    }
-
     /// Resets a statement here and now if that can't wait, and SQLite's own reset then finds nothing left to do.
     /// `None` for the event that this causes.
     fn reset_early(self, statement: Statement<'_>) -> Option<()> {

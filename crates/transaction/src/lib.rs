@@ -27,7 +27,7 @@ mod view;
 mod write_set;
 
 pub use blocks::{OpenSpillFile, SpillFile};
-pub use commit::{Parcel, Plan, Saved};
+pub use commit::{Conversion, Parcel, Plan, Saved};
 pub use error::{Error, TOO_OLD};
 pub use file::{Advisor, Context, Event, FileState, Movable, PageSource};
 pub use read_set::ReadSet;

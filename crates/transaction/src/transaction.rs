@@ -2,7 +2,7 @@
 
 use pagefold_format::{Page, PageNo, PageSet, Version};
 use pagefold_protocol::rows::{PredicateLock, ValidationMode};
-use pagefold_protocol::transaction::{AbortReason, Position, Snapshot};
+use pagefold_protocol::transaction::{Position, Snapshot};
 
 use crate::post_commit::PostCommitCursor;
 use crate::status::Mode;
@@ -196,11 +196,6 @@ impl Transaction {
     /// Notes that it can't commit.
     pub fn fail(&mut self, error: Error) {
         self.file.status.fail(error);
-    }
-
-    /// Notes that the owner has refused it, and says why in the user's terms.
-    pub fn lose(&mut self, reason: AbortReason, context: &mut dyn Context) -> Error {
-        self.file.lose(reason, context)
     }
 
     /// Fails if its view would not pass SQLite's integrity check.

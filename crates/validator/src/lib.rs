@@ -221,7 +221,7 @@ impl Validator {
     ) -> Result<Option<(i64, u32)>, Rejection> {
         let allocation = self.loose_ids.issue(counter, self.max_rowid(counter, past)?, count);
         if allocation.is_some() && self.loose_ids.is_due_to_forget() {
-            self.loose_ids.forget_old(self.reservations.max_rowids());
+            self.loose_ids.forget_old();
         }
         Ok(allocation)
     }
@@ -264,9 +264,6 @@ impl Validator {
         now: Instant,
     ) -> Result<(), Rejection> {
         let scope = Scope::Statement(PredicateSet::of_statement(wanted).ok_or(Rejection::Unreservable)?);
-        if !rows::has_room_for(wanted.writes.len(), self.space.page_size()) {
-            return Err(Rejection::Unreservable);
-        }
         self.reservations.check_request(writer, &scope)?;
         if let Some(page) = self.stale(wanted.snapshot, &wanted.reads, past).first() {
             return Err(self.why_stale(*page, wanted.snapshot, past).into());
@@ -305,6 +302,7 @@ impl Validator {
             rows,
             precheck,
             &mut loose_ids,
+            &self.reservations,
             self.newest_pages(past),
             page_size,
             released_allocations,
@@ -401,14 +399,6 @@ impl Validator {
         assert!(self.saved <= self.head());
         self.reservations.check_invariants();
         self.loose_ids.check_invariants();
-        for max_rowid in self.reservations.max_rowids() {
-            if let MaxRowid::Loose(counter, allocation) = max_rowid {
-                assert!(
-                    self.loose_ids.is_open(counter, allocation),
-                    "a rowid allocation under a predicate lock has been closed"
-                );
-            }
-        }
     }
 
     fn apply(&mut self, proposal: Proposal, page_count: u32, repairs: Repairs) -> Effects {

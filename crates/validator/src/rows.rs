@@ -6,21 +6,14 @@ use pagefold_protocol::rows::{Counter, MOST_ROWS, MaxRowid, RangeRead, Rows, Seq
 use pagefold_protocol::transaction::AbortReason;
 
 use super::outcome::RowEdits;
-use super::{LooseIds, MOST_EDITED_BYTES, Precheck, Rejection};
-
-/// What is set aside for a change that has not been made yet. It may split or join pages at every level of its tree.
-const PAGES_FOR_A_CHANGE: usize = 32;
-
-/// Whether so many short changes can be counted on to stay within [`MOST_EDITED_BYTES`].
-pub fn has_room_for(changes: usize, page_size: PageSize) -> bool {
-    changes * PAGES_FOR_A_CHANGE * page_size.bytes() <= MOST_EDITED_BYTES
-}
+use super::{LooseIds, MOST_EDITED_BYTES, Precheck, Rejection, Reservations};
 
 /// Rules 7, 8 and 10. `newest` is the version that the commit is to follow, and all of `precheck` holds there.
 pub fn check(
     rows: &Rows,
     precheck: &Precheck,
     loose_ids: &mut LooseIds,
+    reservations: &Reservations,
     mut newest: impl FnMut(PageNo) -> Result<Page, tree::Error>,
     page_size: PageSize,
     released_allocations: impl Iterator<Item = PageNo>,
@@ -28,7 +21,9 @@ pub fn check(
     let mut pages = WorkBudget::TRANSACTION.on(&mut newest);
     let unchecked = rows.ranges.iter().enumerate().filter(|(place, _)| !precheck.has_range(*place));
     check_ranges(unchecked.map(|(_, range)| range), &mut pages)?;
-    rows.max_rowids.iter().try_for_each(|max_rowid| check_max_rowid(max_rowid, loose_ids, &mut pages))?;
+    rows.max_rowids
+        .iter()
+        .try_for_each(|max_rowid| check_max_rowid(max_rowid, loose_ids, reservations, &mut pages))?;
 
     let ready = precheck.trees();
     let weight: usize = ready.iter().map(|tree| tree.edits.pages().count()).sum();
@@ -73,6 +68,7 @@ pub fn check_ranges<'a>(
 fn check_max_rowid(
     max_rowid: &MaxRowid,
     loose_ids: &mut LooseIds,
+    reservations: &Reservations,
     pages: &mut impl Pages,
 ) -> Result<(), Rejection> {
     let (root, holds) = match max_rowid {
@@ -88,10 +84,9 @@ fn check_max_rowid(
             loose_ids.observe(counter, max_rowid_of(counter, pages)?);
             // A commit of pages may have given a row one of its ids, below the maximum rowid.
             let is_taken = BTree::table(counter.table).has_row_in(&allocation.ids(), pages);
-            (
-                counter.table,
-                loose_ids.is_open(counter, allocation) && !is_taken.map_err(blame(counter.table))?,
-            )
+            let is_good =
+                loose_ids.is_open(counter, allocation) || reservations.max_rowids().any(|it| it == max_rowid);
+            (counter.table, is_good && !is_taken.map_err(blame(counter.table))?)
         }
         MaxRowid::Hidden(_) => return Ok(()),
     };

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::LazyLock;
 
-use pagefold_tests::{Pagefold, Ports, extension, output, repository};
+use pagefold_tests::{Pagefold, Ports, Release, extension, output, repository};
 
 /// A folder with the newest SQLite in it, under the name by which Python asks for the system's.
 static NEWEST_SQLITE: LazyLock<PathBuf> = LazyLock::new(|| {
@@ -42,12 +42,15 @@ fn run_in_every_way(program: &str, scenario: &str) {
     let ways =
         [None, Some(&*NEWEST_SQLITE)].map(|library| [(library, None), (library, Some("--force-rows"))]);
     let try_way = |(library, option): (Option<&PathBuf>, Option<&str>)| {
-        let proxy = Ports::claim();
-        let address = format!("127.0.0.1:{}", proxy.first);
-        let pagefold = Pagefold::serve_with(&[&["--advertise", &address], option.as_slice()].concat());
+        // One claim for both, since `cargo test` may run every way of every test at once.
+        let ports = Ports::claim();
+        let proxy = ports.first + 1;
+        let address = format!("127.0.0.1:{proxy}");
+        let arguments = [&["--advertise", &address], option.as_slice()].concat();
+        let pagefold = Pagefold::serve_at(ports, &Release::current(), &arguments);
         let mut python = pagefold.client("/usr/bin/python3");
         python.arg("-B").arg(repository().join("tests/tests/failed_requests").join(program)).arg(extension());
-        python.args([proxy.first, pagefold.port()].map(|port| port.to_string())).arg(scenario);
+        python.args([proxy, pagefold.port()].map(|port| port.to_string())).arg(scenario);
         let told = output(python.envs(library.map(|folder| ("LD_LIBRARY_PATH", folder))));
         print!("With the server's option {option:?}: {told}");
     };
@@ -109,7 +112,17 @@ cases! {
     a_failed_flush_at_a_reset_never_lets_the_commit_succeed,
     a_flush_at_a_reset_that_fails_for_good_fails_the_commit,
     a_flush_at_a_reset_waits_if_the_application_has_taken_the_trace_callback,
+    a_reset_waits_out_an_outage_or_an_overload_and_is_not_rolled_back,
+    a_reset_that_waits_for_a_page_can_be_interrupted_and_the_next_use_fails,
+    a_reset_does_not_wait_for_a_database_that_has_been_dropped,
     a_failed_flush_at_a_savepoint_leaves_the_transaction_open,
     a_release_that_has_failed_cannot_be_repeated,
     a_predicate_locked_row_that_is_lost_after_the_trace_callback_was_taken_fails_the_next_use,
+    a_failed_write_leaves_no_stale_answer_if_the_application_has_taken_the_trace_callback,
+    a_failed_write_leaves_no_snapshot_if_an_authorizer_denies_pragmas,
+    a_failed_write_leaves_no_snapshot_beside_a_query_that_reads_no_table,
+    a_write_that_fails_at_its_reset_leaves_no_snapshot,
+    a_failed_write_to_another_database_leaves_no_snapshot,
+    a_cursor_reads_on_beside_a_failed_write_to_an_r_tree,
+    a_blob_reads_on_after_a_write_that_has_not_failed,
 }

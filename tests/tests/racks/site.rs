@@ -6,6 +6,7 @@ use std::process::{Child, Command, Output};
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
+use pagefold_store::etcd::{Credentials, MemberClient};
 use pagefold_tests::{Release, binary, output};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -119,6 +120,18 @@ impl Site {
         kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
     }
 
+    /// Waits until one machine's etcd member leads, and has it hand over to another's.
+    pub fn move_etcd_leader(&self, from: usize, to: usize) {
+        let key = |name| Some(self.path(&format!("m{from}/keys/{name}.pem")));
+        let credentials =
+            Credentials { authority: key("authority"), certificate: key("machine"), key: key("machine-key") };
+        let leader = MemberClient::new(&format!("https://{}:7643", host(from)), &credentials).unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let members = until(|| runtime.block_on(leader.members()));
+        let successor = members.iter().find(|it| it.peer_urls[0].contains(&format!("//{}:", host(to))));
+        until(|| runtime.block_on(leader.move_leader(successor.unwrap().id)));
+    }
+
     pub fn nodes(&self, machine: usize) -> Vec<Value> {
         serde_json::from_slice(&fs::read(self.path(&format!("m{machine}/nodes.json"))).unwrap()).unwrap()
     }
@@ -171,6 +184,19 @@ impl Site {
             let text = lines.join("\n").replace('"', "");
             if troubled == machines { Ok(text) } else { Err(text) }
         })
+    }
+
+    /// Waits until `status`, asked of one machine, finds the etcd members and the monitors of these machines well.
+    pub fn until_voters_are_well(&self, asked: usize, machines: &[usize]) {
+        let supervisor = format!("{}:7434", host(asked));
+        let names: Vec<_> = machines.iter().flat_map(|machine| voters(*machine)).collect();
+        until(|| {
+            let status = self.command(&["status", "--json", "--supervisor", &supervisor]);
+            let mut rows: Vec<Value> = serde_json::from_slice(&status.stdout).unwrap_or_default();
+            rows.retain(|row| names.iter().any(|name| row["name"] == **name));
+            let well = rows.iter().filter(|row| row["healthy"] == true).count();
+            if well == names.len() { Ok(()) } else { Err(rows) }
+        });
     }
 
     /// For each of a cell's placement groups, the machines that hold it.
@@ -231,6 +257,11 @@ impl Machine {
 
 pub fn host(machine: usize) -> String {
     format!("10.9.0.{}", machine + 1)
+}
+
+/// The names of a machine's etcd member and monitor, in the first cell.
+pub fn voters(machine: usize) -> [String; 2] {
+    ["etcd0", "mon"].map(|role| format!("m{machine}-{role}"))
 }
 
 fn shell(script: &str) {

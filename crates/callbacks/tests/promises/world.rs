@@ -87,6 +87,10 @@ impl HostView for Connection {
         [self.page_accesses, 0]
     }
 
+    fn is_interrupted(&self) -> bool {
+        false
+    }
+
     fn cache_size(&self) -> i32 {
         0
     }

@@ -4,11 +4,17 @@
 //! owner. If it is lost, the commit is validated like any other, unless the transaction has insisted on the lock.
 
 use pagefold_protocol::ProtocolVersion;
-use pagefold_protocol::transaction::{AbortReason, Answer, Position, Request, WriterHints};
+use pagefold_protocol::transaction::{
+    AbortReason, Answer, Position, RESERVED_MARGIN_BYTES, Request, WriterHints,
+};
 
 use super::Connection;
 use crate::cache::Moment;
+use crate::context::TransactionContext;
 use crate::{At, BusyHandler, Error, Purpose, Writers};
+
+const FULL: &str = "the database is over its limit, so no statement may give rows or open a blob before it \
+    commits; use a transaction, delete rows, or raise --max-database-size";
 
 /// The nearest that a server before version 4 has to a lock.
 const ALONE: WriterHints = WriterHints { losses: 0, alone: true, tentative: false };
@@ -36,8 +42,6 @@ impl Connection {
     /// Fails if the lock's holder could not count on its commit being saved, because there is no room.
     /// It then gives the lock up, since SQLite unlocks nothing for as long as a query is open.
     pub fn check_room(&mut self) -> Result<(), Error> {
-        const FULL: &str = "the database is over its limit, so no statement may give rows or open a blob before it \
-            commits; use a transaction, delete rows, or raise --max-database-size";
         let Some((_, mut context)) =
             self.active().filter(|(_, context)| context.reservation.is_database_full)
         else {
@@ -45,6 +49,25 @@ impl Connection {
         };
         context.release_turn();
         Err(Error::Invalid(FULL.into()))
+    }
+
+    /// Fails a write that takes the file far past its limit, while no row is out. A statement that is so large spills
+    /// pages before its first row. The rest of the owner's margin is for what it writes after that.
+    pub(super) fn check_growth(&mut self, size: u64) -> Result<(), Error> {
+        let (_, TransactionContext { session, reservation, .. }) = self.require_active()?;
+        let is_too_long = reservation.longest_file.is_some_and(|longest| size > longest);
+        if is_too_long && !reservation.is_insisted_on && !session.remote.has_answered() {
+            return Err(Error::Invalid(FULL.into()));
+        }
+        Ok(())
+    }
+
+    /// Tells that the transaction has handed out rows. For as long as it keeps its reservation, it
+    /// will wait out any failure that passes.
+    pub fn owe_commit(&mut self) {
+        if let Some((_, context)) = self.active().filter(|(_, context)| !context.reservation.is_insisted_on) {
+            context.session.remote.owe_commit();
+        }
     }
 
     /// Waits for the lock, and takes a snapshot under it.
@@ -111,15 +134,16 @@ impl Connection {
     ) -> Result<(), Error> {
         let (database, is_running) = (self.session.remote.database(), position.is_some());
         let (seen, asked) = (self.session.process.cache.seen(database), Moment::now(database));
-        let (snapshot, epoch, changes, validation_mode, first_pages, is_full) =
-            match self.await_lock(&Request::Lock { seen, position }, busy_handler)? {
-                Answer::Locked { snapshot, epoch, changes, validation_mode, first_pages, is_full } => {
-                    (snapshot, epoch, changes, validation_mode, first_pages, is_full)
-                }
-                Answer::Lost(AbortReason::NoTurn) => return Err(Error::no_turn()),
-                Answer::Lost(_) => return Err(Error::overtaken()),
-                _ => return Err(Error::unexpected_answer()),
-            };
+        let answer = self.await_lock(&Request::Lock { seen, position }, busy_handler)?;
+        let Answer::Locked { snapshot, epoch, changes, validation_mode, first_pages, is_full, size_limit } =
+            answer
+        else {
+            return Err(match answer {
+                Answer::Lost(AbortReason::NoTurn) => Error::no_turn(),
+                Answer::Lost(_) => Error::overtaken(),
+                _ => Error::unexpected_answer(),
+            });
+        };
         self.session.confirm(snapshot, epoch, &changes, asked);
         if !is_running {
             self.start(snapshot, Purpose::Exclusive, Some(ALONE), None, None);
@@ -128,6 +152,8 @@ impl Connection {
         let (transaction, mut context) = self.require_active()?;
         transaction.move_under_lock(snapshot, &mut context)?;
         context.reservation.is_database_full = is_full;
+        let allowed = size_limit.max(transaction.file().view().shape().file_size());
+        context.reservation.longest_file = Some(allowed.saturating_add(RESERVED_MARGIN_BYTES / 16));
         first_pages
             .into_iter()
             .try_for_each(|(number, page)| self.session.receive_page(snapshot, number, page).map(drop))

@@ -236,6 +236,7 @@ impl Connection {
     pub fn write(&mut self, bytes: &[u8], offset: u64) -> Result<(), Error> {
         self.begin_write()?;
         self.follow_fork()?;
+        self.check_growth(offset + bytes.len() as u64)?;
         let (transaction, mut context) = self.require_active()?;
         transaction.write(bytes, offset, &mut context)
     }

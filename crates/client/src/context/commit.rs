@@ -5,9 +5,11 @@
 
 use pagefold_format::{CommitId, PageNo, PageSet};
 use pagefold_protocol::ProtocolVersion;
-use pagefold_protocol::rows::Rows;
-use pagefold_protocol::transaction::{Answer, BATCH_BYTES, Batch, Changes, Commit, Fetched, Request};
-use pagefold_transaction::{FileState, Parcel, Plan, Saved, Transaction};
+use pagefold_protocol::rows::{MOST_CHANGED_BYTES, MOST_RANGES, Rows};
+use pagefold_protocol::transaction::{
+    Answer, BATCH_BYTES, Batch, Changes, Commit, Fetched, Request, Snapshot,
+};
+use pagefold_transaction::{Conversion, FileState, Parcel, Plan, Saved, Transaction};
 
 use super::TransactionContext;
 use crate::net::{Deadline, Outcome};
@@ -21,41 +23,98 @@ impl TransactionContext<'_> {
         mut plan: Plan,
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<(), Error> {
-        let Some(parcel) = plan.pack(transaction, self)? else {
+        let is_predicate_locked = transaction.rows().is_some_and(|rows| rows.is_predicate_locked());
+        let saved = match is_predicate_locked && !plan.rows().changes.is_empty() {
+            true => self.deliver_predicate_locked(transaction, &mut plan, busy_handler)?,
+            false => self.deliver(transaction, &mut plan, busy_handler)?,
+        };
+        let Some(saved) = saved else {
+            // It changed nothing, so it is as good as a reader of its snapshot.
+            transaction.check_as_reader(self)?;
             self.release_turn();
             self.note_success(transaction);
             plan.changed_nothing(transaction);
             return Ok(());
         };
+        self.note_success(transaction);
+        plan.saved(transaction, saved);
+        if !transaction.is_post_commit() {
+            self.session.remote.pin_snapshot(Some(transaction.latest().version));
+        }
+        Ok(())
+    }
+
+    /// Has the owner save a plan of changes to rows, be it as pages: see [`Conversion`].
+    fn deliver_predicate_locked(
+        &mut self,
+        transaction: &mut Transaction,
+        plan: &mut Plan,
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<Option<Saved>, Error> {
+        let fits =
+            plan.rows().changes.len() <= MOST_RANGES && plan.rows().changed_bytes() <= MOST_CHANGED_BYTES;
+        let refusal = match fits.then(|| self.deliver(transaction, plan, busy_handler)) {
+            Some(Err(conflict @ Error::Conflict { .. })) => conflict,
+            Some(outcome) => return outcome,
+            None => Error::no_turn(),
+        };
+        let conversion = Conversion::new(plan, transaction.file(), self)?;
+        let newest = self.convert_lock(transaction.file(), busy_handler)?.ok_or(refusal)?;
+        // The pages will not say what was read. So if the lock is lost after all, they must follow this very version.
+        self.reservation.is_insisted_on = true;
+        let (mut converted, mut pages) = conversion.onto(newest, self)?;
+        let saved = self.deliver(&mut converted, &mut pages, busy_handler)?;
+        self.session.stats.converted_commits += 1;
+        Ok(saved)
+    }
+
+    /// The version that nobody else can now follow. `None` if the predicate lock has been lost.
+    fn convert_lock(
+        &mut self,
+        file: &FileState,
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<Option<Snapshot>, Error> {
+        let request = Request::ConvertLock { seen: self.session.seen() };
+        match self.await_turn(file, &request, busy_handler)? {
+            Answer::Locked { snapshot, changes, .. } => {
+                self.session.advance(&changes);
+                Ok(Some(snapshot))
+            }
+            Answer::Lost(_) => Ok(None),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+
+    /// Has the owner save a plan, unless that changes nothing.
+    fn deliver(
+        &mut self,
+        transaction: &mut Transaction,
+        plan: &mut Plan,
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<Option<Saved>, Error> {
+        let Some(parcel) = plan.pack(transaction, self)? else { return Ok(None) };
         // The clock starts at the first failure, since a large commit can take any time.
         let (network, mut retries) = (self.session.process.network.clone(), None);
         let mut retry = |reason: &str| retries.get_or_insert_with(|| network.deadline()).retry(reason);
         loop {
-            match self.attempt(transaction.file(), &plan, &parcel, busy_handler)? {
+            let may_retry = match self.attempt(transaction.file(), plan, &parcel, busy_handler)? {
                 Outcome::Answered(Answer::Saved { snapshot, changes, altered, read_no_stale_page }) => {
                     self.session.stats.commits += 1;
                     self.session.stats.row_commits += u64::from(!plan.rows().changes.is_empty());
                     cache::count_commit(self.session.remote.database());
-                    self.remember(transaction.file(), &plan, &parcel, &changes, altered.as_ref());
-                    self.note_success(transaction);
-                    plan.saved(
-                        transaction,
-                        Saved { snapshot, altered: altered.as_ref(), read_no_stale_page },
-                    );
-                    if !transaction.is_post_commit() {
-                        self.session.remote.pin_snapshot(Some(snapshot.version));
-                    }
-                    return Ok(());
+                    self.remember(transaction.file(), plan, &parcel, &changes, altered.as_ref());
+                    return Ok(Some(Saved { snapshot, altered, read_no_stale_page }));
                 }
-                Outcome::Answered(Answer::Lost(loss)) => return Err(transaction.lose(loss, self)),
+                Outcome::Answered(Answer::Lost(loss)) => return Err(transaction.file().refusal(loss, self)),
                 Outcome::Answered(Answer::NotSaved(epoch)) => {
                     self.session.epoch = epoch;
-                    retry("the commit was interrupted")?;
+                    retry("the commit was interrupted")
                 }
                 Outcome::Answered(_) => return Err(Error::Unknown(Error::unexpected_answer().to_string())),
-                Outcome::Again(reason) | Outcome::Lost(reason) => retry(&reason)?,
-                Outcome::Failed(error) => return Err(error),
-            }
+                Outcome::Again(reason) | Outcome::Lost(reason) => retry(&reason),
+                Outcome::Failed(error) => Err(error),
+            };
+            may_retry.or_else(|error| self.session.remote.wait_out(error))?;
         }
     }
 

@@ -24,6 +24,8 @@ pub struct Reservation {
     pub is_insisted_on: bool,
     /// What the owner said as it granted the lock.
     pub is_database_full: bool,
+    /// How long SQLite may make the file under that lock.
+    pub longest_file: Option<u64>,
 }
 
 /// A connection without its transaction, for the length of one call.

@@ -92,8 +92,12 @@ impl Voter for Monitor {
         if !election::leads_only(node, link.third).await? {
             return Ok(false);
         }
-        let peer = report::replica_position(&node.plan, link.peer).await?;
+        let peer = report::replica_position(&node.links, link.peer).await?;
         Ok(peer.running && peer.disk.position != Position::Empty)
+    }
+
+    async fn follows(&self, node: &Node) -> Result<bool> {
+        election::follows(node).await
     }
 
     async fn step_down(&self, node: &Node, _: BrokenLink<'_>) -> Result<()> {

@@ -1,5 +1,6 @@
 //! What a commit tells the owner, and what is left of the transaction once it is saved.
 
+mod conversion;
 mod plan;
 mod relocate;
 
@@ -8,6 +9,7 @@ use pagefold_format::{Delta, Page, PageNo, PageSet, PageSize};
 use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::{BATCH_BYTES, BATCH_PAGES, Footprint, Snapshot};
 
+pub use self::conversion::Conversion;
 pub use self::plan::Plan;
 use crate::post_commit::PostCommitCursor;
 use crate::status::Mode;
@@ -27,11 +29,11 @@ pub struct Parcel {
 }
 
 /// What the owner has said of a commit that is durable.
-pub struct Saved<'a> {
+pub struct Saved {
     /// The version that it made.
     pub snapshot: Snapshot,
     /// The pages that are not stored as they were sent, if that is known.
-    pub altered: Option<&'a PageSet>,
+    pub altered: Option<PageSet>,
     /// Whether every page that it read was still as it read it.
     pub read_no_stale_page: bool,
 }
@@ -62,7 +64,7 @@ impl Plan {
         self.written.contains(number.0).then(|| self.page(file, number)).transpose()
     }
 
-    /// Sorts its pages. `None` if it changes nothing, so that the transaction is as good as a reader of its snapshot.
+    /// Sorts its pages. `None` if it changes nothing, and then the transaction must pass [`Transaction::check_as_reader`].
     pub fn pack(
         &mut self,
         transaction: &mut Transaction,
@@ -71,10 +73,7 @@ impl Plan {
         let parcel = self.parcel(transaction, context)?;
         let has_pages =
             !parcel.inline.is_empty() || !parcel.staged.is_empty() || !self.footprint.freed.is_empty();
-        if has_pages || !self.rows.changes.is_empty() {
-            return Ok(Some(parcel));
-        }
-        transaction.check_as_reader(context).map(|()| None)
+        Ok((has_pages || !self.rows.changes.is_empty()).then_some(parcel))
     }
 
     fn parcel(&mut self, transaction: &mut Transaction, context: &mut dyn Context) -> Result<Parcel, Error> {
@@ -135,7 +134,7 @@ impl Plan {
     ///
     /// SQLite keeps its cache across a commit while a cursor is open. If the commit directly followed its snapshot, that
     /// cache is the new version, and the transaction carries on from there. Otherwise it is in its *post-commit* state.
-    pub fn saved(self, transaction: &mut Transaction, saved: Saved<'_>) {
+    pub fn saved(self, transaction: &mut Transaction, saved: Saved) {
         let has_changes = !self.rows.changes.is_empty();
         let is_successor = saved.snapshot.version == transaction.file.snapshot.version.next()
             && self.relocation.is_none()

@@ -95,12 +95,17 @@ impl FileState {
         Ok(())
     }
 
-    /// Notes that the transaction can't commit, and says why in the user's terms.
-    pub(crate) fn lose(&mut self, reason: AbortReason, context: &mut dyn Context) -> Error {
+    /// Notes that the transaction can't commit.
+    pub(crate) fn lose(&mut self, reason: AbortReason, context: &mut dyn Context) {
+        let error = self.refusal(reason, context);
+        self.status.fail(error);
+    }
+
+    /// Says in the user's terms why a commit has been refused.
+    pub fn refusal(&self, reason: AbortReason, context: &mut dyn Context) -> Error {
         let why = self.explain(reason, context);
         let error = reason.page().map_or_else(Error::no_turn, |page| Error::Conflict { page, why });
         context.observe(Event::Lost(reason.page().map(|page| self.read_set.route(page).tree)));
-        self.status.fail(error.clone());
         error
     }
 

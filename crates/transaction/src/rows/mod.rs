@@ -272,6 +272,7 @@ impl RowTransaction {
         }
         numbers.remove(PageNo::FIRST.0);
         let (page_size, highest) = (file.write_set.block_size, file.highest_page());
+        let longest_row = self.longest_row();
         let source = RefCell::new(Source::new(file, context, &mut self.base, Layer::Snapshot, OnMiss::Fetch));
         let written = Written {
             snapshot: |number| source.borrow_mut().page(number),
@@ -281,6 +282,7 @@ impl RowTransaction {
             trees: &self.written_trees,
             page_size,
             highest,
+            longest_row,
         };
         let is_explained = written.is_explained_by(self.log.changes());
         source.into_inner().check()?;
@@ -351,9 +353,12 @@ impl RowTransaction {
         let Some(scope) = &self.running else { return Ok(()) };
         let is_as_foretold =
             !file.status.is_paged() && steps.is_none_or(|steps| scope.access_set.allows_steps(steps));
-        let highest = file.highest_page();
-        let effect =
-            scope.effect(Source::new(file, context, &mut self.base, Layer::Own, OnMiss::Fetch), highest);
+        let (highest, longest_row) = (file.highest_page(), self.longest_row());
+        let effect = scope.effect(
+            Source::new(file, context, &mut self.base, Layer::Own, OnMiss::Fetch),
+            highest,
+            longest_row,
+        );
         let late_reads = effect.as_ref().and_then(|effect| scope.access_set.late_reads(&effect.changes));
         let late_ranges = late_reads.and_then(|reads| self.digest(file, context, reads));
         let Some((effect, late_ranges)) = effect.filter(|_| is_as_foretold).zip(late_ranges) else {
@@ -385,7 +390,10 @@ impl RowTransaction {
         self.remove_marks(file, context, &cleanup)?;
         let changes = self.log.changes();
         let bytes: usize = changes.iter().map(|change| change.record.len()).sum();
-        if changes.len().max(self.log.statement_count()) > MOST_RANGES || bytes > MOST_CHANGED_BYTES {
+        let is_too_long =
+            changes.len().max(self.log.statement_count()) > MOST_RANGES || bytes > MOST_CHANGED_BYTES;
+        // A predicate lock has not kept the snapshot's pages as they were. It will be converted instead.
+        if is_too_long && !self.is_predicate_locked {
             self.go_as_pages(file, context);
         }
         Ok(())
@@ -522,7 +530,7 @@ impl RowTransaction {
         let node = Node::new(number, &page, file.highest_page());
         // A digest covers a row's cell. What lies beyond that is validated by its pages.
         let is_beyond_cells = matches!(node.kind(), Kind::Overflow | Kind::Uncertain);
-        if self.is_predicate_locked && (is_beyond_cells || predicate_lock::has_long_key(&node, page.len())) {
+        if self.is_predicate_locked && is_beyond_cells {
             return Err(self.outgrow_predicate_lock(context));
         }
         if is_beyond_cells {

@@ -92,7 +92,7 @@ impl Owner {
     pub fn commit(&mut self, transaction: &mut Transaction, table: PageNo) {
         self.edit(transaction, table, 1, 7);
         let (plan, _) = self.plan(transaction).unwrap();
-        let (snapshot, altered) = (self.update(table, 1, 7), Some(&PageSet::new()));
+        let (snapshot, altered) = (self.update(table, 1, 7), Some(PageSet::new()));
         plan.saved(transaction, Saved { snapshot, altered, read_no_stale_page: true });
     }
 }
