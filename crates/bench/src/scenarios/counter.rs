@@ -1,12 +1,25 @@
-//! One row that everybody changes: every pair of transactions truly conflicts.
+//! One row that everybody changes. A transaction that reads it truly conflicts with every other.
 
 use super::prelude::*;
+use crate::scenario::Begin::Autocommit;
 
 pub const SCENARIO: Scenario = Scenario::new(
     "counter",
     "one row, which is added to in SQL, or read and written back",
     &DATA,
     &[Kind::write("add", 1, 1, add), Kind::write("rewrite", 1, 1, rewrite)],
+);
+pub const LONE: Scenario = Scenario::new(
+    "lone-counter",
+    "one row, which is only added to, by a statement without BEGIN",
+    &DATA,
+    &[Kind::write("add", 1, 1, add).begin(Autocommit)],
+);
+pub const MIXED: Scenario = Scenario::new(
+    "mixed",
+    "lone-counter, but one transaction in fifty reads the row and writes it back",
+    &DATA,
+    &[Kind::write("add", 49, 1, add).begin(Autocommit), Kind::write("rewrite", 1, 1, rewrite)],
 );
 
 const DATA: Data = Data {

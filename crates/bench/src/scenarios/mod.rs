@@ -5,6 +5,7 @@ mod bank;
 mod blobs;
 mod counter;
 mod full_text;
+mod hot_rows;
 mod log;
 mod migration;
 mod orm;
@@ -35,6 +36,11 @@ pub const SCENARIOS: &[crate::Scenario] = &[
     own_rows::SUMMARIES,
     own_rows::SETTINGS,
     counter::SCENARIO,
+    counter::LONE,
+    counter::MIXED,
+    hot_rows::CACHE,
+    hot_rows::STOCK,
+    hot_rows::SELLOUT,
     bank::TRANSFERS,
     bank::STALL,
     bank::CRASH,
