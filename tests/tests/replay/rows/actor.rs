@@ -14,7 +14,7 @@ use super::judge::{Attempt, Step, odd_sign};
 use super::schema::Kind;
 use super::session::{Answer, DEFER_KEYS, Operation, PURE, Query, Session};
 use super::statements::{Author, Verb};
-use super::{Ids, Stage};
+use super::{Focus, Ids, Stage, preupdate};
 use crate::record::{Counts, Place};
 use crate::workload::pick;
 
@@ -38,6 +38,7 @@ pub struct Actor<'a> {
     /// How often its connection has committed.
     commits: u64,
     has_own_sign: bool,
+    has_preupdate_hook: bool,
     has_temporary_table: bool,
     /// Whether it has done something that sends its connection's statements to pages for good.
     is_spoiled: bool,
@@ -55,6 +56,7 @@ impl<'a> Actor<'a> {
             steps,
             commits: 0,
             has_own_sign: false,
+            has_preupdate_hook: false,
             has_temporary_table: false,
             is_spoiled: false,
             attempts,
@@ -96,6 +98,9 @@ impl<'a> Actor<'a> {
 
     fn attempt(&mut self, session: &mut Session) {
         let last_insert_rowid = session.db.last_insert_rowid();
+        if self.stage.focus == Focus::Merges {
+            self.has_preupdate_hook = preupdate::set(&session.db, self.rng.u32(..8) == 0);
+        }
         self.pause(1);
         match self.rng.u32(..1000) {
             0..3 => self.change_schema(session),
@@ -331,7 +336,9 @@ impl<'a> Actor<'a> {
         }
         // An interruption can hide a busy error. The next statement is then interrupted too, and rolls back.
         let is_over = answer.is_busy() || answer.is_cut_short() && !answer.is_in_transaction;
-        self.steps.push(Step { operation, answer, has_own_sign: self.has_own_sign });
+        self.counts.add("rows shown to a pre-update hook", answer.old_rows.len() as u64);
+        let Self { has_own_sign, has_preupdate_hook, .. } = *self;
+        self.steps.push(Step { operation, answer, has_own_sign, has_preupdate_hook });
         (!is_over).then_some(())
     }
 

@@ -12,9 +12,9 @@ use rusqlite::functions::{Context, FunctionFlags};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, Rows, ffi};
 
-use super::Ids;
 use super::schema::{Kind, Schema};
 use super::session::{Answer, Edit, Operation, PURE, Query, Session};
+use super::{Ids, preupdate};
 use crate::record::{Counts, Place};
 
 /// For a row that is not going to be inserted. No row has it, and it raises no sequence.
@@ -38,6 +38,7 @@ pub struct Step {
     pub answer: Answer,
     /// Whether the application had put [`odd_sign`] in the place of SQLite's `sign`.
     pub has_own_sign: bool,
+    pub has_preupdate_hook: bool,
 }
 
 pub struct Judge<'a> {
@@ -202,6 +203,7 @@ impl<'a> Judge<'a> {
         while let Some(step) = steps.next() {
             let Step { operation, answer: found, .. } = step;
             let is_dictating = self.script.lock().unwrap().cue(step);
+            preupdate::set(&self.session.db, step.has_preupdate_hook);
             // A read that was cut short must have given the first rows of the right answer.
             let most_rows = |usual: usize| if found.is_cut_short() { found.rows.len() } else { usual };
             let expected = match operation {

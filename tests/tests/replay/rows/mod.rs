@@ -3,7 +3,9 @@
 //! The server treats every writer as a concurrent one. journal/replay-of-rows.md says what this covers.
 
 mod actor;
+mod counters;
 mod judge;
+mod preupdate;
 mod schema;
 mod session;
 mod statements;
@@ -36,9 +38,15 @@ const MIXES: [&[Verb]; 4] = [
     &[Select, Select, Update, Update, Update, Insert],
     &[Select, Select, Append, Append, Append, Append, Insert, Update, Delete],
 ];
+const MIXES_OF_MERGES: [&[Verb]; 3] = [
+    &[Merge, Merge, Merge, Peek],
+    &[Merge, Merge, Merge, Merge, Merge, Merge, Peek, Peek, Peek, Append],
+    &[Merge, Merge, Merge, Merge, Merge, Merge, Peek, Peek, Select, Insert, Insert, Update, Delete],
+];
 
 /// What a round's actors share.
 pub struct Stage {
+    focus: Focus,
     schema: Schema,
     /// What has made the database.
     setup: String,
@@ -51,6 +59,16 @@ pub struct Stage {
     pauses: Pauses,
     /// Whether each connection falsifies what it hears of its statements.
     has_false_hints: bool,
+}
+
+/// What the rounds are about.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Focus {
+    Rows,
+    /// Every round has this setting, and most tables have hidden rowids.
+    Ids(Ids),
+    /// Most statements add to a few rows, or set some of their columns.
+    Merges,
 }
 
 /// What is done to the system while the rounds go on.
@@ -104,6 +122,23 @@ fn loose_ids_in_every_table_match_a_serial_run() {
     play_every_way(Ids::Loose, 600);
 }
 
+#[test]
+fn interleaved_merges_match_a_serial_run() {
+    let counts = play_with(Focus::Merges, "0", Order::Seeded, Upheaval::None, 700..724);
+    counts.assert_some(&["commits as rows", "conflicts", "snapshot moves"]);
+}
+
+#[test]
+fn merges_match_a_serial_run_under_locks_crashes_and_false_hints() {
+    for (turn_lease, order, upheaval, seeds) in [
+        ("50ms", Order::Free, Upheaval::None, 800..806),
+        ("50ms", Order::Free, Upheaval::CrashesAndSwitches, 820..823),
+        ("0", Order::Seeded, Upheaval::FalseHints, 840..846),
+    ] {
+        play_with(Focus::Merges, turn_lease, order, upheaval, seeds).assert_some(&["commits as rows"]);
+    }
+}
+
 fn play_every_way(ids: Ids, first: u64) {
     for (turn_lease, order, upheaval, seeds) in [
         ("0", Order::Seeded, Upheaval::None, first..first + 12),
@@ -111,18 +146,17 @@ fn play_every_way(ids: Ids, first: u64) {
         ("50ms", Order::Free, Upheaval::CrashesAndSwitches, first + 40..first + 43),
         ("0", Order::Seeded, Upheaval::FalseHints, first + 60..first + 66),
     ] {
-        let counts = play_with(Some(ids), turn_lease, order, upheaval, seeds);
+        let counts = play_with(Focus::Ids(ids), turn_lease, order, upheaval, seeds);
         counts.assert_some(&["commits as rows", "loose rowids that left a gap"]);
     }
 }
 
 fn play(turn_lease: &str, order: Order, upheaval: Upheaval, usual_seeds: Range<u64>) -> Counts {
-    play_with(None, turn_lease, order, upheaval, usual_seeds)
+    play_with(Focus::Rows, turn_lease, order, upheaval, usual_seeds)
 }
 
-/// With `ids`, every round has that setting, and most tables have hidden rowids.
 fn play_with(
-    ids: Option<Ids>,
+    focus: Focus,
     turn_lease: &str,
     order: Order,
     upheaval: Upheaval,
@@ -134,7 +168,7 @@ fn play_with(
         pagefold.kill();
         pagefold.start();
     };
-    let rounds = || play_rounds(usual_seeds, |seed| play_round(pagefold, ids, order, upheaval, seed));
+    let rounds = || play_rounds(usual_seeds, |seed| play_round(pagefold, focus, order, upheaval, seed));
     let counts = beside(upheaval, Duration::from_secs(4), crash, rounds);
     println!("{} on SQLite {}: {counts}", thread::current().name().unwrap(), rusqlite::version());
     if upheaval == Upheaval::None {
@@ -147,7 +181,7 @@ fn play_with(
 /// Panics unless all that happened could have happened one transaction at a time.
 fn play_round(
     pagefold: &RwLock<Pagefold>,
-    ids: Option<Ids>,
+    focus: Focus,
     order: Order,
     upheaval: Upheaval,
     seed: u64,
@@ -155,11 +189,18 @@ fn play_round(
     let (mut rng, name) = (Rng::with_seed(seed), format!("round-{seed}"));
     let (uri, actors) = (pagefold.read().unwrap().uri(&name), rng.usize(2..8));
     let command = |arguments: &[&str]| pagefold.read().unwrap().command(arguments);
-    let (schema, is_regular) = (Schema::new(ids.is_some(), &mut rng), rng.u32(..5) < 2);
+    let ids = if let Focus::Ids(ids) = focus { Some(ids) } else { None };
+    let (mut schema, is_regular) = (Schema::new(ids.is_some(), &mut rng), rng.u32(..5) < 2);
+    if focus == Focus::Merges {
+        schema = schema.with_counters(&mut rng);
+    }
     let usual_ids = if schema.has_sequences() && seed.is_multiple_of(3) { Ids::Loose } else { Ids::Exact };
     let stage = Stage {
+        focus,
         ids: ids.unwrap_or(usual_ids),
-        verbs: if is_regular {
+        verbs: if focus == Focus::Merges {
+            pick(&mut rng, &MIXES_OF_MERGES)
+        } else if is_regular {
             &[Select, Select, Select, Update, Update, Update, Delete]
         } else {
             pick(&mut rng, &MIXES)

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicI64;
 
 use fastrand::Rng;
 
-use super::Ids;
+use super::{Ids, counters};
 use crate::workload::pick;
 
 const INDEXES: &[&str] = &[
@@ -56,6 +56,7 @@ pub struct Table {
     pub longest_payload: usize,
     /// The table that `p` refers to, if only in the application's mind.
     pub parent: usize,
+    has_counters: bool,
     /// Ends just before where `late` would be.
     columns: String,
     late: &'static str,
@@ -90,6 +91,13 @@ impl Schema {
         let encoding = if rng.u32(..30) == 0 { pick(rng, &["UTF-16le", "UTF-16be"]) } else { "UTF-8" };
         // A database in UTF-16 is validated by pages, and so never has a loose id.
         Self { page_size, tables, pragmas, encoding: if favours_hidden_rowids { "UTF-8" } else { encoding } }
+    }
+
+    /// Gives every table few rows, and the columns of `counters`.
+    pub fn with_counters(mut self, rng: &mut Rng) -> Self {
+        self.tables.truncate(pick(rng, &[1, 2, 2, 3]));
+        self.tables.iter_mut().for_each(|table| table.add_counters(rng));
+        Self { encoding: "UTF-8", ..self }
     }
 
     /// Makes the database, in one commit.
@@ -141,6 +149,10 @@ impl Schema {
     fn trigger(&self, slot: usize, rng: &mut Rng) -> String {
         let number = rng.usize(..self.tables.len());
         let (name, later) = (&self.tables[number].name, &self.tables[number + 1..]);
+        if self.tables[number].has_counters && rng.u32(..4) > 0 {
+            let definition = counters::trigger(&self.tables[number], later, rng);
+            return format!("CREATE TRIGGER IF NOT EXISTS trigger_{slot} {definition}");
+        }
         let (event, row) = pick(
             rng,
             &[
@@ -233,10 +245,29 @@ impl Table {
             key_padding: page_size * pick(rng, &[0, 0, 0, 2, 4, 4, 15]) / 40,
             longest_payload: page_size * pick(rng, &[1, 4, 10, 20, 100]) / 40,
             parent,
+            has_counters: false,
             columns,
             late: pick(rng, &["late", "late DEFAULT 7", "late INTEGER DEFAULT '3'", "late TEXT DEFAULT 5"]),
             constraints: constraints.into(),
         }
+    }
+
+    fn add_counters(&mut self, rng: &mut Rng) {
+        let is_strict = rng.u32(..4) == 0;
+        if is_strict {
+            let (id, rest) = match self.kind {
+                Kind::Serial => ("INTEGER PRIMARY KEY", ") STRICT"),
+                Kind::Autoincrement => ("INTEGER PRIMARY KEY AUTOINCREMENT", ") STRICT"),
+                Kind::HiddenRowid => ("INT PRIMARY KEY", ") STRICT"),
+                Kind::WithoutRowid => ("INTEGER PRIMARY KEY", ") STRICT, WITHOUT ROWID"),
+            };
+            self.columns =
+                format!("id {id}, k ANY, g INT, n INT NOT NULL DEFAULT 0 CHECK (n < 12), p INT, v ANY");
+            (self.late, self.constraints) = ("late INT DEFAULT 7", rest.into());
+        }
+        self.columns = format!("{}, {}", self.columns, counters::columns(is_strict, rng));
+        (self.has_counters, self.span) = (true, pick(rng, &[6, 10, 30]));
+        self.newest = self.span.into();
     }
 
     /// Whether `id` is the rowid.
@@ -275,6 +306,7 @@ impl Table {
         let (kind, choices) = match rng.u32(..20) {
             0..3 => ("UNIQUE INDEX", UNIQUE_INDEXES),
             3 if may_be_awkward => ("INDEX", AWKWARD_INDEXES),
+            10.. if self.has_counters => ("INDEX", counters::INDEXES),
             _ => ("INDEX", INDEXES),
         };
         format!("CREATE {kind} IF NOT EXISTS {0}_{slot} ON {0}{1}", self.name, pick(rng, choices))

@@ -11,6 +11,8 @@ use rusqlite::hooks::Action;
 use rusqlite::types::{Value, ValueRef};
 use rusqlite::{Connection, Error, Result, Rows, Statement, ffi};
 
+use super::preupdate;
+
 /// Something that an application does.
 #[derive(Clone, Debug)]
 pub enum Operation {
@@ -46,6 +48,10 @@ pub struct Answer {
     pub error: Option<i32>,
     /// What the update hook heard.
     pub edits: Vec<Edit>,
+    /// The rows that the pre-update hook was shown, if there was one.
+    pub old_rows: Vec<String>,
+    /// What a trigger said, if one has raised the error.
+    pub message: Option<String>,
     pub changes: u64,
     pub total_changes: u64,
     pub last_insert_rowid: i64,
@@ -71,6 +77,7 @@ pub struct Hooks {
     pub edits: Vec<Edit>,
     /// Those before a rollback that nothing has followed. A statement outside a transaction is run again after a conflict.
     undone: Vec<Edit>,
+    undone_old_rows: Vec<String>,
 }
 
 pub const DEFER_KEYS: &str = "PRAGMA defer_foreign_keys = on";
@@ -122,9 +129,11 @@ impl Session {
         let note_rollback = move || {
             let mut hooks = on_rollback.lock().unwrap();
             hooks.undone = std::mem::take(&mut hooks.edits);
+            hooks.undone_old_rows = preupdate::take_shown();
         };
         let note_commit = move || {
-            on_commit.lock().unwrap().undone.clear();
+            let mut hooks = on_commit.lock().unwrap();
+            (hooks.undone, hooks.undone_old_rows) = Default::default();
             false
         };
         db.commit_hook(Some(note_commit)).unwrap();
@@ -213,15 +222,25 @@ impl Session {
 
     fn observe(&self, work: impl FnOnce(&mut Vec<String>) -> Result<()>) -> Answer {
         let (mut rows, changes_before) = (Vec::new(), self.db.total_changes());
+        let mut message = None;
         let error = work(&mut rows).err().map(|error| match error {
+            Error::SqliteFailure(error, text)
+                if i32::from(error.extended_code) == ffi::SQLITE_CONSTRAINT_TRIGGER =>
+            {
+                message = text;
+                ffi::SQLITE_CONSTRAINT_TRIGGER
+            }
             Error::SqliteFailure(error, _) | Error::SqlInputError { error, .. } => error.extended_code.into(),
             other => panic!("{other}"),
         });
-        let Hooks { edits, undone } = std::mem::take(&mut *self.hooks.lock().unwrap());
+        let Hooks { edits, undone, undone_old_rows } = std::mem::take(&mut *self.hooks.lock().unwrap());
         let is_in_transaction = !self.db.is_autocommit();
+        let old_rows = preupdate::take_shown();
         Answer {
             rows,
             error,
+            message,
+            old_rows: if old_rows.is_empty() && !is_in_transaction { undone_old_rows } else { old_rows },
             edits: if edits.is_empty() && !is_in_transaction { undone } else { edits },
             changes: 0,
             total_changes: self.db.total_changes() - changes_before,

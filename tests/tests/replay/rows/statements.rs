@@ -51,8 +51,8 @@ const RESIDUALS: &[&str] = &[
 /// Writes one statement. Its text depends only on `shape`, unless it has literals, so it is often prepared already.
 pub struct Author<'a> {
     schema: &'a Schema,
-    shape: Rng,
-    dice: &'a mut Rng,
+    pub shape: Rng,
+    pub dice: &'a mut Rng,
     last_insert_rowid: i64,
     has_literals: bool,
     values: Vec<Value>,
@@ -69,6 +69,9 @@ pub enum Verb {
     Delete,
     ReadSequence,
     WriteSequence,
+    /// These two are for tables that have the columns of `counters`.
+    Merge,
+    Peek,
 }
 
 impl<'a> Author<'a> {
@@ -89,6 +92,8 @@ impl<'a> Author<'a> {
             }
             Verb::ReadSequence => format!("SELECT seq FROM sqlite_sequence WHERE name = '{}'", table.name),
             Verb::WriteSequence => self.write_sequence(table),
+            Verb::Merge => self.merge(table),
+            Verb::Peek => self.peek(table),
         };
         let most_rows = if self.dice.u32(..5) == 0 { pick(self.dice, &[1, 1, 1, 2]) } else { usize::MAX };
         Query { sql, values: self.values, most_rows, is_kept: !self.has_literals }
@@ -384,19 +389,19 @@ impl<'a> Author<'a> {
         self.bind(if is_usable { value } else { Value::Integer(number) })
     }
 
-    fn id(&mut self, table: &Table) -> String {
+    pub fn id(&mut self, table: &Table) -> String {
         self.value_of("id", table)
     }
 
-    fn key(&mut self, table: &Table) -> String {
+    pub fn key(&mut self, table: &Table) -> String {
         self.value_of("k", table)
     }
 
-    fn group(&mut self, table: &Table) -> String {
+    pub fn group(&mut self, table: &Table) -> String {
         self.value_of("g", table)
     }
 
-    fn parent(&mut self, table: &Table) -> String {
+    pub fn parent(&mut self, table: &Table) -> String {
         match self.shape.u32(..6) {
             0..2 => "NULL".into(),
             2 => "last_insert_rowid()".into(),
@@ -414,7 +419,7 @@ impl<'a> Author<'a> {
         self.bind(value)
     }
 
-    fn payload(&mut self, table: &Table) -> String {
+    pub fn payload(&mut self, table: &Table) -> String {
         let (length, byte) = (self.dice.usize(..=table.longest_payload), self.dice.u8(..16));
         match self.shape.u32(..8) {
             0 => format!("zeroblob({})", self.bind(Value::Integer(length as i64))),
@@ -423,7 +428,7 @@ impl<'a> Author<'a> {
         }
     }
 
-    fn bind(&mut self, value: Value) -> String {
+    pub fn bind(&mut self, value: Value) -> String {
         match value {
             Value::Null if self.has_literals => "NULL".into(),
             Value::Integer(number) if self.has_literals => format!("({number})"),
@@ -440,11 +445,11 @@ impl<'a> Author<'a> {
         }
     }
 
-    fn table(&mut self) -> &'a Table {
+    pub fn table(&mut self) -> &'a Table {
         &self.schema.tables[self.shape.usize(..self.schema.tables.len())]
     }
 
-    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+    pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
         pick(&mut self.shape, choices)
     }
 }
