@@ -38,6 +38,7 @@ pub struct Actor<'a> {
     /// How often its connection has committed.
     commits: u64,
     has_own_sign: bool,
+    has_own_trace: bool,
     has_preupdate_hook: bool,
     has_temporary_table: bool,
     /// Whether it has done something that sends its connection's statements to pages for good.
@@ -56,6 +57,7 @@ impl<'a> Actor<'a> {
             steps,
             commits: 0,
             has_own_sign: false,
+            has_own_trace: false,
             has_preupdate_hook: false,
             has_temporary_table: false,
             is_spoiled: false,
@@ -77,7 +79,7 @@ impl<'a> Actor<'a> {
 
     fn open(&mut self, uri: &str) -> Session {
         let (session, rng) = (Session::new(connect(uri).unwrap()), &mut self.rng);
-        (self.commits, self.has_own_sign, self.is_spoiled) = (0, false, false);
+        (self.commits, self.has_own_sign, self.has_own_trace, self.is_spoiled) = (0, false, false, false);
         session.db.run(&format!(
             "{}; PRAGMA secure_delete = {}; PRAGMA cache_size = {}; PRAGMA journal_mode = {}",
             self.stage.schema.pragmas,
@@ -227,7 +229,10 @@ impl<'a> Actor<'a> {
         self.counts.add("changes to a connection", 1);
         self.is_spoiled = true;
         match choice {
-            0..4 => db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap(),
+            0..4 => {
+                db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
+                self.has_own_trace = true;
+            }
             4 => db.authorizer(Some(|_: AuthContext<'_>| Authorization::Allow)).unwrap(),
             5 => {
                 let refuse_pragmas = |context: AuthContext<'_>| match context.action {
@@ -292,7 +297,7 @@ impl<'a> Actor<'a> {
         let Some(table) = self.rng.choice(with_rowids.collect::<Vec<_>>()) else { return Some(()) };
         let rowid = if self.rng.bool() { self.rng.i64(0..table.span) } else { table.newest.load(Relaxed) };
         let byte = (may_write && self.rng.bool()).then(|| self.rng.u8(..));
-        let answer = session.use_blob(&table.name, rowid, byte);
+        let answer = self.with_hidden_failure(session, session.use_blob(&table.name, rowid, byte));
         self.note(Operation::Blob { table: table.name.clone(), rowid, byte }, answer)
     }
 
@@ -314,8 +319,18 @@ impl<'a> Actor<'a> {
     }
 
     fn run(&mut self, session: &Session, query: Query) -> Option<()> {
-        let answer = session.run(&query);
+        let answer = self.with_hidden_failure(session, session.run(&query));
         self.note(Operation::Run(query), answer)
+    }
+
+    /// An interruption can hide a query's busy error. With a trace callback of the application's, that transaction's
+    /// writes are then `SQLITE_READONLY` and its reads busy, as docs/compatibility.md says.
+    fn with_hidden_failure(&self, session: &Session, answer: Answer) -> Answer {
+        let has_failed = answer.error == Some(ffi::SQLITE_READONLY)
+            && self.has_own_trace
+            && self.steps.iter().any(|step| step.answer.error == Some(ffi::SQLITE_INTERRUPT))
+            && session.run(&Query::plain("SELECT count(*) FROM t0")).is_busy();
+        if has_failed { Answer { error: Some(ffi::SQLITE_BUSY), ..answer } } else { answer }
     }
 
     /// For a statement inside a transaction, which a conflict clause may roll back.
