@@ -29,7 +29,10 @@ fn the_general_mixes_keep_their_invariants() {
 
 #[test]
 fn the_mixes_of_hot_rows_keep_their_invariants() {
-    assert_eq!(bench("lone-counter mixed cache stock sellout --on=server --seconds=1"), 5);
+    assert_eq!(
+        bench("lone-counter mixed cache stock sellout --validation=columns --on=server --seconds=1"),
+        5
+    );
 }
 
 #[test]

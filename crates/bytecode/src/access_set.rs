@@ -1,11 +1,12 @@
 //! What a dry run finds out.
 
 use bytes::Bytes;
-use pagefold_format::tree::{Action, BTree, Change, KeyRange};
+use pagefold_format::tree::{Action, BTree, Change, ColumnSet, Columns, KeyRange, Merge, Projection};
 use pagefold_format::{PageNo, record, row};
 
-use crate::Unsupported;
 use crate::budget::{Budget, VALUE};
+use crate::columns::{Rewrite, Usage};
+use crate::{Program, Unsupported};
 
 /// All that a statement may read and write, on any of its paths.
 #[derive(Clone, Debug)]
@@ -23,6 +24,8 @@ pub struct AccessSet {
     /// The rows of `sqlite_sequence` that AUTOINCREMENT reads for it.
     pub sequences: Vec<Sequence>,
     pub(crate) blind_checks: Vec<BlindCheck>,
+    /// One for each of the program's trees, with its root.
+    pub(crate) usage: Vec<(PageNo, Usage)>,
     /// The counts of opcodes after which it can end or be reset, unless SQLite takes short cuts that we don't.
     pub(crate) stops: Option<Vec<u32>>,
 }
@@ -34,8 +37,8 @@ pub struct Read {
     pub tree: BTree,
     /// Which, whether or not a row has them.
     pub range: KeyRange,
-    /// Whether all that matters is which keys have a row.
-    pub keys_only: bool,
+    /// What matters of each row. While the dry run goes on, any columns stand for all that it will use in the tree.
+    pub projection: Projection,
     /// Whether it had no rows, as when a new key is checked for being unique.
     pub is_empty: bool,
     /// For an index whose page was missing: the table in which its entries' rows will be looked up.
@@ -60,6 +63,8 @@ pub struct Write {
     pub tree: BTree,
     /// Its key. If only the start of that is known, this is the place after all keys that start so.
     pub place: KeyRange,
+    /// Present if it may become a merge. Its row is then not read whole.
+    pub(crate) rewrite: Option<Rewrite>,
 }
 
 /// New rowids in one table.
@@ -83,8 +88,10 @@ pub struct Sequence {
 }
 
 impl AccessSet {
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(program: &Program, is_by_columns: bool) -> Self {
+        let usage = Usage { is_whole: !is_by_columns, ..Usage::default() };
         Self {
+            usage: program.trees.iter().map(|tree| (tree.root, usage.clone())).collect(),
             is_complete: true,
             lacks_overflow: false,
             blind_checks: Vec::new(),
@@ -104,11 +111,7 @@ impl AccessSet {
 
     /// Whether a change that SQLite has made is among those that the dry run allows.
     pub fn allows_change(&self, change: &Change) -> bool {
-        let key = change.key();
-        let is_there = |write: &Write| {
-            write.place.low == write.place.high || write.tree.order.overlap(&write.place, &key)
-        };
-        self.writes.iter().any(|write| write.tree == change.tree && is_there(write))
+        self.writes_at(&change.tree, &change.key()).next().is_some()
     }
 
     /// Whether all of its reads are known before it runs, and SQLite takes no short cut through other pages.
@@ -140,11 +143,61 @@ impl AccessSet {
         Some(reads)
     }
 
-    /// Whether the statement writes inside a range that it reads.
-    pub fn writes_in(&self, read: &Read) -> bool {
+    /// Turns SQLite's changes into merges where that is exact. Returns what must be validated for each write that might
+    /// have become one, and has not.
+    pub fn make_merges(&self, changes: &mut [Change]) -> Vec<Read> {
+        let (mut reads, mut changed) = (Vec::new(), Vec::new());
+        if self.writes.iter().all(|write| write.rewrite.is_none()) {
+            return reads;
+        }
+        for change in changes {
+            let (tree, key) = (change.tree.clone(), change.key());
+            let rewrites: Vec<_> = self.writes_at(&tree, &key).map(|write| write.rewrite.as_ref()).collect();
+            let Some(rewrite) = rewrites.iter().find_map(|it| *it) else { continue };
+            // Nothing says which path SQLite has taken, so all must agree.
+            match rewrite.merge_for(change).filter(|_| rewrites.iter().all(|it| *it == Some(rewrite))) {
+                Some(merge) => *change = merge,
+                None => reads.push(Read::of(tree.clone(), key.clone(), Projection::Rows)),
+            }
+            changed.push((tree, key));
+        }
+        // A column that is set to what it holds leaves no change, which is right only if it still holds that.
+        for Write { tree, place, rewrite } in &self.writes {
+            let is_there = |(other, key): &(BTree, KeyRange)| other == tree && tree.order.overlap(key, place);
+            if let Some(rewrite) = rewrite.as_ref().filter(|_| !changed.iter().any(is_there)) {
+                let set = Projection::Columns(Columns::new(rewrite.merge.set));
+                reads.push(Read::of(tree.clone(), place.clone(), set));
+            }
+        }
+        reads
+    }
+
+    fn writes_at<'a>(&'a self, tree: &'a BTree, key: &'a KeyRange) -> impl Iterator<Item = &'a Write> {
+        self.writes.iter().filter(move |Write { tree: other, place, .. }| {
+            other == tree && (place.low == place.high || tree.order.overlap(place, key))
+        })
+    }
+
+    /// What the statement writes inside a range that it reads: a merge, or else `None`.
+    pub fn writes_in<'a>(&'a self, read: &'a Read) -> impl Iterator<Item = Option<Merge>> {
         let is_inside =
-            |write: &Write| write.tree == read.tree && read.tree.order.overlap(&write.place, &read.range);
-        self.writes.iter().any(is_inside)
+            |write: &&Write| write.tree == read.tree && read.tree.order.overlap(&write.place, &read.range);
+        self.writes.iter().filter(is_inside).map(|write| write.rewrite.as_ref().map(|it| it.merge))
+    }
+
+    /// The columns of a tree that it has tested for NULL.
+    pub fn tested_columns(&self, root: PageNo) -> ColumnSet {
+        self.usage.iter().find(|(other, _)| *other == root).map_or(ColumnSet::NONE, |(_, usage)| usage.tested)
+    }
+
+    /// Gives each read of some columns all those that have been used in its tree.
+    pub(crate) fn project(&mut self) {
+        for (root, usage) in &self.usage {
+            let is_open = |read: &&mut Read| {
+                read.tree.root == *root && matches!(read.projection, Projection::Columns(_))
+            };
+            self.reads.iter_mut().filter(is_open).for_each(|read| read.projection = usage.projection());
+        }
     }
 
     pub(crate) fn bound_bytes(&self) -> usize {
@@ -173,14 +226,18 @@ impl AccessSet {
 }
 
 impl Read {
+    pub(crate) fn of(tree: BTree, range: KeyRange, projection: Projection) -> Self {
+        Self { tree, range, projection, is_empty: false, leads_to: None }
+    }
+
     pub(crate) fn absence(tree: BTree, range: KeyRange) -> Self {
-        Self { tree, range, keys_only: true, is_empty: true, leads_to: None }
+        Self { is_empty: true, ..Self::of(tree, range, Projection::Keys) }
     }
 
     /// Whether validating this one validates the other too.
     pub fn includes(&self, other: &Self) -> bool {
         self.tree.root == other.tree.root
-            && (other.keys_only || !self.keys_only)
+            && self.projection.includes(&other.projection)
             && self.tree.order.covers(&self.range, &other.range)
     }
 }

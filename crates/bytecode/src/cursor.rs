@@ -3,13 +3,17 @@
 use std::cmp::Ordering;
 
 use bytes::Bytes;
-use pagefold_format::tree::{self, BTree, Bound, Direction, Entry, KeyRange, Pages, Scan};
+use pagefold_format::tree::{
+    self, BTree, Bound, ColumnSet, Columns, Direction, Entry, KeyRange, Pages, Projection, Scan,
+};
 use pagefold_format::{PageNo, record, row};
 
 use crate::access_set::BlindCheck;
 use crate::budget::{Budget, VALUE};
+use crate::columns::{Carried, Rewrite, Usage};
 use crate::sorting::Sorting;
 use crate::store::{Store, Stored, Values};
+use crate::value::Register;
 use crate::{AccessSet, LONGEST_VALUE, Program, Read, Unsupported, Value, Write, limits};
 
 /// A place among a [`Cursors`]' cursors.
@@ -290,11 +294,11 @@ impl<'a, P: Pages> Cursors<'a, P> {
     }
 
     /// A column of the cursor's row, or `default` if the row is older than that column.
-    pub fn column(&mut self, id: CursorId, column: usize, default: &Value) -> Result<Value, Unsupported> {
+    pub fn column(&mut self, id: CursorId, column: usize, default: &Value) -> Result<Register, Unsupported> {
         let order = self.order(id);
         let (is_table, is_key) = (order.is_rowid(), !order.is_rowid() && column < order.key_length());
         self.look(id, is_key);
-        Ok(match self.current(id)? {
+        let value = match self.current(id)? {
             Row::None => Value::Null,
             Row::Written(Stored { record: Some(record), .. }) => {
                 record.get(column).unwrap_or(default).clone()
@@ -303,13 +307,71 @@ impl<'a, P: Pages> Cursors<'a, P> {
                 self.budget.spend(column)?;
                 let row = entry.row();
                 match row.values().nth(column + usize::from(is_table)) {
-                    Some(value) => Value::stored(value, |bytes| entry.share(bytes)),
+                    Some(value) => {
+                        let value = Value::stored(value, |bytes| entry.share(bytes));
+                        if !is_key && Carried::is_possible(column, &value) && self.may_merge(id, &entry) {
+                            let carried = Carried {
+                                value,
+                                tree: self.all[id].store,
+                                row: entry.clone(),
+                                column,
+                                added: 0,
+                            };
+                            return Ok(Register::Carried(carried.into()));
+                        }
+                        value
+                    }
                     None if row.column_count().is_some_and(|count| count <= column) => default.clone(),
                     None => self.overflowed_column(&entry, column, default)?,
                 }
             }
             Row::Written(_) | Row::Unknown => Value::Unknown,
-        })
+        };
+        if let Some(tree) = self.tree_index(id).filter(|_| !is_key) {
+            self.usage(tree).columns.values |= ColumnSet::of(column);
+        }
+        Ok(Register::Value(value))
+    }
+
+    /// What has been used of the rows of one of the program's trees.
+    pub fn usage(&mut self, tree: usize) -> &mut Usage {
+        &mut self.access_set.usage[tree].1
+    }
+
+    /// Whether an update of a stored row could be a merge.
+    fn may_merge(&self, id: CursorId, row: &Entry) -> bool {
+        let store = self.all[id].store;
+        self.tracked_tree(id).is_some()
+            && self.program.is_written(store)
+            && !self.access_set.usage[store].1.is_whole
+            && row.row().overflow.is_none()
+    }
+
+    /// The cursor's row, if it has this key and an update of it could be a merge.
+    pub fn row_to_merge(&mut self, id: CursorId, key: &[Value]) -> Result<Option<Entry>, Unsupported> {
+        // A cursor that has looked for a key in vain is on the next one.
+        let Row::Stored(entry) = self.all[id].row.clone() else { return Ok(None) };
+        let is_there = self.may_merge(id, &entry)
+            && self.key(id)?.is_some_and(|own| *own == *key)
+            && matches!(self.current(id)?, Row::Stored(_));
+        Ok(is_there.then_some(entry))
+    }
+
+    /// Replaces that row. `added` says which of the new values are carried from its own columns.
+    pub fn merge(
+        &mut self,
+        id: CursorId,
+        row: &Entry,
+        [key, record]: [Values; 2],
+        added: &[Option<i64>],
+    ) -> Result<(), Unsupported> {
+        self.budget.spend(3 * VALUE * record.len() + row.body().len())?;
+        let old = row.record(self.pages).map_err(|_| Unsupported::Malformed)?;
+        let rewrite = Rewrite::new(old, &record, added, self.usage(self.all[id].store).columns.values);
+        self.depend_on(id, &key, Projection::Columns(Columns::default()))?;
+        self.write(id, key, Some(record))?;
+        self.access_set.writes.last_mut().expect("a write to a tree is noted").rewrite = Some(rewrite);
+        Ok(())
     }
 
     /// A column that does not end within its row's cell. SQLite reads the same overflow pages for it, and those are
@@ -345,7 +407,11 @@ impl<'a, P: Pages> Cursors<'a, P> {
     /// The rowid of the cursor's row, which in an index is its last value.
     pub fn rowid(&mut self, id: CursorId) -> Result<Value, Unsupported> {
         let is_table = self.order(id).is_rowid();
-        self.look(id, is_table);
+        if is_table {
+            self.look(id, true)
+        } else {
+            self.look_at_whole_row(id)
+        }
         Ok(match &self.all[id].row {
             Row::None => Value::Null,
             Row::Unknown => Value::Unknown,
@@ -357,7 +423,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
 
     /// All the values of the cursor's row. `None` if a page is missing.
     pub fn whole_row(&mut self, id: CursorId) -> Result<Option<Values>, Unsupported> {
-        self.look(id, false);
+        self.look_at_whole_row(id);
         self.record(id)
     }
 
@@ -398,7 +464,12 @@ impl<'a, P: Pages> Cursors<'a, P> {
     }
 
     /// Notes that what becomes of a key depends on its row, as when that is replaced without a look.
-    pub fn depend_on(&mut self, id: CursorId, key: &[Value]) -> Result<(), Unsupported> {
+    pub fn depend_on(
+        &mut self,
+        id: CursorId,
+        key: &[Value],
+        projection: Projection,
+    ) -> Result<(), Unsupported> {
         let Some(tree) = self.tracked_tree(id) else { return Ok(()) };
         let (Some(low), Some(high)) = (bound(key, false, self.budget), bound(key, true, self.budget)) else {
             let is_checked = self.checked_columns(id, key) == Some(key.len());
@@ -406,13 +477,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
         };
         let is_empty = matches!(&self.all[id], Cursor { passage: Some(Passage { limit: Some(_), .. }), .. });
         let range = KeyRange { low, high };
-        self.access_set.reads.push(Read {
-            tree: tree.clone(),
-            range,
-            keys_only: false,
-            is_empty,
-            leads_to: None,
-        });
+        self.access_set.reads.push(Read { is_empty, ..Read::of(tree.clone(), range, projection) });
         Ok(())
     }
 
@@ -435,7 +500,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
                 self.give_up(error.into())?;
             }
             let place = if known.len() == key.len() { KeyRange::prefix(known) } else { KeyRange::at(after) };
-            self.access_set.writes.push(Write { tree: tree.clone(), place });
+            self.access_set.writes.push(Write { tree: tree.clone(), place, rewrite: None });
             let is_counted = self.checked_columns(id, &key).is_some();
             self.tallies[self.all[id].store].rows += usize::from(record.is_some() && !is_counted);
             self.all[id].has_checked = false;
@@ -455,9 +520,15 @@ impl<'a, P: Pages> Cursors<'a, P> {
         Ok(())
     }
 
-    /// Notes that the application may be shown all of the cursor's row, as by a pre-update hook.
+    /// Notes that a pre-update hook may be shown the cursor's row. If there is one, every tree is read whole.
     pub fn expose(&mut self, id: CursorId) {
         self.look(id, false);
+    }
+
+    /// Notes that all of the cursor's row matters.
+    pub fn look_at_whole_row(&mut self, id: CursorId) {
+        self.look(id, false);
+        self.tree_index(id).into_iter().for_each(|tree| self.usage(tree).is_whole = true);
     }
 
     /// Deletes the cursor's row.
@@ -665,7 +736,9 @@ impl<'a, P: Pages> Cursors<'a, P> {
         let tree = if self.access_set.is_complete { self.tracked_tree(id) } else { self.tree(id) };
         if let Some(tree) = tree.filter(|tree| tree.order.compare_bounds(&low, &high).is_le()) {
             let range = KeyRange { low, high };
-            self.access_set.reads.push(Read { tree: tree.clone(), range, keys_only, is_empty, leads_to });
+            let projection =
+                if keys_only { Projection::Keys } else { Projection::Columns(Columns::default()) };
+            self.access_set.reads.push(Read { tree: tree.clone(), range, projection, is_empty, leads_to });
         }
         Ok(())
     }

@@ -60,6 +60,11 @@ impl Frame {
         self.registers.get(register as usize).cloned().unwrap_or_default()
     }
 
+    /// What all registers hold, from one on.
+    pub fn registers_from(&self, first: i32) -> Vec<Register> {
+        self.registers.get(first as usize..).unwrap_or_default().to_vec()
+    }
+
     pub fn put(&mut self, register: i32, content: Register, budget: &Budget) -> Result<(), Unsupported> {
         place(&mut self.registers, register, MOST_REGISTERS, budget).map(|place| *place = content)
     }

@@ -13,14 +13,15 @@
 //! To read it, start with `program`, which turns a `listing` into instructions. `machine` follows one of the `paths`
 //! through them, with a `frame` for each routine, and `value` and `function` say what can be known of their results.
 //! `cursor` moves over the stored rows and those in a `store` of the run's own, and fills in the `access_set`.
-//! `foreign_keys` and `rowids` each keep one piece of SQLite's state, and all work is paid for from one `budget`. The tests
-//! against real SQLite are in crates/sqlite/src/differential.
+//! `columns` says which parts of those rows matter. `foreign_keys` and `rowids` each keep one piece of SQLite's state,
+//! and all work is paid for from one `budget`. The tests against real SQLite are in crates/sqlite/src/differential.
 //!
 //! This crate does no I/O and never calls SQLite. journal/rows.md says why it reads bytecode and not SQL, and
 //! journal/generality.md how much of real applications it follows.
 
 mod access_set;
 mod budget;
+mod columns;
 mod cursor;
 mod foreign_keys;
 mod frame;
@@ -77,6 +78,8 @@ pub trait Environment {
     fn last_insert_rowid(&self) -> i64;
     /// Whether the transaction has broken a foreign key and not yet mended it.
     fn has_violations(&self) -> bool;
+    /// Whether the application may be shown all of each row that is changed.
+    fn may_have_preupdate_hook(&self) -> bool;
 }
 
 /// Why a statement has to be validated by its pages.
@@ -103,6 +106,7 @@ pub enum Unsupported {
 }
 
 /// Follows a program over some pages. For each table in `max_rowids`, new rowids start above that one at least.
+/// Unless it `is_by_columns`, each read is of keys or of whole rows, and no write can become a merge.
 ///
 /// If a page is missing, the run goes on as best it can, to name as many as possible of the keys that will be
 /// needed. The access set then says that it is not complete.
@@ -110,18 +114,20 @@ pub fn dry_run(
     program: &Program,
     environment: &mut impl Environment,
     max_rowids: &[(PageNo, i64)],
+    is_by_columns: bool,
     pages: &mut impl Pages,
 ) -> Result<AccessSet, Unsupported> {
     let budget = &Budget::new();
     let pages = &mut Metered { pages, budget };
     let setup = Setup { program, max_rowids, budget, reads_overflow: false };
-    let mut access_set = AccessSet::new();
+    let is_by_columns = is_by_columns && !environment.may_have_preupdate_hook();
+    let mut access_set = AccessSet::new(program, is_by_columns);
     let mut outcome = follow_every_path(setup, environment, pages, &mut access_set);
     // Most statements only pass a long row's later columns on, so those are first taken for unknown.
     if access_set.lacks_overflow
         && matches!(outcome, Err(Unsupported::UnknownKey | Unsupported::TooManyPaths))
     {
-        access_set = AccessSet::new();
+        access_set = AccessSet::new(program, is_by_columns);
         outcome =
             follow_every_path(Setup { reads_overflow: true, ..setup }, environment, pages, &mut access_set);
     } else {
@@ -141,6 +147,7 @@ fn follow_every_path(
     for _ in 0..limits::PATHS {
         Machine::new(setup, environment, pages, &mut paths, access_set).run()?;
         if !access_set.is_complete || !paths.advance() {
+            access_set.project();
             return access_set.simplify(setup.budget);
         }
     }

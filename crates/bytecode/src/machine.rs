@@ -2,12 +2,14 @@
 
 use std::cmp::Ordering;
 use std::ops::Range;
+use std::rc::Rc;
 use std::slice;
 
 use pagefold_format::PageNo;
-use pagefold_format::tree::{Collation, Direction, Pages};
+use pagefold_format::tree::{Collation, ColumnSet, Direction, Pages, Projection};
 
 use crate::budget::{self, Budget};
+use crate::columns::{Carried, small};
 use crate::cursor::{CursorId, Cursors};
 use crate::foreign_keys::Violations;
 use crate::frame::{Frame, Open, Slot};
@@ -186,7 +188,11 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 let register = caller.register(first + p1);
                 self.put(p2, register)
             }
-            Halt => self.halt(p1, p2),
+            Halt => {
+                // `RAISE` may have its message in a register.
+                self.look_at_columns(&self.raw(p3));
+                self.halt(p1, p2)
+            }
             HaltIfNull => match self.raw(p3).is_null() {
                 Some(true) => self.halt(p1, p2),
                 Some(false) => Ok(Flow::Next),
@@ -273,7 +279,12 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         let condition = match opcode {
             If => self.get(p1).truth(p3 != 0),
             IfNot => self.get(p1).truth(p3 == 0).map(|truth| !truth),
-            IsNull | NotNull => self.raw(p1).is_null().map(|is_null| is_null == (opcode == IsNull)),
+            IsNull | NotNull => {
+                if let Register::Carried(it) = self.raw(p1) {
+                    self.cursors.usage(it.tree).tested |= ColumnSet::of(it.column);
+                }
+                self.raw(p1).is_null().map(|is_null| is_null == (opcode == IsNull))
+            }
             IfPos | IfNotZero | DecrJumpZero => {
                 let count = self.get(p1).integer();
                 let less = count.map(|count| match opcode {
@@ -335,7 +346,14 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
     ) -> Option<bool> {
         let affinity = (flags & SQLITE_AFF_MASK) as u8;
         let is_cleared = matches!(self.raw(left), Register::ClearedNull);
-        let (left, right) = (self.get_number(left, affinity), self.get_number(right, affinity));
+        let (left, right) = match self.carried_and_known(left, right, true).filter(|_| affinity != TEXT) {
+            Some((it, limit, is_swapped)) => {
+                self.cursors.usage(it.tree).columns.add_guard(it.column, limit - it.added);
+                let (value, limit) = (it.value.clone(), Value::Integer(limit));
+                if is_swapped { (limit, value) } else { (value, limit) }
+            }
+            None => (self.get_number(left, affinity), self.get_number(right, affinity)),
+        };
         let collation = if let Operand::Collation(collation) = collation { *collation } else { None };
         let has_null = left == Value::Null || right == Value::Null;
         if has_null && flags & SQLITE_NULLEQ == 0 {
@@ -355,6 +373,34 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             Gt => order.is_gt(),
             _ => order.is_ge(),
         })
+    }
+
+    /// One of two registers as a carried integer, if the other is a small one, which is looked at. Also says whether
+    /// they have changed places.
+    fn carried_and_known(
+        &mut self,
+        left: i32,
+        right: i32,
+        may_swap: bool,
+    ) -> Option<(Rc<Carried>, i64, bool)> {
+        let as_carried = |register| match self.raw(register) {
+            Register::Carried(it) if it.value.integer().is_some() => Some(it),
+            _ => None,
+        };
+        // Of two, the one that has been added to is the one that others will change.
+        let (carried, other, is_swapped) = match (as_carried(left), as_carried(right).filter(|_| may_swap)) {
+            (Some(it), other) if it.added != 0 || other.as_ref().is_none_or(|it| it.added == 0) => {
+                (it, right, false)
+            }
+            (_, other) => (other?, left, true),
+        };
+        Some((carried, small(&self.get(other))?, is_swapped))
+    }
+
+    /// The result of `Add` or `Subtract`, if that is still a carried column.
+    fn carry_sum(&mut self, opcode: Opcode, left: i32, right: i32) -> Option<Register> {
+        let (carried, amount, _) = self.carried_and_known(left, right, opcode == Add)?;
+        Some(Register::Carried(carried.plus(if opcode == Add { amount } else { -amount })?.into()))
     }
 
     /// The opcodes that only set registers.
@@ -394,6 +440,11 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             }
             Add | Subtract | Multiply | Divide | Remainder | BitAnd | BitOr | ShiftLeft | ShiftRight
             | Concat | And | Or => {
+                if let Some(sum) =
+                    matches!(opcode, Add | Subtract).then(|| self.carry_sum(opcode, p2, p1)).flatten()
+                {
+                    return self.put(p3, sum);
+                }
                 let affinity =
                     if matches!(opcode, Add | Subtract | Multiply | Divide) { NUMERIC } else { TEXT };
                 let result = self.get_number(p2, affinity).operate(opcode, &self.get_number(p1, affinity));
@@ -428,6 +479,9 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 let highest = self.get(p2).integer().zip(self.counter(p1)).map(|(a, b)| a.max(b));
                 self.set_counter(p1, highest)
             }
+            RealAffinity if matches!(self.raw(p1), Register::Carried(it) if !it.is_changed_by(REAL)) => {
+                Ok(Flow::Next)
+            }
             RealAffinity => self.update(p1, p1, |value| match value {
                 Value::Integer(number) => Some(Value::Real(number as f64)),
                 other => Some(other),
@@ -452,8 +506,13 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
     /// Gives each of some registers an affinity.
     fn apply(&mut self, first: i32, affinities: &[u8]) -> Outcome {
         for (register, &affinity) in (first..).zip(affinities) {
-            // No other affinity changes a new rowid, which is then still not looked at.
-            if matches!(self.raw(register), Register::Value(_)) || matches!(affinity, TEXT | REAL) {
+            let may_change = match self.raw(register) {
+                Register::Value(_) => true,
+                Register::Carried(carried) => carried.is_changed_by(affinity),
+                // No other affinity changes a new rowid, which is then still not looked at.
+                _ => matches!(affinity, TEXT | REAL),
+            };
+            if may_change {
                 let value = self.get_as(register, affinity);
                 self.set(register, value)?;
             }
@@ -498,6 +557,10 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 let Some(count) = function.arguments else {
                     // Any new rowid may be among its arguments.
                     self.rowids.note_look(None);
+                    // They start at a register that is known, and it is 0 if there are none.
+                    let candidates = if p2 > 0 { self.frame.registers_from(p2) } else { Vec::new() };
+                    self.budget.spend(size_of_val(&candidates[..]))?;
+                    candidates.iter().for_each(|register| self.look_at_columns(register));
                     return self.set(p3, Value::Unknown);
                 };
                 let arguments = self.values(p2..p2 + i32::from(count));
@@ -742,8 +805,8 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                     });
                 let (id, column) =
                     if let Some(place) = in_index { place } else { (self.finish_seek(p1)?, p2 as usize) };
-                let value = self.cursors.column(id, column, default)?;
-                self.set(p3, value)
+                let content = self.cursors.column(id, column, default)?;
+                self.put(p3, content)
             }
             Rowid | IdxRowid => {
                 let rowid = match open.deferred {
@@ -803,7 +866,11 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         // A row that is about to be replaced has a `Delete` too, which only calls the hook.
         if opcode == Delete {
             let id = self.finish_seek(p1)?;
-            self.cursors.expose(id);
+            if flags & OPFLAG_ISNOOP != 0 {
+                self.cursors.expose(id)
+            } else {
+                self.cursors.look_at_whole_row(id)
+            }
         }
         if matches!(opcode, Insert | Delete) && flags & OPFLAG_ISNOOP != 0 {
             return Ok(Flow::Next);
@@ -816,16 +883,26 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             Insert => {
                 let is_new =
                     matches!(self.raw(p3), Register::NewRowid { tree: own, .. } if Some(own) == tree);
-                let (key, record): (Values, _) = ([self.get(p3)].into(), self.record(p2)?);
+                let key: Values = [self.get(p3)].into();
                 if flags & OPFLAG_LASTROWID != 0 {
                     self.frame.last_insert_rowid = key[0].clone();
+                } else if self.merge(id, key.clone(), p2)? {
+                    return Ok(Flow::Next);
                 }
+                let record = self.record(p2)?;
                 if !(is_new && tree.is_some_and(|tree| self.rowids.note_insert(tree))) {
-                    self.cursors.depend_on(id, &key)?;
+                    self.cursors.depend_on(id, &key, Projection::Rows)?;
                 }
                 self.cursors.write(id, key, Some(record))?;
             }
             IdxInsert | SorterInsert => {
+                if tree.is_some() && flags & OPFLAG_NCHANGE != 0 {
+                    let Register::Record(record) = self.raw(p2) else { return Err(MALFORMED) };
+                    let key = record.iter().take(key_length).map(|register| self.reveal(register)).collect();
+                    if self.merge(id, key, p2)? {
+                        return Ok(Flow::Next);
+                    }
+                }
                 let record = self.record(p2)?;
                 let mut key = record[..key_length.min(record.len())].to_vec();
                 if opcode == SorterInsert {
@@ -837,7 +914,7 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                     key = record.get(..length).ok_or(MALFORMED)?.to_vec();
                 } else if flags & OPFLAG_NCHANGE != 0 {
                     // It is a row of a table WITHOUT ROWID, which REPLACE may overwrite without a look.
-                    self.cursors.depend_on(id, &key)?;
+                    self.cursors.depend_on(id, &key, Projection::Rows)?;
                 }
                 self.cursors.write(id, key.into(), Some(record))?;
             }
@@ -852,6 +929,22 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             _ => return Err(MALFORMED),
         }
         Ok(Flow::Next)
+    }
+
+    /// Writes a record over the row that the cursor is on, if that can be a merge. Each column that goes back to where
+    /// it came from stays unseen.
+    fn merge(&mut self, cursor: CursorId, key: Values, register: i32) -> Outcome<bool> {
+        let Some(row) = self.cursors.row_to_merge(cursor, &key)? else { return Ok(false) };
+        let Register::Record(record) = self.raw(register) else { return Err(MALFORMED) };
+        let (values, added): (Vec<_>, Vec<_>) = (record.iter().enumerate())
+            .map(|(column, register)| match register {
+                Register::Carried(it) if it.row.is_at(&row) && it.column == column => {
+                    (it.value.clone(), Some(it.added))
+                }
+                other => (self.reveal(other), None),
+            })
+            .unzip();
+        self.cursors.merge(cursor, &row, [key, values.into()], &added).map(|()| true)
     }
 
     fn new_rowid(&mut self, cursor: CursorId, register: i32, counter: i32) -> Outcome {
@@ -924,8 +1017,10 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
 
     /// Every value that an instruction works on comes through here, and is paid for by its length.
     fn reveal(&mut self, register: &Register) -> Value {
+        self.look_at_columns(register);
         let value = match register {
             Register::Value(value) => value.clone(),
+            Register::Carried(carried) => carried.value.clone(),
             Register::NewRowid { id, tree } => {
                 self.rowids.note_look(Some(*tree));
                 id.clone()
@@ -934,6 +1029,17 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             Register::Record(_) | Register::RowSet(_) => Value::Unknown,
         };
         self.budget.spend_on(slice::from_ref(&value)).map_or(Value::Unknown, |()| value)
+    }
+
+    /// Notes that the value of each carried column in a register makes a difference.
+    fn look_at_columns(&mut self, register: &Register) {
+        match register {
+            Register::Carried(it) => self.cursors.usage(it.tree).columns.values |= ColumnSet::of(it.column),
+            Register::Record(record) if self.budget.spend(record.len() + 1).is_ok() => {
+                record.iter().for_each(|part| self.look_at_columns(part))
+            }
+            _ => {}
+        }
     }
 
     fn integer(&mut self, register: i32) -> Outcome<i64> {

@@ -93,6 +93,11 @@ impl Program {
         self.written.iter().map(|index| &self.trees[*index])
     }
 
+    /// Whether it may change the tree that has this place among its own.
+    pub(crate) fn is_written(&self, tree: usize) -> bool {
+        self.written.contains(&tree)
+    }
+
     /// The root of `sqlite_sequence`, if AUTOINCREMENT uses that.
     pub fn sequence_root(&self) -> Option<PageNo> {
         self.sequence.map(|index| self.trees[index].root)

@@ -8,6 +8,7 @@ use pagefold_format::row;
 use pagefold_format::tree::Collation;
 
 use crate::LONGEST_VALUE;
+use crate::columns::Carried;
 use crate::opcode::Opcode;
 
 /// SQLite's letters for affinities.
@@ -48,6 +49,8 @@ pub enum Register {
         id: Value,
         tree: usize,
     },
+    /// A stored column, whose value matters only once it is looked at.
+    Carried(Rc<Carried>),
     /// A NULL that differs even from another NULL. `DISTINCT` starts with one for the row before the first.
     ClearedNull,
     Record(Rc<[Register]>),
@@ -61,10 +64,11 @@ impl Default for Register {
 }
 
 impl Register {
-    /// This does not look at a new rowid.
+    /// This does not look at a new rowid, or at a carried column.
     pub fn is_null(&self) -> Option<bool> {
         match self {
             Self::Value(value) => value.is_null(),
+            Self::Carried(carried) => carried.value.is_null(),
             other => Some(matches!(other, Self::ClearedNull)),
         }
     }

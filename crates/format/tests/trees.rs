@@ -6,8 +6,8 @@ use bytes::Bytes;
 use pagefold_format::btree::Node;
 use pagefold_format::header::{self, Header};
 use pagefold_format::tree::{
-    Action, BTree, Bound, Change, Collation, Column, Difference, Direction, Draft, Error, KeyRange, Versions,
-    WorkBudget,
+    Action, BTree, Bound, Change, Collation, Column, Difference, Direction, Draft, Error, KeyRange,
+    Projection, Versions, WorkBudget,
 };
 use pagefold_format::{Page, PageNo, PageSet, PageSize, Shape, free_list};
 use rusqlite::{Connection, MAIN_DB};
@@ -246,7 +246,7 @@ fn damaged_pages_and_invented_changes_give_errors_and_no_panic() {
             for change in changes.chunks(3) {
                 let _ = change[0].tree.digest(
                     &change[0].key(),
-                    false,
+                    &Projection::Rows,
                     &mut 100,
                     &mut WorkBudget::UNLIMITED.on(|number| file.page(number)),
                 );

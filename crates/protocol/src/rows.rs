@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use pagefold_format::row::Value;
-use pagefold_format::tree::{BTree, Bound, Change, Digest, KeyRange};
+use pagefold_format::tree::{BTree, Bound, Change, ColumnSet, Digest, KeyRange, Projection};
 use pagefold_format::{Epoch, PageNo, PageSet, Version};
 use serde::{Deserialize, Serialize};
 
@@ -23,11 +23,33 @@ pub const MOST_COUNTERS: usize = 16;
 
 /// What an owner tells a writer that may have its transaction validated by rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "SentMode", into = "SentMode")]
 pub struct ValidationMode {
     /// What is promised of the ids that SQLite assigns.
     pub ids: Ids,
     /// For tests: whether to try rows even where they have lately been of no use.
     pub is_forced: bool,
+    /// Whether reads may be of columns, and changes merges.
+    pub is_by_columns: bool,
+}
+
+/// A [`ValidationMode`] as it is sent. Version 3 had only the lower of the two flags.
+#[derive(Serialize, Deserialize)]
+struct SentMode {
+    ids: Ids,
+    flags: u8,
+}
+
+impl From<ValidationMode> for SentMode {
+    fn from(ValidationMode { ids, is_forced, is_by_columns }: ValidationMode) -> Self {
+        Self { ids, flags: u8::from(is_forced) | u8::from(is_by_columns) << 1 }
+    }
+}
+
+impl From<SentMode> for ValidationMode {
+    fn from(SentMode { ids, flags }: SentMode) -> Self {
+        Self { ids, is_forced: flags & 1 != 0, is_by_columns: flags & 2 != 0 }
+    }
 }
 
 /// What a statement is about to use.
@@ -52,9 +74,56 @@ pub struct Need {
     /// The keys.
     pub range: KeyRange,
     /// Whether to keep other writers from them until this transaction is durable. That is only advice.
-    pub lock: Option<LockMode>,
+    pub lock: Option<LockRequest>,
     /// If the tree is an index, the root of the table in which its entries' rows will be looked up.
     pub leads_to: Option<PageNo>,
+}
+
+/// A lock on some columns of a range's rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "SentLock", into = "SentLock")]
+pub struct LockRequest {
+    /// Whom it keeps out.
+    pub mode: LockMode,
+    /// Unless this is all, it lets by a merge that changes none of them, and a lock on others.
+    pub columns: ColumnSet,
+}
+
+/// A [`LockRequest`] as it is sent. Version 3 had only locks on whole rows.
+#[derive(Serialize, Deserialize)]
+enum SentLock {
+    Shared,
+    Exclusive,
+    Speculative,
+    OnColumns(LockMode, ColumnSet),
+}
+
+impl From<LockMode> for LockRequest {
+    fn from(mode: LockMode) -> Self {
+        Self { mode, columns: ColumnSet::ALL }
+    }
+}
+
+impl From<LockRequest> for SentLock {
+    fn from(LockRequest { mode, columns }: LockRequest) -> Self {
+        match mode {
+            _ if columns != ColumnSet::ALL => Self::OnColumns(mode, columns),
+            LockMode::Shared => Self::Shared,
+            LockMode::Exclusive => Self::Exclusive,
+            LockMode::Speculative => Self::Speculative,
+        }
+    }
+}
+
+impl From<SentLock> for LockRequest {
+    fn from(sent: SentLock) -> Self {
+        match sent {
+            SentLock::Shared => LockMode::Shared.into(),
+            SentLock::Exclusive => LockMode::Exclusive.into(),
+            SentLock::Speculative => LockMode::Speculative.into(),
+            SentLock::OnColumns(mode, columns) => Self { mode, columns },
+        }
+    }
 }
 
 /// Whom a lock on a range keeps out.
@@ -199,9 +268,9 @@ pub struct RangeRead {
     pub tree: BTree,
     /// The keys.
     pub range: KeyRange,
-    /// Whether all that matters is which keys have a row.
-    pub keys_only: bool,
-    /// Of the rows, or of their keys.
+    /// What matters of each row.
+    pub projection: Projection,
+    /// Of that much of the rows.
     pub digest: Digest,
 }
 

@@ -21,6 +21,8 @@ pub enum Validation {
     Rows,
     /// Pages, always.
     Pages,
+    /// The same as `Rows`, but only the columns that have made a difference, and updates are merged.
+    Columns,
 }
 
 /// What is promised of the ids that SQLite assigns.
@@ -69,7 +71,8 @@ impl Setting {
     /// What is stored for a database as it is created, once every server has this release.
     pub const FOR_NEW_DATABASES: Self = Self::Ids(Ids::Declared);
 
-    const ALL: [Self; 5] = [
+    const ALL: [Self; 6] = [
+        Self::Validation(Validation::Columns),
         Self::Validation(Validation::Rows),
         Self::Validation(Validation::Pages),
         Self::Ids(Ids::Exact),
@@ -86,6 +89,7 @@ impl Setting {
     /// Its name and value, as users write them. They are stored so too, and therefore never change.
     pub fn words(self) -> (&'static str, &'static str) {
         match self {
+            Self::Validation(Validation::Columns) => ("validation", "columns"),
             Self::Validation(Validation::Rows) => ("validation", "rows"),
             Self::Validation(Validation::Pages) => ("validation", "pages"),
             Self::Ids(Ids::Exact) => ("ids", "exact"),

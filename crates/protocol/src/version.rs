@@ -7,10 +7,11 @@
 
 use std::borrow::Borrow;
 
+use pagefold_format::tree::{Action, ColumnSet, Projection};
 use serde::{Deserialize, Serialize};
 
 use crate::audit::{Finding, Inquiry};
-use crate::rows::{MaxRowid, Rows};
+use crate::rows::{MaxRowid, Needs, RangeRead, Rows};
 use crate::transaction::{self, AbortReason, AdvisoryLock, Want};
 use crate::{Answer, DatabaseSettings, Ids, Refusal, Request, Setting, Validation, admin, recovery};
 
@@ -76,7 +77,9 @@ impl transaction::Request {
             | Self::Renew
             | Self::GiveUp
             | Self::End { .. } => V2,
-            Self::BeginWriting { .. } | Self::Acquire(_) | Self::Report(_) => V3,
+            Self::Report(_) => V3,
+            Self::BeginWriting { needs, .. } => needs.since(),
+            Self::Acquire(acquire) => acquire.needs.since().max(v3_if(are_of_v3(&acquire.ranges))),
             Self::CommitRows(_, rows) => rows.since(),
             Self::PredicateLock(wanted) => wanted.rows.since(),
             _ => NEW,
@@ -88,7 +91,18 @@ impl Rows {
     fn since(&self) -> ProtocolVersion {
         let is_listed =
             |it: &MaxRowid| matches!(it, MaxRowid::Exactly(..) | MaxRowid::AtLeast(..) | MaxRowid::Loose(..));
-        v3_if(self.max_rowids.iter().all(is_listed))
+        let has_merge = self.changes.iter().any(|change| matches!(change.action, Action::Merge(_)));
+        v3_if(self.max_rowids.iter().all(is_listed) && are_of_v3(&self.ranges) && !has_merge)
+    }
+}
+
+fn are_of_v3(ranges: &[RangeRead]) -> bool {
+    ranges.iter().all(|read| matches!(read.projection, Projection::Rows | Projection::Keys))
+}
+
+impl Needs {
+    fn since(&self) -> ProtocolVersion {
+        v3_if(self.keys.iter().filter_map(|need| need.lock).all(|lock| lock.columns == ColumnSet::ALL))
     }
 }
 
@@ -170,9 +184,11 @@ impl Setting {
 
 impl DatabaseSettings {
     /// These settings, as a client of `version` can understand them. Before version 4 the nearest to `declared` is
-    /// `exact`, which is also what such a client's own inserts get.
+    /// `exact`, which is also what such a client's own inserts get, and the nearest to `columns` is `rows`.
     pub fn for_version(self, version: ProtocolVersion) -> Self {
-        if Setting::Ids(self.ids).since() > version { self.with(Setting::Ids(Ids::Exact)) } else { self }
+        let nearest = [Setting::Validation(Validation::Rows), Setting::Ids(Ids::Exact)];
+        let unknown = self.each().into_iter().zip(nearest).filter(|(own, _)| own.since() > version);
+        unknown.fold(self, |settings, (_, nearest)| settings.with(nearest))
     }
 }
 

@@ -80,8 +80,11 @@ impl Acquisition {
     /// What the sequencer has to grant of a statement's needs.
     pub fn new(needs: &Needs, position: Position, epoch: Epoch) -> Self {
         let keys = needs.keys.iter().take(MOST_NEEDS);
-        let locks =
-            keys.filter_map(|need| RangeLock::new(&need.tree, need.range.clone(), need.lock?)).collect();
+        let locks = keys
+            .filter_map(|need| {
+                Some(RangeLock::new(&need.tree, need.range.clone(), need.lock?.mode)?.on(need.lock?.columns))
+            })
+            .collect();
         let is_short =
             |request: &&IdRequest| request.counter.sequence.as_ref().is_none_or(Sequence::is_short);
         let ids = needs.ids.iter().take(MOST_COUNTERS).filter(is_short).rev().cloned().collect();
@@ -744,8 +747,11 @@ impl<T, C> Sequencer<T, C> {
         now: Instant,
     ) -> Result<Option<(CheckedRows, Vec<RangeLock>)>, Rejection> {
         let changes = proposal.rows.changes.iter().filter(|it| it.action != Action::Raise).take(MOST_NEEDS);
-        let keys: Vec<_> =
-            changes.filter_map(|it| RangeLock::new(&it.tree, it.key(), LockMode::Exclusive)).collect();
+        let keys: Vec<_> = changes
+            .filter_map(|it| {
+                Some(RangeLock::new(&it.tree, it.key(), LockMode::Exclusive)?.on(it.action.columns()))
+            })
+            .collect();
         let is_reserved = self.has_reservation(id);
         if !is_reserved {
             if !self.scheduler.may_exit(id, now) || !self.scheduler.may_commit_rows(id, &keys, now) {

@@ -51,6 +51,7 @@ routines! {
     67 fn libversion_number() -> c_int;
     77 fn reset(statement: *mut Stmt) -> c_int;
     94 fn step(statement: *mut Stmt) -> c_int;
+    100 fn update_hook(db: *mut Db, callback: *const c_void, context: *mut c_void) -> *mut c_void;
     102 fn value_blob(value: *mut Value) -> *const c_void;
     103 fn value_bytes(value: *mut Value) -> c_int;
     105 fn value_double(value: *mut Value) -> f64;
@@ -115,6 +116,13 @@ impl Api {
         type Expired = Option<unsafe extern "C" fn(*mut Stmt) -> c_int>;
         // SAFETY: sqlite3ext.h gives this slot this signature, or null.
         unsafe { self.routine::<Expired>(56).is_some_and(|expired| expired(statement) != 0) }
+    }
+
+    /// `sqlite3_wal_hook`, which a build may leave out. The connection must be open.
+    pub unsafe fn wal_hook(self, db: *mut Db, callback: *const c_void, context: *mut c_void) {
+        type WalHook = Option<unsafe extern "C" fn(*mut Db, *const c_void, *mut c_void) -> *mut c_void>;
+        // SAFETY: sqlite3ext.h gives this slot this signature, or null.
+        unsafe { self.routine::<WalHook>(175).map(|set| set(db, callback, context)) };
     }
 
     /// A copy of `text` for SQLite to free, or null if memory has run out.

@@ -64,6 +64,11 @@ impl Host {
         unsafe { Counters::of(self.api, self.db()) }
     }
 
+    pub fn may_have_preupdate_hook(&self) -> bool {
+        // SAFETY: SQLite holds the connection's mutex.
+        unsafe { Internals::of(self.api).may_have_preupdate_hook(self.db()) }
+    }
+
     pub fn can_restore_counters(&self) -> bool {
         Internals::of(self.api).has_counters()
     }

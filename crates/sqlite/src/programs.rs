@@ -73,6 +73,10 @@ impl Environment for Surroundings<'_> {
     fn has_violations(&self) -> bool {
         self.host.has_violations()
     }
+
+    fn may_have_preupdate_hook(&self) -> bool {
+        self.host.may_have_preupdate_hook()
+    }
 }
 
 /// The programs that a connection's statements have had.

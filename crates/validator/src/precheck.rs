@@ -54,8 +54,8 @@ impl Precheck {
         };
         let mut precheck = Self { version, ..Self::default() };
         let mut rows_left = MOST_ROWS;
-        for (place, RangeRead { tree, range, keys_only, digest }) in rows.ranges.iter().enumerate() {
-            let found = tree.digest(range, *keys_only, &mut rows_left, &mut &mut recorder);
+        for (place, RangeRead { tree, range, projection, digest }) in rows.ranges.iter().enumerate() {
+            let found = tree.digest(range, projection, &mut rows_left, &mut &mut recorder);
             let pages = recorder.take();
             if found == Ok(*digest) {
                 precheck.ranges.push((place, pages));

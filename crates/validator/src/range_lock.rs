@@ -1,7 +1,7 @@
 //! A range of keys in a form that is cheap to compare with others.
 
 use pagefold_format::PageNo;
-use pagefold_format::tree::{BTree, KeyRange, WorkBudget};
+use pagefold_format::tree::{BTree, ColumnSet, KeyRange, WorkBudget};
 use pagefold_protocol::rows::LockMode;
 
 /// Each lock may have to be compared with all others of its tree.
@@ -17,6 +17,8 @@ pub struct RangeLock {
     pub range: KeyRange,
     /// Whom it keeps out.
     pub mode: LockMode,
+    /// The columns that it is about. Only advisory locks have fewer than all.
+    pub columns: ColumnSet,
     /// The ranks of its ends.
     pub ranks: [u64; 2],
 }
@@ -29,7 +31,17 @@ impl RangeLock {
             return None;
         }
         let ranks = [&range.low, &range.high].map(|bound| tree.order.rank(bound));
-        Some(Self { tree: tree.clone(), range, mode, ranks })
+        Some(Self { tree: tree.clone(), range, mode, columns: ColumnSet::ALL, ranks })
+    }
+
+    /// The same lock, on only some columns.
+    pub fn on(self, columns: ColumnSet) -> Self {
+        Self { columns, ..self }
+    }
+
+    /// Whether the two are about some of the same columns. One on all of them is about the row's being there too.
+    pub fn shares_columns(&self, other: &Self) -> bool {
+        self.columns.intersects(other.columns) || [self.columns, other.columns].contains(&ColumnSet::ALL)
     }
 
     /// Whether all of a range of a tree is in it. No, if the work budget has run out.

@@ -56,8 +56,8 @@ pub fn check_ranges<'a>(
     pages: &mut impl Pages,
 ) -> Result<(), Rejection> {
     let mut rows_left = MOST_ROWS;
-    for RangeRead { tree, range, keys_only, digest } in ranges {
-        if tree.digest(range, *keys_only, &mut rows_left, pages).map_err(blame(tree.root))? != *digest {
+    for RangeRead { tree, range, projection, digest } in ranges {
+        if tree.digest(range, projection, &mut rows_left, pages).map_err(blame(tree.root))? != *digest {
             return Err(Rejection::Stale(tree.root));
         }
     }

@@ -4,7 +4,7 @@ use std::io::Write;
 
 use pagefold_format::btree::{self, Interior, Tree};
 use pagefold_format::row::Value;
-use pagefold_format::tree::{Action, BTree, Bound, Change, Column, Digest, KeyRange, WorkBudget};
+use pagefold_format::tree::{Action, BTree, Bound, Change, Column, Digest, KeyRange, Projection, WorkBudget};
 use pagefold_format::{CommitId, DatabaseId, Delta, Epoch, Page, PageNo, PageSize, Version, record};
 use pagefold_protocol::admin::Manage;
 use pagefold_protocol::rows::{Acquire, LockMode, Need, Needs, PredicateLock, RangeRead, Rows};
@@ -118,7 +118,7 @@ fn change(root: PageNo, action: Action, rowid: i64, length: usize) -> Change {
 
 fn everything(root: PageNo) -> Need {
     let range = KeyRange { low: Bound::START, high: Bound::END };
-    Need { tree: BTree::table(root), range, lock: Some(LockMode::Exclusive), leads_to: Some(root) }
+    Need { tree: BTree::table(root), range, lock: Some(LockMode::Exclusive.into()), leads_to: Some(root) }
 }
 
 #[track_caller]
@@ -178,7 +178,8 @@ fn trees_that_loop_or_share_their_pages_come_to_an_end() {
     for child in [INDEX, TABLE] {
         attacker.overwrite(TABLE, &fan(child));
         let Need { tree, range, .. } = everything(TABLE);
-        let ranges = vec![RangeRead { tree, range, keys_only: false, digest: digest_of_nothing() }];
+        let ranges =
+            vec![RangeRead { tree, range, projection: Projection::Rows, digest: digest_of_nothing() }];
         let rows = Rows { ranges, ..Rows::default() };
         assert!(matches!(
             attacker.ask(attacker.acquire(vec![everything(TABLE); 64])),

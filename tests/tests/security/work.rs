@@ -3,7 +3,7 @@
 use pagefold_format::collation::Encoding;
 use pagefold_format::row::Value;
 use pagefold_format::search::Datum;
-use pagefold_format::tree::{BTree, Collation, Column, KeyRange};
+use pagefold_format::tree::{BTree, Collation, Column, KeyRange, Projection};
 use pagefold_format::{DatabaseId, PageNo, Version};
 use pagefold_protocol::admin::{self, Manage};
 use pagefold_protocol::audit::{Finding, Inquiry, Trace};
@@ -89,7 +89,7 @@ impl Attacker {
         let read = |it: &Need| RangeRead {
             tree: it.tree.clone(),
             range: it.range.clone(),
-            keys_only: false,
+            projection: Projection::Rows,
             digest,
         };
         let rows = Rows { ranges: writes.iter().map(read).collect(), ..Rows::default() };
@@ -105,7 +105,7 @@ fn keys_of(writer: u32, alike: usize) -> Vec<Need> {
     let need = |number| {
         let text = format!("{}{writer:03}{number:03}", "a".repeat(alike));
         let range = KeyRange::prefix([Value::Text(text.as_bytes())]);
-        Need { tree: tree.clone(), range, lock: Some(LockMode::Exclusive), leads_to: None }
+        Need { tree: tree.clone(), range, lock: Some(LockMode::Exclusive.into()), leads_to: None }
     };
     (0..MOST_NEEDS).map(need).collect()
 }

@@ -4,6 +4,7 @@ mod checks;
 mod exclusive;
 mod generality;
 mod loose_rowids;
+mod merges;
 mod one_writer;
 mod open_statements;
 mod predicate_locks;

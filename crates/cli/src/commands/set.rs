@@ -6,7 +6,7 @@ use crate::output;
 /// Change one of a database's settings while it runs
 ///
 /// `validation rows`, the default, lets transactions that change different rows of one page commit side by side.
-/// `validation pages` turns that off.
+/// `validation pages` turns that off. `validation columns` also lets those that change one row, as with `n = n + 1`.
 ///
 /// With `ids exact` the ids that SQLite assigns rise in commit order and have no gaps. `ids loose` lets them have gaps
 /// and commit out of order, so that no writer waits for another's id. `ids declared`, the default for new databases,
@@ -19,7 +19,7 @@ pub struct Args {
     name: Name,
     /// `validation` or `ids`
     setting: String,
-    /// `rows` or `pages` for validation, `exact`, `declared` or `loose` for ids
+    /// `columns`, `rows` or `pages` for validation, `exact`, `declared` or `loose` for ids
     value: String,
 }
 

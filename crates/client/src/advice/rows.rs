@@ -2,9 +2,11 @@
 
 use pagefold_bytecode::{AccessSet, Read};
 use pagefold_format::PageNo;
+use pagefold_format::tree::Action;
 use pagefold_protocol::rows::{GrantedLocks, Need, Needs, RangeRead};
 use pagefold_transaction::{FileState, IdFailure, RowTransaction};
 
+use super::columns::disturbs;
 use crate::session::ClientSession;
 
 /// A statement's guess at its needs, made before its transaction has a snapshot, and what came of it.
@@ -56,11 +58,15 @@ impl RowAdvice {
         if let Some(kind) = self.kind.filter(|_| !rows.validation_mode().is_forced) {
             session.prediction(kind, |prediction| prediction.learn_outcome(file.status().is_paged()));
         }
-        let keys: Vec<_> = rows.changes().iter().map(|change| (change.tree.root, change.key())).collect();
+        let keys: Vec<_> = rows.changes().iter().map(|change| (change, change.key())).collect();
         for run in rows.ranges().chunk_by(|(a, one), (b, other)| (a, one.tree.root) == (b, other.tree.root)) {
             let (statement, RangeRead { tree, .. }) = &run[0];
             let is_changed = |(_, read): &(u64, RangeRead)| {
-                keys.iter().any(|(root, key)| *root == tree.root && tree.order.overlap(key, &read.range))
+                keys.iter().any(|(change, key)| {
+                    change.tree.root == tree.root
+                        && !matches!(change.action, Action::Merge(merge) if !disturbs(merge, &read.projection))
+                        && tree.order.overlap(key, &read.range)
+                })
             };
             session.prediction(*statement, |prediction| {
                 prediction.tree(tree.root).committed(run.iter().any(is_changed))

@@ -3,11 +3,12 @@
 use pagefold_bytecode::{AccessSet, Read};
 use pagefold_format::PageNo;
 use pagefold_format::tree::{self, Action};
-use pagefold_protocol::rows::{Counter, LockMode, MOST_NEEDS, Need, Needs};
+use pagefold_protocol::rows::{Counter, LockMode, LockRequest, MOST_NEEDS, Need, Needs};
 use pagefold_transaction::{Planner, StatementInfo, Wish, counter_of, tables_read_to_the_end};
 
 use super::TransactionContext;
 use crate::Purpose;
+use crate::advice::ReadUse;
 use crate::statement_stats::Prediction;
 
 /// After this many losses in a row, a transaction's ids count on nobody.
@@ -133,15 +134,19 @@ impl StatementAdvisor<'_, '_, '_> {
     }
 
     /// The lock that a read should have, and has not yet.
-    fn lock_for(&self, read: &Read, access_set: &AccessSet) -> Option<LockMode> {
+    fn lock_for(&self, read: &Read, access_set: &AccessSet) -> Option<LockRequest> {
         let prediction = self.prediction(|prediction| *prediction.tree(read.tree.root));
         let turn = &self.context.advice.turn;
         let has_lost = prediction.is_blamed() || turn.losses() > 0 || self.is_crowded(read.tree.root);
+        // One that has just lost takes no more chances with a class or a guard.
+        let is_by_columns = self.planner.rows().validation_mode().is_by_columns && turn.losses() == 0;
+        let ReadUse { is_written, is_blind, shared, exclusive } =
+            ReadUse::new(read, access_set, is_by_columns);
         let is_likely_written = || {
             let is_writer = !matches!(self.context.advice.purpose, Some(Purpose::Unsure { .. }));
-            prediction.leads_to_write().unwrap_or(is_writer)
+            prediction.leads_to_write().unwrap_or(is_writer && !is_blind)
         };
-        let mode = match access_set.writes_in(read) || is_likely_written() {
+        let (mode, columns) = match is_written || is_likely_written() {
             // Only when its page is missing does AUTOINCREMENT's own look count as a read. Rowid allocations see to that
             // row.
             _ if Some(read.tree.root) == self.statement.program.sequence_root() => return None,
@@ -149,17 +154,17 @@ impl StatementAdvisor<'_, '_, '_> {
             _ if read.range.low == read.range.high => return None,
             // Two writers seldom add the same new key.
             _ if read.is_empty && !has_lost => return None,
-            true if prediction.leads_to_write().is_none() && !has_lost && !access_set.writes_in(read) => {
-                LockMode::Speculative
+            true if prediction.leads_to_write().is_none() && !has_lost && !is_written => {
+                (LockMode::Speculative, exclusive)
             }
-            true => LockMode::Exclusive,
-            false if has_lost => LockMode::Shared,
+            true => (LockMode::Exclusive, exclusive),
+            false if has_lost => (LockMode::Shared, shared?),
             false => return None,
         };
         // A loop that ends at the first row has a range that shifts with that row. It is the same lock all the same.
         let is_held = |held: &Need| {
             held.tree == read.tree
-                && held.lock >= Some(mode)
+                && held.lock.is_some_and(|it| it.mode >= mode && it.columns.includes(columns))
                 && read.tree.order.overlap(&held.range, &read.range)
         };
         let is_own_row = |change: &tree::Change| {
@@ -169,7 +174,7 @@ impl StatementAdvisor<'_, '_, '_> {
         };
         (!self.context.advice.rows.locks.iter().any(is_held)
             && !self.planner.rows().changes().iter().any(is_own_row))
-        .then_some(mode)
+        .then_some(LockRequest { mode, columns })
     }
 
     /// Rows in a leaf that nobody has written for a while are unlikely to be written in the next moment.

@@ -35,6 +35,11 @@ impl Entry {
         node(&self.page).body(self.index).expect("it was read when the entry was made")
     }
 
+    /// Whether both are the same cell of the same page.
+    pub fn is_at(&self, other: &Self) -> bool {
+        (self.number, self.index) == (other.number, other.index)
+    }
+
     /// Part of its page, without a copy.
     pub fn share(&self, part: &[u8]) -> Bytes {
         self.page.slice_ref(part)

@@ -6,15 +6,17 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
+use bytes::Bytes;
+
 use super::cell::{node, place, walk_chain};
 use super::cursor::Step;
 use super::slotted::SlottedPage;
 use super::work_budget::VALUE;
-use super::{Action, BTree, Change, DEEPEST, Draft, Error, Pages};
+use super::{Action, BTree, Change, DEEPEST, Draft, Error, Merge, Pages};
 use crate::btree::{self, INTERIOR_HEADER, Interior, LEAF_HEADER, LINK, Node, SMALLEST_CELL, Tree};
 use crate::integer::push_varint;
 use crate::record;
-use crate::row::Value;
+use crate::row::{Row, Value};
 use crate::{Page, PageNo};
 
 /// A page that has shrunk to less than this share of its size is joined to a neighbour.
@@ -63,16 +65,20 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
         if *action == Action::Raise && !self.is_raised_by(step, record)? {
             return Ok(());
         }
+        let record = match action {
+            Action::Merge(merge) => &self.merged(tree, step, *merge, record)?,
+            _ => record,
+        };
         if is_found {
             self.free_chain(step)?;
         }
         match action {
             Action::Insert => {
-                let bodies = vec![self.make_cell(change)?];
+                let bodies = vec![self.make_cell(tree, *rowid, record)?];
                 self.splice(tree, path, Splice { cells: at..at, bodies, children: Vec::new() })
             }
-            Action::Update | Action::Raise => {
-                let body = self.make_cell(change)?;
+            Action::Update | Action::Raise | Action::Merge(_) => {
+                let body = self.make_cell(tree, *rowid, record)?;
                 self.replace_cell(tree, path, body)
             }
             Action::Delete if is_interior => self.delete_divider(tree, path),
@@ -105,6 +111,17 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
         }
     }
 
+    /// The record that a merge makes of the row that is there. That keeps its place, since the key is the merge's own.
+    fn merged(&mut self, tree: &BTree, step: &Step, merge: Merge, record: &[u8]) -> Result<Bytes, Error> {
+        if tree.sort() == Tree::Index && !merge.set.includes((0..tree.order.key_length()).collect()) {
+            return Err(Error::Malformed);
+        }
+        let old = super::Entry::new(step.number, &step.page, step.index)?.record(self)?;
+        let columns = Row::of(record).column_count().ok_or(Error::Malformed)?;
+        self.spend(3 * VALUE * columns + record.len() + old.len())?;
+        merge.apply(record, &old)
+    }
+
     fn free_chain(&mut self, step: &Step) -> Result<(), Error> {
         let row = node(&step.page).row(step.index).ok_or(Error::Malformed)?;
         let mut chain = Vec::new();
@@ -112,15 +129,14 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
         chain.into_iter().try_for_each(|number| self.free(number))
     }
 
-    /// The body of a change's cell. What does not fit in that is put on new overflow pages.
-    fn make_cell(&mut self, change: &Change) -> Result<Vec<u8>, Error> {
-        let (size, sort) = (self.page_size(), change.tree.sort());
-        let (local, rest) =
-            change.record.split_at(btree::local_length(sort, change.record.len() as u64, size));
+    /// The body of a row's cell. What does not fit in that is put on new overflow pages.
+    fn make_cell(&mut self, tree: &BTree, rowid: i64, record: &[u8]) -> Result<Vec<u8>, Error> {
+        let (size, sort) = (self.page_size(), tree.sort());
+        let (local, rest) = record.split_at(btree::local_length(sort, record.len() as u64, size));
         let mut body = Vec::with_capacity(local.len() + 22);
-        push_varint(&mut body, change.record.len() as u64);
+        push_varint(&mut body, record.len() as u64);
         if sort == Tree::Table {
-            push_varint(&mut body, change.rowid as u64);
+            push_varint(&mut body, rowid as u64);
         }
         body.extend_from_slice(local);
         let parts = rest.chunks(size - LINK);

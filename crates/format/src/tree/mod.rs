@@ -4,6 +4,7 @@
 //! panics on them or follows them for ever. Reserved bytes and `auto_vacuum` are not understood.
 
 mod cell;
+mod columns;
 mod compare;
 mod cursor;
 mod diff;
@@ -20,6 +21,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::cell::Entry;
+pub use self::columns::{Class, ColumnSet, Columns, Merge, Projection};
 pub use self::compare::Comparison;
 pub use self::cursor::{Cursor, Direction};
 pub use self::diff::{Difference, Versions};
@@ -102,7 +104,7 @@ pub struct Change {
     pub action: Action,
     /// The key in a table with rowids. Elsewhere it is 0.
     pub rowid: i64,
-    /// The new record. To delete from an index, the old one.
+    /// The new record. To delete from an index, the old one. For a merge, what is set or added.
     pub record: Bytes,
 }
 
@@ -117,6 +119,8 @@ pub enum Action {
     Delete,
     /// Replaces a row of `sqlite_sequence`, unless it already has a higher value.
     Raise,
+    /// Sets some columns of a row, and adds to some.
+    Merge(Merge),
 }
 
 impl From<Malformed> for Error {
@@ -129,6 +133,13 @@ impl BTree {
     /// The table with rowids that has this root.
     pub fn table(root: PageNo) -> Self {
         Self { root, order: Order::ROWID }
+    }
+}
+
+impl Action {
+    /// The columns that it may change. All of them also stands for adding or removing the row.
+    pub fn columns(self) -> ColumnSet {
+        if let Self::Merge(Merge { set, added }) = self { set | added } else { ColumnSet::ALL }
     }
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::cell::{Entry, node, place, search};
 use super::cursor::{Cursor, Direction, Step};
 use super::work_budget::VALUE;
-use super::{BTree, Bound, DEEPEST, Error, KeyRange, Pages};
+use super::{BTree, Bound, DEEPEST, Error, KeyRange, Pages, Projection};
 use crate::btree::Tree;
 use crate::record;
 use crate::row::Value;
@@ -108,11 +108,11 @@ impl BTree {
         Ok(())
     }
 
-    /// The digest of a range's rows, or only of their keys. Each row uses up one of `allowance`.
+    /// The digest of a range's rows, as far as they are projected. Each row uses up one of `allowance`.
     pub fn digest(
         &self,
         range: &KeyRange,
-        keys_only: bool,
+        projection: &Projection,
         allowance: &mut usize,
         pages: &mut impl Pages,
     ) -> Result<Digest, Error> {
@@ -121,9 +121,15 @@ impl BTree {
             *allowance = allowance.checked_sub(1).ok_or(Error::TooLarge)?;
             pages.spend(VALUE * self.order.key_length() + entry.body().len())?;
             // Each of these says its own length.
-            match entry.row() {
-                row if keys_only && (row.rowid.is_some() || row.overflow.is_none()) => {
-                    hasher.update(&[0]).update(&record::encode(row.values().take(self.order.key_length())))
+            let row = entry.row();
+            let key = || record::encode(row.values().take(self.order.key_length()));
+            match projection {
+                Projection::Keys if row.rowid.is_some() || row.overflow.is_none() => {
+                    hasher.update(&[0]).update(&key())
+                }
+                Projection::Columns(columns) if row.overflow.is_none() => {
+                    pages.spend(2 * VALUE * row.column_count().ok_or(Error::Malformed)?)?;
+                    hasher.update(&[2]).update(&key()).update(&columns.project(row.record))
                 }
                 _ => hasher.update(&[1]).update(entry.body()),
             };

@@ -52,6 +52,7 @@ impl Entry {
     fn excludes(&self, lock: &RangeLock, work_budget: &mut WorkBudget) -> bool {
         self.is_near(lock)
             && self.lock.mode.max(lock.mode) > LockMode::Shared
+            && self.lock.shares_columns(lock)
             && work_budget.overlap(&lock.tree.order, &self.lock.range, &lock.range) == Ok(true)
     }
 }
@@ -150,6 +151,7 @@ impl RangeLocks {
             entry.writer == writer
                 && entry.is_near(lock)
                 && (entry.lock.mode > LockMode::Shared || lock.mode == LockMode::Shared)
+                && entry.lock.columns.includes(lock.columns)
                 && work_budget.covers(&lock.tree.order, &entry.lock.range, &lock.range) == Ok(true)
         };
         if entries.len() < MOST_IN_A_TREE && !entries.iter().any(is_held) {

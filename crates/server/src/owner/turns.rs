@@ -174,10 +174,12 @@ impl Owner {
     /// A `client` before version 4 always is, since it can leave a change out of a commit of rows.
     pub(super) fn validation_mode(&self, client: ProtocolVersion) -> Option<ValidationMode> {
         let DatabaseSettings { validation, ids } = self.settings();
-        (validation == Validation::Rows
+        let is_by_columns =
+            validation == Validation::Columns && self.upgrade.is_complete(ProtocolVersion::V4);
+        (validation != Validation::Pages
             && client >= ProtocolVersion::V4
             && self.upgrade.is_complete(ProtocolVersion::V3))
-        .then_some(ValidationMode { ids, is_forced: self.forces_rows })
+        .then_some(ValidationMode { ids, is_forced: self.forces_rows, is_by_columns })
     }
 
     /// Hands a request to the sequencer, unless its client has seen a version that this owner has not.

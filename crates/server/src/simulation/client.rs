@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use pagefold_format::btree::{self, Tree};
 use pagefold_format::row::Value;
-use pagefold_format::tree::{Action, BTree, Change, KeyRange, WorkBudget};
+use pagefold_format::tree::{Action, BTree, Change, KeyRange, Projection, WorkBudget};
 use pagefold_format::{
     CommitId, DatabaseId, Delta, Epoch, Page, PageNo, PageSize, Timestamp, Version, record,
 };
@@ -329,9 +329,10 @@ impl Client {
 fn as_rows(commit: Commit, reads: &[(PageNo, Page)], row: Bytes) -> transaction::Request {
     let read = |(root, page): &(PageNo, Page)| {
         let (tree, range) = (BTree::table(*root), KeyRange::rowid(1));
-        let digest =
-            tree.digest(&range, false, &mut 1, &mut WorkBudget::UNLIMITED.on(|_| Ok(page.clone()))).unwrap();
-        RangeRead { tree, range, keys_only: false, digest }
+        let digest = tree
+            .digest(&range, &Projection::Rows, &mut 1, &mut WorkBudget::UNLIMITED.on(|_| Ok(page.clone())))
+            .unwrap();
+        RangeRead { tree, range, projection: Projection::Rows, digest }
     };
     let change = |(root, _): &(PageNo, Delta)| Change {
         tree: BTree::table(*root),

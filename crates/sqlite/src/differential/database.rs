@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 use bytes::Bytes;
 use pagefold_bytecode::{AccessSet, Program, Unsupported, dry_run};
 use pagefold_callbacks::StatementView;
-use pagefold_format::tree::{self, Action, BTree, Bound, Change, KeyRange, Pages};
+use pagefold_format::tree::{self, Action, BTree, Bound, Change, KeyRange, Pages, Projection};
 use pagefold_format::{Page, PageNo, record};
 use rusqlite::functions::FunctionFlags;
 use rusqlite::types::Value;
@@ -28,6 +28,8 @@ const LAST_INSERT_ROWID: i64 = 3;
 pub struct Database {
     connection: Connection,
     api: Api,
+    /// Whether its dry runs follow columns.
+    pub is_by_columns: bool,
 }
 
 /// All of a database's pages at one moment.
@@ -68,7 +70,7 @@ impl Database {
         connection.create_scalar_function("arbitrary", 1, FunctionFlags::default(), identity).unwrap();
         connection.create_collation("backwards", |a, b| b.cmp(a)).unwrap();
         connection.execute_batch(include_str!("schema.sql")).unwrap();
-        Self { connection, api }
+        Self { connection, api, is_by_columns: false }
     }
 
     pub fn connection(&self) -> &Connection {
@@ -120,7 +122,7 @@ impl Database {
         unsafe { self.api.set_last_insert_rowid(self.connection.handle().cast(), LAST_INSERT_ROWID) };
         self.as_host(|host| {
             let surroundings = &mut Surroundings { host, statement, calculator: &mut host.calculator() };
-            let access_set = dry_run(&compiled.program, surroundings, &[], pages)?;
+            let access_set = dry_run(&compiled.program, surroundings, &[], self.is_by_columns, pages)?;
             Ok((compiled, access_set))
         })
     }
@@ -211,8 +213,8 @@ impl Database {
 }
 
 impl Image {
-    /// The rows of a range, or only their keys.
-    pub fn rows(&mut self, tree: &BTree, range: &KeyRange, keys_only: bool) -> Rows {
+    /// The rows of a range, as far as they are projected.
+    pub fn rows(&mut self, tree: &BTree, range: &KeyRange, projection: &Projection) -> Rows {
         let mut rows = Rows::new();
         let visit = |entry: &tree::Entry, pages: &mut Self| {
             let (rowid, whole) = (entry.row().rowid, entry.record(pages)?);
@@ -220,7 +222,14 @@ impl Image {
                 Some(rowid) => rowid.to_be_bytes().to_vec().into(),
                 None => record::encode(record::values(&whole).take(tree.order.key_length())),
             };
-            rows.insert(key, (rowid.unwrap_or(0), if keys_only { Bytes::new() } else { whole }));
+            let projected = match projection {
+                Projection::Keys => Bytes::new(),
+                Projection::Columns(columns) if entry.row().overflow.is_none() => {
+                    columns.project(&whole).into()
+                }
+                _ => whole,
+            };
+            rows.insert(key, (rowid.unwrap_or(0), projected));
             Ok(())
         };
         tree.each_in(range, self, visit).unwrap();
@@ -228,7 +237,15 @@ impl Image {
     }
 
     pub fn all_rows(&mut self, tree: &BTree) -> Rows {
-        self.rows(tree, &KeyRange { low: Bound::START, high: Bound::END }, false)
+        self.rows(tree, &KeyRange { low: Bound::START, high: Bound::END }, &Projection::Rows)
+    }
+
+    /// What a change comes to here, unless it is a merge that changes nothing.
+    pub fn resolve(&mut self, change: Change) -> Option<Change> {
+        let Action::Merge(merge) = change.action else { return Some(change) };
+        let (_, (_, old)) = self.rows(&change.tree, &change.key(), &Projection::Rows).pop_first().unwrap();
+        let record = merge.apply(&change.record, &old).unwrap();
+        (record != old).then_some(Change { action: Action::Update, record, ..change })
     }
 }
 

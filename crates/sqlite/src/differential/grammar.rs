@@ -105,6 +105,34 @@ pub const STATEMENTS: &[&str] = &[
     "DELETE FROM {T} WHERE {K} RETURNING {C}",
 ];
 
+/// Tables in which an update can be a merge.
+const MERGED_TABLES: &[&str] =
+    &["tallied", "tallied", "tallied", "strictly", "strictly", "keyed", "child", "fired"];
+
+#[rustfmt::skip]
+const ASSIGNMENTS: &[&str] = &[
+    "a = a + #", "a = # + a", "a = a - #", "a = # - a", "c = c + ?", "d = coalesce(d, 0) + #", "b = b + 1", "d = a", "d = a + 1",
+    "a = a + c", "a = a", "b = ?", "d = ?", "c = #", "d = max(a, #)", "d = typeof(b)", "b = printf('%d', #)", "d = opaque(#)",
+    "a = iif(opaque(#) > 7, a + 1, a - 1)", "d = (SELECT d FROM {M} WHERE id = #) + 1",
+];
+const GUARDS: &[&str] =
+    &["1", "1", "{C} {O} #", "# {O} {C} - #", "{C} {O} ?", "{C} IS NULL", "{C} {O} {C}", "{C} IN (#, #)"];
+
+pub const MERGES: &[&str] = &[
+    "UPDATE {R} {M} SET {A} WHERE id = # AND {G}",
+    "UPDATE {R} {M} SET {A}, {A} WHERE id = # AND {G}",
+    "UPDATE {R} {M} SET {A} WHERE id BETWEEN # AND # AND {G} RETURNING {C}",
+    "INSERT INTO {M}(id, a) VALUES (#, #) ON CONFLICT DO UPDATE SET {A} WHERE {G}",
+    "SELECT {C} FROM {M} WHERE id < # AND {G}",
+];
+
+pub const WRITES_BESIDE_MERGES: &[&str] = &[
+    "INSERT INTO {M}(id, a, b, c, d) VALUES (#, #, ?, #, #)",
+    "UPDATE {M} SET {A}",
+    "UPDATE {M} SET {A} WHERE id % 2 = # % 2",
+    "UPDATE {M} SET {C} = ? WHERE id = #",
+];
+
 /// A statement, and the values to bind to it.
 #[derive(Clone, Debug)]
 pub struct Sql {
@@ -127,11 +155,14 @@ fn expand(rules: &[&str], rng: &mut Rng) -> String {
     for part in parts {
         let (letter, rest) = part.split_once('}').unwrap();
         let rules = match letter {
+            "A" => ASSIGNMENTS,
             "C" => COLUMNS,
             "D" => ORDERS,
             "F" => &["", "ROWS 1 PRECEDING"],
+            "G" => GUARDS,
             "J" => &["", "LEFT", "LEFT", "FULL"],
             "K" => KEYS,
+            "M" => MERGED_TABLES,
             "O" => OPERATORS,
             "R" => RESOLUTIONS,
             "S" => &["UNION", "UNION ALL", "EXCEPT", "INTERSECT"],

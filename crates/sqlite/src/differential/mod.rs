@@ -15,11 +15,11 @@ use std::ops::Range;
 use fastrand::Rng;
 use pagefold_bytecode::{AccessSet, Read, Unsupported};
 use pagefold_format::PageNo;
-use pagefold_format::tree::{self, Action, BTree, Pages};
+use pagefold_format::tree::{self, Action, BTree, Pages, Projection};
 use rusqlite::functions::FunctionFlags;
 
 use self::database::{Database, Image};
-use self::grammar::{INSERTS, SMALL_WRITES, STATEMENTS, Sql};
+use self::grammar::{INSERTS, MERGES, SMALL_WRITES, STATEMENTS, Sql, WRITES_BESIDE_MERGES};
 
 const TRIALS_FOR_EACH_SEED: usize = 100;
 const WRITES_IN_BETWEEN: usize = 60;
@@ -55,7 +55,7 @@ fn filled(rng: &mut Rng) -> Database {
 /// All that the owner compares before it lets a statement commit.
 fn validated(reads: &[Read], access_set: &AccessSet, image: &mut Image) -> impl PartialEq + use<> {
     let ranges: Vec<_> =
-        reads.iter().map(|read| image.rows(&read.tree, &read.range, read.keys_only)).collect();
+        reads.iter().map(|read| image.rows(&read.tree, &read.range, &read.projection)).collect();
     let max_rowids: Vec<_> =
         access_set.assignments.iter().map(|it| BTree::table(it.table).last_rowid(image)).collect();
     let sequences: Vec<_> =
@@ -67,7 +67,7 @@ fn validated(reads: &[Read], access_set: &AccessSet, image: &mut Image) -> impl 
 fn trial(db: &Database, sql: &Sql, rng: &mut Rng) -> Result<(), Unsupported> {
     let mut image = db.image();
     let (compiled, access_set) = db.dry_run(sql, &mut image)?;
-    let (outcome, steps) = db.try_out(sql, &compiled.program);
+    let (mut outcome, steps) = db.try_out(sql, &compiled.program);
     let late_reads = access_set.late_reads(&outcome.changes).ok_or(Unsupported::Mismatch)?;
     assert!(access_set.is_complete);
     assert!(access_set.allows_steps(steps), "{sql:?} took {steps} steps: {access_set:?}\n{outcome:?}");
@@ -75,12 +75,16 @@ fn trial(db: &Database, sql: &Sql, rng: &mut Rng) -> Result<(), Unsupported> {
         assert!(access_set.allows_change(change), "{sql:?} made {change:?}: {access_set:?}");
     }
 
-    let reads = [&access_set.reads[..], &late_reads].concat();
+    let unmerged = access_set.make_merges(&mut outcome.changes);
+    let reads = [&access_set.reads[..], &late_reads, &unmerged].concat();
     // A pre-update hook is shown all of a table's row as that is changed or deleted.
-    for change in outcome.changes.iter().filter(|it| it.action != Action::Insert && it.tree.order.is_rowid())
-    {
+    let is_whole =
+        |action| action != Action::Insert && !(db.is_by_columns && matches!(action, Action::Merge(_)));
+    for change in outcome.changes.iter().filter(|it| is_whole(it.action) && it.tree.order.is_rowid()) {
         let is_read_whole = |read: &Read| {
-            read.tree == change.tree && !read.keys_only && read.tree.order.covers(&read.range, &change.key())
+            read.tree == change.tree
+                && read.projection == Projection::Rows
+                && read.tree.order.covers(&read.range, &change.key())
         };
         let is_sequence = compiled.program.sequence_root() == Some(change.tree.root);
         assert!(is_sequence || reads.iter().any(is_read_whole), "{sql:?} made {change:?}: {access_set:?}");
@@ -88,7 +92,8 @@ fn trial(db: &Database, sql: &Sql, rng: &mut Rng) -> Result<(), Unsupported> {
     let (expected, violations) = (validated(&reads, &access_set, &mut image), db.violations());
     let mut writes = Vec::new();
     db.script("SAVEPOINT others");
-    for write in (0..WRITES_IN_BETWEEN).map(|_| Sql::random(SMALL_WRITES, rng)) {
+    let kinds_of_write = [SMALL_WRITES, if db.is_by_columns { WRITES_BESIDE_MERGES } else { SMALL_WRITES }];
+    for write in (0..WRITES_IN_BETWEEN).map(|number| Sql::random(kinds_of_write[number % 2], rng)) {
         db.script("SAVEPOINT one");
         let is_outside = db.try_to(&write)
             && db.violations() == violations
@@ -96,6 +101,8 @@ fn trial(db: &Database, sql: &Sql, rng: &mut Rng) -> Result<(), Unsupported> {
         db.script(if is_outside { "RELEASE one" } else { "ROLLBACK TO one; RELEASE one" });
         writes.extend(is_outside.then_some(write));
     }
+    let mut newest = db.image();
+    outcome.changes = outcome.changes.into_iter().filter_map(|change| newest.resolve(change)).collect();
     let (later, _) = db.try_out(sql, &compiled.program);
     db.script("ROLLBACK TO others; RELEASE others");
     assert_eq!(outcome, later, "{sql:?} depends on one of {writes:?}: {access_set:?}");
@@ -104,13 +111,28 @@ fn trial(db: &Database, sql: &Sql, rng: &mut Rng) -> Result<(), Unsupported> {
 
 #[test]
 fn no_change_outside_the_foretold_ranges_changes_what_a_statement_does() {
+    run_trials(filled, STATEMENTS);
+}
+
+#[test]
+fn no_change_outside_the_foretold_columns_changes_what_a_statement_does_and_its_merges_fit_any_such_row() {
+    let filled = |rng: &mut Rng| {
+        let mut db = filled(rng);
+        (0..200).for_each(|_| _ = db.try_to(&Sql::random(&WRITES_BESIDE_MERGES[..1], rng)));
+        db.is_by_columns = true;
+        db
+    };
+    run_trials(filled, &[STATEMENTS, &MERGES.repeat(10)].concat());
+}
+
+fn run_trials(filled: impl Fn(&mut Rng) -> Database, statements: &[&str]) {
     let (mut qualified, mut fallbacks) = (0, BTreeMap::<_, usize>::new());
     for seed in seeds() {
         println!("seed {seed}");
         let rng = &mut Rng::with_seed(seed);
         let db = filled(rng);
         for _ in 0..TRIALS_FOR_EACH_SEED {
-            let sql = Sql::random(STATEMENTS, rng);
+            let sql = Sql::random(statements, rng);
             match trial(&db, &sql, rng) {
                 Ok(()) => qualified += 1,
                 Err(Unsupported::Malformed) => panic!("{sql:?} was not understood"),

@@ -55,3 +55,10 @@ CREATE TRIGGER after_delete AFTER DELETE ON fired BEGIN
 END;
 
 CREATE VIEW joined AS SELECT child.id, plain.a, plain.b, child.c, child.d FROM child LEFT JOIN plain ON plain.id = child.a;
+
+-- These have no index that would make an update look at a column.
+CREATE TABLE tallied(id INTEGER PRIMARY KEY, a INT CHECK (a < 14), b TEXT, c NUMERIC NOT NULL DEFAULT 0, d);
+CREATE TABLE strictly(id INT PRIMARY KEY, a INT, b TEXT, c REAL, d ANY) STRICT, WITHOUT ROWID;
+CREATE TRIGGER tally AFTER UPDATE OF d ON strictly WHEN new.a > old.a BEGIN
+  UPDATE tallied SET a = a + 1, d = old.d WHERE id = new.id;
+END;

@@ -6,12 +6,14 @@
 //! - A statement's bound values. `sqlite3_expanded_sql` rounds reals, cuts a text at a NUL, and takes 45 ms for each
 //!   megabyte of a blob.
 //! - A setter for a connection's `changes` and `total_changes` (`counters`). A statement that is run again must count once.
+//! - Whether a connection has a pre-update hook (`preupdate`).
 //!
 //! `structs` declares the fields that are read. None is believed until `proof` has held it against the public functions,
 //! in a scratch connection of the same SQLite. If that fails, or [`SWITCH`] says so, whatever needs it is done without.
 //! journal/own-instructions.md has the reasons, and the alternatives.
 
 mod counters;
+mod preupdate;
 mod program;
 mod proof;
 mod releases;
@@ -28,6 +30,7 @@ pub use self::program::{Layout, Listing};
 pub use self::proof::is_explained_by;
 pub use self::releases::certified_by_operator;
 use crate::api::Api;
+use crate::ffi;
 use crate::query::Scratch;
 
 /// The environment variable that, set to `off`, keeps a process out of SQLite's private memory altogether.
@@ -39,6 +42,7 @@ pub struct Internals {
     sqlite: usize,
     counters: Option<counters::Place>,
     layout: Option<Layout>,
+    preupdate_hook: preupdate::Place,
     is_certified: bool,
     /// The next copy in this process. The list takes no lock to read, so a fork can't leave one held.
     next: OnceLock<Box<Self>>,
@@ -60,6 +64,12 @@ impl Internals {
 
     pub fn has_counters(&self) -> bool {
         self.counters.is_some()
+    }
+
+    /// The connection must be of this SQLite, and the caller must hold its mutex.
+    pub unsafe fn may_have_preupdate_hook(&self, db: *mut ffi::Db) -> bool {
+        // SAFETY: the caller's promise.
+        unsafe { self.preupdate_hook.may_have_hook(db) }
     }
 
     /// How to read a statement, if this is a version whose instructions are understood.
@@ -88,6 +98,7 @@ impl Internals {
             sqlite: api.as_ptr().addr(),
             counters: scratch.as_ref().and_then(counters::Place::find),
             layout: scratch.as_ref().filter(|_| is_certified).and_then(proof::prove),
+            preupdate_hook: scratch.as_ref().map_or(preupdate::Place::Unknown, preupdate::Place::find),
             is_certified,
             next: OnceLock::new(),
         }

@@ -99,8 +99,8 @@ fn edits_of(
         page.ok().flatten().ok_or(tree::Error::Missing(number))
     });
     let mut pages = RowsUpTo(u64::MAX, pages);
-    let is_stale = |RangeRead { tree, range, keys_only, digest }: &&RangeRead| {
-        tree.digest(range, *keys_only, &mut { usize::MAX }, &mut pages) != Ok(*digest)
+    let is_stale = |RangeRead { tree, range, projection, digest }: &&RangeRead| {
+        tree.digest(range, projection, &mut { usize::MAX }, &mut pages) != Ok(*digest)
     };
     let stale = ranges.iter().find(is_stale).map(|read| read.tree.root);
     let mut draft = Draft::new(pages, shape.page_size, vacancies);

@@ -6,7 +6,8 @@
 //! did, then those two have been undone. A playback that fits no statement is never guessed at.
 
 use foldhash::HashMap;
-use pagefold_format::tree::Change;
+use pagefold_bytecode::Read;
+use pagefold_format::tree::{Action, Change, Projection};
 use pagefold_format::{Page, PageNo};
 
 /// Each page that a statement has written, with the content that SQLite had been given. A new page had none.
@@ -43,6 +44,23 @@ pub struct Undo {
 impl ChangeLog {
     pub fn changes(&self) -> &[Change] {
         &self.changes
+    }
+
+    /// What must hold of the snapshot for a read that has seen these changes. A guard of a column that they have added to
+    /// says nothing of the snapshot's value, so it takes that value.
+    pub fn as_read_of_snapshot(&self, read: &Read) -> Read {
+        let mut read = read.clone();
+        let Read { tree, range, projection: Projection::Columns(columns), .. } = &mut read else {
+            return read;
+        };
+        for change in self.changes.iter().filter(|change| change.tree == *tree) {
+            if let Action::Merge(merge) = change.action
+                && tree.order.overlap(&change.key(), range)
+            {
+                columns.replace_guards(merge.added);
+            }
+        }
+        read
     }
 
     /// How many statements have written a page.

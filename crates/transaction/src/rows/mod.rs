@@ -354,12 +354,15 @@ impl RowTransaction {
         let is_as_foretold =
             !file.status.is_paged() && steps.is_none_or(|steps| scope.access_set.allows_steps(steps));
         let (highest, longest_row) = (file.highest_page(), self.longest_row());
-        let effect = scope.effect(
+        let mut effect = scope.effect(
             Source::new(file, context, &mut self.base, Layer::Own, OnMiss::Fetch),
             highest,
             longest_row,
         );
-        let late_reads = effect.as_ref().and_then(|effect| scope.access_set.late_reads(&effect.changes));
+        let late_reads = effect.as_mut().and_then(|effect| {
+            let checked_keys = scope.access_set.late_reads(&effect.changes)?;
+            Some([checked_keys, scope.access_set.make_merges(&mut effect.changes)].concat())
+        });
         let late_ranges = late_reads.and_then(|reads| self.digest(file, context, reads));
         let Some((effect, late_ranges)) = effect.filter(|_| is_as_foretold).zip(late_ranges) else {
             self.abandon_statement(file, context);
@@ -448,9 +451,9 @@ impl RowTransaction {
             return None;
         }
         let mut source = Source::new(file, context, &mut self.base, Layer::Snapshot, OnMiss::Fetch);
-        let digest = |Read { tree, range, keys_only, .. }| {
-            let digest = tree.digest(&range, keys_only, &mut self.rows_left, &mut source).ok()?;
-            Some(RangeRead { tree, range, keys_only, digest })
+        let digest = |Read { tree, range, projection, .. }| {
+            let digest = tree.digest(&range, &projection, &mut self.rows_left, &mut source).ok()?;
+            Some(RangeRead { tree, range, projection, digest })
         };
         reads.into_iter().map(digest).collect()
     }

@@ -155,8 +155,10 @@ impl<'a> Planner<'a> {
         context: &mut dyn Context,
     ) -> Result<DryRun, FallbackReason> {
         let (program, max_rowids) = (self.statement.program, self.rows.ids.allocation_max_rowids());
+        // A reservation is of whole rows.
+        let is_by_columns = self.rows.validation_mode.is_by_columns && !self.statement.answers_early;
         let mut source = self.source(context, Layer::Own, on_miss);
-        let access_set = dry_run(program, environment, &max_rowids, &mut source);
+        let access_set = dry_run(program, environment, &max_rowids, is_by_columns, &mut source);
         source.check()?;
         self.visited = source.visited;
         Ok(DryRun { access_set: access_set?, snapshot: self.file.snapshot.version, on_miss })
@@ -395,22 +397,27 @@ impl<'a> Planner<'a> {
         access_set: &AccessSet,
         context: &mut dyn Context,
     ) -> Result<Vec<RangeRead>, FallbackReason> {
-        let is_known = |read: &&Read| {
+        let is_known = |read: &Read| {
             self.rows.ranges.iter().any(|(_, known)| {
                 known.tree == read.tree
-                    && (read.keys_only || !known.keys_only)
+                    && known.projection.includes(&read.projection)
                     && known.tree.order.covers(&known.range, &read.range)
             })
         };
-        let new: Vec<_> = access_set.reads.iter().filter(|read| !is_known(read)).collect();
+        let new: Vec<_> = access_set
+            .reads
+            .iter()
+            .map(|read| self.rows.log.as_read_of_snapshot(read))
+            .filter(|read| !is_known(read))
+            .collect();
         if !self.rows.has_room_for(new.iter().map(|read| &read.range)) {
             return Err(Unsupported::TooLong.into());
         }
         let mut allowance = self.rows.rows_left;
         let ranges = self.read(context, Layer::Snapshot, |source| {
-            let digest = |Read { tree, range, keys_only, .. }: &Read| {
-                let digest = tree.digest(range, *keys_only, &mut allowance, source)?;
-                Ok(RangeRead { tree: tree.clone(), range: range.clone(), keys_only: *keys_only, digest })
+            let digest = |Read { tree, range, projection, .. }| {
+                let digest = tree.digest(&range, &projection, &mut allowance, source)?;
+                Ok(RangeRead { tree, range, projection, digest })
             };
             new.into_iter().map(digest).collect()
         })?;

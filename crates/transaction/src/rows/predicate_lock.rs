@@ -51,7 +51,7 @@ impl RowTransaction {
         {
             return Ok(None);
         }
-        let as_need = |Write { tree, place }: &Write| {
+        let as_need = |Write { tree, place, .. }: &Write| {
             let anywhere = KeyRange { low: Bound::START, high: Bound::END };
             let range = if place.low == place.high { anywhere } else { place.clone() };
             Need { tree: tree.clone(), range, lock: None, leads_to: None }

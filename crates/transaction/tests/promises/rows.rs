@@ -28,6 +28,10 @@ impl Environment for NoParameters {
         0
     }
 
+    fn may_have_preupdate_hook(&self) -> bool {
+        false
+    }
+
     fn has_violations(&self) -> bool {
         false
     }
@@ -54,7 +58,7 @@ fn update(rowid: i32) -> Program {
 
 fn begin_with_rows(owner: &Owner) -> Transaction {
     begin(Start {
-        validation_mode: Some(ValidationMode { ids: Ids::Exact, is_forced: false }),
+        validation_mode: Some(ValidationMode { ids: Ids::Exact, is_forced: false, is_by_columns: false }),
         ..owner.writer()
     })
 }

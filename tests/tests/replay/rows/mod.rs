@@ -17,7 +17,7 @@ use std::thread;
 use std::time::Duration;
 
 use fastrand::Rng;
-use pagefold_client::{Ids, Setting};
+use pagefold_client::{Ids, Setting, Validation};
 use pagefold_tests::{Pagefold, Sql, connect};
 
 use self::actor::Actor;
@@ -215,9 +215,12 @@ fn play_round(
     let (session, setup) = (Session::new(connect(&uri).unwrap()), &stage.setup);
     session.db.run(setup);
     command(&["set", &name, "ids", Setting::Ids(stage.ids).words().1]);
+    let usual =
+        Setting::Validation(if focus == Focus::Merges { Validation::Columns } else { Validation::default() });
+    command(&["set", &name, "validation", usual.words().1]);
     let first = session.db.version();
 
-    let mut settings = ["pages", "rows", "rows"].into_iter().cycle();
+    let mut settings = ["pages", "rows", usual.words().1].into_iter().cycle();
     let switch = || drop(command(&["set", &name, "validation", settings.next().unwrap()]));
     let (attempts, mut counts) =
         beside(upheaval, Duration::from_millis(150), switch, || act(&uri, &stage, actors, &mut rng));

@@ -1,7 +1,9 @@
 //! The requests of a writer that is validated by rows, nearly right for the sample's trees.
 
 use pagefold_format::row::Value;
-use pagefold_format::tree::{Action, BTree, Bound, Change, Column, KeyRange};
+use pagefold_format::tree::{
+    Action, BTree, Bound, Change, Column, ColumnSet, Columns, KeyRange, Merge, Projection,
+};
 use pagefold_format::{Epoch, PageNo, PageSet, record};
 use pagefold_protocol::rows::*;
 use pagefold_protocol::transaction::{Commit, Footprint, Request, WriterHints};
@@ -100,7 +102,7 @@ impl Forger {
         Need {
             tree: self.tree(),
             range: self.range(),
-            lock,
+            lock: lock.map(|mode| LockRequest { mode, columns: self.columns() }),
             leads_to: self.rng.bool().then(|| self.tree().root),
         }
     }
@@ -129,11 +131,21 @@ impl Forger {
         Needs { keys: self.some(3, Self::need), ids: self.some(2, request), cached: self.some(4, Self::page) }
     }
 
+    fn columns(&mut self) -> ColumnSet {
+        if self.rng.bool() { ColumnSet::ALL } else { (0..4).filter(|_| self.rng.bool()).collect() }
+    }
+
+    fn projection(&mut self) -> Projection {
+        let mut columns = Columns::new(self.columns());
+        (0..self.rng.u8(..10)).for_each(|_| columns.add_guard(self.rng.usize(..5), self.key()));
+        self.rng.choice([Projection::Rows, Projection::Keys, Projection::Columns(columns)]).unwrap()
+    }
+
     fn range_read(&mut self) -> RangeRead {
         RangeRead {
             tree: self.tree(),
             range: self.range(),
-            keys_only: self.rng.bool(),
+            projection: self.projection(),
             digest: digest_of_nothing(),
         }
     }
@@ -166,8 +178,16 @@ impl Forger {
             let length = record.len();
             mutate(&mut self.rng, &mut record, length);
         }
-        let actions =
-            [Action::Insert, Action::Insert, Action::Update, Action::Delete, Action::Delete, Action::Raise];
+        let merge = Action::Merge(Merge { set: self.columns(), added: self.columns() });
+        let actions = [
+            Action::Insert,
+            Action::Insert,
+            Action::Update,
+            Action::Delete,
+            Action::Delete,
+            Action::Raise,
+            merge,
+        ];
         let rowid = if tree.root.0 == SEQUENCE { key % 3 } else { key };
         Change { tree, action: self.rng.choice(actions).unwrap(), rowid, record: record.into() }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::builder::{PossibleValue, PossibleValuesParser};
 use pagefold_bench::{Ids, Job, Keys, SCENARIOS, Scenario};
-use pagefold_client::{DatabaseSettings, Validation};
+use pagefold_client::{DatabaseSettings, Setting, Validation};
 
 // An option that is left out keeps the scenario's own value.
 #[derive(clap::Args)]
@@ -23,7 +23,7 @@ pub struct Args {
     #[arg(long, default_value = "declared")]
     ids: Ids,
     /// Set the databases' `validation` to this
-    #[arg(long, default_value = "rows", value_parser = ["rows", "pages"])]
+    #[arg(long, default_value = Setting::Validation(Validation::default()).words().1, value_parser = ["columns", "rows", "pages"])]
     validation: String,
     /// How many application processes; several counts may be given, with commas
     #[arg(long, value_delimiter = ',')]
@@ -120,7 +120,11 @@ impl Args {
     /// The settings that Pagefold's databases are to have.
     pub fn settings(&self) -> DatabaseSettings {
         DatabaseSettings {
-            validation: if self.validation == "pages" { Validation::Pages } else { Validation::Rows },
+            validation: match self.validation.as_str() {
+                "columns" => Validation::Columns,
+                "rows" => Validation::Rows,
+                _ => Validation::Pages,
+            },
             ids: match self.ids {
                 Ids::Exact => pagefold_client::Ids::Exact,
                 Ids::Declared => pagefold_client::Ids::Declared,

@@ -133,7 +133,7 @@ impl Advisor<'_> {
             Validation::Pages => {
                 format!("Validation by rows is off: `pagefold set {} validation rows`.", self.activity.name)
             }
-            Validation::Rows => {
+            Validation::Rows | Validation::Columns => {
                 format!(
                     "`pagefold hot {} --statements` says why they fall back to pages.",
                     self.activity.name

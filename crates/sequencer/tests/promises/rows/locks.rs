@@ -82,7 +82,7 @@ fn locks_beyond_a_databases_room_for_them_are_not_kept() {
     let long = |root| Need {
         tree: BTree::table(PageNo(root)),
         range: KeyRange::prefix([Value::Blob(&[7; 500])]),
-        lock: Some(Exclusive),
+        lock: Some(Exclusive.into()),
         leads_to: None,
     };
     for writer in 3..=302 {

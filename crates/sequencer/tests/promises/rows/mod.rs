@@ -15,7 +15,7 @@ use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use pagefold_format::row::Value;
-use pagefold_format::tree::{self, Action, BTree, Bound, Change, KeyRange, Pages};
+use pagefold_format::tree::{self, Action, BTree, Bound, Change, KeyRange, Pages, Projection};
 use pagefold_format::{Epoch, Page, PageNo, PageSet, Version, record};
 use pagefold_protocol::rows::{
     AllocationKind, Counter, IdRequest, LockMode, MaxRowid, Need, Needs, PredicateLock, RangeRead,
@@ -185,7 +185,7 @@ impl Database {
     fn lock(&mut self, writer: Writer, keys: RangeInclusive<i64>, mode: LockMode) -> Outcome {
         self.acquire(
             writer,
-            &Needs { keys: vec![Need { lock: Some(mode), ..need(COUNTS, keys) }], ..Needs::default() },
+            &Needs { keys: vec![Need { lock: Some(mode.into()), ..need(COUNTS, keys) }], ..Needs::default() },
         )
     }
 
@@ -284,10 +284,10 @@ fn rows_of(past: &Versions, version: Version, table: PageNo) -> Vec<(i64, i64)> 
 
 fn increment(past: &Versions, version: Version, key: i64) -> Rows {
     let (tree, range) = (BTree::table(COUNTS), KeyRange::rowid(key));
-    let digest = tree.digest(&range, false, &mut 1, &mut pages_of(past, version)).unwrap();
+    let digest = tree.digest(&range, &Projection::Rows, &mut 1, &mut pages_of(past, version)).unwrap();
     let value = rows_of(past, version, COUNTS)[key as usize - 1].1;
     Rows {
-        ranges: vec![RangeRead { tree, range, keys_only: false, digest }],
+        ranges: vec![RangeRead { tree, range, projection: Projection::Rows, digest }],
         max_rowids: Vec::new(),
         changes: vec![change(COUNTS, Action::Update, key, value + 1)],
     }

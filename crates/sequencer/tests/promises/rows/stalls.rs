@@ -51,7 +51,7 @@ fn short_pauses_do_not_keep_a_long_lease_alive() {
     pause(&mut db, 1, SECOND);
     lose(&mut db, 1);
     assert!(is_lease_lengthened(&mut db));
-    let keys = vec![Need { lock: Some(LockMode::Exclusive), ..need(ORDERS, 1..=1) }];
+    let keys = vec![Need { lock: Some(LockMode::Exclusive.into()), ..need(ORDERS, 1..=1) }];
     let needs = Needs { keys, ..Needs::default() };
     db.pass(40 * SECOND);
     db.begin(1, false);
