@@ -265,6 +265,19 @@ fn a_loose_id_is_not_saved_under_the_next_owner() {
 }
 
 #[test]
+fn a_loose_id_is_not_saved_though_the_next_owner_has_issued_the_same_allocation() {
+    let (mut pagefold, db, other) = two_writers(SEQUENCE);
+    pagefold.command(&["set", "db", "ids", "loose"]);
+    db.run("BEGIN IMMEDIATE; INSERT INTO t VALUES (NULL)");
+    pagefold.kill();
+    pagefold.start();
+    other.run("BEGIN IMMEDIATE; INSERT INTO t VALUES (NULL)");
+    assert_eq!(db.last_insert_rowid(), other.last_insert_rowid());
+    assert_loses(&db);
+    other.run("COMMIT");
+}
+
+#[test]
 fn a_blob_that_misses_its_row_between_the_rows_of_a_query_is_validated() {
     // Without memory mapping, SQLite does not call the file for each page of a query.
     for begin in ["BEGIN IMMEDIATE", "BEGIN IMMEDIATE; PRAGMA mmap_size = 0"] {
