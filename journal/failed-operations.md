@@ -210,3 +210,8 @@ broken is stepped to its end first, so that its failure is heard.
 
 Two things remain without the callback, and [promise 3](../docs/promises.md#3-one-version) lists them. Page 1 stays in SQLite's cache while it has the lock, and is read with no call to the file. And a file that
 the failed write only read is told of no rollback. To refuse every write to a virtual table under another's trace callback would rule out both, and break every program that logs its SQL.
+
+We looked once more for a way to close them, on paper. For page 1, `query_only` stops no read, `xFetch` is never asked for that page, and an interruption is forgotten when the next statement starts. Expiring all
+statements would bring each pragma back to the file, but not a query of the schema or a "no such table". Those would also need the pager's error state, and the schema dropped in the middle of SQLite's rollback, by
+a pragma that an authorizer can deny. For the other database nothing would do: SQLite keeps the lock of every file that the statement used, and `BEGIN`, a read here, a failed `UPDATE OR ROLLBACK` there, `BEGIN` and another read
+make the same calls to this file as one transaction with two reads.

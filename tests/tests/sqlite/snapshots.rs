@@ -2,6 +2,8 @@
 
 use pagefold_tests::{Pagefold, Sql, code, connect};
 use rusqlite::ffi::SQLITE_READONLY;
+use rusqlite::trace::{TraceEvent, TraceEventCodes};
+use rusqlite::{Connection, TransactionState};
 
 use crate::{add, count, counter, why};
 
@@ -67,5 +69,33 @@ fn a_failed_write_to_an_r_tree_leaves_no_snapshot_for_the_next_statement() {
         assert!(error.to_string().contains("rtree constraint failed"), "{error}");
         other.run("UPDATE t SET n = n + 1");
         assert_eq!(db.number("SELECT n FROM t"), n);
+    }
+}
+
+/// The known violation of promise 3, in both of its forms. If this fails because an answer is fresh, docs/promises.md can say less.
+#[test]
+fn a_snapshot_that_is_kept_unseen_is_reported_by_sqlite_and_lasts_one_statement_as_in_wal_mode() {
+    let (pagefold, folder) = (Pagefold::serve(), tempfile::tempdir().unwrap());
+    let local = |name: &str| {
+        let db = Connection::open(folder.path().join(name)).unwrap();
+        db.text("PRAGMA journal_mode = WAL");
+        db
+    };
+    for (schema, question) in [("main", "PRAGMA user_version"), ("temp", "SELECT n FROM t")] {
+        for (mut db, other) in
+            [(local(schema), local(schema)), (pagefold.open(schema), pagefold.open(schema))]
+        {
+            db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
+            db.run("CREATE TABLE t(n); INSERT INTO t VALUES (0)");
+            db.run(&format!("CREATE VIRTUAL TABLE {schema}.zones USING rtree(id, west, east)"));
+            db.run("INSERT INTO zones VALUES (1, 1, 2)");
+            db.execute_batch("UPDATE zones SET west = 9 + (SELECT n FROM t)").unwrap_err();
+            assert_eq!(db.transaction_state(Some("main")), Ok(TransactionState::Read));
+
+            other.run("BEGIN; UPDATE t SET n = 1; PRAGMA user_version = 1; COMMIT");
+            assert_eq!(db.number(question), 0);
+            assert_eq!(db.transaction_state(Some("main")), Ok(TransactionState::None));
+            assert_eq!(db.number(question), 1);
+        }
     }
 }
