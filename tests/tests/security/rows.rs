@@ -4,7 +4,9 @@ use std::io::Write;
 
 use pagefold_format::btree::{self, Interior, Tree};
 use pagefold_format::row::Value;
-use pagefold_format::tree::{Action, BTree, Bound, Change, Column, Digest, KeyRange, Projection, WorkBudget};
+use pagefold_format::tree::{
+    Action, BTree, Bound, Change, Column, Columns, Digest, KeyRange, Merge, Projection, WorkBudget,
+};
 use pagefold_format::{CommitId, DatabaseId, Delta, Epoch, Page, PageNo, PageSize, Version, record};
 use pagefold_protocol::admin::Manage;
 use pagefold_protocol::rows::{Acquire, LockMode, Need, Needs, PredicateLock, RangeRead, Rows};
@@ -26,7 +28,7 @@ pub fn digest_of_nothing() -> Digest {
     BTree::table(TABLE)
         .digest(
             &KeyRange::at(Bound::START),
-            false,
+            &Projection::Rows,
             &mut 0,
             &mut WorkBudget::UNLIMITED.on(|_| Ok(leaf.clone())),
         )
@@ -78,12 +80,17 @@ impl Attacker {
         self.ask(Step::CommitRows(self.empty_commit(), Rows { changes, ..Rows::default() }))
     }
 
-    fn overwrite(&mut self, number: PageNo, page: &Page) {
+    fn fetch(&mut self, number: PageNo) -> Page {
         let fetched = self.ask(Step::Fetch { snapshot: self.head, page: number });
-        let Ok(Reply::Page(Some(before))) = fetched else { panic!("{fetched:?}") };
+        let Ok(Reply::Page(Some(page))) = fetched else { panic!("{fetched:?}") };
+        page.content
+    }
+
+    fn overwrite(&mut self, number: PageNo, page: &Page) {
+        let before = self.fetch(number);
         let mut commit = self.empty_commit();
         commit.footprint.reads.insert(number.0);
-        commit.writes.push((number, Delta::between(&before.content, page)));
+        commit.writes.push((number, Delta::between(&before, page)));
         assert!(matches!(self.ask(Step::Commit(commit)), Ok(Reply::Saved { .. })));
     }
 
@@ -216,6 +223,35 @@ fn short_changes_that_are_each_compared_with_a_huge_key_are_too_much_work() {
     };
     assert_lost(attacker.change(changes(1000)));
     assert!(matches!(attacker.change(changes(10)), Ok(Reply::Saved { .. })));
+    attacker.assert_no_harm();
+}
+
+#[test]
+fn a_short_merge_cannot_have_a_long_row_written_again() {
+    let mut attacker = Attacker::start(&[]);
+    let keeping = |rowid| vec![change(TABLE, Action::Merge(Merge::default()), rowid, 0)];
+    assert_lost(attacker.change(keeping(2)));
+    assert!(matches!(attacker.change(keeping(1)), Ok(Reply::Saved { .. })));
+    attacker.assert_no_harm();
+}
+
+#[test]
+fn projections_are_charged_for_each_column() {
+    let mut attacker = Attacker::start(&[]);
+    let wide = record::encode([Value::Integer(0); 4000]);
+    let row = |action| Change { record: wide.clone(), ..change(TABLE, action, 9, 0) };
+    assert!(matches!(attacker.change(vec![row(Action::Insert)]), Ok(Reply::Saved { .. })));
+    for (projection, is_too_much) in
+        [(Projection::Columns(Columns::default()), true), (Projection::Rows, false)]
+    {
+        let (tree, range) = (BTree::table(TABLE), KeyRange::rowid(9));
+        let page = |number| Ok(attacker.fetch(number));
+        let digest = tree.digest(&range, &projection, &mut 1, &mut WorkBudget::UNLIMITED.on(page)).unwrap();
+        let ranges = vec![RangeRead { tree, range, projection, digest }; 400];
+        let rows = Rows { ranges, changes: vec![row(Action::Update)], ..Rows::default() };
+        let outcome = attacker.ask(Step::CommitRows(attacker.empty_commit(), rows));
+        assert_eq!(matches!(outcome, Ok(Reply::Lost(_))), is_too_much, "{outcome:?}");
+    }
     attacker.assert_no_harm();
 }
 

@@ -112,14 +112,19 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
     }
 
     /// The record that a merge makes of the row that is there. That keeps its place, since the key is the merge's own.
+    ///
+    /// No merge fits a row with overflow pages, or a few bytes of changes could have megabytes written again.
     fn merged(&mut self, tree: &BTree, step: &Step, merge: Merge, record: &[u8]) -> Result<Bytes, Error> {
         if tree.sort() == Tree::Index && !merge.set.includes((0..tree.order.key_length()).collect()) {
             return Err(Error::Malformed);
         }
-        let old = super::Entry::new(step.number, &step.page, step.index)?.record(self)?;
+        let old = node(&step.page).row(step.index).ok_or(Error::Malformed)?;
+        if old.overflow.is_some() {
+            return Err(Error::Mismatch);
+        }
         let columns = Row::of(record).column_count().ok_or(Error::Malformed)?;
-        self.spend(3 * VALUE * columns + record.len() + old.len())?;
-        merge.apply(record, &old)
+        self.spend(3 * VALUE * columns + record.len() + old.record.len())?;
+        merge.apply(record, old.record)
     }
 
     fn free_chain(&mut self, step: &Step) -> Result<(), Error> {
