@@ -90,6 +90,9 @@ fn old_writers_by_pages_and_new_ones_by_rows_are_serializable_together() {
     let Some(old) = Release::earlier(ProtocolVersion::V3) else { return };
     let server = Pagefold::serve_with(&["--force-rows"]);
     let mut load = MixedLoad::start(&old, &server.url, &["shop"]);
-    (0..10).for_each(|_| load.progress());
+    for validation in ["rows", "columns"] {
+        server.command(&["set", "shop", "validation", validation]);
+        (0..10).for_each(|_| load.progress());
+    }
     load.check();
 }

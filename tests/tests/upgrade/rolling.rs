@@ -121,15 +121,18 @@ fn three_releases_run_side_by_side_and_each_is_shut_out_once_its_last_server_has
     load.progress();
     assert!(!is_upgraded(&last));
     assert_eq!(ids_of_new_database(&last, "during"), "exact");
-    let declare = last.client(binary()).args(["set", "during", "ids", "declared"]).output().unwrap();
-    assert!(!declare.status.success());
+    for setting in [["ids", "declared"], ["validation", "columns"]] {
+        let set = last.client(binary()).args(["set", "during"]).args(setting).output().unwrap();
+        assert!(!set.status.success());
+    }
     assert_cannot_start(&oldest, &second.path("stray"), &stores.arguments(1));
 
     second.stop();
     [&first, &last].into_iter().for_each(wait_until_upgraded);
     load.check();
     assert_eq!(["during", "after"].map(|name| ids_of_new_database(&last, name)), ["exact", "declared"]);
-    // The previous release's command has no word for that, and still works.
+    // The previous release's command has no word for that or for this, and still works.
+    last.command(&["set", "after", "validation", "columns"]);
     output(last.client(&older.binary).args(["info", "after"]));
     assert_cannot_start(&older, &second.data(), &stores.arguments(1));
 }

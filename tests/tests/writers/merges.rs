@@ -196,6 +196,14 @@ fn only_integers_that_cannot_overflow_are_added_to() {
 }
 
 #[test]
+fn a_merge_that_would_not_give_sqlites_own_record_is_sent_as_a_whole_row() {
+    // The real is equal to the integer, so the dry run takes its column to be kept.
+    let (setup, mine) = (table(", x DEFAULT 2.0)"), "UPDATE t SET x = 2, n = n + 1 WHERE id = 1 AND x = 2");
+    assert_fate(Commits, &setup, mine, "UPDATE t SET n = 0 WHERE id = 2");
+    assert_fate(Loses, &setup, mine, RENAME);
+}
+
+#[test]
 fn a_row_that_is_gone_or_long_or_older_than_a_column_is_not_merged_into() {
     let lengthen = "UPDATE t SET name = hex(zeroblob(5000)) WHERE id = 1";
     assert_fate(Loses, &plain(), ADD, "DELETE FROM t WHERE id = 1");
