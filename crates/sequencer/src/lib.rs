@@ -22,7 +22,7 @@ use pagefold_protocol::transaction::{AbortReason, AdvisoryLock, LockHints, TreeR
 
 pub use self::scheduling::Gauges;
 use self::scheduling::tuning::exclusive::FEW_READS;
-use self::scheduling::{Class, Prospect, Scheduler};
+use self::scheduling::{Class, Lock, Prospect, Scheduler};
 pub use pagefold_validator::{
     Effects, MOST_EDITED_BYTES, Past, Precheck, Proposal, RESERVATION_TIMEOUT, Rejection, Repairs, Rewrite,
     Validator, WriterId, check_ranges,
@@ -61,7 +61,7 @@ pub enum Request<C = ()> {
 /// A statement's request for range locks and rowid allocations, and how far it has got.
 #[derive(Debug)]
 pub struct Acquisition {
-    locks: Vec<RangeLock>,
+    locks: Vec<Lock>,
     ids: Vec<IdRequest>,
     position: Position,
     /// That of the owner, which loose allocations carry.
@@ -71,8 +71,8 @@ pub struct Acquisition {
     /// Whether its transaction has read and changed no rows yet.
     is_first: bool,
     has_awaited_permit: bool,
-    /// Since when it has had to wait for its locks, and in which tree.
-    queued: Option<(Instant, PageNo)>,
+    /// The tree in which it has first had to wait for a lock.
+    waited_in: Option<PageNo>,
     allocations: Vec<RowidAllocation>,
 }
 
@@ -80,8 +80,10 @@ impl Acquisition {
     /// What the sequencer has to grant of a statement's needs.
     pub fn new(needs: &Needs, position: Position, epoch: Epoch) -> Self {
         let keys = needs.keys.iter().take(MOST_NEEDS);
-        let locks =
-            keys.filter_map(|need| RangeLock::new(&need.tree, need.range.clone(), need.lock?)).collect();
+        let locks = keys
+            .filter_map(|need| RangeLock::new(&need.tree, need.range.clone(), need.lock?))
+            .map(Lock::from)
+            .collect();
         let is_short =
             |request: &&IdRequest| request.counter.sequence.as_ref().is_none_or(Sequence::is_short);
         let ids = needs.ids.iter().take(MOST_COUNTERS).filter(is_short).rev().cloned().collect();
@@ -94,7 +96,7 @@ impl Acquisition {
             class,
             is_first: true,
             has_awaited_permit: false,
-            queued: None,
+            waited_in: None,
             allocations: Vec::new(),
         }
     }
@@ -265,7 +267,7 @@ impl<T, C> Sequencer<T, C> {
                     self.scheduler.lose(id, reason.page().unwrap_or(PageNo::FIRST), now);
                     return self.decided.push_back((token, Answer::Lost(reason)));
                 }
-                Want::Page { route, .. } => self.scheduler.advisory_lock(
+                Want::Page { route, .. } => self.scheduler.approach_page(
                     id,
                     advisory_lock.class,
                     advisory_lock.losses,
@@ -512,6 +514,17 @@ impl<T, C> Sequencer<T, C> {
         *ceiling > 0 && reads.len() <= FEW_READS && reads.iter().skip_while(|page| *page == 1).all(is_quiet)
     }
 
+    /// Whether a writer has passed the entry queue, and has the page that it asks for. If not, it has been made to wait.
+    fn has_turn(&mut self, id: WriterId, request: &Request<C>, now: Instant) -> bool {
+        match *request {
+            Request::AdvisoryLock {
+                advisory_lock: AdvisoryLock { want: Want::Page { route, .. }, losses, .. },
+                is_leaf,
+            } => self.scheduler.lock_page(id, losses, route, is_leaf, now),
+            _ => self.scheduler.enter(id, now),
+        }
+    }
+
     /// Nobody reads a commit that isn't durable, so one who needs it has to wait.
     fn needs_log(&self, id: WriterId, request: &Request<C>) -> bool {
         let saved = self.validator.saved();
@@ -559,6 +572,9 @@ impl<T, C> Sequencer<T, C> {
             && let Err(rejection) = self.validator.reservations.convert(id)
         {
             return Ok(self.reject(id, rejection, now));
+        }
+        if !self.has_turn(id, &request, now) {
+            return Err(request);
         }
         if self.needs_log(id, &request) {
             self.scheduler.await_log(id, now);
@@ -656,9 +672,17 @@ impl<T, C> Sequencer<T, C> {
         now: Instant,
     ) -> Result<Option<Answer<C>>, Rejection> {
         let Acquisition {
-            locks, ids, position, epoch, class, has_awaited_permit, queued, allocations, ..
+            locks,
+            ids,
+            position,
+            epoch,
+            class,
+            has_awaited_permit,
+            waited_in,
+            allocations,
+            ..
         } = acquisition;
-        if !locks.is_empty() && !self.scheduler.lock_ranges(id, locks, queued, now) {
+        if !locks.is_empty() && !self.scheduler.lock_ranges(id, locks, waited_in, now) {
             return Ok(None);
         }
         locks.clear();
@@ -693,7 +717,7 @@ impl<T, C> Sequencer<T, C> {
         let grant = GrantedLocks {
             allocations: std::mem::take(allocations),
             kept: Vec::new(),
-            waited_in: queued.map(|(_, root)| root).or(class.filter(|_| *has_awaited_permit)),
+            waited_in: waited_in.or(class.filter(|_| *has_awaited_permit)),
         };
         Ok(Some(Answer::Acquired { newest: newest.unwrap_or(*snapshot), grant }))
     }
@@ -742,10 +766,12 @@ impl<T, C> Sequencer<T, C> {
         proposal: &mut Proposal,
         past: &impl Past,
         now: Instant,
-    ) -> Result<Option<(CheckedRows, Vec<RangeLock>)>, Rejection> {
+    ) -> Result<Option<(CheckedRows, Vec<Lock>)>, Rejection> {
         let changes = proposal.rows.changes.iter().filter(|it| it.action != Action::Raise).take(MOST_NEEDS);
-        let keys: Vec<_> =
-            changes.filter_map(|it| RangeLock::new(&it.tree, it.key(), LockMode::Exclusive)).collect();
+        let keys: Vec<_> = changes
+            .filter_map(|it| RangeLock::new(&it.tree, it.key(), LockMode::Exclusive))
+            .map(Lock::from)
+            .collect();
         let is_reserved = self.has_reservation(id);
         if !is_reserved {
             if !self.scheduler.may_exit(id, now) || !self.scheduler.may_commit_rows(id, &keys, now) {
@@ -771,7 +797,7 @@ impl<T, C> Sequencer<T, C> {
         id: WriterId,
         proposal: Proposal,
         rows: CheckedRows,
-        keys: &[RangeLock],
+        keys: &[Lock],
         past: &impl Past,
         now: Instant,
     ) -> Result<(Effects, bool), Rejection> {

@@ -22,7 +22,7 @@ impl Scheduler {
             && !self.is_exempt_from_admission(id, losses);
         match self.concurrency_limits.get_mut(&class).filter(|_| has_to_wait) {
             Some(concurrency_limit) => {
-                concurrency_limit.join(id, HEAD_START * 10 * losses.into(), now);
+                concurrency_limit.join(id, self.locks.next_rank(HEAD_START * 10 * losses.into(), now), now);
                 self.wait(id, Place::ConcurrencyLimit(class), now);
             }
             None => self.wake(id, now),
@@ -46,7 +46,7 @@ impl Scheduler {
             self.concurrency_limits.entry(class).or_insert_with(|| ConcurrencyLimit::new(class));
         let has_permit = concurrency_limit.has_room();
         concurrency_limit.load.inside += usize::from(has_permit);
-        let outside = if writer.is_committing { Duration::ZERO } else { now - writer.since };
+        let outside = if writer.is_committing() { Duration::ZERO } else { now - writer.since };
         writer.membership = Some(Membership { class, has_permit, outside });
     }
 
@@ -80,6 +80,6 @@ impl Scheduler {
     pub(super) fn holds_anything(&self, id: WriterId) -> bool {
         self.is_sole(id)
             || self.trees_held_by(id).next().is_some()
-            || !self.writers[&id].page_locks.is_empty()
+            || self.locks.pages_of(id).next().is_some()
     }
 }

@@ -1,21 +1,20 @@
 //! Whose turn it is. All of this is advice: it avoids work that would be wasted, and decides nothing.
 //! Losing all of it costs only conflicts.
 //!
-//! Any writer can wait in the *entry queue*, while another has the database to itself, at its class's *concurrency limit*,
-//! before it has read anything that can go stale, and behind one that has a reservation. One that is validated by rows
-//! waits for a *range lock*, and for the holders of earlier *rowid allocations*. One that is validated by pages waits for a
-//! *page lock*, the exclusive use of a leaf. [`wait_graph`] says who waits for whom. Range locks and page locks pass on
-//! when the holder's commit is durable. Whoever falls silent for a lease loses all that it has.
+//! One [`lock_table`] has the locks on the database, on key ranges and on pages, with one order of service. Exact ids stand
+//! in lines of their own, since each depends on the one before ([`rowid_allocations`]). Whatever a writer waits for, it
+//! waits behind one other in one [`wait_graph`]. Before it holds anything, it may wait for a permit of its class's
+//! [`concurrency_limit`]. Locks pass on when the holder's commit is durable, or when it has been silent for a lease.
 
 mod admission;
-mod advisory_locks;
 mod concurrency_limit;
-mod entry_queue;
+mod database_lock;
 mod escalation;
 mod exclusive_budget;
 mod frequency;
+mod lock_table;
 mod page_locks;
-mod range_locks;
+mod piggybacks;
 mod reserved;
 mod rowid_allocations;
 mod rows;
@@ -36,11 +35,12 @@ use pagefold_protocol::transaction::{LockHints, TreeReport};
 
 pub use self::concurrency_limit::Class;
 use self::concurrency_limit::{ConcurrencyLimit, LossRate, Outcome};
-use self::entry_queue::Entry;
+use self::database_lock::BESIDE_OTHERS;
 use self::escalation::EscalatedLocks;
 use self::exclusive_budget::ExclusiveBudget;
-use self::page_locks::PageLocks;
-use self::range_locks::RangeLocks;
+pub use self::lock_table::Lock;
+use self::lock_table::{LockTable, Resource};
+use self::piggybacks::Piggybacks;
 pub use self::reserved::Prospect;
 use self::reserved::Reserved;
 use self::rowid_allocations::RowidAllocations;
@@ -78,8 +78,8 @@ pub struct Scheduler {
     writers: HashMap<WriterId, Writer>,
     /// Those whose wait is over.
     ready: VecDeque<WriterId>,
-    /// Who waits in the entry queue, and for what.
-    entry_queue: VecDeque<(WriterId, Entry)>,
+    locks: LockTable,
+    /// Who has the lock on the database to itself.
     sole: Option<WriterId>,
     /// Whether the one who is alone came for the lock, and so is not bound by the budget.
     is_sole_for_lock: bool,
@@ -87,8 +87,9 @@ pub struct Scheduler {
     concurrency_limits: HashMap<Class, ConcurrencyLimit>,
     losses: LossRate,
     slow_writers: SlowWriters,
-    page_locks: PageLocks,
-    range_locks: RangeLocks,
+    /// How many writers wait for a page.
+    page_waiters: usize,
+    piggybacks: Piggybacks,
     allocations: RowidAllocations,
     reserved: Reserved,
     escalated_locks: EscalatedLocks,
@@ -209,40 +210,34 @@ impl Scheduler {
     fn forget(&mut self, id: WriterId, has_lost: bool, now: Instant) {
         self.lapsed.take_if(|lapsed| *lapsed == id);
         let Some(state) = self.writers.get(&id).map(|writer| writer.state) else { return };
-        if let State::Waiting { at, .. } = state {
-            match at {
-                Place::EntryQueue => self.entry_queue.retain(|(other, _)| *other != id),
-                Place::ConcurrencyLimit(class) => {
-                    self.concurrency_limits.entry(class).and_modify(|it| it.load.line.leave(id));
-                }
-                Place::PageLock { page, .. } => self.page_locks.leave(page, id),
-                Place::Behind(leader, _) => {
-                    self.writers.entry(leader).and_modify(|it| it.followers.retain(|other| *other != id));
-                }
-                Place::Exit | Place::Log | Place::ReleasedAllocation => {}
+        match state {
+            State::Waiting { at: Place::ConcurrencyLimit(class), .. } => {
+                self.concurrency_limits.entry(class).and_modify(|it| it.load.line.leave(id));
             }
+            State::Waiting { at: Place::Behind(leader, _), .. } => {
+                self.writers.entry(leader).and_modify(|it| it.followers.retain(|other| *other != id));
+            }
+            _ => {}
         }
         self.set_state(id, State::Running { heard: now });
         self.leave_class(id, if has_lost { Outcome::Lost } else { Outcome::Ended }, now);
         self.ready.retain(|other| *other != id);
-        self.release_rows(id, now);
-        for page in self.writers.remove(&id).map(|writer| writer.page_locks).unwrap_or_default() {
-            self.pass_on(page, now);
+        let pages: Vec<_> = self.locks.pages_of(id).collect();
+        self.locks.release_all(id);
+        for page in pages.into_iter().filter(|page| self.locks.is_free(Resource::Page(*page))) {
+            self.piggybacks.forget(page);
         }
-        if self.sole.take_if(|sole| *sole == id).is_some() {
-            self.is_sole_for_lock = false;
-            self.exclusive_budget.end_turn(now);
-            for id in self.find(|_, writer| matches!(writer.state, State::Waiting { at: Place::Exit, .. })) {
-                self.wake(id, now);
-            }
-        }
-        self.open_entry_queue(now);
+        self.end_reservation(id, now);
+        self.allocations.release(id, None, now);
+        self.leave_database(id, now);
+        self.wake_followers(id, |_| true, now);
+        self.writers.remove(&id);
     }
 
     /// Ends the leases that have run out, in a database of this many bytes.
     pub fn tick(&mut self, size: u64, now: Instant) {
-        if let Some(sole) =
-            self.sole.filter(|_| !self.is_sole_for_lock && self.exclusive_budget.runs_out(size, now))
+        if self.exclusive_budget.runs_out(size, now)
+            && let Some(sole) = self.sole.filter(|_| !self.is_sole_for_lock)
         {
             self.end(sole, now);
         }
@@ -252,7 +247,7 @@ impl Scheduler {
                 self.end_unless_slow(id, now);
             }
         }
-        self.open_entry_queue(now);
+        self.end_long_drains(now);
         self.admit_past_stalls(now);
         self.escalated_locks.expire(now);
         self.allocations.tick(now);
@@ -265,7 +260,7 @@ impl Scheduler {
             return;
         };
         // Any writer of a table's ids may be the slow one. But if its rows are, it can be told by its having lost before.
-        let locked = self.range_locks.trees_of(id).filter(|_| writer.losses > 0);
+        let locked = self.locks.trees_of(id).filter(|_| writer.losses > 0);
         let learned = self.slow_writers.lease(self.allocations.tables_of(id).chain(locked), now);
         if now <= heard.min(writer.since + learned) + learned {
             return;
@@ -278,7 +273,7 @@ impl Scheduler {
 
     /// The trees in which a writer has a rowid allocation, or has or awaits a range lock.
     fn trees_held_by(&self, id: WriterId) -> impl Iterator<Item = PageNo> {
-        self.allocations.tables_of(id).chain(self.range_locks.trees_of(id))
+        self.allocations.tables_of(id).chain(self.locks.trees_of(id))
     }
 
     /// The writers that came over one link.
@@ -312,7 +307,7 @@ impl Scheduler {
         Gauges {
             writers: self.writers.len(),
             waiting: self.find(|_, writer| matches!(writer.state, State::Waiting { .. })).len(),
-            lockers: self.range_locks.holders().len(),
+            lockers: self.locks.writers().filter(|id| self.locks.trees_of(*id).next().is_some()).count(),
             allocation_holders: self.allocations.holders().len(),
             escalated_locks: self.escalated_locks.pages().count(),
             lowest_concurrency_limit: awaited.map(ConcurrencyLimit::limit).min().unwrap_or(0),
@@ -325,23 +320,20 @@ impl Scheduler {
         self.wake(id, now);
     }
 
+    /// A writer, which is let in without passing the entry queue if it is new.
     fn writer(&mut self, id: WriterId, losses: u8, now: Instant) -> &mut Writer {
+        if !self.writers.contains_key(&id) {
+            self.locks.grant(id, &BESIDE_OTHERS);
+        }
+        self.writer_outside(id, losses, now)
+    }
+
+    fn writer_outside(&mut self, id: WriterId, losses: u8, now: Instant) -> &mut Writer {
         let is_beside_lapsed = self.lapsed.take().is_some_and(|lapsed| lapsed != id);
         if is_beside_lapsed || self.writers.len() > usize::from(self.writers.contains_key(&id)) {
             self.last_overlap = Some(now);
         }
-        self.writers.entry(id).or_insert_with(|| Writer {
-            losses,
-            since: now,
-            state: State::Running { heard: now },
-            membership: None,
-            page_locks: Vec::new(),
-            leaves: Vec::new(),
-            followers: Vec::new(),
-            is_committing: false,
-            is_reserved: false,
-            skips_next_lock: false,
-        })
+        self.writers.entry(id).or_insert_with(|| Writer::new(losses, now))
     }
 
     fn find(&self, test: impl Fn(WriterId, &Writer) -> bool) -> Vec<WriterId> {
@@ -358,7 +350,7 @@ impl Scheduler {
             // Time spent waiting doesn't count against a writer.
             writer.since += now - since;
             match at {
-                Place::PageLock { page, tree } => {
+                Place::Behind(_, Wait::PageLock { page, tree }) => {
                     self.trees.waited(tree, now - since, self.escalated_locks.is_for_appends(page))
                 }
                 Place::Behind(_, Wait::Lock(tree) | Wait::LockOrder(tree)) => {
@@ -376,7 +368,10 @@ impl Scheduler {
     /// The one place where a writer's state changes, so that the count of the blocked stays true.
     fn set_state(&mut self, id: WriterId, state: State) {
         let Some(writer) = self.writers.get_mut(&id) else { return };
-        let is_blocked = |state| matches!(state, State::Waiting { at: Place::PageLock { .. }, .. });
+        let is_blocked =
+            |state| matches!(state, State::Waiting { at: Place::Behind(_, Wait::PageLock { .. }), .. });
+        self.page_waiters =
+            self.page_waiters + usize::from(is_blocked(state)) - usize::from(is_blocked(writer.state));
         let permit = writer.membership.filter(|it| it.has_permit);
         if let Some(ConcurrencyLimit { load, .. }) =
             permit.and_then(|it| self.concurrency_limits.get_mut(&it.class))

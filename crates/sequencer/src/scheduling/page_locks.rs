@@ -1,91 +1,93 @@
-//! Page locks: who is using a page, and who is next.
+//! Deciding whether a writer takes a page, waits for it, or reads it without a lock.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use foldhash::HashMap;
 use pagefold_format::PageNo;
+use pagefold_protocol::transaction::Route;
 
-use super::WriterId;
-use super::tuning::page_locks::{MOST_PIGGYBACKED_PAGES, MOST_WRITES};
-use super::wait_queue::WaitQueue;
+use super::lock_table::{Lock, Resource};
+use super::{Class, HEAD_START, Scheduler, WriterId};
 
-/// The pages that are held.
-#[derive(Default)]
-pub struct PageLocks {
-    pages: HashMap<PageNo, PageLock>,
-    /// The length of all lines together.
-    waiting: usize,
-}
+impl Scheduler {
+    /// A writer is about to read a page.
+    pub fn approach_page(
+        &mut self,
+        id: WriterId,
+        class: PageNo,
+        losses: u8,
+        Route { page, tree, parent, is_last_child }: Route,
+        is_leaf: bool,
+        now: Instant,
+    ) {
+        self.enrol(id, losses, now);
+        self.classify(id, Class::Pages(class), now);
+        if is_leaf {
+            self.writer(id, losses, now).note_leaf(page, tree);
+            parent.inspect(|parent| self.escalated_locks.passed(*parent, is_last_child));
+        }
+    }
 
-struct PageLock {
-    holder: WriterId,
-    line: WaitQueue,
-    /// What its last holder wrote, and which of those pages the one before wrote too.
-    last_writes: Vec<PageNo>,
-    piggybacked_pages: Vec<PageNo>,
-}
+    /// Whether it may now. If not, it has been made to wait.
+    pub fn lock_page(&mut self, id: WriterId, losses: u8, route: Route, is_leaf: bool, now: Instant) -> bool {
+        let Route { page, tree, parent, is_last_child } = route;
+        let is_queued = self.is_queued(id);
+        let is_worth_holding = match is_leaf {
+            true => losses > 0 || self.trees.is_written(tree),
+            false => self.escalated_locks.contains(page),
+        };
+        if !(is_worth_holding || is_queued) || self.is_sole(id) || self.lease.is_zero() {
+            return true;
+        }
+        let has_others = self.locks.pages_of(id).next().is_some();
+        let rank = self.rank(id, HEAD_START * (u32::from(losses) + u32::from(has_others)), now);
+        let locks = [Lock::Page { page, tree }];
+        let obstacles = self.locks.obstacles(id, &locks, rank, |_| true);
+        let is_granted = self.grant_or_queue(id, &locks, rank, obstacles, now).is_none();
+        let appends_under = match is_leaf {
+            true => parent.filter(|_| is_last_child),
+            false => Some(page).filter(|page| self.escalated_locks.is_for_appends(*page)),
+        };
+        if let Some(parent) = appends_under.filter(|_| !is_granted && !is_queued) {
+            self.escalated_locks.waited(parent, now);
+        }
+        is_granted
+    }
 
-impl PageLocks {
-    pub fn holder(&self, page: PageNo) -> Option<WriterId> {
-        self.pages.get(&page).map(|page_lock| page_lock.holder)
+    /// The same for some leaves, each with its tree's root, and a writer that will not wait.
+    pub fn take_if_free(&mut self, id: WriterId, leaves: &[(PageNo, PageNo)]) -> bool {
+        let is_free = leaves.iter().all(|(leaf, _)| self.locks.is_free(Resource::Page(*leaf)));
+        let Some(writer) = self.writers.get_mut(&id).filter(|_| is_free) else { return false };
+        for &(page, tree) in leaves {
+            writer.note_leaf(page, tree);
+            if (writer.losses > 0 || self.trees.is_written(tree)) && !self.lease.is_zero() {
+                self.locks.grant(id, &[Lock::Page { page, tree }]);
+            }
+        }
+        true
+    }
+
+    /// The pages to hand over along with one that is locked.
+    pub fn piggybacked_pages(&self, page: PageNo) -> &[PageNo] {
+        self.piggybacks.of(page)
+    }
+
+    /// Learns from the pages that a writer's commit has written.
+    pub(super) fn note_writes(&mut self, id: WriterId, wrote: &[PageNo]) {
+        for page in self.locks.pages_of(id) {
+            match self.is_bottleneck(page) {
+                true => self.piggybacks.wrote(page, wrote),
+                false => self.piggybacks.forget(page),
+            }
+            // Its last leaf was handed over with it, and so was not locked.
+            if !self.piggybacks.of(page).is_empty() {
+                self.escalated_locks.passed(page, true);
+            }
+        }
     }
 
     /// Whether a third or more of all who wait for a page wait for this one.
-    pub fn is_bottleneck(&self, page: PageNo) -> bool {
-        self.pages
-            .get(&page)
-            .is_some_and(|page_lock| !page_lock.line.is_empty() && 3 * page_lock.line.len() >= self.waiting)
-    }
-
-    /// Takes a page that nobody holds.
-    pub fn take(&mut self, page: PageNo, holder: WriterId) {
-        self.pages.insert(
-            page,
-            PageLock {
-                holder,
-                line: WaitQueue::default(),
-                last_writes: Vec::new(),
-                piggybacked_pages: Vec::new(),
-            },
-        );
-    }
-
-    /// Joins the line for a page that is held.
-    pub fn queue(&mut self, page: PageNo, writer: WriterId, now: Instant, head_start: Duration) {
-        self.pages.entry(page).and_modify(|page_lock| page_lock.line.join(writer, now, head_start));
-        self.waiting += 1;
-    }
-
-    /// Leaves a line that the writer is in.
-    pub fn leave(&mut self, page: PageNo, writer: WriterId) {
-        self.pages.entry(page).and_modify(|page_lock| page_lock.line.leave(writer));
-        self.waiting -= 1;
-    }
-
-    /// Notes what a page's holder has written.
-    pub fn wrote(&mut self, page: PageNo, writes: &[PageNo]) {
-        let is_telling = self.is_bottleneck(page) && writes.len() <= MOST_WRITES;
-        let Some(page_lock) = self.pages.get_mut(&page) else { return };
-        let writes = if is_telling { writes } else { &[] };
-        let again = writes.iter().filter(|other| **other != page && page_lock.last_writes.contains(other));
-        page_lock.piggybacked_pages = again.take(MOST_PIGGYBACKED_PAGES).copied().collect();
-        page_lock.last_writes = writes.to_vec();
-    }
-
-    /// The other pages that a page's next holder will probably write, such as the last leaves of a table and
-    /// its indexes.
-    pub fn piggybacked_pages(&self, page: PageNo) -> &[PageNo] {
-        self.pages.get(&page).map_or(&[], |page_lock| &page_lock.piggybacked_pages)
-    }
-
-    /// Hands a page to the next in line, or lets it go.
-    pub fn pass_on(&mut self, page: PageNo) -> Option<WriterId> {
-        let page_lock = self.pages.get_mut(&page)?;
-        let next = page_lock.line.next();
-        match next {
-            Some(next) => (page_lock.holder, self.waiting) = (next, self.waiting - 1),
-            None => drop(self.pages.remove(&page)),
-        }
-        next
+    pub(super) fn is_bottleneck(&self, page: PageNo) -> bool {
+        let waiters = self.locks.waiters(Resource::Page(page)).count();
+        waiters > 0 && 3 * waiters >= self.page_waiters
     }
 }

@@ -23,14 +23,8 @@ impl Scheduler {
         self.last_commit = Some(now);
         self.trees.committed();
         self.growth += (new_pages as f32 - self.growth) / headroom::MEMORY;
+        self.note_writes(id, wrote);
         let Some(writer) = self.writers.get_mut(&id) else { return };
-        for page in &writer.page_locks {
-            self.page_locks.wrote(*page, wrote);
-            // Its last leaf was handed over with it, and so was not locked.
-            if !self.page_locks.piggybacked_pages(*page).is_empty() {
-                self.escalated_locks.passed(*page, true);
-            }
-        }
         for (page, tree) in writer.leaves.drain(..) {
             self.trees.locked(tree, wrote.contains(&page));
         }

@@ -81,6 +81,8 @@ pub mod exclusive {
     /// inside after that is likely to lose.
     pub const DRAIN: Duration = Duration::from_millis(500);
     pub const LONGEST_DRAIN: Duration = Duration::from_secs(3);
+    /// One that is inside already goes before all who wait to come in.
+    pub const UPGRADE_HEAD_START: Duration = LARGEST_BUDGET;
     /// A running transaction that asks for it with no more reads than this does so for a change of the schema.
     pub const FEW_READS: u64 = 64;
     /// A turn that is shorter than this costs none of the budget. Writers enter in order, so each gets its own soon.

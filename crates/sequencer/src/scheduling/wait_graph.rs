@@ -1,46 +1,168 @@
 //! Who waits for whom, whatever for.
 //!
-//! A writer waits for one other at a time, so the graph is a forest, and a deadlock shows as it is about to form. Those in
-//! line for a permit are not in it. They hold nothing, so nobody waits for them.
+//! A writer waits behind one other at a time, and asks again when that one has moved on. So the graph is a forest, and a
+//! deadlock shows as it is about to form. One of the cycle then goes on without its lock, and it is left to validation
+//! which of them loses. Those in line for a permit are not in the graph. They hold nothing, so nobody waits for them.
+
+use std::time::{Duration, Instant};
 
 use super::concurrency_limit::ConcurrencyLimit;
-use super::writer::{Place, State, Writer};
+use super::lock_table::{Lock, Obstacles, Rank};
+use super::writer::{Place, Queued, State, Wait, Writer};
 use super::{Scheduler, WriterId};
 
 impl Scheduler {
+    /// A writer's place in the queues of the lock table, or the one that it would have if it had to wait now.
+    pub(super) fn rank(&mut self, id: WriterId, head_start: Duration, now: Instant) -> Rank {
+        let queued = self.writers.get(&id).and_then(|writer| writer.queued);
+        queued.map_or_else(|| self.locks.next_rank(head_start, now), |queued| queued.rank)
+    }
+
+    /// Whether a writer has a request in the lock table that has not been granted.
+    pub(super) fn is_queued(&self, id: WriterId) -> bool {
+        self.writers.get(&id).is_some_and(|writer| writer.queued.is_some())
+    }
+
+    /// Gives a writer some locks, or else has it wait behind one of their obstacles and says for what.
+    pub(super) fn grant_or_queue(
+        &mut self,
+        id: WriterId,
+        locks: &[Lock],
+        rank: Rank,
+        obstacles: Obstacles<'_>,
+        now: Instant,
+    ) -> Option<Wait> {
+        let wait = self.follow_any(id, obstacles, now);
+        let writer = self.writers.get_mut(&id)?;
+        match (wait, writer.queued) {
+            (Some(_), Some(_)) => {}
+            (Some(_), None) => {
+                writer.queued = Some(Queued { rank, since: now });
+                self.locks.enqueue(id, locks, rank);
+            }
+            (None, queued) => {
+                (writer.queued, writer.skips_next_lock) = (None, false);
+                queued.inspect(|_| self.locks.withdraw(id));
+                self.locks.grant(id, locks);
+            }
+        }
+        wait
+    }
+
+    /// Has a writer wait behind one of some others, unless each would be a deadlock.
+    pub(super) fn follow_any(
+        &mut self,
+        id: WriterId,
+        obstacles: Obstacles<'_>,
+        now: Instant,
+    ) -> Option<Wait> {
+        let others = obstacles.waiter.into_iter().chain(obstacles.holders.into_iter().rev());
+        let mut waits = others.map(|(other, lock)| (other, Wait::of(lock)));
+        waits.find(|(other, wait)| self.follow(id, *other, *wait, now)).map(|(_, wait)| wait)
+    }
+
+    /// Has one writer wait behind another, unless that would be a deadlock.
+    pub(super) fn follow(&mut self, id: WriterId, other: WriterId, wait: Wait, now: Instant) -> bool {
+        // Whoever it waited for could not commit before it has.
+        if self.is_sole(id) || !self.writers.contains_key(&other) {
+            return false;
+        }
+        let is_forced = wait.may_be_skipped() && self.writers.get(&id).is_some_and(|it| it.skips_next_lock);
+        if is_forced || self.is_impatient(id, wait) && self.is_blocked(other) {
+            return false;
+        }
+        if self.waits_for(other, id) {
+            // A lock can be done without. If this is for anything else, one that waits for a lock has to go on.
+            let is_for_lock =
+                |it: &WriterId| self.awaited_by(*it).is_some_and(|(_, wait)| wait.may_be_skipped());
+            let breakable = self.chain_from(other).take_while(|it| *it != id).find(is_for_lock);
+            let Some(breakable) = breakable.filter(|_| matches!(wait, Wait::RowidAllocation(_))) else {
+                return false;
+            };
+            self.writers.entry(breakable).and_modify(|writer| writer.skips_next_lock = true);
+            self.wake(breakable, now);
+        }
+        self.wait_behind(id, other, wait, now);
+        true
+    }
+
+    pub(super) fn wait_behind(&mut self, id: WriterId, other: WriterId, wait: Wait, now: Instant) {
+        self.writers.entry(other).and_modify(|leader| leader.followers.push(id));
+        self.wait(id, Place::Behind(other, wait), now);
+        if matches!(wait, Wait::Lock(_)) {
+            let impatient: Vec<_> =
+                self.followers(id).filter(|(it, wait)| self.is_impatient(*it, *wait)).collect();
+            impatient.into_iter().for_each(|(follower, _)| self.wake(follower, now));
+        }
+    }
+
+    /// Has those ask again who wait behind a writer for some things.
+    pub(super) fn wake_followers(&mut self, id: WriterId, is_meant: impl Fn(Wait) -> bool, now: Instant) {
+        let Some(writer) = self.writers.get_mut(&id) else { return };
+        let mut followers = std::mem::take(&mut writer.followers);
+        followers.retain(|follower| match self.awaited_by(*follower).filter(|(leader, _)| *leader == id) {
+            Some((_, wait)) if is_meant(wait) => {
+                self.wake(*follower, now);
+                false
+            }
+            awaited => awaited.is_some(),
+        });
+        self.writers.entry(id).and_modify(|writer| writer.followers = followers);
+    }
+
+    /// Those who wait right behind a writer, and what for.
+    pub(super) fn followers(&self, id: WriterId) -> impl Iterator<Item = (WriterId, Wait)> {
+        let followers = self.writers.get(&id).into_iter().flat_map(|writer| &writer.followers);
+        followers
+            .filter_map(move |it| Some((*it, self.awaited_by(*it).filter(|(leader, _)| *leader == id)?.1)))
+    }
+
+    /// Whom a writer waits behind, and what for.
+    pub(super) fn awaited_by(&self, id: WriterId) -> Option<(WriterId, Wait)> {
+        match self.writers.get(&id)?.state {
+            State::Waiting { at: Place::Behind(other, wait), .. } => Some((other, wait)),
+            _ => None,
+        }
+    }
+
     /// Whether `from` is `to`, or waits for one who does, and so on.
-    pub(super) fn waits_for(&self, from: WriterId, to: WriterId) -> bool {
-        self.chain_from(from).any(|id| id == to)
+    fn waits_for(&self, from: WriterId, to: WriterId) -> bool {
+        let has_followers = self.writers.get(&to).is_some_and(|writer| !writer.followers.is_empty());
+        from == to || has_followers && self.chain_from(from).any(|id| id == to)
     }
 
     /// A writer, the one that it waits for, and so on.
-    pub(super) fn chain_from(&self, first: WriterId) -> impl Iterator<Item = WriterId> {
-        let next = |id: &WriterId| match self.writers.get(id)?.state {
-            State::Waiting { at: Place::PageLock { page, .. }, .. } => self.page_locks.holder(page),
-            State::Waiting { at: Place::Behind(other, _), .. } => Some(other),
-            State::Waiting { at: Place::Exit, .. } => self.sole,
-            _ => None,
+    fn chain_from(&self, first: WriterId) -> impl Iterator<Item = WriterId> {
+        std::iter::successors(Some(first), |id| Some(self.awaited_by(*id)?.0)).take(self.writers.len())
+    }
+
+    /// All who are behind a rowid allocation wait with its holder, so it waits only for a lock that will soon be free. But
+    /// where holders often want the same rows, going on without the lock would cost them more.
+    fn is_impatient(&self, id: WriterId, wait: Wait) -> bool {
+        let may_be_passed_over = match wait {
+            Wait::Lock(root) => !self.trees.is_locked_in_order(root),
+            Wait::Rewrite => true,
+            _ => false,
         };
-        std::iter::successors(Some(first), next).take(self.writers.len())
+        may_be_passed_over && self.allocations.is_ahead_of_any(id)
+    }
+
+    /// Whether a writer is itself in line for a range or a page.
+    fn is_blocked(&self, id: WriterId) -> bool {
+        matches!(self.awaited_by(id), Some((_, Wait::Lock(_) | Wait::PageLock { .. })))
     }
 
     /// Panics if a writer could wait for ever, or if anything is held by one that has gone.
     pub fn check_invariants(&self) {
         for (id, writer) in &self.writers {
             assert!(self.chain_from(*id).skip(1).all(|other| other != *id), "{id:?} is in a deadlock");
-            assert!(writer.page_locks.iter().all(|page| self.page_locks.holder(*page) == Some(*id)));
             let State::Waiting { at, .. } = writer.state else { continue };
             let will_be_woken = match at {
-                Place::EntryQueue => self.entry_queue.iter().any(|(other, _)| other == id),
                 Place::ConcurrencyLimit(class) => {
                     !self.holds_anything(*id) && self.concurrency_limits[&class].load.inside > 0
                 }
-                Place::PageLock { page, .. } => self.page_locks.holder(page).is_some(),
-                Place::Exit => self.sole.is_some(),
                 Place::Log => self.at_log.contains(id),
-                Place::Behind(leader, _) => {
-                    self.writers.get(&leader).is_some_and(|it| it.followers.contains(id))
-                }
+                Place::Behind(leader, _) => self.followers(leader).any(|(follower, _)| follower == *id),
                 Place::ReleasedAllocation => self.allocations.has_released(),
             };
             assert!(will_be_woken, "{id:?} waits at {at:?} for nothing");
@@ -52,7 +174,7 @@ impl Scheduler {
             assert_eq!(load.inside, self.find(|_, writer| is_inside(writer)).len(), "{class:?}");
             assert_eq!(load.line.len(), self.find(|_, writer| is_in_line(writer)).len(), "{class:?}");
         }
-        for holder in self.range_locks.holders().chain(self.allocations.holders()) {
+        for holder in self.locks.writers().chain(self.allocations.holders()) {
             assert!(self.writers.contains_key(&holder), "{holder:?} has gone, and still holds something");
         }
     }

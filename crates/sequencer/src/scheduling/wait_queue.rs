@@ -1,17 +1,15 @@
-//! A queue in which urgency buys a head start, but nobody is passed for ever.
+//! A queue for something of which there are several, in the same order as the lock table's.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
 
 use super::WriterId;
+use super::lock_table::Rank;
 
-/// Writers in the order of their arrival, less their head start.
 #[derive(Default)]
-pub struct WaitQueue(VecDeque<(Instant, WriterId)>);
+pub struct WaitQueue(VecDeque<(Rank, WriterId)>);
 
 impl WaitQueue {
-    pub fn join(&mut self, writer: WriterId, now: Instant, head_start: Duration) {
-        let rank = now.checked_sub(head_start).unwrap_or(now);
+    pub fn join(&mut self, writer: WriterId, rank: Rank) {
         self.0.insert(self.0.partition_point(|(other, _)| *other <= rank), (rank, writer));
     }
 

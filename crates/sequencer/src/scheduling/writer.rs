@@ -6,6 +6,8 @@ use pagefold_format::{PageNo, Version};
 
 use super::WriterId;
 use super::concurrency_limit::Class;
+use super::database_lock::Entry;
+use super::lock_table::{Lock, Rank};
 use super::tuning::silence::{MOST_DOUBLINGS, MOST_LEASES, WHEN_EXCLUSIVE};
 
 /// The leaves that are remembered of one writer. They are only a sample, and it can ask for any number.
@@ -17,16 +19,27 @@ pub struct Writer {
     pub since: Instant,
     pub state: State,
     pub membership: Option<Membership>,
-    pub page_locks: Vec<PageNo>,
+    /// What it wants of the entry queue, until it has passed that.
+    pub entry: Option<Entry>,
+    /// Present while it has a request in the lock table that has not been granted.
+    pub queued: Option<Queued>,
     /// The leaves that it asked for, each with its tree.
     pub leaves: Vec<(PageNo, PageNo)>,
     /// Those who have been made to wait behind it, in order. Some may have stopped waiting since.
     pub followers: Vec<WriterId>,
-    pub is_committing: bool,
+    /// Once it has asked to commit, its rank among those who wait for the keys that it changes.
+    pub commit_rank: Option<Rank>,
     /// Whether it has a reservation. Validation decides when that lapses.
     pub is_reserved: bool,
     /// Whether it is to go on without the lock that it waits for, since that would be a deadlock.
     pub skips_next_lock: bool,
+}
+
+/// A writer's place in the queues of the lock table.
+#[derive(Clone, Copy)]
+pub struct Queued {
+    pub rank: Rank,
+    pub since: Instant,
 }
 
 /// A writer's place in its class's concurrency limit.
@@ -48,14 +61,8 @@ pub enum State {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Place {
-    EntryQueue,
+    /// For a permit.
     ConcurrencyLimit(Class),
-    PageLock {
-        page: PageNo,
-        tree: PageNo,
-    },
-    /// To commit, for one who is alone to finish.
-    Exit,
     /// For the next durable write.
     Log,
     /// For another writer to move on.
@@ -67,19 +74,64 @@ pub enum Place {
 /// What one writer has that another waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
+    /// The database.
+    Database,
     /// A range of the tree that has this root.
     Lock(PageNo),
+    /// A page of the tree that has this root.
+    PageLock { page: PageNo, tree: PageNo },
     /// A rowid allocation for the table that has this root.
     RowidAllocation(PageNo),
     /// An earlier rowid allocation, while it has yet to ask for its own locks in the tree that has this root.
     LockOrder(PageNo),
     /// A page lock on a page that the other's changes would rewrite.
-    Page,
+    Rewrite,
     /// A reservation, or a commit that waits for one to end.
     Reservation,
 }
 
+impl Wait {
+    /// The wait of one who asks for a lock.
+    pub fn of(lock: &Lock) -> Self {
+        match lock {
+            Lock::Database(_) => Self::Database,
+            Lock::Range(lock) => Self::Lock(lock.root()),
+            &Lock::Page { page, tree } => Self::PageLock { page, tree },
+        }
+    }
+
+    /// Whether the writer has a chance to commit if it goes on without.
+    pub fn may_be_skipped(self) -> bool {
+        matches!(self, Self::Lock(_) | Self::PageLock { .. } | Self::LockOrder(_) | Self::Rewrite)
+    }
+
+    /// Whether the writer is going to read what the other writes. Nobody reads a commit that is not durable.
+    pub fn lasts_until_durable(self) -> bool {
+        matches!(self, Self::Database | Self::Lock(_) | Self::PageLock { .. })
+    }
+}
+
 impl Writer {
+    pub fn new(losses: u8, now: Instant) -> Self {
+        Self {
+            losses,
+            since: now,
+            state: State::Running { heard: now },
+            membership: None,
+            entry: None,
+            queued: None,
+            leaves: Vec::new(),
+            followers: Vec::new(),
+            commit_rank: None,
+            is_reserved: false,
+            skips_next_lock: false,
+        }
+    }
+
+    pub fn is_committing(&self) -> bool {
+        self.commit_rank.is_some()
+    }
+
     /// Remembers a leaf that it has asked for, and that leaf's tree.
     pub fn note_leaf(&mut self, leaf: PageNo, tree: PageNo) {
         if self.leaves.len() < MOST_LEAVES {

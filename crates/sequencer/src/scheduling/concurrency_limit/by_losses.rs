@@ -70,11 +70,15 @@ mod tests {
 
     use super::*;
     use crate::WriterId;
+    use crate::scheduling::lock_table::LockTable;
 
     /// A concurrency limit at which somebody is always waiting.
     fn crowded() -> (ByLosses, Load, LossRate) {
         let mut load = Load::default();
-        load.line.join(WriterId { link: 0, handle: 0 }, Instant::now(), Duration::ZERO);
+        load.line.join(
+            WriterId { link: 0, handle: 0 },
+            LockTable::default().next_rank(Duration::ZERO, Instant::now()),
+        );
         (ByLosses::default(), load, LossRate::default())
     }
 

@@ -14,6 +14,7 @@ use self::by_losses::ByLosses;
 pub use self::by_losses::LossRate;
 use self::by_throughput::ByThroughput;
 use super::WriterId;
+use super::lock_table::Rank;
 use super::tuning::row_concurrency::LONGEST_STALL;
 use super::wait_queue::WaitQueue;
 
@@ -93,11 +94,11 @@ impl ConcurrencyLimit {
     }
 
     /// Puts a writer in line for a permit.
-    pub fn join(&mut self, writer: WriterId, head_start: Duration, now: Instant) {
+    pub fn join(&mut self, writer: WriterId, rank: Rank, now: Instant) {
         if self.load.line.is_empty() {
             self.last_progress = Some(now);
         }
-        self.load.line.join(writer, now, head_start);
+        self.load.line.join(writer, rank);
     }
 
     /// The next in line, who is to go on without a permit, if those who have them are getting nowhere.

@@ -1,0 +1,183 @@
+//! The lock on the whole database.
+//!
+//! Every writer takes it as it begins, which is called passing the *entry queue*. Most take it in a mode that lets them
+//! work side by side. One that wants to be alone waits for those inside to finish, and then nobody else enters or commits
+//! until it is done. Readers never come here.
+//!
+//! Requests for the exclusive lock stand in the same queue, which is what keeps either kind from starving the other.
+
+use std::time::{Duration, Instant};
+
+use pagefold_protocol::transaction::WriterHints;
+
+use super::lock_table::{Lock, Mode, Resource};
+use super::tuning::exclusive::{DRAIN, LONGEST_DRAIN, UPGRADE_HEAD_START};
+use super::writer::Wait;
+use super::{Scheduler, WriterId};
+
+pub const BESIDE_OTHERS: [Lock; 1] = [Lock::Database(Mode::Intention)];
+const ALONE: [Lock; 1] = [Lock::Database(Mode::Exclusive)];
+
+/// What a writer waits in the entry queue for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Entry {
+    /// To work beside others.
+    Shared,
+    /// To be alone if the budget permits, and otherwise the same.
+    Alone,
+    /// The same, for one that is inside already, and so goes first.
+    Upgrade,
+    /// To be alone in any case, and then to ask for the exclusive lock.
+    Lock,
+}
+
+impl Scheduler {
+    /// A transaction that means to write is beginning.
+    pub fn begin(&mut self, id: WriterId, WriterHints { alone, losses, .. }: WriterHints, now: Instant) {
+        // With no leases, losing earns nothing. But a client before version 4 has no other way to ask for the lock.
+        let is_alone = alone && (losses == 0 || !self.lease.is_zero());
+        self.start_afresh(id, now);
+        self.join_entry_queue(id, if is_alone { Entry::Alone } else { Entry::Shared }, losses, now);
+    }
+
+    /// A transaction wants the exclusive lock. It gives up any other turns that it has.
+    pub fn queue_for_lock(&mut self, id: WriterId, now: Instant) {
+        self.start_afresh(id, now);
+        self.join_entry_queue(id, Entry::Lock, 0, now);
+    }
+
+    /// Any transaction is beginning, so the writer's last one is over.
+    pub fn start_afresh(&mut self, id: WriterId, now: Instant) {
+        self.end(id, now);
+        self.slow_writers.forget(id);
+    }
+
+    fn join_entry_queue(&mut self, id: WriterId, entry: Entry, losses: u8, now: Instant) {
+        self.writer_outside(id, losses, now).entry = Some(entry);
+        self.wake(id, now);
+    }
+
+    /// Whether a writer has passed the entry queue. If not, it has been made to wait.
+    pub fn enter(&mut self, id: WriterId, now: Instant) -> bool {
+        let Some(entry) = self.writers.get(&id).and_then(|writer| writer.entry) else { return true };
+        let is_alone = entry == Entry::Lock || entry != Entry::Shared && self.exclusive_budget.permits(now);
+        let locks = if is_alone { &ALONE } else { &BESIDE_OTHERS };
+        let rank =
+            self.rank(id, if entry == Entry::Upgrade { UPGRADE_HEAD_START } else { Duration::ZERO }, now);
+        let is_patient = self.is_patient(id, now);
+        let obstacles =
+            self.locks.obstacles(id, locks, rank, |other| is_patient || self.cannot_be_passed(other));
+        let was_queued = self.is_queued(id);
+        let is_inside = self.grant_or_queue(id, locks, rank, obstacles, now).is_none();
+        if is_inside {
+            self.writers.entry(id).and_modify(|writer| writer.entry = None);
+            if is_alone && self.sole.is_none() {
+                (self.sole, self.is_sole_for_lock) = (Some(id), entry == Entry::Lock);
+                if !self.is_sole_for_lock {
+                    self.exclusive_budget.begin_turn(now);
+                }
+            }
+            if was_queued {
+                self.wake_followers(id, |wait| wait == Wait::Database, now);
+            }
+        }
+        self.charge_budget(now);
+        is_inside
+    }
+
+    /// Whether one who wants to be alone still waits for those inside, which it does while they make progress.
+    fn is_patient(&self, id: WriterId, now: Instant) -> bool {
+        self.writers.get(&id).and_then(|writer| writer.queued).is_none_or(|queued| {
+            let progress = self.last_commit.map_or(queued.since, |last| last.max(queued.since));
+            now < (progress + DRAIN).min(queued.since + LONGEST_DRAIN)
+        })
+    }
+
+    fn cannot_be_passed(&self, id: WriterId) -> bool {
+        // Commits that have waited for the last one who was alone go before the next, however long its line is.
+        let is_due = || self.is_committing(id) && self.ready.contains(&id);
+        self.is_sole(id)
+            || self.writers.get(&id).is_some_and(|it| it.entry.is_some() || it.is_reserved)
+            || is_due()
+    }
+
+    /// Has one who has waited long enough for those inside ask again.
+    pub(super) fn end_long_drains(&mut self, now: Instant) {
+        let has_waited_enough = |id: &WriterId| {
+            self.awaited_by(*id).is_some_and(|(other, _)| !self.cannot_be_passed(other))
+                && !self.is_patient(*id, now)
+        };
+        let overdue: Vec<_> = self.locks.waiters(Resource::Database).filter(has_waited_enough).collect();
+        overdue.into_iter().for_each(|id| self.wake(id, now));
+    }
+
+    /// A running transaction has grown too large to be done twice. It gets the database if nobody else has it.
+    pub fn protect(&mut self, id: WriterId, losses: u8, now: Instant) {
+        self.enrol(id, losses, now);
+        let is_free = self.sole.is_none() && self.reserved.is_empty();
+        if is_free && !self.lease.is_zero() && self.exclusive_budget.permits(now) {
+            self.sole = Some(id);
+            self.locks.grant(id, &ALONE);
+        }
+    }
+
+    /// The same for one that has done little so far, and is about to change the schema. All who are inside would
+    /// lose, so it lets them finish first, as if it had only just come.
+    pub fn protect_after_drain(&mut self, id: WriterId, losses: u8, now: Instant) {
+        if self.sole.is_some() || self.lease.is_zero() {
+            return self.protect(id, losses, now);
+        }
+        self.locks.release(id, Resource::Database);
+        self.wake_followers(id, |wait| wait == Wait::Database, now);
+        self.join_entry_queue(id, Entry::Upgrade, losses, now);
+    }
+
+    /// A writer wants to commit.
+    pub fn ask_to_commit(&mut self, id: WriterId, now: Instant) {
+        let rank = self.locks.next_rank(Duration::ZERO, now);
+        self.writer(id, 0, now).commit_rank.get_or_insert(rank);
+        self.wake_followers(id, |wait| matches!(wait, Wait::LockOrder(_)), now);
+        self.wake(id, now);
+    }
+
+    /// Whether another writer has the database to itself.
+    pub fn is_barred(&self, id: WriterId) -> bool {
+        self.sole.is_some_and(|sole| sole != id)
+    }
+
+    /// Whether nobody else has the database to itself. Otherwise the writer has been made to wait for that one.
+    pub fn may_exit(&mut self, id: WriterId, now: Instant) -> bool {
+        let is_waiting = self.sole.is_some_and(|sole| self.follow(id, sole, Wait::Database, now));
+        self.charge_budget(now);
+        !is_waiting
+    }
+
+    /// Whether the entry queue is closed for one who wants to be alone, and who has waited long enough for those inside.
+    pub(super) fn is_entry_queue_overdue(&self, now: Instant) -> bool {
+        let first =
+            self.locks.waiters(Resource::Database).next().and_then(|id| self.writers.get(&id)?.queued);
+        first.is_some_and(|queued| now >= queued.since + DRAIN)
+    }
+
+    /// Ends a writer's being alone, if it is.
+    pub(super) fn leave_database(&mut self, id: WriterId, now: Instant) {
+        if self.sole.take_if(|sole| *sole == id).is_some() {
+            self.is_sole_for_lock = false;
+            self.exclusive_budget.end_turn(now);
+            self.exclusive_budget.stop_spending(now);
+        }
+    }
+
+    /// Whether anyone waits for one who is alone.
+    pub(super) fn is_sole_awaited(&self) -> bool {
+        self.sole.is_some_and(|sole| {
+            self.followers(sole).next().is_some() || self.locks.waiters(Resource::Database).next().is_some()
+        })
+    }
+
+    fn charge_budget(&mut self, now: Instant) {
+        if !self.is_sole_for_lock && self.is_sole_awaited() {
+            self.exclusive_budget.start_spending(now);
+        }
+    }
+}
