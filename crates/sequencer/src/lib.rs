@@ -22,7 +22,7 @@ use pagefold_protocol::transaction::{AbortReason, AdvisoryLock, LockHints, TreeR
 
 pub use self::scheduling::Gauges;
 use self::scheduling::tuning::exclusive::FEW_READS;
-use self::scheduling::{Class, Lock, Prospect, Scheduler};
+use self::scheduling::{Class, Interference, Lock, Prospect, Scheduler};
 pub use pagefold_validator::{
     Effects, MOST_EDITED_BYTES, Past, Precheck, Proposal, RESERVATION_TIMEOUT, Rejection, Repairs, Rewrite,
     Validator, WriterId, check_ranges,
@@ -188,6 +188,11 @@ impl<T, C> Sequencer<T, C> {
         self.scheduler.always_expect_other_writers();
     }
 
+    /// Has the scheduler often answer at random, so that tests can show that no promise rests on it.
+    pub fn schedule_at_random(&mut self, seed: u64) {
+        self.scheduler.answer_at_random(seed);
+    }
+
     /// What has been ordered so far.
     pub fn validator(&self) -> &Validator {
         &self.validator
@@ -211,7 +216,8 @@ impl<T, C> Sequencer<T, C> {
         match &mut request {
             Request::Begin(WriterHints { tentative: true, .. }) => {
                 self.scheduler.start_afresh(id, now);
-                return self.decided.push_back((token, Answer::Begin(self.lock_hints(id, now))));
+                let answer = Answer::Begin(self.lock_hints(id, now));
+                return self.decided.push_back((token, answer));
             }
             Request::Begin(writer_hints) => self.scheduler.begin(id, *writer_hints, now),
             // It would wait in vain.
@@ -549,7 +555,7 @@ impl<T, C> Sequencer<T, C> {
     }
 
     /// Advice brings a padded view, and new pages that stayed behind the padding would lengthen the file for ever.
-    fn lock_hints(&self, id: WriterId, now: Instant) -> Option<LockHints> {
+    fn lock_hints(&mut self, id: WriterId, now: Instant) -> Option<LockHints> {
         self.scheduler.lock_hints(id, self.validator.shape().page_size, now).filter(|_| !self.is_opaque)
     }
 
@@ -573,8 +579,11 @@ impl<T, C> Sequencer<T, C> {
         {
             return Ok(self.reject(id, rejection, now));
         }
-        if !self.has_turn(id, &request, now) {
-            return Err(request);
+        match self.scheduler.interfere(id, now) {
+            Some(Interference::Refused) => return Ok(self.reject(id, Rejection::Unreservable, now)),
+            Some(Interference::Delayed) => return Err(request),
+            None if !self.has_turn(id, &request, now) => return Err(request),
+            None => {}
         }
         if self.needs_log(id, &request) {
             self.scheduler.await_log(id, now);
@@ -749,7 +758,7 @@ impl<T, C> Sequencer<T, C> {
     }
 
     /// Refuses one who would take an id that is on another's rowid allocation, and so make all who have one lose.
-    fn check_allocations(&self, id: WriterId, rows: &Rows) -> Result<(), Rejection> {
+    fn check_allocations(&mut self, id: WriterId, rows: &Rows) -> Result<(), Rejection> {
         rows.max_rowids.iter().try_for_each(|max_rowid| match max_rowid {
             MaxRowid::Exactly(counter, _) if self.scheduler.would_trespass(id, counter.table) => {
                 Err(Rejection::Stale(counter.table))

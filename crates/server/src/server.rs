@@ -44,6 +44,8 @@ pub struct Config {
     pub turn_lease: Duration,
     /// For tests: whether even a lone writer is validated by rows, wherever it can be.
     pub forces_rows: bool,
+    /// For tests: whether the scheduler often answers at random.
+    pub schedules_at_random: bool,
     /// What clients must prove.
     pub security: Security,
 }
@@ -77,8 +79,8 @@ impl Server {
         let no_home = || StartError::Store(format!("there is no group {} to be its home", config.home));
         let home = groups.numbered(config.home).ok_or_else(no_home)?;
         groups.mark_cells(|number| !config.packs.is_in_first_cell(number));
-        let Config { supervisor, packs, options, turn_lease, forces_rows, .. } = config;
-        let turns = TurnSettings { lease: turn_lease, forces_rows };
+        let Config { supervisor, packs, options, turn_lease, forces_rows, schedules_at_random, .. } = config;
+        let turns = TurnSettings { lease: turn_lease, forces_rows, schedules_at_random };
         let node = Node::new(address, supervisor, groups, home, packs, options, turns);
 
         let began = Instant::now();

@@ -108,6 +108,7 @@ impl Rig {
             security: Default::default(),
             turn_lease: Duration::from_millis(50),
             forces_rows: false,
+            schedules_at_random: false,
             supervisor: None,
             commits: CommitStores::Given(vec![self.commits.clone()]),
             home: 0,

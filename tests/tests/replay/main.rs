@@ -31,14 +31,19 @@ const REPAIRS: [&str; 4] = ["passed_pages", "displaced_pages", "merged_pages", "
 #[test]
 fn seeded_interleavings_match_a_serial_run() {
     // No connection may wait for another, which is not running.
-    let counts = play("0", Order::Seeded, 0..24);
+    let counts = play(&["--turn-lease=0"], Order::Seeded, 0..24);
     counts.assert_some(&["commits", "conflicts", "snapshot moves", "attempts under a cursor"]);
     counts.assert_some(&REPAIRS);
 }
 
 #[test]
 fn threads_that_take_turns_match_a_serial_run() {
-    play("50ms", Order::Free, 100..108).assert_some(&["commits"]);
+    play(&["--turn-lease=50ms"], Order::Free, 100..108).assert_some(&["commits"]);
+}
+
+#[test]
+fn scheduling_is_only_advice() {
+    play(&["--schedule-at-random"], Order::Free, 300..306).assert_some(&["commits", "conflicts"]);
 }
 
 #[test]
@@ -49,11 +54,11 @@ fn threads_that_race_with_tiny_caches_match_a_serial_run() {
         let mut again = Command::new(env::current_exe().unwrap());
         return print!("{}", output(again.args([&name, "--nocapture"]).env("PAGEFOLD_CACHE", "12KB")));
     }
-    play("0", Order::Free, 200..208).assert_some(&["commits"]);
+    play(&["--turn-lease=0"], Order::Free, 200..208).assert_some(&["commits"]);
 }
 
-fn play(turn_lease: &str, order: Order, usual_seeds: Range<u64>) -> Counts {
-    let pagefold = &Pagefold::serve_with(&["--turn-lease", turn_lease, "--metrics=+1"]);
+fn play(options: &[&str], order: Order, usual_seeds: Range<u64>) -> Counts {
+    let pagefold = &Pagefold::serve_with(&[options, &["--metrics=+1"]].concat());
     let mut total = play_rounds(usual_seeds, |seed| round::play(pagefold, order, seed));
     let metrics = pagefold.monitor("/metrics");
     for name in REPAIRS {

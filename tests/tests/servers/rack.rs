@@ -135,6 +135,7 @@ impl Rack {
             supervisor: None,
             turn_lease: Duration::from_millis(50),
             forces_rows: false,
+            schedules_at_random: false,
             listen: ([127, 0, 0, 1], 0).into(),
             advertise: None,
             commits: CommitStores::Given(vec![cable.clone()]),

@@ -57,6 +57,9 @@ pub struct Args {
     /// For tests: validate by rows wherever that can be done, even for a writer that is the only one
     #[arg(long, env = "PAGEFOLD_FORCE_ROWS", hide = true, value_parser = clap::builder::FalseyValueParser::new())]
     force_rows: bool,
+    /// For tests: often grant, refuse and delay at random, and hand out wrong ids and hints
+    #[arg(long, hide = true)]
+    schedule_at_random: bool,
     /// Serve /metrics, /healthz and /readyz over HTTP here; +N means --listen's port plus N
     #[arg(long, env = "PAGEFOLD_METRICS", value_name = "ADDR|+N")]
     metrics: Option<String>,
@@ -143,6 +146,7 @@ impl Args {
             options,
             turn_lease: self.turn_lease,
             forces_rows: self.force_rows,
+            schedules_at_random: self.schedule_at_random,
         })
     }
 }

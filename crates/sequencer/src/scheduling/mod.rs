@@ -15,6 +15,7 @@ mod frequency;
 mod lock_table;
 mod page_locks;
 mod piggybacks;
+mod random;
 mod reserved;
 mod rowid_allocations;
 mod rows;
@@ -41,6 +42,8 @@ use self::exclusive_budget::ExclusiveBudget;
 pub use self::lock_table::Lock;
 use self::lock_table::{LockTable, Resource};
 use self::piggybacks::Piggybacks;
+pub use self::random::Interference;
+use self::random::RandomAdvice;
 pub use self::reserved::Prospect;
 use self::reserved::Reserved;
 use self::rowid_allocations::RowidAllocations;
@@ -110,6 +113,7 @@ pub struct Scheduler {
     marked: Option<Instant>,
     /// How many pages a commit usually allocates.
     growth: f32,
+    random: RandomAdvice,
 }
 
 impl Scheduler {
@@ -156,9 +160,9 @@ impl Scheduler {
     }
 
     /// What a writer that has passed the entry queue should do, if there are other writers.
-    pub fn lock_hints(&self, id: WriterId, page_size: PageSize, now: Instant) -> Option<LockHints> {
+    pub fn lock_hints(&mut self, id: WriterId, page_size: PageSize, now: Instant) -> Option<LockHints> {
         let max_headroom = (headroom::MOST_BYTES / page_size.bytes()).min(headroom::MOST_PAGES) as u32;
-        (self.is_contended(now) && !self.is_sole(id)).then(|| LockHints {
+        let mut hints = (self.is_contended(now) && !self.is_sole(id)).then(|| LockHints {
             headroom: headroom::LEAST_PAGES
                 + max_headroom.min(
                     (headroom::COMMITS * self.growth) as u32
@@ -173,7 +177,9 @@ impl Scheduler {
                 .chain(self.trees.with_costly_reads())
                 .collect(),
             escalated_locks: self.escalated_locks(),
-        })
+        })?;
+        self.random.falsify(&mut hints);
+        Some(hints)
     }
 
     /// The interior pages that a writer should lock before it reads them.
@@ -248,6 +254,7 @@ impl Scheduler {
             }
         }
         self.end_long_drains(now);
+        self.end_delays(now);
         self.admit_past_stalls(now);
         self.escalated_locks.expire(now);
         self.allocations.tick(now);

@@ -41,11 +41,14 @@ pub enum Prospect {
 impl Scheduler {
     /// Whether it would be fair to give a predicate lock now.
     pub fn prospect_of_predicate_lock(
-        &self,
+        &mut self,
         id: WriterId,
         predicates: impl FnOnce() -> Option<PredicateSet>,
         now: Instant,
     ) -> Prospect {
+        if self.random.ignores_obstacle() {
+            return Prospect::Clear;
+        }
         // Predicate locks need not pass the entry queue, so a stream of them could keep it shut.
         if self.sole.is_some() || self.is_entry_queue_overdue(now) {
             return Prospect::Refused;

@@ -88,6 +88,9 @@ impl Scheduler {
         saved: Version,
         now: Instant,
     ) -> Result<Option<(i64, Option<u32>)>, ()> {
+        if let Some(wrong) = self.random.allocation(max_rowid) {
+            return Ok(wrong);
+        }
         let taken = self.allocations.take(id, request, max_rowid, saved);
         self.wake_nudged(now);
         match taken {
@@ -130,8 +133,8 @@ impl Scheduler {
     }
 
     /// Whether a writer that takes a table's next id would make everyone who has a rowid allocation there lose.
-    pub fn would_trespass(&self, id: WriterId, table: PageNo) -> bool {
-        !self.is_sole(id) && self.allocations.would_trespass(id, table)
+    pub fn would_trespass(&mut self, id: WriterId, table: PageNo) -> bool {
+        !self.is_sole(id) && self.allocations.would_trespass(id, table) && !self.random.ignores_obstacle()
     }
 
     /// A writer's changes have a version. Nobody should read those keys before that is durable.

@@ -64,7 +64,7 @@ impl Scheduler {
     /// Has one writer wait behind another, unless that would be a deadlock.
     pub(super) fn follow(&mut self, id: WriterId, other: WriterId, wait: Wait, now: Instant) -> bool {
         // Whoever it waited for could not commit before it has.
-        if self.is_sole(id) || !self.writers.contains_key(&other) {
+        if self.is_sole(id) || !self.writers.contains_key(&other) || self.random.ignores_obstacle() {
             return false;
         }
         let is_forced = wait.may_be_skipped() && self.writers.get(&id).is_some_and(|it| it.skips_next_lock);
@@ -161,6 +161,7 @@ impl Scheduler {
                 Place::ConcurrencyLimit(class) => {
                     !self.holds_anything(*id) && self.concurrency_limits[&class].load.inside > 0
                 }
+                Place::Tick => true,
                 Place::Log => self.at_log.contains(id),
                 Place::Behind(leader, _) => self.followers(leader).any(|(follower, _)| follower == *id),
                 Place::ReleasedAllocation => self.allocations.has_released(),

@@ -69,6 +69,8 @@ pub enum Place {
     Behind(WriterId, Wait),
     /// For somebody to take the rowid allocation before its own.
     ReleasedAllocation,
+    /// For no reason, in a test.
+    Tick,
 }
 
 /// What one writer has that another waits for.

@@ -109,6 +109,8 @@ pub struct TurnSettings {
     pub lease: Duration,
     /// Whether even a lone writer is validated by rows.
     pub forces_rows: bool,
+    /// Whether the scheduler often answers at random.
+    pub schedules_at_random: bool,
 }
 
 impl Owner {
@@ -126,6 +128,9 @@ impl Owner {
             Sequencer::new(Validator::new(head.version, head.shape, free, head.checksum), turns.lease);
         if turns.forces_rows {
             sequencer.always_expect_other_writers();
+        }
+        if turns.schedules_at_random {
+            sequencer.schedule_at_random(fastrand::u64(..));
         }
         if head.version > Version(0) {
             // The last owner's writers arrive all at once. The first would take itself to be alone, and lose.

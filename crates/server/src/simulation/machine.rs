@@ -29,7 +29,8 @@ use crate::reply::Peer;
 
 /// Where the clocks start, in microseconds.
 const DAWN: u64 = 1_800_000_000_000_000;
-const TURNS: TurnSettings = TurnSettings { lease: Duration::from_millis(50), forces_rows: false };
+const TURNS: TurnSettings =
+    TurnSettings { lease: Duration::from_millis(50), forces_rows: false, schedules_at_random: false };
 
 /// What others can see of a machine.
 #[derive(Default)]

@@ -61,6 +61,8 @@ enum Upheaval {
     CrashesAndSwitches,
     /// The hints by which statements are followed are dropped, repeated and falsified.
     FalseHints,
+    /// The scheduler often answers at random.
+    RandomScheduling,
 }
 
 #[test]
@@ -91,6 +93,14 @@ fn false_hints_cost_attempts_and_never_an_answer() {
     for (turn_lease, order, seeds) in [("0", Order::Seeded, 300..318), ("50ms", Order::Free, 400..406)] {
         let counts = play(turn_lease, order, Upheaval::FalseHints, seeds);
         counts.assert_some(&["commits as rows", "snapshot moves", "statements that fell back"]);
+    }
+}
+
+#[test]
+fn scheduling_is_only_advice_to_writers_of_rows() {
+    for (ids, seeds) in [(None, 700..709), (Some(Ids::Declared), 720..723)] {
+        let counts = play_with(ids, "50ms", Order::Free, Upheaval::RandomScheduling, seeds);
+        counts.assert_some(&["commits as rows", "snapshot moves", "conflicts"]);
     }
 }
 
@@ -128,7 +138,9 @@ fn play_with(
     upheaval: Upheaval,
     usual_seeds: Range<u64>,
 ) -> Counts {
-    let pagefold = &RwLock::new(Pagefold::serve_with(&["--force-rows", "--turn-lease", turn_lease]));
+    let mut arguments = vec!["--force-rows", "--turn-lease", turn_lease];
+    arguments.extend((upheaval == Upheaval::RandomScheduling).then_some("--schedule-at-random"));
+    let pagefold = &RwLock::new(Pagefold::serve_with(&arguments));
     let crash = || {
         let mut pagefold = pagefold.write().unwrap();
         pagefold.kill();

@@ -62,6 +62,7 @@ fn config() -> Config {
         options: Options::default(),
         turn_lease: Duration::from_millis(50),
         forces_rows: false,
+        schedules_at_random: false,
         security: Security::default(),
     }
 }
