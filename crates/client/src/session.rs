@@ -192,6 +192,12 @@ impl ClientSession {
         if is_for_reservation && !matches!(answer, Ok(Answer::Locked { .. } | Answer::PredicateLocked)) {
             self.remote.stop_keeping_alive();
         }
+        // These are the writers that an owner may wait for, if their application is slow.
+        if let Ok(Answer::BegunWriting { grant, .. } | Answer::Acquired { grant, .. }) = &answer
+            && (self.retry_state.is_retry() || grant.allocations.iter().any(|it| it.loose.is_none()))
+        {
+            self.remote.start_heartbeat();
+        }
         answer
     }
 

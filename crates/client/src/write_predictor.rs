@@ -95,6 +95,11 @@ impl RetryState {
         (write_share > SOMETIMES).then_some(WriterHints { losses, alone, tentative })
     }
 
+    /// Whether the last write has lost.
+    pub fn is_retry(&self) -> bool {
+        self.losses > 0
+    }
+
     /// Whether the next write should have the database to itself.
     pub fn needs_protection(&self) -> bool {
         self.was_large || self.losses >= LOSSES_BEFORE_ALONE

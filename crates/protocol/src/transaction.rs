@@ -133,6 +133,8 @@ pub enum Request {
     },
     /// Asks whether the caller still has its reservation.
     ConfirmReservation,
+    /// Says that a writer's process is alive, though its application may be doing something else. It needs no answer.
+    Heartbeat,
 }
 
 impl Request {

@@ -377,6 +377,11 @@ impl<T, C> Sequencer<T, C> {
         self.scheduler.renew(id, now);
     }
 
+    /// A writer's process is alive, though it may not be at work.
+    pub fn note_heartbeat(&mut self, id: WriterId, now: Instant) {
+        self.scheduler.note_heartbeat(id, now);
+    }
+
     /// A writer has run out of time. If it still waits for others, it loses.
     pub fn give_up(&mut self, id: WriterId, now: Instant) {
         // One that has a reservation waits only for the log, or for this owner to find the time.

@@ -156,6 +156,7 @@ pub fn needed_to_transact(request: &transaction::Request) -> Access {
         | Commit(_)
         | Resolve { .. }
         | Renew
+        | Heartbeat
         | GiveUp
         | End { .. } => Access::Write,
         BeginWriting { .. }

@@ -77,6 +77,7 @@ fn changing(database: DatabaseId) -> Vec<Request> {
         Step::CommitRows(commit, Rows::default()),
         Step::Resolve { id, snapshot: SNAPSHOT, epoch },
         Step::Renew,
+        Step::Heartbeat,
     ];
     let fork = Manage::Fork { name: "ours/loot".parse().unwrap(), at: At::Latest, nonce: 1 };
     let chores = [

@@ -1,6 +1,7 @@
 //! Every transaction gets through, and one that loses is told why.
 
 use std::sync::Mutex;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
@@ -33,6 +34,30 @@ fn a_transaction_that_keeps_losing_commits_in_the_end() {
         }
     });
     assert_eq!(db.number("SELECT sum(balance) FROM accounts"), 0);
+}
+
+#[test]
+fn an_insert_that_is_followed_by_a_long_pause_commits_beside_other_inserts() {
+    let pagefold = bank("50ms");
+    let insert = "INSERT INTO letters(body) VALUES ('dear')";
+    let (quick, (working, is_done)) = (pagefold.open("db"), mpsc::channel::<()>());
+    thread::scope(|scope| {
+        let _working = working;
+        scope.spawn(move || {
+            while is_done.recv_timeout(Duration::from_millis(5)) == Err(RecvTimeoutError::Timeout) {
+                _ = quick.execute_batch(insert);
+            }
+        });
+        let is_saved = (0..MOST_ATTEMPTS).any(|_| {
+            // A new connection knows nothing of the attempts before.
+            let (slow, other) = (pagefold.open("db"), pagefold.open("db"));
+            overlap(&slow, &other);
+            let begun = slow.execute_batch(&format!("BEGIN IMMEDIATE; {insert}"));
+            thread::sleep(Duration::from_secs(1));
+            begun.and_then(|()| slow.execute_batch("COMMIT")).is_ok()
+        });
+        assert!(is_saved, "it starves");
+    });
 }
 
 #[test]

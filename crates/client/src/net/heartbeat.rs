@@ -1,4 +1,4 @@
-//! Telling owners that this process is alive, for as long as it has a reservation or is waiting for one.
+//! Telling owners that this process is alive, for as long as others may be waiting for one of its transactions.
 //!
 //! The application may think for a long time between two calls, so this takes a thread, while there is need.
 
@@ -10,7 +10,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use pagefold_format::DatabaseId;
-use pagefold_protocol::{Handle, Request, frame, transaction};
+use pagefold_protocol::{Handle, ProtocolVersion, Request, frame, transaction};
 
 use super::link::Link;
 use super::route::Route;
@@ -19,56 +19,83 @@ use crate::lock;
 /// A fifth of the time for which a server before version 4 lets one who is alone be silent.
 const PERIOD: Duration = Duration::from_millis(100);
 
-/// The connections that keep their turn while the process lives.
+/// The thread outlasts its last connection by this many periods, so that a busy process does not keep starting one.
+const IDLE_PERIODS: u32 = 20;
+
+/// The connections whose owners are told that the process lives.
 #[derive(Clone, Default)]
 pub struct Heartbeat(Arc<Mutex<State>>);
 
+/// What a connection's owner is told.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Beat {
+    /// That the process is alive. The owner decides whether to wait for it.
+    Alive,
+    /// That the connection's reservation is still wanted.
+    Renewal,
+}
+
 #[derive(Default)]
 struct State {
-    routes: HashMap<Handle, Arc<Route>>,
+    connections: HashMap<Handle, Beating>,
     is_running: bool,
 }
 
+struct Beating {
+    route: Arc<Route>,
+    beat: Beat,
+    /// Whether the next period is to send a message. Short transactions without a reservation never cost one.
+    is_due: bool,
+}
+
+type Message = (Arc<Link>, DatabaseId, Handle, Beat);
+
 impl Heartbeat {
-    pub fn start(&self, handle: Handle, route: &Arc<Route>) -> io::Result<()> {
+    pub fn start(&self, handle: Handle, route: &Arc<Route>, beat: Beat) -> io::Result<()> {
         let mut state = lock(&self.0);
         if !state.is_running {
             let this = self.clone();
             thread::Builder::new().name("pagefold".into()).spawn(|| this.run())?;
             state.is_running = true;
         }
-        state.routes.insert(handle, route.clone());
+        state
+            .connections
+            .insert(handle, Beating { route: route.clone(), beat, is_due: beat == Beat::Renewal });
         Ok(())
     }
 
     pub fn stop(&self, handle: Handle) {
-        lock(&self.0).routes.remove(&handle);
+        lock(&self.0).connections.remove(&handle);
     }
 
     fn run(self) {
-        let mut sending = HashMap::<String, JoinHandle<()>>::new();
+        let (mut sending, mut idle_periods) = (HashMap::<String, JoinHandle<()>>::new(), 0);
         loop {
             thread::sleep(PERIOD);
             let mut state = lock(&self.0);
-            if state.routes.is_empty() {
+            idle_periods = if state.connections.is_empty() { idle_periods + 1 } else { 0 };
+            if idle_periods > IDLE_PERIODS {
                 state.is_running = false;
                 return;
             }
-            let routes = state.routes.clone();
+            let connections = state.connections.iter_mut().filter_map(|(handle, it)| {
+                std::mem::replace(&mut it.is_due, true).then(|| (*handle, it.route.clone(), it.beat))
+            });
+            let connections: Vec<_> = connections.collect();
             drop(state);
-            let mut due: Vec<_> = routes
+            let mut due: Vec<Message> = connections
                 .into_iter()
-                .filter_map(|(handle, route)| Some((route.current()?, route.id, handle)))
+                .filter_map(|(handle, route, beat)| Some((route.current()?, route.id, handle, beat)))
                 .collect();
             due.sort_unstable_by(|one, other| one.0.address.cmp(&other.0.address));
             // A write to a server that does not read can block for seconds, and must cost no reservation at another.
             sending.retain(|_, thread| !thread.is_finished());
-            for renewals in due.chunk_by(|one, other| one.0.address == other.0.address) {
-                if let Entry::Vacant(entry) = sending.entry(renewals[0].0.address.clone()) {
-                    let owned = renewals.to_vec();
-                    match thread::Builder::new().name("pagefold".into()).spawn(move || renew(&owned)) {
+            for messages in due.chunk_by(|one, other| one.0.address == other.0.address) {
+                if let Entry::Vacant(entry) = sending.entry(messages[0].0.address.clone()) {
+                    let owned = messages.to_vec();
+                    match thread::Builder::new().name("pagefold".into()).spawn(move || send(&owned)) {
                         Ok(thread) => _ = entry.insert(thread),
-                        Err(_) => renew(renewals),
+                        Err(_) => send(messages),
                     }
                 }
             }
@@ -76,11 +103,15 @@ impl Heartbeat {
     }
 }
 
-fn renew(renewals: &[(Arc<Link>, DatabaseId, Handle)]) {
-    for (link, database, handle) in renewals {
-        // A link that has broken has lost the reservation already.
-        let _ = link
-            .send(frame::ONE_WAY, &Request::Transaction(*database, *handle, &transaction::Request::Renew));
+fn send(messages: &[Message]) {
+    for (link, database, handle, beat) in messages {
+        let request = match beat {
+            Beat::Alive if link.version() < Some(ProtocolVersion::V4) => continue,
+            Beat::Alive => transaction::Request::Heartbeat,
+            Beat::Renewal => transaction::Request::Renew,
+        };
+        // A link that has broken has lost all that it held already.
+        let _ = link.send(frame::ONE_WAY, &Request::Transaction(*database, *handle, &request));
     }
 }
 
@@ -115,8 +146,8 @@ mod tests {
         let (link, heartbeat) = (slow.current().unwrap(), Heartbeat::default());
         let upload = thread::spawn(move || drop(link.send(frame::ONE_WAY, &"x".repeat(15 << 20))));
         slow_end.read_exact(&mut [0; 1024]).unwrap();
-        heartbeat.start(Handle(1), &slow).unwrap();
-        heartbeat.start(Handle(2), &sound).unwrap();
+        heartbeat.start(Handle(1), &slow, Beat::Renewal).unwrap();
+        heartbeat.start(Handle(2), &sound, Beat::Renewal).unwrap();
         let (mut decoder, mut renewals) = (frame::Decoder::default(), 0);
         while renewals < 3 {
             let count = sound_end.read(decoder.space()).unwrap();

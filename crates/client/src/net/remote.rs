@@ -8,6 +8,7 @@ use pagefold_protocol::admin::Manage;
 use pagefold_protocol::{Answer, Handle, Name, ProtocolVersion, Refusal, Request, frame, transaction};
 
 use super::call::{Call, Progress};
+use super::heartbeat::Beat;
 use super::link::Link;
 use super::route::Route;
 use super::{Deadline, Network};
@@ -48,6 +49,8 @@ pub struct Remote {
 enum Reservation {
     /// It has none, and has asked for none.
     None,
+    /// The same, but the owner is told that the process is alive.
+    OnlyHeartbeat,
     /// The heartbeat keeps it.
     KeptAlive,
     /// That, and the application has had rows whose commit is still to be made.
@@ -212,11 +215,20 @@ impl Remote {
 
     /// Keeps the connection's reservation in the background, from now until it is told to stop.
     pub fn keep_alive(&mut self) -> Result<(), Error> {
-        self.network.heartbeat.start(self.handle, &self.route).map_err(|error| {
+        self.network.heartbeat.start(self.handle, &self.route, Beat::Renewal).map_err(|error| {
             Error::Unavailable(format!("the thread that would keep a lock could not be started: {error}"))
         })?;
         self.reservation = Reservation::KeptAlive;
         Ok(())
+    }
+
+    /// Until the same, tells the owner that the process is alive. If that fails, it is only taken for a frozen one.
+    pub fn start_heartbeat(&mut self) {
+        if self.reservation == Reservation::None
+            && self.network.heartbeat.start(self.handle, &self.route, Beat::Alive).is_ok()
+        {
+            self.reservation = Reservation::OnlyHeartbeat;
+        }
     }
 
     pub fn stop_keeping_alive(&mut self) {

@@ -49,6 +49,7 @@ use self::reserved::Reserved;
 use self::rowid_allocations::RowidAllocations;
 use self::slow_writers::SlowWriters;
 use self::trees::Trees;
+use self::tuning::silence::HEARTBEAT_TIMEOUT;
 use self::tuning::{CONTENTION_MEMORY, HEAD_START, headroom};
 use self::writer::{Place, State, Wait, Writer};
 use pagefold_validator::WriterId;
@@ -194,6 +195,10 @@ impl Scheduler {
         }
     }
 
+    pub fn note_heartbeat(&mut self, id: WriterId, now: Instant) {
+        self.writers.entry(id).and_modify(|writer| writer.last_heartbeat = now);
+    }
+
     /// A writer has lost, because this page changed under it.
     pub fn lose(&mut self, id: WriterId, page: PageNo, now: Instant) {
         // Fewer writers at a time would not have helped against a change of schema.
@@ -261,7 +266,7 @@ impl Scheduler {
         self.wake_nudged(now);
     }
 
-    /// Ends a writer whose own lease has run out, unless the writers of its trees are known to need longer.
+    /// Ends a writer whose own lease has run out, unless it is alive and the writers of its trees are known to need longer.
     fn end_unless_slow(&mut self, id: WriterId, now: Instant) {
         let Some(writer @ &Writer { state: State::Running { heard }, .. }) = self.writers.get(&id) else {
             return;
@@ -269,7 +274,8 @@ impl Scheduler {
         // Any writer of a table's ids may be the slow one. But if its rows are, it can be told by its having lost before.
         let locked = self.locks.trees_of(id).filter(|_| writer.losses > 0);
         let learned = self.slow_writers.lease(self.allocations.tables_of(id).chain(locked), now);
-        if now <= heard.min(writer.since + learned) + learned {
+        let is_alive = now <= heard.max(writer.last_heartbeat) + HEARTBEAT_TIMEOUT;
+        if is_alive && now <= heard.min(writer.since + learned) + learned {
             return;
         }
         let (trees, lease) = (self.trees_held_by(id).collect(), writer.lease(self.lease).max(learned));
@@ -329,6 +335,10 @@ impl Scheduler {
 
     /// A writer, which is let in without passing the entry queue if it is new.
     fn writer(&mut self, id: WriterId, losses: u8, now: Instant) -> &mut Writer {
+        // What it asks for now must not end when its last commit is durable.
+        if self.has_committed(id) {
+            self.end(id, now);
+        }
         if !self.writers.contains_key(&id) {
             self.locks.grant(id, &BESIDE_OTHERS);
         }

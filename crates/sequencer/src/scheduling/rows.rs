@@ -196,7 +196,7 @@ impl Scheduler {
         self.writers.get(&id).map(|writer| writer.state)
     }
 
-    fn has_committed(&self, id: WriterId) -> bool {
+    pub(super) fn has_committed(&self, id: WriterId) -> bool {
         matches!(self.state_of(id), Some(State::Saving(_)))
     }
 

@@ -1,8 +1,9 @@
 //! How long the writers of each tree may be silent.
 //!
-//! The owner can't tell a writer that is waiting for a payment service from one that is frozen, until it comes back. So
-//! one that has lost its turns by silence, and then its attempt, lengthens the lease of the trees in which it had them. That
-//! is kept by tree, because its next attempt may come from another connection or process.
+//! Most writers that fall silent are not worth waiting for. But one that is waiting for a payment service must get through
+//! in the end. So one that has lost its turns by silence, and then its attempt, lengthens the lease of the trees in which it
+//! had them. That is kept by tree, because its next attempt may come from another connection or process. A frozen process
+//! sends no heartbeat, and so does not get that lease.
 
 use std::time::{Duration, Instant};
 
@@ -56,7 +57,7 @@ impl SlowWriters {
             let known = self.leases.entry(root).or_insert((needed, now));
             // A short pause is no sign that a long lease is still needed.
             if needed >= known.0 {
-                *known = (needed, now + LEASE_MEMORY);
+                *known = (needed, now + needed + LEASE_MEMORY);
             }
         }
     }

@@ -41,8 +41,10 @@ pub mod silence {
     /// `LEASE_GROWTH` times the lease that it had.
     pub const MARGIN: u32 = 2;
     pub const LEASE_GROWTH: u32 = 8;
-    /// A frozen writer looks the same, so this is below the 5 s that most drivers wait for a lock.
-    pub const LONGEST_LEASE: Duration = Duration::from_secs(4);
+    pub const LONGEST_LEASE: Duration = Duration::from_secs(5 * 60);
+    /// Such a lease is only for a process that is alive. A heartbeat comes every 100 ms.
+    pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(500);
+    /// How long it is remembered, beyond the time for one more attempt.
     pub const LEASE_MEMORY: Duration = Duration::from_secs(60);
 }
 

@@ -18,6 +18,7 @@ pub struct Writer {
     pub losses: u8,
     pub since: Instant,
     pub state: State,
+    pub last_heartbeat: Instant,
     pub membership: Option<Membership>,
     /// What it wants of the entry queue, until it has passed that.
     pub entry: Option<Entry>,
@@ -119,6 +120,7 @@ impl Writer {
             losses,
             since: now,
             state: State::Running { heard: now },
+            last_heartbeat: now,
             membership: None,
             entry: None,
             queued: None,

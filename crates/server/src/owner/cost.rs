@@ -78,6 +78,7 @@ impl Owner {
             Request::Fetch { .. }
             | Request::Renew
             | Request::ConfirmReservation
+            | Request::Heartbeat
             | Request::GiveUp
             | Request::End { .. }
             | Request::Report(_) => 0,

@@ -242,6 +242,7 @@ impl Owner {
                 self.lease.note_use();
                 self.state.lock().sequencer.renew(caller.into(), now());
             }
+            Request::Heartbeat => self.state.lock().sequencer.note_heartbeat(caller.into(), now()),
             Request::Report(counts) => self.add_report(&counts),
             Request::GiveUp => {
                 let mut state = self.state.lock();

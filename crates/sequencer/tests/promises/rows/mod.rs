@@ -68,6 +68,8 @@ struct Database {
     outcomes: HashMap<Writer, Outcome>,
     /// Those who no longer renew their leases.
     silent: HashSet<Writer>,
+    /// Those who send no heartbeat either.
+    frozen: HashSet<Writer>,
 }
 
 fn id(writer: Writer) -> WriterId {
@@ -78,7 +80,7 @@ impl Database {
     /// These writers have begun.
     fn with(writers: RangeInclusive<Writer>) -> Self {
         let (past, validator) = empty_tables();
-        let (log, outcomes, silent) = Default::default();
+        let (log, outcomes, silent, frozen) = Default::default();
         let mut this = Self {
             sequencer: Sequencer::new(validator, LEASE),
             past,
@@ -86,6 +88,7 @@ impl Database {
             log,
             outcomes,
             silent,
+            frozen,
         };
         let changes = KEYS.map(|key| change(COUNTS, Action::Insert, key, 0)).collect();
         assert_eq!(this.commit(0, Rows { changes, ..Rows::default() }), Committed);
@@ -151,6 +154,9 @@ impl Database {
             self.now += STEP;
             for writer in self.outcomes.keys().filter(|writer| !self.silent.contains(writer)) {
                 self.sequencer.renew(id(*writer), self.now);
+            }
+            for writer in self.silent.difference(&self.frozen) {
+                self.sequencer.note_heartbeat(id(*writer), self.now);
             }
             self.sequencer.tick(self.now);
             self.poll();

@@ -89,3 +89,31 @@ fn a_deadlock_is_seen_though_one_in_it_has_lost_its_ids_and_taken_others() {
     assert_eq!(take_one(&mut db, 2), After(0));
     assert_eq!(db.lock(2, 1..=1, LockMode::Exclusive), Granted);
 }
+
+#[test]
+fn a_live_writer_gets_through_however_slow_and_a_frozen_one_is_not_waited_for() {
+    let mut db = Database::with(1..=2);
+    let attempts = (1..10).find(|_| {
+        [1, 2].into_iter().for_each(|writer| _ = (db.begin(writer, false), take_id(&mut db, writer)));
+        pause(&mut db, 1, 20 * SECOND);
+        let is_waited_for = db.outcome(2) == Waiting;
+        db.roll_back(2);
+        lose(&mut db, 1);
+        is_waited_for
+    });
+    assert_eq!(attempts, Some(4));
+
+    assert_eq!([1, 2].map(|writer| take_id(&mut db, writer)), [After(0), Waiting]);
+    db.frozen.insert(1);
+    pause(&mut db, 1, SECOND);
+    assert_eq!(db.outcome(2), After(0));
+}
+
+#[test]
+fn a_predicate_lock_outlasts_its_holders_earlier_commit() {
+    let mut db = Database::with(1..=1);
+    assert_eq!(db.commit(1, db.increment(1)), Committed);
+    assert_eq!(db.predicate_lock(1, &db.increment(2)), PredicateLocked);
+    db.flush();
+    assert_eq!(db.commit(2, db.increment(2)), Waiting);
+}
