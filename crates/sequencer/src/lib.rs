@@ -531,7 +531,13 @@ impl<T, C> Sequencer<T, C> {
             Request::AdvisoryLock {
                 advisory_lock: AdvisoryLock { want: Want::Page { route, .. }, losses, .. },
                 is_leaf,
-            } => self.scheduler.lock_page(id, losses, route, is_leaf, now),
+            } => {
+                self.scheduler.lock_trees_of_class(id, now)
+                    && self.scheduler.lock_page(id, losses, route, is_leaf, now)
+            }
+            Request::AdvisoryLock { advisory_lock: AdvisoryLock { want: Want::Admission, .. }, .. } => {
+                self.scheduler.lock_trees_of_class(id, now)
+            }
             _ => self.scheduler.enter(id, now),
         }
     }
@@ -540,6 +546,7 @@ impl<T, C> Sequencer<T, C> {
     fn needs_log(&self, id: WriterId, request: &Request<C>) -> bool {
         let saved = self.validator.saved();
         match request {
+            Request::AdvisoryLock { .. } if self.scheduler.trees_locked_at(id) > Some(saved) => true,
             Request::Begin(_)
             | Request::AdvisoryLock { advisory_lock: AdvisoryLock { want: Want::Protection, .. }, .. } => {
                 self.scheduler.is_sole(id) && saved < self.validator.head()
@@ -788,7 +795,11 @@ impl<T, C> Sequencer<T, C> {
             .collect();
         let is_reserved = self.has_reservation(id);
         if !is_reserved {
-            if !self.scheduler.may_exit(id, now) || !self.scheduler.may_commit_rows(id, &keys, now) {
+            let is_changed = |root| proposal.rows.changes.iter().any(|change| change.tree.root == root);
+            if !self.scheduler.may_exit(id, now)
+                || !self.scheduler.may_commit_rows(id, &keys, now)
+                || !self.scheduler.may_change_trees(id, is_changed, &proposal.footprint.reads, now)
+            {
                 return Ok(None);
             }
             self.check_allocations(id, &proposal.rows)?;

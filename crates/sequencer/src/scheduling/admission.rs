@@ -52,11 +52,12 @@ impl Scheduler {
 
     /// Passes on a writer's permit.
     pub(super) fn leave_class(&mut self, id: WriterId, outcome: Outcome, now: Instant) {
-        let membership = self.writers.get_mut(&id).and_then(|writer| writer.membership.take());
-        let Some(Membership { class, has_permit, .. }) = membership else { return };
-        self.concurrency_limits
-            .entry(class)
-            .and_modify(|it| it.leave(has_permit, outcome, &mut self.losses, now));
+        let Some(writer) = self.writers.get_mut(&id) else { return };
+        let Some(Membership { class, has_permit, .. }) = writer.membership.take() else { return };
+        self.concurrency_limits.entry(class).and_modify(|it| {
+            it.note_trees(writer.leaves.iter().map(|(_, tree)| *tree));
+            it.leave(has_permit, outcome, &mut self.losses, now)
+        });
         while let Some(next) = self.concurrency_limits.get_mut(&class).and_then(ConcurrencyLimit::admit_next)
         {
             let membership = self.writers.get_mut(&next).and_then(|writer| writer.membership.as_mut());

@@ -6,6 +6,7 @@
 //! A client chooses its keys, and so how long they take to compare. Each pass over the locks therefore has a work budget,
 //! and once that has run out, it finds no obstacle and records no lock. Validation still finds any conflict.
 
+use std::cell::LazyCell;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -24,6 +25,8 @@ const MOST_QUEUES_OF_A_WRITER: usize = 512;
 pub enum Lock {
     /// The whole database. Every writer has it in some mode.
     Database(Mode),
+    /// The table or index that has this root.
+    Tree(PageNo, Mode),
     /// Some keys of one tree.
     Range(Box<RangeLock>),
     /// A page of the tree that has this root, for this writer alone.
@@ -31,7 +34,7 @@ pub enum Lock {
 }
 
 /// Whom a lock on something that has parts keeps out.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Mode {
     /// Only one who wants all of it. The holder will lock some parts.
     Intention,
@@ -45,6 +48,8 @@ pub enum Resource {
     Database,
     /// By its root.
     Tree(PageNo),
+    /// The ranges of the tree that has this root.
+    Keys(PageNo),
     Page(PageNo),
 }
 
@@ -96,7 +101,8 @@ impl Lock {
     pub fn resource(&self) -> Resource {
         match self {
             Self::Database(_) => Resource::Database,
-            Self::Range(lock) => Resource::Tree(lock.root()),
+            Self::Tree(root, _) => Resource::Tree(*root),
+            Self::Range(lock) => Resource::Keys(lock.root()),
             Self::Page { page, .. } => Resource::Page(*page),
         }
     }
@@ -106,7 +112,7 @@ impl Lock {
         match self {
             Self::Database(_) => None,
             Self::Range(lock) => Some(lock.root()),
-            Self::Page { tree, .. } => Some(*tree),
+            Self::Tree(tree, _) | Self::Page { tree, .. } => Some(*tree),
         }
     }
 
@@ -123,7 +129,9 @@ impl Lock {
     /// Whether two writers can't have this and another lock of the same queue.
     fn conflicts_with(&self, other: &Self, work_budget: &mut WorkBudget) -> bool {
         match (self, other) {
-            (Self::Database(one), Self::Database(other)) => [one, other].contains(&&Mode::Exclusive),
+            (Self::Database(one), Self::Database(other)) | (Self::Tree(_, one), Self::Tree(_, other)) => {
+                [one, other].contains(&&Mode::Exclusive)
+            }
             (Self::Range(one), Self::Range(other)) => {
                 one.mode.max(other.mode) > LockMode::Shared
                     && work_budget.overlap(&other.tree.order, &one.range, &other.range) == Ok(true)
@@ -135,7 +143,9 @@ impl Lock {
     /// Whether one who has this has no need of another lock of the same queue.
     fn covers(&self, other: &Self, work_budget: &mut WorkBudget) -> bool {
         match (self, other) {
-            (Self::Database(one), Self::Database(other)) => one == other,
+            (Self::Database(one), Self::Database(other)) | (Self::Tree(_, one), Self::Tree(_, other)) => {
+                one >= other
+            }
             (Self::Range(one), Self::Range(other)) => {
                 (one.mode > LockMode::Shared || other.mode == LockMode::Shared)
                     && work_budget.covers(&other.tree.order, &one.range, &other.range) == Ok(true)
@@ -180,7 +190,8 @@ impl LockTable {
         let (mut work_budget, mut last, mut obstacles) = (WorkBudget::RANGES, None, Obstacles::default());
         for lock in locks {
             let (queue, span) = (self.queue(lock.resource()), lock.span());
-            let own: Vec<_> = queue.iter().filter(|entry| entry.is_held_by(writer)).collect();
+            let own =
+                LazyCell::new(|| queue.iter().filter(|entry| entry.is_held_by(writer)).collect::<Vec<_>>());
             for entry in queue.iter().filter(|entry| entry.writer != writer && entry.is_near(span)) {
                 if work_budget.left() == 0 {
                     return obstacles;
@@ -233,10 +244,19 @@ impl LockTable {
         self.writers.get(&writer).into_iter().flatten().copied()
     }
 
-    /// The roots of the trees among those.
+    /// The roots of the trees in which that is a range.
     pub fn trees_of(&self, writer: WriterId) -> impl Iterator<Item = PageNo> {
         self.resources_of(writer)
-            .filter_map(|it| if let Resource::Tree(root) = it { Some(root) } else { None })
+            .filter_map(|it| if let Resource::Keys(root) = it { Some(root) } else { None })
+    }
+
+    /// The roots of the trees that it has to itself.
+    pub fn whole_trees_of(&self, writer: WriterId) -> impl Iterator<Item = PageNo> {
+        let trees = self.resources_of(writer).filter(|it| matches!(it, Resource::Tree(_)));
+        trees.flat_map(|it| self.queue(it)).filter_map(move |entry| match entry.lock {
+            Lock::Tree(root, Mode::Exclusive) if entry.is_held_by(writer) => Some(root),
+            _ => None,
+        })
     }
 
     /// The pages among those.

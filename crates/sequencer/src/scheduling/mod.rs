@@ -1,7 +1,7 @@
 //! Whose turn it is. All of this is advice: it avoids work that would be wasted, and decides nothing.
 //! Losing all of it costs only conflicts.
 //!
-//! One [`lock_table`] has the locks on the database, on key ranges and on pages, with one order of service. Exact ids stand
+//! One [`lock_table`] has the locks on the database, on trees, on key ranges and on pages, with one order of service. Exact ids stand
 //! in lines of their own, since each depends on the one before ([`rowid_allocations`]). Whatever a writer waits for, it
 //! waits behind one other in one [`wait_graph`]. Before it holds anything, it may wait for a permit of its class's
 //! [`concurrency_limit`]. Locks pass on when the holder's commit is durable, or when it has been silent for a lease.
@@ -21,6 +21,7 @@ mod rowid_allocations;
 mod rows;
 mod saving;
 mod slow_writers;
+mod tree_locks;
 mod trees;
 pub mod tuning;
 mod wait_graph;
@@ -91,6 +92,10 @@ pub struct Scheduler {
     concurrency_limits: HashMap<Class, ConcurrencyLimit>,
     losses: LossRate,
     slow_writers: SlowWriters,
+    /// Who has trees to itself, each with the last commit before it got them.
+    tree_lockers: Vec<(WriterId, Version)>,
+    /// The last commit.
+    head: Version,
     /// How many writers wait for a page.
     page_waiters: usize,
     piggybacks: Piggybacks,
@@ -235,6 +240,7 @@ impl Scheduler {
         self.ready.retain(|other| *other != id);
         let pages: Vec<_> = self.locks.pages_of(id).collect();
         self.locks.release_all(id);
+        self.tree_lockers.retain(|(other, _)| *other != id);
         for page in pages.into_iter().filter(|page| self.locks.is_free(Resource::Page(*page))) {
             self.piggybacks.forget(page);
         }
@@ -370,7 +376,7 @@ impl Scheduler {
                 Place::Behind(_, Wait::PageLock { page, tree }) => {
                     self.trees.waited(tree, now - since, self.escalated_locks.is_for_appends(page))
                 }
-                Place::Behind(_, Wait::Lock(tree) | Wait::LockOrder(tree)) => {
+                Place::Behind(_, Wait::Tree(tree) | Wait::Lock(tree) | Wait::LockOrder(tree)) => {
                     self.trees.waited(tree, now - since, false)
                 }
                 Place::Behind(_, Wait::RowidAllocation(table)) => self.trees.waited(table, now - since, true),

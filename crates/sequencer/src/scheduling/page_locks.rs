@@ -5,7 +5,7 @@ use std::time::Instant;
 use pagefold_format::PageNo;
 use pagefold_protocol::transaction::Route;
 
-use super::lock_table::{Lock, Resource};
+use super::lock_table::{Lock, Mode, Resource};
 use super::{Class, HEAD_START, Scheduler, WriterId};
 
 impl Scheduler {
@@ -35,12 +35,13 @@ impl Scheduler {
             true => losses > 0 || self.trees.is_written(tree),
             false => self.escalated_locks.contains(page),
         };
-        if !(is_worth_holding || is_queued) || self.is_sole(id) || self.lease.is_zero() {
+        let is_covered = self.is_sole(id) || self.locks.whole_trees_of(id).any(|root| root == tree);
+        if !(is_worth_holding || is_queued) || is_covered || self.lease.is_zero() {
             return true;
         }
         let has_others = self.locks.pages_of(id).next().is_some();
         let rank = self.rank(id, HEAD_START * (u32::from(losses) + u32::from(has_others)), now);
-        let locks = [Lock::Page { page, tree }];
+        let locks = [Lock::Page { page, tree }, Lock::Tree(tree, Mode::Intention)];
         let obstacles = self.locks.obstacles(id, &locks, rank, |_| true);
         let is_granted = self.grant_or_queue(id, &locks, rank, obstacles, now).is_none();
         let appends_under = match is_leaf {

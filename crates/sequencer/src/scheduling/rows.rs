@@ -72,10 +72,11 @@ impl Scheduler {
 
     /// Whether a writer may ask for a rowid allocation now. If not, it has been made to wait.
     pub fn may_take_allocation(&mut self, id: WriterId, table: PageNo, now: Instant) -> bool {
-        !self
-            .allocations
-            .obstacle_to_taking(id, table)
-            .is_some_and(|other| self.follow(id, other, Wait::RowidAllocation(table), now))
+        self.intend_to_change(id, table, now)
+            && !self
+                .allocations
+                .obstacle_to_taking(id, table)
+                .is_some_and(|other| self.follow(id, other, Wait::RowidAllocation(table), now))
     }
 
     /// Gives a writer a rowid allocation if there is one to be had: its maximum rowid and its length. `Err` if it has been
@@ -188,7 +189,7 @@ impl Scheduler {
         next(id).flat_map(|first| std::iter::once(first).chain(next(first.0))).nth(1).is_some()
     }
 
-    fn seniority(&self) -> Duration {
+    pub(super) fn seniority(&self) -> Duration {
         (self.usual_duration * SENIORITY).clamp(LEAST_SENIORITY, MOST_SENIORITY)
     }
 

@@ -20,13 +20,13 @@ impl Scheduler {
         new_pages: u64,
         now: Instant,
     ) {
-        self.last_commit = Some(now);
+        (self.last_commit, self.head) = (Some(now), version);
         self.trees.committed();
         self.growth += (new_pages as f32 - self.growth) / headroom::MEMORY;
         self.note_writes(id, wrote);
         let Some(writer) = self.writers.get_mut(&id) else { return };
-        for (page, tree) in writer.leaves.drain(..) {
-            self.trees.locked(tree, wrote.contains(&page));
+        for (page, tree) in &writer.leaves {
+            self.trees.locked(*tree, wrote.contains(page));
         }
         let useful = writer.time_inside(now);
         self.set_state(id, State::Saving(version));

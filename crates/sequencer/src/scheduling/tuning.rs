@@ -95,6 +95,17 @@ pub mod exclusive {
     pub const LARGEST_BUDGET: Duration = Duration::from_secs(3600);
 }
 
+/// Locks on whole trees, for a class of pages.
+pub mod tree_locks {
+    use super::Threshold;
+
+    /// It takes them if it loses this often, although it runs one transaction at a time.
+    pub const LOSSES: Threshold = Threshold { once_in: 48, memory: 1024 };
+    /// They are on the trees in which one of this many of its last attempts has asked for a leaf.
+    pub const TREE_MEMORY: u32 = 64;
+    pub const MOST_TREES: usize = 64;
+}
+
 /// Page locks.
 pub mod page_locks {
     /// Below this share of locked leaves written, a tree is one that writers only look things up in.

@@ -24,6 +24,8 @@ pub struct Writer {
     pub entry: Option<Entry>,
     /// Present while it has a request in the lock table that has not been granted.
     pub queued: Option<Queued>,
+    /// The roots of the trees that it has yet to lock, once that has been decided.
+    pub trees_to_lock: Option<Vec<PageNo>>,
     /// The leaves that it asked for, each with its tree.
     pub leaves: Vec<(PageNo, PageNo)>,
     /// Those who have been made to wait behind it, in order. Some may have stopped waiting since.
@@ -79,6 +81,8 @@ pub enum Place {
 pub enum Wait {
     /// The database.
     Database,
+    /// The tree that has this root.
+    Tree(PageNo),
     /// A range of the tree that has this root.
     Lock(PageNo),
     /// A page of the tree that has this root.
@@ -98,6 +102,7 @@ impl Wait {
     pub fn of(lock: &Lock) -> Self {
         match lock {
             Lock::Database(_) => Self::Database,
+            Lock::Tree(root, _) => Self::Tree(*root),
             Lock::Range(lock) => Self::Lock(lock.root()),
             &Lock::Page { page, tree } => Self::PageLock { page, tree },
         }
@@ -105,7 +110,10 @@ impl Wait {
 
     /// Whether the writer has a chance to commit if it goes on without.
     pub fn may_be_skipped(self) -> bool {
-        matches!(self, Self::Lock(_) | Self::PageLock { .. } | Self::LockOrder(_) | Self::Rewrite)
+        matches!(
+            self,
+            Self::Tree(_) | Self::Lock(_) | Self::PageLock { .. } | Self::LockOrder(_) | Self::Rewrite
+        )
     }
 
     /// Whether the writer is going to read what the other writes. Nobody reads a commit that is not durable.
@@ -124,6 +132,7 @@ impl Writer {
             membership: None,
             entry: None,
             queued: None,
+            trees_to_lock: None,
             leaves: Vec::new(),
             followers: Vec::new(),
             commit_rank: None,

@@ -5,6 +5,7 @@
 
 mod by_losses;
 mod by_throughput;
+mod tree_escalation;
 
 use std::time::{Duration, Instant};
 
@@ -13,6 +14,7 @@ use pagefold_format::PageNo;
 use self::by_losses::ByLosses;
 pub use self::by_losses::LossRate;
 use self::by_throughput::ByThroughput;
+use self::tree_escalation::TreeEscalation;
 use super::WriterId;
 use super::lock_table::Rank;
 use super::tuning::row_concurrency::LONGEST_STALL;
@@ -54,7 +56,7 @@ pub struct Load {
 
 enum Steering {
     Rows(ByThroughput),
-    Pages(ByLosses),
+    Pages(ByLosses, TreeEscalation),
 }
 
 impl Class {
@@ -68,7 +70,7 @@ impl ConcurrencyLimit {
     pub fn new(class: Class) -> Self {
         let steering = match class {
             Class::Rows(_) => Steering::Rows(ByThroughput::default()),
-            Class::Pages(_) => Steering::Pages(ByLosses::default()),
+            Class::Pages(_) => Steering::Pages(ByLosses::default(), TreeEscalation::default()),
         };
         Self { steering, load: Load::default(), last_progress: None }
     }
@@ -76,7 +78,8 @@ impl ConcurrencyLimit {
     pub fn limit(&self) -> usize {
         match &self.steering {
             Steering::Rows(steering) => steering.limit(),
-            Steering::Pages(steering) => steering.limit(),
+            Steering::Pages(_, escalation) if escalation.is_on() => 1,
+            Steering::Pages(steering, _) => steering.limit(),
         }
     }
 
@@ -85,7 +88,24 @@ impl ConcurrencyLimit {
     pub fn is_crowded(&self, writers: usize) -> bool {
         match &self.steering {
             Steering::Rows(steering) => steering.is_crowded(writers),
-            Steering::Pages(steering) => steering.is_crowded(&self.load, writers),
+            Steering::Pages(steering, escalation) => {
+                escalation.is_on() && writers > 2 || steering.is_crowded(&self.load, writers)
+            }
+        }
+    }
+
+    /// The roots of the trees that each of its transactions should lock before it reads.
+    pub fn trees_to_lock(&self) -> Vec<PageNo> {
+        match &self.steering {
+            Steering::Pages(_, escalation) if escalation.is_on() => escalation.trees().collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Notes the trees in which an attempt has had to ask for leaves.
+    pub fn note_trees(&mut self, roots: impl Iterator<Item = PageNo>) {
+        if let Steering::Pages(_, escalation) = &mut self.steering {
+            escalation.note_trees(roots);
         }
     }
 
@@ -121,10 +141,12 @@ impl ConcurrencyLimit {
     pub fn leave(&mut self, had_permit: bool, outcome: Outcome, overall: &mut LossRate, now: Instant) {
         match &mut self.steering {
             Steering::Rows(steering) => steering.learn(outcome, self.load.inside, now),
-            Steering::Pages(steering) if had_permit => {
-                steering.learn(outcome == Outcome::Lost, &self.load, overall)
+            Steering::Pages(steering, escalation) => {
+                if had_permit && !escalation.is_on() {
+                    steering.learn(outcome == Outcome::Lost, &self.load, overall);
+                }
+                escalation.learn(outcome, steering.limit());
             }
-            Steering::Pages(_) => {}
         }
         self.load.inside -= usize::from(had_permit);
         if had_permit && matches!(outcome, Outcome::Committed(_)) {

@@ -8,6 +8,7 @@ mod predicate_locks;
 mod random;
 mod rowid_allocations;
 mod stalls;
+mod tree_locks;
 mod validation;
 
 use std::collections::{HashMap, HashSet};

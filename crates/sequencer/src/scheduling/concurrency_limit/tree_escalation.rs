@@ -1,0 +1,48 @@
+//! Having a class of pages lock its trees whole.
+//!
+//! A class that loses although it runs one transaction at a time is losing to other classes, and no limit of its own can
+//! help. It has no concurrency left to give up either. So its transactions lock the trees that it has been seen to use.
+
+use pagefold_format::PageNo;
+
+use super::Outcome;
+use crate::scheduling::frequency::Frequency;
+use crate::scheduling::tuning::tree_locks::{LOSSES, MOST_TREES, TREE_MEMORY};
+
+#[derive(Default)]
+pub struct TreeEscalation {
+    losses: Frequency,
+    /// By their roots, each with the number of attempts since it was last used.
+    trees: Vec<(PageNo, u32)>,
+}
+
+impl TreeEscalation {
+    pub fn is_on(&self) -> bool {
+        self.losses.exceeds(LOSSES)
+    }
+
+    pub fn trees(&self) -> impl Iterator<Item = PageNo> {
+        self.trees.iter().map(|(root, _)| *root)
+    }
+
+    pub fn note_trees(&mut self, roots: impl Iterator<Item = PageNo>) {
+        self.trees.iter_mut().for_each(|(_, age)| *age += 1);
+        self.trees.retain(|(_, age)| *age < TREE_MEMORY);
+        for root in roots {
+            match self.trees.iter().position(|(known, _)| *known == root) {
+                Some(place) => self.trees[place].1 = 0,
+                None if self.trees.len() < MOST_TREES => self.trees.push((root, 0)),
+                None => {}
+            }
+        }
+    }
+
+    /// Notes an attempt that has ended while the class had this concurrency limit.
+    pub fn learn(&mut self, outcome: Outcome, limit: usize) {
+        match outcome {
+            Outcome::Lost if limit == 1 => self.losses.note_event(LOSSES),
+            Outcome::Committed(_) => self.losses.note_occasion(),
+            Outcome::Lost | Outcome::Ended => {}
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! Locks on whole tables and indexes, for a writer of pages that could not otherwise count on committing.
+//!
+//! While it has a tree, nobody else commits a change there, takes an exact id there, or locks one of its pages. Those who
+//! use other trees never notice. A writer takes all of its trees at once and before it reads them, so these locks cause no
+//! deadlock among themselves, and nothing that it goes on to read can change.
+//!
+//! Others declare their *intention* on a tree as late as they can. A writer of rows is validated by its rows, so it need
+//! not wait until it commits, and is not waited for.
+
+use std::time::{Duration, Instant};
+
+use pagefold_format::{PageNo, PageSet, Version};
+
+use super::lock_table::{Lock, Mode};
+use super::writer::Wait;
+use super::{Scheduler, WriterId};
+
+impl Scheduler {
+    /// Whether a writer has some trees to itself. If not, it has been made to wait.
+    pub fn lock_trees(&mut self, id: WriterId, roots: &[PageNo], now: Instant) -> bool {
+        // Commits that have waited for the last holder go before the next.
+        if self.ready.iter().any(|other| self.is_committing(*other)) {
+            self.wake(id, now);
+            return false;
+        }
+        let locks: Vec<_> = roots.iter().map(|root| Lock::Tree(*root, Mode::Exclusive)).collect();
+        let rank = self.rank(id, Duration::ZERO, now);
+        let obstacles = self.locks.obstacles(id, &locks, rank, |other| !self.has_committed(other));
+        if self.grant_or_queue(id, &locks, rank, obstacles, now).is_some() {
+            return false;
+        }
+        self.tree_lockers.retain(|(other, _)| *other != id);
+        self.tree_lockers.push((id, self.head));
+        true
+    }
+
+    /// The same for the trees that a writer's class is known to need, if it needs any.
+    pub fn lock_trees_of_class(&mut self, id: WriterId, now: Instant) -> bool {
+        let Some(writer) = self.writers.get_mut(&id) else { return true };
+        let class = writer.membership.and_then(|it| self.concurrency_limits.get(&it.class));
+        let roots = writer
+            .trees_to_lock
+            .get_or_insert_with(|| class.map(|it| it.trees_to_lock()).unwrap_or_default());
+        let mut roots = std::mem::take(roots);
+        let is_done = roots.is_empty() || self.lease.is_zero() || self.lock_trees(id, &roots, now);
+        if !is_done {
+            self.writers
+                .entry(id)
+                .and_modify(|writer| writer.trees_to_lock = Some(std::mem::take(&mut roots)));
+        }
+        is_done
+    }
+
+    /// The last commit before a writer got its trees, if it has any.
+    pub fn trees_locked_at(&self, id: WriterId) -> Option<Version> {
+        self.tree_lockers.iter().find(|(other, _)| *other == id).map(|(_, version)| *version)
+    }
+
+    /// Whether a writer may go on to take ids in a tree. If not, it has been made to wait.
+    pub(super) fn intend_to_change(&mut self, id: WriterId, root: PageNo, now: Instant) -> bool {
+        let locks = [Lock::Tree(root, Mode::Intention)];
+        let rank = self.rank(id, Duration::ZERO, now);
+        // One who waits for the tree may well be waiting for this writer's other ids.
+        let has_ids = self.allocations.tables_of(id).next().is_some();
+        let passing = if has_ids { rank.passing(self.seniority(), now) } else { rank };
+        let obstacles = self.locks.obstacles(id, &locks, passing, |other| !self.has_committed(other));
+        self.grant_or_queue(id, &locks, rank, obstacles, now).is_none()
+    }
+
+    /// Whether nobody else has a tree that a commit may change: one in which it changes rows, or whose root it has read as
+    /// a page. Otherwise it has been made to wait.
+    pub fn may_change_trees(
+        &mut self,
+        id: WriterId,
+        is_changed: impl Fn(PageNo) -> bool,
+        reads: &PageSet,
+        now: Instant,
+    ) -> bool {
+        let others = self.tree_lockers.iter().map(|(other, _)| *other);
+        let obstacle = others.filter(|other| *other != id && !self.has_committed(*other)).find_map(|other| {
+            let mut roots = self.locks.whole_trees_of(other);
+            Some((other, roots.find(|root| is_changed(*root) || reads.contains(root.0))?))
+        });
+        !obstacle.is_some_and(|(other, root)| self.follow(id, other, Wait::Tree(root), now))
+    }
+}
