@@ -1,8 +1,23 @@
 # Waiting without thrashing
 
-[scheduling.md](scheduling.md) is about writers of pages, and [ids.md](ids.md) about rowid allocations. This entry is about what
-happened to ordinary schemas with 200 writers of rows, and how far that has been cured. It is **not yet the one lock manager** that we
-want: [the last section](#what-is-open) says what is missing. Everything here is advice, and validation does not depend on it.
+[scheduling.md](scheduling.md) is about writers of pages, and [ids.md](ids.md) about rowid allocations. This entry is about how
+writers wait, and about what happened to ordinary schemas with 200 writers of rows. Everything here is advice, and validation does not
+depend on it.
+
+## One lock table
+
+The database, key ranges and pages each used to have a table and a queue of their own, and trees could not be locked at all. Now one table
+(`scheduling/lock_table.rs`) has all four, and one rule: a request gives way to conflicting holders, and to conflicting waiters of an earlier
+rank. A waiter stands behind one other writer, and asks again when that one moves on. Waits for ids and for reservations are edges of the
+same graph (`wait_graph.rs`), so one walk finds any deadlock. The line for exact ids keeps its own list, since it has to add up the ids
+before each place, but its holders stand in the table's queue for their tree.
+
+Three things fell out of having one rule. A writer whose first obstacle would be a deadlock still waits for the others. A waiter is no obstacle
+to one who already holds what it waits for. And a commit that holds no lock gives way to a waiter, so a stream of those can't starve it.
+
+**That it is only advice is tested.** With `serve --schedule-at-random` the scheduler ignores a third of all obstacles, refuses or delays
+requests, takes away what running writers hold, hands out wrong exact ids and falsifies its hints. Both serial replays run under that in every
+test run. A run of 300 rounds, with 249,000 attempts, found no wrong answer.
 
 ## The problem
 
@@ -29,11 +44,12 @@ a class that loses an eighth of its attempts gets 2.5 times that many permits.
 | that a tree's rows often cost attempts | tells all writers to lock what they read there |
 | that a table's writers often take another number of ids than they said | gives allocations without a limit, so the next writer waits and loses nothing |
 | a process give back two allocations in a row that others counted on | does the same for that process alone, until it commits |
-| a silent writer come back and lose | lengthens the lease for that table's ids, up to eightfold at a time and to 4 s, for a minute. For range locks that goes only for retries. |
+| a silent writer come back and lose | lengthens the lease for that table's ids, up to eightfold at a time, for a minute. For range locks that goes only for retries. |
 
-The price of the last is that a writer which freezes within that minute holds up that table's inserts for the longer lease. The limit was
-30 s at first. A reader then froze one inserter four times in a row, for 0.3, 2, 8 and 20 s, and another writer stood still for 0.06, 0.42, 3.2
-and 16 s, where it used to be 0.07 s each time. The waits for several frozen writers add up, too. So 4 s is a compromise, and not the cure.
+The last is only for a process whose heartbeat is heard. At first it was for anyone, up to 30 s. One inserter that was frozen four times in a
+row, for 0.3, 2, 8 and 20 s, then made another writer stand still for 0.06, 0.42, 3.2 and 16 s. A limit of 4 s bounded that, but starved
+anything slower. Now a frozen process is waited for 0.5 s, and a live one up to five minutes. The heartbeat is a message of its own, and no
+renewal. Otherwise every idle transaction of a live process would keep its locks, and not only those of a table that is known to need it.
 
 **A class whose permits are all stalled is passed.** Waiters for one row could take every permit, and so keep out the writers of all other
 rows. If no holder of a permit has committed for 500 ms, the line goes on without permits. The figures below are from before this rule.
@@ -81,13 +97,9 @@ Two runs of the final design on those machines were worse than the old code's ne
 
 ## What is open
 
-- **There are still several tables.** Range locks, page locks, permits, the lines for ids and the entry queue each have their own.
-  `wait_graph.rs` follows and checks the waits in all of them, but nothing is locked by tree.
 - **Writers of pages still pass writers of rows,** and FTS5 still holds up everybody: its transactions read rows first, so their snapshots
   can't move, and after four losses they take the whole database. With FTS5 the mix made 154 (32%), against 144 (20%). They need a lock on
   their trees, taken before their first read, which the owner would have to learn for their class.
 - **Sysbench with 200 clients makes 0.69 of its rate with 32,** and we wanted 0.8. The mix makes 0.83 of it, and is unsteady. With plain
   `BEGIN` the mix still lost 6.5% (20% before): a transaction that may only read is never made to wait for a permit.
-- **A slow writer can't be told from a frozen one.** The longer lease should go only to a process whose heartbeat is heard, and then needs no
-  limit. Until then an insert that is followed by a pause of over 4 s can starve beside other inserts.
 - A class that loses between 5% and an eighth of its attempts is not limited at all.

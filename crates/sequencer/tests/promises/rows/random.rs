@@ -10,15 +10,25 @@ const STEPS_TO_DRAIN: u32 = 100_000;
 
 #[test]
 fn nobody_waits_for_ever_no_predicate_lock_is_broken_and_no_exact_id_is_skipped() {
-    simulate(false);
+    simulate(false, |_, _| {});
 }
 
 #[test]
 fn the_same_holds_among_writers_that_take_the_lock_and_none_of_those_loses() {
-    simulate(true);
+    simulate(true, |_, _| {});
 }
 
-fn simulate(has_lockers: bool) {
+#[test]
+fn the_same_holds_when_the_scheduler_answers_at_random() {
+    simulate(true, |db, seed| db.sequencer.schedule_at_random(seed));
+}
+
+#[test]
+fn the_same_holds_beside_writers_that_lock_whole_trees() {
+    simulate(true, |db, _| super::tree_locks::lose_often(db));
+}
+
+fn simulate(has_lockers: bool, prepare: fn(&mut Database, u64)) {
     let seeds = std::env::var("FUZZ_SCALE").map_or(1, |text| text.parse().unwrap()) * 1000;
     let (mut commits, mut predicate_locks) = (0, 0);
     for seed in 0..seeds {
@@ -34,6 +44,7 @@ fn simulate(has_lockers: bool) {
             predicate_locks: 0,
         };
         run.db.roll_back(0);
+        prepare(&mut run.db, seed);
         (0..STEPS_OF_TRAFFIC).for_each(|_| run.step(true));
         let is_drained = (0..STEPS_TO_DRAIN).any(|_| {
             run.step(false);

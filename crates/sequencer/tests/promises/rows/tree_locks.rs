@@ -13,13 +13,17 @@ fn ask_for_admission(db: &mut Database, writer: Writer) -> Outcome {
 }
 
 /// Writers of pages that start with the counts, and go on to the orders, have lost again and again.
-fn after_many_losses() -> Database {
-    let mut db = Database::with(1..=1);
+pub fn lose_often(db: &mut Database) {
     for _ in 0..100 {
-        assert_eq!(ask_for_admission(&mut db, 1), Granted);
+        assert_eq!(ask_for_admission(db, 1), Granted);
         assert_eq!([COUNTS, ORDERS].map(|page| db.advisory_lock(1, page)), [Granted; 2]);
         db.sequencer.lose(id(1), AbortReason::Stale(COUNTS), db.now);
     }
+}
+
+fn after_many_losses() -> Database {
+    let mut db = Database::with(1..=1);
+    lose_often(&mut db);
     db
 }
 
