@@ -806,7 +806,7 @@ impl<T, C> Sequencer<T, C> {
         }
         let rows = match self.validator.check_rows(id, proposal, past) {
             Err(Rejection::Reserved(holder)) => {
-                // One that has gone beyond its own predicate lock gives that up, so that no holder ever waits.
+                // One that has gone beyond its own predicate lock gives that up, or two holders could wait for each other.
                 self.validator.reservations.release(id);
                 self.scheduler.queue_commit(id, &proposal.rows, holder, now);
                 return Ok(None);
