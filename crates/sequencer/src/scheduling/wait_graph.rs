@@ -4,6 +4,7 @@
 //! deadlock shows as it is about to form. One of the cycle then goes on without its lock, and it is left to validation
 //! which of them loses. Those in line for a permit are not in the graph. They hold nothing, so nobody waits for them.
 
+use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
 use super::concurrency_limit::ConcurrencyLimit;
@@ -41,7 +42,7 @@ impl Scheduler {
                 self.locks.enqueue(id, locks, rank);
             }
             (None, queued) => {
-                (writer.queued, writer.skips_next_lock) = (None, false);
+                writer.queued = None;
                 queued.inspect(|_| self.locks.withdraw(id));
                 self.locks.grant(id, locks);
             }
@@ -67,20 +68,20 @@ impl Scheduler {
         if self.is_sole(id) || !self.writers.contains_key(&other) || self.random.ignores_obstacle() {
             return false;
         }
-        let is_forced = wait.may_be_skipped() && self.writers.get(&id).is_some_and(|it| it.skips_next_lock);
-        if is_forced || self.is_impatient(id, wait) && self.is_blocked(other) {
+        if self.is_impatient(id, wait) && self.is_blocked(other) {
             return false;
         }
         if self.waits_for(other, id) {
-            // A lock can be done without. If this is for anything else, one that waits for a lock has to go on.
-            let is_for_lock =
-                |it: &WriterId| self.awaited_by(*it).is_some_and(|(_, wait)| wait.may_be_skipped());
-            let breakable = self.chain_from(other).take_while(|it| *it != id).find(is_for_lock);
-            let Some(breakable) = breakable.filter(|_| matches!(wait, Wait::RowidAllocation(_))) else {
+            // Whoever goes on without its lock is likely to commit first. So that is the one who has lost most often.
+            let claim = |it: WriterId, wait: Wait| wait.may_be_skipped().then(|| self.writers[&it].losses);
+            let others = self.chain_from(other).take_while(|it| *it != id);
+            let others = others.filter_map(|it| Some((it, claim(it, self.awaited_by(it)?.1))));
+            let strongest = others.min_by_key(|(_, claim)| Reverse(*claim));
+            let Some((strongest, _)) = strongest.filter(|(_, theirs)| *theirs > claim(id, wait)) else {
                 return false;
             };
-            self.writers.entry(breakable).and_modify(|writer| writer.skips_next_lock = true);
-            self.wake(breakable, now);
+            // It will find the cycle when it asks again.
+            self.wake(strongest, now);
         }
         self.wait_behind(id, other, wait, now);
         true

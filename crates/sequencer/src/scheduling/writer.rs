@@ -34,8 +34,6 @@ pub struct Writer {
     pub commit_rank: Option<Rank>,
     /// Whether it has a reservation. Validation decides when that lapses.
     pub is_reserved: bool,
-    /// Whether it is to go on without the lock that it waits for, since that would be a deadlock.
-    pub skips_next_lock: bool,
 }
 
 /// A writer's place in the queues of the lock table.
@@ -137,7 +135,6 @@ impl Writer {
             followers: Vec::new(),
             commit_rank: None,
             is_reserved: false,
-            skips_next_lock: false,
         }
     }
 

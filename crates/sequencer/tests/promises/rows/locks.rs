@@ -52,6 +52,15 @@ fn a_wait_that_would_close_a_cycle_is_skipped_and_validation_decides() {
 }
 
 #[test]
+fn the_one_that_goes_on_in_a_deadlock_is_the_one_that_has_lost_most() {
+    let mut db = Database::with(2..=2);
+    db.retry(1, 1);
+    assert_eq!([db.lock(1, 1..=1, Exclusive), db.lock(2, 2..=2, Exclusive)], [Granted; 2]);
+    assert_eq!([db.lock(1, 2..=2, Exclusive), db.lock(2, 1..=1, Exclusive)], [Waiting; 2]);
+    assert_eq!(db.outcome(1), Granted);
+}
+
+#[test]
 fn shared_locks_pass_a_waiting_writer_only_for_a_while() {
     let mut db = Database::with(1..=4);
     assert_eq!([db.lock(1, 1..=1, Shared), db.lock(2, 1..=1, Exclusive)], [Granted, Waiting]);

@@ -168,6 +168,12 @@ impl Database {
         self.ask(writer, Request::Begin(WriterHints { alone, ..WriterHints::default() }))
     }
 
+    /// Begins the attempt that follows so many losses.
+    fn retry(&mut self, writer: Writer, losses: u8) {
+        let begin = Request::Begin(WriterHints { losses, ..WriterHints::default() });
+        assert_eq!(self.ask(writer, begin), Granted);
+    }
+
     fn lock_database(&mut self, writer: Writer) -> Outcome {
         self.ask(writer, Request::Lock(None))
     }
