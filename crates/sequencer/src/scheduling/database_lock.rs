@@ -65,8 +65,9 @@ impl Scheduler {
         let rank =
             self.rank(id, if entry == Entry::Upgrade { UPGRADE_HEAD_START } else { Duration::ZERO }, now);
         let is_patient = self.is_patient(id, now);
-        let obstacles =
-            self.locks.obstacles(id, locks, rank, |other| is_patient || self.cannot_be_passed(other));
+        let obstacles = self
+            .locks
+            .obstacles(id, locks, rank.strict(), |other| is_patient || self.cannot_be_passed(other));
         let was_queued = self.is_queued(id);
         let is_inside = self.grant_or_queue(id, locks, rank, obstacles, now).is_none();
         if is_inside {

@@ -62,6 +62,14 @@ pub struct Rank {
     serial: u64,
 }
 
+/// Which waiters a request gives way to.
+#[derive(Clone, Copy)]
+pub struct Precedence {
+    rank: Rank,
+    /// It passes those of a later rank than this, unless it wants all that they do and so would gain nothing.
+    passes: Rank,
+}
+
 /// Who stands in the way of a request, each with the lock that was asked for.
 #[derive(Default)]
 pub struct Obstacles<'a> {
@@ -156,9 +164,15 @@ impl Lock {
 }
 
 impl Rank {
-    /// The rank of one who passes those who have waited for less than `seniority` by now.
-    pub fn passing(self, seniority: Duration, now: Instant) -> Self {
-        Self { time: self.time.min(now.checked_sub(seniority).unwrap_or(now)), ..self }
+    /// That of one who passes those who have waited for less than `seniority` by now.
+    pub fn passing(self, seniority: Duration, now: Instant) -> Precedence {
+        let passes = Self { time: self.time.min(now.checked_sub(seniority).unwrap_or(now)), ..self };
+        Precedence { rank: self, passes }
+    }
+
+    /// That of one who passes nobody.
+    pub fn strict(self) -> Precedence {
+        Precedence { rank: self, passes: self }
     }
 }
 
@@ -184,7 +198,7 @@ impl LockTable {
         &self,
         writer: WriterId,
         locks: &'a [Lock],
-        rank: Rank,
+        Precedence { rank, passes }: Precedence,
         counts: impl Fn(WriterId) -> bool,
     ) -> Obstacles<'a> {
         let (mut work_budget, mut last, mut obstacles) = (WorkBudget::RANGES, None, Obstacles::default());
@@ -198,6 +212,9 @@ impl LockTable {
                 }
                 let is_ahead = entry.rank.is_none_or(|theirs| theirs < rank && last < Some(theirs));
                 if !is_ahead || !entry.lock.conflicts_with(lock, &mut work_budget) || !counts(entry.writer) {
+                    continue;
+                }
+                if entry.rank >= Some(passes) && !lock.covers(&entry.lock, &mut work_budget) {
                     continue;
                 }
                 // One that has to wait for this writer anyway is not passed by it.

@@ -111,6 +111,8 @@ pub struct Scheduler {
     last_commit: Option<Instant>,
     /// How long a transaction takes until it is durable, apart from its waits for others.
     usual_duration: Duration,
+    /// How long one who has to wait for a range lock does.
+    usual_wait: Duration,
     is_always_contended: bool,
     /// Those that are `Saving`, and those that wait at `Place::Log`.
     at_log: Vec<WriterId>,

@@ -7,7 +7,9 @@ use pagefold_protocol::rows::{Counter, IdRequest};
 
 use super::lock_table::{Lock, Resource};
 use super::rowid_allocations::Obstacle;
-use super::tuning::rows::{LEAST_SENIORITY, MOST_SENIORITY, SENIORITY};
+use super::tuning::rows::{
+    DURATION_MEMORY, LATEST_SENIORITY, LEAST_SENIORITY, MOST_SENIORITY, SENIORITY, WAITS_BEFORE_SENIORITY,
+};
 use super::writer::{Place, State, Wait, Writer};
 use super::{Scheduler, WriterId};
 
@@ -43,7 +45,8 @@ impl Scheduler {
             return false;
         }
         let rank = self.rank(id, Duration::ZERO, now);
-        let passing = if ordered.is_some() { rank } else { rank.passing(self.seniority(), now) };
+        let passing =
+            if ordered.is_some() { rank.strict() } else { rank.passing(self.seniority_among_waiters(), now) };
         let obstacles = self.locks.obstacles(id, locks, passing, |_| true);
         if let Some(first) = locks.first().and_then(Lock::tree).filter(|_| is_in_line && is_new) {
             let mut others = obstacles.waiter.iter().chain(&obstacles.holders);
@@ -51,7 +54,12 @@ impl Scheduler {
             let root = rival.and_then(|(_, lock)| lock.tree()).or(ordered).unwrap_or(first);
             self.trees.locked_in_line(root, rival.is_some());
         }
+        let queued = self.writers.get(&id).and_then(|writer| writer.queued);
         let wait = self.grant_or_queue(id, locks, rank, obstacles, now);
+        if let Some(queued) = queued.filter(|_| wait.is_none()) {
+            self.usual_wait =
+                (self.usual_wait * (DURATION_MEMORY - 1) + (now - queued.since)) / DURATION_MEMORY;
+        }
         if let Some(Wait::Lock(root)) = wait {
             waited_in.get_or_insert(root);
         }
@@ -187,6 +195,11 @@ impl Scheduler {
     fn has_line_for_lock(&self, id: WriterId) -> bool {
         let next = |leader| self.followers(leader).filter(|(_, wait)| matches!(wait, Wait::Lock(_)));
         next(id).flat_map(|first| std::iter::once(first).chain(next(first.0))).nth(1).is_some()
+    }
+
+    /// Where all wait long, they would all be senior, and then those who overlap only in part would go one at a time.
+    fn seniority_among_waiters(&self) -> Duration {
+        self.seniority().max((self.usual_wait * WAITS_BEFORE_SENIORITY).min(LATEST_SENIORITY))
     }
 
     pub(super) fn seniority(&self) -> Duration {

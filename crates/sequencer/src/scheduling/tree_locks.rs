@@ -25,7 +25,7 @@ impl Scheduler {
         }
         let locks: Vec<_> = roots.iter().map(|root| Lock::Tree(*root, Mode::Exclusive)).collect();
         let rank = self.rank(id, Duration::ZERO, now);
-        let obstacles = self.locks.obstacles(id, &locks, rank, |other| !self.has_committed(other));
+        let obstacles = self.locks.obstacles(id, &locks, rank.strict(), |other| !self.has_committed(other));
         if self.grant_or_queue(id, &locks, rank, obstacles, now).is_some() {
             return false;
         }
@@ -62,7 +62,7 @@ impl Scheduler {
         let rank = self.rank(id, Duration::ZERO, now);
         // One who waits for the tree may well be waiting for this writer's other ids.
         let has_ids = self.allocations.tables_of(id).next().is_some();
-        let passing = if has_ids { rank.passing(self.seniority(), now) } else { rank };
+        let passing = if has_ids { rank.passing(self.seniority(), now) } else { rank.strict() };
         let obstacles = self.locks.obstacles(id, &locks, passing, |other| !self.has_committed(other));
         self.grant_or_queue(id, &locks, rank, obstacles, now).is_none()
     }

@@ -66,6 +66,9 @@ pub mod rows {
     pub const SENIORITY: u32 = 4;
     pub const LEAST_SENIORITY: Duration = Duration::from_millis(15);
     pub const MOST_SENIORITY: Duration = Duration::from_millis(250);
+    /// Or, if that is longer, for this many times as long as those who wait usually do.
+    pub const WAITS_BEFORE_SENIORITY: u32 = 3;
+    pub const LATEST_SENIORITY: Duration = Duration::from_secs(1);
     /// How long a transaction takes, apart from its waits, is the average of about this many.
     pub const DURATION_MEMORY: u32 = 64;
     /// How long a rowid allocation that has been given back may wait for a new holder, before those behind it begin to

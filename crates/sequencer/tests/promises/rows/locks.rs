@@ -73,6 +73,30 @@ fn shared_locks_pass_a_waiting_writer_only_for_a_while() {
 }
 
 #[test]
+fn where_all_wait_long_a_waiter_may_be_passed_for_longer_but_not_for_ever() {
+    let mut db = Database::with(1..=4);
+    for _ in 0..50 {
+        assert_eq!([1, 2].map(|writer| db.lock(writer, 1..=1, Exclusive)), [Granted, Waiting]);
+        db.pass(4 * LEASE);
+        (1..=2).for_each(|writer| db.roll_back(writer));
+    }
+    assert_eq!([db.lock(1, 1..=1, Shared), db.lock(2, 1..=1, Exclusive)], [Granted, Waiting]);
+    db.pass(LEASE);
+    assert_eq!(db.lock(3, 1..=1, Shared), Granted);
+    db.pass(20 * LEASE);
+    assert_eq!(db.lock(4, 1..=1, Shared), Waiting);
+}
+
+#[test]
+fn a_waiter_is_not_passed_for_the_very_lock_that_it_wants() {
+    let mut db = Database::with(1..=3);
+    let keys = [1, 2].map(|key| Need { lock: Some(Exclusive), ..need(COUNTS, key..=key) }).into();
+    assert_eq!(db.lock(1, 1..=1, Exclusive), Granted);
+    assert_eq!(db.acquire(2, &Needs { keys, ..Needs::default() }), Waiting);
+    assert_eq!(db.lock(3, 2..=2, Exclusive), Waiting);
+}
+
+#[test]
 fn a_silent_holder_loses_its_locks_soon_and_a_lively_one_in_the_end() {
     for (is_silent, kept, lost) in [(true, LEASE / 2, LEASE), (false, 90 * LEASE, 20 * LEASE)] {
         let mut db = Database::with(1..=2);
