@@ -3,8 +3,9 @@
 use std::time::{Duration, Instant};
 
 use super::concurrency_limit::{Class, ConcurrencyLimit, Outcome};
+use super::tuning::LONG_HEAD_START;
 use super::writer::{Membership, Place};
-use super::{HEAD_START, Scheduler, WriterId};
+use super::{Scheduler, WriterId};
 
 /// Classes are roots of trees, so only a hostile client would name more.
 const MOST_CLASSES: usize = 4096;
@@ -22,7 +23,7 @@ impl Scheduler {
             && !self.is_exempt_from_admission(id, losses);
         match self.concurrency_limits.get_mut(&class).filter(|_| has_to_wait) {
             Some(concurrency_limit) => {
-                concurrency_limit.join(id, self.locks.next_rank(HEAD_START * 10 * losses.into(), now), now);
+                concurrency_limit.join(id, self.locks.next_rank(LONG_HEAD_START * losses.into(), now), now);
                 self.wait(id, Place::ConcurrencyLimit(class), now);
             }
             None => self.wake(id, now),

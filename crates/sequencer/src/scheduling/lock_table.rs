@@ -29,6 +29,8 @@ pub enum Lock {
     Tree(PageNo, Mode),
     /// Some keys of one tree.
     Range(Box<RangeLock>),
+    /// The next place in the line for the exact ids of the table that has this root. It is given back at once.
+    NextId(PageNo),
     /// A page of the tree that has this root, for this writer alone.
     Page { page: PageNo, tree: PageNo },
 }
@@ -50,6 +52,7 @@ pub enum Resource {
     Tree(PageNo),
     /// The ranges of the tree that has this root.
     Keys(PageNo),
+    NextId(PageNo),
     Page(PageNo),
 }
 
@@ -111,6 +114,7 @@ impl Lock {
             Self::Database(_) => Resource::Database,
             Self::Tree(root, _) => Resource::Tree(*root),
             Self::Range(lock) => Resource::Keys(lock.root()),
+            Self::NextId(table) => Resource::NextId(*table),
             Self::Page { page, .. } => Resource::Page(*page),
         }
     }
@@ -120,7 +124,7 @@ impl Lock {
         match self {
             Self::Database(_) => None,
             Self::Range(lock) => Some(lock.root()),
-            Self::Tree(tree, _) | Self::Page { tree, .. } => Some(*tree),
+            Self::Tree(tree, _) | Self::NextId(tree) | Self::Page { tree, .. } => Some(*tree),
         }
     }
 

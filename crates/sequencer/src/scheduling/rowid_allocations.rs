@@ -74,17 +74,15 @@ pub enum Obstacle {
 }
 
 impl RowidAllocations {
-    /// Whom a writer must wait for before it can have an allocation. This needs no maximum rowid, which is dear to look up.
-    pub fn obstacle_to_taking(&self, writer: WriterId, table: PageNo) -> Option<WriterId> {
-        let holds = |writer| self.writers.get(&writer).is_some_and(|tables| tables.contains(&table));
-        if holds(writer) {
-            return None;
-        }
-        // Two writers who stood in two lines in different orders would wait for each other.
+    /// One who is ahead of a writer in another line, and has no allocation in this table yet.
+    pub fn ahead_and_yet_to_take(&self, writer: WriterId, table: PageNo) -> Option<WriterId> {
         let mut ahead = self.tables_of(writer).filter_map(|other| self.lines.get(&other)?.ahead_of(writer));
-        let unlimited =
-            self.lines.get(&table).and_then(|line| line.slots.back()).filter(|last| last.count.is_none());
-        ahead.find(|other| !holds(*other)).or(unlimited.and_then(|last| last.holder.writer()))
+        ahead.find(|other| self.tables_of(*other).all(|it| it != table))
+    }
+
+    /// The holder of a table's last allocation, if that has no limit, so that no other can be given.
+    pub fn holder_without_limit(&self, table: PageNo) -> Option<WriterId> {
+        self.lines.get(&table)?.slots.back().filter(|last| last.count.is_none())?.holder.writer()
     }
 
     /// Gives a writer an allocation, or tells it again of the one that it has: the maximum rowid, and how many ids there

@@ -7,6 +7,7 @@ use pagefold_protocol::rows::{Counter, IdRequest};
 
 use super::lock_table::{Lock, Resource};
 use super::rowid_allocations::Obstacle;
+use super::tuning::LONG_HEAD_START;
 use super::tuning::rows::{
     DURATION_MEMORY, LATEST_SENIORITY, LEAST_SENIORITY, MOST_SENIORITY, SENIORITY, WAITS_BEFORE_SENIORITY,
 };
@@ -80,11 +81,32 @@ impl Scheduler {
 
     /// Whether a writer may ask for a rowid allocation now. If not, it has been made to wait.
     pub fn may_take_allocation(&mut self, id: WriterId, table: PageNo, now: Instant) -> bool {
-        self.intend_to_change(id, table, now)
-            && !self
+        if self.allocations.tables_of(id).any(|it| it == table) {
+            return true;
+        }
+        // Two writers who stood in two lines in different orders would wait for each other.
+        if !self.intend_to_change(id, table, now)
+            || self
                 .allocations
-                .obstacle_to_taking(id, table)
+                .ahead_and_yet_to_take(id, table)
                 .is_some_and(|other| self.follow(id, other, Wait::RowidAllocation(table), now))
+        {
+            return false;
+        }
+        let (locks, was_queued) = ([Lock::NextId(table)], self.is_queued(id));
+        let urgency = self.writers.get(&id).map_or(0, |it| it.losses.into())
+            + u32::from(self.allocations.tables_of(id).next().is_some());
+        let rank = self.rank(id, LONG_HEAD_START * urgency, now);
+        let mut obstacles = self.locks.obstacles(id, &locks, rank.strict(), |_| true);
+        obstacles
+            .holders
+            .extend(self.allocations.holder_without_limit(table).map(|other| (other, &locks[0])));
+        let is_granted = self.grant_or_queue(id, &locks, rank, obstacles, now).is_none();
+        if is_granted {
+            self.locks.release(id, Resource::NextId(table));
+            self.wake_followers(id, |wait| was_queued && wait == Wait::RowidAllocation(table), now);
+        }
+        is_granted
     }
 
     /// Gives a writer a rowid allocation if there is one to be had: its maximum rowid and its length. `Err` if it has been

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::{PageNo, PageSet, Version};
 
-use super::lock_table::{Lock, Mode};
+use super::lock_table::{Lock, Mode, Resource};
 use super::writer::Wait;
 use super::{Scheduler, WriterId};
 
@@ -58,6 +58,11 @@ impl Scheduler {
 
     /// Whether a writer may go on to take ids in a tree. If not, it has been made to wait.
     pub(super) fn intend_to_change(&mut self, id: WriterId, root: PageNo, now: Instant) -> bool {
+        if !self.is_queued_for(id, Resource::Tree(root))
+            && self.locks.resources_of(id).any(|it| it == Resource::Tree(root))
+        {
+            return true;
+        }
         let locks = [Lock::Tree(root, Mode::Intention)];
         let rank = self.rank(id, Duration::ZERO, now);
         // One who waits for the tree may well be waiting for this writer's other ids.

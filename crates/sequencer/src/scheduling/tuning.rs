@@ -13,6 +13,8 @@ pub const CONTENTION_MEMORY: Duration = Duration::from_secs(2);
 pub const RECENT: Duration = Duration::from_millis(500);
 /// The head start in a line for each loss, and for holding a page that others may be waiting for.
 pub const HEAD_START: Duration = Duration::from_millis(100);
+/// The same in a line for a permit or for ids, where all of a class may be waiting.
+pub const LONG_HEAD_START: Duration = Duration::from_secs(1);
 
 /// How far a view is padded beyond the end of the file, so that its snapshot can move.
 pub mod headroom {

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
 use super::concurrency_limit::ConcurrencyLimit;
-use super::lock_table::{Lock, Obstacles, Rank};
+use super::lock_table::{Lock, Obstacles, Rank, Resource};
 use super::writer::{Place, Queued, State, Wait, Writer};
 use super::{Scheduler, WriterId};
 
@@ -22,6 +22,10 @@ impl Scheduler {
     /// Whether a writer has a request in the lock table that has not been granted.
     pub(super) fn is_queued(&self, id: WriterId) -> bool {
         self.writers.get(&id).is_some_and(|writer| writer.queued.is_some())
+    }
+
+    pub(super) fn is_queued_for(&self, id: WriterId, resource: Resource) -> bool {
+        self.writers.get(&id).and_then(|writer| writer.queued).is_some_and(|it| it.resource == resource)
     }
 
     /// Gives a writer some locks, or else has it wait behind one of their obstacles and says for what.
@@ -38,7 +42,7 @@ impl Scheduler {
         match (wait, writer.queued) {
             (Some(_), Some(_)) => {}
             (Some(_), None) => {
-                writer.queued = Some(Queued { rank, since: now });
+                writer.queued = Some(Queued { rank, since: now, resource: locks[0].resource() });
                 self.locks.enqueue(id, locks, rank);
             }
             (None, queued) => {

@@ -7,7 +7,7 @@ use pagefold_format::{PageNo, Version};
 use super::WriterId;
 use super::concurrency_limit::Class;
 use super::database_lock::Entry;
-use super::lock_table::{Lock, Rank};
+use super::lock_table::{Lock, Rank, Resource};
 use super::tuning::silence::{MOST_DOUBLINGS, MOST_LEASES, WHEN_EXCLUSIVE};
 
 /// The leaves that are remembered of one writer. They are only a sample, and it can ask for any number.
@@ -41,6 +41,8 @@ pub struct Writer {
 pub struct Queued {
     pub rank: Rank,
     pub since: Instant,
+    /// That of the first lock that it has asked for.
+    pub resource: Resource,
 }
 
 /// A writer's place in its class's concurrency limit.
@@ -101,6 +103,7 @@ impl Wait {
         match lock {
             Lock::Database(_) => Self::Database,
             Lock::Tree(root, _) => Self::Tree(*root),
+            Lock::NextId(table) => Self::RowidAllocation(*table),
             Lock::Range(lock) => Self::Lock(lock.root()),
             &Lock::Page { page, tree } => Self::PageLock { page, tree },
         }

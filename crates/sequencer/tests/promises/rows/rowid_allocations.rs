@@ -90,6 +90,19 @@ fn no_rowid_allocation_comes_after_one_that_has_no_limit() {
 }
 
 #[test]
+fn those_who_wait_for_an_allocation_get_it_in_order_and_a_retry_goes_first() {
+    let mut db = Database::with(1..=3);
+    db.retry(4, 1);
+    let outcomes = [1, 2, 3, 4].map(|writer| db.allocation(writer, ORDERS, AllocationKind::InOrder, None));
+    assert_eq!(outcomes, [After(0), Waiting, Waiting, Waiting]);
+    for (holder, next) in [(1, 4), (4, 2), (2, 3)] {
+        assert_eq!(db.outcome(next), Waiting);
+        db.roll_back(holder);
+        assert_eq!(db.outcome(next), After(0));
+    }
+}
+
+#[test]
 fn writers_stand_in_the_same_order_in_every_table() {
     let mut db = line_of(2);
     assert_eq!(db.allocation(2, ITEMS, InOrder, Some(1)), Waiting);
