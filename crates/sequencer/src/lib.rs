@@ -14,14 +14,15 @@ use pagefold_format::btree::{Kind, Node, Tree};
 use pagefold_format::tree::Action;
 use pagefold_format::{Epoch, PageNo, PageSet, Version};
 use pagefold_protocol::rows::{
-    AllocationKind, GrantedLocks, IdRequest, LockMode, MOST_COUNTERS, MOST_NEEDS, MaxRowid, Needs,
-    PredicateLock, RowidAllocation, Rows, Sequence,
+    AllocationKind, GrantedLocks, IdRequest, LockMode, MOST_COUNTERS, MOST_NEEDS, MaxRowid, Need, Needs,
+    PredicateLock, RangeRead, RowidAllocation, Rows, Sequence,
 };
 pub use pagefold_protocol::transaction::Position;
 use pagefold_protocol::transaction::{AbortReason, AdvisoryLock, LockHints, TreeReport, Want, WriterHints};
 
 pub use self::scheduling::Gauges;
 use self::scheduling::tuning::exclusive::FEW_READS;
+use self::scheduling::tuning::rows::MOST_EARLIER_READS;
 use self::scheduling::{Class, Interference, Lock, Prospect, Scheduler};
 pub use pagefold_validator::{
     Effects, MOST_EDITED_BYTES, Past, Precheck, Proposal, RESERVATION_TIMEOUT, Rejection, Repairs, Rewrite,
@@ -62,6 +63,8 @@ pub enum Request<C = ()> {
 #[derive(Debug)]
 pub struct Acquisition {
     locks: Vec<Lock>,
+    /// The ranges that its transaction has read last.
+    earlier_reads: Vec<Lock>,
     ids: Vec<IdRequest>,
     position: Position,
     /// That of the owner, which loose allocations carry.
@@ -90,6 +93,7 @@ impl Acquisition {
         let class = needs.keys.first().map(|need| need.tree.root);
         Self {
             locks,
+            earlier_reads: Vec::new(),
             ids,
             position,
             epoch,
@@ -101,9 +105,16 @@ impl Acquisition {
         }
     }
 
-    /// The same for a transaction that has already used rows, the first of them in this tree.
-    pub fn after(self, first_tree: Option<PageNo>) -> Self {
-        Self { class: first_tree.or(self.class), is_first: first_tree.is_none(), ..self }
+    /// The same for a transaction that has already read and changed some rows.
+    pub fn after(self, ranges: &[RangeRead], changed: &[Need]) -> Self {
+        let first_tree =
+            ranges.iter().map(|it| it.tree.root).chain(changed.iter().map(|it| it.tree.root)).next();
+        let latest = ranges.iter().rev().take(MOST_EARLIER_READS).filter(|it| !it.keys_only);
+        let earlier_reads = latest
+            .filter_map(|it| RangeLock::new(&it.tree, it.range.clone(), LockMode::Shared))
+            .map(Lock::from)
+            .collect();
+        Self { class: first_tree.or(self.class), is_first: first_tree.is_none(), earlier_reads, ..self }
     }
 }
 
@@ -261,6 +272,7 @@ impl<T, C> Sequencer<T, C> {
                 (class, losses) => {
                     self.scheduler.enrol(id, losses, now);
                     class.inspect(|class| self.scheduler.classify(id, Class::Rows(*class), now));
+                    self.scheduler.lock_earlier_reads(id, std::mem::take(&mut acquisition.earlier_reads));
                 }
             },
             Request::PredicateLock(_) | Request::ConvertLock => self.scheduler.enrol(id, 0, now),

@@ -235,6 +235,16 @@ impl LockTable {
         obstacles
     }
 
+    /// Whether a writer has locked some of these keys without saying that it would change them.
+    pub fn has_read_lock(&self, writer: WriterId, wanted: &RangeLock) -> bool {
+        let mut own =
+            self.queue(Resource::Keys(wanted.root())).iter().filter(|entry| entry.is_held_by(writer));
+        let work_budget = &mut { WorkBudget::RANGES };
+        own.any(|entry| {
+            matches!(&entry.lock, Lock::Range(held) if held.mode != LockMode::Exclusive && held.overlaps(wanted, work_budget))
+        })
+    }
+
     /// Records that a writer waits for some locks.
     pub fn enqueue(&mut self, writer: WriterId, locks: &[Lock], rank: Rank) {
         self.add_all(writer, locks, Some(rank));

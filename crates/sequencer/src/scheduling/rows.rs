@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use pagefold_format::{PageNo, Version};
-use pagefold_protocol::rows::{Counter, IdRequest};
+use pagefold_protocol::rows::{Counter, IdRequest, LockMode};
 
 use super::lock_table::{Lock, Resource};
 use super::rowid_allocations::Obstacle;
@@ -29,10 +29,7 @@ impl Scheduler {
         }
         let is_new = !self.is_queued(id);
         if is_new {
-            locks.retain(|lock| match lock {
-                Lock::Range(lock) if lock.is_speculative() => self.trees.has_lately_changed(lock.root(), now),
-                _ => true,
-            });
+            locks.retain_mut(|lock| self.choose_mode(id, lock, now));
         }
         let is_in_line = self.allocations.tables_of(id).next().is_some();
         let ordered = locks
@@ -66,6 +63,35 @@ impl Scheduler {
         }
         self.wake_followers(id, |wait| matches!(wait, Wait::LockOrder(_)), now);
         wait.is_none()
+    }
+
+    /// Corrects a client's guess by what is known of the tree, and says whether the lock is worth having at all.
+    ///
+    /// Two who share a lock and then both want to write are in a deadlock. So where that is usual, they don't share it.
+    fn choose_mode(&mut self, id: WriterId, lock: &mut Lock, now: Instant) -> bool {
+        let Lock::Range(lock) = lock else { return true };
+        let root = lock.root();
+        match lock.mode {
+            LockMode::Speculative => return self.trees.has_lately_changed(root, now),
+            LockMode::Shared if self.trees.note_shared_lock(root) => lock.mode = LockMode::Speculative,
+            LockMode::Exclusive
+                if self.trees.has_costly_reads(root) && self.locks.has_read_lock(id, lock) =>
+            {
+                self.trees.note_upgrade(root)
+            }
+            LockMode::Shared | LockMode::Exclusive => {}
+        }
+        true
+    }
+
+    /// Gives a writer shared locks on what it has read already, in the trees where that often costs an attempt.
+    ///
+    /// It may have found those rows in its cache, or have locked only the start of a scan whose pages it lacked.
+    pub fn lock_earlier_reads(&mut self, id: WriterId, mut reads: Vec<Lock>) {
+        reads.retain(|lock| lock.tree().is_some_and(|root| self.trees.has_costly_reads(root)));
+        if !self.lease.is_zero() {
+            self.locks.grant(id, &reads);
+        }
     }
 
     /// The nearest writer with an earlier rowid allocation that may yet ask for a lock in a tree.

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use pagefold_format::{PageNo, PageSet, Version};
 
 use super::lock_table::{Lock, Mode, Resource};
+use super::tuning::tree_locks::LOSSES_BEFORE_TREES;
 use super::writer::Wait;
 use super::{Scheduler, WriterId};
 

@@ -9,7 +9,7 @@ use pagefold_protocol::transaction::TreeReport;
 use super::frequency::Frequency;
 use super::tuning::CONTENTION_MEMORY;
 use super::tuning::page_locks::{WRITTEN_MEMORY, WRITTEN_SHARE};
-use super::tuning::rows::{CONFLICTS_IN_LINE, COSTLY_READS};
+use super::tuning::rows::{CONFLICTS_IN_LINE, COSTLY_READS, UPGRADES};
 
 const MOST_TREES: usize = 4096;
 /// Each commit goes through all of these, and each writer is told of them.
@@ -29,6 +29,8 @@ struct Seen {
     changed: Option<Instant>,
     /// How often a request for one of its locks meets a writer that is in the same line for ids.
     conflicts_in_line: Frequency,
+    /// How often a shared lock on its rows is followed by a write.
+    upgrades: Frequency,
     report: TreeReport,
 }
 
@@ -63,6 +65,22 @@ impl Trees {
     /// Those in which every writer should lock what it reads, and not learn that by losing.
     pub fn with_costly_reads(&self) -> impl Iterator<Item = PageNo> {
         self.blamed.iter().filter(|(_, losses)| losses.exceeds(COSTLY_READS)).map(|(root, _)| *root)
+    }
+
+    pub fn has_costly_reads(&self, root: PageNo) -> bool {
+        self.blamed.get(&root).is_some_and(|losses| losses.exceeds(COSTLY_READS))
+    }
+
+    /// Notes a request for a shared lock, and says whether a write is likely to follow it.
+    pub fn note_shared_lock(&mut self, root: PageNo) -> bool {
+        self.seen.get_mut(&root).is_some_and(|seen| {
+            seen.upgrades.note_occasion();
+            seen.upgrades.exceeds(UPGRADES)
+        })
+    }
+
+    pub fn note_upgrade(&mut self, root: PageNo) {
+        self.update(root, |seen| seen.upgrades.note_event(UPGRADES));
     }
 
     /// Notes that the holder of a rowid allocation has asked for a lock, and whether it met another in the same line.
@@ -112,6 +130,7 @@ impl Trees {
                 written_share: 0.5,
                 changed: None,
                 conflicts_in_line: Frequency::default(),
+                upgrades: Frequency::default(),
                 report,
             }));
         }

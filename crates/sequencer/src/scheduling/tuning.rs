@@ -56,6 +56,10 @@ pub mod rows {
 
     /// Every writer locks what it reads in a tree whose rows cost this many attempts, for each commit to the database.
     pub const COSTLY_READS: Threshold = Threshold { once_in: 128, memory: 2048 };
+    /// There each request also locks what was read before it, up to this many ranges.
+    pub const MOST_EARLIER_READS: usize = 16;
+    /// Its shared locks are given as exclusive ones, if this many of them are followed by a write.
+    pub const UPGRADES: Threshold = Threshold { once_in: 3, memory: 64 };
     /// A tree's locks are granted in the order of the writers' ids, if this many requests meet a writer in the same line.
     pub const CONFLICTS_IN_LINE: Threshold = Threshold { once_in: 64, memory: 4096 };
     /// A table's allocations have no limit, if this many commits take another number of ids than they foretold.

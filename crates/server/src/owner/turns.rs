@@ -160,10 +160,8 @@ impl Owner {
     pub(super) fn acquire(self: &Arc<Self>, caller: Caller, mut acquire: Box<Acquire>, reply: Reply) {
         let Acquire { snapshot, seen, ceiling, losses, .. } = *acquire;
         let position = Position { snapshot, reads: std::mem::take(&mut acquire.reads), ceiling, losses };
-        let first_tree =
-            acquire.ranges.iter().map(|it| &it.tree).chain(acquire.changed.iter().map(|it| &it.tree)).next();
         let acquisition = Acquisition::new(&acquire.needs, position, self.history.epoch());
-        let request = Request::Acquire(acquisition.after(first_tree.map(|tree| tree.root)).into());
+        let request = Request::Acquire(acquisition.after(&acquire.ranges, &acquire.changed).into());
         let waiter =
             Waiter { statement: Some(WaitingStatement::Later(acquire)), ..Waiter::new(caller, reply, seen) };
         self.submit_unless_behind(request, seen.map_or(snapshot, |seen| seen.max(snapshot)), waiter);

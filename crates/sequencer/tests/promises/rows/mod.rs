@@ -1,5 +1,6 @@
 //! Writers that are validated by rows, in virtual time, on a few small tables.
 
+mod costly_reads;
 mod exclusive;
 mod fairness;
 mod locks;
