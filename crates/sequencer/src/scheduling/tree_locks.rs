@@ -39,9 +39,9 @@ impl Scheduler {
     pub fn lock_trees_of_class(&mut self, id: WriterId, now: Instant) -> bool {
         let Some(writer) = self.writers.get_mut(&id) else { return true };
         let class = writer.membership.and_then(|it| self.concurrency_limits.get(&it.class));
-        let roots = writer
-            .trees_to_lock
-            .get_or_insert_with(|| class.map(|it| it.trees_to_lock()).unwrap_or_default());
+        let keeps_losing = writer.losses >= LOSSES_BEFORE_TREES;
+        let of_class = || class.map(|it| it.trees_to_lock(keeps_losing)).unwrap_or_default();
+        let roots = writer.trees_to_lock.get_or_insert_with(of_class);
         let mut roots = std::mem::take(roots);
         let is_done = roots.is_empty() || self.lease.is_zero() || self.lock_trees(id, &roots, now);
         if !is_done {

@@ -110,6 +110,8 @@ pub mod tree_locks {
 
     /// It takes them if it loses this often, although it runs one transaction at a time.
     pub const LOSSES: Threshold = Threshold { once_in: 48, memory: 1024 };
+    /// So does any of its transactions that has lost this many attempts in a row.
+    pub const LOSSES_BEFORE_TREES: u8 = 2;
     /// They are on the trees in which one of this many of its last attempts has asked for a leaf.
     pub const TREE_MEMORY: u32 = 64;
     pub const MOST_TREES: usize = 64;

@@ -94,10 +94,12 @@ impl ConcurrencyLimit {
         }
     }
 
-    /// The roots of the trees that each of its transactions should lock before it reads.
-    pub fn trees_to_lock(&self) -> Vec<PageNo> {
+    /// The roots of the trees that one of its transactions should lock before it reads.
+    pub fn trees_to_lock(&self, keeps_losing: bool) -> Vec<PageNo> {
         match &self.steering {
-            Steering::Pages(_, escalation) if escalation.is_on() => escalation.trees().collect(),
+            Steering::Pages(_, escalation) if escalation.is_on() || keeps_losing => {
+                escalation.trees().collect()
+            }
             _ => Vec::new(),
         }
     }

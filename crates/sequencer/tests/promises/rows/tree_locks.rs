@@ -61,3 +61,14 @@ fn it_waits_for_those_who_have_been_given_ids_there() {
     db.flush();
     assert_eq!([1, 3].map(|writer| db.outcome(writer)), [Granted, Waiting]);
 }
+
+#[test]
+fn a_transaction_that_keeps_losing_takes_its_trees_though_its_class_does_not() {
+    for (losses, outcome) in [(1, Committed), (2, Waiting)] {
+        let mut db = Database::with(1..=1);
+        assert_eq!([COUNTS, ORDERS].map(|page| db.advisory_lock(1, page)), [Granted; 2]);
+        db.retry(1, losses);
+        assert_eq!(db.advisory_lock(1, COUNTS), Granted);
+        assert_eq!(db.commit(2, insert(ORDERS, 0)), outcome);
+    }
+}
