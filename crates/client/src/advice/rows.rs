@@ -109,8 +109,8 @@ impl RowAdvice {
         root: PageNo,
     ) {
         let is_paged = file.status().is_paged();
-        // Its pages include the last leaf of a table that others are adding to. Only a lock on that leaf would help.
-        session.retries_by_pages |= is_paged && rows.ids().has_gap();
+        // Once it has read rows, its snapshot can't move to where the pages that it locks are current.
+        session.retries_by_pages |= is_paged;
         // A change of the schema makes every kind of transaction lose.
         if std::mem::replace(&mut self.has_taught, true) || root == PageNo::FIRST {
             return;
@@ -118,7 +118,7 @@ impl RowAdvice {
         if let Some(kind) = self.kind {
             let needed_pages = is_paged
                 || rows.has_ordinary_reads() && rows.ranges().iter().all(|(_, it)| it.tree.root != root);
-            session.prediction(kind, |it| it.learn_outcome(needed_pages));
+            session.prediction(kind, |it| it.learn_loss(needed_pages));
         }
         for (statement, _) in rows.ranges().iter().filter(|(_, range)| range.tree.root == root) {
             session.prediction(*statement, |prediction| prediction.tree(root).lost());
