@@ -73,6 +73,8 @@ pub struct ClientSession {
     pub statement_prefetcher: StatementPrefetcher,
     /// What the owner last told a writer of this connection, or at first of this process, about rows.
     pub last_validation_mode: Option<ValidationMode>,
+    /// Whether it has told any yet.
+    pub knows_validation_mode: bool,
     /// Whether rows have failed the last transaction, so that the next one does without.
     pub retries_by_pages: bool,
     /// Whether the next transaction needs the file's true length and free list.
@@ -85,8 +87,10 @@ pub struct ClientSession {
 
 impl ClientSession {
     pub fn new(process: Arc<Process>, remote: Remote) -> Self {
+        let known = process.known_validation_modes.get(remote.database());
         Self {
-            last_validation_mode: process.known_validation_modes.get(remote.database()),
+            last_validation_mode: known.flatten(),
+            knows_validation_mode: known.is_some(),
             process,
             remote,
             writers: Writers::Many,
@@ -141,9 +145,9 @@ impl ClientSession {
 
     /// Notes what the owner tells writers about rows, for the next transaction's sake.
     pub fn learn_terms(&mut self, validation_mode: Option<ValidationMode>) {
-        if self.writers == Writers::Many
-            && std::mem::replace(&mut self.last_validation_mode, validation_mode) != validation_mode
-        {
+        let is_news = !self.knows_validation_mode || self.last_validation_mode != validation_mode;
+        if self.writers == Writers::Many && is_news {
+            (self.last_validation_mode, self.knows_validation_mode) = (validation_mode, true);
             self.process.known_validation_modes.set(self.remote.database(), validation_mode);
         }
     }

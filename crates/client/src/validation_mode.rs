@@ -13,10 +13,11 @@ use crate::lock;
 const MOST_DATABASES: usize = 4096;
 
 #[derive(Default)]
-pub struct KnownValidationModes(Mutex<HashMap<DatabaseId, ValidationMode>>);
+pub struct KnownValidationModes(Mutex<HashMap<DatabaseId, Option<ValidationMode>>>);
 
 impl KnownValidationModes {
-    pub fn get(&self, database: DatabaseId) -> Option<ValidationMode> {
+    /// `None` if no writer has been told anything yet.
+    pub fn get(&self, database: DatabaseId) -> Option<Option<ValidationMode>> {
         lock(&self.0).get(&database).copied()
     }
 
@@ -25,9 +26,6 @@ impl KnownValidationModes {
         if all.len() >= MOST_DATABASES {
             all.clear();
         }
-        match validation_mode {
-            Some(validation_mode) => all.insert(database, validation_mode),
-            None => all.remove(&database),
-        };
+        all.insert(database, validation_mode);
     }
 }

@@ -107,8 +107,18 @@ impl<'a> IdleFile<'a> {
         let mut database = self.enter()?;
         let is_open = database.machine.is_locked();
         let Database { machine, connection, .. } = &mut *database;
-        let has_rows = (if is_open { connection.tracks_rows() } else { connection.expects_rows() })
-            && machine.tracker.hints.verb(statement).is_some_and(|verb| sql::is_any(verb, VERBS_FOR_ROWS));
+        let is_hoping = !is_open && connection.hopes_for_rows();
+        let has_rows =
+            (if is_open { connection.tracks_rows() } else { is_hoping || connection.expects_rows() })
+                && machine
+                    .tracker
+                    .hints
+                    .verb(statement)
+                    .is_some_and(|verb| sql::is_any(verb, VERBS_FOR_ROWS));
+        if has_rows && is_hoping {
+            drop(database);
+            return self.plan_in_hope(statement);
+        }
         let needs_predicate_lock = has_rows && purpose::needs_exclusive(&self.host);
         let may_be_predicate_locked = || {
             !is_open
@@ -135,6 +145,21 @@ impl<'a> IdleFile<'a> {
             return self.fall_back(statement, "another statement is running");
         }
         self.plan(statement, compiled, is_open)
+    }
+
+    /// Gets ready for rows before a process's first write, which beside other writers would otherwise go as pages, lose, and
+    /// make them lose. There may be no others, so what stands in the way is not reported.
+    fn plan_in_hope(self, statement: Statement<'_>) -> Option<()> {
+        let mut database = self.enter()?;
+        let Database { dry_runs, connection, .. } = &mut *database;
+        let may_have_rows = !purpose::needs_exclusive(&self.host)
+            && connection.may_write(purpose::guess(&self.host))
+            && self.host.obstacle().is_none()
+            && self.host.only_running().is_some()
+            && dry_runs.may_flush_cache(&self.host);
+        let compiled = may_have_rows.then(|| dry_runs.programs.get(&self.host, statement))?.ok()?;
+        drop(database);
+        self.plan(statement, compiled, false)
     }
 
     /// SQLite is about to prepare a statement again for a new schema, and will not say that it starts it.

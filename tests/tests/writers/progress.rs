@@ -130,3 +130,16 @@ fn a_lone_statement_that_loses_is_run_again_as_rows() {
     assert_eq!((count(&db, "conflicts"), count(&db, "row_commits") - before), (1, 1));
     assert_eq!(db.number("SELECT balance FROM accounts WHERE id = 1"), 2);
 }
+
+#[test]
+fn the_first_write_of_a_process_beside_other_writers_goes_as_rows() {
+    // Such a server always expects other writers.
+    let pagefold = pagefold_tests::Pagefold::serve_with(&["--force-rows"]);
+    pagefold.open("db").run("CREATE TABLE letters(id INTEGER PRIMARY KEY, body)");
+    // This process has learned nothing of the fork.
+    pagefold.command(&["fork", "db", "new"]);
+    let db = pagefold.open("new");
+    assert_eq!(db.number("SELECT count(*) FROM letters"), 0);
+    db.run("INSERT INTO letters(body) VALUES ('dear')");
+    assert_eq!(db.stat("row_commits"), 1);
+}

@@ -19,6 +19,11 @@ impl Connection {
         self.session.last_validation_mode.is_some() && !self.session.retries_by_pages
     }
 
+    /// Whether it may well be, since the owner has yet to say.
+    pub fn hopes_for_rows(&self) -> bool {
+        !self.session.knows_validation_mode && self.session.writers == crate::Writers::Many
+    }
+
     /// Whether a transaction that begins for this purpose would be taken for a writer's.
     pub fn may_write(&self, purpose: Purpose) -> bool {
         let mut retry_state = self.session.retry_state.clone();
