@@ -28,6 +28,11 @@ fn the_general_mixes_keep_their_invariants() {
 }
 
 #[test]
+fn the_mixes_that_go_partly_as_pages_keep_their_invariants() {
+    assert_eq!(bench("files files-without-rowid fts5-neighbour --on=server --seconds=1"), 3);
+}
+
+#[test]
 fn the_mixes_of_shared_leaves_keep_their_invariants_under_schema_changes() {
     for place in ["--on=server", "--on=server --validation=pages --begin=deferred", "--on=file"] {
         let mixes = "summaries settings counter returning --schema-changes=100ms --seconds=1";

@@ -1,6 +1,9 @@
 //! FTS5 adds a segment and rewrites one structure record in every commit, whichever rows it touches.
 
+use std::time::Duration;
+
 use super::prelude::*;
+use crate::scenario::Companion;
 
 pub const SCENARIO: Scenario = Scenario {
     mb: 20.0,
@@ -14,6 +17,13 @@ pub const SCENARIO: Scenario = Scenario {
             Kind::read("match", 4, search),
         ],
     )
+};
+pub const NEIGHBOUR: Scenario = Scenario {
+    name: "fts5-neighbour",
+    about: "fts5, while one writer adds rows to an unrelated table",
+    data: &Data { name: "fts5-neighbour", load: load_with_visits, ..DATA },
+    companion: Some(Companion { kind: Kind::write("visit", 1, 0, visit), pause: Duration::from_millis(5) }),
+    ..SCENARIO
 };
 
 // `integrity_check` also compares the index with the text.
@@ -49,6 +59,15 @@ fn search(db: &Db, draw: &mut Draw) -> Step {
     let id = any_note(db, draw)?;
     let [found] = db.one("SELECT rowid FROM notes(?)", [format!("n{id}")])?;
     expect(found == id, "a search found another note")
+}
+
+fn visit(db: &Db, draw: &mut Draw) -> Step {
+    db.change_one("INSERT INTO visits(page) VALUES (?)", [draw.word()])
+}
+
+fn load_with_visits(db: &Db, draw: &mut Draw, mb: f64, keys: Keys) -> Step {
+    db.script("CREATE TABLE visits(id INTEGER PRIMARY KEY, page TEXT)")?;
+    load(db, draw, mb, keys)
 }
 
 fn load(db: &Db, draw: &mut Draw, mb: f64, _: Keys) -> Step {

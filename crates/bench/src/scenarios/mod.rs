@@ -4,6 +4,7 @@ mod autocommit;
 mod bank;
 mod blobs;
 mod counter;
+mod files;
 mod full_text;
 mod log;
 mod migration;
@@ -24,9 +25,12 @@ pub const SCENARIOS: &[crate::Scenario] = &[
     quayline::FLEET,
     text_keys::SCENARIO,
     blobs::SCENARIO,
+    files::WITH_ROWID,
+    files::WITHOUT_ROWID,
     triggers::SCENARIO,
     queue::SCENARIO,
     full_text::SCENARIO,
+    full_text::NEIGHBOUR,
     migration::SCENARIO,
     orm::SCENARIO,
     autocommit::SCENARIO,
