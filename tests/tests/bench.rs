@@ -28,6 +28,11 @@ fn the_general_mixes_keep_their_invariants() {
 }
 
 #[test]
+fn the_mixes_that_go_partly_as_pages_keep_their_invariants() {
+    assert_eq!(bench("files files-without-rowid fts5-neighbour --on=server --seconds=1"), 3);
+}
+
+#[test]
 fn the_mixes_of_hot_rows_keep_their_invariants() {
     assert_eq!(
         bench("lone-counter mixed cache stock sellout --validation=columns --on=server --seconds=1"),

@@ -27,7 +27,7 @@ impl ReadUse {
                 exclusive: ColumnSet::ALL,
             };
         };
-        let (values, tested) = (values_of(&read.projection), access_set.tested_columns(read.tree.root));
+        let (values, tested) = (read.projection.values(), access_set.tested_columns(read.tree.root));
         let is_blind = !access_set.writes.is_empty() && values == ColumnSet::NONE;
         Self {
             is_written: merges.iter().any(|it| disturbs(*it, &read.projection) || it.set.intersects(tested)),
@@ -43,9 +43,5 @@ impl ReadUse {
 
 /// Whether a merge would most likely make a read stale. To add to a column seldom changes what a guard says.
 pub fn disturbs(merge: Merge, projection: &Projection) -> bool {
-    merge.set.intersects(projection.columns()) || merge.added.intersects(values_of(projection))
-}
-
-fn values_of(projection: &Projection) -> ColumnSet {
-    if let Projection::Columns(columns) = projection { columns.values } else { projection.columns() }
+    merge.set.intersects(projection.columns()) || merge.added.intersects(projection.values())
 }

@@ -131,6 +131,11 @@ impl Projection {
         }
     }
 
+    /// The columns whose values matter.
+    pub fn values(&self) -> ColumnSet {
+        if let Self::Columns(columns) = self { columns.values } else { self.columns() }
+    }
+
     /// The columns of which more than the class matters.
     pub fn columns(&self) -> ColumnSet {
         match self {

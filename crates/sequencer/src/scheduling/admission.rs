@@ -3,8 +3,9 @@
 use std::time::{Duration, Instant};
 
 use super::concurrency_limit::{Class, ConcurrencyLimit, Outcome};
+use super::tuning::LONG_HEAD_START;
 use super::writer::{Membership, Place};
-use super::{HEAD_START, Scheduler, WriterId};
+use super::{Scheduler, WriterId};
 
 /// Classes are roots of trees, so only a hostile client would name more.
 const MOST_CLASSES: usize = 4096;
@@ -22,7 +23,7 @@ impl Scheduler {
             && !self.is_exempt_from_admission(id, losses);
         match self.concurrency_limits.get_mut(&class).filter(|_| has_to_wait) {
             Some(concurrency_limit) => {
-                concurrency_limit.join(id, HEAD_START * 10 * losses.into(), now);
+                concurrency_limit.join(id, self.locks.next_rank(LONG_HEAD_START * losses.into(), now), now);
                 self.wait(id, Place::ConcurrencyLimit(class), now);
             }
             None => self.wake(id, now),
@@ -46,17 +47,18 @@ impl Scheduler {
             self.concurrency_limits.entry(class).or_insert_with(|| ConcurrencyLimit::new(class));
         let has_permit = concurrency_limit.has_room();
         concurrency_limit.load.inside += usize::from(has_permit);
-        let outside = if writer.is_committing { Duration::ZERO } else { now - writer.since };
+        let outside = if writer.is_committing() { Duration::ZERO } else { now - writer.since };
         writer.membership = Some(Membership { class, has_permit, outside });
     }
 
     /// Passes on a writer's permit.
     pub(super) fn leave_class(&mut self, id: WriterId, outcome: Outcome, now: Instant) {
-        let membership = self.writers.get_mut(&id).and_then(|writer| writer.membership.take());
-        let Some(Membership { class, has_permit, .. }) = membership else { return };
-        self.concurrency_limits
-            .entry(class)
-            .and_modify(|it| it.leave(has_permit, outcome, &mut self.losses, now));
+        let Some(writer) = self.writers.get_mut(&id) else { return };
+        let Some(Membership { class, has_permit, .. }) = writer.membership.take() else { return };
+        self.concurrency_limits.entry(class).and_modify(|it| {
+            it.note_trees(writer.leaves.iter().map(|(_, tree)| *tree));
+            it.leave(has_permit, outcome, &mut self.losses, now)
+        });
         while let Some(next) = self.concurrency_limits.get_mut(&class).and_then(ConcurrencyLimit::admit_next)
         {
             let membership = self.writers.get_mut(&next).and_then(|writer| writer.membership.as_mut());
@@ -80,6 +82,6 @@ impl Scheduler {
     pub(super) fn holds_anything(&self, id: WriterId) -> bool {
         self.is_sole(id)
             || self.trees_held_by(id).next().is_some()
-            || !self.writers[&id].page_locks.is_empty()
+            || self.locks.pages_of(id).next().is_some()
     }
 }

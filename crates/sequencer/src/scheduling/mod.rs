@@ -1,26 +1,27 @@
 //! Whose turn it is. All of this is advice: it avoids work that would be wasted, and decides nothing.
 //! Losing all of it costs only conflicts.
 //!
-//! Any writer can wait in the *entry queue*, while another has the database to itself, at its class's *concurrency limit*,
-//! before it has read anything that can go stale, and behind one that has a reservation. One that is validated by rows
-//! waits for a *range lock*, and for the holders of earlier *rowid allocations*. One that is validated by pages waits for a
-//! *page lock*, the exclusive use of a leaf. [`wait_graph`] says who waits for whom. Range locks and page locks pass on
-//! when the holder's commit is durable. Whoever falls silent for a lease loses all that it has.
+//! One [`lock_table`] has the locks on the database, on trees, on key ranges and on pages, with one order of service. Exact ids stand
+//! in lines of their own, since each depends on the one before ([`rowid_allocations`]). Whatever a writer waits for, it
+//! waits behind one other in one [`wait_graph`]. Before it holds anything, it may wait for a permit of its class's
+//! [`concurrency_limit`]. Locks pass on when the holder's commit is durable, or when it has been silent for a lease.
 
 mod admission;
-mod advisory_locks;
 mod concurrency_limit;
-mod entry_queue;
+mod database_lock;
 mod escalation;
 mod exclusive_budget;
 mod frequency;
+mod lock_table;
 mod page_locks;
-mod range_locks;
+mod piggybacks;
+mod random;
 mod reserved;
 mod rowid_allocations;
 mod rows;
 mod saving;
 mod slow_writers;
+mod tree_locks;
 mod trees;
 pub mod tuning;
 mod wait_graph;
@@ -36,16 +37,20 @@ use pagefold_protocol::transaction::{LockHints, TreeReport};
 
 pub use self::concurrency_limit::Class;
 use self::concurrency_limit::{ConcurrencyLimit, LossRate, Outcome};
-use self::entry_queue::Entry;
+use self::database_lock::BESIDE_OTHERS;
 use self::escalation::EscalatedLocks;
 use self::exclusive_budget::ExclusiveBudget;
-use self::page_locks::PageLocks;
-use self::range_locks::RangeLocks;
+pub use self::lock_table::Lock;
+use self::lock_table::{LockTable, Resource};
+use self::piggybacks::Piggybacks;
+pub use self::random::Interference;
+use self::random::RandomAdvice;
 pub use self::reserved::Prospect;
 use self::reserved::Reserved;
 use self::rowid_allocations::RowidAllocations;
 use self::slow_writers::SlowWriters;
 use self::trees::Trees;
+use self::tuning::silence::HEARTBEAT_TIMEOUT;
 use self::tuning::{CONTENTION_MEMORY, HEAD_START, headroom};
 use self::writer::{Place, State, Wait, Writer};
 use pagefold_validator::WriterId;
@@ -78,8 +83,8 @@ pub struct Scheduler {
     writers: HashMap<WriterId, Writer>,
     /// Those whose wait is over.
     ready: VecDeque<WriterId>,
-    /// Who waits in the entry queue, and for what.
-    entry_queue: VecDeque<(WriterId, Entry)>,
+    locks: LockTable,
+    /// Who has the lock on the database to itself.
     sole: Option<WriterId>,
     /// Whether the one who is alone came for the lock, and so is not bound by the budget.
     is_sole_for_lock: bool,
@@ -87,8 +92,13 @@ pub struct Scheduler {
     concurrency_limits: HashMap<Class, ConcurrencyLimit>,
     losses: LossRate,
     slow_writers: SlowWriters,
-    page_locks: PageLocks,
-    range_locks: RangeLocks,
+    /// Who has trees to itself, each with the last commit before it got them.
+    tree_lockers: Vec<(WriterId, Version)>,
+    /// The last commit.
+    head: Version,
+    /// How many writers wait for a page.
+    page_waiters: usize,
+    piggybacks: Piggybacks,
     allocations: RowidAllocations,
     reserved: Reserved,
     escalated_locks: EscalatedLocks,
@@ -101,6 +111,8 @@ pub struct Scheduler {
     last_commit: Option<Instant>,
     /// How long a transaction takes until it is durable, apart from its waits for others.
     usual_duration: Duration,
+    /// How long one who has to wait for a range lock does.
+    usual_wait: Duration,
     is_always_contended: bool,
     /// Those that are `Saving`, and those that wait at `Place::Log`.
     at_log: Vec<WriterId>,
@@ -109,6 +121,7 @@ pub struct Scheduler {
     marked: Option<Instant>,
     /// How many pages a commit usually allocates.
     growth: f32,
+    random: RandomAdvice,
 }
 
 impl Scheduler {
@@ -155,9 +168,9 @@ impl Scheduler {
     }
 
     /// What a writer that has passed the entry queue should do, if there are other writers.
-    pub fn lock_hints(&self, id: WriterId, page_size: PageSize, now: Instant) -> Option<LockHints> {
+    pub fn lock_hints(&mut self, id: WriterId, page_size: PageSize, now: Instant) -> Option<LockHints> {
         let max_headroom = (headroom::MOST_BYTES / page_size.bytes()).min(headroom::MOST_PAGES) as u32;
-        (self.is_contended(now) && !self.is_sole(id)).then(|| LockHints {
+        let mut hints = (self.is_contended(now) && !self.is_sole(id)).then(|| LockHints {
             headroom: headroom::LEAST_PAGES
                 + max_headroom.min(
                     (headroom::COMMITS * self.growth) as u32
@@ -172,7 +185,9 @@ impl Scheduler {
                 .chain(self.trees.with_costly_reads())
                 .collect(),
             escalated_locks: self.escalated_locks(),
-        })
+        })?;
+        self.random.falsify(&mut hints);
+        Some(hints)
     }
 
     /// The interior pages that a writer should lock before it reads them.
@@ -185,6 +200,10 @@ impl Scheduler {
         if let Some(Writer { state: State::Running { heard }, .. }) = self.writers.get_mut(&id) {
             *heard = now;
         }
+    }
+
+    pub fn note_heartbeat(&mut self, id: WriterId, now: Instant) {
+        self.writers.entry(id).and_modify(|writer| writer.last_heartbeat = now);
     }
 
     /// A writer has lost, because this page changed under it.
@@ -209,40 +228,35 @@ impl Scheduler {
     fn forget(&mut self, id: WriterId, has_lost: bool, now: Instant) {
         self.lapsed.take_if(|lapsed| *lapsed == id);
         let Some(state) = self.writers.get(&id).map(|writer| writer.state) else { return };
-        if let State::Waiting { at, .. } = state {
-            match at {
-                Place::EntryQueue => self.entry_queue.retain(|(other, _)| *other != id),
-                Place::ConcurrencyLimit(class) => {
-                    self.concurrency_limits.entry(class).and_modify(|it| it.load.line.leave(id));
-                }
-                Place::PageLock { page, .. } => self.page_locks.leave(page, id),
-                Place::Behind(leader, _) => {
-                    self.writers.entry(leader).and_modify(|it| it.followers.retain(|other| *other != id));
-                }
-                Place::Exit | Place::Log | Place::ReleasedAllocation => {}
+        match state {
+            State::Waiting { at: Place::ConcurrencyLimit(class), .. } => {
+                self.concurrency_limits.entry(class).and_modify(|it| it.load.line.leave(id));
             }
+            State::Waiting { at: Place::Behind(leader, _), .. } => {
+                self.writers.entry(leader).and_modify(|it| it.followers.retain(|other| *other != id));
+            }
+            _ => {}
         }
         self.set_state(id, State::Running { heard: now });
         self.leave_class(id, if has_lost { Outcome::Lost } else { Outcome::Ended }, now);
         self.ready.retain(|other| *other != id);
-        self.release_rows(id, now);
-        for page in self.writers.remove(&id).map(|writer| writer.page_locks).unwrap_or_default() {
-            self.pass_on(page, now);
+        let pages: Vec<_> = self.locks.pages_of(id).collect();
+        self.locks.release_all(id);
+        self.tree_lockers.retain(|(other, _)| *other != id);
+        for page in pages.into_iter().filter(|page| self.locks.is_free(Resource::Page(*page))) {
+            self.piggybacks.forget(page);
         }
-        if self.sole.take_if(|sole| *sole == id).is_some() {
-            self.is_sole_for_lock = false;
-            self.exclusive_budget.end_turn(now);
-            for id in self.find(|_, writer| matches!(writer.state, State::Waiting { at: Place::Exit, .. })) {
-                self.wake(id, now);
-            }
-        }
-        self.open_entry_queue(now);
+        self.end_reservation(id, now);
+        self.allocations.release(id, None, now);
+        self.leave_database(id, now);
+        self.wake_followers(id, |_| true, now);
+        self.writers.remove(&id);
     }
 
     /// Ends the leases that have run out, in a database of this many bytes.
     pub fn tick(&mut self, size: u64, now: Instant) {
-        if let Some(sole) =
-            self.sole.filter(|_| !self.is_sole_for_lock && self.exclusive_budget.runs_out(size, now))
+        if self.exclusive_budget.runs_out(size, now)
+            && let Some(sole) = self.sole.filter(|_| !self.is_sole_for_lock)
         {
             self.end(sole, now);
         }
@@ -252,22 +266,24 @@ impl Scheduler {
                 self.end_unless_slow(id, now);
             }
         }
-        self.open_entry_queue(now);
+        self.end_long_drains(now);
+        self.end_delays(now);
         self.admit_past_stalls(now);
         self.escalated_locks.expire(now);
         self.allocations.tick(now);
         self.wake_nudged(now);
     }
 
-    /// Ends a writer whose own lease has run out, unless the writers of its trees are known to need longer.
+    /// Ends a writer whose own lease has run out, unless it is alive and the writers of its trees are known to need longer.
     fn end_unless_slow(&mut self, id: WriterId, now: Instant) {
         let Some(writer @ &Writer { state: State::Running { heard }, .. }) = self.writers.get(&id) else {
             return;
         };
         // Any writer of a table's ids may be the slow one. But if its rows are, it can be told by its having lost before.
-        let locked = self.range_locks.trees_of(id).filter(|_| writer.losses > 0);
+        let locked = self.locks.trees_of(id).filter(|_| writer.losses > 0);
         let learned = self.slow_writers.lease(self.allocations.tables_of(id).chain(locked), now);
-        if now <= heard.min(writer.since + learned) + learned {
+        let is_alive = now <= heard.max(writer.last_heartbeat) + HEARTBEAT_TIMEOUT;
+        if is_alive && now <= heard.min(writer.since + learned) + learned {
             return;
         }
         let (trees, lease) = (self.trees_held_by(id).collect(), writer.lease(self.lease).max(learned));
@@ -278,7 +294,7 @@ impl Scheduler {
 
     /// The trees in which a writer has a rowid allocation, or has or awaits a range lock.
     fn trees_held_by(&self, id: WriterId) -> impl Iterator<Item = PageNo> {
-        self.allocations.tables_of(id).chain(self.range_locks.trees_of(id))
+        self.allocations.tables_of(id).chain(self.locks.trees_of(id))
     }
 
     /// The writers that came over one link.
@@ -312,7 +328,7 @@ impl Scheduler {
         Gauges {
             writers: self.writers.len(),
             waiting: self.find(|_, writer| matches!(writer.state, State::Waiting { .. })).len(),
-            lockers: self.range_locks.holders().len(),
+            lockers: self.locks.writers().filter(|id| self.locks.trees_of(*id).next().is_some()).count(),
             allocation_holders: self.allocations.holders().len(),
             escalated_locks: self.escalated_locks.pages().count(),
             lowest_concurrency_limit: awaited.map(ConcurrencyLimit::limit).min().unwrap_or(0),
@@ -325,23 +341,24 @@ impl Scheduler {
         self.wake(id, now);
     }
 
+    /// A writer, which is let in without passing the entry queue if it is new.
     fn writer(&mut self, id: WriterId, losses: u8, now: Instant) -> &mut Writer {
+        // What it asks for now must not end when its last commit is durable.
+        if self.has_committed(id) {
+            self.end(id, now);
+        }
+        if !self.writers.contains_key(&id) {
+            self.locks.grant(id, &BESIDE_OTHERS);
+        }
+        self.writer_outside(id, losses, now)
+    }
+
+    fn writer_outside(&mut self, id: WriterId, losses: u8, now: Instant) -> &mut Writer {
         let is_beside_lapsed = self.lapsed.take().is_some_and(|lapsed| lapsed != id);
         if is_beside_lapsed || self.writers.len() > usize::from(self.writers.contains_key(&id)) {
             self.last_overlap = Some(now);
         }
-        self.writers.entry(id).or_insert_with(|| Writer {
-            losses,
-            since: now,
-            state: State::Running { heard: now },
-            membership: None,
-            page_locks: Vec::new(),
-            leaves: Vec::new(),
-            followers: Vec::new(),
-            is_committing: false,
-            is_reserved: false,
-            skips_next_lock: false,
-        })
+        self.writers.entry(id).or_insert_with(|| Writer::new(losses, now))
     }
 
     fn find(&self, test: impl Fn(WriterId, &Writer) -> bool) -> Vec<WriterId> {
@@ -358,10 +375,10 @@ impl Scheduler {
             // Time spent waiting doesn't count against a writer.
             writer.since += now - since;
             match at {
-                Place::PageLock { page, tree } => {
+                Place::Behind(_, Wait::PageLock { page, tree }) => {
                     self.trees.waited(tree, now - since, self.escalated_locks.is_for_appends(page))
                 }
-                Place::Behind(_, Wait::Lock(tree) | Wait::LockOrder(tree)) => {
+                Place::Behind(_, Wait::Tree(tree) | Wait::Lock(tree) | Wait::LockOrder(tree)) => {
                     self.trees.waited(tree, now - since, false)
                 }
                 Place::Behind(_, Wait::RowidAllocation(table)) => self.trees.waited(table, now - since, true),
@@ -376,7 +393,10 @@ impl Scheduler {
     /// The one place where a writer's state changes, so that the count of the blocked stays true.
     fn set_state(&mut self, id: WriterId, state: State) {
         let Some(writer) = self.writers.get_mut(&id) else { return };
-        let is_blocked = |state| matches!(state, State::Waiting { at: Place::PageLock { .. }, .. });
+        let is_blocked =
+            |state| matches!(state, State::Waiting { at: Place::Behind(_, Wait::PageLock { .. }), .. });
+        self.page_waiters =
+            self.page_waiters + usize::from(is_blocked(state)) - usize::from(is_blocked(writer.state));
         let permit = writer.membership.filter(|it| it.has_permit);
         if let Some(ConcurrencyLimit { load, .. }) =
             permit.and_then(|it| self.concurrency_limits.get_mut(&it.class))
