@@ -1,5 +1,6 @@
 //! The counts behind `PRAGMA pagefold_stats`.
 
+use pagefold_format::tree::{Action, Change};
 use serde::Serialize;
 
 /// What a connection has cost so far.
@@ -35,8 +36,18 @@ pub struct Stats {
     pub commits: u64,
     /// Those of them that were sent as changes to rows.
     pub row_commits: u64,
+    /// The rows that those have changed by a merge.
+    pub merges: u64,
     /// Those that had a predicate lock, and had to convert it to make their changes themselves.
     pub converted_commits: u64,
     /// Commits that were refused for a conflict.
     pub conflicts: u64,
+}
+
+impl Stats {
+    /// Counts the changes of a commit that has been saved.
+    pub(crate) fn count_changes(&mut self, changes: &[Change]) {
+        self.row_commits += u64::from(!changes.is_empty());
+        self.merges += changes.iter().filter(|it| matches!(it.action, Action::Merge(_))).count() as u64;
+    }
 }

@@ -100,7 +100,7 @@ impl TransactionContext<'_> {
             let may_retry = match self.attempt(transaction.file(), plan, &parcel, busy_handler)? {
                 Outcome::Answered(Answer::Saved { snapshot, changes, altered, read_no_stale_page }) => {
                     self.session.stats.commits += 1;
-                    self.session.stats.row_commits += u64::from(!plan.rows().changes.is_empty());
+                    self.session.stats.count_changes(&plan.rows().changes);
                     cache::count_commit(self.session.remote.database());
                     self.remember(transaction.file(), plan, &parcel, &changes, altered.as_ref());
                     return Ok(Some(Saved { snapshot, altered, read_no_stale_page }));
