@@ -4,6 +4,7 @@ mod costly_reads;
 mod exclusive;
 mod fairness;
 mod locks;
+mod merges;
 mod precheck;
 mod predicate_locks;
 mod random;
