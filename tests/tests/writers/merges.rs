@@ -131,6 +131,12 @@ fn a_value_that_has_made_any_difference_is_validated() {
         "UPDATE t SET name = printf('%d', n) WHERE id = 1",
         "UPDATE t SET n = (SELECT n FROM t WHERE id = 1) + 1 WHERE id = 2",
         "UPDATE t SET name = 'b' WHERE id = 1 AND n = 5",
+        "SELECT name FROM t WHERE id = 1; SELECT n FROM t WHERE id = 1",
+        "UPDATE t SET name = 'b' WHERE id = 1 AND n > 0; UPDATE t SET name = 'c' WHERE id = 1 AND n < 6",
+        "UPDATE t SET name = 'b' WHERE id = 1 AND n>-7 AND n>-6 AND n>-5 AND n>-4 AND n>-3 AND n>-2 AND n>-1 AND n>0 AND n<6",
+        // Both paths give 6 here, and nothing says which SQLite has taken.
+        "UPDATE t SET n = iif(random() = 0, n + 1, 6) WHERE id = 1",
+        "UPDATE t SET n = iif(random() <> 0, 6, n + 1) WHERE id = 1",
         "DELETE FROM t WHERE id = 1",
     ] {
         assert_fate(Loses, &plain(), mine, ADD);
@@ -148,6 +154,8 @@ fn a_value_that_the_schema_makes_use_of_is_validated() {
     ] {
         assert_fate(Loses, &table(more), ADD, "UPDATE t SET n = n + 2 WHERE id = 1");
     }
+    let digits = table(", zip TEXT DEFAULT '123', x INT); CREATE INDEX i ON t(x)");
+    assert_fate(Commits, &digits, "UPDATE t SET x = zip WHERE id = 1", ADD);
     let telling = table("); CREATE TRIGGER c AFTER UPDATE OF n ON t BEGIN SELECT RAISE(FAIL, old.name); END");
     assert_fate(Loses, &telling, ADD, RENAME);
     let partial = table("); CREATE INDEX i ON t(name) WHERE n > 7");

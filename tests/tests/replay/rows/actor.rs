@@ -19,9 +19,10 @@ use crate::record::{Counts, Place};
 use crate::workload::pick;
 
 /// The connection's own counts, and what they are called here.
-const STATS: [(&str, &str); 7] = [
+const STATS: [(&str, &str); 8] = [
     ("commits", "commits"),
     ("row_commits", "commits as rows"),
+    ("merges", "merges"),
     ("conflicts", "conflicts"),
     ("snapshot_moves", "snapshot moves"),
     ("row_statements", "statements as rows"),
@@ -184,6 +185,12 @@ impl<'a> Actor<'a> {
                     session.db.run("REPLACE INTO scratch VALUES (random() % 50)")
                 }
                 600.. if uses_savepoints => self.use_savepoint(session)?,
+                // Its second run meets what its first has added.
+                100..300 if self.stage.focus == Focus::Merges => {
+                    let statement = self.statement(session);
+                    self.run_inside(session, statement.clone())?;
+                    self.run_inside(session, statement)?;
+                }
                 _ => {
                     let statement = self.statement(session);
                     self.run_inside(session, statement)?;

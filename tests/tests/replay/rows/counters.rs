@@ -95,6 +95,13 @@ impl Author<'_> {
         }
     }
 
+    /// Gives one column of a hot row a fresh value. Without this, a round's few other statements soon leave each column
+    /// NULL, or far from every guard's limit.
+    pub fn stir(&mut self, table: &Table) -> String {
+        let column = pick(self.dice, COLUMNS);
+        format!("UPDATE {} SET {column} = {} WHERE id = {}", table.name, self.stored(), self.hot_id(table))
+    }
+
     /// A query that looks at only some columns.
     pub fn peek(&mut self, table: &Table) -> String {
         let column = self.pick(COLUMNS);
@@ -148,7 +155,7 @@ impl Author<'_> {
             4 | 5 => format!("{number} {operator} {}", self.stored()),
             6 => format!("{} {operator} {number} + 1", self.stored()),
             7 => format!("{number} {operator} {}", self.pick(NUMBERS)),
-            8 => format!("{} IS {} NULL", self.pick(COLUMNS), self.pick(&["", "NOT"])),
+            8 | 12 => format!("{} IS {} NULL", self.pick(COLUMNS), self.pick(&["", "NOT"])),
             9 => format!("({number}, stock) < ({}, 5)", self.stored()),
             10 => format!("{number} IN (0, 1, {})", self.stored()),
             11 => format!("d < {}", self.time()),
@@ -166,7 +173,7 @@ impl Author<'_> {
     }
 
     fn hot_id(&mut self, table: &Table) -> String {
-        let id = 2 * self.dice.i64(0..3);
+        let id = pick(self.dice, &[2, 2, 2, 2, 0, 4]);
         if self.dice.u32(..8) == 0 { self.id(table) } else { self.bind(Value::Integer(id)) }
     }
 
@@ -186,8 +193,8 @@ impl Author<'_> {
         let value = match self.dice.u32(..30) {
             0 | 1 => Value::Integer(pick(self.dice, LARGE)),
             2 => pick(self.dice, &[0.1, 2.0, 1e19]).into(),
-            3 => Value::Text(pick(self.dice, &["3", "3.5", "x", ""]).into()),
-            4 | 5 => Value::Null,
+            3 | 4 => Value::Text(pick(self.dice, &["3", "3.5", "x", ""]).into()),
+            5..9 => Value::Null,
             _ => Value::Integer(self.dice.i64(0..5)),
         };
         self.bind(value)

@@ -39,9 +39,9 @@ const MIXES: [&[Verb]; 4] = [
     &[Select, Select, Append, Append, Append, Append, Insert, Update, Delete],
 ];
 const MIXES_OF_MERGES: [&[Verb]; 3] = [
-    &[Merge, Merge, Merge, Peek],
-    &[Merge, Merge, Merge, Merge, Merge, Merge, Peek, Peek, Peek, Append],
-    &[Merge, Merge, Merge, Merge, Merge, Merge, Peek, Peek, Select, Insert, Insert, Update, Delete],
+    &[Merge, Merge, Merge, Stir, Stir, Peek],
+    &[Merge, Merge, Merge, Merge, Merge, Stir, Stir, Peek, Peek, Append],
+    &[Merge, Merge, Merge, Merge, Merge, Stir, Stir, Peek, Peek, Select, Insert, Insert, Update, Delete],
 ];
 
 /// What a round's actors share.
@@ -116,8 +116,10 @@ fn false_hints_cost_attempts_and_never_an_answer() {
 
 #[test]
 fn scheduling_is_only_advice_to_writers_of_rows() {
-    for (ids, seeds) in [(None, 700..709), (Some(Ids::Declared), 720..723)] {
-        let counts = play_with(ids, "50ms", Order::Free, Upheaval::RandomScheduling, seeds);
+    for (focus, seeds) in
+        [(Focus::Rows, 700..709), (Focus::Ids(Ids::Declared), 720..723), (Focus::Merges, 860..863)]
+    {
+        let counts = play_with(focus, "50ms", Order::Free, Upheaval::RandomScheduling, seeds);
         counts.assert_some(&["commits as rows", "snapshot moves", "conflicts"]);
     }
 }
@@ -135,7 +137,7 @@ fn loose_ids_in_every_table_match_a_serial_run() {
 #[test]
 fn interleaved_merges_match_a_serial_run() {
     let counts = play_with(Focus::Merges, "0", Order::Seeded, Upheaval::None, 700..724);
-    counts.assert_some(&["commits as rows", "conflicts", "snapshot moves"]);
+    counts.assert_some(&["merges", "conflicts", "snapshot moves"]);
 }
 
 #[test]
@@ -145,7 +147,7 @@ fn merges_match_a_serial_run_under_locks_crashes_and_false_hints() {
         ("50ms", Order::Free, Upheaval::CrashesAndSwitches, 820..823),
         ("0", Order::Seeded, Upheaval::FalseHints, 840..846),
     ] {
-        play_with(Focus::Merges, turn_lease, order, upheaval, seeds).assert_some(&["commits as rows"]);
+        play_with(Focus::Merges, turn_lease, order, upheaval, seeds).assert_some(&["merges"]);
     }
 }
 

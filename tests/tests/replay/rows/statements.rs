@@ -69,8 +69,9 @@ pub enum Verb {
     Delete,
     ReadSequence,
     WriteSequence,
-    /// These two are for tables that have the columns of `counters`.
+    /// These are for tables that have the columns of `counters`.
     Merge,
+    Stir,
     Peek,
 }
 
@@ -93,6 +94,7 @@ impl<'a> Author<'a> {
             Verb::ReadSequence => format!("SELECT seq FROM sqlite_sequence WHERE name = '{}'", table.name),
             Verb::WriteSequence => self.write_sequence(table),
             Verb::Merge => self.merge(table),
+            Verb::Stir => self.stir(table),
             Verb::Peek => self.peek(table),
         };
         let most_rows = if self.dice.u32(..5) == 0 { pick(self.dice, &[1, 1, 1, 2]) } else { usize::MAX };
