@@ -247,7 +247,7 @@ fn projections_are_charged_for_each_column() {
         let (tree, range) = (BTree::table(TABLE), KeyRange::rowid(9));
         let page = |number| Ok(attacker.fetch(number));
         let digest = tree.digest(&range, &projection, &mut 1, &mut WorkBudget::UNLIMITED.on(page)).unwrap();
-        let ranges = vec![RangeRead { tree, range, projection, digest }; 400];
+        let ranges = vec![RangeRead { tree, range, projection, digest }; 1000];
         let rows = Rows { ranges, changes: vec![row(Action::Update)], ..Rows::default() };
         let outcome = attacker.ask(Step::CommitRows(attacker.empty_commit(), rows));
         assert_eq!(matches!(outcome, Ok(Reply::Lost(_))), is_too_much, "{outcome:?}");
