@@ -5,7 +5,7 @@ use std::io::Write;
 use pagefold_format::btree::{self, Interior, Tree};
 use pagefold_format::row::Value;
 use pagefold_format::tree::{
-    Action, BTree, Bound, Change, Column, Columns, Digest, KeyRange, Merge, Projection, WorkBudget,
+    Action, BTree, Bound, Change, Column, ColumnSet, Columns, Digest, KeyRange, Merge, Projection, WorkBudget,
 };
 use pagefold_format::{CommitId, DatabaseId, Delta, Epoch, Page, PageNo, PageSize, Version, record};
 use pagefold_protocol::admin::Manage;
@@ -229,9 +229,12 @@ fn short_changes_that_are_each_compared_with_a_huge_key_are_too_much_work() {
 #[test]
 fn a_short_merge_cannot_have_a_long_row_written_again() {
     let mut attacker = Attacker::start(&[]);
-    let keeping = |rowid| vec![change(TABLE, Action::Merge(Merge::default()), rowid, 0)];
-    assert_lost(attacker.change(keeping(2)));
-    assert!(matches!(attacker.change(keeping(1)), Ok(Reply::Saved { .. })));
+    for set in [ColumnSet::NONE, ColumnSet::ALL] {
+        let merge =
+            |rowid| vec![change(TABLE, Action::Merge(Merge { set, added: ColumnSet::NONE }), rowid, 0)];
+        assert_lost(attacker.change(merge(2)));
+        assert!(matches!(attacker.change(merge(1)), Ok(Reply::Saved { .. })));
+    }
     attacker.assert_no_harm();
 }
 

@@ -218,9 +218,9 @@ fn a_row_that_is_gone_or_long_or_older_than_a_column_is_not_merged_into() {
     assert_fate(Loses, &plain(), ADD, lengthen);
     assert_fate(Loses, &format!("{}; {lengthen}", plain()), ADD, ADD);
     assert_fate(Commits, &plain(), lengthen, ADD);
-    // This changes the part of a long value that is in its cell, and none of its overflow pages.
-    let retouch = "UPDATE t SET name = 'x' || substr(name, 2) WHERE id = 1";
-    assert_fate(Loses, &format!("{}; {lengthen}", plain()), "SELECT name FROM t WHERE id = 1", retouch);
+    // A 0 or a 1 is in the record's header, so this changes a column after the long one, and no overflow page.
+    let long = format!("{}; {lengthen}; UPDATE t SET n = 0", plain());
+    assert_fate(Loses, &long, "SELECT n FROM t WHERE id = 1", ADD);
     let short = plain() + "; ALTER TABLE t ADD COLUMN late DEFAULT 1";
     assert_fate(Loses, &short, ADD, "UPDATE t SET late = 2 WHERE id = 1");
 }
