@@ -28,13 +28,26 @@ pub enum Purpose {
     Write,
     /// It writes much of the database.
     Bulk,
-    /// It writes, and could not tell the application of a conflict. It takes the exclusive lock.
-    Exclusive,
+    /// It writes under the exclusive lock.
+    Exclusive {
+        /// Whether the application has asked for that. If not, the transaction could not tell it of a conflict.
+        is_asked_for: bool,
+    },
     /// It began with a read, and may go on to write.
     Unsure {
         /// A hash of its first statement.
         statement: u64,
     },
+}
+
+impl Purpose {
+    /// That of a transaction for which the application has asked for the exclusive lock.
+    pub const LOCKED: Self = Self::Exclusive { is_asked_for: true };
+
+    /// Whether it takes the exclusive lock, for either reason.
+    pub fn is_exclusive(self) -> bool {
+        matches!(self, Self::Exclusive { .. })
+    }
 }
 
 /// For each statement that has followed a plain `BEGIN` in this process, how often a write came after it.
@@ -85,13 +98,13 @@ impl RetryState {
         let write_share = match purpose {
             Purpose::Read => 0.0,
             Purpose::Unsure { statement } if !is_retry => write_predictor.write_share(statement),
-            Purpose::Unsure { .. } | Purpose::Write | Purpose::Bulk | Purpose::Exclusive => 1.0,
+            Purpose::Unsure { .. } | Purpose::Write | Purpose::Bulk | Purpose::Exclusive { .. } => 1.0,
         };
         let tentative = write_share < ALWAYS;
         let alone =
-            !tentative && (matches!(purpose, Purpose::Bulk | Purpose::Exclusive) || self.needs_protection());
+            !tentative && (purpose == Purpose::Bulk || purpose.is_exclusive() || self.needs_protection());
         // An owner that gives losers no priority must not take an exclusive writer for one.
-        let losses = if purpose == Purpose::Exclusive { 0 } else { self.losses };
+        let losses = if purpose.is_exclusive() { 0 } else { self.losses };
         (write_share > SOMETIMES).then_some(WriterHints { losses, alone, tentative })
     }
 

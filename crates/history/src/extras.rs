@@ -33,6 +33,9 @@ pub(crate) struct Extras {
     pub damaged: BTreeSet<u64>,
     #[serde(skip_serializing_if = "Loans::is_empty")]
     pub lent: Loans,
+    /// Present while a writer may have an exclusive lock that it can reclaim from the next owner.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lock_generation: Option<u64>,
 }
 
 /// The times of the last few heads that were lent to backups, oldest first. They outlast collection, and a disk that is
@@ -124,8 +127,8 @@ impl Extras {
     pub fn for_fork(&self, version: Version) -> Self {
         let gaps = self.gaps.iter().copied().filter(|gap| gap.resumes <= version).collect();
         let forked_from_recovered = self.last_recovered().map(|last| last.min(version));
-        let (hold, dropped, ancestors, watermarks_from, lent) = Default::default();
-        Self { gaps, forked_from_recovered, hold, dropped, ancestors, watermarks_from, lent, ..self.clone() }
+        let (settings, damaged) = (self.settings.clone(), self.damaged.clone());
+        Self { settings, gaps, forked_from_recovered, damaged, ..Self::default() }
     }
 
     /// Whatever a checkpoint says, the server that adopts it adds a gap after its last version.
@@ -143,6 +146,16 @@ impl History {
     /// Changes one setting. The previous release cannot read the manifest afterwards.
     pub async fn set_setting(&self, name: &str, value: &str) -> Result<(), Error> {
         self.publish(|manifest| drop(manifest.extras.settings.insert(name.into(), value.into()))).await
+    }
+
+    /// The generation of exclusive locks that can be reclaimed. The history keeps it, and does not look into it.
+    pub fn lock_generation(&self) -> Option<u64> {
+        self.manifest().extras.lock_generation
+    }
+
+    /// Changes that.
+    pub async fn set_lock_generation(&self, generation: Option<u64>) -> Result<(), Error> {
+        self.publish(|manifest| manifest.extras.lock_generation = generation).await
     }
 
     /// The last version that came in through a recovery, as all before it did. This cluster saw none of them made.

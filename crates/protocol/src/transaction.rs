@@ -122,6 +122,8 @@ pub enum Request {
         seen: Option<Version>,
         /// Present if the transaction has begun already. Otherwise it begins once it has the lock.
         position: Option<Position>,
+        /// Whether it wants to keep the lock through a failover, which makes the next one take longer.
+        is_reclaimable: bool,
     },
     /// As [`Request::CommitRows`], for a transaction that must fail if it has lost the lock and another has committed.
     CommitLocked(Commit, Rows),
@@ -135,6 +137,9 @@ pub enum Request {
     ConfirmReservation,
     /// Says that a writer's process is alive, though its application may be doing something else. It needs no answer.
     Heartbeat,
+    /// As [`Request::ConfirmReservation`], but an owner that has just taken over first gives the caller the lock that it
+    /// had from the last one.
+    ReclaimLock(LockName),
 }
 
 impl Request {
@@ -158,12 +163,22 @@ impl Request {
                 | Lock { .. }
                 | ConvertLock { .. }
                 | ConfirmReservation
+                | ReclaimLock(_)
         )
     }
 }
 
 /// By how much the holder of the exclusive lock may take a file past its limit on size.
 pub const RESERVED_MARGIN_BYTES: u64 = 64 << 20;
+
+/// What the holder of the exclusive lock shows to reclaim it. No two writers have the same at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockName {
+    /// A random number that the owner has stored.
+    pub generation: u64,
+    /// The version at which the lock was granted.
+    pub version: Version,
+}
 
 /// Where a running transaction stands.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -520,6 +535,8 @@ pub enum Answer {
         is_full: bool,
         /// That limit, in bytes.
         size_limit: u64,
+        /// Present if the lock can be reclaimed from the next owner.
+        name: Option<LockName>,
     },
     /// Whether the caller has a reservation.
     Reserved(bool),

@@ -339,7 +339,17 @@ impl<T, C> Sequencer<T, C> {
         self.validator.reservations.is_held_by(id)
     }
 
-    /// Whether any writer has.
+    /// Gives a writer the exclusive lock that it had from the last owner, before any other has been let in. It fails
+    /// while reservations are suspended.
+    pub fn restore_lock(&mut self, id: WriterId, past: &impl Past, now: Instant) -> Result<(), Rejection> {
+        self.validator.lock(id, None, past, now)?;
+        self.scheduler.queue_for_lock(id, now);
+        self.scheduler.enter(id, now);
+        self.scheduler.note_reservation(id, now);
+        Ok(())
+    }
+
+    /// Whether any writer has a reservation.
     pub fn has_reservations(&self) -> bool {
         !self.validator.reservations.is_empty()
     }

@@ -167,6 +167,7 @@ pub fn needed_to_transact(request: &transaction::Request) -> Access {
         | Lock { .. }
         | ConvertLock { .. }
         | ConfirmReservation
+        | ReclaimLock(_)
         | CommitLocked(..) => Access::Write,
     }
 }

@@ -165,10 +165,13 @@ impl Database {
             self.leftover = Leftover::at_snapshot(&host);
             self.listen_for_pragmas(&host);
             if !self.connection.is_read_only() {
-                let is_retry = std::mem::take(&mut self.wants_exclusive)
-                    && (purpose::needs_exclusive(&host)
-                        || purpose::asks_for_lock(&host, self.connection.writers()));
-                purpose = if is_retry { Purpose::Exclusive } else { purpose::guess(&host) };
+                let retry = std::mem::take(&mut self.wants_exclusive)
+                    .then(|| purpose::asks_for_lock(&host, self.connection.writers()))
+                    .filter(|is_asked_for| *is_asked_for || purpose::needs_exclusive(&host));
+                purpose = retry.map_or_else(
+                    || purpose::guess(&host),
+                    |is_asked_for| Purpose::Exclusive { is_asked_for },
+                );
             }
         }
         self.reads = (purpose != Purpose::Bulk).then_some(0);
@@ -191,7 +194,7 @@ impl Database {
     /// A statement that must not meet a conflict asks for a predicate lock if it can, and else for the whole database.
     fn take_snapshot(&mut self, purpose: Purpose) -> Result<(), Error> {
         let opening = self.machine.tracker.opening().map(|compiled| compiled.fingerprint);
-        if let Some(statement) = opening.filter(|_| purpose == Purpose::Exclusive) {
+        if let Some(statement) = opening.filter(|_| purpose.is_exclusive()) {
             self.take_snapshot(Purpose::Write)?;
             let is_predicate_locked = self.connection.ask_for_predicate_lock(statement, &mut self.waiter);
             if is_predicate_locked == Ok(true) {
@@ -226,11 +229,12 @@ impl Database {
         self.leftover.check()?;
         let (host, writers) = (self.host.as_ref(), self.connection.writers());
         let needs_lock = host.is_some_and(purpose::needs_exclusive);
-        if needs_lock
-            || writers == Writers::One
-            || host.is_some_and(|host| purpose::asks_for_lock(host, writers))
-        {
-            self.connection.make_exclusive(&mut self.waiter).inspect_err(|_| self.wants_exclusive = true)?;
+        let is_asked_for =
+            writers == Writers::One || host.is_some_and(|host| purpose::asks_for_lock(host, writers));
+        if needs_lock || is_asked_for {
+            self.connection
+                .make_exclusive(is_asked_for, &mut self.waiter)
+                .inspect_err(|_| self.wants_exclusive = true)?;
             // One that could not report a failure is better saved without the lock, if it can be.
             match needs_lock {
                 true => self.connection.check_room()?,

@@ -34,7 +34,7 @@ pub fn guess(host: &Host) -> Purpose {
         Some(purpose) => purpose,
         // Nothing public says which of a connection's databases a statement writes.
         None if host.others().next().is_some() => unsure(),
-        None if needs_exclusive(host) => Purpose::Exclusive,
+        None if needs_exclusive(host) => Purpose::Exclusive { is_asked_for: false },
         None => Purpose::Write,
     }
 }
@@ -50,7 +50,7 @@ pub fn needs_exclusive(host: &Host) -> bool {
 
 /// Whether the application has asked for the lock, for a transaction that is about to write.
 pub fn asks_for_lock(host: &Host, writers: Writers) -> bool {
-    let is_begin_exclusive = |it: Statement<'_>| it.sql().and_then(of_writer) == Some(Purpose::Exclusive);
+    let is_begin_exclusive = |it: Statement<'_>| it.sql().and_then(of_writer) == Some(Purpose::LOCKED);
     host.running().any(|it| it.writes() && (writers == Writers::One || is_begin_exclusive(it)))
 }
 
@@ -75,7 +75,7 @@ fn of_writer(text: &[u8]) -> Option<Purpose> {
     if !is_bulk_verb(verb) {
         let is_exclusive = tokens.next().is_some_and(|kind| sql::is_any(kind, &["exclusive"]));
         return sql::is_any(verb, &["begin"]).then_some(if is_exclusive {
-            Purpose::Exclusive
+            Purpose::LOCKED
         } else {
             Purpose::Write
         });
@@ -97,7 +97,7 @@ mod tests {
         assert_eq!(of("/* step 4 */ create index i on t(a)"), Some(Purpose::Bulk));
         assert_eq!(of("VACUUM;"), Some(Purpose::Bulk));
         assert_eq!(of("BEGIN IMMEDIATE"), Some(Purpose::Write));
-        assert_eq!(of("begin exclusive transaction"), Some(Purpose::Exclusive));
+        assert_eq!(of("begin exclusive transaction"), Some(Purpose::LOCKED));
         assert_eq!(of("INSERT INTO created VALUES (1)"), None);
         for text in
             ["CREATE UNIQUE INDEX IF NOT EXISTS i ON t(a)", "VACUUM main INTO 'x'", "CREATE TEMP TABLE t(a)"]

@@ -122,7 +122,7 @@ impl<'a> IdleFile<'a> {
         let needs_predicate_lock = has_rows && purpose::needs_exclusive(&self.host);
         let may_be_predicate_locked = || {
             !is_open
-                && purpose::guess(&self.host) == Purpose::Exclusive
+                && purpose::guess(&self.host).is_exclusive()
                 && connection.may_write(Purpose::Write)
                 && statement
                     .sql()

@@ -1,14 +1,15 @@
 //! The exclusive lock has no time limit, so whoever waits for its holder must take nothing from other databases.
+//! And nobody but its holder can reclaim it after a failover.
 
 use std::iter::repeat_n;
 use std::thread;
 
 use pagefold_format::tree::{Action, BTree, Change};
-use pagefold_format::{CommitId, PageNo};
+use pagefold_format::{CommitId, DatabaseId, PageNo};
 use pagefold_protocol::rows::Rows;
-use pagefold_protocol::transaction::{Answer as Reply, Commit, Footprint, Request as Step};
-use pagefold_protocol::{Answer, Handle, Request};
-use pagefold_tests::Sql;
+use pagefold_protocol::transaction::{Answer as Reply, Commit, Footprint, LockName, Request as Step};
+use pagefold_protocol::{Answer, Handle, Refusal, Request};
+use pagefold_tests::{Pagefold, Sql};
 
 use crate::guarded::Guarded;
 use crate::raw::Raw;
@@ -20,7 +21,7 @@ fn queue_behind_lock(server: &Guarded, name: &str, commits: impl Iterator<Item =
     let mut client = Raw::connect(&server.pagefold, Some(&token));
     let database = client.id_of(name);
     let request = |writer, step| Request::Transaction(database, Handle(writer), step);
-    let locked = client.ask(&request(0, Step::Lock { seen: None, position: None }));
+    let locked = client.ask(&request(0, Step::Lock { seen: None, position: None, is_reclaimable: false }));
     let Ok(Answer::Transaction(Reply::Locked { snapshot, epoch, .. })) = locked else { panic!("{locked:?}") };
     let (page_size, page_count) = (snapshot.shape.page_size, snapshot.shape.page_count);
     let footprint = Footprint {
@@ -62,4 +63,73 @@ fn commits_that_wait_for_a_lock_keep_no_room_in_the_log() {
     // A change counts for a page. The large ones would take all of the log, and the small ones whatever is left.
     let _client = queue_behind_lock(&server, "ours/a", repeat_n(256, 400).chain(repeat_n(1, 300)));
     server.check_neighbour();
+}
+
+/// One writer of the database `db`.
+struct Writer(Raw, DatabaseId);
+
+impl Writer {
+    fn connect(pagefold: &Pagefold) -> Self {
+        let mut client = Raw::connect(pagefold, None);
+        let database = client.id_of("db");
+        Self(client, database)
+    }
+
+    fn ask(&mut self, step: Step) -> Result<Answer, Refusal> {
+        self.0.ask(&Request::Transaction(self.1, Handle(0), step))
+    }
+
+    fn lock(&mut self) -> LockName {
+        match self.ask(Step::Lock { seen: None, position: None, is_reclaimable: true }) {
+            Ok(Answer::Transaction(Reply::Locked { name, .. })) => name.unwrap(),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn give_back(&mut self) {
+        self.0.send(0, &Request::Transaction(self.1, Handle(0), Step::End { blamed: None })).unwrap();
+        self.0.ask(&Request::Probe(None)).unwrap();
+    }
+
+    fn reclaim(&mut self, name: LockName) -> bool {
+        matches!(self.ask(Step::ReclaimLock(name)).unwrap(), Answer::Transaction(Reply::Reserved(true)))
+    }
+}
+
+fn serve_db() -> Pagefold {
+    let pagefold = Pagefold::serve();
+    pagefold.open("db").run("CREATE TABLE t(a)");
+    pagefold
+}
+
+#[test]
+fn a_writer_that_has_lost_the_lock_cannot_take_it_from_its_holder_after_a_failover() {
+    let mut pagefold = serve_db();
+    let lost = Writer::connect(&pagefold).lock();
+    let mut holder = Writer::connect(&pagefold);
+    let held = holder.lock();
+    assert_eq!(lost.version, held.version);
+    pagefold.kill();
+    pagefold.start();
+    let [mut loser, mut holder, mut copier] = [(); 3].map(|()| Writer::connect(&pagefold));
+    assert!(!loser.reclaim(lost));
+    assert!(holder.reclaim(held));
+    assert!(!copier.reclaim(held));
+}
+
+#[test]
+fn nothing_is_stored_for_each_lock_and_a_planned_stop_leaves_no_grace_period() {
+    let mut pagefold = serve_db();
+    let [mut first, mut second] = [(); 2].map(|()| Writer::connect(&pagefold));
+    let generation = first.lock().generation;
+    first.give_back();
+    assert_eq!(second.lock().generation, generation);
+    second.give_back();
+    pagefold.open("db").run("BEGIN EXCLUSIVE; INSERT INTO t VALUES (1); COMMIT");
+    assert_eq!(first.lock().generation, generation);
+    first.give_back();
+    pagefold.stop();
+    pagefold.start();
+    // A grace period would refuse this.
+    assert_ne!(Writer::connect(&pagefold).lock().generation, generation);
 }

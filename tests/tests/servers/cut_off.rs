@@ -41,6 +41,21 @@ fn an_owner_that_is_cut_off_serves_no_stale_read() {
 }
 
 #[test]
+fn a_holder_takes_the_lock_along_from_an_owner_that_is_cut_off() {
+    let rack = Rack::of(2);
+    connect(&uri("shop", rack.address(0))).unwrap().run("CREATE TABLE t(x)");
+    let owner = rack.owner("shop");
+    let [holder, rival] =
+        [owner, 1 - owner].map(|server| connect(&uri("shop", rack.address(server))).unwrap());
+    holder.run("BEGIN EXCLUSIVE; INSERT INTO t VALUES (1)");
+    rack.cable(owner).cut.store(true, SeqCst);
+    rival.busy_timeout(Duration::from_millis(200)).unwrap();
+    assert!(is_busy(&rival.execute_batch("INSERT INTO t VALUES (2)").unwrap_err()));
+    holder.run("COMMIT");
+    assert_eq!(rival.text("SELECT group_concat(x) FROM t"), "1");
+}
+
+#[test]
 fn a_write_that_stays_in_doubt_is_never_called_lost() {
     let rack = Rack::of(1);
     Ledger::run(&uri("shop", rack.address(0)), 2, |_| {

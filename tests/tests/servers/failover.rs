@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::time::Duration;
 
-use pagefold_tests::{Pagefold, Sql, connect};
+use pagefold_tests::{Pagefold, Sql, connect, is_busy};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
@@ -66,6 +67,33 @@ fn commits_happen_exactly_once_while_owners_are_killed() {
             ledger.progress();
         }
     });
+}
+
+#[test]
+fn a_holder_that_is_thinking_keeps_the_lock_when_its_owner_is_paused_or_killed() {
+    let cluster = Cluster::with(&[]);
+    let holder = connect(&format!("{}&writers=one", cluster.pagefold.uri("shop"))).unwrap();
+    holder.run("CREATE TABLE t(who); BEGIN IMMEDIATE; INSERT INTO t VALUES ('holder')");
+    // Under another URL, so that it shares no link with the holder.
+    let servers = cluster.pagefold.url.trim_start_matches("pagefold://");
+    let rival = connect(&uri("shop", &format!("{servers},{servers}"))).unwrap();
+    rival.busy_timeout(Duration::from_millis(200)).unwrap();
+    let rival_is_kept_out =
+        || rival.execute_batch("INSERT INTO t VALUES ('rival')").is_err_and(|error| is_busy(&error));
+
+    let first = cluster.owner("shop");
+    let paused = cluster.signal(&first, Signal::STOP);
+    let was_kept_out = rival_is_kept_out();
+    kill_process(paused, Signal::CONT).unwrap();
+    assert!(was_kept_out);
+    let second = cluster.owner("shop");
+    assert_ne!(second, first);
+    cluster.end(&second, Signal::KILL);
+    assert!(rival_is_kept_out());
+
+    holder.run("COMMIT");
+    assert!(!rival_is_kept_out());
+    assert_eq!(holder.text("SELECT group_concat(who) FROM t"), "holder,rival");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! `writers=one` and `BEGIN EXCLUSIVE`: a lock as on a local file, for programs that never retry.
 
-use std::io::{Read, Write};
+use std::io::Write;
+use std::process::Child;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 use std::time::Duration;
@@ -27,6 +28,24 @@ fn open_one(pagefold: &Pagefold) -> Connection {
 fn is_kept_out(db: &Connection, sql: &str) -> bool {
     db.busy_timeout(Duration::from_millis(200)).unwrap();
     db.execute_batch(sql).is_err_and(|error| is_busy(&error))
+}
+
+/// A process that has been stopped inside a transaction.
+struct Frozen(Child);
+
+impl Frozen {
+    fn after(pagefold: &Pagefold, sql: &str) -> Self {
+        let process = shell(pagefold, sql);
+        kill_process(Pid::from_child(&process), Signal::STOP).unwrap();
+        Self(process)
+    }
+
+    /// Wakes it, and says whether its COMMIT succeeds.
+    fn commits(mut self) -> bool {
+        kill_process(Pid::from_child(&self.0), Signal::CONT).unwrap();
+        self.0.stdin.take().unwrap().write_all(b"COMMIT;\n").unwrap();
+        self.0.wait_with_output().unwrap().status.success()
+    }
 }
 
 #[test]
@@ -135,31 +154,41 @@ fn a_plain_begin_never_writes_into_a_file_of_another_shape_than_it_was_shown() {
 #[test]
 fn others_go_on_without_a_holder_that_is_frozen_and_its_commit_then_fails() {
     let pagefold = bank("50ms");
-    let mut holder = shell(&pagefold, &format!("BEGIN EXCLUSIVE; {LETTER};"));
-    let pid = Pid::from_child(&holder);
-    kill_process(pid, Signal::STOP).unwrap();
+    let holder = Frozen::after(&pagefold, &format!("BEGIN EXCLUSIVE; {LETTER};"));
     let db = open_one(&pagefold);
     let outcome = db.execute_batch(DEPOSIT);
-    kill_process(pid, Signal::CONT).unwrap();
-    holder.stdin.take().unwrap().write_all(b"COMMIT;\n").unwrap();
-    holder.stdout.take().unwrap().read_to_end(&mut Vec::new()).unwrap();
+    assert!(!holder.commits());
     outcome.unwrap();
-    assert!(!holder.wait().unwrap().success());
     assert_eq!(db.number("SELECT count(*) FROM letters"), 0);
 }
 
 #[test]
-fn a_holder_commits_under_the_next_owner_only_if_nobody_has_got_in_between() {
+fn a_holder_keeps_the_lock_while_its_server_is_killed_twice() {
     let mut pagefold = bank("50ms");
-    let db = open_one(&pagefold);
-    for is_overtaken in [false, true] {
-        db.run(&format!("BEGIN IMMEDIATE; {LETTER}"));
+    let (db, rival) = (open_one(&pagefold), pagefold.open("db"));
+    db.run(&format!("BEGIN IMMEDIATE; {LETTER}"));
+    for _ in 0..2 {
         pagefold.kill();
         pagefold.start();
-        if is_overtaken {
-            pagefold.open("db").run(DEPOSIT);
-        }
-        assert_eq!(db.execute_batch("COMMIT").is_err_and(|error| is_busy(&error)), is_overtaken);
+        assert!(is_kept_out(&rival, DEPOSIT));
+    }
+    db.run("COMMIT");
+    rival.run(DEPOSIT);
+    assert_eq!(rival.number("SELECT count(*) FROM letters"), 1);
+}
+
+#[test]
+fn a_holder_that_sleeps_through_a_failover_commits_only_if_nobody_has_got_in_between() {
+    let mut pagefold = bank("50ms");
+    for is_overtaken in [false, true] {
+        let holder = Frozen::after(&pagefold, &format!("BEGIN EXCLUSIVE; {LETTER};"));
+        pagefold.kill();
+        pagefold.start();
+        // Either waits out the grace period.
+        let outcome =
+            pagefold.open("db").execute_batch(if is_overtaken { DEPOSIT } else { "BEGIN IMMEDIATE; END" });
+        assert_eq!(holder.commits(), !is_overtaken);
+        outcome.unwrap();
     }
     assert_eq!(pagefold.open("db").number("SELECT count(*) FROM letters"), 1);
 }

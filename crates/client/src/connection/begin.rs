@@ -42,7 +42,7 @@ impl Connection {
             self.start(snapshot, purpose, None, None, None);
             return Ok(());
         }
-        let is_locking = purpose == Purpose::Exclusive && writer_hints.is_some();
+        let is_locking = purpose.is_exclusive() && writer_hints.is_some();
         let may_use_rows = self.session.writers == Writers::Many && !is_locking;
         let seen = self.session.seen();
         if let Some((writer_hints, seen)) =
@@ -57,7 +57,7 @@ impl Connection {
         }
         let was_new = seen.is_none() || self.is_unproven;
         let mut take_snapshot = |this: &mut Self| match is_locking {
-            true => this.begin_locked(busy_handler),
+            true => this.begin_locked(purpose, busy_handler),
             false => this.take_snapshot(At::Latest, purpose, writer_hints, busy_handler),
         };
         match take_snapshot(self) {
@@ -92,7 +92,7 @@ impl Connection {
             (Writers::One, Purpose::Unsure { .. }) => {
                 (purpose, Some(WriterHints { tentative: true, ..WriterHints::default() }))
             }
-            (Writers::One, _) => (Purpose::Exclusive, Some(WriterHints::default())),
+            (Writers::One, _) => (Purpose::LOCKED, Some(WriterHints::default())),
         };
         (purpose, writer_hints.filter(|_| !self.read_only))
     }

@@ -1,7 +1,7 @@
 //! The exclusive lock on the database. Its holder's commit meets no conflict.
 //!
 //! The owner enforces it, and says so when it grants it. It lasts for as long as this process's heartbeat reaches that
-//! owner. If it is lost, the commit is validated like any other, unless the transaction has insisted on the lock.
+//! owner, or the next one if the application has asked for the lock. If it is lost, the commit is validated like any other, unless the transaction has insisted on the lock.
 
 use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::transaction::{
@@ -71,13 +71,21 @@ impl Connection {
     }
 
     /// Waits for the lock, and takes a snapshot under it.
-    pub(super) fn begin_locked(&mut self, busy_handler: &mut dyn BusyHandler) -> Result<(), Error> {
-        self.take_lock(None, busy_handler)
+    pub(super) fn begin_locked(
+        &mut self,
+        purpose: Purpose,
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<(), Error> {
+        self.take_lock(purpose, None, busy_handler)
     }
 
     /// Takes the lock for a transaction that has begun. It fails if what that has read has changed, or if anything has
     /// and its snapshot can't move.
-    pub fn make_exclusive(&mut self, busy_handler: &mut dyn BusyHandler) -> Result<(), Error> {
+    pub fn make_exclusive(
+        &mut self,
+        is_asked_for: bool,
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<(), Error> {
         if self.read_only {
             return Ok(());
         }
@@ -88,22 +96,23 @@ impl Connection {
         let is_alone = context.session.writers == Writers::One && transaction.file().view().is_exact();
         let position = transaction.position_for_lock(context.advice.turn.can_move() || is_alone)?;
         self.follow_fork()?;
-        self.take_lock(Some(position), busy_handler)
+        self.take_lock(Purpose::Exclusive { is_asked_for }, Some(position), busy_handler)
     }
 
     fn take_lock(
         &mut self,
+        purpose: Purpose,
         position: Option<Position>,
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<(), Error> {
         let is_running = position.is_some();
         // During an upgrade the database can move between old and new servers at any time.
         let result = loop {
-            let result = self.ask_for_lock(position.clone(), busy_handler);
+            let result = self.ask_for_lock(purpose, position.clone(), busy_handler);
             if result.is_ok() || !self.session.remote.is_before(ProtocolVersion::V4) {
                 break result;
             }
-            let result = self.ask_to_be_alone(is_running, busy_handler);
+            let result = self.ask_to_be_alone(purpose, is_running, busy_handler);
             if result.is_err() || self.server_version() < ProtocolVersion::V4 {
                 break result;
             }
@@ -129,14 +138,24 @@ impl Connection {
 
     fn ask_for_lock(
         &mut self,
+        purpose: Purpose,
         position: Option<Position>,
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<(), Error> {
         let (database, is_running) = (self.session.remote.database(), position.is_some());
         let (seen, asked) = (self.session.process.cache.seen(database), Moment::now(database));
-        let answer = self.await_lock(&Request::Lock { seen, position }, busy_handler)?;
-        let Answer::Locked { snapshot, epoch, changes, validation_mode, first_pages, is_full, size_limit } =
-            answer
+        let request = Request::Lock { seen, position, is_reclaimable: purpose == Purpose::LOCKED };
+        let answer = self.await_lock(&request, busy_handler)?;
+        let Answer::Locked {
+            snapshot,
+            epoch,
+            changes,
+            validation_mode,
+            first_pages,
+            is_full,
+            size_limit,
+            name,
+        } = answer
         else {
             return Err(match answer {
                 Answer::Lost(AbortReason::NoTurn) => Error::no_turn(),
@@ -144,9 +163,10 @@ impl Connection {
                 _ => Error::unexpected_answer(),
             });
         };
+        name.inspect(|name| self.session.remote.reclaim_after_failover(*name));
         self.session.confirm(snapshot, epoch, &changes, asked);
         if !is_running {
-            self.start(snapshot, Purpose::Exclusive, Some(ALONE), None, None);
+            self.start(snapshot, purpose, Some(ALONE), None, None);
             self.session.learn_terms(validation_mode);
         }
         let (transaction, mut context) = self.require_active()?;
@@ -167,10 +187,15 @@ impl Connection {
     }
 
     /// Asks an old server to keep other writers out. It usually does, but does not say.
-    fn ask_to_be_alone(&mut self, is_running: bool, busy_handler: &mut dyn BusyHandler) -> Result<(), Error> {
+    fn ask_to_be_alone(
+        &mut self,
+        purpose: Purpose,
+        is_running: bool,
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<(), Error> {
         self.session.remote.keep_alive()?;
         if !is_running {
-            return self.take_snapshot(At::Latest, Purpose::Exclusive, Some(ALONE), busy_handler);
+            return self.take_snapshot(At::Latest, purpose, Some(ALONE), busy_handler);
         }
         let seen = self.session.seen();
         let request = Request::Begin { at: At::Latest, seen, writer_hints: Some(ALONE), lookups: Vec::new() };

@@ -5,15 +5,17 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use pagefold_format::DatabaseId;
+use pagefold_protocol::transaction::LockName;
 use pagefold_protocol::{Handle, ProtocolVersion, Request, frame, transaction};
 
 use super::link::Link;
 use super::route::Route;
+use super::{Network, Remote};
 use crate::lock;
 
 /// A fifth of the time for which a server before version 4 lets one who is alone be silent.
@@ -46,6 +48,16 @@ struct Beating {
     beat: Beat,
     /// Whether the next period is to send a message. Short transactions without a reservation never cost one.
     is_due: bool,
+    claim: Option<Claim>,
+    /// The thread that is showing the claim. It waits for an answer, and so notices when the owner fails.
+    claiming: Option<JoinHandle<()>>,
+}
+
+/// An exclusive lock that is to outlast its owner.
+#[derive(Clone)]
+pub struct Claim {
+    pub network: Weak<Network>,
+    pub name: LockName,
 }
 
 type Message = (Arc<Link>, DatabaseId, Handle, Beat);
@@ -58,10 +70,22 @@ impl Heartbeat {
             thread::Builder::new().name("pagefold".into()).spawn(|| this.run())?;
             state.is_running = true;
         }
-        state
-            .connections
-            .insert(handle, Beating { route: route.clone(), beat, is_due: beat == Beat::Renewal });
+        state.connections.insert(
+            handle,
+            Beating {
+                route: route.clone(),
+                beat,
+                is_due: beat == Beat::Renewal,
+                claim: None,
+                claiming: None,
+            },
+        );
         Ok(())
+    }
+
+    /// Has a connection that has been started also show a claim, to whoever owns its database.
+    pub fn watch(&self, handle: Handle, claim: Claim) {
+        lock(&self.0).connections.entry(handle).and_modify(|it| it.claim = Some(claim));
     }
 
     pub fn stop(&self, handle: Handle) {
@@ -78,6 +102,7 @@ impl Heartbeat {
                 state.is_running = false;
                 return;
             }
+            state.connections.iter_mut().for_each(|(handle, it)| self.start_claiming(*handle, it));
             let connections = state.connections.iter_mut().filter_map(|(handle, it)| {
                 std::mem::replace(&mut it.is_due, true).then(|| (*handle, it.route.clone(), it.beat))
             });
@@ -99,6 +124,34 @@ impl Heartbeat {
                     }
                 }
             }
+        }
+    }
+
+    fn start_claiming(&self, handle: Handle, beating: &mut Beating) {
+        if let Some(claim) = &beating.claim
+            && beating.claiming.as_ref().is_none_or(JoinHandle::is_finished)
+        {
+            let (this, route, claim) = (self.clone(), beating.route.clone(), claim.clone());
+            let show = move || this.show_claim(handle, route, claim);
+            beating.claiming = thread::Builder::new().name("pagefold".into()).spawn(show).ok();
+        }
+    }
+
+    /// Makes one try, since the next period will make another. A lock that is lost fails its commit.
+    fn show_claim(&self, handle: Handle, route: Arc<Route>, Claim { network, name }: Claim) {
+        let Some(network) = network.upgrade() else { return };
+        let mut deadline = network.deadline();
+        // Finding the owner can take long, and the name of a lock that has been given back may be another's.
+        let is_held = || {
+            lock(&self.0)
+                .connections
+                .get(&handle)
+                .and_then(|it| it.claim.as_ref())
+                .is_some_and(|it| it.name == name)
+        };
+        if route.link(&network, &mut deadline).is_ok() && is_held() {
+            Remote::new(network, route, handle)
+                .ask_once(&transaction::Request::ReclaimLock(name), &mut deadline);
         }
     }
 }
@@ -124,7 +177,7 @@ mod tests {
 
     use super::*;
     use crate::Settings;
-    use crate::net::{Credentials, Network};
+    use crate::net::Credentials;
 
     /// A route that is in use, and the server's end of its socket.
     fn route() -> (Arc<Route>, TcpStream) {

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use pagefold_format::{DatabaseId, Label, Version};
 use pagefold_protocol::admin::Manage;
+use pagefold_protocol::transaction::LockName;
 use pagefold_protocol::{Answer, Handle, Name, ProtocolVersion, Refusal, Request, frame, transaction};
 
 use super::call::{Call, Progress};
-use super::heartbeat::Beat;
+use super::heartbeat::{Beat, Claim};
 use super::link::Link;
 use super::route::Route;
 use super::{Deadline, Network};
@@ -61,6 +62,17 @@ enum Reservation {
 const OWED_PAUSE: Duration = Duration::from_millis(100);
 
 impl Remote {
+    pub(super) fn new(network: Arc<Network>, route: Arc<Route>, handle: Handle) -> Self {
+        Self {
+            traffic: Traffic::default(),
+            note: None,
+            network,
+            route,
+            handle,
+            reservation: Reservation::None,
+        }
+    }
+
     /// Finds a database by name, and does `first` with it, telling it whether the database is known to exist.
     ///
     /// A name is looked up once for each process, which keeps the catalog off the path of applications that
@@ -73,11 +85,7 @@ impl Remote {
     ) -> Result<T, Error> {
         let line = |route, round_trips| Self {
             traffic: Traffic { round_trips, ..Traffic::default() },
-            note: None,
-            network: network.clone(),
-            route,
-            handle: network.handle(),
-            reservation: Reservation::None,
+            ..Self::new(network.clone(), route, network.handle())
         };
         let ((route, is_old), round_trips) = match network.known_route(name) {
             Some(route) => ((route, true), 0),
@@ -104,10 +112,7 @@ impl Remote {
         Self {
             traffic: self.traffic,
             note: self.note.clone(),
-            network: network.clone(),
-            route,
-            handle: network.handle(),
-            reservation: Reservation::None,
+            ..Self::new(network.clone(), route, network.handle())
         }
     }
 
@@ -222,6 +227,11 @@ impl Remote {
         Ok(())
     }
 
+    /// Until the same, watches the owner of the lock that is being kept, and reclaims the lock from its successor.
+    pub fn reclaim_after_failover(&mut self, name: LockName) {
+        self.network.heartbeat.watch(self.handle, Claim { network: Arc::downgrade(&self.network), name });
+    }
+
     /// Until the same, tells the owner that the process is alive. If that fails, it is only taken for a frozen one.
     pub fn start_heartbeat(&mut self) {
         if self.reservation == Reservation::None
@@ -273,14 +283,7 @@ impl Remote {
         // The database's other pins wait behind this one, and the next round will try again.
         let (request, mut deadline) =
             (Request::Pin(route.id, handle, snapshot), Deadline::after(Duration::from_secs(1)));
-        let mut remote = Self {
-            traffic: Traffic::default(),
-            note: None,
-            network,
-            route,
-            handle,
-            reservation: Reservation::None,
-        };
+        let mut remote = Self::new(network, route, handle);
         while let call = remote.send_any(&request, &mut deadline)
             && let Outcome::Again(reason) | Outcome::Lost(reason) = remote.finish(call, &mut deadline)
             && deadline.retry(&reason).is_ok()
@@ -405,14 +408,7 @@ mod tests {
         let credentials = Credentials::new(&Settings::new(&address)).unwrap();
         let network = Network::new(vec![address.clone()], credentials, Duration::from_secs(120));
         let route = Route::new("shop".parse().unwrap(), DatabaseId(1), true, Destination::Owner(address));
-        Remote {
-            traffic: Traffic::default(),
-            note: None,
-            handle: network.handle(),
-            reservation: Reservation::None,
-            network,
-            route: Arc::new(route),
-        }
+        Remote::new(network.clone(), Arc::new(route), network.handle())
     }
 
     #[test]

@@ -59,7 +59,7 @@ impl Owner {
             Request::PredicateLock(wanted) => {
                 listing(wanted.reads.len()) + size_of_rows(&wanted.rows) + size_of_val(&wanted.writes[..])
             }
-            Request::Lock { seen, position } => {
+            Request::Lock { seen, position, .. } => {
                 seen.map_or(OPENING_BYTES, |_| 0) + position.as_ref().map_or(0, |it| listing(it.reads.len()))
             }
             Request::ConvertLock { seen } => seen.map_or(OPENING_BYTES, |_| 0),
@@ -79,6 +79,7 @@ impl Owner {
             | Request::Renew
             | Request::ConfirmReservation
             | Request::Heartbeat
+            | Request::ReclaimLock(_)
             | Request::GiveUp
             | Request::End { .. }
             | Request::Report(_) => 0,

@@ -6,6 +6,7 @@
 mod activity;
 mod commit;
 mod cost;
+mod lock_recovery;
 mod lookup;
 mod prefetch;
 mod prepare;
@@ -34,6 +35,7 @@ use tokio::sync::Notify;
 
 use self::commit::PendingCommits;
 pub use self::commit::{Acknowledgement, Batch};
+use self::lock_recovery::LockRecovery;
 use self::reservations::HolderThrottles;
 pub use self::reservations::Suspension;
 use self::settings::SettingsCache;
@@ -66,6 +68,8 @@ pub struct Owner {
     settled: Notify,
     /// Requests that have waited for a page are judged again one at a time, so that other databases get a turn between.
     resubmitting: tokio::sync::Mutex<()>,
+    /// Held while the generation of locks is changed in the manifest.
+    storing_generation: tokio::sync::Mutex<()>,
     /// Whether the phase is `Serving`. Every request asks, so this takes no lock.
     is_serving: AtomicBool,
 }
@@ -84,6 +88,7 @@ struct State {
     is_closing: bool,
     sequencer: Sequencer<Waiter, Cargo>,
     holder_throttles: HolderThrottles,
+    lock_recovery: LockRecovery,
     /// Whether a task is letting the sequencer's leases run out.
     is_ticking: bool,
     /// Whether a task is due to go on with requests that there was no time to judge.
@@ -141,6 +146,7 @@ impl Owner {
             is_closing: false,
             sequencer,
             holder_throttles: HolderThrottles::default(),
+            lock_recovery: LockRecovery::new(history.lock_generation(), head.version, now()),
             is_ticking: false,
             is_catching_up: false,
             throttle: None,
@@ -164,6 +170,7 @@ impl Owner {
             state,
             settled: Notify::new(),
             resubmitting: Default::default(),
+            storing_generation: Default::default(),
             is_serving: true.into(),
         })
     }
@@ -233,9 +240,15 @@ impl Owner {
             }
             Request::Acquire(acquire) => self.acquire(caller, acquire, reply),
             Request::PredicateLock(wanted) => self.predicate_lock(caller, limits, wanted, reply),
-            Request::Lock { seen, position } => self.lock(caller, limits, seen, position, reply),
+            Request::Lock { seen, position, is_reclaimable } => {
+                self.lock(position, Waiter { limits, is_reclaimable, ..Waiter::new(caller, reply, seen) })
+            }
             Request::ConvertLock { seen } => self.convert_lock(caller, limits, seen, reply),
             Request::ConfirmReservation => reply.send(self.confirm_reservation(caller)),
+            Request::ReclaimLock(name) => {
+                let answer = self.reclaim_lock(caller, name, reply.throttle.clone());
+                reply.send(answer)
+            }
             Request::Resolve { id, snapshot, epoch } => self.resolve(id, snapshot, epoch, reply),
             Request::Renew => {
                 // Or an owner that hears only from the lock's holder would seem to be cut off, and be asked to leave.
@@ -253,6 +266,7 @@ impl Owner {
                 let mut state = self.state.lock();
                 state.pins.release(&caller);
                 state.uploads.remove(&caller);
+                state.lock_recovery.note_release(caller);
                 state.sequencer.end(caller.into(), blamed, now());
                 self.proceed(state);
             }
@@ -285,10 +299,12 @@ impl Owner {
     }
 
     /// Lets go of what silent clients have left behind. It is called every second.
-    pub fn tick(&self) {
+    pub fn tick(self: &Arc<Self>) {
         // A change whose write had no known outcome may have been made since.
         self.settings.refresh(&self.history);
-        let State { pins, uploads, sequencer, holder_throttles, .. } = &mut *self.state.lock();
+        let mut state = self.state.lock();
+        self.expire_lock_generation(&mut state);
+        let State { pins, uploads, sequencer, holder_throttles, .. } = &mut *state;
         holder_throttles.excuse(sequencer);
         pins.tick();
         // With nobody waiting, a writer's lease can run out late, and calls for no answers.
@@ -322,7 +338,9 @@ impl Owner {
                 moved = now();
             }
         }
+        let mut leaves_no_holder = false;
         if let Ok(mut state) = self.serving() {
+            leaves_no_holder = !state.has_reclaimable_lock();
             state.phase = Phase::Draining;
             self.is_serving.store(false, Relaxed);
             turn_all_away(&mut state);
@@ -330,10 +348,11 @@ impl Owner {
         loop {
             let settled = self.settled.notified();
             if self.state.lock().unsaved.is_empty() {
-                return;
+                break;
             }
             settled.await;
         }
+        self.remove_lock_generation(|state| leaves_no_holder && state.phase == Phase::Draining).await;
     }
 
     /// Stops for good. Commits under way are abandoned, and their clients ask the next owner.

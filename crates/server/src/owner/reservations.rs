@@ -1,6 +1,6 @@
 //! Requests for the exclusive lock and for predicate locks, and letting their holders finish before a planned move.
 //!
-//! Reservations are kept in memory alone, so the next owner knows nothing of them.
+//! Reservations are kept in memory alone, so the next owner knows nothing of them, but see `lock_recovery`.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -27,9 +27,9 @@ const POLL: Duration = Duration::from_millis(2);
 pub struct HolderThrottles(HashMap<WriterId, Arc<Throttle>>);
 
 impl HolderThrottles {
-    /// A waiter has been granted a reservation.
-    pub fn note(&mut self, waiter: &Waiter) {
-        self.0.extend(waiter.reply.throttle.clone().map(|throttle| (waiter.caller.into(), throttle)));
+    /// A caller has been granted a reservation.
+    pub fn note(&mut self, caller: Caller, throttle: Option<Arc<Throttle>>) {
+        self.0.extend(throttle.map(|throttle| (caller.into(), throttle)));
     }
 
     /// Renews the reservations of those who can't be heard.
@@ -76,19 +76,11 @@ impl Owner {
     }
 
     /// Has a writer wait for the exclusive lock, unless its commit is already sure to be refused.
-    pub(super) fn lock(
-        self: &Arc<Self>,
-        caller: Caller,
-        limits: Limits,
-        seen: Option<Version>,
-        position: Option<Position>,
-        reply: Reply,
-    ) {
-        if let Err(refusal) = self.admit_commit(limits) {
-            return reply.refuse(refusal);
+    pub(super) fn lock(self: &Arc<Self>, position: Option<Position>, waiter: Waiter) {
+        if let Err(refusal) = self.admit_commit(waiter.limits) {
+            return waiter.reply.refuse(refusal);
         }
-        let known = seen.max(position.as_ref().map(|position| position.snapshot)).unwrap_or_default();
-        let waiter = Waiter { limits, ..Waiter::new(caller, reply, seen) };
+        let known = waiter.seen.max(position.as_ref().map(|position| position.snapshot)).unwrap_or_default();
         self.submit_unless_behind(Request::Lock(position), known, waiter);
     }
 
@@ -155,8 +147,10 @@ impl Owner {
         limits: Limits,
         seen: Option<Version>,
         validation_mode: Option<ValidationMode>,
+        is_reclaimable: bool,
     ) -> Result<Answer, Refusal> {
         let head = self.pin_head()?;
+        let name = if is_reclaimable { self.name_lock(caller, head.version).await? } else { None };
         let (changes, first_pages) = self.catch_up_to(&head, seen).await;
         // If it has the lock still, then that head is the one at which it was granted.
         if !self.serving()?.sequencer.has_reservation(caller.into()) {
@@ -172,6 +166,7 @@ impl Owner {
             first_pages,
             is_full: limits.is_exceeded_by(snapshot.shape),
             size_limit: limits.database_size,
+            name,
         })
     }
 }

@@ -49,6 +49,8 @@ pub struct Waiter {
     pub deferred_room: Option<u64>,
     /// What its token allows, if it asks for a reservation.
     pub limits: Limits,
+    /// Whether it asks for an exclusive lock that outlasts this owner.
+    pub is_reclaimable: bool,
 }
 
 /// The statement for which a writer that is validated by rows is waiting.
@@ -65,8 +67,8 @@ pub enum WaitingStatement {
 
 impl Waiter {
     pub fn new(caller: Caller, reply: Reply, seen: Option<Version>) -> Self {
-        let (lookups, limits) = Default::default();
-        Self { caller, reply, seen, lookups, statement: None, loads: 0, deferred_room: None, limits }
+        let (lookups, statement, loads, deferred_room, limits, is_reclaimable) = Default::default();
+        Self { caller, reply, seen, lookups, statement, loads, deferred_room, limits, is_reclaimable }
     }
 
     /// Gives back what a commit has of the things that all databases share: room in the log, and in the backlog.
@@ -203,6 +205,14 @@ impl Owner {
         {
             return waiter.reply.refuse(moving());
         }
+        // A tentative writer only reads, so far.
+        if state.lock_recovery.is_in_grace(now())
+            && !matches!(request, Request::Begin(WriterHints { tentative: true, .. }))
+        {
+            return waiter
+                .reply
+                .refuse(Refusal::Later("a writer may have the lock from the last owner".into()));
+        }
         if matches!(&request, Request::Commit(_, cargo) if state.barred.contains(&cargo.id)) {
             return waiter.reply.answer(Answer::NotSaved(self.history.epoch()));
         }
@@ -239,7 +249,7 @@ impl Owner {
             state.sequencer.poll_while(&InMemory(&self.history), now, has_time, |it| it.resume(&self.history))
         }) {
             if matches!(decision, Decision::Locked | Decision::PredicateLocked) {
-                state.holder_throttles.note(&waiter);
+                state.holder_throttles.note(waiter.caller, waiter.reply.throttle.clone());
             }
             let answer = match decision {
                 Decision::Save { effects, is_awaited, cargo } => {
@@ -389,7 +399,7 @@ impl Owner {
                 let validation_mode =
                     self.validation_mode(waiter.reply.version).filter(|_| has_other_writers);
                 self.promptly(waiter.reply, async move |owner| {
-                    owner.locked(caller, waiter.limits, seen, validation_mode).await
+                    owner.locked(caller, waiter.limits, seen, validation_mode, waiter.is_reclaimable).await
                 })
             }
             Due::Verdict(verdict) => waiter.reply.send(verdict),
@@ -561,7 +571,7 @@ pub fn log_is_full() -> Refusal {
     Refusal::Later("the log has no room until the pack store takes some of it".into())
 }
 
-fn moving() -> Refusal {
+pub fn moving() -> Refusal {
     Refusal::Later("the database is moving to another server".into())
 }
 

@@ -210,7 +210,11 @@ impl Forger {
     fn lock(&mut self) -> transaction::Request {
         let AdvisoryLock { snapshot, reads, ceiling, seen, losses, .. } = self.advisory_lock();
         let position = self.rng.bool().then_some(transaction::Position { snapshot, reads, ceiling, losses });
-        transaction::Request::Lock { seen: seen.filter(|_| !self.rarely()), position }
+        transaction::Request::Lock {
+            seen: seen.filter(|_| !self.rarely()),
+            position,
+            is_reclaimable: self.rng.bool(),
+        }
     }
 
     fn step(&mut self) -> transaction::Request {

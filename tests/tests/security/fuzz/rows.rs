@@ -4,7 +4,7 @@ use pagefold_format::row::Value;
 use pagefold_format::tree::{Action, BTree, Bound, Change, Column, KeyRange};
 use pagefold_format::{Epoch, PageNo, PageSet, record};
 use pagefold_protocol::rows::*;
-use pagefold_protocol::transaction::{Commit, Footprint, Request, WriterHints};
+use pagefold_protocol::transaction::{Commit, Footprint, LockName, Request, WriterHints};
 
 use super::{Forger, mutate};
 use crate::rows::digest_of_nothing;
@@ -42,6 +42,9 @@ impl Forger {
             6 if self.rng.u8(..4) == 0 => self.lock(),
             6 if self.rng.u8(..4) == 0 => Request::ConvertLock { seen: Some(snapshot) },
             6 if self.rng.u8(..8) == 0 => Request::ConfirmReservation,
+            6 if self.rng.u8(..8) == 0 => {
+                Request::ReclaimLock(LockName { generation: self.rng.u64(..), version: snapshot })
+            }
             6 => Request::End { blamed: None },
             _ => {
                 let mut commit = self.commit();
