@@ -669,9 +669,7 @@ impl<T, C> Sequencer<T, C> {
     /// The holder of a predicate lock can have met no conflict, only a limit. It keeps the lock, so as to convert it.
     fn reject_commit(&mut self, id: WriterId, rejection: Rejection, now: Instant) -> Answer<C> {
         match rejection {
-            Rejection::Stale(page) if self.validator.reservations.may_convert(id) => {
-                Answer::Lost(AbortReason::Stale(page))
-            }
+            Rejection::Aborted(reason) if self.validator.reservations.may_convert(id) => Answer::Lost(reason),
             rejection => self.reject(id, rejection, now),
         }
     }
@@ -679,10 +677,7 @@ impl<T, C> Sequencer<T, C> {
     fn reject(&mut self, id: WriterId, rejection: Rejection, now: Instant) -> Answer<C> {
         self.validator.reservations.release(id);
         match rejection {
-            Rejection::Stale(page) | Rejection::Missing(page) => {
-                self.scheduler.lose(id, page, now);
-                Answer::Lost(AbortReason::Stale(page))
-            }
+            Rejection::Missing(page) => self.reject(id, AbortReason::Unchecked(page).into(), now),
             Rejection::Aborted(reason) => {
                 self.scheduler.lose(id, reason.page().unwrap_or(PageNo::FIRST), now);
                 Answer::Lost(reason)
@@ -795,7 +790,7 @@ impl<T, C> Sequencer<T, C> {
     fn check_allocations(&mut self, id: WriterId, rows: &Rows) -> Result<(), Rejection> {
         rows.max_rowids.iter().try_for_each(|max_rowid| match max_rowid {
             MaxRowid::Exactly(counter, _) if self.scheduler.would_trespass(id, counter.table) => {
-                Err(Rejection::Stale(counter.table))
+                Err(Rejection::stale(counter.table))
             }
             _ => Ok(()),
         })

@@ -68,9 +68,7 @@ pub struct Repairs {
 /// Why a proposal doesn't commit, or a reservation isn't granted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rejection {
-    /// Another commit got to this page first, or to rows of the tree whose root it is.
-    Stale(PageNo),
-    /// It has lost for another reason than that.
+    /// It has lost.
     Aborted(AbortReason),
     /// It can't be judged until this page of the newest version is in the [`Past`](super::Past).
     Missing(PageNo),
@@ -86,9 +84,16 @@ pub enum Rejection {
     Suspended,
 }
 
+impl Rejection {
+    /// Another commit got to this page first, or to rows of the tree whose root it is.
+    pub fn stale(page: PageNo) -> Self {
+        AbortReason::Stale(page).into()
+    }
+}
+
 impl From<AbortReason> for Rejection {
     fn from(reason: AbortReason) -> Self {
-        if let AbortReason::Stale(page) = reason { Self::Stale(page) } else { Self::Aborted(reason) }
+        Self::Aborted(reason)
     }
 }
 

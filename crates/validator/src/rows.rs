@@ -33,7 +33,7 @@ pub fn check(
     for change in rows.changes.iter().filter(|change| ready.iter().all(|it| it.root != change.tree.root)) {
         draft.apply(change).map_err(blame(change.tree.root))?;
         if (weight + draft.weight()) * page_size.bytes() > MOST_EDITED_BYTES {
-            return Err(Rejection::Stale(change.tree.root));
+            return Err(Rejection::stale(change.tree.root));
         }
     }
     let mut edits = RowEdits::from(draft.finish());
@@ -58,7 +58,7 @@ pub fn check_ranges<'a>(
     let mut rows_left = MOST_ROWS;
     for RangeRead { tree, range, keys_only, digest } in ranges {
         if tree.digest(range, *keys_only, &mut rows_left, pages).map_err(blame(tree.root))? != *digest {
-            return Err(Rejection::Stale(tree.root));
+            return Err(Rejection::stale(tree.root));
         }
     }
     Ok(())
@@ -90,7 +90,7 @@ fn check_max_rowid(
         }
         MaxRowid::Hidden(_) => return Ok(()),
     };
-    if holds { Ok(()) } else { Err(Rejection::Stale(root)) }
+    if holds { Ok(()) } else { Err(Rejection::stale(root)) }
 }
 
 /// The number after which SQLite would put a table's next row.
@@ -108,6 +108,6 @@ fn value_of(Sequence { root, name }: &Sequence, pages: &mut impl Pages) -> Resul
 fn blame(root: PageNo) -> impl Fn(tree::Error) -> Rejection {
     move |error| match error {
         tree::Error::Missing(page) => Rejection::Missing(page),
-        _ => Rejection::Stale(root),
+        _ => Rejection::stale(root),
     }
 }

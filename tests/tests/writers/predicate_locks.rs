@@ -290,6 +290,24 @@ fn a_statement_that_suddenly_splits_many_large_pages_loses_nothing() {
 }
 
 #[test]
+fn a_statement_whose_splits_are_too_many_bytes_for_the_log_loses_nothing() {
+    const ADD: &str = "INSERT INTO t(body) VALUES (?1) RETURNING id";
+    let pagefold = Pagefold::serve_with(&["--force-rows"]);
+    let other = pagefold.open("db");
+    // Each index is one full page of bytes that don't compress. The owner can afford to edit these, but not to log them.
+    other.run(
+        "PRAGMA page_size = 65536; CREATE TABLE t(id INTEGER PRIMARY KEY, body);
+         WITH ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < 602)
+         INSERT INTO t SELECT id, CAST(printf('%.4d', id) || randomblob(96) AS TEXT) FROM ids",
+    );
+    (0..38).for_each(|it| other.run(&format!("CREATE INDEX i{it} ON t(body) WHERE body IS NOT NULL")));
+    let db = practised(&pagefold, ADD, [None::<&str>]);
+    let id = first_row(&db, ADD, [&format!("0005{}", "x".repeat(200))]);
+    assert_eq!((other.number("SELECT max(id) FROM t"), db.stat("converted_commits")), (id, 1));
+    other.check();
+}
+
+#[test]
 fn a_statement_is_saved_though_a_key_of_megabytes_takes_the_place_of_the_one_that_it_deletes() {
     const TAKE: &str = "DELETE FROM jobs WHERE id = ?1 RETURNING id";
     let pagefold = shop("exact");

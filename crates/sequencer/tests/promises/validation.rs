@@ -61,7 +61,7 @@ impl World {
 
     #[track_caller]
     fn assert_loses(&mut self, proposal: Proposal, page: u32) {
-        assert_eq!(self.commit(proposal).err(), Some(Rejection::Stale(PageNo(page))));
+        assert_eq!(self.commit(proposal).err(), Some(Rejection::stale(PageNo(page))));
     }
 
     fn page(&self, number: u32) -> Option<Page> {

@@ -74,7 +74,7 @@ impl<'a> Walk<'a> {
             match check_ranges(ranges, self) {
                 Ok(()) => break None,
                 Err(Rejection::Missing(page)) if self.load(page).await => {}
-                Err(Rejection::Stale(root)) => break Some(AbortReason::Stale(root)),
+                Err(Rejection::Aborted(reason)) => break Some(reason),
                 Err(_) => break Some(AbortReason::Unchecked(PageNo::FIRST)),
             }
         };

@@ -28,7 +28,7 @@ fn a_range_that_changes_after_its_precheck_is_a_conflict_even_once_the_validator
         if is_forgotten {
             db.validator.trim(0);
         }
-        assert_eq!(db.commit_prechecked(1, rows, precheck), Err(Rejection::Stale(COUNTS)));
+        assert_eq!(db.commit_prechecked(1, rows, precheck), Err(Rejection::stale(COUNTS)));
     }
 }
 
@@ -39,7 +39,7 @@ fn a_range_that_changes_in_a_commit_that_is_not_yet_durable_is_a_conflict() {
     let rival = Proposal { rows: db.increment(1), ..db.past.propose(db.validator.saved(), &[], &[]) };
     db.validator.commit(id(2), rival, &db.past).unwrap();
     let precheck = precheck(&db, &rows);
-    assert_eq!(db.commit_prechecked(1, rows, precheck), Err(Rejection::Stale(COUNTS)));
+    assert_eq!(db.commit_prechecked(1, rows, precheck), Err(Rejection::stale(COUNTS)));
 }
 
 #[test]
@@ -48,7 +48,7 @@ fn a_range_that_fails_its_precheck_is_a_conflict_beside_others_that_pass() {
     let rows = both(both(reader_of(&db, 1), reader_of(&db, 2)), reader_of(&db, 3));
     db.commit(2, db.increment(2)).unwrap();
     let precheck = precheck(&db, &rows);
-    assert_eq!(db.commit_prechecked(1, rows, precheck), Err(Rejection::Stale(COUNTS)));
+    assert_eq!(db.commit_prechecked(1, rows, precheck), Err(Rejection::stale(COUNTS)));
 }
 
 #[test]
@@ -78,5 +78,5 @@ fn a_change_that_fails_its_precheck_is_a_conflict() {
     let changes = vec![change(COUNTS, Action::Update, 1, 9), change(COUNTS, Action::Insert, 2, 9)];
     let rows = Rows { changes, ..Rows::default() };
     let precheck = precheck(&db, &rows);
-    assert_eq!(db.commit_prechecked(1, rows, precheck), Err(Rejection::Stale(COUNTS)));
+    assert_eq!(db.commit_prechecked(1, rows, precheck), Err(Rejection::stale(COUNTS)));
 }

@@ -122,7 +122,7 @@ fn nothing_is_reserved_for_reads_that_are_stale() {
     db.commit(2, rows.clone()).unwrap();
     let position = Position { snapshot, reads: [1, COUNTS.0].into(), ceiling: u32::MAX, losses: 0 };
     let locked = db.validator.lock(id(1), Some(&position), &db.past, Instant::now());
-    assert_eq!([locked, db.predicate_lock(1, &rows)], [Err(Rejection::Stale(COUNTS)); 2]);
+    assert_eq!([locked, db.predicate_lock(1, &rows)], [Err(Rejection::stale(COUNTS)); 2]);
 }
 
 #[test]
@@ -130,14 +130,14 @@ fn a_loose_allocation_commits_once_even_if_it_has_left_no_row() {
     let mut db = Unscheduled::new();
     let max_rowid = db.allocation();
     db.commit(1, Rows { max_rowids: insert_loose(EVENTS, max_rowid).max_rowids, ..db.increment(1) }).unwrap();
-    assert_eq!(db.commit(2, insert_loose(EVENTS, max_rowid)), Err(Rejection::Stale(EVENTS)));
+    assert_eq!(db.commit(2, insert_loose(EVENTS, max_rowid)), Err(Rejection::stale(EVENTS)));
 }
 
 #[test]
 fn a_loose_allocation_that_was_never_issued_does_not_commit() {
     let mut db = Unscheduled::new();
     let max_rowid = db.allocation();
-    assert_eq!(db.commit(1, insert_loose(EVENTS, max_rowid + 1)), Err(Rejection::Stale(EVENTS)));
+    assert_eq!(db.commit(1, insert_loose(EVENTS, max_rowid + 1)), Err(Rejection::stale(EVENTS)));
 }
 
 #[test]
@@ -147,7 +147,7 @@ fn a_loose_id_below_the_maximum_rowid_that_another_has_used_is_refused_even_if_i
     db.commit(2, insert_loose(EVENTS, second)).unwrap();
     db.commit(3, events(Action::Insert, first + 1)).unwrap();
     db.commit(3, events(Action::Delete, first + 1)).unwrap();
-    assert_eq!(db.commit(1, insert_loose(EVENTS, first)), Err(Rejection::Stale(EVENTS)));
+    assert_eq!(db.commit(1, insert_loose(EVENTS, first)), Err(Rejection::stale(EVENTS)));
 }
 
 #[test]
@@ -155,7 +155,7 @@ fn a_loose_id_that_the_maximum_rowid_has_passed_without_a_rowid_allocation_is_re
     let mut db = Unscheduled::new();
     let max_rowid = db.allocation();
     db.commit(2, events(Action::Insert, max_rowid + 2)).unwrap();
-    assert_eq!(db.commit(1, insert_loose(EVENTS, max_rowid)), Err(Rejection::Stale(EVENTS)));
+    assert_eq!(db.commit(1, insert_loose(EVENTS, max_rowid)), Err(Rejection::stale(EVENTS)));
 }
 
 #[test]
