@@ -419,6 +419,10 @@ pub enum AbortReason {
     ModeLapsed(PageNo),
     /// The owner could not keep the pages in memory that it needed to judge it. This is the last that it lacked, or page 1.
     Unchecked(PageNo),
+    /// Checking or editing the rows of this tree would take more work than the owner allows.
+    TooMuchWork(PageNo),
+    /// It needed other ids for this table than it had been given.
+    WrongIds(PageNo),
 }
 
 impl AbortReason {
@@ -426,7 +430,11 @@ impl AbortReason {
     pub fn page(self) -> Option<PageNo> {
         match self {
             Self::NoTurn => None,
-            Self::Stale(page) | Self::ModeLapsed(page) | Self::Unchecked(page) => Some(page),
+            Self::Stale(page)
+            | Self::ModeLapsed(page)
+            | Self::Unchecked(page)
+            | Self::TooMuchWork(page)
+            | Self::WrongIds(page) => Some(page),
             _ => Some(PageNo::FIRST),
         }
     }

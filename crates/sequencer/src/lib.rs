@@ -790,7 +790,7 @@ impl<T, C> Sequencer<T, C> {
     fn check_allocations(&mut self, id: WriterId, rows: &Rows) -> Result<(), Rejection> {
         rows.max_rowids.iter().try_for_each(|max_rowid| match max_rowid {
             MaxRowid::Exactly(counter, _) if self.scheduler.would_trespass(id, counter.table) => {
-                Err(Rejection::stale(counter.table))
+                Err(AbortReason::WrongIds(counter.table).into())
             }
             _ => Ok(()),
         })

@@ -33,7 +33,7 @@ pub fn check(
     for change in rows.changes.iter().filter(|change| ready.iter().all(|it| it.root != change.tree.root)) {
         draft.apply(change).map_err(blame(change.tree.root))?;
         if (weight + draft.weight()) * page_size.bytes() > MOST_EDITED_BYTES {
-            return Err(Rejection::stale(change.tree.root));
+            return Err(AbortReason::TooMuchWork(change.tree.root).into());
         }
     }
     let mut edits = RowEdits::from(draft.finish());
@@ -108,6 +108,7 @@ fn value_of(Sequence { root, name }: &Sequence, pages: &mut impl Pages) -> Resul
 fn blame(root: PageNo) -> impl Fn(tree::Error) -> Rejection {
     move |error| match error {
         tree::Error::Missing(page) => Rejection::Missing(page),
-        _ => Rejection::stale(root),
+        tree::Error::TooLarge => AbortReason::TooMuchWork(root).into(),
+        tree::Error::Malformed | tree::Error::Mismatch => Rejection::stale(root),
     }
 }

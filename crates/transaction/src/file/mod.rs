@@ -121,6 +121,15 @@ impl FileState {
         };
         match reason {
             AbortReason::Stale(page) => return format!("another transaction changed {} first", name(page)),
+            AbortReason::TooMuchWork(page) => {
+                return format!(
+                    "the transaction uses more of {} than the server can check as rows",
+                    name(page)
+                );
+            }
+            AbortReason::WrongIds(page) => {
+                return format!("the transaction needed other ids for {} than it had been given", name(page));
+            }
             AbortReason::NoTurn => "other writers were ahead for longer than the busy timeout allows",
             AbortReason::SnapshotTooOld => {
                 "so much has been committed since this transaction began that it can no longer be checked"

@@ -386,7 +386,10 @@ impl<'a> Planner<'a> {
 
     fn lose_for_ids(&mut self, table: PageNo, failure: IdFailure, context: &mut dyn Context) {
         self.id_failure = Some((table, failure));
-        self.lose(AbortReason::Stale(table), context);
+        match failure {
+            IdFailure::Overtaken => self.lose(AbortReason::Stale(table), context),
+            IdFailure::SeesTheMark | IdFailure::TooFew => self.lose(AbortReason::WrongIds(table), context),
+        }
     }
 
     /// What the snapshot holds in each range that the transaction has not yet read.
