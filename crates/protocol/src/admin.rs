@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use pagefold_format::proof::Digest;
-use pagefold_format::{Checksum, DatabaseId, Epoch, PageSet, Shape, Timestamp, Version};
+use pagefold_format::{DatabaseId, Epoch, PageSet, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
+pub use crate::audit::LogEntry;
 use crate::audit::{Action, Bookmark, Finding, Inquiry, LogPart};
 use crate::transaction::TreeReport;
 use crate::{At, DatabaseSettings, Name, Setting, recovery};
@@ -210,21 +211,6 @@ pub struct Listing {
     pub group: u16,
     /// When it was created.
     pub created: Timestamp,
-}
-
-/// One commit, as the log shows it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LogEntry {
-    /// The version that it made.
-    pub version: Version,
-    /// When.
-    pub time: Timestamp,
-    /// The database's dimensions after it.
-    pub shape: Shape,
-    /// The whole database's checksum after it.
-    pub checksum: Checksum,
-    /// How many pages it changed.
-    pub pages: u64,
 }
 
 /// What an owner knows of its database.

@@ -3,11 +3,25 @@
 use pagefold_format::collation::{Column, Encoding};
 use pagefold_format::proof::{self, Digest, Proof};
 use pagefold_format::search::{Cell, Datum};
-use pagefold_format::{Author, Label, PageNo, PageSet, Timestamp, Version};
+use pagefold_format::{Author, Checksum, Label, PageNo, PageSet, Shape, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::Name;
-use crate::admin::LogEntry;
+
+/// One commit, as the log shows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEntry {
+    /// The version that it made.
+    pub version: Version,
+    /// When.
+    pub time: Timestamp,
+    /// The database's dimensions after it.
+    pub shape: Shape,
+    /// The whole database's checksum after it.
+    pub checksum: Checksum,
+    /// How many pages it changed.
+    pub pages: u64,
+}
 
 /// What an owner can say of its database's history.
 #[derive(Clone, Debug, Serialize, Deserialize)]
