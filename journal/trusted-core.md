@@ -25,6 +25,7 @@ Neither can import a scheduler, predictor or prefetcher, and `scripts/check-core
   dry run made before the snapshot moved. `Planner::start` asserts that it has not.
 - **Post-commit is a phase of the transaction,** and not a third state of the connection. It reads through the same view, read set and hooks, and differs in two checks.
 - **Failure is kept in two places, and not in one.** `Status` knows whether the transaction can commit. `Abort` knows whether the application has heard, and has to outlive the transaction for that.
+  `Abort` has six fields for it, and the suspicion of a [leftover snapshot](failed-operations.md#a-snapshot-that-outlived-its-statement) is a third place.
 - **The machine asks, and is not told.** An event could have carried every fact about the running statements. But each costs a walk over SQLite's list or a look at a statement's text,
   and few are needed unless something has failed. `HostView` gives them on demand.
 - **New abort reasons are variants of protocol version 4.** Page 1 had stood for a changed schema, a forgotten snapshot, a view that can't move, a rewrite beside another commit, a lost lock,

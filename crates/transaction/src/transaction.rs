@@ -253,7 +253,7 @@ impl Transaction {
             if self.file.view.is_exact() && snapshot.shape != self.file.view.shape() {
                 return Err(Error::overtaken());
             }
-            self.between_pages(|file| file.move_to(snapshot, context));
+            self.between_pages(|file| file.move_unchecked(snapshot, context));
         }
         Ok(())
     }

@@ -336,6 +336,10 @@ impl Owner {
             let seen = waiter.seen.max(waiter.seen.and(state.seen_by.get(&waiter.caller.peer).copied()));
             due.push((Waiter { seen, ..waiter }, answer));
         }
+        // The simulation comes here at each of its steps.
+        if cfg!(test) && !state.sequencer.is_behind() {
+            state.sequencer.check_invariants();
+        }
         if state.sequencer.is_behind() && !std::mem::replace(&mut state.is_catching_up, true) {
             tokio::spawn(self.clone().catch_up(throttle.clone()));
         }

@@ -36,6 +36,8 @@ pub trait PageSource {
 }
 
 /// What makes a transaction faster. One that does nothing costs only round trips and conflicts.
+///
+/// It is trusted for one thing: it may call [`Movable::move_to`] only as the owner has said.
 pub trait Advisor {
     /// SQLite wants this page. Others may follow it.
     fn prefetch(&mut self, _file: &FileState, _number: PageNo) -> Result<(), Error> {
@@ -115,6 +117,14 @@ impl Movable<'_> {
 
     /// Goes on from a later version, in which the owner has found every page of the read set to be the same.
     pub fn move_to(&mut self, snapshot: Snapshot, context: &mut dyn Context) {
+        if snapshot.shape.page_count > self.ceiling() {
+            return self.lose(AbortReason::CannotMove, context);
+        }
+        self.move_unchecked(snapshot, context);
+    }
+
+    /// The same for a caller who has seen that the view fits that version.
+    pub(crate) fn move_unchecked(&mut self, snapshot: Snapshot, context: &mut dyn Context) {
         self.file.snapshot = snapshot;
         context.observe(Event::Moved(snapshot.version));
     }
