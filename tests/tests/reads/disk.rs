@@ -81,7 +81,9 @@ fn damaged_and_lost_copies_change_no_answer_and_are_made_again() {
     for (number, copy) in large.enumerate() {
         let mut bytes = fs::read(&copy).unwrap();
         if number % 2 == 0 {
-            bytes[500_000] ^= 1
+            // The table's first half megabyte stays in the server's memory, so damage there would never be met.
+            let middle = bytes.len() / 2;
+            bytes[middle] ^= 1
         } else {
             bytes.truncate(500_000)
         }
