@@ -15,7 +15,7 @@ ONE_WAY = 0
 TRANSACTION = 0
 BEGIN, PREFETCH, LOOK_UP, ADVISORY_LOCK, COMMIT = 0, 2, 3, 5, 7
 BEGIN_WRITING, ACQUIRE, COMMIT_ROWS, PREDICATE_LOCK = 12, 13, 14, 15
-LOCK, COMMIT_LOCKED = 17, 18
+LOCK, COMMIT_LOCKED, CONFIRM_RESERVATION = 17, 18, 20
 CAN_LOSE = (ADVISORY_LOCK, COMMIT, ACQUIRE, COMMIT_ROWS, PREDICATE_LOCK, LOCK, COMMIT_LOCKED)
 NO_PAGES = bytes([0, 1, 2, 0])
 STALE = bytes([0, 1, 7, 0, 2])
@@ -74,6 +74,9 @@ class Proxy:
         self.has_begun_again |= self.has_struck and takes_snapshot(body)
         if self.refusals_left:
             self.refusals_left -= 1
+            return False, UNAVAILABLE
+        if kind == CONFIRM_RESERVATION and self.fault is Fault.REFUSAL and self.has_struck:
+            # A commit whose rows are out is tried again for as long as its owner answers this. It is to fail here.
             return False, UNAVAILABLE
         if callable(self.fault) and self.countdown <= 0:
             self.has_struck = True
