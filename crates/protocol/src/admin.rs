@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::audit::LogEntry;
 use crate::audit::{Action, Bookmark, Finding, Inquiry, LogPart};
+pub use crate::name::Listing;
 use crate::transaction::TreeReport;
 use crate::{At, DatabaseSettings, Name, Setting, recovery};
 
@@ -198,19 +199,6 @@ pub enum Destination {
     Owner(String),
     /// The database has no owner, and this server should be asked to become it.
     Candidate(String),
-}
-
-/// A database's entry in the catalog.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Listing {
-    /// Its name.
-    pub name: Name,
-    /// Its identity.
-    pub id: DatabaseId,
-    /// The commit store group that holds its commits.
-    pub group: u16,
-    /// When it was created.
-    pub created: Timestamp,
 }
 
 /// What an owner knows of its database.

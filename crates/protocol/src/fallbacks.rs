@@ -48,6 +48,15 @@ pub struct ValidationReport {
     pub autoincrement_tables: Vec<pagefold_format::PageNo>,
 }
 
+impl Fallback {
+    /// The obstacle that it tells of, if any.
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        Obstacle::ALL
+            .into_iter()
+            .find(|it| self.statement == Obstacle::STATEMENT && self.reason == it.reason())
+    }
+}
+
 impl StatementCounts {
     /// Whether there is nothing to tell.
     pub fn is_empty(&self) -> bool {
@@ -71,7 +80,7 @@ impl StatementCounts {
 
     /// The obstacles that connections have met, each with its count of fallbacks.
     pub fn obstacles(&self) -> impl Iterator<Item = (Obstacle, u64)> {
-        self.fallbacks.iter().filter_map(|it| Some((Obstacle::of(it)?, it.count)))
+        self.fallbacks.iter().filter_map(|it| Some((it.obstacle()?, it.count)))
     }
 
     /// When the list is full, a newcomer takes the place of the rarest. An obstacle stays, so its count never falls.
@@ -83,7 +92,7 @@ impl StatementCounts {
             known.count = known.count.saturating_add(count);
             return;
         }
-        let statements = (0..all.len()).filter(|at| Obstacle::of(&all[*at]).is_none());
+        let statements = (0..all.len()).filter(|at| all[*at].obstacle().is_none());
         if let Some(rarest) =
             statements.min_by_key(|at| all[*at].count).filter(|_| all.len() == MOST_FALLBACKS)
         {

@@ -4,6 +4,7 @@
 //! order.
 
 pub mod admin;
+mod at;
 pub mod audit;
 mod bounded;
 pub mod fallbacks;
@@ -17,7 +18,8 @@ mod settings;
 pub mod transaction;
 mod version;
 
-pub use message::{Answer, At, Handle, Refusal, Request, Response, Token};
+pub use at::At;
+pub use message::{Answer, Handle, Refusal, Request, Response, Token};
 pub use name::{BadName, Name};
 pub use settings::{BadSetting, DatabaseSettings, Ids, Setting, Validation};
 pub use version::ProtocolVersion;

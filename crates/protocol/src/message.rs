@@ -1,6 +1,6 @@
 //! The outermost layer of every request and response.
 
-use pagefold_format::{DatabaseId, Label, Timestamp, Version};
+use pagefold_format::{DatabaseId, Label, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{admin, transaction};
@@ -8,18 +8,6 @@ use crate::{admin, transaction};
 /// Tells apart the SQLite connections that share a socket. The client chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Handle(pub u32);
-
-/// Which version of a database is meant.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum At {
-    /// The newest one.
-    #[default]
-    Latest,
-    /// The last one committed at or before a time.
-    Time(Timestamp),
-    /// This one.
-    Version(Version),
-}
 
 /// What a client sends. `T` lets it encode a transaction's message from a reference.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,9 +3,23 @@
 use std::fmt;
 use std::str::FromStr;
 
+use pagefold_format::{DatabaseId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 const MAX_LENGTH: usize = 200;
+
+/// A database's entry in the catalog.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    /// Its name.
+    pub name: Name,
+    /// Its identity.
+    pub id: DatabaseId,
+    /// The commit store group that holds its commits.
+    pub group: u16,
+    /// When it was created.
+    pub created: Timestamp,
+}
 
 /// A database's name, which is safe to print and to use in a key.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -1,10 +1,8 @@
 //! Causes of fallbacks that lie in a connection or its process, so that no change to a statement would help.
 
-use crate::fallbacks::Fallback;
-
 /// What keeps a connection from validation by rows, whatever its statements are.
 ///
-/// It is reported as a [`Fallback`] of [`Obstacle::STATEMENT`], which a server of any version can keep and show.
+/// It is reported as a fallback of [`Obstacle::STATEMENT`], which a server of any version can keep and show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Obstacle {
     /// The release of SQLite has not been certified.
@@ -37,13 +35,6 @@ impl Obstacle {
 
     /// What stands for the statement in a report.
     pub const STATEMENT: &str = "(any statement)";
-
-    /// The one that a fallback tells of, if any.
-    pub fn of(fallback: &Fallback) -> Option<Self> {
-        Self::ALL
-            .into_iter()
-            .find(|it| fallback.statement == Self::STATEMENT && fallback.reason == it.reason())
-    }
 
     /// Its name in metrics.
     pub fn label(self) -> &'static str {

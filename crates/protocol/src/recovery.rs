@@ -7,8 +7,7 @@ use bytes::Bytes;
 use pagefold_format::{DatabaseId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::Name;
-use crate::admin::Listing;
+use crate::name::{Listing, Name};
 
 /// The most bytes in one [`Request::ReadPack`].
 pub const READ_BYTES: u64 = 2 << 20;

@@ -2,7 +2,7 @@ mod advice;
 
 use std::cmp::Reverse;
 
-use pagefold_client::{Activity, Admin, Fallback, Name, Obstacle, TreeReport, ValidationReport};
+use pagefold_client::{Activity, Admin, Fallback, Name, TreeReport, ValidationReport};
 use pagefold_inspect::tree_kinds;
 use serde_json::{Value, json};
 
@@ -33,7 +33,7 @@ pub struct Args {
 pub fn run(Args { name, statements, format }: Args) -> anyhow::Result<()> {
     let admin = admin()?;
     let mut validation = admin.validation(name.as_str())?;
-    validation.statements.fallbacks.sort_by_key(|it| Reverse((Obstacle::of(it).is_some(), it.count)));
+    validation.statements.fallbacks.sort_by_key(|it| Reverse((it.obstacle().is_some(), it.count)));
     match (statements, format.json) {
         (true, true) => print(json!({
             "row_commits": validation.row_commits,
@@ -64,7 +64,7 @@ fn show_validation(report: &ValidationReport, most: usize) -> anyhow::Result<()>
     ))?;
     for fallback @ Fallback { statement, reason, count } in statements.fallbacks.iter().take(most) {
         let times = if *count == 1 { "Once".into() } else { format!("{count} times") };
-        print(match Obstacle::of(fallback) {
+        print(match fallback.obstacle() {
             Some(obstacle) => {
                 format!("\n{times}, whatever the statement, because {reason}.\n  {}", obstacle.remedy())
             }
