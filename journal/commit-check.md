@@ -186,6 +186,20 @@ What remains is a disagreement between the dry run and SQLite, which is a bug of
 visit, we can't tell before the first row whether it was to rebalance. Afterwards we can, and if it was not, and another writer has changed that leaf, the
 choice is between losing the row and committing what may not be serializable. We lose it, and say so at the connection's next use.
 
+## What a fifth reading found
+
+No way to lose the write of an explicit `COMMIT`, or to erase another's. But there were twelve more outside a transaction or with ids, three of them silent. They had four causes.
+
+| what we had taken on trust | how it failed | the rule now |
+| --- | --- | --- |
+| A statement without `RETURNING` commits as it ends. | SQLite commits as the *last* running write ends. An open `PRAGMA journal_mode` counts as one, and so does a write that was busy and has not been reset. An `INSERT` beside either succeeded with no lock, and lost later. | `may_commit_late` asks just that. Such a write takes the lock, is never run again, and has a failure reported at the next use. A predicate-locked statement is accounted for whoever commits it. |
+| Whatever can fail such a commit has been looked at before the row is out. | A write to a second database, an earlier loss that had outlasted its rollback, and `PRAGMA temp.query_only`, which no file of ours is shown. And new reasons for a refusal had come in a variant that ended the predicate lock. | The first three are refused at the write. There is one variant for a loss, and one exit for a failed commit. |
+| A mark changes nothing but the next id. | It split a leaf, and the new page counted as one that the dry run had missed. An id that the dry run could not know met the mark as a duplicate. | The mark's pages count as visited, and an unknown key may be anywhere. |
+| All of a statement's new ids are SQLite's picks. | An id that was given below a marked sequence did not raise it. One above the allocation took the next pick out of it. Both gave an `AUTOINCREMENT` id twice. | A statement that may give an id takes no loose ones in that table. |
+
+One fault test was wrong by then. It refuses one request and demands that the application hear of it, but a commit whose rows are out is now tried again while
+its owner confirms the reservation. The check is as it was, and the proxy refuses that confirmation too. The same test's overloads cover the second try.
+
 ## What it costs
 
 With 200 writers of `hot` and 1 ms on every link, the client's processor time for a commit rose from 992 to 1,199 µs with random keys, and from 1,026 to

@@ -22,6 +22,8 @@ pub struct AccessSet {
     pub assignments: Vec<Assignment>,
     /// The rows of `sqlite_sequence` that AUTOINCREMENT reads for it.
     pub sequences: Vec<Sequence>,
+    /// The tables to which it may add a row under a rowid that SQLite has not picked.
+    pub(crate) given_rowids: Vec<PageNo>,
     pub(crate) blind_checks: Vec<BlindCheck>,
     /// The counts of opcodes after which it can end or be reset, unless SQLite takes short cuts that we don't.
     pub(crate) stops: Option<Vec<u32>>,
@@ -87,6 +89,7 @@ impl AccessSet {
         Self {
             is_complete: true,
             lacks_overflow: false,
+            given_rowids: Vec::new(),
             blind_checks: Vec::new(),
             reads: Vec::new(),
             writes: Vec::new(),
@@ -138,6 +141,17 @@ impl AccessSet {
             }
         }
         Some(reads)
+    }
+
+    /// Whether it may look for a row in a range, be it with a key that is known only once it has run.
+    pub fn may_look_in(&self, tree: &BTree, range: &KeyRange) -> bool {
+        self.reads.iter().any(|read| read.tree == *tree && tree.order.overlap(&read.range, range))
+            || self.blind_checks.iter().any(|check| check.tree == *tree)
+    }
+
+    /// Whether it may add a row to a table under a rowid of its own.
+    pub fn may_give_rowid(&self, table: PageNo) -> bool {
+        self.given_rowids.contains(&table)
     }
 
     /// Whether the statement writes inside a range that it reads.

@@ -28,6 +28,7 @@ const UNKNOWN_KEY: crate::Unsupported = crate::Unsupported::UnknownKey;
 const OPFLAG_NCHANGE: u16 = 0x01;
 const OPFLAG_PERMUTE: u16 = 0x01;
 const OPFLAG_SEEKEQ: u16 = 0x02;
+const OPFLAG_ISUPDATE: u16 = 0x04;
 const OPFLAG_LASTROWID: u16 = 0x20;
 const OPFLAG_ISNOOP: u16 = 0x40;
 const SQLITE_JUMPIFNULL: u16 = 0x10;
@@ -292,7 +293,10 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             MustBeInt => {
                 let value = self.get_as(p1, NUMERIC);
                 let fails = value.known().map(|_| value.integer().is_none());
-                self.set(p1, value)?;
+                // A rowid that SQLite has picked is an integer already, and stays known as one of those.
+                if !matches!(self.raw(p1), Register::NewRowid { .. }) {
+                    self.set(p1, value)?;
+                }
                 match (p2, fails) {
                     (0, Some(true)) => return Ok(Flow::End),
                     (0, _) => return self.may_fail(),
@@ -820,6 +824,9 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 if flags & OPFLAG_LASTROWID != 0 {
                     self.frame.last_insert_rowid = key[0].clone();
                 }
+                if !is_new && flags & OPFLAG_ISUPDATE == 0 {
+                    self.note_given_rowid(tree);
+                }
                 if !(is_new && tree.is_some_and(|tree| self.rowids.note_insert(tree))) {
                     self.cursors.depend_on(id, &key)?;
                 }
@@ -848,10 +855,22 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                     return self.take_long_way();
                 }
             }
-            Delete => self.cursors.delete(id)?,
+            Delete => {
+                // An update deletes its row only if the rowid may change, or a foreign key needs that.
+                if flags & OPFLAG_ISUPDATE != 0 {
+                    self.note_given_rowid(tree);
+                }
+                self.cursors.delete(id)?
+            }
             _ => return Err(MALFORMED),
         }
         Ok(Flow::Next)
+    }
+
+    fn note_given_rowid(&mut self, tree: Option<usize>) {
+        let given = &mut self.cursors.access_set.given_rowids;
+        let root = tree.map(|tree| self.program.trees[tree].root).filter(|root| !given.contains(root));
+        given.extend(root);
     }
 
     fn new_rowid(&mut self, cursor: CursorId, register: i32, counter: i32) -> Outcome {

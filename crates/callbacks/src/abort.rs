@@ -12,7 +12,8 @@ use crate::{Failure, HostView, StatementView, codes, sql};
 
 /// Makes SQLite call `xFetch`, which can fail, for each page that a query reads from its cache.
 pub const CHECK_EVERY_READ: &str = "mmap_size = 1";
-const FORBID_WRITES: &str = "query_only = 1";
+/// Makes SQLite fail each write as it starts.
+pub const FORBID_WRITES: &str = "query_only = 1";
 const ALLOW_WRITES: &str = "query_only = 0";
 
 const ABANDONED: &str =

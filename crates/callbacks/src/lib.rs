@@ -17,7 +17,7 @@ pub mod sql;
 mod tracker;
 mod view;
 
-pub use abort::{CHECK_EVERY_READ, Recovery, must_forget_savepoints};
+pub use abort::{CHECK_EVERY_READ, FORBID_WRITES, Recovery, must_forget_savepoints};
 pub use failure::{During, Failure};
 pub use hints::Hints;
 pub use machine::{EXCLUSIVE_MODE_REFUSED, FORKED, Machine, RefusedRead};

@@ -52,6 +52,8 @@ pub struct Machine<H: HostView> {
     cache_is_suspect: bool,
     /// Whether `locking_mode` was found EXCLUSIVE, so that this snapshot may have outlived its transaction.
     held_exclusively: bool,
+    /// Present if the write may answer before it commits, with its statement unless there was more than one.
+    late_writer: Option<Option<usize>>,
 }
 
 /// How far a transaction's writing has come.
@@ -89,6 +91,7 @@ impl<H: HostView> Default for Machine<H> {
             counter: 0,
             cache_is_suspect: false,
             held_exclusively: false,
+            late_writer: None,
         }
     }
 }
@@ -198,7 +201,18 @@ impl<H: HostView> Machine<H> {
         self.lock = self.lock.max(level);
     }
 
-    /// Tells SQLite that it can't have one.
+    /// SQLite is about to be let write.
+    pub fn note_write_start(&mut self, host: &H) {
+        self.late_writer = host.may_commit_late().then(|| host.only_writer().map(StatementView::id));
+    }
+
+    /// Whether what is being committed holds the work of a statement that has ended with success, outside a transaction.
+    pub fn commits_for_another(&self, host: &H) -> bool {
+        let committer = host.only_writer().map(StatementView::id);
+        self.late_writer.is_some_and(|writer| committer.is_some() && writer != committer)
+    }
+
+    /// Tells SQLite that it can't have a lock.
     pub fn lock_failed(&mut self, host: Option<&H>, error: &Error) -> Failure {
         let failure = Failure::of(error, During::Lock);
         if failure.code == codes::IOERR_LOCK && host.is_some_and(|host| host.may_hide_errors()) {
@@ -227,7 +241,7 @@ impl<H: HostView> Machine<H> {
         if level == codes::LOCK_NONE {
             self.tracker.note_idle();
         }
-        self.write = Write::Nothing;
+        (self.write, self.late_writer) = (Write::Nothing, None);
         self.held_exclusively &= level != codes::LOCK_NONE;
         self.lock = level;
         self.abort.clear();
@@ -464,18 +478,23 @@ impl<H: HostView> Machine<H> {
         (self.counter, self.write) = (header.change_counter, Write::Saved);
     }
 
-    /// Tells SQLite of a failed commit, in a way that reaches the application.
-    pub fn commit_failed(&mut self, host: Option<&H>, error: Error, is_predicate_locked: bool) -> Failure {
+    /// A commit has failed in any way. If the application may not hear of that, its next use of the database fails.
+    pub fn note_unsaved(&mut self, host: &H, failure: &Failure, is_predicate_locked: bool) {
+        // With a predicate lock, what we have heard can't be trusted: the trace callback may since have been replaced.
+        if self.being_reset(host).next().is_some() || is_predicate_locked || self.commits_for_another(host) {
+            let message =
+                format!("a statement that had seemed to succeed failed as it was reset: {}", failure.message);
+            self.abort.report_later(Failure::new(codes::IOERR_LOCK, message));
+        }
+    }
+
+    /// Tells SQLite of a commit that the client could not make.
+    pub fn commit_failed(&mut self, host: Option<&H>, error: Error) -> Failure {
         let failure = Failure::of(&error, During::Commit);
         let Some(host) = host else { return failure };
         if host.is_between_statements() && failure.code == codes::BUSY {
             // A backup takes any other busy error to mean that it should repeat this very commit.
             return Failure { code: codes::BUSY_SNAPSHOT, ..failure };
-        }
-        // With a predicate lock, what we have heard can't be trusted: the trace callback may since have been replaced.
-        if self.being_reset(host).next().is_some() || is_predicate_locked {
-            let message = format!("a statement that had seemed to succeed failed as it was reset: {error}");
-            self.abort.report_later(Failure::new(codes::IOERR_LOCK, message));
         }
         // After a busy error from `COMMIT` or `RELEASE`, SQLite keeps the transaction open.
         if failure.code == codes::BUSY && !host.running().any(StatementView::writes) {

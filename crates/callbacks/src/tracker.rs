@@ -314,20 +314,16 @@ impl<H: HostView> Tracker<H> {
     /// The transaction is committing.
     pub fn note_commit(&mut self, host: &H, is_predicate_locked: bool) -> Account {
         let (run, accesses) = (self.run.take(), self.hints.page_accesses(host));
-        let is_predicate_locked = is_predicate_locked && host.autocommit();
         // A cursor that stays open keeps SQLite's cache, which must then hold pages that have really been committed.
         // Beside a predicate-locked statement none has been given a page.
         let is_alone = is_predicate_locked || host.only_running().is_some();
         // Committing uses page 1.
         let is_untouched = |since: u32| is_predicate_locked || accesses.wrapping_sub(since) <= 1;
         // A predicate-locked run was checked as it took its snapshot, and did all of its work before its first row. What
-        // the application has since done to its values or its counts must not turn it to pages, which are not locked.
-        let is_its_run = |run: &Run<H>, it: H::Statement<'_>| match is_predicate_locked {
-            true => run.statement == it.id(),
-            false => run.is_one_run_of(it),
-        };
+        // the application has done since must not turn it to pages, which are not locked. It may even have ended the
+        // statement, and left the commit to another.
         let is_sound = |run: &Run<H>| {
-            host.running().any(|it| it.writes() && is_its_run(run, it))
+            (is_predicate_locked || host.running().any(|it| it.writes() && run.is_one_run_of(it)))
                 && match run.kind {
                     Kind::Write(at_first_row) => at_first_row.is_none_or(is_untouched),
                     Kind::Reset { accesses, .. } => is_untouched(accesses),

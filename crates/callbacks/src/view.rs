@@ -72,6 +72,22 @@ pub trait HostView {
         self.running().all(StatementView::is_waiting_query)
     }
 
+    /// The running statement that may write, if there is exactly one.
+    fn only_writer(&self) -> Option<Self::Statement<'_>> {
+        let mut writers = self.running().filter(|it| it.writes());
+        writers.next().filter(|_| writers.next().is_none())
+    }
+
+    /// Whether a write that begins now may tell the application that it has succeeded before it has committed.
+    ///
+    /// Outside a transaction SQLite commits as the *last* running write ends. That may be at a reset, or at the end of
+    /// another statement: one that was busy and has not been reset, or a pragma that waits at its row.
+    fn may_commit_late(&self) -> bool {
+        self.autocommit()
+            && (self.running().any(StatementView::answers_before_it_ends)
+                || self.running().filter(|it| it.writes()).nth(1).is_some())
+    }
+
     /// The statement that `sqlite3_serialize` keeps open while it reads the pages.
     fn serializer(&self) -> Option<Self::Statement<'_>> {
         let is_its_text = |text: &[u8]| text.starts_with(b"PRAGMA \"") && text.ends_with(b"\".page_count");

@@ -7,8 +7,8 @@ use std::process;
 use std::time::{Duration, Instant};
 
 use pagefold_callbacks::{
-    Account, CHECK_EVERY_READ, EXCLUSIVE_MODE_REFUSED, Event, FORKED, Failure, HostView, Machine, Recovery,
-    RefusedRead, StatementView, must_forget_savepoints, sql,
+    Account, CHECK_EVERY_READ, EXCLUSIVE_MODE_REFUSED, Event, FORBID_WRITES, FORKED, Failure, HostView,
+    Machine, Recovery, RefusedRead, StatementView, must_forget_savepoints, sql,
 };
 use pagefold_client::{Connection, Error, Obstacle, Purpose, Writers};
 use pagefold_format::header::{self, Header};
@@ -131,6 +131,10 @@ impl Database {
                 self.is_shared = true;
                 if self.machine.is_writing() && statement.writes() {
                     self.look_for_bulk();
+                    if self.is_reserved() {
+                        // `PRAGMA temp.query_only` allows writes again, and no file of ours is shown it.
+                        self.machine.put_back_pragma(FORBID_WRITES);
+                    }
                 }
                 // With `:memory:` for a main database there is no file to hear of it from.
                 self.may_lack_journal |= self.is_unguarded && statement.is_pragma("journal_mode");
@@ -149,6 +153,10 @@ impl Database {
             self.machine.note_lock(ffi::LOCK_SHARED);
         }
         if level >= ffi::LOCK_RESERVED && !self.machine.is_writing() {
+            if self.would_doom_an_answer() {
+                // This code fails the one statement, and rolls nothing back.
+                return Err(Failure::new(ffi::ERROR, TWO_DATABASES));
+            }
             self.begin_write().map_err(|error| self.machine.lock_failed(self.host.as_ref(), &error))?;
         }
         self.machine.note_lock(level);
@@ -242,6 +250,7 @@ impl Database {
             }
         }
         self.connection.begin_write()?;
+        host.inspect(|host| self.machine.note_write_start(host));
         let reserver = self.host.filter(|_| needs_lock).and_then(|host| {
             let statement = host.running().find(|it| it.answers_before_it_ends() && it.sql().is_some())?;
             Some((statement.id(), statement.steps()))
@@ -377,7 +386,9 @@ impl Database {
     pub fn sync(&mut self) -> Result<(), Failure> {
         let Some(header) = self.machine.sync()? else { return Ok(()) };
         self.commit(header).inspect_err(|failure| {
-            if let Some(host) = self.host.filter(|host| must_forget_savepoints(host, failure)) {
+            let Some(host) = self.host else { return };
+            self.machine.note_unsaved(&host, failure, self.connection.is_predicate_locked());
+            if must_forget_savepoints(&host, failure) {
                 host.execute(c"BEGIN");
             }
         })
@@ -389,7 +400,7 @@ impl Database {
     }
 
     fn commit_failed(&mut self, error: Error) -> Failure {
-        self.machine.commit_failed(self.host.as_ref(), error, self.connection.is_predicate_locked())
+        self.machine.commit_failed(self.host.as_ref(), error)
     }
 
     fn commit(&mut self, header: Header) -> Result<(), Failure> {
@@ -397,13 +408,16 @@ impl Database {
         if self.writer != process::id() {
             return Err(Failure::new(ffi::ERROR, FORKED));
         }
+        let is_for_another = self.host.is_some_and(|host| self.machine.commits_for_another(&host));
         if let Some(host) = &self.host {
             let answered = host.running().find(|it| it.answers_before_it_ends()).and_then(Statement::sql);
             if let Some(text) = answered {
                 self.connection.learn_of_early_answer(sql::fingerprint(text), !self.is_shared);
             }
             // A blob has no rows, and what was written to it is owed from here on.
-            if self.connection.is_predicate_locked() || host.running().any(Statement::answers_before_it_ends)
+            if self.connection.is_predicate_locked()
+                || is_for_another
+                || host.running().any(Statement::answers_before_it_ends)
             {
                 self.connection.owe_commit();
             }
@@ -430,7 +444,8 @@ impl Database {
             Err(Error::Busy(_)) => self.connection.retries_by_pages(),
             result => matches!(result, Err(Error::Conflict { .. })),
         };
-        if let (true, Some(host)) = (may_succeed_at_once, &self.host)
+        // Only the statement that is ending would run again.
+        if let (true, Some(host)) = (may_succeed_at_once && !is_for_another, &self.host)
             && self.rerun.allows(host, &mut self.waiter)
         {
             self.machine.tracker.expect_rerun();
@@ -470,6 +485,16 @@ impl Database {
                     || self.may_lack_journal()
                     || host.schemas().any(|schema| schema.is_this_file() && !schema.has_journal())
             })
+        })
+    }
+
+    /// Whether a write here would join one to another Pagefold database, whose commit can't report that this is refused.
+    fn would_doom_an_answer(&self) -> bool {
+        let is_begin = |it: Statement<'_>| it.verb().is_some_and(|verb| sql::is_any(verb, &["begin"]));
+        self.host.is_some_and(|host| {
+            host.others().any(|other| other.is_writing() && other.ask(|_| ()).is_some())
+                && host.may_commit_late()
+                && !host.running().any(is_begin)
         })
     }
 

@@ -41,11 +41,10 @@ pub fn guess(host: &Host) -> Purpose {
 
 /// Whether a transaction that is about to write could not tell the application of a conflict.
 ///
-/// That is so if it commits as a statement is reset or a blob is closed. And a backup, which alone writes with no
+/// That is so if it commits after its statement has answered. And a backup, which alone writes with no
 /// statement at all, answers a busy error by repeating its commit for ever.
 pub fn needs_exclusive(host: &Host) -> bool {
-    host.autocommit()
-        && (host.is_between_statements() || host.running().any(Statement::answers_before_it_ends))
+    host.may_commit_late() || host.autocommit() && host.is_between_statements()
 }
 
 /// Whether the application has asked for the lock, for a transaction that is about to write.

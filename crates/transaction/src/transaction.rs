@@ -231,7 +231,9 @@ impl Transaction {
 
     /// What to tell the owner in a request for the exclusive lock. With `may_move`, that may come with a later snapshot.
     pub fn position_for_lock(&self, may_move: bool) -> Result<Position, Error> {
-        // The lock vouches only for the snapshot. Ids outlast a rollback if a cursor stays open.
+        // The lock would not make up for a failure. That outlasts a rollback if a cursor stays open.
+        self.file.status.check()?;
+        // The lock vouches only for the snapshot, and ids outlast such a rollback too.
         if self.rows().is_some_and(|rows| rows.ids().rests_on_allocations()) {
             return Err(Error::Busy("a statement that was open at a rollback must be reset first".into()));
         }

@@ -1,6 +1,6 @@
 //! Which rowids are loose under each setting, and what is still promised of those that are.
 
-use pagefold_tests::{Sql, connect, is_busy};
+use pagefold_tests::{Pagefold, Sql, connect, is_busy};
 use rusqlite::Connection;
 use rusqlite::trace::{TraceEvent, TraceEventCodes};
 
@@ -257,5 +257,35 @@ fn a_connection_with_one_writer_gets_the_ids_that_sqlite_would_give() {
         one.run("BEGIN IMMEDIATE");
         assert_eq!(add(&one, format!("within {key}")), next + 1);
         one.run("COMMIT");
+    }
+}
+
+/// Two writers of a table with AUTOINCREMENT and loose ids, whose last row is 1.
+fn with_sequence() -> (Pagefold, Connection, Connection) {
+    let (pagefold, db, other) =
+        two_writers("CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT, k); INSERT INTO t VALUES (1, 0)");
+    pagefold.command(&["set", "db", "ids", "loose"]);
+    [&db, &other].iter().for_each(|it| it.run("UPDATE t SET k = k + 1"));
+    (pagefold, db, other)
+}
+
+#[test]
+fn an_id_that_is_given_below_an_allocation_raises_the_sequence() {
+    let (_pagefold, db, other) = with_sequence();
+    (0..3).for_each(|_| leave_gap(&other));
+    db.run("INSERT INTO t VALUES (json_extract('[2]', '$[0]'), 0)");
+    assert_eq!(other.number("SELECT seq FROM sqlite_sequence"), 2);
+}
+
+#[test]
+fn an_id_that_is_picked_after_a_given_one_is_not_committed_twice() {
+    // The second time, the transaction has a loose allocation already.
+    for start in ["BEGIN IMMEDIATE", "BEGIN IMMEDIATE; INSERT INTO t(k) VALUES (0)"] {
+        let (_pagefold, db, other) = with_sequence();
+        let inserted = db.execute_batch(&format!("{start}; INSERT INTO t VALUES (20, 0), (NULL, 0)"));
+        while add(&other, 0) < 30 {
+            other.run("DELETE FROM t WHERE id > 1");
+        }
+        assert!(inserted.and_then(|()| db.execute_batch("COMMIT")).is_err_and(|error| is_busy(&error)));
     }
 }

@@ -3,6 +3,7 @@
 mod checks;
 mod exclusive;
 mod generality;
+mod late_commits;
 mod loose_rowids;
 mod one_writer;
 mod open_statements;

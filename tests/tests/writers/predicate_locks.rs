@@ -85,7 +85,7 @@ fn racing_updates_return_each_number_once_beside_changes_of_the_schema() {
 }
 
 /// A connection that has run a statement often enough for it to be given a predicate lock, if it can be.
-fn practised(pagefold: &Pagefold, sql: &str, values: impl Params + Copy) -> Connection {
+pub fn practised(pagefold: &Pagefold, sql: &str, values: impl Params + Copy) -> Connection {
     let db = pagefold.open("db");
     (0..5).for_each(|_| _ = first_row(&db, sql, values));
     db

@@ -369,6 +369,14 @@ fn the_row_that_marks_a_rowid_allocation_is_gone_after_its_statement() {
 }
 
 #[test]
+fn an_id_that_the_dry_run_cannot_know_does_not_clash_with_a_mark() {
+    let (_pagefold, first, second) = line_for_ids("2s");
+    let outcome = second.execute_batch("INSERT INTO t VALUES (json_extract('[6]', '$[0]'), 0)");
+    assert!(outcome.as_ref().err().is_none_or(is_busy), "{outcome:?}");
+    first.run("ROLLBACK");
+}
+
+#[test]
 fn no_statement_sees_the_row_that_marks_its_rowid_allocation() {
     // With no lease there are no locks, for which the second would wait.
     let (_pagefold, first, second) = line_for_ids("0");

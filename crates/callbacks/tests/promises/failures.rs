@@ -19,7 +19,7 @@ fn outage() -> Error {
 /// A writer whose `COMMIT` has been refused.
 fn refused() -> Machine<Connection> {
     let mut machine = writer();
-    let failure = machine.commit_failed(Some(&in_transaction(&[stepped("COMMIT")])), conflict(), false);
+    let failure = machine.commit_failed(Some(&in_transaction(&[stepped("COMMIT")])), conflict());
     assert_eq!(failure.code, codes::BUSY);
     machine
 }
@@ -136,10 +136,25 @@ fn an_unasked_rollback_is_replaced_by_an_empty_transaction_that_cannot_commit() 
 }
 
 #[test]
+fn a_commit_that_fails_at_the_end_of_another_statement_fails_the_next_use() {
+    let (busy, second) = (stepped("UPDATE t SET n = 1"), stepped("UPDATE u SET n = 2"));
+    let running = |running| Connection { running, ..Connection::default() };
+    for (at_start, is_reported) in [(vec![busy], false), (vec![second, busy], true)] {
+        let (mut machine, host) = (writer(), running(vec![busy]));
+        machine.note_write_start(&running(at_start));
+        let failure = machine.commit_failed(Some(&host), outage());
+        machine.note_unsaved(&host, &failure, false);
+        unlock(&mut machine, &host, codes::LOCK_NONE);
+        assert_eq!(machine.report_late(Some(&host)).is_err(), is_reported);
+    }
+}
+
+#[test]
 fn a_commit_that_fails_as_a_statement_is_reset_fails_the_next_use_once() {
     let reset = Statement { is_at_a_row: true, ..stepped("UPDATE t SET n = 1 RETURNING n") };
     let (mut machine, host) = (writer(), Connection { running: vec![reset], ..Connection::default() });
-    machine.commit_failed(Some(&host), outage(), false);
+    let failure = machine.commit_failed(Some(&host), outage());
+    machine.note_unsaved(&host, &failure, false);
     unlock(&mut machine, &host, codes::LOCK_NONE);
     let next = Connection { running: vec![stepped("SELECT 1")], ..Connection::default() };
     assert_eq!(machine.report_late(Some(&next)).unwrap_err().code, codes::IOERR_LOCK);
@@ -149,7 +164,7 @@ fn a_commit_that_fails_as_a_statement_is_reset_fails_the_next_use_once() {
 #[test]
 fn a_release_that_has_rolled_back_cannot_be_repeated() {
     let host = Connection { running: vec![stepped("RELEASE s")], ..Connection::default() };
-    let forgets = |error| must_forget_savepoints(&host, &writer().commit_failed(Some(&host), error, false));
+    let forgets = |error| must_forget_savepoints(&host, &writer().commit_failed(Some(&host), error));
     assert_eq!([conflict(), Error::Unknown("lost".into())].map(forgets), [false, true]);
 }
 

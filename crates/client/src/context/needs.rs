@@ -95,6 +95,7 @@ impl StatementAdvisor<'_, '_, '_> {
     fn wants_loose_ids(&self, counter: &Counter, access_set: &AccessSet) -> bool {
         let reads_to_the_end = tables_read_to_the_end(access_set).any(|table| table == counter.table);
         self.planner.may_have_loose_ids(counter, self.context)
+            && !access_set.may_give_rowid(counter.table)
             && (counter.sequence.is_some() || self.may_be_marked(counter) && !reads_to_the_end)
     }
 

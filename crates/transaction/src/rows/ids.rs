@@ -7,7 +7,7 @@
 //! A loose id must be above every row that its transaction sees. So a loose allocation lasts until it is used up, or
 //! until the snapshot moves to a version with higher ids. The transaction then takes another.
 
-use pagefold_bytecode::{AccessSet, Assignment, Read, Unsupported};
+use pagefold_bytecode::{AccessSet, Assignment, Unsupported};
 use pagefold_format::row::Value;
 use pagefold_format::tree::{self, Action, BTree, Bound, Change, KeyRange, Pages, SequenceRow};
 use pagefold_format::{PageNo, record};
@@ -275,6 +275,11 @@ impl IdState {
                 "a new rowid after the highest was taken back".into(),
             )));
         }
+        // An id that is given above the allocation would take the next picks out of it. One that is given below would not
+        // raise a marked sequence.
+        if is_loose && access_set.may_give_rowid(counter.table) {
+            return Err(Refusal::SeesTheMark);
+        }
         let table = self.tables.iter_mut().find(|table| table.root == counter.table);
         let allocation = table.and_then(|table| {
             table.taken += count;
@@ -294,9 +299,8 @@ impl IdState {
             // nobody validates.
             let (tree, after) = (BTree::table(counter.table), |id| Bound::new([Value::Integer(id)], true));
             let gap = KeyRange { low: after(own.max_rowid()), high: after(max_rowid) };
-            let is_in_gap = |read: &Read| read.tree == tree && tree.order.overlap(&read.range, &gap);
             let is_harmless = is_loose && counter.sequence.is_some();
-            if !is_harmless && (!marks.are_allowed || access_set.reads.iter().any(is_in_gap)) {
+            if !is_harmless && (!marks.are_allowed || access_set.may_look_in(&tree, &gap)) {
                 return Err(Refusal::SeesTheMark);
             }
             marks.add(&counter, own, max_rowid);

@@ -428,11 +428,11 @@ impl RowTransaction {
         if cleanup.is_empty() {
             return Ok(());
         }
-        let is_removed = self.overlay.amend(file, context, &mut self.base, cleanup);
-        if is_removed != Ok(true) {
+        let written = self.overlay.amend(file, context, &mut self.base, cleanup);
+        if !matches!(written, Ok(Some(_))) {
             file.status.degrade(Mode::Unreadable(MARK_STAYS));
         }
-        is_removed.map(drop)
+        written.map(drop)
     }
 
     /// What the snapshot holds in ranges that SQLite has just read. `None` if that is too much, or can't be had.

@@ -182,10 +182,10 @@ impl<'a> Planner<'a> {
         let ranges = self.digests(&access_set, context)?;
         let (marks, generation) =
             (self.assign_ids(&access_set, may_bear_mark, context)?, self.rows.overlay.generation());
-        if !marks.before.is_empty()
-            && !self.rows.overlay.amend(self.file, context, &mut self.rows.base, &marks.before)?
-        {
-            return Err(Unsupported::TooLong.into());
+        if !marks.before.is_empty() {
+            let written = self.rows.overlay.amend(self.file, context, &mut self.rows.base, &marks.before)?;
+            // A mark may split a leaf that the dry run has visited.
+            self.visited |= written.ok_or(Unsupported::TooLong)?;
         }
         let StatementInfo { program, fingerprint, answers_early, returns_rows, .. } = self.statement;
         let scope = StatementScope {

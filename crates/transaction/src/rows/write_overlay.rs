@@ -70,21 +70,22 @@ impl WriteOverlay {
         self.install(file, edits).map(|()| true)
     }
 
-    /// Makes some changes to the pages as they are.
+    /// Makes some changes to the pages as they are, and returns the pages that this has written. `None` if they don't fit.
     pub fn amend(
         &mut self,
         file: &mut FileState,
         context: &mut dyn Context,
         base: &mut BasePages,
         changes: &[Change],
-    ) -> Result<bool, Error> {
+    ) -> Result<Option<PageSet>, Error> {
         let Some((edits, sources)) = draft(file, context, base, Layer::Own, self.scratch_used, changes)?
         else {
-            return Ok(false);
+            return Ok(None);
         };
         self.sources |= sources;
         self.generation += 1;
-        self.install(file, edits).map(|()| true)
+        let written = edits.written.keys().map(|number| number.0).collect();
+        self.install(file, edits).map(|()| Some(written))
     }
 
     fn install(&mut self, file: &mut FileState, Edits { written, freed }: Edits) -> Result<(), Error> {

@@ -1,0 +1,109 @@
+//! Outside a transaction, SQLite commits as the last running write ends. Whatever was answered before that is saved.
+
+use std::time::Duration;
+
+use pagefold_tests::{Pagefold, Sql, is_busy};
+use rusqlite::Connection;
+
+use crate::predicate_locks::practised;
+
+const TAKE: &str = "UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n";
+
+/// The connection that is returned does not wait long for a lock.
+fn counters() -> (Pagefold, Connection) {
+    let pagefold = Pagefold::serve_with(&["--force-rows", "--turn-lease", "10s"]);
+    let other = pagefold.open("db");
+    other.run("CREATE TABLE t(id INTEGER PRIMARY KEY, n); INSERT INTO t VALUES (1, 0), (2, 0), (3, 0)");
+    other.busy_timeout(Duration::from_millis(100)).unwrap();
+    (pagefold, other)
+}
+
+/// Has `TAKE` give its row under a predicate lock, and another writer change that page. Then `finish` must end it.
+fn assert_row_is_saved(finish: impl FnOnce(&Connection, rusqlite::Rows<'_>)) {
+    let (pagefold, other) = counters();
+    let db = practised(&pagefold, TAKE, []);
+    let mut take = db.prepare(TAKE).unwrap();
+    let mut rows = take.query([]).unwrap();
+    let given: i64 = rows.next().unwrap().unwrap().get(0).unwrap();
+    other.run("UPDATE t SET n = 1 WHERE id = 3");
+    finish(&db, rows);
+    assert_eq!(other.number("SELECT n FROM t WHERE id = 1"), given);
+}
+
+#[test]
+fn an_insert_beside_an_open_pragma_is_saved_when_that_is_reset() {
+    let (pagefold, other) = counters();
+    let db = pagefold.open("db");
+    let mut pragma = db.prepare("PRAGMA journal_mode").unwrap();
+    let mut rows = pragma.query([]).unwrap();
+    rows.next().unwrap().unwrap();
+    db.run("INSERT INTO t(n) VALUES ('mine')");
+    assert!(is_busy(&other.execute_batch("INSERT INTO t(n) VALUES ('theirs')").unwrap_err()));
+    drop(rows);
+    assert_eq!(other.text("SELECT n FROM t WHERE id = 4"), "mine");
+}
+
+#[test]
+fn a_returned_row_is_saved_by_a_pragma_that_outlasts_its_statement() {
+    assert_row_is_saved(|db, rows| {
+        let mut pragma = db.prepare("PRAGMA journal_mode").unwrap();
+        let mut modes = pragma.query([]).unwrap();
+        modes.next().unwrap().unwrap();
+        drop(rows);
+    });
+}
+
+#[test]
+fn a_returned_row_is_saved_though_writes_are_allowed_again_behind_the_files_back() {
+    assert_row_is_saved(|db, _rows| {
+        db.run("PRAGMA temp.query_only = 0");
+        db.execute_batch("UPDATE t SET n = 5 WHERE id = 2").unwrap_err();
+    });
+}
+
+#[test]
+fn a_write_to_a_second_database_fails_alone_beside_a_returned_row() {
+    let (pagefold, other) = counters();
+    pagefold.open("audit").run("CREATE TABLE log(line)");
+    let db = pagefold.open("db");
+    db.execute("ATTACH ? AS audit", [pagefold.uri("audit")]).unwrap();
+    let mut take = db.prepare(TAKE).unwrap();
+    let mut rows = take.query([]).unwrap();
+    rows.next().unwrap().unwrap();
+    db.execute_batch("INSERT INTO audit.log VALUES ('too soon')").unwrap_err();
+    drop(rows);
+    assert_eq!(other.number("SELECT n FROM t WHERE id = 1"), 1);
+}
+
+#[test]
+fn no_row_is_handed_out_by_a_transaction_that_has_lost_already() {
+    let (_pagefold, first, db) = crate::row_hazards::line_for_ids("60s");
+    // It would count the rows that are still to come, and so loses though nobody has committed.
+    db.run("BEGIN IMMEDIATE; INSERT INTO t(n) VALUES ((SELECT count(*) FROM t))");
+    let mut query = db.prepare("SELECT n FROM t").unwrap();
+    let mut cursor = query.query([]).unwrap();
+    cursor.next().unwrap().unwrap();
+    [&first, &db].iter().for_each(|it| it.run("ROLLBACK"));
+    let given = db.query_row("INSERT INTO t VALUES (99, 0) RETURNING id", [], |_| Ok(()));
+    drop(cursor);
+    assert_eq!(first.number("SELECT count(*) FROM t WHERE id = 99"), i64::from(given.is_ok()));
+}
+
+#[test]
+fn an_upsert_is_saved_though_its_mark_has_split_the_last_leaf() {
+    const COUNT: &str = "INSERT INTO counts VALUES ('hits', 1, NULL)
+        ON CONFLICT(name) DO UPDATE SET n = n + 1, at = datetime('now') RETURNING n";
+    let pagefold = Pagefold::serve_with(&["--force-rows", "--turn-lease", "10s"]);
+    let other = pagefold.open("db");
+    other.run("PRAGMA page_size = 512; CREATE TABLE counts(name TEXT PRIMARY KEY, n, at)");
+    let db = practised(&pagefold, COUNT, []);
+    let mut count = db.prepare(COUNT).unwrap();
+    // Rows of many lengths leave some leaves too full for the mark.
+    for round in 0..600 {
+        let mut rows = count.query([]).unwrap();
+        let given: i64 = rows.next().unwrap().unwrap().get(0).unwrap();
+        other.run(&format!("INSERT INTO counts VALUES ('k{round}{}', 0, NULL)", "x".repeat(round % 13)));
+        drop(rows);
+        assert_eq!(other.number("SELECT n FROM counts WHERE name = 'hits'"), given);
+    }
+}
