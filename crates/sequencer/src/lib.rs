@@ -345,7 +345,17 @@ impl<T, C> Sequencer<T, C> {
         self.validator.reservations.is_held_by(id)
     }
 
-    /// Whether any writer has.
+    /// Gives a writer the exclusive lock that it had from the last owner, before any other has been let in. It fails
+    /// while reservations are suspended.
+    pub fn restore_lock(&mut self, id: WriterId, past: &impl Past, now: Instant) -> Result<(), Rejection> {
+        self.validator.lock(id, None, past, now)?;
+        self.scheduler.queue_for_lock(id, now);
+        self.scheduler.enter(id, now);
+        self.scheduler.note_reservation(id, now);
+        Ok(())
+    }
+
+    /// Whether any writer has a reservation.
     pub fn has_reservations(&self) -> bool {
         !self.validator.reservations.is_empty()
     }
@@ -665,9 +675,7 @@ impl<T, C> Sequencer<T, C> {
     /// The holder of a predicate lock can have met no conflict, only a limit. It keeps the lock, so as to convert it.
     fn reject_commit(&mut self, id: WriterId, rejection: Rejection, now: Instant) -> Answer<C> {
         match rejection {
-            Rejection::Stale(page) if self.validator.reservations.may_convert(id) => {
-                Answer::Lost(AbortReason::Stale(page))
-            }
+            Rejection::Aborted(reason) if self.validator.reservations.may_convert(id) => Answer::Lost(reason),
             rejection => self.reject(id, rejection, now),
         }
     }
@@ -675,10 +683,7 @@ impl<T, C> Sequencer<T, C> {
     fn reject(&mut self, id: WriterId, rejection: Rejection, now: Instant) -> Answer<C> {
         self.validator.reservations.release(id);
         match rejection {
-            Rejection::Stale(page) | Rejection::Missing(page) => {
-                self.scheduler.lose(id, page, now);
-                Answer::Lost(AbortReason::Stale(page))
-            }
+            Rejection::Missing(page) => self.reject(id, AbortReason::Unchecked(page).into(), now),
             Rejection::Aborted(reason) => {
                 self.scheduler.lose(id, reason.page().unwrap_or(PageNo::FIRST), now);
                 Answer::Lost(reason)
@@ -791,7 +796,7 @@ impl<T, C> Sequencer<T, C> {
     fn check_allocations(&mut self, id: WriterId, rows: &Rows) -> Result<(), Rejection> {
         rows.max_rowids.iter().try_for_each(|max_rowid| match max_rowid {
             MaxRowid::Exactly(counter, _) if self.scheduler.would_trespass(id, counter.table) => {
-                Err(Rejection::Stale(counter.table))
+                Err(AbortReason::WrongIds(counter.table).into())
             }
             _ => Ok(()),
         })
