@@ -11,9 +11,9 @@ use pagefold_format::{PageNo, record, row};
 use crate::access_set::BlindCheck;
 use crate::budget::{Budget, VALUE};
 use crate::columns::{Carried, Rewrite, Usage};
+use crate::register::Register;
 use crate::sorting::Sorting;
 use crate::store::{Store, Stored, Values};
-use crate::value::Register;
 use crate::{AccessSet, LONGEST_VALUE, Program, Read, Unsupported, Value, Write, limits};
 
 /// A place among a [`Cursors`]' cursors.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::budget::Budget;
 use crate::cursor::CursorId;
-use crate::value::Register;
+use crate::register::Register;
 use crate::{Unsupported, Value};
 
 /// No program of a short statement has more.

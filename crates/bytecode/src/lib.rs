@@ -31,6 +31,7 @@ mod machine;
 mod opcode;
 mod paths;
 mod program;
+mod register;
 mod rowids;
 mod size;
 mod sorting;

@@ -17,9 +17,10 @@ use crate::function::Origin;
 use crate::opcode::Opcode::{self, *};
 use crate::paths::Paths;
 use crate::program::{Instruction, Operand};
+use crate::register::Register;
 use crate::rowids::NewRowids;
 use crate::store::Values;
-use crate::value::{NUMERIC, REAL, Register, TEXT};
+use crate::value::{NUMERIC, REAL, TEXT};
 use crate::{AccessSet, Assignment, Environment, Value, limits};
 
 type Outcome<T = Flow> = Result<T, crate::Unsupported>;
