@@ -46,6 +46,9 @@ four transactions' time. Without the second rule the row is never free, since ea
 
 - **A second guard.** After `stock = stock - 1`, a later statement's `stock > 0` is about the transaction's own sum and not about the snapshot. Such a column is
   validated by value. Moving the limit by what has been added would also do, but would have to follow `ROLLBACK TO`.
+- **A lost update, which a reader found.** `ROLLBACK TO` is recognized by the pages that it plays back. If two statements had set a column and set it back, those pages fitted two
+  savepoints, and the later was taken, since "the same pages are the same rows". That is true of the snapshot alone: the undone sets were saved over another's value. Equal pages
+  now prove nothing of merges, and such a transaction is busy.
 - **Hooks.** A pre-update hook, and so a session, is shown the whole old row. An extension can't ask whether there is one, so that is read from SQLite's memory
   (`sqlite/internals/preupdate.rs`). If its place can't be found, every connection is taken to have one.
 - **A merge into a long row** let a commit of 50 bytes have megabytes written again. No client of ours would send one, so the owner now refuses it.

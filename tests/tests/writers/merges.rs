@@ -183,6 +183,25 @@ fn a_guard_counts_though_its_change_has_been_rolled_back() {
 }
 
 #[test]
+fn sets_that_cancel_out_are_saved_only_if_no_rollback_has_undone_them() {
+    let there_and_back = format!("{RENAME}; UPDATE t SET name = 'a' WHERE id = 1");
+    for (work, name) in [
+        (format!("SAVEPOINT s; {there_and_back}; {ADD}"), "theirs"),
+        (format!("{there_and_back}; SAVEPOINT s; {ADD}"), "a"),
+    ] {
+        let (_pagefold, db, other) = by_columns(&plain());
+        db.run(&format!("BEGIN IMMEDIATE; INSERT INTO u VALUES (1, 1); {work}; ROLLBACK TO s"));
+        other.run("UPDATE t SET name = 'theirs' WHERE id = 1");
+        let expected = match db.execute_batch("COMMIT") {
+            Ok(()) => name,
+            Err(error) if is_busy(&error) => "theirs",
+            Err(error) => panic!("{error}"),
+        };
+        assert_eq!(other.text("SELECT name FROM t WHERE id = 1"), expected, "{work}");
+    }
+}
+
+#[test]
 fn a_column_that_is_set_to_what_it_holds_is_still_set() {
     let same = "UPDATE t SET name = 'a' WHERE id = 1";
     assert_fate(Loses, &plain(), same, RENAME);

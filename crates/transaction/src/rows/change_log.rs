@@ -102,7 +102,13 @@ impl ChangeLog {
         let (place, dropped) = fits.swap_remove(0);
         // Within a generation, the same pages are the same rows. Across two, a row may have moved to another page.
         let (latest, generation) = (&self.statements[place], earliest.generation);
-        if earliest.start != latest.start && generation != latest.generation {
+        let in_doubt = &self.changes[earliest.start..latest.start];
+        if !in_doubt.is_empty() && generation != latest.generation {
+            return None;
+        }
+        // The changes between two fits cancel out in this snapshot. Whole rows are validated, and so cancel out in the newest
+        // version too. But a merge that sets a column back would overwrite what another has saved there.
+        if in_doubt.iter().any(|change| matches!(change.action, Action::Merge(_))) {
             return None;
         }
         self.changes.truncate(latest.start);

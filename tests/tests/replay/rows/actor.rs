@@ -185,6 +185,7 @@ impl<'a> Actor<'a> {
                     session.db.run("REPLACE INTO scratch VALUES (random() % 50)")
                 }
                 600.. if uses_savepoints => self.use_savepoint(session)?,
+                300..360 if self.stage.focus == Focus::Merges => self.touch_and_take_back(session)?,
                 // Its second run meets what its first has added.
                 100..300 if self.stage.focus == Focus::Merges => {
                     let statement = self.statement(session);
@@ -208,6 +209,19 @@ impl<'a> Actor<'a> {
         } else {
             self.run(session, kept(end))
         }
+    }
+
+    /// The pages that are played back may be those from before more than one of these statements.
+    fn touch_and_take_back(&mut self, session: &Session) -> Option<()> {
+        let savepoint_at = self.rng.u32(..3);
+        for place in 0..3 {
+            if place == savepoint_at {
+                self.run_inside(session, kept("SAVEPOINT a"))?;
+            }
+            let statement = self.write(session, Verb::Touch);
+            self.run_inside(session, statement)?;
+        }
+        self.run_inside(session, kept("ROLLBACK TO a"))
     }
 
     /// The name may be that of no savepoint, or of several.

@@ -102,6 +102,11 @@ impl Author<'_> {
         format!("UPDATE {} SET {column} = {} WHERE id = {}", table.name, self.stored(), self.hot_id(table))
     }
 
+    /// Sets one row's time. Two of these often cancel out, and leave its page as it was.
+    pub fn touch(&mut self) -> String {
+        format!("UPDATE t0 SET d = {} WHERE id = 2", self.time())
+    }
+
     /// A query that looks at only some columns.
     pub fn peek(&mut self, table: &Table) -> String {
         let column = self.pick(COLUMNS);

@@ -39,8 +39,8 @@ const MIXES: [&[Verb]; 4] = [
     &[Select, Select, Append, Append, Append, Append, Insert, Update, Delete],
 ];
 const MIXES_OF_MERGES: [&[Verb]; 3] = [
-    &[Merge, Merge, Merge, Stir, Stir, Peek],
-    &[Merge, Merge, Merge, Merge, Merge, Stir, Stir, Peek, Peek, Append],
+    &[Merge, Merge, Merge, Stir, Stir, Touch, Peek],
+    &[Merge, Merge, Merge, Merge, Merge, Stir, Stir, Touch, Peek, Peek, Append],
     &[Merge, Merge, Merge, Merge, Merge, Stir, Stir, Peek, Peek, Select, Insert, Insert, Update, Delete],
 ];
 

@@ -72,6 +72,7 @@ pub enum Verb {
     /// These are for tables that have the columns of `counters`.
     Merge,
     Stir,
+    Touch,
     Peek,
 }
 
@@ -95,6 +96,7 @@ impl<'a> Author<'a> {
             Verb::WriteSequence => self.write_sequence(table),
             Verb::Merge => self.merge(table),
             Verb::Stir => self.stir(table),
+            Verb::Touch => self.touch(),
             Verb::Peek => self.peek(table),
         };
         let most_rows = if self.dice.u32(..5) == 0 { pick(self.dice, &[1, 1, 1, 2]) } else { usize::MAX };
