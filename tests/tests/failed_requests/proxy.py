@@ -33,6 +33,7 @@ class Fault(enum.Enum):
     """A client takes `UNAVAILABLE` exactly as it takes a timeout, so nobody has to wait for one."""
 
     REFUSAL = "one request is refused"
+    LASTING_REFUSAL = "one request is refused, and so is the question whether it is worth trying again"
     OUTAGE = "a request is carried out, its answer is lost, and the next ones are refused"
     OVERLOAD = "one request finds the server overloaded"
     CONFLICT = "one advisory lock or commit is told that it has lost"
@@ -75,7 +76,7 @@ class Proxy:
         if self.refusals_left:
             self.refusals_left -= 1
             return False, UNAVAILABLE
-        if kind == CONFIRM_RESERVATION and self.fault is Fault.REFUSAL and self.has_struck:
+        if kind == CONFIRM_RESERVATION and self.fault is Fault.LASTING_REFUSAL and self.has_struck:
             # A commit whose rows are out is tried again for as long as its owner answers this. It is to fail here.
             return False, UNAVAILABLE
         if callable(self.fault) and self.countdown <= 0:
@@ -91,7 +92,8 @@ class Proxy:
         if self.fault is Fault.OUTAGE:
             self.refusals_left = LONGEST_OUTAGE
             return True, ABANDONED
-        answers = {Fault.REFUSAL: UNAVAILABLE, Fault.OVERLOAD: OVERLOADED, Fault.CONFLICT: STALE}
+        answers = {Fault.REFUSAL: UNAVAILABLE, Fault.LASTING_REFUSAL: UNAVAILABLE}
+        answers |= {Fault.OVERLOAD: OVERLOADED, Fault.CONFLICT: STALE}
         return False, answers.get(self.fault, self.fault)
 
 

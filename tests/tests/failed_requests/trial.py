@@ -18,7 +18,7 @@ import sqlite3
 import sys
 from contextlib import closing
 
-from proxy import VICTIM, Fault, Proxy
+from proxy import CONFIRM_RESERVATION, VICTIM, Fault, Proxy
 from scenarios import FIRST_HALF, HALVES, SCENARIOS, Elsewhere, Kind, Stuck, copy, transaction
 
 #: In place of a failed request, another client really commits before the k-th step.
@@ -107,11 +107,16 @@ class Trial:
             return False
         self.go_on_living()
         # A busy handler, or running the statement again, may rightly hide the other faults.
-        if self.fault is Fault.REFUSAL and not self.has_heard:
+        is_tried_again = self.fault is Fault.REFUSAL and self.has_asked_to_go_on()
+        if self.fault in (Fault.REFUSAL, Fault.LASTING_REFUSAL) and not self.has_heard and not is_tried_again:
             raise Broken("the application never heard of the failure")
         self.disconnect()
         self.check_what_was_saved()
         return True
+
+    def has_asked_to_go_on(self):
+        """A commit whose rows are out is tried again if its owner confirms the reservation."""
+        return CONFIRM_RESERVATION in self.proxy.kinds
 
     def has_met_fault(self):
         return self.steps_before_rival < 0 if self.fault is RIVAL else self.proxy.has_struck
@@ -315,19 +320,27 @@ def try_every_k(scenario, proxy, fault, kind):
     for k in itertools.count():
         turn = k % len(habits)
         for habit in habits[turn:] + habits[:turn]:
-            with closing(Trial(scenario, proxy, fault, kind, k, habit)) as trial:
-                try:
-                    if trial.run():
-                        yield None
-                except (Broken, Stuck, sqlite3.Error) as error:
-                    yield "\n    ".join([f"BROKEN: {fault}, {kind}, k = {k}, {habit}", *trial.story, f"=> {error}"])
-                if not trial.has_met_fault():
-                    if not has_hurt:
-                        yield f"BROKEN: {fault}, {kind}: no trial came to what that fault is meant to test"
-                    return
-                has_hurt |= trial.was_in_doubt if fault is Fault.OUTAGE else trial.has_heard
-                if not (tries_all or trial.was_in_doubt):
-                    break
+            trial = yield from try_once(scenario, proxy, fault, kind, k, habit)
+            if not trial.has_met_fault():
+                if not has_hurt:
+                    yield f"BROKEN: {fault}, {kind}: no trial came to what that fault is meant to test"
+                return
+            has_hurt |= trial.was_in_doubt if fault is Fault.OUTAGE else trial.has_heard
+            if fault is Fault.REFUSAL and trial.has_asked_to_go_on():
+                yield from try_once(scenario, proxy, Fault.LASTING_REFUSAL, kind, k, habit)
+            if not (tries_all or trial.was_in_doubt):
+                break
+
+
+def try_once(scenario, proxy, fault, kind, k, habit):
+    """Yields the same for one trial if it meets its fault, and returns the trial."""
+    with closing(Trial(scenario, proxy, fault, kind, k, habit)) as trial:
+        try:
+            if trial.run():
+                yield None
+        except (Broken, Stuck, sqlite3.Error) as error:
+            yield "\n    ".join([f"BROKEN: {fault}, {kind}, k = {k}, {habit}", *trial.story, f"=> {error}"])
+    return trial
 
 
 def load(extension):
@@ -341,7 +354,8 @@ def main(extension, proxy_port, server_port, name):
     scenario, proxy, is_broken = SCENARIOS[name](), Proxy(int(proxy_port), int(server_port)), False
     for kind, fault in itertools.product(Kind, [*Fault, RIVAL]):
         is_wanted = IS_EXHAUSTIVE or kind is Kind.PLAIN or fault in (Fault.REFUSAL, Fault.CONFLICT)
-        if not is_wanted or kind in scenario.impossible:
+        # A lasting refusal is tried wherever it differs from a single one.
+        if not is_wanted or kind in scenario.impossible or fault is Fault.LASTING_REFUSAL:
             continue
         trials = list(try_every_k(scenario, proxy, fault, kind))
         stories = [story for story in trials if story]

@@ -40,11 +40,14 @@ impl Frozen {
         Self(process)
     }
 
-    /// Wakes it, and says whether its COMMIT succeeds.
+    /// Wakes it, and says whether its COMMIT succeeds. If not, that must be busy.
     fn commits(mut self) -> bool {
         kill_process(Pid::from_child(&self.0), Signal::CONT).unwrap();
         self.0.stdin.take().unwrap().write_all(b"COMMIT;\n").unwrap();
-        self.0.wait_with_output().unwrap().status.success()
+        let output = self.0.wait_with_output().unwrap();
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() || error.contains("database is locked (5)"), "{error}");
+        output.status.success()
     }
 }
 

@@ -163,7 +163,7 @@ pub fn shell(pagefold: &Pagefold, sql: &str) -> Child {
         .client("sqlite3")
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
-        .stderr(Stdio::null())
+        .stderr(Stdio::piped())
         .spawn()
         .unwrap();
     let script = format!(".load {}\n.open file:db?vfs=pagefold\n{sql}\n.print done\n", extension().display());
