@@ -42,6 +42,12 @@ They were chosen by what they promise, not by measuring.
 | How long? | 3 s, as for any silence of a holder. | 1 s, which a holder needs at most on an idle cluster. A failover is when machines are least idle. |
 | Where do the others wait? | In their clients. | In the lock table, behind a stand-in for the holder. The claimant would have to take over the stand-in's place in every queue. |
 
+## What a reader found
+
+Among 13 processes, through 21 faults of the owner and 800 holds of the lock, no two holds overlapped and no holder failed. But a holder lost the lock if the
+owner's machine fell silent during a commit of 100 kB. That write blocked for 4 s, and the claim and its probes waited behind it on the same socket. Now a write
+that makes no progress for 150 ms has another server look into the owner, which shortens any large commit's failover too.
+
 ## What it costs
 
 If no lock is out when the owner dies, nobody ends the grace period, and writes stop for 3 s longer. That is the usual case in a busy

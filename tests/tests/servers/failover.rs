@@ -97,6 +97,22 @@ fn a_holder_that_is_thinking_keeps_the_lock_when_its_owner_is_paused_or_killed()
 }
 
 #[test]
+fn a_holder_keeps_the_lock_though_its_commit_blocks_on_the_way_to_a_paused_owner() {
+    let cluster = Cluster::with(&[]);
+    let holder = connect(&format!("{}&writers=one", cluster.pagefold.uri("shop"))).unwrap();
+    holder.run("CREATE TABLE t(body); BEGIN IMMEDIATE; INSERT INTO t VALUES (randomblob(30000000))");
+    let servers = cluster.pagefold.url.trim_start_matches("pagefold://");
+    let rival = connect(&uri("shop", &format!("{servers},{servers}"))).unwrap();
+    rival.busy_timeout(Duration::from_secs(120)).unwrap();
+    let paused = cluster.signal(&cluster.owner("shop"), Signal::STOP);
+    let rival = std::thread::spawn(move || rival.run("INSERT INTO t VALUES (0)"));
+    let committed = holder.execute_batch("COMMIT");
+    kill_process(paused, Signal::CONT).unwrap();
+    rival.join().unwrap();
+    committed.unwrap();
+}
+
+#[test]
 fn a_paused_owner_is_replaced_and_serves_nothing_stale_when_it_wakes() {
     let cluster = Cluster::with(&[]);
     Ledger::run(&cluster.pagefold.uri("shop"), 4, |ledger| {

@@ -56,11 +56,15 @@ impl Call {
         link: Arc<Link>,
         database: Option<DatabaseId>,
         request: &impl Serialize,
+        is_replaced: &dyn Fn() -> bool,
     ) -> Result<Self, Error> {
         let (id, sent) = (link.expect(), Instant::now());
         let mut call =
             Self { link, length: 0, id, database, probe: None, sent, next_probe: sent + FIRST_PROBE };
-        call.length = call.link.send(id, request).map_err(|error| Error::Invalid(error.to_string()))?;
+        call.length = call
+            .link
+            .send_unless(id, request, is_replaced)
+            .map_err(|error| Error::Invalid(error.to_string()))?;
         Ok(call)
     }
 
@@ -69,8 +73,8 @@ impl Call {
         if let Some(version) = link.version() {
             return Ok(version);
         }
-        let mut probe =
-            Self::send(link.clone(), None, &<Request>::Probe(None)).expect("a probe fits in a frame");
+        let mut probe = Self::send(link.clone(), None, &<Request>::Probe(None), &|| false)
+            .expect("a probe fits in a frame");
         loop {
             match (probe.wait(PROBE_EVERY), link.version()) {
                 (_, Some(version)) => return Ok(version),

@@ -48,14 +48,14 @@ struct Beating {
     beat: Beat,
     /// Whether the next period is to send a message. Short transactions without a reservation never cost one.
     is_due: bool,
-    claim: Option<Claim>,
-    /// The thread that is showing the claim. It waits for an answer, and so notices when the owner fails.
-    claiming: Option<JoinHandle<()>>,
+    kept_lock: Option<KeptLock>,
+    /// The thread that is reclaiming that. It waits for an answer, and so notices when the owner fails.
+    reclaiming: Option<JoinHandle<()>>,
 }
 
 /// An exclusive lock that is to outlast its owner.
 #[derive(Clone)]
-pub struct Claim {
+pub struct KeptLock {
     pub network: Weak<Network>,
     pub name: LockName,
 }
@@ -76,16 +76,16 @@ impl Heartbeat {
                 route: route.clone(),
                 beat,
                 is_due: beat == Beat::Renewal,
-                claim: None,
-                claiming: None,
+                kept_lock: None,
+                reclaiming: None,
             },
         );
         Ok(())
     }
 
-    /// Has a connection that has been started also show a claim, to whoever owns its database.
-    pub fn watch(&self, handle: Handle, claim: Claim) {
-        lock(&self.0).connections.entry(handle).and_modify(|it| it.claim = Some(claim));
+    /// Has a connection that has been started also reclaim its lock from whoever owns its database.
+    pub fn watch(&self, handle: Handle, kept_lock: KeptLock) {
+        lock(&self.0).connections.entry(handle).and_modify(|it| it.kept_lock = Some(kept_lock));
     }
 
     pub fn stop(&self, handle: Handle) {
@@ -102,7 +102,7 @@ impl Heartbeat {
                 state.is_running = false;
                 return;
             }
-            state.connections.iter_mut().for_each(|(handle, it)| self.start_claiming(*handle, it));
+            state.connections.iter_mut().for_each(|(handle, it)| self.start_reclaiming(*handle, it));
             let connections = state.connections.iter_mut().filter_map(|(handle, it)| {
                 std::mem::replace(&mut it.is_due, true).then(|| (*handle, it.route.clone(), it.beat))
             });
@@ -127,18 +127,18 @@ impl Heartbeat {
         }
     }
 
-    fn start_claiming(&self, handle: Handle, beating: &mut Beating) {
-        if let Some(claim) = &beating.claim
-            && beating.claiming.as_ref().is_none_or(JoinHandle::is_finished)
+    fn start_reclaiming(&self, handle: Handle, beating: &mut Beating) {
+        if let Some(kept_lock) = &beating.kept_lock
+            && beating.reclaiming.as_ref().is_none_or(JoinHandle::is_finished)
         {
-            let (this, route, claim) = (self.clone(), beating.route.clone(), claim.clone());
-            let show = move || this.show_claim(handle, route, claim);
-            beating.claiming = thread::Builder::new().name("pagefold".into()).spawn(show).ok();
+            let (this, route, kept_lock) = (self.clone(), beating.route.clone(), kept_lock.clone());
+            let show = move || this.reclaim(handle, route, kept_lock);
+            beating.reclaiming = thread::Builder::new().name("pagefold".into()).spawn(show).ok();
         }
     }
 
     /// Makes one try, since the next period will make another. A lock that is lost fails its commit.
-    fn show_claim(&self, handle: Handle, route: Arc<Route>, Claim { network, name }: Claim) {
+    fn reclaim(&self, handle: Handle, route: Arc<Route>, KeptLock { network, name }: KeptLock) {
         let Some(network) = network.upgrade() else { return };
         let mut deadline = network.deadline();
         // Finding the owner can take long, and the name of a lock that has been given back may be another's.
@@ -146,7 +146,7 @@ impl Heartbeat {
             lock(&self.0)
                 .connections
                 .get(&handle)
-                .and_then(|it| it.claim.as_ref())
+                .and_then(|it| it.kept_lock.as_ref())
                 .is_some_and(|it| it.name == name)
         };
         if route.link(&network, &mut deadline).is_ok() && is_held() {

@@ -102,8 +102,18 @@ impl Link {
 
     /// Sends a request, and returns its length. If the socket fails, whoever waits will be told.
     pub fn send(&self, id: u32, request: &impl Serialize) -> Result<usize, FrameError> {
+        self.send_unless(id, request, &|| false)
+    }
+
+    /// The same, but it breaks the link if the server stops reading and `is_replaced`. No probe could get through then.
+    pub fn send_unless(
+        &self,
+        id: u32,
+        request: &impl Serialize,
+        is_replaced: &dyn Fn() -> bool,
+    ) -> Result<usize, FrameError> {
         let frame = frame::encode(id, request)?;
-        if let Err(error) = self.wire.write(&frame) {
+        if let Err(error) = self.wire.write(&frame, is_replaced) {
             self.fail(&error.to_string());
         }
         Ok(frame.len())

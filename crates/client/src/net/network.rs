@@ -117,7 +117,7 @@ impl Network {
         {
             return Ok(Err(link.too_old()));
         }
-        let mut call = Call::send(link, None, request).map_err(|error| error.to_string())?;
+        let mut call = Call::send(link, None, request, &|| false).map_err(|error| error.to_string())?;
         let reason = loop {
             match call.wait(self.timeout) {
                 Progress::Responded(frame) => {

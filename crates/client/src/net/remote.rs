@@ -9,7 +9,7 @@ use pagefold_protocol::transaction::LockName;
 use pagefold_protocol::{Answer, Handle, Name, ProtocolVersion, Refusal, Request, frame, transaction};
 
 use super::call::{Call, Progress};
-use super::heartbeat::{Beat, Claim};
+use super::heartbeat::{Beat, KeptLock};
 use super::link::Link;
 use super::route::Route;
 use super::{Deadline, Network};
@@ -229,7 +229,7 @@ impl Remote {
 
     /// Until the same, watches the owner of the lock that is being kept, and reclaims the lock from its successor.
     pub fn reclaim_after_failover(&mut self, name: LockName) {
-        self.network.heartbeat.watch(self.handle, Claim { network: Arc::downgrade(&self.network), name });
+        self.network.heartbeat.watch(self.handle, KeptLock { network: Arc::downgrade(&self.network), name });
     }
 
     /// Until the same, tells the owner that the process is alive. If that fails, it is only taken for a frozen one.
@@ -310,7 +310,9 @@ impl Remote {
         request: &Request<&transaction::Request>,
         deadline: &mut Deadline,
     ) -> Result<Call, Error> {
-        let call = Call::send(self.link_for(request.since(), deadline)?, Some(self.route.id), request)?;
+        let link = self.link_for(request.since(), deadline)?;
+        let is_replaced = || self.route.replace_while(&self.network, &link, || ());
+        let call = Call::send(link.clone(), Some(self.route.id), request, &is_replaced)?;
         self.traffic.round_trips += 1;
         self.traffic.bytes_sent += call.length as u64;
         Ok(call)

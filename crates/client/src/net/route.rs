@@ -85,6 +85,17 @@ impl Route {
     /// Has another server look into the owner on `link`, which seems unwell, and says if it was replaced.
     /// That takes until the owner next renews its lease, or until the lease has run out.
     pub fn replace(&self, network: &Network, link: &Arc<Link>) -> bool {
+        // An owner that hears from nobody is asked to resign. One that turns out to answer should not be.
+        let keep_in_touch = || {
+            if link.is_answering() {
+                link.send(frame::ONE_WAY, &<Request>::Probe(Some(self.id))).expect("a probe fits in a frame");
+            }
+        };
+        self.replace_while(network, link, keep_in_touch)
+    }
+
+    /// The same, doing something else than probing `link` meanwhile.
+    pub fn replace_while(&self, network: &Network, link: &Arc<Link>, meanwhile: impl Fn()) -> bool {
         network.suspect(&link.address);
         if self.current().is_none_or(|current| current.address != link.address) {
             return true;
@@ -93,13 +104,7 @@ impl Route {
         if server == link.address {
             return false;
         }
-        // An owner that hears from nobody is asked to resign. One that turns out to answer should not be.
-        let keep_in_touch = || {
-            if link.is_answering() {
-                link.send(frame::ONE_WAY, &<Request>::Probe(Some(self.id))).expect("a probe fits in a frame");
-            }
-        };
-        match self.ask(network, &server, false, &mut network.deadline(), keep_in_touch) {
+        match self.ask(network, &server, false, &mut network.deadline(), meanwhile) {
             Ok(Ok(Destination::Owner(owner))) if owner == link.address => return false,
             Ok(Ok(destination)) => self.leave(link, Step::Follow(destination)),
             Ok(Err(_)) => return false,

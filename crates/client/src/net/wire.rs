@@ -17,7 +17,10 @@ use crate::{Error, Settings, lock};
 const READ_SLICE: Duration = Duration::from_millis(40);
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(700);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
-const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for one write.
+const WRITE_SLICE: Duration = Duration::from_millis(150);
+/// How long a server may take no bytes at all.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// How a process proves itself to servers, and has them prove themselves.
 pub struct Credentials {
@@ -50,7 +53,7 @@ impl Wire {
             io::Error::other(format!("TLS failed: {error}; check PAGEFOLD_CA, and that the server uses TLS"))
         })?;
         let (wire, mut decoder) = (Self { socket, session, writing: Mutex::new(()) }, Decoder::default());
-        wire.write(&frame::GREETING)?;
+        wire.write(&frame::GREETING, &|| false)?;
         if let Some(token) = &credentials.token {
             // If the URL says no TLS by mistake, the server's greeting says so before the token is exposed.
             while wire.session.is_none() && !decoder.is_greeted().map_err(io::Error::other)? {
@@ -59,15 +62,30 @@ impl Wire {
                 }
             }
             let request = <Request>::Authenticate(token.clone());
-            wire.write(&frame::encode(frame::ONE_WAY, &request).map_err(io::Error::other)?)?;
+            wire.write(&frame::encode(frame::ONE_WAY, &request).map_err(io::Error::other)?, &|| false)?;
         }
         Ok((wire, decoder))
     }
 
-    pub fn write(&self, bytes: &[u8]) -> io::Result<()> {
+    /// Whenever the server takes no bytes for a while, this asks `is_replaced`, which must not write here.
+    pub fn write(&self, bytes: &[u8], is_replaced: &dyn Fn() -> bool) -> io::Result<()> {
         let _writing = lock(&self.writing);
         let ciphertext = self.session.as_ref().map(|session| lock(session).encrypt(bytes)).transpose()?;
-        (&self.socket).write_all(ciphertext.as_deref().unwrap_or(bytes))
+        let (mut left, mut stalls) = (ciphertext.as_deref().unwrap_or(bytes), 0);
+        while !left.is_empty() {
+            match (&self.socket).write(left) {
+                Ok(count) => (left, stalls) = (&left[count..], 0),
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    stalls += 1;
+                    if stalls * WRITE_SLICE > WRITE_TIMEOUT || is_replaced() {
+                        return Err(io::Error::other("the server does not read"));
+                    }
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 
     /// Reads for up to one slice, and says whether anything came.
@@ -119,6 +137,6 @@ fn connect(address: &str) -> io::Result<TcpStream> {
     let socket = result?;
     socket.set_nodelay(true)?;
     socket.set_read_timeout(Some(READ_SLICE))?;
-    socket.set_write_timeout(Some(WRITE_TIMEOUT))?;
+    socket.set_write_timeout(Some(WRITE_SLICE))?;
     Ok(socket)
 }

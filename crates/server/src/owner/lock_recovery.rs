@@ -132,8 +132,6 @@ impl Owner {
         name: LockName,
         throttle: Option<Arc<Throttle>>,
     ) -> Result<Answer, Refusal> {
-        // This is also how a holder learns that its owner has been replaced.
-        self.lease.check()?;
         let State { sequencer, lock_recovery, holder_throttles, .. } = &mut *self.serving()?;
         if lock_recovery.accepts(name, now()) {
             sequencer.restore_lock(caller.into(), &InMemory(&self.history), now()).map_err(|_| moving())?;
@@ -141,6 +139,8 @@ impl Owner {
             holder_throttles.note(caller, throttle);
             tracing::info!(database = %self.ownership.listing.name, "a writer has reclaimed its lock");
         }
+        // This is also how a holder learns that its owner has been replaced.
+        self.lease.check()?;
         Ok(Answer::Reserved(sequencer.has_reservation(caller.into())))
     }
 

@@ -268,7 +268,10 @@ impl Owner {
                             given.is_some() || writer_hints.alone && state.sequencer.is_contended(now);
                         (*lock_hints, *validation_mode) =
                             (given, self.validation_mode(waiter.reply.version).filter(|_| has_other_writers));
-                        if lock_hints.is_none() || validation_mode.is_none() {
+                        if lock_hints.is_none()
+                            || validation_mode.is_none()
+                            || state.lock_recovery.is_in_grace(now)
+                        {
                             **needs = Needs::default();
                         }
                         if needs.ids.is_empty() && needs.keys.iter().all(|need| need.lock.is_none()) {
