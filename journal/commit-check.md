@@ -198,7 +198,14 @@ No way to lose the write of an explicit `COMMIT`, or to erase another's. But the
 | All of a statement's new ids are SQLite's picks. | An id that was given below a marked sequence did not raise it. One above the allocation took the next pick out of it. Both gave an `AUTOINCREMENT` id twice. | A statement that may give an id takes no loose ones in that table. |
 
 One fault test was wrong by then. It refuses one request and demands that the application hear of it, but a commit whose rows are out is now tried again while
-its owner confirms the reservation. The check is as it was, and the proxy refuses that confirmation too. The same test's overloads cover the second try.
+its owner confirms the reservation. Each such trial is now run twice: as before, when the data must be saved, and with the confirmation refused too, when the application must hear.
+
+## What a sixth reading found
+
+| what we had taken on trust | how it failed | the rule now |
+| --- | --- | --- |
+| A commit that changes no row leaves SQLite's cache as the snapshot has it. | An `UPDATE` that sets a key to what it was can move rows between leaves. With `PRAGMA user_version` left open across its commit, SQLite kept those leaves, and the next write saved one without its siblings. That erased other writers' rows. | After any commit by rows, even of none, the cache is of no version. |
+| Whether a write commits late is known as it begins. | A write can stop halfway with the file reserved, as when an attached file is busy. Another then joined it with no call to the file, and was dropped when the first was run again. | The second is refused as it starts. If that is not heard, a commit that took more than one step is never run again, and its failure is reported at the next use. |
 
 ## What it costs
 

@@ -52,8 +52,8 @@ pub struct Machine<H: HostView> {
     cache_is_suspect: bool,
     /// Whether `locking_mode` was found EXCLUSIVE, so that this snapshot may have outlived its transaction.
     held_exclusively: bool,
-    /// Present if the write may answer before it commits, with its statement unless there was more than one.
-    late_writer: Option<Option<usize>>,
+    /// Present if the write began outside a transaction. It has the statement and its count of opcodes, if there was only one.
+    first_writer: Option<Option<(usize, u32)>>,
 }
 
 /// How far a transaction's writing has come.
@@ -91,7 +91,7 @@ impl<H: HostView> Default for Machine<H> {
             counter: 0,
             cache_is_suspect: false,
             held_exclusively: false,
-            late_writer: None,
+            first_writer: None,
         }
     }
 }
@@ -203,13 +203,17 @@ impl<H: HostView> Machine<H> {
 
     /// SQLite is about to be let write.
     pub fn note_write_start(&mut self, host: &H) {
-        self.late_writer = host.may_commit_late().then(|| host.only_writer().map(StatementView::id));
+        self.first_writer = host.autocommit().then(|| host.only_writer().map(|it| (it.id(), it.steps())));
     }
 
-    /// Whether what is being committed holds the work of a statement that has ended with success, outside a transaction.
+    /// Whether what is being committed may hold the work of a statement that has ended with success, outside a transaction.
+    ///
+    /// It can't if one step of one statement has done it all. SQLite adds to the count of opcodes as a step returns.
     pub fn commits_for_another(&self, host: &H) -> bool {
-        let committer = host.only_writer().map(StatementView::id);
-        self.late_writer.is_some_and(|writer| committer.is_some() && writer != committer)
+        let Some((first, last)) = self.first_writer.zip(host.only_writer()) else { return false };
+        first.is_none_or(|(id, steps)| {
+            id != last.id() || steps != last.steps() && !last.answers_before_it_ends()
+        })
     }
 
     /// Tells SQLite that it can't have a lock.
@@ -241,7 +245,7 @@ impl<H: HostView> Machine<H> {
         if level == codes::LOCK_NONE {
             self.tracker.note_idle();
         }
-        (self.write, self.late_writer) = (Write::Nothing, None);
+        (self.write, self.first_writer) = (Write::Nothing, None);
         self.held_exclusively &= level != codes::LOCK_NONE;
         self.lock = level;
         self.abort.clear();

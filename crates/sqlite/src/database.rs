@@ -63,6 +63,8 @@ pub struct Database {
     has_heard_start: bool,
     /// Whether a second statement has started since the snapshot was taken.
     is_shared: bool,
+    /// Whether a write has started outside a transaction while another, which has no lock, had stopped halfway.
+    is_joined: bool,
     /// Whether a write has just failed to get the database to itself, so that its next try should begin that way.
     wants_exclusive: bool,
     /// The process that began writing. After a `fork` two have the writes, and only one may commit them.
@@ -95,6 +97,7 @@ impl Database {
             mailbox: Mailbox::default(),
             has_heard_start: false,
             is_shared: false,
+            is_joined: false,
             wants_exclusive: false,
             writer: 0,
             may_lack_journal: false,
@@ -131,6 +134,7 @@ impl Database {
                 self.is_shared = true;
                 if self.machine.is_writing() && statement.writes() {
                     self.look_for_bulk();
+                    self.is_joined |= host.autocommit() && !self.connection.has_reservation();
                     if self.is_reserved() {
                         // `PRAGMA temp.query_only` allows writes again, and no file of ours is shown it.
                         self.machine.put_back_pragma(FORBID_WRITES);
@@ -376,7 +380,7 @@ impl Database {
         if let Some(host) = self.host.filter(|_| level != ffi::LOCK_NONE) {
             self.leftover.note_write_end(&host);
         }
-        self.unanswered = None;
+        (self.unanswered, self.is_joined) = (None, false);
         self.needs_every_read |= self.machine.note_unlock(level, is_mixed) && !self.hears_every_read;
         self.mailbox.set_padded(level != ffi::LOCK_NONE && self.connection.is_padded());
         self.waiter.renew();
@@ -638,7 +642,7 @@ impl Contents for Database {
 
     fn take_pragmas(&mut self) -> Option<(Host, Vec<&'static str>)> {
         // A write needs no call to the file for a page in SQLite's cache, so it has to be stopped as it starts.
-        let is_reserved = self.is_reserved() || self.connection.has_cached_mark();
+        let is_reserved = self.is_reserved() || self.is_joined || self.connection.has_cached_mark();
         let mut pragmas = self.machine.take_pragmas(is_reserved, self.connection.has_inconsistent_cache());
         if std::mem::take(&mut self.needs_every_read) || self.is_unguarded && !pragmas.is_empty() {
             pragmas.push(CHECK_EVERY_READ);

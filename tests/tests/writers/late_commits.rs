@@ -107,3 +107,38 @@ fn an_upsert_is_saved_though_its_mark_has_split_the_last_leaf() {
         assert_eq!(other.number("SELECT n FROM counts WHERE name = 'hits'"), given);
     }
 }
+
+#[test]
+fn pages_that_a_commit_of_no_rows_has_rearranged_are_never_saved() {
+    const PUT: &str = "UPDATE wide SET id = ?1, n = ?2, body = zeroblob(700) WHERE id = ?1 RETURNING id";
+    let (pagefold, other) = counters();
+    other.run("CREATE TABLE wide(id INTEGER PRIMARY KEY, k UNIQUE, n, body)");
+    (1..=60).for_each(|id| other.run(&format!("INSERT INTO wide VALUES ({id}, {id}, 5, zeroblob(700))")));
+    other.run("DELETE FROM wide WHERE id IN (22, 23, 24)");
+    let db = pagefold.open("db");
+    (10..16).for_each(|n| db.query_row(PUT, [3, n], |_| Ok(())).unwrap());
+    let (mut put, mut pragma) = (db.prepare(PUT).unwrap(), db.prepare("PRAGMA user_version").unwrap());
+    let (mut rows, mut cursor) = (put.query([21, 5]).unwrap(), pragma.query([]).unwrap());
+    rows.next().unwrap().unwrap();
+    cursor.next().unwrap().unwrap();
+    drop(rows);
+    let _ = db.execute_batch("UPDATE wide SET n = 6 WHERE id = 30");
+    drop(cursor);
+    assert_eq!(other.number("SELECT count(*) FROM wide NOT INDEXED"), 57);
+    other.check();
+}
+
+#[test]
+fn a_write_does_not_join_one_that_has_stopped_halfway_with_no_lock() {
+    let (pagefold, other) = counters();
+    other.run("CREATE INDEX by_n ON t(n); CREATE TABLE u(a UNIQUE); INSERT INTO u VALUES (0)");
+    let db = pagefold.open("db");
+    // This gives a row for each table that it would analyze, and by then has the file reserved.
+    let mut optimize = db.prepare("PRAGMA optimize(-1)").unwrap();
+    let mut rows = optimize.query([]).unwrap();
+    rows.next().unwrap().unwrap();
+    let inserted = db.execute_batch("INSERT INTO t(n) VALUES ('mine')");
+    let _ = other.execute_batch("INSERT INTO t(n) VALUES ('theirs')");
+    drop(rows);
+    assert_eq!(other.number("SELECT count(*) FROM t WHERE n = 'mine'"), i64::from(inserted.is_ok()));
+}

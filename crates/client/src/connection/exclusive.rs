@@ -32,6 +32,11 @@ impl Connection {
         self.session.writers
     }
 
+    /// Whether the transaction has been granted the exclusive lock or a predicate lock.
+    pub fn has_reservation(&mut self) -> bool {
+        self.active().is_some_and(|(_, context)| context.reservation.is_held)
+    }
+
     /// Has the transaction fail if it loses the lock to another writer, even one that changes nothing that it has read.
     pub fn insist_on_lock(&mut self) {
         if let Some((_, context)) = self.active() {

@@ -73,6 +73,7 @@ fn plan_pages(
         ..Footprint::default()
     };
     Ok(Plan {
+        is_of_changes: false,
         header: Header { page_count, ..*header },
         first_page: first_page.clone(),
         footprint,

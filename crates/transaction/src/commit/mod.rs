@@ -135,7 +135,7 @@ impl Plan {
     /// SQLite keeps its cache across a commit while a cursor is open. If the commit directly followed its snapshot, that
     /// cache is the new version, and the transaction carries on from there. Otherwise it is in its *post-commit* state.
     pub fn saved(self, transaction: &mut Transaction, saved: Saved) {
-        let has_changes = !self.rows.changes.is_empty();
+        let has_changes = self.is_of_changes;
         let is_successor = saved.snapshot.version == transaction.file.snapshot.version.next()
             && self.relocation.is_none()
             && !has_changes
@@ -153,7 +153,13 @@ impl Plan {
 
     /// Ends a commit for which [`Plan::pack`] found nothing to send.
     pub fn changed_nothing(self, transaction: &mut Transaction) {
-        self.carry_on(transaction);
+        let (saved, has_changes) = (transaction.file.snapshot, self.is_of_changes);
+        let writes = self.carry_on(transaction);
+        // SQLite may have moved rows between its pages, though it has changed none.
+        if has_changes {
+            let cursor = PostCommitCursor { saved, writes, read_no_stale_page: false, has_changes };
+            transaction.phase = Phase::PostCommit(cursor.into());
+        }
     }
 
     /// Leaves things right for a cursor that stays open, and so keeps SQLite's cache. Returns the writes.

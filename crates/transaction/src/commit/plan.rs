@@ -24,6 +24,8 @@ pub struct Plan {
     pub(super) relocation: Option<Relocation>,
     /// What it read as rows, and what it changes as rows if it writes no pages.
     pub(super) rows: Rows,
+    /// Whether it is changes to rows, be there none. The pages that SQLite has written are then never saved.
+    pub(super) is_of_changes: bool,
 }
 
 impl Plan {
@@ -111,7 +113,16 @@ impl Plan {
             reshapes,
             opaque: header.reserved_bytes != 0,
         };
-        Ok(Plan { header, first_page, footprint, written, free_list, relocation: None, rows })
+        Ok(Plan {
+            header,
+            first_page,
+            footprint,
+            written,
+            free_list,
+            relocation: None,
+            rows,
+            is_of_changes: false,
+        })
     }
 
     /// The plan of a transaction that has changed nothing but rows that it knows of.
@@ -132,6 +143,7 @@ impl Plan {
             free_list: None,
             relocation: None,
             rows,
+            is_of_changes: true,
         }
     }
 
