@@ -206,6 +206,7 @@ its owner confirms the reservation. Each such trial is now run twice: as before,
 | --- | --- | --- |
 | A commit that changes no row leaves SQLite's cache as the snapshot has it. | An `UPDATE` that sets a key to what it was can move rows between leaves. With `PRAGMA user_version` left open across its commit, SQLite kept those leaves, and the next write saved one without its siblings. That erased other writers' rows. | After any commit by rows, even of none, the cache is of no version. |
 | Whether a write commits late is known as it begins. | A write can stop halfway with the file reserved, as when an attached file is busy. Another then joined it with no call to the file, and was dropped when the first was run again. | The second is refused as it starts. If that is not heard, a commit that took more than one step is never run again, and its failure is reported at the next use. |
+| To run a lone statement again repeats all that its transaction did. | An SQL function had inserted a row and remembered its id. The second run did not insert it. | A statement inside which the application has written is not run again. |
 
 ## What it costs
 

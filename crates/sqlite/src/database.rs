@@ -129,16 +129,23 @@ impl Database {
         match event {
             Event::End => return self.machine.note_end(statement),
             Event::Row => {}
-            Event::NestedStart => self.is_shared |= self.machine.stepping() != Some(statement.id()),
+            Event::NestedStart if self.machine.stepping() != Some(statement.id()) => {
+                self.is_shared = true;
+                // A function of the application's has written, and may count on that if it is called again.
+                if statement.writes() && statement.sql().is_some() && !statement.looks_like_a_modules() {
+                    self.rerun.forbid();
+                }
+            }
+            Event::NestedStart => {}
             Event::Start => {
                 self.is_shared = true;
                 if self.machine.is_writing() && statement.writes() {
                     self.look_for_bulk();
                     self.is_joined |= host.autocommit() && !self.connection.has_reservation();
-                    if self.is_reserved() {
-                        // `PRAGMA temp.query_only` allows writes again, and no file of ours is shown it.
-                        self.machine.put_back_pragma(FORBID_WRITES);
-                    }
+                }
+                if self.is_reserved() || self.is_joined {
+                    // `PRAGMA temp.query_only` allows writes again, and no file of ours is shown it.
+                    self.machine.put_back_pragma(FORBID_WRITES);
                 }
                 // With `:memory:` for a main database there is no file to hear of it from.
                 self.may_lack_journal |= self.is_unguarded && statement.is_pragma("journal_mode");

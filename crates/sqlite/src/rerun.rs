@@ -53,6 +53,11 @@ impl Rerun {
         });
     }
 
+    /// The statement that began the open transaction must not be repeated.
+    pub fn forbid(&mut self) {
+        self.began = None;
+    }
+
     /// The statement is about to be stopped before its first row, and run again.
     pub fn insist(&mut self, host: &Host) {
         self.next = self.began.take().inspect(|run| host.restore_counters(run.counters));

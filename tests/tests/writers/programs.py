@@ -1,6 +1,7 @@
 """What only SQLite's C interface can do, on the system's SQLite. The second argument names the case."""
 
 import ctypes
+import functools
 import json
 import sqlite3
 import sys
@@ -54,6 +55,25 @@ def legacy_prepare():
     run(4, b"zoe-2", b"zoe*")
     assert other.execute("SELECT text FROM name WHERE text GLOB 'zoe*'").fetchall() == [("zoe-1",)]
     assert row_commits(other) > 0
+
+
+def writing_function():
+    """The function remembers the id of the row that it has added, so a second run would not add it again."""
+    db, other = connect(), connect()
+    other.executescript("CREATE TABLE tags(id INTEGER PRIMARY KEY, name); CREATE TABLE posts(tag)")
+
+    @functools.cache
+    def tag_id(name):
+        added = db.execute("INSERT INTO tags(name) VALUES (?)", [name]).lastrowid
+        other.execute("INSERT INTO tags(name) VALUES ('theirs')")
+        return added
+
+    db.create_function("tag_id", 1, tag_id)
+    try:
+        db.execute("INSERT INTO posts VALUES (tag_id('mine'))")
+    except sqlite3.OperationalError as error:
+        assert error.sqlite_errorcode == sqlite3.SQLITE_BUSY
+    assert other.execute("SELECT * FROM posts").fetchall() == []
 
 
 def connecting_module():

@@ -21,6 +21,11 @@ fn a_statement_from_the_legacy_prepare_is_validated_by_the_rows_that_it_reads() 
 }
 
 #[test]
+fn a_statement_whose_function_has_written_is_not_run_again_unseen() {
+    run_in_python("writing_function");
+}
+
+#[test]
 fn a_virtual_table_is_found_when_its_module_meets_a_new_schema() {
     run_in_python("connecting_module");
 }

@@ -104,6 +104,9 @@ impl TransactionContext<'_> {
                 if let Some((snapshot, changes)) = moved {
                     self.session.advance(&changes);
                     file.move_to(snapshot, self);
+                    if file.snapshot().version != snapshot.version {
+                        return Ok(None);
+                    }
                 }
                 self.advice
                     .turn
