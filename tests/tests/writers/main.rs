@@ -5,6 +5,7 @@ mod exclusive;
 mod generality;
 mod late_commits;
 mod loose_rowids;
+mod merges;
 mod one_writer;
 mod open_statements;
 mod predicate_locks;

@@ -6,6 +6,7 @@ mod blobs;
 mod counter;
 mod files;
 mod full_text;
+mod hot_rows;
 mod log;
 mod migration;
 mod orm;
@@ -39,6 +40,11 @@ pub const SCENARIOS: &[crate::Scenario] = &[
     own_rows::SUMMARIES,
     own_rows::SETTINGS,
     counter::SCENARIO,
+    counter::LONE,
+    counter::MIXED,
+    hot_rows::CACHE,
+    hot_rows::STOCK,
+    hot_rows::SELLOUT,
     bank::TRANSFERS,
     bank::STALL,
     bank::CRASH,

@@ -14,14 +14,15 @@ use super::judge::{Attempt, Step, odd_sign};
 use super::schema::Kind;
 use super::session::{Answer, DEFER_KEYS, Operation, PURE, Query, Session};
 use super::statements::{Author, Verb};
-use super::{Ids, Stage};
+use super::{Focus, Ids, Stage, preupdate};
 use crate::record::{Counts, Place};
 use crate::workload::pick;
 
 /// The connection's own counts, and what they are called here.
-const STATS: [(&str, &str); 7] = [
+const STATS: [(&str, &str); 8] = [
     ("commits", "commits"),
     ("row_commits", "commits as rows"),
+    ("merges", "merges"),
     ("conflicts", "conflicts"),
     ("snapshot_moves", "snapshot moves"),
     ("row_statements", "statements as rows"),
@@ -38,6 +39,8 @@ pub struct Actor<'a> {
     /// How often its connection has committed.
     commits: u64,
     has_own_sign: bool,
+    has_own_trace: bool,
+    has_preupdate_hook: bool,
     has_temporary_table: bool,
     /// Whether it has done something that sends its connection's statements to pages for good.
     is_spoiled: bool,
@@ -55,6 +58,8 @@ impl<'a> Actor<'a> {
             steps,
             commits: 0,
             has_own_sign: false,
+            has_own_trace: false,
+            has_preupdate_hook: false,
             has_temporary_table: false,
             is_spoiled: false,
             attempts,
@@ -75,7 +80,7 @@ impl<'a> Actor<'a> {
 
     fn open(&mut self, uri: &str) -> Session {
         let (session, rng) = (Session::new(connect(uri).unwrap()), &mut self.rng);
-        (self.commits, self.has_own_sign, self.is_spoiled) = (0, false, false);
+        (self.commits, self.has_own_sign, self.has_own_trace, self.is_spoiled) = (0, false, false, false);
         session.db.run(&format!(
             "{}; PRAGMA secure_delete = {}; PRAGMA cache_size = {}; PRAGMA journal_mode = {}",
             self.stage.schema.pragmas,
@@ -96,6 +101,9 @@ impl<'a> Actor<'a> {
 
     fn attempt(&mut self, session: &mut Session) {
         let last_insert_rowid = session.db.last_insert_rowid();
+        if self.stage.focus == Focus::Merges {
+            self.has_preupdate_hook = preupdate::set(&session.db, self.rng.u32(..8) == 0);
+        }
         self.pause(1);
         match self.rng.u32(..1000) {
             0..3 => self.change_schema(session),
@@ -177,6 +185,12 @@ impl<'a> Actor<'a> {
                     session.db.run("REPLACE INTO scratch VALUES (random() % 50)")
                 }
                 600.. if uses_savepoints => self.use_savepoint(session)?,
+                // Its second run meets what its first has added.
+                100..300 if self.stage.focus == Focus::Merges => {
+                    let statement = self.statement(session);
+                    self.run_inside(session, statement.clone())?;
+                    self.run_inside(session, statement)?;
+                }
                 _ => {
                     let statement = self.statement(session);
                     self.run_inside(session, statement)?;
@@ -222,7 +236,10 @@ impl<'a> Actor<'a> {
         self.counts.add("changes to a connection", 1);
         self.is_spoiled = true;
         match choice {
-            0..4 => db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap(),
+            0..4 => {
+                db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
+                self.has_own_trace = true;
+            }
             4 => db.authorizer(Some(|_: AuthContext<'_>| Authorization::Allow)).unwrap(),
             5 => {
                 let refuse_pragmas = |context: AuthContext<'_>| match context.action {
@@ -287,7 +304,7 @@ impl<'a> Actor<'a> {
         let Some(table) = self.rng.choice(with_rowids.collect::<Vec<_>>()) else { return Some(()) };
         let rowid = if self.rng.bool() { self.rng.i64(0..table.span) } else { table.newest.load(Relaxed) };
         let byte = (may_write && self.rng.bool()).then(|| self.rng.u8(..));
-        let answer = session.use_blob(&table.name, rowid, byte);
+        let answer = self.with_hidden_failure(session, session.use_blob(&table.name, rowid, byte));
         self.note(Operation::Blob { table: table.name.clone(), rowid, byte }, answer)
     }
 
@@ -309,8 +326,18 @@ impl<'a> Actor<'a> {
     }
 
     fn run(&mut self, session: &Session, query: Query) -> Option<()> {
-        let answer = session.run(&query);
+        let answer = self.with_hidden_failure(session, session.run(&query));
         self.note(Operation::Run(query), answer)
+    }
+
+    /// An interruption can hide a query's busy error. With a trace callback of the application's, that transaction's
+    /// writes are then `SQLITE_READONLY` and its reads busy, as docs/compatibility.md says.
+    fn with_hidden_failure(&self, session: &Session, answer: Answer) -> Answer {
+        let has_failed = answer.error == Some(ffi::SQLITE_READONLY)
+            && self.has_own_trace
+            && self.steps.iter().any(|step| step.answer.error == Some(ffi::SQLITE_INTERRUPT))
+            && session.run(&Query::plain("SELECT count(*) FROM t0")).is_busy();
+        if has_failed { Answer { error: Some(ffi::SQLITE_BUSY), ..answer } } else { answer }
     }
 
     /// For a statement inside a transaction, which a conflict clause may roll back.
@@ -331,7 +358,9 @@ impl<'a> Actor<'a> {
         }
         // An interruption can hide a busy error. The next statement is then interrupted too, and rolls back.
         let is_over = answer.is_busy() || answer.is_cut_short() && !answer.is_in_transaction;
-        self.steps.push(Step { operation, answer, has_own_sign: self.has_own_sign });
+        self.counts.add("rows shown to a pre-update hook", answer.old_rows.len() as u64);
+        let Self { has_own_sign, has_preupdate_hook, .. } = *self;
+        self.steps.push(Step { operation, answer, has_own_sign, has_preupdate_hook });
         (!is_over).then_some(())
     }
 
