@@ -133,6 +133,16 @@ impl<'a> Actor<'a> {
     /// the connection's next use must.
     fn hear_of_late_failure(&mut self, session: &Session, is_saved: bool) {
         let [Step { operation: Operation::Run(query), answer, .. }] = &self.steps[..] else { return };
+        if query.is_edit() && !answer.rows.is_empty() && answer.is_busy() {
+            // Only a crash may do that. It has been heard, but the file can't always tell that last step from a reset.
+            assert!(
+                self.stage.has_crashes,
+                "{query:?} has lost its rows: {}",
+                session.db.text("PRAGMA pagefold_error")
+            );
+            let next_use = session.run(&Query::plain("PRAGMA user_version"));
+            return assert!(matches!(next_use.error, None | Some(ffi::SQLITE_IOERR_LOCK)), "{next_use:?}");
+        }
         if !query.is_edit() || answer.rows.len() < query.most_rows {
             return;
         }
@@ -182,7 +192,14 @@ impl<'a> Actor<'a> {
                 36..42 => self.run_inside(session, Query::plain(DEFER_KEYS))?,
                 42..52 => self.interrupt_a_query(session)?,
                 52..100 if self.has_temporary_table => {
-                    session.db.run("REPLACE INTO scratch VALUES (random() % 50)")
+                    let written = session.run(&Query::plain("REPLACE INTO scratch VALUES (random() % 50)"));
+                    if written.error.is_some() {
+                        return self
+                            .with_hidden_failure(session, written)
+                            .is_busy()
+                            .then_some(None)
+                            .expect("it is local");
+                    }
                 }
                 600.. if uses_savepoints => self.use_savepoint(session)?,
                 // Its second run meets what its first has added.
@@ -296,7 +313,13 @@ impl<'a> Actor<'a> {
             self.run(session, query)?;
         }
         let count = pick(&mut self.rng, &[0, 1, 50]);
-        self.note(Operation::Fetch(count), session.fetch(cursor, count))
+        let answer = session.fetch(cursor, count);
+        // If SQLite was interrupted as it loaded the schema, it takes that for a change, and `ROLLBACK TO` ends all cursors.
+        let was_interrupted = self.steps.iter().any(|step| step.answer.error == Some(ffi::SQLITE_INTERRUPT));
+        if was_interrupted && answer.error == Some(ffi::SQLITE_ABORT_ROLLBACK) && answer.is_in_transaction {
+            return Some(());
+        }
+        self.note(Operation::Fetch(count), answer)
     }
 
     fn use_blob(&mut self, session: &Session, may_write: bool) -> Option<()> {
@@ -330,12 +353,12 @@ impl<'a> Actor<'a> {
         self.note(Operation::Run(query), answer)
     }
 
-    /// An interruption can hide a query's busy error. With a trace callback of the application's, that transaction's
-    /// writes are then `SQLITE_READONLY` and its reads busy, as docs/compatibility.md says.
+    /// An interruption or a broken constraint can hide that the transaction has failed. With a trace callback of the
+    /// application's, its writes are then `SQLITE_READONLY` and its reads busy, as docs/compatibility.md says.
     fn with_hidden_failure(&self, session: &Session, answer: Answer) -> Answer {
         let has_failed = answer.error == Some(ffi::SQLITE_READONLY)
             && self.has_own_trace
-            && self.steps.iter().any(|step| step.answer.error == Some(ffi::SQLITE_INTERRUPT))
+            && self.steps.iter().any(|step| step.answer.error.is_some())
             && session.run(&Query::plain("SELECT count(*) FROM t0")).is_busy();
         if has_failed { Answer { error: Some(ffi::SQLITE_BUSY), ..answer } } else { answer }
     }

@@ -59,6 +59,7 @@ pub struct Stage {
     pauses: Pauses,
     /// Whether each connection falsifies what it hears of its statements.
     has_false_hints: bool,
+    has_crashes: bool,
 }
 
 /// What the rounds are about.
@@ -222,6 +223,7 @@ fn play_round(
         is_regular,
         shapes: seed << 16..(seed << 16) + pick(&mut rng, &[2, 6, 20, 60]),
         pauses: Pauses::new(order, actors, rng.fork()),
+        has_crashes: upheaval == Upheaval::CrashesAndSwitches,
         has_false_hints: upheaval == Upheaval::FalseHints,
         setup: schema.setup(&mut rng),
         schema,
