@@ -20,8 +20,7 @@ const FIRST_STREAK: u16 = 3;
 const LATER_STREAK: u16 = 64;
 /// The most ids that a transaction is thought to take fall by one part in so many with each that takes fewer.
 const COUNT_MEMORY: f32 = 32.0;
-/// Once a kind of transaction has gone as pages this often in a row, so many of them don't try rows at all. For one that
-/// has never gone as rows, one loss is enough.
+/// Once a kind of transaction has gone as pages this often in a row, so many of them don't try rows at all.
 const FAILURES_TO_GIVE_UP: u8 = 3;
 const GIVE_UP_FOR: u16 = 48;
 /// A statement is trusted with a predicate lock after this many plain runs in a row: at first, and after one that was not.
@@ -41,7 +40,6 @@ pub struct Prediction {
     /// For a statement that begins transactions: how many in a row have gone as pages, and how many more should.
     failures: u8,
     skips: u16,
-    has_gone_as_rows: bool,
     /// For one that answers before it commits: its plain runs in a row, and whether it has ever had another kind.
     plain_runs: u16,
     has_misbehaved: bool,
@@ -126,16 +124,7 @@ impl Prediction {
 
     pub fn learn_outcome(&mut self, needed_pages: bool) {
         self.failures = if needed_pages { self.failures.saturating_add(1) } else { 0 };
-        self.has_gone_as_rows |= !needed_pages;
         if self.failures >= FAILURES_TO_GIVE_UP {
-            self.skips = GIVE_UP_FOR;
-        }
-    }
-
-    /// The same for a transaction that has lost.
-    pub fn learn_loss(&mut self, needed_pages: bool) {
-        self.learn_outcome(needed_pages);
-        if !self.has_gone_as_rows {
             self.skips = GIVE_UP_FOR;
         }
     }
@@ -221,22 +210,5 @@ impl IdStats {
 
     pub fn saw_the_gap(&mut self) {
         self.needs_certainty_for = CONTENTION_MEMORY;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn rows_are_given_up_at_the_first_loss_unless_they_have_ever_worked() {
-        for has_worked in [false, true] {
-            let mut prediction = Prediction::default();
-            if has_worked {
-                prediction.learn_outcome(false);
-            }
-            prediction.learn_loss(true);
-            assert_eq!(prediction.should_try_rows(), has_worked);
-        }
     }
 }

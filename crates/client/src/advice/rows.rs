@@ -118,7 +118,7 @@ impl RowAdvice {
         if let Some(kind) = self.kind {
             let needed_pages = is_paged
                 || rows.has_ordinary_reads() && rows.ranges().iter().all(|(_, it)| it.tree.root != root);
-            session.prediction(kind, |it| it.learn_loss(needed_pages));
+            session.prediction(kind, |it| it.learn_outcome(needed_pages));
         }
         for (statement, _) in rows.ranges().iter().filter(|(_, range)| range.tree.root == root) {
             session.prediction(*statement, |prediction| prediction.tree(root).lost());
