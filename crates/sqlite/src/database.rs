@@ -129,14 +129,10 @@ impl Database {
         match event {
             Event::End => return self.machine.note_end(statement),
             Event::Row => {}
-            Event::NestedStart if self.machine.stepping() != Some(statement.id()) => {
-                self.is_shared = true;
-                // A function of the application's has written, and may count on that if it is called again.
-                if statement.writes() && statement.sql().is_some() && !statement.looks_like_a_modules() {
-                    self.rerun.forbid();
-                }
+            Event::NestedStart => {
+                self.is_shared |= self.machine.stepping() != Some(statement.id());
+                self.rerun.note_nested(statement);
             }
-            Event::NestedStart => {}
             Event::Start => {
                 self.is_shared = true;
                 if self.machine.is_writing() && statement.writes() {

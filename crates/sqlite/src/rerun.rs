@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use pagefold_callbacks::{HostView, StatementView};
 
 use crate::busy_handler::Waiter;
-use crate::host::Host;
+use crate::host::{Host, Statement};
 use crate::internals::Counters;
 
 /// SQLite gives up after 50 runs, and Debian's build after 25. Real schema changes count toward that.
@@ -33,6 +33,8 @@ struct Run {
     counters: Counters,
     reruns: u32,
     since: Instant,
+    /// Whether a function of the application's has written, and so might count on that if it were called again.
+    has_nested_write: bool,
 }
 
 impl Rerun {
@@ -48,14 +50,23 @@ impl Rerun {
                     host.restore_counters(last.counters);
                     Run { reruns: last.reruns + 1, ..last }
                 }
-                _ => Run { statement, counters: host.counters(), reruns: 0, since: time },
+                _ => Run {
+                    statement,
+                    counters: host.counters(),
+                    reruns: 0,
+                    since: time,
+                    has_nested_write: false,
+                },
             })
         });
     }
 
-    /// The statement that began the open transaction must not be repeated.
-    pub fn forbid(&mut self) {
-        self.began = None;
+    /// A statement has started inside another, or one of its own triggers has.
+    pub fn note_nested(&mut self, nested: Statement<'_>) {
+        if let Some(run) = self.began.as_mut().filter(|run| run.statement != nested.id()) {
+            run.has_nested_write |=
+                nested.writes() && nested.sql().is_some() && !nested.looks_like_a_modules();
+        }
     }
 
     /// The statement is about to be stopped before its first row, and run again.
@@ -73,6 +84,7 @@ impl Rerun {
         host.restore_counters(run.counters);
         let repeatable = !statement.returns_rows()
             && statement.sql().is_some()
+            && !run.has_nested_write
             && host.can_restore_counters()
             && !host.others().any(|other| other.is_writing());
         let again = repeatable
