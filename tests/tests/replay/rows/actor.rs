@@ -353,13 +353,21 @@ impl<'a> Actor<'a> {
         self.note(Operation::Run(query), answer)
     }
 
-    /// An interruption or a broken constraint can hide that the transaction has failed. With a trace callback of the
-    /// application's, its writes are then `SQLITE_READONLY` and its reads busy, as docs/compatibility.md says.
+    /// An interruption or a broken constraint can hide that the transaction has failed. Two of the errors that follow
+    /// can't be busy ones, as docs/compatibility.md says.
     fn with_hidden_failure(&self, session: &Session, answer: Answer) -> Answer {
-        let has_failed = answer.error == Some(ffi::SQLITE_READONLY)
-            && self.has_own_trace
-            && self.steps.iter().any(|step| step.answer.error.is_some())
-            && session.run(&Query::plain("SELECT count(*) FROM t0")).is_busy();
+        let mut errors = self.steps.iter().filter_map(|step| step.answer.error);
+        let has_failed = match answer.error {
+            Some(ffi::SQLITE_READONLY) => {
+                errors.next().is_some()
+                    && (self.has_own_trace || session.db.number("PRAGMA cache_spill") == 0)
+                    && session.run(&Query::plain("SELECT count(*) FROM t0")).is_busy()
+            }
+            Some(ffi::SQLITE_IOERR_WRITE) => {
+                !answer.is_in_transaction && errors.any(|error| error == ffi::SQLITE_INTERRUPT)
+            }
+            _ => false,
+        };
         if has_failed { Answer { error: Some(ffi::SQLITE_BUSY), ..answer } } else { answer }
     }
 
