@@ -89,6 +89,12 @@ fn the_same_work_runs_on_postgresql() {
 }
 
 #[test]
+fn row_locks_keep_the_invariants_at_read_committed() {
+    let mixes = "hot counter lone-counter mixed cache stock sellout";
+    assert_eq!(bench(&format!("{mixes} --on=postgres --isolation=read-committed --seconds=0.5")), 7);
+}
+
+#[test]
 fn far_delays_the_link_between_replicas_too() {
     if !rustix::process::geteuid().is_root() {
         return pagefold_tests::skip("only root can make a network");

@@ -177,7 +177,7 @@ fn load(db: &mut Db) -> anyhow::Result<()> {
     if db.number("SELECT count(*) FROM sqlite_schema")? == 0 {
         let source = Connection::open("")?;
         source.execute_batch(DATA)?;
-        db.copy_from(&source)?;
+        db.copy_from(&source, None)?;
     }
     Ok(())
 }

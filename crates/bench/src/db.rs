@@ -1,4 +1,6 @@
 //! A connection, with the few ways in which scenarios run statements.
+//!
+//! A query may end in `FOR UPDATE` or `FOR UPDATE SKIP LOCKED`. SQLite needs no such thing, and is not shown it.
 
 use std::cell::RefCell;
 use std::time::Duration;
@@ -9,7 +11,7 @@ use rusqlite::{Connection, params_from_iter};
 
 use crate::arguments::Arguments;
 use crate::postgres::{self, Session};
-use crate::scenario::{Begin, Rows, Step, Stop};
+use crate::scenario::{Begin, Rows, Step, Stop, Tables};
 use crate::tally::Wire;
 
 pub(crate) enum Db {
@@ -35,21 +37,25 @@ impl Db {
     }
 
     /// Fills an empty database with a copy of another.
-    pub fn copy_from(&mut self, source: &Connection) -> anyhow::Result<()> {
+    pub fn copy_from(&mut self, source: &Connection, tables: Option<Tables>) -> anyhow::Result<()> {
         match self {
             Self::Sqlite(connection) => {
                 let copied = Backup::new(source, connection)?.step(-1)?;
                 ensure!(copied == StepResult::Done, "the database is busy: is another driver loading it?");
                 Ok(())
             }
-            Self::Postgres(session) => postgres::load(session.get_mut(), source),
+            Self::Postgres(session) => {
+                postgres::load(session.get_mut(), source, tables.context("this needs SQLite")?)
+            }
         }
     }
 
     pub fn is_empty(&self) -> Step<bool> {
         let tables = match self {
             Self::Sqlite(_) => "SELECT count(*) FROM sqlite_schema",
-            Self::Postgres(_) => "SELECT count(to_regclass('bookings'))",
+            Self::Postgres(_) => {
+                "SELECT count(*) FROM pg_tables WHERE schemaname = current_schema AND schemaname != 'public'"
+            }
         };
         Ok(self.number(tables)? == 0)
     }
@@ -121,7 +127,7 @@ impl Db {
     /// Steps through all the rows of a query.
     pub fn rows<const N: usize>(&self, sql: &str, params: impl Arguments) -> Step<Rows<N>> {
         let mut statement = match self {
-            Self::Sqlite(connection) => connection.prepare_cached(sql)?,
+            Self::Sqlite(connection) => connection.prepare_cached(without_lock(sql))?,
             Self::Postgres(session) => return session.borrow_mut().run(sql, params.values()),
         };
         let mut rows = statement.query(params_from_iter(params.values()))?;
@@ -182,4 +188,9 @@ impl Db {
     fn pragma(&self, name: &str) -> Option<String> {
         self.sqlite().ok()?.pragma_query_value(None, name, |row| row.get(0)).ok()
     }
+}
+
+fn without_lock(sql: &str) -> &str {
+    let sql = sql.strip_suffix(" SKIP LOCKED").unwrap_or(sql);
+    sql.strip_suffix(" FOR UPDATE").unwrap_or(sql)
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::db::Db;
 use crate::postgres::Session;
 use crate::scenario::{Begin, Companion, Kind};
-use crate::scenarios::{quayline, schema_changes};
+use crate::scenarios::schema_changes;
 use crate::{SCENARIOS, Scenario, generated};
 
 /// Who chooses the ids of new rows.
@@ -47,6 +47,16 @@ pub enum Ids {
     Loose,
 }
 
+/// How PostgreSQL keeps transactions apart. SQLite's are always serializable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Isolation {
+    /// What Pagefold gives.
+    Serializable,
+    /// PostgreSQL's default. The workloads lock the rows that they read in order to change them.
+    ReadCommitted,
+}
+
 /// What stores the databases.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Engine {
@@ -76,6 +86,8 @@ pub struct Job {
     pub scenario: String,
     /// What stores the databases.
     pub engine: Engine,
+    /// How its transactions are kept apart, if it is PostgreSQL.
+    pub isolation: Isolation,
     /// Who chooses ids, where the scenario leaves that open.
     pub keys: Keys,
     /// What is promised of the ids that SQLite chooses.
@@ -124,6 +136,7 @@ impl Job {
         Self {
             scenario: scenario.name.into(),
             engine: Engine::Pagefold,
+            isolation: Isolation::Serializable,
             keys: Keys::Random,
             ids: Ids::Exact,
             mb: scenario.mb,
@@ -156,10 +169,12 @@ impl Job {
     /// The transactions that ordinary workers draw from.
     pub(crate) fn kinds(&self) -> anyhow::Result<Vec<Kind>> {
         let all = self.scenario()?.kinds;
-        let is_portable = self.scenario()?.data.name == quayline::DATA.name && self.schema_changes.is_none();
+        let is_portable = self.scenario()?.postgres.is_some() && self.schema_changes.is_none();
+        let portable = SCENARIOS.iter().filter(|it| it.postgres.is_some()).map(|it| it.name);
         ensure!(
             is_portable || !matches!(self.engine, Engine::Postgres(_)),
-            "PostgreSQL runs only hot, slow, peak and fleet, without changes of the schema"
+            "PostgreSQL runs only these, and without changes of the schema: {}",
+            portable.collect::<Vec<_>>().join(", ")
         );
         let kinds: Vec<Kind> = all
             .iter()
@@ -201,7 +216,10 @@ impl Job {
         let name = self.database_name(number)?;
         match &self.engine {
             Engine::Postgres(url) => {
-                Ok(Db::Postgres(Box::new(Session::open(url, &name, self.busy_timeout)?.into())))
+                let is_serializable = self.isolation == Isolation::Serializable;
+                Ok(Db::Postgres(Box::new(
+                    Session::open(url, &name, is_serializable, self.busy_timeout)?.into(),
+                )))
             }
             Engine::Pagefold => Db::open(&format!("file:{name}?vfs=pagefold"), self.busy_timeout, EVERYWHERE),
             Engine::Files(folder) => Db::open(

@@ -27,7 +27,7 @@ pub mod worker;
 
 pub use cost::Process;
 pub use driver::{Driver, Part};
-pub use job::{Engine, Ids, Job, Keys};
+pub use job::{Engine, Ids, Isolation, Job, Keys};
 pub use postgres::Replicas;
 pub use record::Record;
 pub use relay::Relay;

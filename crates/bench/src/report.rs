@@ -9,7 +9,7 @@ use crate::record::Run;
 use crate::tally::Counts;
 use crate::timeline::{self, SecondReport};
 use crate::worker::Survey;
-use crate::{Ids, Keys, cost};
+use crate::{Engine, Ids, Isolation, Keys, cost};
 
 /// The figures of one run.
 #[derive(Serialize)]
@@ -17,6 +17,7 @@ use crate::{Ids, Keys, cost};
 pub struct Report {
     pub scenario: String,
     pub engine: &'static str,
+    pub isolation: Option<Isolation>,
     pub keys: Option<Keys>,
     pub ids: Ids,
     pub mb: f64,
@@ -109,6 +110,7 @@ impl Report {
             keys: job.scenario()?.takes_keys().then_some(job.keys),
             scenario: job.scenario,
             engine: job.engine.name(),
+            isolation: matches!(job.engine, Engine::Postgres(_)).then_some(job.isolation),
             ids: job.ids,
             mb: job.mb,
             databases: job.databases,

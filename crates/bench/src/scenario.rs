@@ -15,6 +15,8 @@ pub struct Scenario {
     pub(crate) data: &'static Data,
     pub(crate) kinds: &'static [Kind],
     pub(crate) companion: Option<Companion>,
+    /// How PostgreSQL gets its tables, if it can run this at all.
+    pub(crate) postgres: Option<Tables>,
     pub(crate) mb: f64,
     pub(crate) databases: usize,
     pub(crate) processes: usize,
@@ -37,6 +39,7 @@ impl Scenario {
             data,
             kinds,
             companion: None,
+            postgres: None,
             mb: 50.0,
             databases: 1,
             processes: 200,
@@ -45,10 +48,24 @@ impl Scenario {
         }
     }
 
+    /// The same, for statements that PostgreSQL can run too.
+    pub(crate) const fn portable(self) -> Self {
+        Self { postgres: Some(Tables::Translated { then: "" }), ..self }
+    }
+
     /// Whether it can be run with each style of [`Keys`]. The others have chosen their own.
     pub fn takes_keys(&self) -> bool {
         self.data.takes_keys
     }
+}
+
+/// What a scenario's tables are in PostgreSQL.
+#[derive(Clone, Copy)]
+pub(crate) enum Tables {
+    /// Written by hand.
+    Quayline,
+    /// SQLite's, apart from its triggers and virtual tables, for which the script `then` must stand in.
+    Translated { then: &'static str },
 }
 
 /// A schema with its rows and its invariants. Scenarios that share it share their databases.

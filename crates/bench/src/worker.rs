@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::db::Db;
 use crate::draw::{Draw, Sizes, Writer};
+use crate::scenario::Tables;
 use crate::traffic::{Role, Traffic};
 use crate::{Job, generated, postgres};
 
@@ -66,7 +67,8 @@ fn prepare(job: &Job, number: usize) -> anyhow::Result<Survey> {
             Some(file) => Db::Sqlite(Connection::open_with_flags(file, OpenFlags::SQLITE_OPEN_READ_ONLY)?),
             None => generate(job, number)?,
         };
-        db.copy_from(source.sqlite()?).with_context(|| format!("cannot load database {number}"))?;
+        db.copy_from(source.sqlite()?, job.scenario()?.postgres)
+            .with_context(|| format!("cannot load database {number}"))?;
     }
     survey(job, &db)
 }
@@ -82,7 +84,10 @@ fn generate(job: &Job, number: usize) -> anyhow::Result<Db> {
 
 fn sizes(job: &Job, number: usize) -> anyhow::Result<Sizes> {
     let db = job.open_patiently(number)?;
-    let query = if let Db::Postgres(_) = db { postgres::SIZES } else { job.scenario()?.data.sizes };
+    let query = match (&db, job.scenario()?.postgres) {
+        (Db::Postgres(_), Some(Tables::Quayline)) => postgres::quayline::SIZES,
+        _ => job.scenario()?.data.sizes,
+    };
     Ok(db.one(query, [])?)
 }
 

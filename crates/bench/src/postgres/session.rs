@@ -22,11 +22,19 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    /// Transactions are serializable, as SQLite's are, and wait for a lock for at most `busy_timeout`.
-    pub fn open(url: &str, database: &str, busy_timeout: Duration) -> anyhow::Result<Self> {
+    /// Transactions wait for a lock for at most `busy_timeout`.
+    pub fn open(
+        url: &str,
+        database: &str,
+        is_serializable: bool,
+        busy_timeout: Duration,
+    ) -> anyhow::Result<Self> {
         let (schema, timeout) = (database.replace('-', "_"), busy_timeout.as_millis().max(1));
+        let isolation = if is_serializable { "serializable" } else { r"read\ committed" };
+        // A scan of a small table would make a serializable transaction conflict with every change to that table.
         let options = format!(
-            "-c default_transaction_isolation=serializable -c lock_timeout={timeout} -c search_path={schema},public"
+            "-c default_transaction_isolation={isolation} -c lock_timeout={timeout} -c search_path={schema},public \
+             -c enable_seqscan=off"
         );
         let client = url.parse::<Config>()?.options(&options).connect(NoTls);
         let client = client.context("cannot connect to PostgreSQL")?;
@@ -72,12 +80,14 @@ impl Session {
     }
 }
 
-/// Turns `?, ?` into `$1, $2`.
+/// Turns `?, ?` or `?1, ?2` into `$1, $2`.
 fn number_parameters(sql: &str) -> String {
     let mut parts = sql.split('?');
     let mut text = parts.next().unwrap_or_default().to_owned();
     for (before, part) in parts.enumerate() {
-        write!(text, "${}{part}", before + 1).expect("a String takes any text");
+        let is_numbered = part.starts_with(|it: char| it.is_ascii_digit());
+        let number = if is_numbered { String::new() } else { (before + 1).to_string() };
+        write!(text, "${number}{part}").expect("a String takes any text");
     }
     text
 }
@@ -89,6 +99,8 @@ pub(super) fn convert<'a>(value: ValueRef<'a>, wanted: &Type) -> Step<Box<dyn To
         ValueRef::Integer(n) if *wanted == Type::INT4 => Box::new(i32::try_from(n).map_err(|_| unfit())?),
         ValueRef::Integer(n) => Box::new(n),
         ValueRef::Text(text) => Box::new(str::from_utf8(text).map_err(|_| unfit())?),
+        ValueRef::Null if *wanted == Type::INT4 => Box::new(None::<i32>),
+        ValueRef::Null if *wanted == Type::INT8 => Box::new(None::<i64>),
         _ => return Err(unfit()),
     })
 }

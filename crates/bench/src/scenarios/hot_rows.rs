@@ -8,19 +8,22 @@ pub const CACHE: Scenario = Scenario::new(
     "a new comment is counted in its post, which is touched, as Rails does it; Zipf over 1,000 posts",
     &POSTS,
     &[Kind::write("comment", 1, 1, comment)],
-);
+)
+.portable();
 pub const STOCK: Scenario = Scenario::new(
     "stock",
     "a sale takes one from a product's stock if there is any; Zipf over 20 products",
     &PRODUCTS,
     &[Kind::write("sell", 1, 1, sell_popular)],
-);
+)
+.portable();
 pub const SELLOUT: Scenario = Scenario::new(
     "sellout",
     "stock, of 20 products that keep running out",
     &PRODUCTS,
     &[Kind::write("sell", 399, 1, sell_scarce), Kind::write("restock", 1, 0, restock)],
-);
+)
+.portable();
 
 const POST_COUNT: i64 = 1000;
 /// So many products never run out, and the same number after them start with one delivery.
@@ -87,7 +90,7 @@ fn restock(db: &Db, draw: &mut Draw) -> Step {
 
 fn load_posts(db: &Db, draw: &mut Draw, _: f64, _: Keys) -> Step {
     db.script(
-        "CREATE TABLE posts(id INTEGER PRIMARY KEY, title TEXT, comments_count INT, updated_at INT NOT NULL);
+        "CREATE TABLE posts(id INTEGER PRIMARY KEY, title TEXT, comments_count INT, updated_at BIGINT NOT NULL);
          CREATE TABLE comments(id INTEGER PRIMARY KEY AUTOINCREMENT, post_id INT NOT NULL REFERENCES posts, body TEXT);
          CREATE INDEX comments_by_post ON comments(post_id)",
     )?;

@@ -10,6 +10,7 @@ pub const SCENARIO: Scenario = Scenario {
     name: "migration",
     about: "hot, while a column and an index are added or dropped every two seconds",
     data: &Data { name: "migration", ..DATA },
+    postgres: None,
     mb: 50.0,
     companion: Some(Companion { kind: Kind::write("migrate", 1, 0, migrate), pause: Duration::from_secs(2) }),
     ..HOT

@@ -10,7 +10,7 @@ mod log;
 mod migration;
 mod orm;
 mod own_rows;
-pub(crate) mod quayline;
+mod quayline;
 mod queue;
 mod returning;
 pub(crate) mod schema_changes;

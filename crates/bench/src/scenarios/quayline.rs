@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use super::prelude::*;
 use crate::draw::micros_now;
+use crate::scenario::Tables;
 
 pub const HOT: Scenario = Scenario {
     mb: 200.0,
+    postgres: Some(Tables::Quayline),
     ..Scenario::new("hot", "bookings: writers back to back on one database", &DATA, WRITES)
 };
 pub const SLOW: Scenario = Scenario {
@@ -179,7 +181,7 @@ fn book(db: &Db, draw: &mut Draw) -> Step {
 fn pay(db: &Db, draw: &mut Draw) -> Step {
     let [booking, total] = db.find(
         "SELECT id, total_cents FROM bookings
-         WHERE customer_id = ? AND status = 'confirmed' AND paid_cents = 0 LIMIT 1",
+         WHERE customer_id = ? AND status = 'confirmed' AND paid_cents = 0 LIMIT 1 FOR UPDATE",
         [customer(draw)],
     )?;
     insert_payment(db, draw, booking, total, micros_now())?;
@@ -192,7 +194,8 @@ fn edit(db: &Db, draw: &mut Draw) -> Step {
 
 fn cancel(db: &Db, draw: &mut Draw) -> Step {
     let [booking, resource, day, nights] = db.find(
-        "SELECT id, resource_id, day, nights FROM bookings WHERE customer_id = ? AND status = 'confirmed' LIMIT 1",
+        "SELECT id, resource_id, day, nights FROM bookings
+         WHERE customer_id = ? AND status = 'confirmed' LIMIT 1 FOR UPDATE",
         [customer(draw)],
     )?;
     Stay { resource, day, nights }.add_booked(db, -1)?;

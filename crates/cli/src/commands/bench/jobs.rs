@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::builder::{PossibleValue, PossibleValuesParser};
-use pagefold_bench::{Ids, Job, Keys, SCENARIOS, Scenario};
+use pagefold_bench::{Ids, Isolation, Job, Keys, SCENARIOS, Scenario};
 use pagefold_client::{DatabaseSettings, Validation};
 
 // An option that is left out keeps the scenario's own value.
@@ -25,6 +25,9 @@ pub struct Args {
     /// Set the databases' `validation` to this
     #[arg(long, default_value = "rows", value_parser = ["rows", "pages"])]
     validation: String,
+    /// The isolation of PostgreSQL's transactions
+    #[arg(long, default_value = "serializable")]
+    isolation: Isolation,
     /// How many application processes; several counts may be given, with commas
     #[arg(long, value_delimiter = ',')]
     processes: Vec<usize>,
@@ -133,6 +136,7 @@ impl Args {
         let defined = Job::new(scenario);
         Job {
             ids: self.ids,
+            isolation: self.isolation,
             mb: self.mb.unwrap_or(defined.mb),
             databases: self.databases.map_or(defined.databases, NonZeroUsize::get),
             from: self.from.clone(),
