@@ -95,6 +95,14 @@ fn row_locks_keep_the_invariants_at_read_committed() {
 }
 
 #[test]
+fn the_standard_workloads_keep_their_invariants_on_every_engine() {
+    let workloads = "tpcc tpcc-rowids tpcb smallbank tatp sysbench saas saas-search --seconds=0.5";
+    for place in ["server", "file", "postgres", "postgres --isolation=read-committed"] {
+        assert_eq!(bench(&format!("{workloads} --on={place}")), 8);
+    }
+}
+
+#[test]
 fn far_delays_the_link_between_replicas_too() {
     if !rustix::process::geteuid().is_root() {
         return pagefold_tests::skip("only root can make a network");

@@ -24,6 +24,13 @@ impl Argument for i64 {
     }
 }
 
+/// What a literal is, if nothing says otherwise.
+impl Argument for i32 {
+    fn value(&self) -> ValueRef<'_> {
+        ValueRef::Integer((*self).into())
+    }
+}
+
 impl Argument for str {
     fn value(&self) -> ValueRef<'_> {
         self.into()
@@ -64,4 +71,4 @@ macro_rules! lists_are_arguments {
         }
     )*};
 }
-lists_are_arguments!(<> [i64; 0], <T> [T; 1], <T> [T; 2], <T> [T; 3], <T> [T; 4], <T> &[T]);
+lists_are_arguments!(<> [i64; 0], <T> [T; 1], <T> [T; 2], <T> [T; 3], <T> [T; 4], <T> [T; 5], <T> &[T]);

@@ -11,8 +11,10 @@ use rusqlite::{Connection, params_from_iter};
 
 use crate::arguments::Arguments;
 use crate::postgres::{self, Session};
-use crate::scenario::{Begin, Rows, Step, Stop, Tables};
+use crate::scenario::{Begin, Row, Rows, Step, Stop, Tables};
 use crate::tally::Wire;
+
+const NOT_ONE_ROW: Stop = Stop::Wrong("a query did not give exactly one row");
 
 pub(crate) enum Db {
     Sqlite(Connection),
@@ -33,6 +35,14 @@ impl Db {
         match self {
             Self::Sqlite(connection) => Ok(connection),
             Self::Postgres(_) => Err(Stop::Wrong("this needs SQLite")),
+        }
+    }
+
+    /// Whether all the statements of a transaction see the same commits.
+    pub fn has_snapshots(&self) -> bool {
+        match self {
+            Self::Sqlite(_) => true,
+            Self::Postgres(session) => session.borrow().is_serializable,
         }
     }
 
@@ -71,7 +81,7 @@ impl Db {
 
     pub fn begin(&self, how: Begin) -> Step {
         let sql = match (self, how) {
-            (_, Begin::Autocommit) => return Ok(()),
+            (_, Begin::Autocommit | Begin::LoneRead) => return Ok(()),
             (Self::Sqlite(_), Begin::Immediate) => "BEGIN IMMEDIATE",
             (Self::Postgres(_), Begin::Read) => "BEGIN READ ONLY",
             _ => "BEGIN",
@@ -119,6 +129,12 @@ impl Db {
         crate::scenario::expect(self.change(sql, params)? == 1, "a statement did not change exactly one row")
     }
 
+    /// Inserts a value for each of the table's columns.
+    pub fn insert(&self, table: &str, values: impl Arguments) -> Step {
+        let others = ", ?".repeat(values.values().count() - 1);
+        self.change_one(&format!("INSERT INTO {table} VALUES (?{others})"), values)
+    }
+
     /// Runs a statement that may find no row to change, in which case there is nothing to do.
     pub fn change_any(&self, sql: &str, params: impl Arguments) -> Step {
         if self.change(sql, params)? == 0 { Err(Stop::NothingToDo) } else { Ok(()) }
@@ -143,14 +159,28 @@ impl Db {
         Ok(found)
     }
 
-    /// The row that a query must give.
+    /// Every column of every row of a query.
+    pub fn all(&self, sql: &str, params: impl Arguments) -> Step<Vec<Row>> {
+        let mut statement = match self {
+            Self::Sqlite(connection) => connection.prepare_cached(without_lock(sql))?,
+            Self::Postgres(session) => return session.borrow_mut().all(sql, params.values()),
+        };
+        let whole = |row: &rusqlite::Row| {
+            (0..row.as_ref().column_count()).map(|column| row.get(column)).collect::<Result<_, _>>().map(Row)
+        };
+        Ok(statement.query_map(params_from_iter(params.values()), whole)?.collect::<Result<_, _>>()?)
+    }
+
+    /// Every column of the row that a query must give.
+    pub fn row(&self, sql: &str, params: impl Arguments) -> Step<Row> {
+        let [row] = self.all(sql, params)?.try_into().map_err(|_| NOT_ONE_ROW)?;
+        Ok(row)
+    }
+
+    /// The leading integers of the row that a query must give.
     pub fn one<const N: usize>(&self, sql: &str, params: impl Arguments) -> Step<[i64; N]> {
         let rows = self.rows(sql, params)?;
-        if rows.count == 1 {
-            Ok(rows.first)
-        } else {
-            Err(Stop::Wrong("a query did not give exactly one row"))
-        }
+        if rows.count == 1 { Ok(rows.first) } else { Err(NOT_ONE_ROW) }
     }
 
     /// The first row of a query. If there is none, there is nothing to do.

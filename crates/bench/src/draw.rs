@@ -43,20 +43,26 @@ pub(crate) struct Draw {
     pub writer: Writer,
     /// What SQLite has assigned in this attempt.
     pub new_ids: Vec<NewId>,
+    /// What this attempt adds to the database's balance, where that is not the same for all of its kind.
+    pub change: i64,
 }
 
-/// The thread that runs a transaction.
+/// The thread that runs a transaction. What an attempt changes here lasts if it commits.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Writer {
     /// Its place among one driver's threads.
     pub number: i64,
     /// The last id that SQLite assigned in one of its commits to this database.
     pub last_id: Option<i64>,
+    /// The kind of its next transaction on this database, if that is not to be drawn.
+    pub next: Option<&'static str>,
+    /// Keys of rows that it will come back to.
+    pub remembered: [[i64; 2]; 2],
 }
 
 impl Draw {
     pub fn new(seed: u64, sizes: Sizes, writer: Writer) -> Self {
-        Self { rng: fastrand::Rng::with_seed(seed), sizes, writer, new_ids: Vec::new() }
+        Self { rng: fastrand::Rng::with_seed(seed), sizes, writer, new_ids: Vec::new(), change: 0 }
     }
 
     /// Notes an id that SQLite assigned, which is checked if the attempt commits.
@@ -71,6 +77,21 @@ impl Draw {
     /// One of `1..=count`, uniformly.
     pub fn any_of(&mut self, count: i64) -> i64 {
         self.rng.i64(1..=count)
+    }
+
+    /// One of `low..=high`, uniformly.
+    pub fn between(&mut self, low: i64, high: i64) -> i64 {
+        self.rng.i64(low..=high)
+    }
+
+    /// True so many times in a hundred.
+    pub fn percent(&mut self, times: i64) -> bool {
+        self.below(100) < times
+    }
+
+    /// One of `1..=count` by the NURand of TPC-C and TATP, which favours numbers whose bits under `mask` are set.
+    pub fn uneven(&mut self, mask: i64, count: i64) -> i64 {
+        (self.between(0, mask) | self.any_of(count)) % count + 1
     }
 
     /// One of `1..=count` by Zipf, with the popular ones scattered. The most popular is 1.
@@ -100,6 +121,10 @@ impl Draw {
         }
         text.truncate(length);
         text
+    }
+
+    pub fn letters(&mut self, fewest: usize, most: usize) -> String {
+        (0..self.rng.usize(fewest..=most)).map(|_| self.rng.lowercase()).collect()
     }
 
     pub fn note(&mut self) -> String {

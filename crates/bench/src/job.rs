@@ -178,14 +178,19 @@ impl Job {
         );
         let kinds: Vec<Kind> = all
             .iter()
-            .filter(|kind| self.only.as_ref().is_none_or(|only| only == kind.name))
+            .filter(|kind| kind.share == 0 || self.only.as_ref().is_none_or(|only| only == kind.name))
             .map(|&kind| match kind.begin {
                 Begin::Immediate if self.deferred => kind.begin(Begin::Deferred),
                 _ => kind,
             })
             .collect();
-        let names: Vec<_> = all.iter().map(|kind| kind.name).collect();
-        ensure!(!kinds.is_empty(), "the transactions of {} are: {}", self.scenario, names.join(", "));
+        let names: Vec<_> = all.iter().filter(|kind| kind.share > 0).map(|kind| kind.name).collect();
+        ensure!(
+            kinds.iter().any(|kind| kind.share > 0),
+            "the transactions of {} are: {}",
+            self.scenario,
+            names.join(", ")
+        );
         Ok(kinds)
     }
 

@@ -2,6 +2,10 @@
 
 use std::time::Duration;
 
+use postgres::error::SqlState;
+use rusqlite::ffi::{SQLITE_CONSTRAINT_PRIMARYKEY, SQLITE_CONSTRAINT_UNIQUE};
+use rusqlite::types::Value;
+
 use crate::Keys;
 use crate::db::Db;
 use crate::draw::Draw;
@@ -86,10 +90,13 @@ pub(crate) struct Data {
 #[derive(Clone, Copy)]
 pub(crate) struct Kind {
     pub name: &'static str,
+    /// With 0, it runs only when another names it as [`crate::draw::Writer::next`].
     pub share: u32,
     pub begin: Begin,
-    /// What a commit adds to [`Data::balance`].
+    /// What a commit adds to [`Data::balance`], besides [`Draw::change`].
     pub change: i64,
+    /// Queries that come before `BEGIN`. They are given the same random numbers as the body.
+    pub before: Option<Body>,
     /// The statements between `BEGIN` and `COMMIT`. A retry draws the same arguments again.
     pub body: Body,
 }
@@ -98,19 +105,23 @@ type Body = fn(&Db, &mut Draw) -> Step;
 
 impl Kind {
     pub const fn read(name: &'static str, share: u32, body: Body) -> Self {
-        Self { name, share, begin: Begin::Read, change: 0, body }
+        Self { name, share, begin: Begin::Read, change: 0, before: None, body }
     }
 
     pub const fn write(name: &'static str, share: u32, change: i64, body: Body) -> Self {
-        Self { name, share, begin: Begin::Immediate, change, body }
+        Self { name, share, begin: Begin::Immediate, change, before: None, body }
     }
 
     pub const fn begin(self, begin: Begin) -> Self {
         Self { begin, ..self }
     }
 
+    pub const fn after(self, before: Body) -> Self {
+        Self { before: Some(before), ..self }
+    }
+
     pub fn writes(&self) -> bool {
-        self.begin != Begin::Read
+        !matches!(self.begin, Begin::Read | Begin::LoneRead)
     }
 }
 
@@ -122,6 +133,8 @@ pub(crate) enum Begin {
     Deferred,
     /// No `BEGIN` at all: the body is one statement.
     Autocommit,
+    /// The same, for a query.
+    LoneRead,
 }
 
 /// One more process that does something else, such as a migration, with a pause after each time.
@@ -138,6 +151,21 @@ pub(crate) struct Rows<const N: usize> {
     pub first: [i64; N],
 }
 
+/// A row in full, for the transactions that need more than [`Rows`].
+pub(crate) struct Row(pub Vec<Value>);
+
+impl Row {
+    /// Anything but an integer gives 0.
+    pub fn int(&self, column: usize) -> i64 {
+        if let Value::Integer(number) = self.0[column] { number } else { 0 }
+    }
+
+    /// Anything but text gives the empty string.
+    pub fn text(&self, column: usize) -> &str {
+        if let Value::Text(text) = &self.0[column] { text } else { "" }
+    }
+}
+
 /// The result of a part of a transaction.
 pub(crate) type Step<T = ()> = Result<T, Stop>;
 
@@ -150,8 +178,26 @@ pub(crate) enum Stop {
     Postgres(#[from] postgres::Error),
     #[error("found nothing to do")]
     NothingToDo,
+    /// The application changed its mind. That is neither a commit nor an abort.
+    #[error("was rolled back on purpose")]
+    Refused,
+    /// The application saw the work of a concurrent transaction, and tries again as after a busy error.
+    #[error("met another transaction")]
+    Raced,
     #[error("wrong answer: {0}")]
     Wrong(&'static str),
+}
+
+impl Stop {
+    pub fn is_duplicate_key(&self) -> bool {
+        match self {
+            Self::Sqlite(error) => error.sqlite_error().is_some_and(|error| {
+                [SQLITE_CONSTRAINT_PRIMARYKEY, SQLITE_CONSTRAINT_UNIQUE].contains(&error.extended_code.get())
+            }),
+            Self::Postgres(error) => error.code() == Some(&SqlState::UNIQUE_VIOLATION),
+            _ => false,
+        }
+    }
 }
 
 /// The error's own text is only "db error".

@@ -110,7 +110,8 @@ impl<'a> Traffic<'a> {
             }
             let number = zipf_rank(fastrand::f64(), self.sizes.len() as i64) as usize;
             let connection = self.pool.take(self.job, number, Instant::now() >= start)?;
-            let writer = by_database.entry(number).or_insert(Writer { number: writer as i64, last_id: None });
+            let writer =
+                by_database.entry(number).or_insert(Writer { number: writer as i64, ..Writer::default() });
             self.serve(&connection.db, number, writer, due, start, &mut tally);
             self.pool.give_back(connection, &mut tally.wire);
         }
@@ -165,7 +166,8 @@ impl<'a> Traffic<'a> {
         tally: &mut Tally,
     ) {
         let end = start + self.job.duration;
-        let kind = self.draw_kind();
+        let named = writer.next.take().and_then(|name| self.kinds.iter().find(|kind| kind.name == name));
+        let kind = named.copied().unwrap_or_else(|| self.draw_kind());
         let arguments = Draw::new(fastrand::u64(..), self.sizes[number], *writer);
         let app_time = self.job.app_time.mul_f64(log_normal(&mut fastrand::Rng::new(), self.job.app_spread));
         let counts = tally.kinds.entry(kind.name.into()).or_default();
@@ -175,6 +177,7 @@ impl<'a> Traffic<'a> {
             let began = Instant::now();
             let mut draw = arguments.clone();
             let ending = attempt(db, &kind, &mut draw, app_time);
+            let change = kind.change + draw.change;
             let measured = u64::from((start..end).contains(&Instant::now()));
             if !matches!(ending, Ending::NothingToDo) {
                 counts.attempts += measured;
@@ -185,17 +188,18 @@ impl<'a> Traffic<'a> {
                     return tally.violation(format!("database {number}, {}: {what}", kind.name));
                 }
                 Ending::Committed(asked) => {
+                    *writer = draw.writer;
                     for new in draw.new_ids {
                         tally.ids.record(number, new, asked);
                         writer.last_id = Some(new.id);
                     }
-                    ledger.acknowledged += kind.change;
+                    ledger.acknowledged += change;
                     counts.commits += measured;
                     break;
                 }
                 Ending::Unknown => {
-                    ledger.perhaps_up += kind.change.max(0);
-                    ledger.perhaps_down -= kind.change.min(0);
+                    ledger.perhaps_up += change.max(0);
+                    ledger.perhaps_down -= change.min(0);
                     tally.unknown += 1;
                     break;
                 }
@@ -234,8 +238,11 @@ impl<'a> Traffic<'a> {
 fn attempt(db: &Db, kind: &Kind, arguments: &mut Draw, app_time: Duration) -> Ending {
     let (mut may_have_saved, mut asked) = (false, Moment::now());
     let mut transact = || -> Step {
-        if kind.begin == Begin::Autocommit {
-            may_have_saved = true;
+        if let Some(before) = kind.before {
+            before(db, &mut arguments.clone())?;
+        }
+        if matches!(kind.begin, Begin::Autocommit | Begin::LoneRead) {
+            may_have_saved = kind.writes();
             return (kind.body)(db, arguments);
         }
         db.begin(kind.begin)?;
@@ -258,7 +265,8 @@ fn attempt(db: &Db, kind: &Kind, arguments: &mut Draw, app_time: Duration) -> En
     }
     match outcome {
         Ok(()) => Ending::Committed(asked),
-        Err(Stop::NothingToDo) => Ending::NothingToDo,
+        Err(Stop::NothingToDo | Stop::Refused) => Ending::NothingToDo,
+        Err(Stop::Raced) => Ending::Busy,
         Err(Stop::Postgres(error)) if error.code().is_some_and(|code| POSTGRES_BUSY.contains(code)) => {
             Ending::Busy
         }

@@ -178,7 +178,7 @@ impl fmt::Display for Transaction {
         let begin = match self.begin {
             Begin::Immediate => "after BEGIN IMMEDIATE",
             Begin::Deferred | Begin::Read => "after BEGIN",
-            Begin::Autocommit => "a lone statement",
+            Begin::Autocommit | Begin::LoneRead => "a lone statement",
         };
         writeln!(f, "{}, {begin}", self.name)?;
         self.statements.iter().try_for_each(|Statement { sql, form, .. }| match (form, self.largest_batch) {

@@ -7,10 +7,10 @@ use std::time::Duration;
 use anyhow::Context;
 use postgres::fallible_iterator::FallibleIterator;
 use postgres::types::{ToSql, Type};
-use postgres::{Client, Config, NoTls, Row, Statement};
-use rusqlite::types::ValueRef;
+use postgres::{Client, Config, NoTls, RowIter, Statement};
+use rusqlite::types::{Value, ValueRef};
 
-use crate::scenario::{Rows, Step, Stop};
+use crate::scenario::{Row, Rows, Step, Stop};
 
 pub(crate) struct Session {
     pub(super) client: Client,
@@ -18,6 +18,7 @@ pub(crate) struct Session {
     pub(super) schema: String,
     /// By SQLite's text, first with all their arguments and then with the first left to its default.
     statements: [HashMap<String, Statement>; 2],
+    pub is_serializable: bool,
     pub is_in_transaction: bool,
 }
 
@@ -38,7 +39,7 @@ impl Session {
         );
         let client = url.parse::<Config>()?.options(&options).connect(NoTls);
         let client = client.context("cannot connect to PostgreSQL")?;
-        Ok(Self { client, schema, statements: Default::default(), is_in_transaction: false })
+        Ok(Self { client, schema, statements: Default::default(), is_serializable, is_in_transaction: false })
     }
 
     pub fn script(&mut self, sql: &str) -> Step {
@@ -46,28 +47,39 @@ impl Session {
     }
 
     /// Runs a statement that was written for SQLite. The count is of the rows that it gave or changed.
-    ///
-    /// A NULL for the first argument asks SQLite to assign an id, so here it asks for the column's default.
     pub fn run<'a, const N: usize>(
         &mut self,
         sql: &str,
         values: impl Iterator<Item = ValueRef<'a>>,
     ) -> Step<Rows<N>> {
+        let mut rows = self.send(sql, values)?;
+        let mut first = [0; N];
+        if let Some(row) = rows.next()? {
+            for (column, number) in first.iter_mut().enumerate().take(row.len()) {
+                let Value::Integer(found) = value(&row, column)? else {
+                    return Err(Stop::Wrong("a column is not an integer"));
+                };
+                *number = found;
+            }
+            while rows.next()?.is_some() {}
+        }
+        Ok(Rows { count: rows.rows_affected().unwrap_or(0) as i64, first })
+    }
+
+    pub fn all<'a>(&mut self, sql: &str, values: impl Iterator<Item = ValueRef<'a>>) -> Step<Vec<Row>> {
+        let whole =
+            |row: postgres::Row| (0..row.len()).map(|it| value(&row, it)).collect::<Result<_, _>>().map(Row);
+        Ok(self.send(sql, values)?.map(whole).collect()?)
+    }
+
+    /// A NULL for the first argument asks SQLite to assign an id, so here it asks for the column's default.
+    fn send<'a>(&mut self, sql: &str, values: impl Iterator<Item = ValueRef<'a>>) -> Step<RowIter<'_>> {
         let mut values = values.peekable();
         let takes_default = values.next_if_eq(&ValueRef::Null).is_some();
         let statement = self.prepare(sql, takes_default)?;
         let typed = values.zip(statement.params());
         let arguments = typed.map(|(value, wanted)| convert(value, wanted)).collect::<Step<Vec<_>>>()?;
-
-        let mut rows = self.client.query_raw(&statement, arguments.iter().map(|argument| &**argument))?;
-        let mut first = [0; N];
-        if let Some(row) = rows.next()? {
-            for (column, value) in first.iter_mut().enumerate().take(row.len()) {
-                *value = integer(&row, column)?;
-            }
-            while rows.next()?.is_some() {}
-        }
-        Ok(Rows { count: rows.rows_affected().unwrap_or(0) as i64, first })
+        Ok(self.client.query_raw(&statement, arguments.iter().map(|argument| &**argument))?)
     }
 
     fn prepare(&mut self, sql: &str, takes_default: bool) -> Step<Statement> {
@@ -105,10 +117,10 @@ pub(super) fn convert<'a>(value: ValueRef<'a>, wanted: &Type) -> Step<Box<dyn To
     })
 }
 
-fn integer(row: &Row, column: usize) -> Result<i64, postgres::Error> {
-    if *row.columns()[column].type_() == Type::INT4 {
-        row.try_get::<_, i32>(column).map(i64::from)
-    } else {
-        row.try_get(column)
-    }
+fn value(row: &postgres::Row, column: usize) -> Result<Value, postgres::Error> {
+    Ok(match *row.columns()[column].type_() {
+        Type::INT4 => row.try_get::<_, Option<i32>>(column)?.into(),
+        Type::INT8 => row.try_get::<_, Option<i64>>(column)?.into(),
+        _ => row.try_get::<_, Option<String>>(column)?.into(),
+    })
 }

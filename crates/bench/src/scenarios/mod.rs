@@ -14,10 +14,11 @@ mod quayline;
 mod queue;
 mod returning;
 pub(crate) mod schema_changes;
+mod standard;
 mod text_keys;
 mod triggers;
 
-/// Every scenario: Quayline's four, then the mixes that show whether a gain is general.
+/// Every scenario: Quayline's four, then the mixes that show whether a gain is general, and the standard ones.
 pub const SCENARIOS: &[crate::Scenario] = &[
     quayline::HOT,
     quayline::SLOW,
@@ -44,6 +45,14 @@ pub const SCENARIOS: &[crate::Scenario] = &[
     bank::TRANSFERS,
     bank::STALL,
     bank::CRASH,
+    standard::tpcc::WITHOUT_ROWIDS,
+    standard::tpcc::WITH_ROWIDS,
+    standard::tpcb::SCENARIO,
+    standard::smallbank::SCENARIO,
+    standard::tatp::SCENARIO,
+    standard::sysbench::SCENARIO,
+    standard::saas::PLAIN,
+    standard::saas::WITH_SEARCH,
 ];
 
 /// What most scenario files need.
