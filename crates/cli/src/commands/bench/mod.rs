@@ -2,6 +2,7 @@ mod cold;
 mod generated;
 mod jobs;
 mod place;
+mod postgres;
 mod relay;
 mod show;
 
@@ -53,6 +54,7 @@ enum Tool {
         #[command(flatten)]
         show: show::Args,
     },
+    Postgres(postgres::Args),
     Relay(relay::Args),
     #[command(hide = true)]
     Worker {
@@ -103,6 +105,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match args.tool {
         None => measure(&args.jobs, &args.place, &args.share, &args.show),
         Some(Tool::Merge { files, unchecked, show }) => merge(&files, unchecked, &show),
+        Some(Tool::Postgres(args)) => postgres::run(args),
         Some(Tool::Relay(args)) => relay::run(args),
         Some(Tool::Cold(args)) => cold::run(args),
         Some(Tool::Generated(args)) => generated::run(args),
