@@ -4,18 +4,24 @@
 //! place of two. Replicas may answer on another connection than they were asked on, as etcd's do, so a relay for
 //! every link puts half in each direction. The timers are the kernel's, because tokio's own tick only once a
 //! millisecond.
+//!
+//! An exchange would wake a sleeping relay four times, and on a virtual machine the time that this takes varies
+//! with the load. So a relay for every link, which has cores of its own, polls for as long as it is in use.
 
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::unix::pipe;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::runtime::{Builder, Runtime};
-use tokio::sync::mpsc;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::yield_now;
 
 const THREADS: usize = 4;
 /// Where an intercepting relay's own connections come from, so that the firewall can leave them alone.
@@ -24,34 +30,42 @@ const CHUNK_BYTES: usize = 64 << 10;
 const CHUNKS_IN_FLIGHT: usize = 256;
 const BACKLOG: u32 = 4096;
 const PROBES: usize = 101;
+/// How long before a delivery, and after it, a relay with cores of its own stays awake.
+const POLLING: Duration = Duration::from_millis(3);
 
 /// Forwards connections until it is dropped.
 pub struct Relay {
-    runtime: Runtime,
+    threads: Arc<[Handle]>,
     delay: Delay,
+    /// Each thread ends when its sender is dropped.
+    _running: Vec<oneshot::Sender<()>>,
 }
 
 #[derive(Clone, Copy)]
 struct Delay {
     total: Duration,
     is_split: bool,
+    polling: Duration,
 }
 
 impl Relay {
     /// A relay through which a client's exchange with a server takes `round_trip`, the relay's own time included.
     pub fn new(round_trip: Duration) -> io::Result<Self> {
-        Self::start(THREADS, Delay { total: round_trip, is_split: false })
+        Self::start(&[None; THREADS], Delay { total: round_trip, is_split: false, polling: Duration::ZERO })
     }
 
-    /// The same for any exchange, with a thread for each core that this process may use.
+    /// The same for any exchange, with a thread on each core that this process may use, which it keeps busy.
     pub fn for_every_link(round_trip: Duration) -> io::Result<Self> {
-        Self::start(std::thread::available_parallelism()?.get(), Delay { total: round_trip, is_split: true })
+        let allowed = sched_getaffinity(None)?;
+        let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).map(Some).collect();
+        Self::start(&cores, Delay { total: round_trip, is_split: true, polling: POLLING })
     }
 
-    fn start(threads: usize, wanted: Delay) -> io::Result<Self> {
-        let runtime = Builder::new_multi_thread().worker_threads(threads).enable_io().build()?;
-        let mut relay =
-            Self { runtime, delay: Delay { total: wanted.total.min(Duration::from_millis(1)), ..wanted } };
+    fn start(cores: &[Option<usize>], wanted: Delay) -> io::Result<Self> {
+        let (threads, _running): (Vec<_>, _) =
+            cores.iter().copied().map(start_thread).collect::<io::Result<_>>()?;
+        let delay = Delay { total: wanted.total.min(Duration::from_millis(1)), ..wanted };
+        let mut relay = Self { threads: threads.into(), delay, _running };
         let overhead = relay.probe()?.saturating_sub(relay.delay.total);
         relay.delay.total = wanted.total.saturating_sub(overhead);
         Ok(relay)
@@ -69,13 +83,13 @@ impl Relay {
     }
 
     fn listen(&self, listen: SocketAddr, target: Option<SocketAddr>) -> io::Result<SocketAddr> {
-        let _runtime = self.runtime.enter();
+        let _runtime = self.threads[0].enter();
         let socket = if listen.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
         socket.set_reuseaddr(true)?;
         socket.bind(listen)?;
         let listener = socket.listen(BACKLOG)?;
         let address = listener.local_addr()?;
-        self.runtime.spawn(accept(listener, target, self.delay));
+        self.threads[0].spawn(accept(listener, target, self.delay, self.threads.clone()));
         Ok(address)
     }
 
@@ -98,15 +112,38 @@ impl Relay {
     }
 }
 
-async fn accept(listener: TcpListener, target: Option<SocketAddr>, delay: Delay) -> io::Result<()> {
-    loop {
+/// Each has a runtime of its own, so that none waits for another to notice its sockets.
+fn start_thread(core: Option<usize>) -> io::Result<(Handle, oneshot::Sender<()>)> {
+    let runtime = Builder::new_current_thread().enable_io().build()?;
+    let (handle, (running, stopped)) = (runtime.handle().clone(), oneshot::channel());
+    std::thread::Builder::new().spawn(move || {
+        if let Some(core) = core {
+            let mut only = CpuSet::new();
+            only.set(core);
+            // If that is refused, it only keeps worse time.
+            let _ = sched_setaffinity(None, &only);
+        }
+        runtime.block_on(stopped)
+    })?;
+    Ok((handle, running))
+}
+
+async fn accept(
+    listener: TcpListener,
+    target: Option<SocketAddr>,
+    delay: Delay,
+    threads: Arc<[Handle]>,
+) -> io::Result<()> {
+    for thread in threads.iter().cycle() {
         let (client, _) = listener.accept().await?;
-        tokio::spawn(carry(client, target, delay));
+        thread.spawn(carry(client.into_std()?, target, delay));
     }
+    Ok(())
 }
 
 /// An error on either side ends both, as it would without a relay.
-async fn carry(mut client: TcpStream, target: Option<SocketAddr>, delay: Delay) -> io::Result<()> {
+async fn carry(client: std::net::TcpStream, target: Option<SocketAddr>, delay: Delay) -> io::Result<()> {
+    let mut client = TcpStream::from_std(client)?;
     let mut server = match target {
         Some(target) => TcpStream::connect(target).await?,
         None => {
@@ -120,12 +157,20 @@ async fn carry(mut client: TcpStream, target: Option<SocketAddr>, delay: Delay) 
     let (from_client, to_client) = client.split();
     let (from_server, to_server) = server.split();
     let out = if delay.is_split { delay.total / 2 } else { Duration::ZERO };
-    tokio::try_join!(pass(from_client, to_server, out), pass(from_server, to_client, delay.total - out))
-        .map(drop)
+    tokio::try_join!(
+        pass(from_client, to_server, out, delay.polling),
+        pass(from_server, to_client, delay.total - out, delay.polling)
+    )
+    .map(drop)
 }
 
 /// Carries one direction until it is closed.
-async fn pass(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, delay: Duration) -> io::Result<()> {
+async fn pass(
+    mut from: ReadHalf<'_>,
+    mut to: WriteHalf<'_>,
+    delay: Duration,
+    polling: Duration,
+) -> io::Result<()> {
     if delay.is_zero() {
         tokio::io::copy(&mut from, &mut to).await?;
         return to.shutdown().await;
@@ -142,9 +187,16 @@ async fn pass(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, delay: Duration) ->
         }
     };
     let release = async {
+        // While a task yields, its thread polls the sockets and does not sleep.
         while let Some((due, chunk)) = in_flight.recv().await {
-            timer.wait_until(due).await?;
+            timer.wait_until(due - polling).await?;
+            while Instant::now() < due {
+                yield_now().await;
+            }
             to.write_all(&chunk).await?;
+            while in_flight.is_empty() && Instant::now() < due + polling {
+                yield_now().await;
+            }
         }
         to.shutdown().await
     };
