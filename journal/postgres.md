@@ -11,6 +11,8 @@ PostgreSQL's, and the same functions send the same text to both. Only two things
 becomes `DEFAULT`. The rows are generated in SQLite and copied, in the order in which they came, into tables that already have
 their indexes. Retries, timing, histograms and invariants are the same code.
 
+[standard-workloads.md](standard-workloads.md) extends this to other schemas and to `READ COMMITTED`.
+
 The driver is the `postgres` crate, which is pure Rust, so the program needs no libpq. We did not put it behind a cargo feature,
 because code that the usual build leaves out is not linted or tested either.
 
@@ -22,7 +24,9 @@ because code that the usual build leaves out is not linted or tested either.
 | `SERIALIZABLE` | It is what Pagefold gives. The study found `READ COMMITTED` up to half as fast again. |
 | more predicate locks for each page and transaction | Otherwise row locks are soon promoted to page locks, which abort transactions that share no row. |
 | fill factors of 70 and 90 on the tables that are updated | A new version of a row then stays on its page, and no index changes. |
-| 1 GB of buffers, rare checkpoints, a compressed log, no JIT | The data stays in memory, and short statements never pay for compiling. |
+| no sequential scans | A scan of a small table makes a serializable transaction conflict with every change to it. |
+| a look for deadlocks after 100 ms, and vacuums that start sooner and run faster | The defaults of a second and a minute are long beside our runs. |
+| 4 GB of buffers, rare checkpoints, a compressed log, no JIT | The data stays in memory, and short statements never pay for compiling. |
 | `VACUUM (FREEZE, ANALYZE)` and a checkpoint after loading | The run does none of the load's work. |
 | no log of errors | Each serialization failure would be a line. |
 
