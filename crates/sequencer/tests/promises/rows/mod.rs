@@ -1,5 +1,6 @@
 //! Writers that are validated by rows, in virtual time, on a few small tables.
 
+mod costly_reads;
 mod exclusive;
 mod fairness;
 mod locks;
@@ -8,6 +9,7 @@ mod predicate_locks;
 mod random;
 mod rowid_allocations;
 mod stalls;
+mod tree_locks;
 mod validation;
 
 use std::collections::{HashMap, HashSet};
@@ -68,6 +70,8 @@ struct Database {
     outcomes: HashMap<Writer, Outcome>,
     /// Those who no longer renew their leases.
     silent: HashSet<Writer>,
+    /// Those who send no heartbeat either.
+    frozen: HashSet<Writer>,
 }
 
 fn id(writer: Writer) -> WriterId {
@@ -78,7 +82,7 @@ impl Database {
     /// These writers have begun.
     fn with(writers: RangeInclusive<Writer>) -> Self {
         let (past, validator) = empty_tables();
-        let (log, outcomes, silent) = Default::default();
+        let (log, outcomes, silent, frozen) = Default::default();
         let mut this = Self {
             sequencer: Sequencer::new(validator, LEASE),
             past,
@@ -86,6 +90,7 @@ impl Database {
             log,
             outcomes,
             silent,
+            frozen,
         };
         let changes = KEYS.map(|key| change(COUNTS, Action::Insert, key, 0)).collect();
         assert_eq!(this.commit(0, Rows { changes, ..Rows::default() }), Committed);
@@ -152,6 +157,9 @@ impl Database {
             for writer in self.outcomes.keys().filter(|writer| !self.silent.contains(writer)) {
                 self.sequencer.renew(id(*writer), self.now);
             }
+            for writer in self.silent.difference(&self.frozen) {
+                self.sequencer.note_heartbeat(id(*writer), self.now);
+            }
             self.sequencer.tick(self.now);
             self.poll();
         }
@@ -159,6 +167,12 @@ impl Database {
 
     fn begin(&mut self, writer: Writer, alone: bool) -> Outcome {
         self.ask(writer, Request::Begin(WriterHints { alone, ..WriterHints::default() }))
+    }
+
+    /// Begins the attempt that follows so many losses.
+    fn retry(&mut self, writer: Writer, losses: u8) {
+        let begin = Request::Begin(WriterHints { losses, ..WriterHints::default() });
+        assert_eq!(self.ask(writer, begin), Granted);
     }
 
     fn lock_database(&mut self, writer: Writer) -> Outcome {
