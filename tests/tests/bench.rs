@@ -108,6 +108,20 @@ fn the_standard_workloads_keep_their_invariants_on_every_engine() {
 }
 
 #[test]
+fn the_table_of_standard_workloads_has_a_row_for_each() {
+    let mut script = Command::new(repository().join("scripts/bench-standard"));
+    script.env("PAGEFOLD", binary()).args([
+        "--inside",
+        "saas",
+        "saas --only=comment",
+        "--mb=1",
+        "--clients=4",
+    ]);
+    let table = output(script.args(["--rounds=1", "--warmup=0", "--seconds=0.3", "--trial=0.1"]));
+    assert_eq!(table.lines().filter(|line| line.starts_with("| `saas")).count(), 2, "{table}");
+}
+
+#[test]
 fn far_delays_the_link_between_replicas_too() {
     if !rustix::process::geteuid().is_root() {
         return pagefold_tests::skip("only root can make a network");
