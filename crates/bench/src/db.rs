@@ -1,4 +1,6 @@
 //! A connection, with the few ways in which scenarios run statements.
+//!
+//! A query may end in `FOR UPDATE` or `FOR UPDATE SKIP LOCKED`. SQLite needs no such thing, and is not shown it.
 
 use std::cell::RefCell;
 use std::time::Duration;
@@ -9,8 +11,10 @@ use rusqlite::{Connection, params_from_iter};
 
 use crate::arguments::Arguments;
 use crate::postgres::{self, Session};
-use crate::scenario::{Begin, Rows, Step, Stop};
+use crate::scenario::{Begin, Row, Rows, Step, Stop, Tables};
 use crate::tally::Wire;
+
+const NOT_ONE_ROW: Stop = Stop::Wrong("a query did not give exactly one row");
 
 pub(crate) enum Db {
     Sqlite(Connection),
@@ -34,22 +38,34 @@ impl Db {
         }
     }
 
+    /// Whether all the statements of a transaction see the same commits.
+    pub fn has_snapshots(&self) -> bool {
+        match self {
+            Self::Sqlite(_) => true,
+            Self::Postgres(session) => session.borrow().is_serializable,
+        }
+    }
+
     /// Fills an empty database with a copy of another.
-    pub fn copy_from(&mut self, source: &Connection) -> anyhow::Result<()> {
+    pub fn copy_from(&mut self, source: &Connection, tables: Option<Tables>) -> anyhow::Result<()> {
         match self {
             Self::Sqlite(connection) => {
                 let copied = Backup::new(source, connection)?.step(-1)?;
                 ensure!(copied == StepResult::Done, "the database is busy: is another driver loading it?");
                 Ok(())
             }
-            Self::Postgres(session) => postgres::load(session.get_mut(), source),
+            Self::Postgres(session) => {
+                postgres::load(session.get_mut(), source, tables.context("this needs SQLite")?)
+            }
         }
     }
 
     pub fn is_empty(&self) -> Step<bool> {
         let tables = match self {
             Self::Sqlite(_) => "SELECT count(*) FROM sqlite_schema",
-            Self::Postgres(_) => "SELECT count(to_regclass('bookings'))",
+            Self::Postgres(_) => {
+                "SELECT count(*) FROM pg_tables WHERE schemaname = current_schema AND schemaname != 'public'"
+            }
         };
         Ok(self.number(tables)? == 0)
     }
@@ -65,7 +81,7 @@ impl Db {
 
     pub fn begin(&self, how: Begin) -> Step {
         let sql = match (self, how) {
-            (_, Begin::Autocommit) => return Ok(()),
+            (_, Begin::Autocommit | Begin::LoneRead) => return Ok(()),
             (Self::Sqlite(_), Begin::Immediate) => "BEGIN IMMEDIATE",
             (Self::Postgres(_), Begin::Read) => "BEGIN READ ONLY",
             _ => "BEGIN",
@@ -113,6 +129,12 @@ impl Db {
         crate::scenario::expect(self.change(sql, params)? == 1, "a statement did not change exactly one row")
     }
 
+    /// Inserts a value for each of the table's columns.
+    pub fn insert(&self, table: &str, values: impl Arguments) -> Step {
+        let others = ", ?".repeat(values.values().count() - 1);
+        self.change_one(&format!("INSERT INTO {table} VALUES (?{others})"), values)
+    }
+
     /// Runs a statement that may find no row to change, in which case there is nothing to do.
     pub fn change_any(&self, sql: &str, params: impl Arguments) -> Step {
         if self.change(sql, params)? == 0 { Err(Stop::NothingToDo) } else { Ok(()) }
@@ -121,7 +143,7 @@ impl Db {
     /// Steps through all the rows of a query.
     pub fn rows<const N: usize>(&self, sql: &str, params: impl Arguments) -> Step<Rows<N>> {
         let mut statement = match self {
-            Self::Sqlite(connection) => connection.prepare_cached(sql)?,
+            Self::Sqlite(connection) => connection.prepare_cached(without_lock(sql))?,
             Self::Postgres(session) => return session.borrow_mut().run(sql, params.values()),
         };
         let mut rows = statement.query(params_from_iter(params.values()))?;
@@ -137,14 +159,28 @@ impl Db {
         Ok(found)
     }
 
-    /// The row that a query must give.
+    /// Every column of every row of a query.
+    pub fn all(&self, sql: &str, params: impl Arguments) -> Step<Vec<Row>> {
+        let mut statement = match self {
+            Self::Sqlite(connection) => connection.prepare_cached(without_lock(sql))?,
+            Self::Postgres(session) => return session.borrow_mut().all(sql, params.values()),
+        };
+        let whole = |row: &rusqlite::Row| {
+            (0..row.as_ref().column_count()).map(|column| row.get(column)).collect::<Result<_, _>>().map(Row)
+        };
+        Ok(statement.query_map(params_from_iter(params.values()), whole)?.collect::<Result<_, _>>()?)
+    }
+
+    /// Every column of the row that a query must give.
+    pub fn row(&self, sql: &str, params: impl Arguments) -> Step<Row> {
+        let [row] = self.all(sql, params)?.try_into().map_err(|_| NOT_ONE_ROW)?;
+        Ok(row)
+    }
+
+    /// The leading integers of the row that a query must give.
     pub fn one<const N: usize>(&self, sql: &str, params: impl Arguments) -> Step<[i64; N]> {
         let rows = self.rows(sql, params)?;
-        if rows.count == 1 {
-            Ok(rows.first)
-        } else {
-            Err(Stop::Wrong("a query did not give exactly one row"))
-        }
+        if rows.count == 1 { Ok(rows.first) } else { Err(NOT_ONE_ROW) }
     }
 
     /// The first row of a query. If there is none, there is nothing to do.
@@ -182,4 +218,9 @@ impl Db {
     fn pragma(&self, name: &str) -> Option<String> {
         self.sqlite().ok()?.pragma_query_value(None, name, |row| row.get(0)).ok()
     }
+}
+
+fn without_lock(sql: &str) -> &str {
+    let sql = sql.strip_suffix(" SKIP LOCKED").unwrap_or(sql);
+    sql.strip_suffix(" FOR UPDATE").unwrap_or(sql)
 }
