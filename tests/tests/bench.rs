@@ -97,6 +97,34 @@ fn the_same_work_runs_on_postgresql() {
 }
 
 #[test]
+fn row_locks_keep_the_invariants_at_read_committed() {
+    let mixes = "hot counter lone-counter mixed cache stock sellout";
+    assert_eq!(bench(&format!("{mixes} --on=postgres --isolation=read-committed --seconds=0.5")), 7);
+}
+
+#[test]
+fn the_standard_workloads_keep_their_invariants_on_every_engine() {
+    let workloads = "tpcc tpcc-rowids tpcb smallbank tatp sysbench saas saas-search --seconds=0.5";
+    for place in ["server", "file", "postgres", "postgres --isolation=read-committed"] {
+        assert_eq!(bench(&format!("{workloads} --on={place}")), 8);
+    }
+}
+
+#[test]
+fn the_table_of_standard_workloads_has_a_row_for_each() {
+    let mut script = Command::new(repository().join("scripts/bench-standard"));
+    script.env("PAGEFOLD", binary()).args([
+        "--inside",
+        "saas",
+        "saas --only=comment",
+        "--mb=1",
+        "--clients=4",
+    ]);
+    let table = output(script.args(["--rounds=1", "--warmup=0", "--seconds=0.3", "--trial=0.1"]));
+    assert_eq!(table.lines().filter(|line| line.starts_with("| `saas")).count(), 2, "{table}");
+}
+
+#[test]
 fn far_delays_the_link_between_replicas_too() {
     if !rustix::process::geteuid().is_root() {
         return pagefold_tests::skip("only root can make a network");
