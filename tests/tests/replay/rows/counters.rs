@@ -5,6 +5,8 @@
 //! guard's outcome often flips and a column is often set to what it holds. The rest are what a merge could get wrong.
 
 use fastrand::Rng;
+use pagefold_tests::Sql;
+use rusqlite::Connection;
 use rusqlite::types::Value;
 
 use super::schema::{Kind, Table};
@@ -37,10 +39,21 @@ pub fn columns(is_strict: bool, rng: &mut Rng) -> String {
     let filler_count = if rng.u32(..8) == 0 { rng.usize(51..55) } else { 0 };
     let filler: String = (0..filler_count).map(|number| format!("f{number} INT, ")).collect();
     let b_default = if generated.ends_with("NOT NULL,") { "1" } else { pick(rng, &["NULL", "1"]) };
+    let journaled = if is_strict && keeps_rows_after_a_type_error() { ", j ANY AS (abs(0))" } else { "" };
     format!(
         "a INTEGER DEFAULT 0 {a}, {generated} b {b} DEFAULT {b_default}, stock INTEGER NOT NULL DEFAULT 5 {stock}, \
-         {filler} c {c} DEFAULT 2, d {d} DEFAULT '2030-01-01'"
+         {filler} c {c} DEFAULT 2, d {d} DEFAULT '2030-01-01'{journaled}"
     )
+}
+
+/// SQLite 3.40 opens no statement journal for the type errors of a STRICT table, so a statement that meets one keeps its
+/// earlier rows, unless it calls a function. The judge's statements call `new_id`, and would differ in that from the
+/// application's. So there every write to such a table is made to call one.
+fn keeps_rows_after_a_type_error() -> bool {
+    let db = Connection::open_in_memory().unwrap();
+    db.run("CREATE TABLE t(n INT) STRICT; BEGIN");
+    db.execute_batch("INSERT OR ROLLBACK INTO t VALUES (1), (0.5)").unwrap_err();
+    db.number("SELECT count(*) FROM t") > 0
 }
 
 /// What follows `CREATE TRIGGER name`. A trigger changes only later tables, or another column, so none fires for ever.
