@@ -67,6 +67,10 @@ mod limits {
 /// A longer text or blob is no key, and counts as unknown.
 pub const LONGEST_VALUE: usize = 4096;
 
+/// No merge makes a longer row: a commit of rows has about half as many bytes of changes, and a merge keeps at most a page's worth.
+/// Under a lower limit, the length of a column that is only kept could make a difference.
+pub const LONGEST_MERGED_ROW: usize = 1_000_000;
+
 /// What a statement runs with, besides the database.
 pub trait Environment {
     /// A bound value, counted from 1.
@@ -79,6 +83,8 @@ pub trait Environment {
     fn last_insert_rowid(&self) -> i64;
     /// Whether the transaction has broken a foreign key and not yet mended it.
     fn has_violations(&self) -> bool;
+    /// The longest record that SQLite will make.
+    fn length_limit(&self) -> usize;
     /// Whether the application may be shown all of each row that is changed.
     fn may_have_preupdate_hook(&self) -> bool;
 }
@@ -121,7 +127,9 @@ pub fn dry_run(
     let budget = &Budget::new();
     let pages = &mut Metered { pages, budget };
     let setup = Setup { program, max_rowids, budget, reads_overflow: false };
-    let is_by_columns = is_by_columns && !environment.may_have_preupdate_hook();
+    let is_by_columns = is_by_columns
+        && !environment.may_have_preupdate_hook()
+        && environment.length_limit() >= LONGEST_MERGED_ROW;
     let mut access_set = AccessSet::new(program, is_by_columns);
     let mut outcome = follow_every_path(setup, environment, pages, &mut access_set);
     // Most statements only pass a long row's later columns on, so those are first taken for unknown.

@@ -64,6 +64,12 @@ impl Host {
         unsafe { Counters::of(self.api, self.db()) }
     }
 
+    pub fn length_limit(&self) -> usize {
+        const SQLITE_LIMIT_LENGTH: i32 = 0;
+        // SAFETY: the connection is open, and a negative value leaves the limit as it is.
+        unsafe { self.api.limit(self.db(), SQLITE_LIMIT_LENGTH, -1) as usize }
+    }
+
     pub fn may_have_preupdate_hook(&self) -> bool {
         // SAFETY: SQLite holds the connection's mutex.
         unsafe { Internals::of(self.api).may_have_preupdate_hook(self.db()) }

@@ -74,6 +74,10 @@ impl Environment for Surroundings<'_> {
         self.host.has_violations()
     }
 
+    fn length_limit(&self) -> usize {
+        self.host.length_limit()
+    }
+
     fn may_have_preupdate_hook(&self) -> bool {
         self.host.may_have_preupdate_hook()
     }

@@ -2,6 +2,7 @@
 
 use pagefold_tests::{Pagefold, Sql, extension, is_busy};
 use rusqlite::Connection;
+use rusqlite::limits::Limit;
 use rusqlite::types::Value;
 
 use crate::row_hazards::two_writers;
@@ -242,6 +243,15 @@ fn a_row_that_is_gone_or_long_or_older_than_a_column_is_not_merged_into() {
     assert_fate(Loses, &long, "SELECT n FROM t WHERE id = 1", ADD);
     let short = plain() + "; ALTER TABLE t ADD COLUMN late DEFAULT 1";
     assert_fate(Loses, &short, ADD, "UPDATE t SET late = 2 WHERE id = 1");
+}
+
+#[test]
+fn no_merge_makes_a_row_that_is_longer_than_its_connection_allows() {
+    let (_pagefold, db, other) = by_columns(&table(", x DEFAULT x'', y DEFAULT x'')"));
+    db.set_limit(Limit::SQLITE_LIMIT_LENGTH, 4500).unwrap();
+    db.run("BEGIN IMMEDIATE; UPDATE t SET x = zeroblob(3000) WHERE id = 1");
+    other.run("UPDATE t SET y = zeroblob(3000) WHERE id = 1");
+    assert!(db.execute_batch("COMMIT").is_err_and(|error| is_busy(&error)));
 }
 
 #[test]

@@ -83,6 +83,8 @@ struct SqliteCache {
     given: PageSet,
 }
 
+const _: () = assert!(MOST_CHANGED_BYTES + (64 << 10) < pagefold_bytecode::LONGEST_MERGED_ROW);
+
 const BLIND_WRITE: &str = "SQLite wrote a page that it should no longer have had";
 const OUTDATED_JOURNAL: &str = "a rollback to a savepoint brought back pages that are out of date";
 const UNKNOWN_PLAYBACK: &str = "a rollback to a savepoint could not be followed";

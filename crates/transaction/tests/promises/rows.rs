@@ -28,6 +28,10 @@ impl Environment for NoParameters {
         0
     }
 
+    fn length_limit(&self) -> usize {
+        usize::MAX
+    }
+
     fn may_have_preupdate_hook(&self) -> bool {
         false
     }
