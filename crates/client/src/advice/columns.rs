@@ -28,7 +28,9 @@ impl ReadUse {
             };
         };
         let (values, tested) = (read.projection.values(), access_set.tested_columns(read.tree.root));
-        let is_blind = !access_set.writes.is_empty() && values == ColumnSet::NONE;
+        // Without its row, an update seems to look at every column that it only writes back.
+        let is_blind =
+            !access_set.writes.is_empty() && (values == ColumnSet::NONE || !access_set.is_complete);
         Self {
             is_written: merges.iter().any(|it| disturbs(*it, &read.projection) || it.set.intersects(tested)),
             is_blind,

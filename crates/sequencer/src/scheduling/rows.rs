@@ -72,7 +72,7 @@ impl Scheduler {
         let Lock::Range(lock) = lock else { return true };
         let root = lock.root();
         match lock.mode {
-            LockMode::Speculative => return self.trees.has_lately_changed(root, now),
+            LockMode::Speculative => return self.trees.lately_changed(root, now).intersects(lock.columns),
             LockMode::Shared if self.trees.note_shared_lock(root) => lock.mode = LockMode::Speculative,
             LockMode::Exclusive
                 if self.trees.has_costly_reads(root) && self.locks.has_read_lock(id, lock) =>
@@ -206,7 +206,11 @@ impl Scheduler {
         now: Instant,
     ) {
         self.locks.grant(id, keys);
-        keys.iter().filter_map(Lock::tree).for_each(|root| self.trees.changed(root, now));
+        for key in keys {
+            if let Lock::Range(key) = key {
+                self.trees.changed(key.root(), key.columns, now);
+            }
+        }
         self.end_reservation(id, now);
         let counters = self.allocations.counters_of(id);
         let max_rowids: Vec<_> =

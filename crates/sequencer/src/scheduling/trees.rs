@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use pagefold_format::PageNo;
+use pagefold_format::tree::ColumnSet;
 use pagefold_protocol::transaction::TreeReport;
 
 use super::frequency::Frequency;
@@ -25,8 +26,8 @@ pub struct Trees {
 
 struct Seen {
     written_share: f32,
-    /// When a commit last changed its rows.
-    changed: Option<Instant>,
+    /// When a commit last changed its rows, and which columns have been changed since the last long pause in that.
+    changed: Option<(Instant, ColumnSet)>,
     /// How often a request for one of its locks meets a writer that is in the same line for ids.
     conflicts_in_line: Frequency,
     /// How often a shared lock on its rows is followed by a write.
@@ -40,18 +41,22 @@ impl Trees {
         self.seen.get(&root).is_none_or(|seen| seen.written_share > WRITTEN_SHARE)
     }
 
-    pub fn has_lately_changed(&self, root: PageNo, now: Instant) -> bool {
-        self.seen.get(&root).and_then(|seen| seen.changed).is_some_and(|then| now < then + CONTENTION_MEMORY)
+    pub fn lately_changed(&self, root: PageNo, now: Instant) -> ColumnSet {
+        let changed = self.seen.get(&root).and_then(|seen| seen.changed);
+        changed
+            .filter(|(then, _)| now < *then + CONTENTION_MEMORY)
+            .map_or(ColumnSet::NONE, |(_, columns)| columns)
     }
 
-    pub fn changed(&mut self, root: PageNo, now: Instant) {
-        self.update(root, |seen| seen.changed = Some(now));
+    pub fn changed(&mut self, root: PageNo, columns: ColumnSet, now: Instant) {
+        let columns = columns | self.lately_changed(root, now);
+        self.update(root, |seen| seen.changed = Some((now, columns)));
     }
 
     /// Notes that a writer has lost on a page, which says something of rows if that is the root of a tree that has them.
     pub fn cost_an_attempt(&mut self, page: PageNo, now: Instant) {
         let has_room = self.blamed.len() < MOST_BLAMED || self.blamed.contains_key(&page);
-        if has_room && self.has_lately_changed(page, now) {
+        if has_room && self.lately_changed(page, now) != ColumnSet::NONE {
             self.blamed.entry(page).or_default().note_event(COSTLY_READS);
         }
     }

@@ -1,5 +1,5 @@
 use pagefold_format::tree::{ColumnSet, Columns, Merge};
-use pagefold_protocol::rows::LockMode::{Exclusive, Shared};
+use pagefold_protocol::rows::LockMode::{Exclusive, Shared, Speculative};
 use pagefold_protocol::rows::LockRequest;
 
 use super::*;
@@ -58,6 +58,16 @@ fn a_lock_keeps_out_only_the_merges_and_locks_that_are_about_its_columns() {
     db.flush();
     assert_eq!(db.lock_column(3, COUNT, Shared), Granted);
     assert_eq!([db.commit(4, db.add(1, None)), db.lock(5, 1..=1, Shared)], [Waiting; 2]);
+}
+
+#[test]
+fn a_speculative_lock_counts_only_if_one_of_its_columns_has_lately_changed() {
+    let mut db = Database::with(1..=5);
+    db.pass(Duration::from_secs(30));
+    assert_eq!(db.commit(1, db.add(1, None)), Committed);
+    db.flush();
+    assert_eq!([2, 3].map(|writer| db.lock_column(writer, OTHER, Speculative)), [Granted; 2]);
+    assert_eq!([4, 5].map(|writer| db.lock_column(writer, COUNT, Speculative)), [Granted, Waiting]);
 }
 
 #[test]
