@@ -208,6 +208,20 @@ its owner confirms the reservation. Each such trial is now run twice: as before,
 | Whether a write commits late is known as it begins. | A write can stop halfway with the file reserved, as when an attached file is busy. Another then joined it with no call to the file, and was dropped when the first was run again. | The second is refused as it starts. If that is not heard, a commit that took more than one step is never run again, and its failure is reported at the next use. |
 | To run a lone statement again repeats all that its transaction did. | An SQL function had inserted a row and remembered its id. The second run did not insert it. | A statement inside which the application has written is not run again. |
 
+## What a seventh reading found
+
+The replay had lost one returned row in seven million attempts, and this reader found out why. To go from rowid 70 to 71, SQLite first tries the next row, which may be in
+a leaf that a search would not come to. The dry run had not visited that leaf, so it was validated as a page, after the row was out. The dry run now takes the same step.
+That cures the case and not its kind: a page that is read for a split can't be told from one that is read by surprise until the statement has ended. So the replay now fails
+on any unvisited page under a predicate lock, which needs no rival and is thousands of times likelier than the loss.
+
+Two of the last fixes had bugs of their own, and two were incomplete. A write that can stop halfway now takes the lock if the trace callback has not heard it. But a
+function's write that the callback does not hear is still [lost in a second run](../docs/promises.md#8-no-silent-loss) that does not repeat it. To run no statement again
+under another's trace callback would rule that out, and give busy errors to every program that logs its SQL.
+
+We had also taught the replay to expect two errors that are not busy ones, after a failure that an interruption or a constraint had hidden. The reader refused that, rightly.
+Such a write or commit is now interrupted and rolled back, like any other statement in a failed transaction.
+
 ## What it costs
 
 With 200 writers of `hot` and 1 ms on every link, the client's processor time for a commit rose from 992 to 1,199 µs with random keys, and from 1,026 to

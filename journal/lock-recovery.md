@@ -46,7 +46,8 @@ They were chosen by what they promise, not by measuring.
 
 Among 13 processes, through 21 faults of the owner and 800 holds of the lock, no two holds overlapped and no holder failed. But a holder lost the lock if the
 owner's machine fell silent during a commit of 100 kB. That write blocked for 4 s, and the claim and its probes waited behind it on the same socket. Now a write
-that makes no progress for 150 ms has another server look into the owner, which shortens any large commit's failover too.
+that makes no progress for 150 ms has another server look into the owner, which shortens any large commit's failover too. It first asked on the writing thread, with
+the link's lock held, and the next reader had two stalled links wait for each other for good. Another thread asks now.
 
 ## What it costs
 

@@ -520,9 +520,11 @@ impl<H: HostView> Machine<H> {
     pub fn confirm(&self, check_as_reader: impl FnOnce() -> Result<(), Error>) -> Result<(), Failure> {
         match self.write {
             // A statement that failed unseen may be why there is nothing to save.
-            Write::Nothing if let Some(reason) = self.abort.reason() => {
-                Err(Failure::of(reason, During::Write))
-            }
+            Write::Nothing if let Some(reason) = self.abort.reason() => Err(match reason {
+                // SQLite has ended the transaction, which a busy error never means.
+                Error::Conflict { .. } | Error::Busy(_) => Failure::new(codes::INTERRUPT, reason.to_string()),
+                _ => Failure::of(reason, During::Write),
+            }),
             // It is too late to keep the transaction open, which is what SQLite would try after a plain busy error.
             Write::Nothing => check_as_reader().map_err(|error| Failure::of(&error, During::Nested)),
             Write::Saved => Ok(()),

@@ -137,7 +137,9 @@ impl Database {
                 self.is_shared = true;
                 if self.machine.is_writing() && statement.writes() {
                     self.look_for_bulk();
-                    self.is_joined |= host.autocommit() && !self.connection.has_reservation();
+                    self.is_joined |= host.autocommit()
+                        && host.only_writer().is_none()
+                        && !self.connection.has_reservation();
                 }
                 if self.is_reserved() || self.is_joined {
                     // `PRAGMA temp.query_only` allows writes again, and no file of ours is shown it.
@@ -151,6 +153,15 @@ impl Database {
             }
         }
         None
+    }
+
+    /// Stops a write that is starting on pages which could not be flushed, and would only be called read-only.
+    pub fn stop_if_inconsistent(&mut self, statement: Statement<'_>) -> Option<Recovery> {
+        let host = self.host.filter(|_| statement.writes() && self.connection.has_inconsistent_cache())?;
+        self.machine.playback_failed(&self.connection.check_readable().err()?);
+        let (failure, recovery) = self.machine.note_start(&host, statement)?;
+        self.failed(failure);
+        Some(recovery)
     }
 
     pub fn lock(&mut self, level: c_int) -> Result<(), Failure> {
@@ -243,7 +254,11 @@ impl Database {
         self.machine.check()?;
         self.leftover.check()?;
         let (host, writers) = (self.host.as_ref(), self.connection.writers());
-        let needs_lock = host.is_some_and(purpose::needs_exclusive);
+        // A write that joins one which has stopped halfway can be refused only by the trace callback.
+        let is_heard = self.machine.stepping().is_some() || self.rerun.is_repeating();
+        let needs_lock = host.is_some_and(|host| {
+            purpose::needs_exclusive(host) || !is_heard && purpose::may_stop_halfway(host)
+        });
         let is_asked_for =
             writers == Writers::One || host.is_some_and(|host| purpose::asks_for_lock(host, writers));
         if needs_lock || is_asked_for {

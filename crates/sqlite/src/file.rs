@@ -121,6 +121,8 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
     apply_pragmas(cell);
     let idle = IdleFile { database: cell, host };
     idle.hear(event, statement, recovery.is_some());
+    let recovery = recovery
+        .or_else(|| cell.try_lock().ok().filter(|_| event == Event::Start)?.stop_if_inconsistent(statement));
     apply_pragmas(cell);
     match recovery {
         Some(Recovery::RollBackAndInterrupt) => {

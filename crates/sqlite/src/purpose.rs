@@ -47,6 +47,15 @@ pub fn needs_exclusive(host: &Host) -> bool {
     host.may_commit_late() || host.autocommit() && host.is_between_statements()
 }
 
+/// Whether a write outside a transaction may return before its end: at a pragma's row, or because another file is busy.
+pub fn may_stop_halfway(host: &Host) -> bool {
+    let is_at_risk = |it: Statement<'_>| {
+        it.verb().is_some_and(|verb| !sql::is_any(verb, &["begin"]))
+            && (it.returns_rows() || host.has_attachment())
+    };
+    host.autocommit() && host.only_writer().is_some_and(is_at_risk)
+}
+
 /// Whether the application has asked for the lock, for a transaction that is about to write.
 pub fn asks_for_lock(host: &Host, writers: Writers) -> bool {
     let is_begin_exclusive = |it: Statement<'_>| it.sql().and_then(of_writer) == Some(Purpose::LOCKED);

@@ -61,6 +61,11 @@ impl Rerun {
         });
     }
 
+    /// Whether the open transaction is a later run of its statement, whose start is not announced.
+    pub fn is_repeating(&self) -> bool {
+        self.began.as_ref().is_some_and(|run| run.reruns > 0)
+    }
+
     /// A statement has started inside another, or one of its own triggers has.
     pub fn note_nested(&mut self, nested: Statement<'_>) {
         if let Some(run) = self.began.as_mut().filter(|run| run.statement != nested.id()) {

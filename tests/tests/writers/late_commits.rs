@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use pagefold_tests::{Pagefold, Sql, is_busy};
 use rusqlite::Connection;
+use rusqlite::trace::{TraceEvent, TraceEventCodes};
 
 use crate::predicate_locks::practised;
 
@@ -141,4 +142,33 @@ fn a_write_does_not_join_one_that_has_stopped_halfway_with_no_lock() {
     let _ = other.execute_batch("INSERT INTO t(n) VALUES ('theirs')");
     drop(rows);
     assert_eq!(other.number("SELECT count(*) FROM t WHERE n = 'mine'"), i64::from(inserted.is_ok()));
+}
+
+#[test]
+fn a_returned_row_is_saved_though_sqlite_has_looked_for_it_in_the_next_leaf() {
+    const MOVE: &str = "UPDATE wide SET id = id + 1 WHERE id = ?1 RETURNING id";
+    let (pagefold, other) = counters();
+    other.run("CREATE TABLE wide(id INTEGER PRIMARY KEY, n, body)");
+    (1..=40).for_each(|row| other.run(&format!("INSERT INTO wide VALUES ({row}0, 0, zeroblob(900))")));
+    // That was the last row of its leaf, and stays the divider.
+    other.run("DELETE FROM wide WHERE id = 80");
+    let db = pagefold.open("db");
+    (10..16).for_each(|id| db.query_row(MOVE, [id], |_| Ok(())).unwrap());
+    db.query_row(MOVE, [70], |_| other.execute_batch("UPDATE wide SET n = 1 WHERE id = 100")).unwrap();
+    assert_eq!(other.number("SELECT id FROM wide WHERE id BETWEEN 70 AND 79"), 71);
+}
+
+#[test]
+fn a_write_that_is_not_heard_takes_the_lock_if_it_may_stop_halfway() {
+    let (pagefold, other) = counters();
+    other.run("CREATE INDEX by_n ON t(n); CREATE TABLE u(a UNIQUE); INSERT INTO u VALUES (0)");
+    let mut db = pagefold.open("db");
+    db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
+    let mut optimize = db.prepare("PRAGMA optimize(-1)").unwrap();
+    let mut rows = optimize.query([]).unwrap();
+    rows.next().unwrap().unwrap();
+    db.run("INSERT INTO t(n) VALUES ('mine')");
+    let _ = other.execute_batch("INSERT INTO t(n) VALUES ('theirs')");
+    drop(rows);
+    assert_eq!(other.number("SELECT count(*) FROM t WHERE n = 'mine'"), 1);
 }

@@ -1,6 +1,8 @@
 //! One connection's line to its database's owner.
 
+use std::cell::Cell;
 use std::sync::Arc;
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use pagefold_format::{DatabaseId, Label, Version};
@@ -274,7 +276,7 @@ impl Remote {
         if !matches!(error, Error::Unavailable(_) | Error::Busy(_)) || !self.is_commit_owed() {
             return Err(error);
         }
-        std::thread::sleep(OWED_PAUSE);
+        thread::sleep(OWED_PAUSE);
         Ok(())
     }
 
@@ -311,7 +313,18 @@ impl Remote {
         deadline: &mut Deadline,
     ) -> Result<Call, Error> {
         let link = self.link_for(request.since(), deadline)?;
-        let is_replaced = || self.route.replace_while(&self.network, &link, || ());
+        // On another thread, since this one has the link's lock, and asking takes that of another link.
+        let inquiry = Cell::new(None::<JoinHandle<bool>>);
+        let is_replaced = || match inquiry.take() {
+            Some(thread) if thread.is_finished() => thread.join().unwrap_or(false),
+            running => {
+                let (route, network, link) = (self.route.clone(), self.network.clone(), link.clone());
+                let ask = move || route.replace_while(&network, &link, || ());
+                inquiry
+                    .set(running.or_else(|| thread::Builder::new().name("pagefold".into()).spawn(ask).ok()));
+                false
+            }
+        };
         let call = Call::send(link.clone(), Some(self.route.id), request, &is_replaced)?;
         self.traffic.round_trips += 1;
         self.traffic.bytes_sent += call.length as u64;

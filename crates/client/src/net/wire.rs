@@ -67,7 +67,7 @@ impl Wire {
         Ok((wire, decoder))
     }
 
-    /// Whenever the server takes no bytes for a while, this asks `is_replaced`, which must not write here.
+    /// Whenever the server takes no bytes for a while, this asks `is_replaced`, which must not wait for anything.
     pub fn write(&self, bytes: &[u8], is_replaced: &dyn Fn() -> bool) -> io::Result<()> {
         let _writing = lock(&self.writing);
         let ciphertext = self.session.as_ref().map(|session| lock(session).encrypt(bytes)).transpose()?;

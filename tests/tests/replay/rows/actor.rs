@@ -31,7 +31,7 @@ const STATS: [(&str, &str); 8] = [
 ];
 
 pub struct Actor<'a> {
-    stage: &'a Stage,
+    stage: &'a Stage<'a>,
     number: usize,
     rng: Rng,
     /// The attempt that it is making.
@@ -49,7 +49,7 @@ pub struct Actor<'a> {
 }
 
 impl<'a> Actor<'a> {
-    pub fn new(stage: &'a Stage, number: usize, rng: Rng) -> Self {
+    pub fn new(stage: &'a Stage<'a>, number: usize, rng: Rng) -> Self {
         let (steps, attempts, counts) = Default::default();
         Self {
             stage,
@@ -101,6 +101,7 @@ impl<'a> Actor<'a> {
 
     fn attempt(&mut self, session: &mut Session) {
         let last_insert_rowid = session.db.last_insert_rowid();
+        let (server, unvisited) = ((self.stage.server_pid)(), session.db.stat("unvisited_pages"));
         if self.stage.focus == Focus::Merges {
             self.has_preupdate_hook = preupdate::set(&session.db, self.rng.u32(..8) == 0);
         }
@@ -118,7 +119,7 @@ impl<'a> Actor<'a> {
         session.end_attempt();
         let (version, commits) = (session.db.version(), session.db.stat("commits"));
         let is_saved = std::mem::replace(&mut self.commits, commits) < commits;
-        self.hear_of_late_failure(session, is_saved);
+        self.hear_of_late_failure(session, is_saved, (self.stage.server_pid)() != server, unvisited);
         let place = if is_saved { Place::Made(version) } else { Place::Read(version) };
         let (steps, number) = (std::mem::take(&mut self.steps), self.attempts.len());
         let attempt = Attempt { steps, place, actor: self.number, number, last_insert_rowid };
@@ -131,15 +132,17 @@ impl<'a> Actor<'a> {
 
     /// A lone statement that is reset before its last row commits only then. If a crash or a stall makes that fail,
     /// the connection's next use must.
-    fn hear_of_late_failure(&mut self, session: &Session, is_saved: bool) {
+    fn hear_of_late_failure(&mut self, session: &Session, is_saved: bool, has_crashed: bool, unvisited: u64) {
         let [Step { operation: Operation::Run(query), answer, .. }] = &self.steps[..] else { return };
-        if query.is_edit() && !answer.rows.is_empty() && answer.is_busy() {
+        let has_given_rows = query.is_edit() && !answer.rows.is_empty();
+        // Such a page is validated too late for a statement that can't report a loss.
+        assert!(
+            !has_given_rows || session.db.stat("unvisited_pages") == unvisited,
+            "{query:?} has read an unvisited page"
+        );
+        if has_given_rows && answer.is_busy() {
             // Only a crash may do that. It has been heard, but the file can't always tell that last step from a reset.
-            assert!(
-                self.stage.has_crashes,
-                "{query:?} has lost its rows: {}",
-                session.db.text("PRAGMA pagefold_error")
-            );
+            assert!(has_crashed, "{query:?} has lost its rows: {}", session.db.text("PRAGMA pagefold_error"));
             let next_use = session.run(&Query::plain("PRAGMA user_version"));
             return assert!(matches!(next_use.error, None | Some(ffi::SQLITE_IOERR_LOCK)), "{next_use:?}");
         }
@@ -148,7 +151,7 @@ impl<'a> Actor<'a> {
         }
         self.counts.add("commits at a reset", 1);
         if !is_saved && session.run(&Query::plain("PRAGMA user_version")).error.is_some() {
-            self.counts.add("failures at a reset", 1);
+            self.counts.add(if has_crashed { "crashes at a reset" } else { "failures at a reset" }, 1);
             self.steps.clear();
         }
     }
@@ -191,16 +194,7 @@ impl<'a> Actor<'a> {
                 18..36 => self.under_cursor(session, None)?,
                 36..42 => self.run_inside(session, Query::plain(DEFER_KEYS))?,
                 42..52 => self.interrupt_a_query(session)?,
-                52..100 if self.has_temporary_table => {
-                    let written = session.run(&Query::plain("REPLACE INTO scratch VALUES (random() % 50)"));
-                    if written.error.is_some() {
-                        return self
-                            .with_hidden_failure(session, written)
-                            .is_busy()
-                            .then_some(None)
-                            .expect("it is local");
-                    }
-                }
+                52..100 if self.has_temporary_table => self.write_scratch(session)?,
                 600.. if uses_savepoints => self.use_savepoint(session)?,
                 300..360 if self.stage.focus == Focus::Merges => self.touch_and_take_back(session)?,
                 // Its second run meets what its first has added.
@@ -239,6 +233,21 @@ impl<'a> Actor<'a> {
             self.run_inside(session, statement)?;
         }
         self.run_inside(session, kept("ROLLBACK TO a"))
+    }
+
+    /// It must succeed, unless it is the first to meet a transaction that has failed.
+    fn write_scratch(&mut self, session: &Session) -> Option<()> {
+        let answer = session.run(&Query::plain("REPLACE INTO scratch VALUES (random() % 50)"));
+        if answer.error.is_none() && answer.is_in_transaction {
+            return Some(());
+        }
+        let answer = self.with_hidden_failure(session, answer);
+        let next_use = session.run(&Query::plain("PRAGMA user_version"));
+        assert!(
+            self.may_have_failed_unseen() && (answer.is_cut_short() || next_use.is_cut_short()),
+            "{answer:?}"
+        );
+        None
     }
 
     /// The name may be that of no savepoint, or of several.
@@ -330,7 +339,10 @@ impl<'a> Actor<'a> {
         let answer = session.fetch(cursor, count);
         // If SQLite was interrupted as it loaded the schema, it takes that for a change, and `ROLLBACK TO` ends all cursors.
         let was_interrupted = self.steps.iter().any(|step| step.answer.error == Some(ffi::SQLITE_INTERRUPT));
-        if was_interrupted && answer.error == Some(ffi::SQLITE_ABORT_ROLLBACK) && answer.is_in_transaction {
+        let has_rolled_back = self.steps.last().is_some_and(
+            |step| matches!(&step.operation, Operation::Run(it) if it.sql.starts_with("ROLLBACK TO")),
+        );
+        if was_interrupted && has_rolled_back && answer.error == Some(ffi::SQLITE_ABORT_ROLLBACK) {
             return Some(());
         }
         self.note(Operation::Fetch(count), answer)
@@ -367,21 +379,18 @@ impl<'a> Actor<'a> {
         self.note(Operation::Run(query), answer)
     }
 
-    /// An interruption or a broken constraint can hide that the transaction has failed. Two of the errors that follow
-    /// can't be busy ones, as docs/compatibility.md says.
-    fn with_hidden_failure(&self, session: &Session, answer: Answer) -> Answer {
+    /// Whether the attempt has had an error that can hide its failure: an interruption, or a broken constraint.
+    fn may_have_failed_unseen(&self) -> bool {
         let mut errors = self.steps.iter().filter_map(|step| step.answer.error);
-        let has_failed = match answer.error {
-            Some(ffi::SQLITE_READONLY) => {
-                errors.next().is_some()
-                    && (self.has_own_trace || session.db.number("PRAGMA cache_spill") == 0)
-                    && session.run(&Query::plain("SELECT count(*) FROM t0")).is_busy()
-            }
-            Some(ffi::SQLITE_IOERR_WRITE) => {
-                !answer.is_in_transaction && errors.any(|error| error == ffi::SQLITE_INTERRUPT)
-            }
-            _ => false,
-        };
+        errors.any(|error| matches!(error & 0xff, ffi::SQLITE_INTERRUPT | ffi::SQLITE_CONSTRAINT))
+    }
+
+    /// With a trace callback of the application's, a failed transaction's writes are `SQLITE_READONLY` and its reads busy.
+    fn with_hidden_failure(&self, session: &Session, answer: Answer) -> Answer {
+        let has_failed = answer.error == Some(ffi::SQLITE_READONLY)
+            && self.has_own_trace
+            && self.may_have_failed_unseen()
+            && session.run(&Query::plain("SELECT count(*) FROM t0")).is_busy();
         if has_failed { Answer { error: Some(ffi::SQLITE_BUSY), ..answer } } else { answer }
     }
 

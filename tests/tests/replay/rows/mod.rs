@@ -45,7 +45,7 @@ const MIXES_OF_MERGES: [&[Verb]; 3] = [
 ];
 
 /// What a round's actors share.
-pub struct Stage {
+pub struct Stage<'a> {
     focus: Focus,
     schema: Schema,
     /// What has made the database.
@@ -59,7 +59,8 @@ pub struct Stage {
     pauses: Pauses,
     /// Whether each connection falsifies what it hears of its statements.
     has_false_hints: bool,
-    has_crashes: bool,
+    /// It changes with each crash.
+    server_pid: &'a (dyn Fn() -> u32 + Sync),
 }
 
 /// What the rounds are about.
@@ -188,8 +189,9 @@ fn play_with(
     println!("{} on SQLite {}: {counts}", thread::current().name().unwrap(), rusqlite::version());
     if upheaval == Upheaval::None {
         assert!(counts.get("commits as rows") * 2 > counts.get("commits"), "most commits went as pages");
-        assert!(counts.get("failures at a reset") <= 2 + counts.get("commits at a reset") / 100);
     }
+    // These met no crash, but a crowded machine may stall a holder for longer than its reservation lasts.
+    assert!(counts.get("failures at a reset") <= 2 + counts.get("commits at a reset") / 100);
     counts
 }
 
@@ -223,7 +225,7 @@ fn play_round(
         is_regular,
         shapes: seed << 16..(seed << 16) + pick(&mut rng, &[2, 6, 20, 60]),
         pauses: Pauses::new(order, actors, rng.fork()),
-        has_crashes: upheaval == Upheaval::CrashesAndSwitches,
+        server_pid: &|| pagefold.read().unwrap().pid(),
         has_false_hints: upheaval == Upheaval::FalseHints,
         setup: schema.setup(&mut rng),
         schema,
