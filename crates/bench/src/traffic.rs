@@ -26,6 +26,8 @@ const LAST_BACKOFF: Duration = Duration::from_millis(64);
 /// The errors that mean to PostgreSQL's users what a busy error means to SQLite's.
 const POSTGRES_BUSY: [SqlState; 3] =
     [SqlState::T_R_SERIALIZATION_FAILURE, SqlState::T_R_DEADLOCK_DETECTED, SqlState::LOCK_NOT_AVAILABLE];
+/// PostgreSQL 15.18 now and then fails a statement with this internal error, where many lock one parent row.
+const POSTGRES_BUG: &str = "new multixact has more than one updating member";
 
 /// What a process does in a run.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -268,6 +270,11 @@ fn attempt(db: &Db, kind: &Kind, arguments: &mut Draw, app_time: Duration) -> En
         Err(Stop::NothingToDo | Stop::Refused) => Ending::NothingToDo,
         Err(Stop::Raced) => Ending::Busy,
         Err(Stop::Postgres(error)) if error.code().is_some_and(|code| POSTGRES_BUSY.contains(code)) => {
+            Ending::Busy
+        }
+        Err(Stop::Postgres(error))
+            if error.as_db_error().is_some_and(|it| it.message().starts_with(POSTGRES_BUG)) =>
+        {
             Ending::Busy
         }
         Err(wrong @ (Stop::Wrong(_) | Stop::Postgres(_))) => Ending::Violation(wrong.to_string()),
