@@ -11,7 +11,7 @@ from sqlite3 import SQLITE_ABORT, SQLITE_BUSY, SQLITE_CONSTRAINT, SQLITE_ERROR, 
 from sqlite3 import SQLITE_IOERR, SQLITE_IOERR_FSYNC
 
 import scenarios
-from proxy import DENIED, DROPPED, OVERLOADED, PREDICATE_LOCK, UNAVAILABLE, VICTIM, Fault, Proxy
+from proxy import DENIED, DROPPED, OVERLOADED, PREDICATE_LOCK, STALE, UNAVAILABLE, VICTIM, Fault, Proxy
 from scenarios import ALL_ORDERS, FIRST_HALF, HALVES, SCENARIOS, Kind, copy
 from trial import SERIAL_NUMBERS, authorize, connect, load
 
@@ -386,7 +386,13 @@ def a_release_that_has_failed_cannot_be_repeated():
 
 
 def a_predicate_locked_row_that_is_lost_after_the_trace_callback_was_taken_fails_the_next_use():
-    add, predicate_locks = f"{ADD_ORDERS} RETURNING id", 0
+    """One refusal is made up for by converting the lock, so the row is lost only if that is refused too."""
+    assert lose_predicate_locked_rows(Fault.CONFLICT) == 0
+    assert lose_predicate_locked_rows(lambda: STALE) > 0, "no row was lost"
+
+
+def lose_predicate_locked_rows(fault):
+    add, predicate_locks, losses = f"{ADD_ORDERS} RETURNING id", 0, 0
     for k in every_k():
         with clients(scenarios.in_memory(scenarios.ORDERS)) as (db, other):
             for _ in range(20):
@@ -399,11 +405,14 @@ def a_predicate_locked_row_that_is_lost_after_the_trace_callback_was_taken_fails
             predicate_locks += PREDICATE_LOCK in proxy.kinds
             (given,) = cursor.fetchone()
             db.set_trace_callback(len)
-            proxy.arm(Fault.CONFLICT, k)
+            proxy.arm(fault, k)
             cursor.close()
+            proxy.disarm()
             is_saved = other.execute("SELECT 1 FROM orders WHERE id = ?", [given]).fetchall()
             assert is_saved or failure_of(db, HALVES), "the row is lost, and nobody was told"
+            losses += not is_saved
     assert predicate_locks > 0, "the statement never had a predicate lock"
+    return losses
 
 
 LEFTOVERS = """

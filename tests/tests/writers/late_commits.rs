@@ -10,9 +10,9 @@ use crate::predicate_locks::practised;
 
 const TAKE: &str = "UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n";
 
-/// The connection that is returned does not wait long for a lock.
+/// Only a reservation makes a writer wait here, and the connection that is returned does not wait long.
 fn counters() -> (Pagefold, Connection) {
-    let pagefold = Pagefold::serve_with(&["--force-rows", "--turn-lease", "10s"]);
+    let pagefold = Pagefold::serve_with(&["--force-rows", "--turn-lease", "0"]);
     let other = pagefold.open("db");
     other.run("CREATE TABLE t(id INTEGER PRIMARY KEY, n); INSERT INTO t VALUES (1, 0), (2, 0), (3, 0)");
     other.busy_timeout(Duration::from_millis(100)).unwrap();
@@ -111,15 +111,16 @@ fn an_upsert_is_saved_though_its_mark_has_split_the_last_leaf() {
 
 #[test]
 fn pages_that_a_commit_of_no_rows_has_rearranged_are_never_saved() {
-    const PUT: &str = "UPDATE wide SET id = ?1, n = ?2, body = zeroblob(700) WHERE id = ?1 RETURNING id";
+    const PUT: &str = "UPDATE wide SET id = ?1, n = ?2, body = ?3 WHERE id = ?1 RETURNING id";
     let (pagefold, other) = counters();
     other.run("CREATE TABLE wide(id INTEGER PRIMARY KEY, k UNIQUE, n, body)");
-    (1..=60).for_each(|id| other.run(&format!("INSERT INTO wide VALUES ({id}, {id}, 5, zeroblob(700))")));
+    let body = "x".repeat(700);
+    (1..=60).for_each(|id| other.run(&format!("INSERT INTO wide VALUES ({id}, {id}, 5, '{body}')")));
     other.run("DELETE FROM wide WHERE id IN (22, 23, 24)");
     let db = pagefold.open("db");
-    (10..16).for_each(|n| db.query_row(PUT, [3, n], |_| Ok(())).unwrap());
+    (10..16).for_each(|n| db.query_row(PUT, (3, n, &body), |_| Ok(())).unwrap());
     let (mut put, mut pragma) = (db.prepare(PUT).unwrap(), db.prepare("PRAGMA user_version").unwrap());
-    let (mut rows, mut cursor) = (put.query([21, 5]).unwrap(), pragma.query([]).unwrap());
+    let (mut rows, mut cursor) = (put.query((21, 5, &body)).unwrap(), pragma.query([]).unwrap());
     rows.next().unwrap().unwrap();
     cursor.next().unwrap().unwrap();
     drop(rows);
