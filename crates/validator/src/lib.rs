@@ -41,11 +41,10 @@ mod space;
 use std::time::Instant;
 
 use foldhash::HashMap;
-use pagefold_format::btree::Node;
 use pagefold_format::tree::{self, WorkBudget};
 use pagefold_format::{Checksum, Page, PageNo, PageSet, Shape, Version};
 use pagefold_protocol::rows::{Counter, MaxRowid, PredicateLock, Rows};
-use pagefold_protocol::transaction::{Changes, Footprint, Patch, Position};
+use pagefold_protocol::transaction::{Footprint, Position};
 
 use self::loose_ids::LooseIds;
 pub use self::precheck::Precheck;
@@ -59,9 +58,6 @@ use self::reservations::Scope;
 use self::rows::RowEdits;
 pub use self::rows::{MOST_EDITED_BYTES, check_ranges};
 use self::space::Space;
-
-/// A longer delta of an interior page isn't sent to clients unasked.
-const LONGEST_PATCH: usize = 1024;
 
 /// A transaction that read this many pages that have changed since loses, whatever they are.
 const MOST_STALE: usize = 4096;
@@ -156,11 +152,6 @@ impl Validator {
     /// Whether a commit after `version` changed the page. For scheduling: it looks back only so far.
     pub fn lately_changed(&self, page: PageNo, version: Version) -> bool {
         self.recent.changed_after(page, version)
-    }
-
-    /// What a cache that is current at `from` must learn to be current at `to`, if that is remembered.
-    pub fn changes(&self, from: Version, to: Version) -> Option<Changes> {
-        self.recent.changes(from, to)
     }
 
     /// Those of `reads` that changed after `snapshot`, up to a few thousand. A short message can claim to have read
@@ -386,7 +377,7 @@ impl Validator {
 
     fn apply(&mut self, proposal: Proposal, page_count: u32, repairs: Repairs) -> Effects {
         let Proposal { footprint, writes, staged, checksum_change, .. } = proposal;
-        let (version, highest) = (self.head().next(), self.highest(&footprint));
+        let version = self.head().next();
         let mut unseen = staged | &footprint.freed;
         if footprint.page_size != self.space.page_size() {
             unseen |= self.space.used_above(0);
@@ -397,20 +388,13 @@ impl Validator {
         if !unseen.is_empty() {
             self.unsaved.retain(|page, _| !unseen.contains(page.0));
         }
-        let (mut pages, mut patches) = (Vec::new(), Vec::new());
-        for Rewrite { number, before, after, delta } in &writes {
+        for Rewrite { number, before, after, .. } in &writes {
             for content in before.iter().chain([after]) {
                 self.checksum.toggle(*number, content);
             }
             self.unsaved.insert(*number, after.clone());
-            let is_patch = before.is_some() && delta.as_bytes().len() <= LONGEST_PATCH;
-            if is_patch && Node::new(*number, after, highest).is_interior() {
-                patches.push(Patch { page: *number, version, delta: delta.clone() });
-            } else {
-                pages.push(*number);
-            }
         }
-        self.recent.push(unseen, pages, patches);
+        self.recent.push(unseen, writes.iter().map(|write| write.number));
         let (shape, checksum) = (self.space.shape(), self.checksum);
         Effects { version, shape, checksum, writes, freed: footprint.freed, repairs }
     }

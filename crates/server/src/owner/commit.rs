@@ -191,6 +191,8 @@ impl Batch {
             owner.stop_locked(&mut state);
             return Vec::new();
         }
+        // First, since whoever is given a new head is told what has changed up to it.
+        owner.change_feed.extend(records.iter().zip(&images));
         // The receipts stay until this is done, so that each commit can be found in one place or the other.
         let count = records.len();
         records.into_iter().zip(images).for_each(|(record, images)| owner.history.append(record, images));

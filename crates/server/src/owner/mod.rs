@@ -4,6 +4,7 @@
 //! `commit`. An owner lives for one epoch. When anything goes wrong it stops, and a new one starts from the log.
 
 mod activity;
+mod change_feed;
 mod commit;
 mod cost;
 mod lookup;
@@ -32,6 +33,7 @@ use pagefold_sequencer::{Sequencer, Validator};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
+use self::change_feed::ChangeFeed;
 use self::commit::PendingCommits;
 pub use self::commit::{Acknowledgement, Batch};
 use self::reservations::HolderThrottles;
@@ -57,6 +59,7 @@ const LAST_CALL_GAP: Duration = Duration::from_millis(20);
 pub struct Owner {
     ownership: OwnershipRecord,
     history: Arc<History>,
+    change_feed: ChangeFeed,
     lease: Arc<Lease>,
     log: Log,
     settings: SettingsCache,
@@ -151,6 +154,7 @@ impl Owner {
         Arc::new(Self {
             ownership,
             history,
+            change_feed: ChangeFeed::after(&head),
             lease,
             log,
             settings,
@@ -291,6 +295,7 @@ impl Owner {
         }
         if pins.is_empty() {
             sequencer.shrink();
+            self.change_feed.shrink();
         }
         uploads.retain(|caller, _| pins.holds(caller));
     }

@@ -111,7 +111,7 @@ impl Owner {
 
     /// What brings a client's cache from `seen` to `to`, as far as memory tells.
     pub(super) fn changes(&self, seen: Option<Version>, to: Version) -> Changes {
-        let remembered = seen.and_then(|seen| self.state.lock().sequencer.validator().changes(seen, to));
+        let remembered = seen.and_then(|seen| self.change_feed.changes(seen, to));
         remembered
             .unwrap_or_else(|| listed(seen, to, seen.and_then(|seen| self.history.changed_lately(seen, to))))
     }
