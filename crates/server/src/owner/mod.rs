@@ -19,7 +19,7 @@ mod turns;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -66,6 +66,8 @@ pub struct Owner {
     forces_rows: bool,
     upgrade: Upgrade,
     state: SpinThenPark<Mutex<State>>,
+    /// Every snapshot that is handed out comes here, so this has a lock of its own. It is taken after that of the state.
+    pins: SpinThenPark<Mutex<Pins>>,
     settled: Notify,
     /// Requests that have waited for a page are judged again one at a time, so that other databases get a turn between.
     resubmitting: tokio::sync::Mutex<()>,
@@ -100,7 +102,6 @@ struct State {
     unsaved: PendingCommits,
     /// Ids that were said not to be saved, and so must never be.
     barred: HashSet<CommitId>,
-    pins: Pins,
     validation: ValidationReport,
     uploads: HashMap<Caller, stage::Upload>,
 }
@@ -146,7 +147,6 @@ impl Owner {
             saved: snapshot_of(&head),
             unsaved: PendingCommits::default(),
             barred: HashSet::new(),
-            pins: Pins::default(),
             validation: ValidationReport::default(),
             uploads: HashMap::new(),
         }));
@@ -161,6 +161,7 @@ impl Owner {
             forces_rows: turns.forces_rows,
             upgrade,
             state,
+            pins: SpinThenPark::new(Mutex::default()),
             settled: Notify::new(),
             resubmitting: Default::default(),
             is_serving: true.into(),
@@ -249,7 +250,7 @@ impl Owner {
             }
             Request::End { blamed } => {
                 let mut state = self.state.lock();
-                state.pins.release(&caller);
+                self.pins.lock().release(&caller);
                 state.uploads.remove(&caller);
                 state.sequencer.end(caller.into(), blamed, now());
                 self.proceed(state);
@@ -265,13 +266,13 @@ impl Owner {
         budget: &Arc<Budget>,
     ) -> Result<(), Refusal> {
         let pin = self.history.pin(snapshot).map_err(refusal::of)?;
-        self.serving()?.pins.pin_snapshot(caller, pin, budget)
+        self.pins_while_serving()?.pin_snapshot(caller, pin, budget)
     }
 
     /// How long until only the window, and clients that asked, keep what is old now from being collected.
     pub fn until_collectable(&self) -> Duration {
         let window = self.history.retention();
-        self.state.lock().pins.brief_beyond(window)
+        self.pins.lock().brief_beyond(window)
     }
 
     /// Forgets a client process whose connection has closed. Its pins run their time, since it may be back.
@@ -286,7 +287,8 @@ impl Owner {
     pub fn tick(&self) {
         // A change whose write had no known outcome may have been made since.
         self.settings.refresh(&self.history);
-        let State { pins, uploads, sequencer, holder_throttles, .. } = &mut *self.state.lock();
+        let State { uploads, sequencer, holder_throttles, .. } = &mut *self.state.lock();
+        let mut pins = self.pins.lock();
         holder_throttles.excuse(sequencer);
         pins.tick();
         // With nobody waiting, a writer's lease can run out late, and calls for no answers.
@@ -301,7 +303,7 @@ impl Owner {
     }
 
     pub fn is_serving(&self) -> bool {
-        self.is_serving.load(Relaxed)
+        self.is_serving.load(SeqCst)
     }
 
     pub fn is_stopped(&self) -> bool {
@@ -323,7 +325,7 @@ impl Owner {
         }
         if let Ok(mut state) = self.serving() {
             state.phase = Phase::Draining;
-            self.is_serving.store(false, Relaxed);
+            self.is_serving.store(false, SeqCst);
             turn_all_away(&mut state);
         }
         loop {
@@ -341,9 +343,10 @@ impl Owner {
     }
 
     fn stop_locked(&self, state: &mut State) {
-        (state.phase, state.pins) = (Phase::Stopped, Pins::default());
+        state.phase = Phase::Stopped;
         state.unsaved = PendingCommits::default();
-        self.is_serving.store(false, Relaxed);
+        self.is_serving.store(false, SeqCst);
+        *self.pins.lock() = Pins::default();
         turn_all_away(state);
         state.uploads.clear();
         self.history.close();
@@ -353,6 +356,11 @@ impl Owner {
     /// The state, unless the owner has stopped taking requests.
     fn serving(&self) -> Result<MutexGuard<'_, State>, Refusal> {
         Some(self.state.lock()).filter(|state| state.phase == Phase::Serving).ok_or(Refusal::NotOwner)
+    }
+
+    /// The pins, on the same condition.
+    fn pins_while_serving(&self) -> Result<MutexGuard<'_, Pins>, Refusal> {
+        Some(self.pins.lock()).filter(|_| self.is_serving()).ok_or(Refusal::NotOwner)
     }
 
     /// The refusal for an error of the history, which may also be the end of this owner.

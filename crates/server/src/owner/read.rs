@@ -67,9 +67,9 @@ impl Owner {
 
     /// The newest durable commit, kept for long enough that a short transaction needs no pin of its own.
     pub(super) fn pin_head(&self) -> Result<Commit, Refusal> {
-        let mut state = self.serving()?;
+        let mut pins = self.pins_while_serving()?;
         let head = self.history.head();
-        state.pins.pin_snapshot_briefly(|| self.history.pin(head.version)).map_err(refusal::of)?;
+        pins.pin_snapshot_briefly(|| self.history.pin(head.version)).map_err(refusal::of)?;
         Ok(head)
     }
 

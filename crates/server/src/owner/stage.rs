@@ -96,7 +96,7 @@ impl Owner {
         };
         self.check_against_snapshot(footprint).await?;
         // The staging has a pin of its own, and a short transaction would never say that it has ended.
-        self.state.lock().pins.release(&caller);
+        self.pins.lock().release(&caller);
         upload.staging.finish(footprint.page_count).await.map(Some).map_err(|error| self.failed(error))
     }
 
