@@ -15,6 +15,7 @@ mod reservations;
 mod rows;
 mod settings;
 mod stage;
+mod submissions;
 mod turns;
 
 use std::collections::{HashMap, HashSet};
@@ -39,6 +40,7 @@ pub use self::commit::{Acknowledgement, Batch};
 use self::reservations::HolderThrottles;
 pub use self::reservations::Suspension;
 use self::settings::SettingsCache;
+use self::submissions::Submissions;
 use self::turns::{Cargo, Waiter, WaitingStatement, now};
 use crate::budget::Budget;
 use crate::keys::Upgrade;
@@ -66,6 +68,8 @@ pub struct Owner {
     forces_rows: bool,
     upgrade: Upgrade,
     state: SpinThenPark<Mutex<State>>,
+    /// They are taken only under the lock of the state, and so are judged in order.
+    submissions: Submissions<(pagefold_sequencer::Request<Cargo>, Waiter)>,
     /// Every snapshot that is handed out comes here, so this has a lock of its own. It is taken after that of the state.
     pins: SpinThenPark<Mutex<Pins>>,
     settled: Notify,
@@ -161,6 +165,7 @@ impl Owner {
             forces_rows: turns.forces_rows,
             upgrade,
             state,
+            submissions: Submissions::default(),
             pins: SpinThenPark::new(Mutex::default()),
             settled: Notify::new(),
             resubmitting: Default::default(),
@@ -244,12 +249,12 @@ impl Owner {
             }
             Request::Report(counts) => self.add_report(&counts),
             Request::GiveUp => {
-                let mut state = self.state.lock();
+                let mut state = self.state_after_submissions();
                 state.sequencer.give_up(caller.into(), now());
                 self.proceed(state);
             }
             Request::End { blamed } => {
-                let mut state = self.state.lock();
+                let mut state = self.state_after_submissions();
                 self.pins.lock().release(&caller);
                 state.uploads.remove(&caller);
                 state.sequencer.end(caller.into(), blamed, now());
@@ -277,7 +282,7 @@ impl Owner {
 
     /// Forgets a client process whose connection has closed. Its pins run their time, since it may be back.
     pub fn disconnected(self: &Arc<Self>, peer: PeerId) {
-        let mut state = self.state.lock();
+        let mut state = self.state_after_submissions();
         state.uploads.retain(|caller, _| caller.peer != peer);
         state.sequencer.disconnect(peer.0, now());
         self.proceed(state);

@@ -31,6 +31,9 @@ const TICK: Duration = Duration::from_millis(10);
 /// After this long at judging requests, a thread lets go of the lock and turns to other work.
 const SLICE: Duration = Duration::from_millis(10);
 
+/// Once a leader has judged this many requests, it answers them and leaves the next to another thread.
+const MOST_FOR_A_LEADER: usize = 8;
+
 /// A request that needs more pages than this from packs loses. They will be in memory for its next attempt.
 const MOST_LOADS: u16 = 512;
 
@@ -102,6 +105,26 @@ enum Due {
     Acquired(Option<Snapshot>, rows::GrantedLocks),
     Missing(PageNo, Version, Request<Cargo>),
     Verdict(Result<Answer, Refusal>),
+}
+
+/// What a thread has decided under the lock, and has yet to act on.
+struct Decided {
+    began: Instant,
+    due: Vec<(Waiter, Due)>,
+    /// That of the commits that it has ordered.
+    urgency: Urgency,
+    throttle: Option<Arc<Throttle>>,
+}
+
+impl Decided {
+    fn new() -> Self {
+        Self { began: now(), due: Vec::new(), urgency: Urgency::Low, throttle: None }
+    }
+
+    /// Whether the thread may go on with this database.
+    fn has_time(&self) -> bool {
+        now() < self.began + SLICE && self.throttle.as_ref().is_none_or(|it| it.delay().is_none())
+    }
 }
 
 /// A turn, with the snapshot before it, and the one after if that has moved.
@@ -194,12 +217,58 @@ impl Owner {
         }
     }
 
-    /// Hands a request to the sequencer.
-    pub(super) fn submit(self: &Arc<Self>, request: Request<Cargo>, mut waiter: Waiter) {
-        let mut state = match self.serving() {
-            Ok(state) => state,
-            Err(refusal) => return waiter.reply.refuse(refusal),
-        };
+    /// Hands a request to the sequencer, on this thread or on the one that is at it already.
+    pub(super) fn submit(self: &Arc<Self>, request: Request<Cargo>, waiter: Waiter) {
+        self.submissions.push((request, waiter));
+        self.lead();
+    }
+
+    /// Judges and answers what has been submitted, unless another thread will.
+    fn lead(self: &Arc<Self>) {
+        let (mut decided, mut judged) = (Decided::new(), 0);
+        while let Some(leader) = self.submissions.lead() {
+            if judged >= MOST_FOR_A_LEADER {
+                drop(leader);
+                let owner = self.clone();
+                tokio::spawn(async move { owner.lead() });
+                break;
+            }
+            let mut state = self.state.lock();
+            judged += self.judge_submissions(&mut state, &mut decided);
+            self.unlock(state, &mut decided);
+        }
+        self.deliver_all(decided);
+    }
+
+    /// The state, for a message that must not overtake the requests that its client has sent before it.
+    pub(super) fn state_after_submissions(self: &Arc<Self>) -> MutexGuard<'_, State> {
+        let mut state = self.state.lock();
+        if self.submissions.is_empty() {
+            return state;
+        }
+        let mut decided = Decided::new();
+        self.judge_submissions(&mut state, &mut decided);
+        self.unlock(state, &mut decided);
+        self.deliver_all(decided);
+        self.state.lock()
+    }
+
+    /// Returns how many there were.
+    fn judge_submissions(&self, state: &mut State, decided: &mut Decided) -> usize {
+        let submissions = self.submissions.take();
+        let count = submissions.len();
+        for (request, waiter) in submissions {
+            self.accept(state, request, waiter);
+            self.decide(state, decided);
+        }
+        count
+    }
+
+    /// Gives the sequencer a request, unless this owner can't take it.
+    fn accept(&self, state: &mut State, request: Request<Cargo>, mut waiter: Waiter) {
+        if state.phase != Phase::Serving {
+            return waiter.reply.refuse(Refusal::NotOwner);
+        }
         if state.is_closing
             && matches!(request, Request::Begin(_) | Request::Lock(_) | Request::PredicateLock(_))
         {
@@ -214,11 +283,10 @@ impl Owner {
         if state.sequencer.may_wait_long(waiter.caller.into()) {
             waiter.defer();
         }
-        self.follow_history(&mut state);
+        self.follow_history(state);
         state.note_seen(waiter.caller, waiter.seen);
         state.throttle.clone_from(&waiter.reply.throttle);
         state.sequencer.submit(waiter.caller.into(), request, waiter, &InMemory(&self.history), now());
-        self.proceed(state);
     }
 
     /// Tells the sequencer how far the history has come. Commits are appended to it without the lock, so a
@@ -233,12 +301,19 @@ impl Owner {
 
     /// Acts on all that the sequencer has decided. Every change to the sequencer is followed by this.
     pub(super) fn proceed(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
-        let (now, mut due, mut urgency) = (now(), Vec::new(), Urgency::Low);
-        let throttle = state.throttle.clone();
-        let has_time =
-            || self::now() < now + SLICE && throttle.as_ref().is_none_or(|it| it.delay().is_none());
-        while let Some((mut waiter, decision)) = measure(throttle.as_deref(), || {
-            state.sequencer.poll_while(&InMemory(&self.history), now, has_time, |it| it.resume(&self.history))
+        let mut decided = Decided::new();
+        self.decide(&mut state, &mut decided);
+        self.unlock(state, &mut decided);
+        self.deliver_all(decided);
+    }
+
+    /// Takes the sequencer's answers.
+    fn decide(&self, state: &mut State, decided: &mut Decided) {
+        let now = now();
+        decided.throttle.clone_from(&state.throttle);
+        while let Some((mut waiter, decision)) = measure(decided.throttle.as_deref(), || {
+            let (past, has_time) = (InMemory(&self.history), || decided.has_time());
+            state.sequencer.poll_while(&past, now, has_time, |it| it.resume(&self.history))
         }) {
             if matches!(decision, Decision::Locked | Decision::PredicateLocked) {
                 state.holder_throttles.note(&waiter);
@@ -246,11 +321,11 @@ impl Owner {
             let answer = match decision {
                 Decision::Save { effects, is_awaited, cargo } => {
                     if is_awaited {
-                        urgency = Urgency::High;
+                        decided.urgency = Urgency::High;
                     } else if state.unsaved.is_back_to_back(waiter.caller.peer, now) {
-                        urgency = urgency.max(Urgency::Usual);
+                        decided.urgency = decided.urgency.max(Urgency::Usual);
                     }
-                    self.enqueue(&mut state, effects, cargo, waiter);
+                    self.enqueue(state, effects, cargo, waiter);
                     continue;
                 }
                 Decision::Begin(given) => match &mut waiter.statement {
@@ -326,10 +401,15 @@ impl Owner {
             // Its process's other threads have kept the cache current meanwhile. If each that had waited were sent
             // all that it had missed, a long line would fill the network, and so grow longer.
             let seen = waiter.seen.max(waiter.seen.and(state.seen_by.get(&waiter.caller.peer).copied()));
-            due.push((Waiter { seen, ..waiter }, answer));
+            decided.due.push((Waiter { seen, ..waiter }, answer));
         }
+    }
+
+    /// Lets go of the lock, and wakes the tasks and the log writer if they have been left work.
+    fn unlock(self: &Arc<Self>, mut state: MutexGuard<'_, State>, decided: &mut Decided) {
+        let mut urgency = std::mem::take(&mut decided.urgency);
         if state.sequencer.is_behind() && !std::mem::replace(&mut state.is_catching_up, true) {
-            tokio::spawn(self.clone().catch_up(throttle.clone()));
+            tokio::spawn(self.clone().catch_up(state.throttle.clone()));
         }
         if state.sequencer.has_waiters() {
             urgency = urgency.max(Urgency::Usual);
@@ -346,8 +426,11 @@ impl Owner {
         if needs_hurrying {
             self.log.hurry(urgency);
         }
-        let mut due = due.into_iter();
-        while due.len() == 1 || has_time() {
+    }
+
+    fn deliver_all(self: &Arc<Self>, mut decided: Decided) {
+        let mut due = std::mem::take(&mut decided.due).into_iter();
+        while due.len() == 1 || decided.has_time() {
             let Some((waiter, answer)) = due.next() else { return };
             self.deliver(waiter, answer);
         }
