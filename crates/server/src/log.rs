@@ -37,7 +37,7 @@ pub enum Urgency {
     Low,
     /// As soon as the write under way is done, since more commits are waiting for it.
     Usual,
-    /// At once, beside that write, since it holds the page that holds its database back.
+    /// At once, beside that write, since it holds the page that holds its database back, or is one of many.
     High,
 }
 

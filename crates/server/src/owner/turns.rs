@@ -417,13 +417,12 @@ impl Owner {
                 tokio::spawn(self.clone().keep_time());
             }
         }
-        let (needs_submitting, needs_hurrying) =
-            (state.unsaved.needs_submitting(), state.unsaved.needs_hurrying(urgency));
+        let (needs_submitting, urgency) = (state.unsaved.needs_submitting(), state.unsaved.hurry(urgency));
         drop(state);
         if needs_submitting {
             self.log.submit(self);
         }
-        if needs_hurrying {
+        if let Some(urgency) = urgency {
             self.log.hurry(urgency);
         }
     }
