@@ -137,6 +137,18 @@ impl<'a> Node<'a> {
         read_u16(self.bytes, self.start + 3).filter(|_| has_cells).unwrap_or(0)
     }
 
+    /// Whether a leaf probably has no room for one more cell like those that it has. It is a guess, for prefetching.
+    pub fn seems_full(&self) -> bool {
+        let field = |at| read_u16(self.bytes, at).unwrap_or(0);
+        let (count, content_start) = (self.cell_count(), field(self.start + 5));
+        let free_blocks = std::iter::successors(Some(field(self.start + 1)), |at| {
+            Some(field(*at)).filter(|next| next > at)
+        });
+        let in_blocks: usize = free_blocks.take_while(|at| *at > 0).map(|at| field(at + 2)).sum();
+        let free = content_start.saturating_sub(self.start + LEAF_HEADER + 2 * count) + in_blocks;
+        count > 0 && 4 * free * count < 5 * self.bytes.len()
+    }
+
     /// The child before divider `index`, or the last one.
     pub fn child(&self, index: usize) -> Option<PageNo> {
         if index >= self.cell_count() || !self.is_interior() {

@@ -3,6 +3,7 @@
 //! The sequencer grants its locks and rowid allocations. What is done here takes no lock, since all of it is about durable
 //! versions: finding the pages that hold its keys, and moving its snapshot if they have changed.
 
+use pagefold_format::btree::Node;
 use pagefold_format::row::Value;
 use pagefold_format::tree::{self, BTree, Bound, Direction, KeyRange, Pages, SequenceRow, WorkBudget};
 use pagefold_format::{Page, PageNo, Version};
@@ -30,6 +31,10 @@ pub struct Walk<'a> {
     /// Whether pages that are used now are to be sent.
     is_collecting: bool,
     work_budget: WorkBudget,
+    /// The places in `visited` of the pages that the current key has led through.
+    path: Vec<usize>,
+    /// The neighbours of full leaves that lack a wanted key. SQLite reads them if it adds that key.
+    neighbours: Vec<PageNo>,
 }
 
 impl<'a> Walk<'a> {
@@ -41,6 +46,8 @@ impl<'a> Walk<'a> {
             visited: Vec::new(),
             is_collecting: true,
             work_budget: WorkBudget::TRANSACTION,
+            path: Vec::new(),
+            neighbours: Vec::new(),
         }
     }
 
@@ -64,6 +71,15 @@ impl<'a> Walk<'a> {
         for need in keys.iter().take(MOST_NEEDS) {
             self.persist(|walk| walk.cover(need)).await;
         }
+    }
+
+    /// Adds the pages that splits would need, if they are the same in `version`. They are no reason to move a snapshot.
+    pub async fn visit_neighbours(&mut self, version: Version) {
+        let known = self.visited.len();
+        for page in std::mem::take(&mut self.neighbours) {
+            self.persist(|walk| walk.page(page).map(drop)).await;
+        }
+        self.visited.extract_if(known.., |(_, stored)| stored.written > version).for_each(drop);
     }
 
     /// The root of a tree in which one of a transaction's ranges does not hold what it read there, if there is one.
@@ -115,6 +131,7 @@ impl<'a> Walk<'a> {
 
     fn cover(&mut self, Need { tree, range, leads_to, lock }: &Need) -> Result<(), tree::Error> {
         let (mut rowids, mut rows_left) = (Vec::new(), MOST_ROWS);
+        self.path.clear();
         tree.each_in(range, self, |entry, walk| {
             if leads_to.is_some() && rowids.len() < MOST_FOLLOWED {
                 rowids.extend(walk.rowid_in(entry)?);
@@ -122,6 +139,9 @@ impl<'a> Walk<'a> {
             rows_left = rows_left.checked_sub(1).ok_or(tree::Error::TooLarge)?;
             Ok(())
         })?;
+        if rows_left == MOST_ROWS {
+            self.neighbours.extend(self.neighbours_if_full().into_iter().flatten());
+        }
         // A scan that has not been told where to stop wants at least the nearest row.
         if is_open_ended(range, lock.is_some() || leads_to.is_some()) {
             let direction = if range.low == Bound::END { Direction::Backward } else { Direction::Forward };
@@ -130,6 +150,19 @@ impl<'a> Walk<'a> {
         }
         let Some(table) = leads_to.map(BTree::table) else { return Ok(()) };
         rowids.into_iter().take(MOST_FOLLOWED).try_for_each(|rowid| table.find(rowid, self).map(drop))
+    }
+
+    /// If the path's first leaf is full, the children of its parent among which SQLite would share out its cells.
+    fn neighbours_if_full(&self) -> Option<Vec<PageNo>> {
+        let page = |place: &usize| {
+            let (number, stored) = &self.visited[*place];
+            (*number, Node::guess(*number, &stored.page))
+        };
+        let depth = self.path.iter().position(|place| !page(place).1.is_interior())?;
+        let ((_, parent), (leaf, node)) = (page(&self.path[depth.checked_sub(1)?]), page(&self.path[depth]));
+        let place = node.seems_full().then(|| parent.children().position(|child| child == leaf))??;
+        let first = place.saturating_sub(1).min(parent.cell_count().saturating_sub(2));
+        Some(parent.children().skip(first).take(3).collect())
     }
 
     /// The rowid at the end of an index's entry.
@@ -161,8 +194,9 @@ fn is_open_ended(range: &KeyRange, is_read: bool) -> bool {
 
 impl Pages for Walk<'_> {
     fn page(&mut self, number: PageNo) -> Result<Page, tree::Error> {
-        if let Some((_, stored)) = self.visited.iter().find(|(page, _)| *page == number) {
-            return Ok(stored.page.clone());
+        if let Some(place) = self.visited.iter().position(|(page, _)| *page == number) {
+            self.path.push(place);
+            return Ok(self.visited[place].1.page.clone());
         }
         let loaded =
             || self.loaded.iter().find(|(page, _)| *page == number).map(|(_, stored)| Some(stored.clone()));
@@ -173,6 +207,7 @@ impl Pages for Walk<'_> {
             if self.visited.len() == MOST_PAGES {
                 return Err(tree::Error::TooLarge);
             }
+            self.path.push(self.visited.len());
             self.visited.push((number, stored.clone()));
         }
         Ok(stored.page)
