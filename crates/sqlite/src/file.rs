@@ -5,13 +5,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::slice;
 use std::sync::Mutex;
 
-use crate::abort::Recovery;
+use pagefold_callbacks::{Event, Failure, Recovery, StatementView};
+
 use crate::api::{Api, optional};
 use crate::database::Database;
-use crate::failure::Failure;
 use crate::host::{Host, Statement};
 use crate::journal::Journal;
-use crate::trace::Event;
 use crate::tracker::IdleFile;
 use crate::{attached, ffi, leftover, pragma};
 
@@ -137,7 +136,7 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
 
 /// Sees to it that the file's snapshot does not outlast a statement that has ended, unless a cursor holds it.
 fn release_leftover(cell: &Mutex<Database>, host: &Host, ended: Statement<'_>) -> Option<()> {
-    let locked = || cell.try_lock().ok().filter(|database| database.is_locked());
+    let locked = || cell.try_lock().ok().filter(|database| database.machine.is_locked());
     let is_suspected = std::mem::take(&mut locked()?.leftover.is_suspected);
     // A file that was only read is told nothing of the rollback.
     let may_be_left = is_suspected || ended.writes() || ended.commits();

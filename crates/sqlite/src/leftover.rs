@@ -8,10 +8,11 @@
 //! on no callback, and costs the application one busy error. Where the trace callback hears the failure, it has SQLite
 //! let go instead. journal/failed-operations.md has what else was tried.
 
+use pagefold_callbacks::{HostView, StatementView, sql};
 use pagefold_client::Error;
 
+use crate::ffi;
 use crate::host::{Host, Statement};
-use crate::{ffi, sql};
 
 const LEFT_OVER: &str =
     "SQLite kept the snapshot of a write that had failed; reset any open statement, and try again";

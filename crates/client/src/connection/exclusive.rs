@@ -1,0 +1,184 @@
+//! The exclusive lock on the database. Its holder's commit meets no conflict.
+//!
+//! The owner enforces it, and says so when it grants it. It lasts for as long as this process's heartbeat reaches that
+//! owner. If it is lost, the commit is validated like any other, unless the transaction has insisted on the lock.
+
+use pagefold_protocol::ProtocolVersion;
+use pagefold_protocol::transaction::{
+    AbortReason, Answer, Position, RESERVED_MARGIN_BYTES, Request, WriterHints,
+};
+
+use super::Connection;
+use crate::cache::Moment;
+use crate::context::TransactionContext;
+use crate::{At, BusyHandler, Error, Purpose, Writers};
+
+const FULL: &str = "the database is over its limit, so no statement may give rows or open a blob before it \
+    commits; use a transaction, delete rows, or raise --max-database-size";
+
+/// The nearest that a server before version 4 has to a lock.
+const ALONE: WriterHints = WriterHints { losses: 0, alone: true, tentative: false };
+
+impl Connection {
+    /// Chooses that, before the first transaction. With [`Writers::One`], one that is sure to write begins under the
+    /// lock, and any other has to call [`Connection::make_exclusive`] before it does.
+    pub fn set_writers(&mut self, writers: Writers) {
+        self.session.writers = writers;
+        self.session.last_validation_mode.take_if(|_| writers == Writers::One);
+    }
+
+    /// What has been chosen.
+    pub fn writers(&self) -> Writers {
+        self.session.writers
+    }
+
+    /// Has the transaction fail if it loses the lock to another writer, even one that changes nothing that it has read.
+    pub fn insist_on_lock(&mut self) {
+        if let Some((_, context)) = self.active() {
+            context.reservation.is_insisted_on = true;
+        }
+    }
+
+    /// Fails if the lock's holder could not count on its commit being saved, because there is no room.
+    /// It then gives the lock up, since SQLite unlocks nothing for as long as a query is open.
+    pub fn check_room(&mut self) -> Result<(), Error> {
+        let Some((_, mut context)) =
+            self.active().filter(|(_, context)| context.reservation.is_database_full)
+        else {
+            return Ok(());
+        };
+        context.release_turn();
+        Err(Error::Invalid(FULL.into()))
+    }
+
+    /// Fails a write that takes the file far past its limit, while no row is out. A statement that is so large spills
+    /// pages before its first row. The rest of the owner's margin is for what it writes after that.
+    pub(super) fn check_growth(&mut self, size: u64) -> Result<(), Error> {
+        let (_, TransactionContext { session, reservation, .. }) = self.require_active()?;
+        let is_too_long = reservation.longest_file.is_some_and(|longest| size > longest);
+        if is_too_long && !reservation.is_insisted_on && !session.remote.has_answered() {
+            return Err(Error::Invalid(FULL.into()));
+        }
+        Ok(())
+    }
+
+    /// Tells that the transaction has handed out rows. For as long as it keeps its reservation, it
+    /// will wait out any failure that passes.
+    pub fn owe_commit(&mut self) {
+        if let Some((_, context)) = self.active().filter(|(_, context)| !context.reservation.is_insisted_on) {
+            context.session.remote.owe_commit();
+        }
+    }
+
+    /// Waits for the lock, and takes a snapshot under it.
+    pub(super) fn begin_locked(&mut self, busy_handler: &mut dyn BusyHandler) -> Result<(), Error> {
+        self.take_lock(None, busy_handler)
+    }
+
+    /// Takes the lock for a transaction that has begun. It fails if what that has read has changed, or if anything has
+    /// and its snapshot can't move.
+    pub fn make_exclusive(&mut self, busy_handler: &mut dyn BusyHandler) -> Result<(), Error> {
+        if self.read_only {
+            return Ok(());
+        }
+        let (transaction, context) = self.require_active()?;
+        if context.reservation.is_held || transaction.is_post_commit() {
+            return Ok(());
+        }
+        let is_alone = context.session.writers == Writers::One && transaction.file().view().is_exact();
+        let position = transaction.position_for_lock(context.advice.turn.can_move() || is_alone)?;
+        self.follow_fork()?;
+        self.take_lock(Some(position), busy_handler)
+    }
+
+    fn take_lock(
+        &mut self,
+        position: Option<Position>,
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<(), Error> {
+        let is_running = position.is_some();
+        // During an upgrade the database can move between old and new servers at any time.
+        let result = loop {
+            let result = self.ask_for_lock(position.clone(), busy_handler);
+            if result.is_ok() || !self.session.remote.is_before(ProtocolVersion::V4) {
+                break result;
+            }
+            let result = self.ask_to_be_alone(is_running, busy_handler);
+            if result.is_err() || self.server_version() < ProtocolVersion::V4 {
+                break result;
+            }
+        };
+        match (&result, self.active()) {
+            (Ok(()), Some((transaction, mut context))) => {
+                context.keep_reservation(transaction.rows().is_some())
+            }
+            (Err(_), Some((_, mut context))) => {
+                context.advice.turn.note_request();
+                context.release_turn();
+                if !is_running {
+                    self.end();
+                }
+            }
+            (_, None) => {
+                self.session.remote.tell(&Request::End { blamed: None });
+                self.session.remote.stop_keeping_alive();
+            }
+        }
+        result
+    }
+
+    fn ask_for_lock(
+        &mut self,
+        position: Option<Position>,
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<(), Error> {
+        let (database, is_running) = (self.session.remote.database(), position.is_some());
+        let (seen, asked) = (self.session.process.cache.seen(database), Moment::now(database));
+        let answer = self.await_lock(&Request::Lock { seen, position }, busy_handler)?;
+        let Answer::Locked { snapshot, epoch, changes, validation_mode, first_pages, is_full, size_limit } =
+            answer
+        else {
+            return Err(match answer {
+                Answer::Lost(AbortReason::NoTurn) => Error::no_turn(),
+                Answer::Lost(_) => Error::overtaken(),
+                _ => Error::unexpected_answer(),
+            });
+        };
+        self.session.confirm(snapshot, epoch, &changes, asked);
+        if !is_running {
+            self.start(snapshot, Purpose::Exclusive, Some(ALONE), None, None);
+            self.session.learn_terms(validation_mode);
+        }
+        let (transaction, mut context) = self.require_active()?;
+        transaction.move_under_lock(snapshot, &mut context)?;
+        context.reservation.is_database_full = is_full;
+        let allowed = size_limit.max(transaction.file().view().shape().file_size());
+        context.reservation.longest_file = Some(allowed.saturating_add(RESERVED_MARGIN_BYTES / 16));
+        first_pages
+            .into_iter()
+            .try_for_each(|(number, page)| self.session.receive_page(snapshot, number, page).map(drop))
+    }
+
+    fn await_lock(&mut self, request: &Request, busy_handler: &mut dyn BusyHandler) -> Result<Answer, Error> {
+        match self.active() {
+            Some((transaction, mut context)) => context.await_turn(transaction.file(), request, busy_handler),
+            None => self.await_start(request, busy_handler),
+        }
+    }
+
+    /// Asks an old server to keep other writers out. It usually does, but does not say.
+    fn ask_to_be_alone(&mut self, is_running: bool, busy_handler: &mut dyn BusyHandler) -> Result<(), Error> {
+        self.session.remote.keep_alive()?;
+        if !is_running {
+            return self.take_snapshot(At::Latest, Purpose::Exclusive, Some(ALONE), busy_handler);
+        }
+        let seen = self.session.seen();
+        let request = Request::Begin { at: At::Latest, seen, writer_hints: Some(ALONE), lookups: Vec::new() };
+        match self.await_lock(&request, busy_handler)? {
+            Answer::Begun { snapshot, .. } if snapshot.version == self.version() => Ok(()),
+            Answer::Begun { .. } => Err(Error::overtaken()),
+            Answer::Lost(_) => Err(Error::no_turn()),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+}
