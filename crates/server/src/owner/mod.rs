@@ -18,7 +18,7 @@ mod stage;
 mod submissions;
 mod turns;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
@@ -41,7 +41,7 @@ use self::reservations::HolderThrottles;
 pub use self::reservations::Suspension;
 use self::settings::SettingsCache;
 use self::submissions::Submissions;
-use self::turns::{Cargo, Waiter, WaitingStatement, now};
+use self::turns::{Cargo, Due, Waiter, WaitingStatement, now};
 use crate::budget::Budget;
 use crate::keys::Upgrade;
 use crate::limits::Limits;
@@ -70,6 +70,8 @@ pub struct Owner {
     state: SpinThenPark<Mutex<State>>,
     /// They are taken only under the lock of the state, and so are judged in order.
     submissions: Submissions<(pagefold_sequencer::Request<Cargo>, Waiter)>,
+    /// What has been decided and not yet sent. Putting an answer together takes longer than deciding it, so threads share that.
+    answers: SpinThenPark<Mutex<VecDeque<(Waiter, Due)>>>,
     /// Every snapshot that is handed out comes here, so this has a lock of its own. It is taken after that of the state.
     pins: SpinThenPark<Mutex<Pins>>,
     settled: Notify,
@@ -166,6 +168,7 @@ impl Owner {
             upgrade,
             state,
             submissions: Submissions::default(),
+            answers: SpinThenPark::new(Mutex::default()),
             pins: SpinThenPark::new(Mutex::default()),
             settled: Notify::new(),
             resubmitting: Default::default(),
@@ -303,6 +306,7 @@ impl Owner {
         if pins.is_empty() {
             sequencer.shrink();
             self.change_feed.shrink();
+            self.answers.lock().shrink_to_fit();
         }
         uploads.retain(|caller, _| pins.holds(caller));
     }

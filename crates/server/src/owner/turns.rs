@@ -34,6 +34,9 @@ const SLICE: Duration = Duration::from_millis(10);
 /// Once a leader has judged this many requests, it answers them and leaves the next to another thread.
 const MOST_FOR_A_LEADER: usize = 8;
 
+/// A thread that leaves its request to the leader sends this many of the leader's answers in return.
+const FEWEST_ANSWERS: usize = 1;
+
 /// A request that needs more pages than this from packs loses. They will be in memory for its next attempt.
 const MOST_LOADS: u16 = 512;
 
@@ -96,7 +99,7 @@ pub struct Cargo {
 }
 
 /// An answer that is decided, and not yet sent.
-enum Due {
+pub enum Due {
     Begin(Option<LockHints>),
     GrantedTurn(GrantedTurn),
     /// With whether there are other writers.
@@ -111,6 +114,8 @@ enum Due {
 struct Decided {
     began: Instant,
     due: Vec<(Waiter, Due)>,
+    /// How many of the owner's answers it must send, unless others have sent them all by then.
+    owed: usize,
     /// That of the commits that it has ordered.
     urgency: Urgency,
     throttle: Option<Arc<Throttle>>,
@@ -118,7 +123,7 @@ struct Decided {
 
 impl Decided {
     fn new() -> Self {
-        Self { began: now(), due: Vec::new(), urgency: Urgency::Low, throttle: None }
+        Self { began: now(), due: Vec::new(), owed: 0, urgency: Urgency::Low, throttle: None }
     }
 
     /// Whether the thread may go on with this database.
@@ -128,7 +133,7 @@ impl Decided {
 }
 
 /// A turn, with the snapshot before it, and the one after if that has moved.
-struct GrantedTurn {
+pub struct GrantedTurn {
     want: Want,
     from: Version,
     to: Option<Snapshot>,
@@ -235,8 +240,11 @@ impl Owner {
             }
             let mut state = self.state.lock();
             judged += self.judge_submissions(&mut state, &mut decided);
+            // Waking the log writer takes as long as judging a request, so it must not keep the next leader out.
+            drop(leader);
             self.unlock(state, &mut decided);
         }
+        decided.owed = decided.owed.max(FEWEST_ANSWERS);
         self.deliver_all(decided);
     }
 
@@ -405,7 +413,8 @@ impl Owner {
         }
     }
 
-    /// Lets go of the lock, and wakes the tasks and the log writer if they have been left work.
+    /// Lets go of the lock, leaves the answers where any thread may send them, and wakes the tasks and the log writer if
+    /// they have been left work.
     fn unlock(self: &Arc<Self>, mut state: MutexGuard<'_, State>, decided: &mut Decided) {
         let mut urgency = std::mem::take(&mut decided.urgency);
         if state.sequencer.is_behind() && !std::mem::replace(&mut state.is_catching_up, true) {
@@ -419,6 +428,8 @@ impl Owner {
         }
         let (needs_submitting, urgency) = (state.unsaved.needs_submitting(), state.unsaved.hurry(urgency));
         drop(state);
+        decided.owed += decided.due.len();
+        self.answers.lock().extend(decided.due.drain(..));
         if needs_submitting {
             self.log.submit(self);
         }
@@ -427,19 +438,20 @@ impl Owner {
         }
     }
 
-    fn deliver_all(self: &Arc<Self>, mut decided: Decided) {
-        let mut due = std::mem::take(&mut decided.due).into_iter();
-        while due.len() == 1 || decided.has_time() {
-            let Some((waiter, answer)) = due.next() else { return };
+    /// Sends as many answers as this thread owes. They are the oldest, whoever has decided them.
+    fn deliver_all(self: &Arc<Self>, decided: Decided) {
+        let mut due = (0..decided.owed).rev().map_while(|left| Some((left, self.answers.lock().pop_front()?)));
+        while let Some((left, (waiter, answer))) = due.next() {
+            if left > 0 && !decided.has_time() {
+                let rest: Vec<_> = [(waiter, answer)].into_iter().chain(due.map(|(_, it)| it)).collect();
+                return drop(tokio::spawn(self.clone().deliver_in_turns(rest)));
+            }
             self.deliver(waiter, answer);
-        }
-        if due.len() > 0 {
-            tokio::spawn(self.clone().deliver_in_turns(due));
         }
     }
 
     /// An answer can take long to put together, and one release can make thousands due.
-    async fn deliver_in_turns(self: Arc<Self>, due: impl Iterator<Item = (Waiter, Due)>) {
+    async fn deliver_in_turns(self: Arc<Self>, due: Vec<(Waiter, Due)>) {
         for (waiter, answer) in due {
             give_way(waiter.reply.throttle.as_deref()).await;
             self.deliver(waiter, answer);
