@@ -34,23 +34,22 @@ pub fn guess(host: &Host) -> Purpose {
         Some(purpose) => purpose,
         // Nothing public says which of a connection's databases a statement writes.
         None if host.others().next().is_some() => unsure(),
-        None if needs_exclusive(host) => Purpose::Exclusive,
+        None if needs_exclusive(host) => Purpose::Exclusive { is_asked_for: false },
         None => Purpose::Write,
     }
 }
 
 /// Whether a transaction that is about to write could not tell the application of a conflict.
 ///
-/// That is so if it commits as a statement is reset or a blob is closed. And a backup, which alone writes with no
+/// That is so if it commits after its statement has answered. And a backup, which alone writes with no
 /// statement at all, answers a busy error by repeating its commit for ever.
 pub fn needs_exclusive(host: &Host) -> bool {
-    host.autocommit()
-        && (host.is_between_statements() || host.running().any(Statement::answers_before_it_ends))
+    host.may_commit_late() || host.autocommit() && host.is_between_statements()
 }
 
 /// Whether the application has asked for the lock, for a transaction that is about to write.
 pub fn asks_for_lock(host: &Host, writers: Writers) -> bool {
-    let is_begin_exclusive = |it: Statement<'_>| it.sql().and_then(of_writer) == Some(Purpose::Exclusive);
+    let is_begin_exclusive = |it: Statement<'_>| it.sql().and_then(of_writer) == Some(Purpose::LOCKED);
     host.running().any(|it| it.writes() && (writers == Writers::One || is_begin_exclusive(it)))
 }
 
@@ -75,7 +74,7 @@ fn of_writer(text: &[u8]) -> Option<Purpose> {
     if !is_bulk_verb(verb) {
         let is_exclusive = tokens.next().is_some_and(|kind| sql::is_any(kind, &["exclusive"]));
         return sql::is_any(verb, &["begin"]).then_some(if is_exclusive {
-            Purpose::Exclusive
+            Purpose::LOCKED
         } else {
             Purpose::Write
         });
@@ -97,7 +96,7 @@ mod tests {
         assert_eq!(of("/* step 4 */ create index i on t(a)"), Some(Purpose::Bulk));
         assert_eq!(of("VACUUM;"), Some(Purpose::Bulk));
         assert_eq!(of("BEGIN IMMEDIATE"), Some(Purpose::Write));
-        assert_eq!(of("begin exclusive transaction"), Some(Purpose::Exclusive));
+        assert_eq!(of("begin exclusive transaction"), Some(Purpose::LOCKED));
         assert_eq!(of("INSERT INTO created VALUES (1)"), None);
         for text in
             ["CREATE UNIQUE INDEX IF NOT EXISTS i ON t(a)", "VACUUM main INTO 'x'", "CREATE TEMP TABLE t(a)"]
