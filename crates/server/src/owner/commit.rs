@@ -71,7 +71,7 @@ impl PendingCommits {
 
     /// Notes that the records are at least this urgent. Returns what the log writer should now be told, if that is news.
     pub fn hurry(&mut self, urgency: Urgency) -> Option<Urgency> {
-        let urgency = if self.records.len() >= WORTH_A_WRITE { Urgency::High } else { urgency };
+        let urgency = if self.records.len() >= WORTH_A_WRITE { urgency.max(Urgency::Many) } else { urgency };
         let is_news = !self.records.is_empty() && urgency > self.urgency;
         is_news.then_some(urgency).inspect(|urgency| self.urgency = *urgency)
     }
