@@ -26,10 +26,6 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_REST: Duration = Duration::from_millis(5);
 const MOST_IN_FLIGHT: usize = 3;
-const HIGH_GAP: u64 = 500;
-const MANY_GAP: u64 = 1500;
-const MANY_IN_FLIGHT: usize = 2;
-const ACK_CHUNK: usize = 8;
 /// Sending more acknowledgements than this takes longer than waking another thread to do it.
 const FEW: usize = 2;
 
@@ -41,8 +37,6 @@ pub enum Urgency {
     Low,
     /// As soon as the write under way is done, since more commits are waiting for it.
     Usual,
-    /// Beside that write, since it is one of many.
-    Many,
     /// At once, beside that write, since it holds the page that holds its database back.
     High,
 }
@@ -105,7 +99,7 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: mpsc::UnboundedReceiver<N
     // The writes behind one that had to be sent again have failed their guards, and so would any that followed those.
     let mut is_out_of_order = false;
     loop {
-        let (mut first, resume) = (None, pace.next_write(urgency, &ready, flights.len(), is_out_of_order));
+        let (mut first, resume) = (None, pace.resume_at(&ready).filter(|_| flights.is_empty()));
         tokio::select! {
             biased;
             Some((batches, outcome)) = flights.next() => {
@@ -126,7 +120,14 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: mpsc::UnboundedReceiver<N
             }
         }
         is_out_of_order &= !flights.is_empty();
-        if pace.next_write(urgency, &ready, flights.len(), is_out_of_order).is_some_and(|at| at <= Instant::now()) {
+        let is_due = match urgency {
+            Urgency::Low => {
+                flights.is_empty() && pace.resume_at(&ready).is_none_or(|at| at <= Instant::now())
+            }
+            Urgency::Usual => flights.is_empty(),
+            Urgency::High => flights.len() < MOST_IN_FLIGHT && !is_out_of_order,
+        };
+        if is_due {
             pace.began(&ready);
             let batches = gather(&mut ready);
             urgency = if ready.is_empty() { Urgency::Low } else { Urgency::Usual };
@@ -156,25 +157,6 @@ impl Pace {
 
     fn ended(&mut self) {
         self.rests_until = self.last.map(|(began, _)| Instant::now() + began.elapsed().min(LONGEST_REST));
-    }
-
-    /// When to start the next write, unless that has to wait for commits or for a write under way.
-    fn next_write(
-        &self,
-        urgency: Urgency,
-        ready: &VecDeque<Arc<Owner>>,
-        in_flight: usize,
-        is_out_of_order: bool,
-    ) -> Option<Instant> {
-        let after_last = |gap| self.last.map(|(began, _)| began + Duration::from_micros(gap));
-        match urgency {
-            _ if ready.is_empty() || is_out_of_order => None,
-            Urgency::Low if in_flight == 0 => self.resume_at(ready).or(Some(Instant::now())),
-            _ if in_flight == 0 => Some(Instant::now()),
-            Urgency::Many if in_flight < MANY_IN_FLIGHT => after_last(MANY_GAP),
-            Urgency::High if in_flight < MOST_IN_FLIGHT => after_last(HIGH_GAP),
-            _ => None,
-        }
     }
 
     /// When to make a write that is not urgent. A database that has the log to itself never waits.
@@ -270,13 +252,12 @@ async fn insist(store: &dyn CommitStore, batches: &[Batch], mut in_doubt: bool) 
     }
 }
 
-fn acknowledge(mut acknowledgements: Vec<Acknowledgement>, shared: &Handle) {
-    if acknowledgements.len() <= FEW {
-        return acknowledgements.into_iter().for_each(Acknowledgement::send);
-    }
-    let share = acknowledgements.len().div_ceil(acknowledgements.len().div_ceil(ACK_CHUNK));
-    while !acknowledgements.is_empty() {
-        let some: Vec<_> = acknowledgements.drain(..share.min(acknowledgements.len())).collect();
-        shared.spawn(async { some.into_iter().for_each(Acknowledgement::send) });
+fn acknowledge(acknowledgements: Vec<Acknowledgement>, shared: &Handle) {
+    let is_quick = acknowledgements.len() <= FEW;
+    let send_all = move || acknowledgements.into_iter().for_each(Acknowledgement::send);
+    if is_quick {
+        send_all();
+    } else {
+        shared.spawn(async { send_all() });
     }
 }

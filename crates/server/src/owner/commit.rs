@@ -23,9 +23,6 @@ const MAX_BARRED: usize = 10_000;
 /// A process that commits again this soon is probably waiting for each commit in order to make the next.
 const BACK_TO_BACK: Duration = Duration::from_millis(25);
 
-/// So many commits are worth a write of their own, beside those that are under way.
-const WORTH_A_WRITE: usize = 16;
-
 /// The commits that are ordered and not yet in the history.
 #[derive(Default)]
 pub struct PendingCommits {
@@ -69,11 +66,13 @@ impl PendingCommits {
         self.receipts.is_empty()
     }
 
-    /// Notes that the records are at least this urgent. Returns what the log writer should now be told, if that is news.
-    pub fn hurry(&mut self, urgency: Urgency) -> Option<Urgency> {
-        let urgency = if self.records.len() >= WORTH_A_WRITE { urgency.max(Urgency::Many) } else { urgency };
+    /// Whether the log writer should now be told that the records have become this urgent.
+    pub fn needs_hurrying(&mut self, urgency: Urgency) -> bool {
         let is_news = !self.records.is_empty() && urgency > self.urgency;
-        is_news.then_some(urgency).inspect(|urgency| self.urgency = *urgency)
+        if is_news {
+            self.urgency = urgency;
+        }
+        is_news
     }
 
     /// Notes a process's commit, and says whether it has only just made another.

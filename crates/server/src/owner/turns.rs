@@ -438,14 +438,15 @@ impl Owner {
                 tokio::spawn(self.clone().keep_time());
             }
         }
-        let (needs_submitting, urgency) = (state.unsaved.needs_submitting(), state.unsaved.hurry(urgency));
+        let (needs_submitting, needs_hurrying) =
+            (state.unsaved.needs_submitting(), state.unsaved.needs_hurrying(urgency));
         drop(state);
         decided.owed += decided.due.len();
         self.answers.lock().extend(decided.due.drain(..));
         if needs_submitting {
             self.log.submit(self);
         }
-        if let Some(urgency) = urgency {
+        if needs_hurrying {
             self.log.hurry(urgency);
         }
     }
