@@ -33,6 +33,14 @@ fn the_mixes_that_go_partly_as_pages_keep_their_invariants() {
 }
 
 #[test]
+fn the_mixes_of_hot_rows_keep_their_invariants() {
+    assert_eq!(
+        bench("lone-counter mixed cache stock sellout --validation=columns --on=server --seconds=1"),
+        5
+    );
+}
+
+#[test]
 fn the_mixes_of_shared_leaves_keep_their_invariants_under_schema_changes() {
     for place in ["--on=server", "--on=server --validation=pages --begin=deferred", "--on=file"] {
         let mixes = "summaries settings counter returning --schema-changes=100ms --seconds=1";
@@ -86,6 +94,34 @@ fn the_same_work_runs_on_a_local_file() {
 #[test]
 fn the_same_work_runs_on_postgresql() {
     assert_eq!(bench("hot peak --keys=random,serial --on=postgres --seconds=1"), 4);
+}
+
+#[test]
+fn row_locks_keep_the_invariants_at_read_committed() {
+    let mixes = "hot counter lone-counter mixed cache stock sellout";
+    assert_eq!(bench(&format!("{mixes} --on=postgres --isolation=read-committed --seconds=0.5")), 7);
+}
+
+#[test]
+fn the_standard_workloads_keep_their_invariants_on_every_engine() {
+    let workloads = "tpcc tpcc-rowids tpcb smallbank tatp sysbench saas saas-search --seconds=0.5";
+    for place in ["server", "file", "postgres", "postgres --isolation=read-committed"] {
+        assert_eq!(bench(&format!("{workloads} --on={place}")), 8);
+    }
+}
+
+#[test]
+fn the_table_of_standard_workloads_has_a_row_for_each() {
+    let mut script = Command::new(repository().join("scripts/bench-standard"));
+    script.env("PAGEFOLD", binary()).args([
+        "--inside",
+        "saas",
+        "saas --only=comment",
+        "--mb=1",
+        "--clients=4",
+    ]);
+    let table = output(script.args(["--rounds=1", "--warmup=0", "--seconds=0.3", "--trial=0.1"]));
+    assert_eq!(table.lines().filter(|line| line.starts_with("| `saas")).count(), 2, "{table}");
 }
 
 #[test]

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use pagefold_format::btree::{Kind, Node, Tree};
-use pagefold_format::tree::Action;
+use pagefold_format::tree::{Action, ColumnSet};
 use pagefold_format::{Epoch, PageNo, PageSet, Version};
 use pagefold_protocol::rows::{
     AllocationKind, GrantedLocks, IdRequest, LockMode, MOST_COUNTERS, MOST_NEEDS, MaxRowid, Need, Needs,
@@ -84,7 +84,9 @@ impl Acquisition {
     pub fn new(needs: &Needs, position: Position, epoch: Epoch) -> Self {
         let keys = needs.keys.iter().take(MOST_NEEDS);
         let locks = keys
-            .filter_map(|need| RangeLock::new(&need.tree, need.range.clone(), need.lock?))
+            .filter_map(|need| {
+                Some(RangeLock::new(&need.tree, need.range.clone(), need.lock?.mode)?.on(need.lock?.columns))
+            })
             .map(Lock::from)
             .collect();
         let is_short =
@@ -109,9 +111,13 @@ impl Acquisition {
     pub fn after(self, ranges: &[RangeRead], changed: &[Need]) -> Self {
         let first_tree =
             ranges.iter().map(|it| it.tree.root).chain(changed.iter().map(|it| it.tree.root)).next();
-        let latest = ranges.iter().rev().take(MOST_EARLIER_READS).filter(|it| !it.keys_only);
+        let latest = ranges.iter().rev().take(MOST_EARLIER_READS);
         let earlier_reads = latest
-            .filter_map(|it| RangeLock::new(&it.tree, it.range.clone(), LockMode::Shared))
+            .map(|it| (it, it.projection.values()))
+            .filter(|(_, values)| *values != ColumnSet::NONE)
+            .filter_map(|(it, values)| {
+                Some(RangeLock::new(&it.tree, it.range.clone(), LockMode::Shared)?.on(values))
+            })
             .map(Lock::from)
             .collect();
         Self { class: first_tree.or(self.class), is_first: first_tree.is_none(), earlier_reads, ..self }
@@ -807,7 +813,9 @@ impl<T, C> Sequencer<T, C> {
     ) -> Result<Option<(CheckedRows, Vec<Lock>)>, Rejection> {
         let changes = proposal.rows.changes.iter().filter(|it| it.action != Action::Raise).take(MOST_NEEDS);
         let keys: Vec<_> = changes
-            .filter_map(|it| RangeLock::new(&it.tree, it.key(), LockMode::Exclusive))
+            .filter_map(|it| {
+                Some(RangeLock::new(&it.tree, it.key(), LockMode::Exclusive)?.on(it.action.columns()))
+            })
             .map(Lock::from)
             .collect();
         let is_reserved = self.has_reservation(id);

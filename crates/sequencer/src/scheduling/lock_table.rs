@@ -146,6 +146,7 @@ impl Lock {
             }
             (Self::Range(one), Self::Range(other)) => {
                 one.mode.max(other.mode) > LockMode::Shared
+                    && one.shares_columns(other)
                     && work_budget.overlap(&other.tree.order, &one.range, &other.range) == Ok(true)
             }
             _ => true,
@@ -160,6 +161,7 @@ impl Lock {
             }
             (Self::Range(one), Self::Range(other)) => {
                 (one.mode > LockMode::Shared || other.mode == LockMode::Shared)
+                    && one.columns.includes(other.columns)
                     && work_budget.covers(&other.tree.order, &one.range, &other.range) == Ok(true)
             }
             _ => true,

@@ -14,14 +14,15 @@ use super::judge::{Attempt, Step, odd_sign};
 use super::schema::Kind;
 use super::session::{Answer, DEFER_KEYS, Operation, PURE, Query, Session};
 use super::statements::{Author, Verb};
-use super::{Ids, Stage};
+use super::{Focus, Ids, Stage, preupdate};
 use crate::record::{Counts, Place};
 use crate::workload::pick;
 
 /// The connection's own counts, and what they are called here.
-const STATS: [(&str, &str); 7] = [
+const STATS: [(&str, &str); 8] = [
     ("commits", "commits"),
     ("row_commits", "commits as rows"),
+    ("merges", "merges"),
     ("conflicts", "conflicts"),
     ("snapshot_moves", "snapshot moves"),
     ("row_statements", "statements as rows"),
@@ -38,6 +39,8 @@ pub struct Actor<'a> {
     /// How often its connection has committed.
     commits: u64,
     has_own_sign: bool,
+    has_own_trace: bool,
+    has_preupdate_hook: bool,
     has_temporary_table: bool,
     /// Whether it has done something that sends its connection's statements to pages for good.
     is_spoiled: bool,
@@ -55,6 +58,8 @@ impl<'a> Actor<'a> {
             steps,
             commits: 0,
             has_own_sign: false,
+            has_own_trace: false,
+            has_preupdate_hook: false,
             has_temporary_table: false,
             is_spoiled: false,
             attempts,
@@ -75,7 +80,7 @@ impl<'a> Actor<'a> {
 
     fn open(&mut self, uri: &str) -> Session {
         let (session, rng) = (Session::new(connect(uri).unwrap()), &mut self.rng);
-        (self.commits, self.has_own_sign, self.is_spoiled) = (0, false, false);
+        (self.commits, self.has_own_sign, self.has_own_trace, self.is_spoiled) = (0, false, false, false);
         session.db.run(&format!(
             "{}; PRAGMA secure_delete = {}; PRAGMA cache_size = {}; PRAGMA journal_mode = {}",
             self.stage.schema.pragmas,
@@ -96,6 +101,9 @@ impl<'a> Actor<'a> {
 
     fn attempt(&mut self, session: &mut Session) {
         let last_insert_rowid = session.db.last_insert_rowid();
+        if self.stage.focus == Focus::Merges {
+            self.has_preupdate_hook = preupdate::set(&session.db, self.rng.u32(..8) == 0);
+        }
         self.pause(1);
         match self.rng.u32(..1000) {
             0..3 => self.change_schema(session),
@@ -125,6 +133,16 @@ impl<'a> Actor<'a> {
     /// the connection's next use must.
     fn hear_of_late_failure(&mut self, session: &Session, is_saved: bool) {
         let [Step { operation: Operation::Run(query), answer, .. }] = &self.steps[..] else { return };
+        if query.is_edit() && !answer.rows.is_empty() && answer.is_busy() {
+            // Only a crash may do that. It has been heard, but the file can't always tell that last step from a reset.
+            assert!(
+                self.stage.has_crashes,
+                "{query:?} has lost its rows: {}",
+                session.db.text("PRAGMA pagefold_error")
+            );
+            let next_use = session.run(&Query::plain("PRAGMA user_version"));
+            return assert!(matches!(next_use.error, None | Some(ffi::SQLITE_IOERR_LOCK)), "{next_use:?}");
+        }
         if !query.is_edit() || answer.rows.len() < query.most_rows {
             return;
         }
@@ -174,9 +192,22 @@ impl<'a> Actor<'a> {
                 36..42 => self.run_inside(session, Query::plain(DEFER_KEYS))?,
                 42..52 => self.interrupt_a_query(session)?,
                 52..100 if self.has_temporary_table => {
-                    session.db.run("REPLACE INTO scratch VALUES (random() % 50)")
+                    let written = session.run(&Query::plain("REPLACE INTO scratch VALUES (random() % 50)"));
+                    if written.error.is_some() {
+                        return self
+                            .with_hidden_failure(session, written)
+                            .is_busy()
+                            .then_some(None)
+                            .expect("it is local");
+                    }
                 }
                 600.. if uses_savepoints => self.use_savepoint(session)?,
+                // Its second run meets what its first has added.
+                100..300 if self.stage.focus == Focus::Merges => {
+                    let statement = self.statement(session);
+                    self.run_inside(session, statement.clone())?;
+                    self.run_inside(session, statement)?;
+                }
                 _ => {
                     let statement = self.statement(session);
                     self.run_inside(session, statement)?;
@@ -222,7 +253,10 @@ impl<'a> Actor<'a> {
         self.counts.add("changes to a connection", 1);
         self.is_spoiled = true;
         match choice {
-            0..4 => db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap(),
+            0..4 => {
+                db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
+                self.has_own_trace = true;
+            }
             4 => db.authorizer(Some(|_: AuthContext<'_>| Authorization::Allow)).unwrap(),
             5 => {
                 let refuse_pragmas = |context: AuthContext<'_>| match context.action {
@@ -279,7 +313,13 @@ impl<'a> Actor<'a> {
             self.run(session, query)?;
         }
         let count = pick(&mut self.rng, &[0, 1, 50]);
-        self.note(Operation::Fetch(count), session.fetch(cursor, count))
+        let answer = session.fetch(cursor, count);
+        // If SQLite was interrupted as it loaded the schema, it takes that for a change, and `ROLLBACK TO` ends all cursors.
+        let was_interrupted = self.steps.iter().any(|step| step.answer.error == Some(ffi::SQLITE_INTERRUPT));
+        if was_interrupted && answer.error == Some(ffi::SQLITE_ABORT_ROLLBACK) && answer.is_in_transaction {
+            return Some(());
+        }
+        self.note(Operation::Fetch(count), answer)
     }
 
     fn use_blob(&mut self, session: &Session, may_write: bool) -> Option<()> {
@@ -287,7 +327,7 @@ impl<'a> Actor<'a> {
         let Some(table) = self.rng.choice(with_rowids.collect::<Vec<_>>()) else { return Some(()) };
         let rowid = if self.rng.bool() { self.rng.i64(0..table.span) } else { table.newest.load(Relaxed) };
         let byte = (may_write && self.rng.bool()).then(|| self.rng.u8(..));
-        let answer = session.use_blob(&table.name, rowid, byte);
+        let answer = self.with_hidden_failure(session, session.use_blob(&table.name, rowid, byte));
         self.note(Operation::Blob { table: table.name.clone(), rowid, byte }, answer)
     }
 
@@ -309,8 +349,26 @@ impl<'a> Actor<'a> {
     }
 
     fn run(&mut self, session: &Session, query: Query) -> Option<()> {
-        let answer = session.run(&query);
+        let answer = self.with_hidden_failure(session, session.run(&query));
         self.note(Operation::Run(query), answer)
+    }
+
+    /// An interruption or a broken constraint can hide that the transaction has failed. Two of the errors that follow
+    /// can't be busy ones, as docs/compatibility.md says.
+    fn with_hidden_failure(&self, session: &Session, answer: Answer) -> Answer {
+        let mut errors = self.steps.iter().filter_map(|step| step.answer.error);
+        let has_failed = match answer.error {
+            Some(ffi::SQLITE_READONLY) => {
+                errors.next().is_some()
+                    && (self.has_own_trace || session.db.number("PRAGMA cache_spill") == 0)
+                    && session.run(&Query::plain("SELECT count(*) FROM t0")).is_busy()
+            }
+            Some(ffi::SQLITE_IOERR_WRITE) => {
+                !answer.is_in_transaction && errors.any(|error| error == ffi::SQLITE_INTERRUPT)
+            }
+            _ => false,
+        };
+        if has_failed { Answer { error: Some(ffi::SQLITE_BUSY), ..answer } } else { answer }
     }
 
     /// For a statement inside a transaction, which a conflict clause may roll back.
@@ -331,7 +389,9 @@ impl<'a> Actor<'a> {
         }
         // An interruption can hide a busy error. The next statement is then interrupted too, and rolls back.
         let is_over = answer.is_busy() || answer.is_cut_short() && !answer.is_in_transaction;
-        self.steps.push(Step { operation, answer, has_own_sign: self.has_own_sign });
+        self.counts.add("rows shown to a pre-update hook", answer.old_rows.len() as u64);
+        let Self { has_own_sign, has_preupdate_hook, .. } = *self;
+        self.steps.push(Step { operation, answer, has_own_sign, has_preupdate_hook });
         (!is_over).then_some(())
     }
 
