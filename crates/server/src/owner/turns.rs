@@ -458,7 +458,8 @@ impl Owner {
 
     /// Sends as many answers as this thread owes. They are the oldest, whoever has decided them.
     fn deliver_all(self: &Arc<Self>, decided: Decided) {
-        let mut due = (0..decided.owed).rev().map_while(|left| Some((left, self.answers.lock().pop_front()?)));
+        let mut due =
+            (0..decided.owed).rev().map_while(|left| Some((left, self.answers.lock().pop_front()?)));
         while let Some((left, (waiter, answer))) = due.next() {
             if left > 0 && !decided.has_time() {
                 let rest: Vec<_> = [(waiter, answer)].into_iter().chain(due.map(|(_, it)| it)).collect();
