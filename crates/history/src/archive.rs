@@ -262,6 +262,7 @@ impl Archive {
                 Duration::ZERO
             }),
             checkpointer,
+            published: state.published_head().into(),
             state: crate::SpinThenPark::new(RwLock::new(state)),
         })
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use pagefold_format::{
     DatabaseId, Epoch, Page, PageNo, PageSet, PageSize, Shape, Version, pages_above, truncate_set,
 };
@@ -46,6 +47,8 @@ pub struct History {
     pub(crate) inherited: Version,
     /// Held for microseconds, and never across I/O.
     pub(crate) state: crate::SpinThenPark<RwLock<State>>,
+    /// It is replaced under the lock of the state, once the cache has all of a commit's pages.
+    pub(crate) published: ArcSwap<PublishedHead>,
     pub(crate) timeline: Mutex<Timeline>,
     pub(crate) publisher: tokio::sync::Mutex<Publisher>,
     pub(crate) prover: tokio::sync::Mutex<Option<Prover>>,
@@ -54,6 +57,14 @@ pub struct History {
     pub(crate) maintenance: Maintenance,
     /// A database without a name has no checkpoints.
     pub(crate) checkpointer: Option<Checkpointer>,
+}
+
+/// A copy of what nearly every request needs of the [`State`]. A busy database is appending for a fifth of the time, and
+/// these readers need not wait for that.
+pub(crate) struct PublishedHead {
+    pub head: Commit,
+    pub cache_generation: CacheGeneration,
+    resized: Version,
 }
 
 /// What a database takes up.
@@ -75,7 +86,7 @@ impl History {
 
     /// The newest durable commit.
     pub fn head(&self) -> Commit {
-        self.state.read().head
+        self.published.load().head
     }
 
     /// Makes a durable record the head. `images` are the new contents of its changed pages.
@@ -85,6 +96,7 @@ impl History {
         }
         let mut state = self.state.write();
         let weight = state.append(record, images, &self.archive);
+        self.published.store(state.published_head());
         self.archive.recount(state.unfolded - weight, state.unfolded);
         let limit = self.archive.options.fold_bytes;
         if state.unfolded == weight || (limit..limit + weight).contains(&state.unfolded) {
@@ -114,8 +126,8 @@ impl History {
 
     /// No page of this version is larger. It takes no I/O.
     pub fn page_size_at_most(&self, version: Version) -> PageSize {
-        let state = self.state.read();
-        if version >= state.resized { state.head.shape.page_size } else { PageSize::LARGEST }
+        let PublishedHead { head, resized, .. } = **self.published.load();
+        if version >= resized { head.shape.page_size } else { PageSize::LARGEST }
     }
 
     /// How long a version stays open to users after it has been superseded.
@@ -182,6 +194,14 @@ impl State {
         let memtable = Memtable::after(head.version);
         let (reshaped, resized) = (Version(0), head.version);
         Self { head, free: free.into(), memtable, manifest, cache_generation, reshaped, resized, unfolded: 0 }
+    }
+
+    pub fn published_head(&self) -> Arc<PublishedHead> {
+        Arc::new(PublishedHead {
+            head: self.head,
+            cache_generation: self.cache_generation,
+            resized: self.resized,
+        })
     }
 
     /// The version of the record after the head.

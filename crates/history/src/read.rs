@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use pagefold_format::proof::ContentHash;
 use pagefold_format::{Checksum, PageNo, PageSet, Version, pages_above};
 
-use crate::history::State;
+use crate::history::{PublishedHead, State};
 use crate::layer::{Layer, Packs};
 use crate::offload::offload;
 use crate::revision::{Built, Chain};
@@ -19,16 +19,18 @@ pub(crate) const VERIFY_CACHE_BYTES: u64 = 64 << 20;
 impl History {
     /// What [`read`](Self::read) would say, if the cache knows.
     pub fn cached(&self, page: PageNo, version: Version) -> Option<Option<Stored>> {
-        let (state, cache) = (self.state.read(), &self.archive.pages);
-        if version > state.head.version {
+        let PublishedHead { head, cache_generation, .. } = **self.published.load();
+        let cache = &self.archive.pages;
+        if version > head.version {
             return None;
         }
+        // A live page is the newest as of that head or of a later one, even while a commit is being appended. Either way it
+        // has not changed between its writing and `version`.
         let old_enough = |stored: &Stored| stored.written <= version;
-        if let Some(live) =
-            cache.live(state.cache_generation, page).map(|built| built.stored).filter(old_enough)
-        {
+        if let Some(live) = cache.live(cache_generation, page).map(|built| built.stored).filter(old_enough) {
             return Some(Some(live));
         }
+        let state = self.state.read();
         match state.memtable.next_change(page, version) {
             Some(by) => cache.superseded(state.cache_generation, page, by).filter(old_enough).map(Some),
             None => {
