@@ -70,7 +70,7 @@ pub struct Owner {
     forces_rows: bool,
     upgrade: Upgrade,
     state: SpinThenPark<Mutex<State>>,
-    /// They are taken only under the lock of the state, and so are judged in order.
+    /// They are taken only under the lock of the state, so that none is between here and the sequencer.
     submissions: Submissions<(pagefold_sequencer::Request<Cargo>, Waiter)>,
     /// What has been decided and not yet sent. Putting an answer together takes longer than deciding it, so threads share that.
     answers: SpinThenPark<Mutex<VecDeque<(Waiter, Due)>>>,
@@ -271,12 +271,12 @@ impl Owner {
             Request::Heartbeat => self.state.lock().sequencer.note_heartbeat(caller.into(), now()),
             Request::Report(counts) => self.add_report(&counts),
             Request::GiveUp => {
-                let mut state = self.state_after_submissions();
+                let mut state = self.state_after_request_of(caller);
                 state.sequencer.give_up(caller.into(), now());
                 self.proceed(state);
             }
             Request::End { blamed } => {
-                let mut state = self.state_after_submissions();
+                let mut state = self.state_after_request_of(caller);
                 self.pins.lock().release(&caller);
                 state.uploads.remove(&caller);
                 state.lock_recovery.note_release(caller);
@@ -305,7 +305,9 @@ impl Owner {
 
     /// Forgets a client process whose connection has closed. Its pins run their time, since it may be back.
     pub fn disconnected(self: &Arc<Self>, peer: PeerId) {
-        let mut state = self.state_after_submissions();
+        let mut state = self.state.lock();
+        // They are as good as lost with the connection.
+        self.submissions.remove(|(_, waiter)| waiter.caller.peer == peer);
         state.uploads.retain(|caller, _| caller.peer != peer);
         state.sequencer.disconnect(peer.0, now());
         self.proceed(state);
@@ -328,6 +330,7 @@ impl Owner {
         if pins.is_empty() {
             sequencer.shrink();
             self.change_feed.shrink();
+            self.submissions.shrink();
             self.answers.lock().shrink_to_fit();
         }
         uploads.retain(|caller, _| pins.holds(caller));

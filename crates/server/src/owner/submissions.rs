@@ -4,12 +4,14 @@
 //! leader's answers, and goes back to its sockets. So no thread spins for the owner's lock, and the sequencer's memory stays in
 //! one processor's cache for several requests. journal/owner-lock.md has the measurements.
 
+use std::collections::VecDeque;
+
 use pagefold_history::SpinThenPark;
 use parking_lot::{Mutex, MutexGuard};
 
 /// A queue whose items are taken by one of the threads that add them.
 pub struct Submissions<T> {
-    queue: SpinThenPark<Mutex<Vec<T>>>,
+    queue: SpinThenPark<Mutex<VecDeque<T>>>,
     leader: Mutex<()>,
 }
 
@@ -22,7 +24,7 @@ impl<T> Default for Submissions<T> {
 impl<T> Submissions<T> {
     /// Adds an item. The caller must then ask to [`lead`](Self::lead).
     pub fn push(&self, item: T) {
-        self.queue.lock().push(item);
+        self.queue.lock().push_back(item);
     }
 
     /// Makes the caller the leader, if there are items and nobody leads. A leader must ask again after it has dropped the guard,
@@ -31,12 +33,28 @@ impl<T> Submissions<T> {
         if self.is_empty() { None } else { self.leader.try_lock() }
     }
 
-    /// All that have been added, oldest first.
-    pub fn take(&self) -> Vec<T> {
-        std::mem::take(&mut self.queue.lock())
+    /// Takes the oldest item.
+    pub fn pop(&self) -> Option<T> {
+        self.queue.lock().pop_front()
     }
 
-    pub fn is_empty(&self) -> bool {
+    /// Takes the items that fit a description, oldest first.
+    pub fn remove(&self, fits: impl Fn(&T) -> bool) -> Vec<T> {
+        let mut queue = self.queue.lock();
+        if !queue.iter().any(&fits) {
+            return Vec::new();
+        }
+        let (removed, kept): (Vec<_>, Vec<_>) = queue.drain(..).partition(fits);
+        queue.extend(kept);
+        removed
+    }
+
+    /// Gives back memory.
+    pub fn shrink(&self) {
+        self.queue.lock().shrink_to_fit();
+    }
+
+    fn is_empty(&self) -> bool {
         self.queue.lock().is_empty()
     }
 }
@@ -48,6 +66,14 @@ mod tests {
     use super::*;
 
     #[test]
+    fn removing_some_items_keeps_the_order_of_all() {
+        let submissions = Submissions::default();
+        (0..6).for_each(|item| submissions.push(item));
+        assert_eq!(submissions.remove(|item| item % 2 == 1), [1, 3, 5]);
+        assert!(std::iter::from_fn(|| submissions.pop()).eq([0, 2, 4]));
+    }
+
+    #[test]
     fn no_item_is_left_behind_when_every_thread_has_gone() {
         const THREADS: usize = 4;
         let (submissions, taken, barrier) =
@@ -56,7 +82,7 @@ mod tests {
             let round = |round| {
                 submissions.push((thread, round));
                 while let Some(_leader) = submissions.lead() {
-                    taken.lock().extend(submissions.take());
+                    taken.lock().extend(submissions.pop());
                 }
                 barrier.wait();
                 let is_left = !submissions.is_empty();

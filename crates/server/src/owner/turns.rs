@@ -32,7 +32,7 @@ const TICK: Duration = Duration::from_millis(10);
 const SLICE: Duration = Duration::from_millis(10);
 
 /// Once a leader has judged this many requests, it answers them and leaves the next to another thread.
-const MOST_FOR_A_LEADER: usize = 8;
+const MOST_FOR_A_LEADER: usize = 12;
 
 /// A thread that leaves its request to the leader sends this many of the leader's answers in return.
 const FEWEST_ANSWERS: usize = 1;
@@ -233,15 +233,21 @@ impl Owner {
     /// Judges and answers what has been submitted, unless another thread will.
     fn lead(self: &Arc<Self>) {
         let (mut decided, mut judged) = (Decided::new(), 0);
+        let may_go_on =
+            |judged, decided: &Decided| judged == 0 || judged < MOST_FOR_A_LEADER && decided.has_time();
         while let Some(leader) = self.submissions.lead() {
-            if judged >= MOST_FOR_A_LEADER {
+            if !may_go_on(judged, &decided) {
                 drop(leader);
-                let owner = self.clone();
-                tokio::spawn(async move { owner.lead() });
+                tokio::spawn(self.clone().lead_later(decided.throttle.clone()));
                 break;
             }
             let mut state = self.state.lock();
-            judged += self.judge_submissions(&mut state, &mut decided);
+            while may_go_on(judged, &decided)
+                && let Some(submission) = self.submissions.pop()
+            {
+                self.judge(&mut state, submission, &mut decided);
+                judged += 1;
+            }
             // Waking the log writer takes as long as judging a request, so it must not keep the next leader out.
             drop(leader);
             self.unlock(state, &mut decided);
@@ -250,28 +256,34 @@ impl Owner {
         self.deliver_all(decided);
     }
 
-    /// The state, for a message that must not overtake the requests that its client has sent before it.
-    pub(super) fn state_after_submissions(self: &Arc<Self>) -> MutexGuard<'_, State> {
-        let mut state = self.state.lock();
-        if self.submissions.is_empty() {
-            return state;
+    /// Goes on with the submissions that one leader has left.
+    async fn lead_later(self: Arc<Self>, throttle: Option<Arc<Throttle>>) {
+        if let Some(throttle) = throttle {
+            throttle.wait().await;
         }
+        self.lead();
+    }
+
+    /// The state, for a message that must not overtake the request that its caller has sent before it.
+    ///
+    /// A caller has one request at a time. If it has sent more, all but the last are abandoned.
+    pub(super) fn state_after_request_of(self: &Arc<Self>, caller: Caller) -> MutexGuard<'_, State> {
+        let mut state = self.state.lock();
+        let Some(submission) = self.submissions.remove(|(_, waiter)| waiter.caller == caller).pop() else {
+            return state;
+        };
         let mut decided = Decided::new();
-        self.judge_submissions(&mut state, &mut decided);
+        self.judge(&mut state, submission, &mut decided);
         self.unlock(state, &mut decided);
         self.deliver_all(decided);
         self.state.lock()
     }
 
-    /// Returns how many there were.
-    fn judge_submissions(&self, state: &mut State, decided: &mut Decided) -> usize {
-        let submissions = self.submissions.take();
-        let count = submissions.len();
-        for (request, waiter) in submissions {
-            self.accept(state, request, waiter);
-            self.decide(state, decided);
-        }
-        count
+    /// The time counts for the request's own tenant, whoever's thread this is.
+    fn judge(&self, state: &mut State, (request, waiter): (Request<Cargo>, Waiter), decided: &mut Decided) {
+        let throttle = waiter.reply.throttle.clone();
+        measure(throttle.as_deref(), || self.accept(state, request, waiter));
+        self.decide(state, decided);
     }
 
     /// Gives the sequencer a request, unless this owner can't take it.
