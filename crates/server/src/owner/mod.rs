@@ -317,6 +317,7 @@ impl Owner {
     pub fn tick(self: &Arc<Self>) {
         // A change whose write had no known outcome may have been made since.
         self.settings.refresh(&self.history);
+        self.sweep_queues();
         let mut state = self.state.lock();
         self.expire_lock_generation(&mut state);
         let State { uploads, sequencer, holder_throttles, .. } = &mut *state;
@@ -385,6 +386,9 @@ impl Owner {
         self.is_serving.store(false, SeqCst);
         *self.pins.lock() = Pins::default();
         turn_all_away(state);
+        let unjudged = self.submissions.remove(|_| true).into_iter().map(|(_, waiter)| waiter);
+        let unanswered = std::mem::take(&mut *self.answers.lock()).into_iter().map(|(waiter, _)| waiter);
+        unjudged.chain(unanswered).for_each(|waiter| waiter.reply.refuse(Refusal::NotOwner));
         state.uploads.clear();
         self.history.close();
         self.settled.notify_waiters();

@@ -256,6 +256,13 @@ impl Owner {
         self.deliver_all(decided);
     }
 
+    /// Takes up what a thread has left in the two queues, as one does that panics.
+    pub(super) fn sweep_queues(self: &Arc<Self>) {
+        let owed = self.answers.lock().len();
+        self.deliver_all(Decided { owed, ..Decided::new() });
+        self.lead();
+    }
+
     /// Goes on with the submissions that one leader has left.
     async fn lead_later(self: Arc<Self>, throttle: Option<Arc<Throttle>>) {
         if let Some(throttle) = throttle {
