@@ -74,11 +74,12 @@ impl<'a> Walk<'a> {
         }
     }
 
-    /// Adds the pages that splits would need, if they are the same in `version`. They are no reason to move a snapshot.
-    pub async fn visit_neighbours(&mut self, version: Version) {
+    /// Adds the pages that splits would need, if they are in memory and the same in `version`. They are only a guess, and so
+    /// no reason to wait for the pack store or to move a snapshot.
+    pub fn visit_neighbours(&mut self, version: Version) {
         let known = self.visited.len();
         for page in std::mem::take(&mut self.neighbours) {
-            self.persist(|walk| walk.page(page).map(drop)).await;
+            _ = self.page(page);
         }
         self.visited.extract_if(known.., |(_, stored)| stored.written > version).for_each(drop);
     }

@@ -567,7 +567,7 @@ impl Owner {
         }
         let mut walk = Walk::new(&self.history, snapshot.version);
         walk.supply(needs).await;
-        walk.visit_neighbours(snapshot.version).await;
+        walk.visit_neighbours(snapshot.version);
         let (found, _) = walk.finish(&needs.cached, changes.from.unwrap_or_default(), Some(&changes));
         let mut pages: Vec<_> =
             found.into_iter().map(|(page, it)| (page, self.fetched(page, snapshot.version, it))).collect();
@@ -609,7 +609,7 @@ impl Owner {
         }
         let moved = to.map(|to| (to, self.changes(seen, to.version)));
         let version = to.map_or(acquire.snapshot, |to| to.version);
-        walk.visit_neighbours(version).await;
+        walk.visit_neighbours(version);
         let found;
         (found, grant.kept) =
             walk.finish(&acquire.needs.cached, acquire.snapshot, moved.as_ref().map(|(_, changes)| changes));
