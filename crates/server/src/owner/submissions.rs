@@ -54,7 +54,7 @@ impl<T> Submissions<T> {
         self.queue.lock().shrink_to_fit();
     }
 
-    fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.queue.lock().is_empty()
     }
 }

@@ -259,8 +259,14 @@ impl Owner {
     /// Takes up what a thread has left in the two queues, as one does that panics.
     pub(super) fn sweep_queues(self: &Arc<Self>) {
         let owed = self.answers.lock().len();
-        self.deliver_all(Decided { owed, ..Decided::new() });
-        self.lead();
+        if owed > 0 || !self.submissions.is_empty() {
+            // In a task of its own, since what is left may panic too.
+            let owner = self.clone();
+            tokio::spawn(async move {
+                owner.deliver_all(Decided { owed, ..Decided::new() });
+                owner.lead();
+            });
+        }
     }
 
     /// Goes on with the submissions that one leader has left.
