@@ -19,7 +19,7 @@ mod stage;
 mod submissions;
 mod turns;
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
@@ -43,7 +43,7 @@ use self::reservations::HolderThrottles;
 pub use self::reservations::Suspension;
 use self::settings::SettingsCache;
 use self::submissions::Submissions;
-use self::turns::{Cargo, Due, Waiter, WaitingStatement, now};
+use self::turns::{Cargo, Waiter, WaitingStatement, now};
 use crate::budget::Budget;
 use crate::keys::Upgrade;
 use crate::limits::Limits;
@@ -72,8 +72,6 @@ pub struct Owner {
     state: SpinThenPark<Mutex<State>>,
     /// They are taken only under the lock of the state, so that none is between here and the sequencer.
     submissions: Submissions<(pagefold_sequencer::Request<Cargo>, Waiter)>,
-    /// What has been decided and not yet sent. Putting an answer together takes longer than deciding it, so threads share that.
-    answers: SpinThenPark<Mutex<VecDeque<(Waiter, Due)>>>,
     /// Every snapshot that is handed out comes here, so this has a lock of its own. It is taken after that of the state.
     pins: SpinThenPark<Mutex<Pins>>,
     settled: Notify,
@@ -179,7 +177,6 @@ impl Owner {
             upgrade,
             state,
             submissions: Submissions::default(),
-            answers: SpinThenPark::new(Mutex::default()),
             pins: SpinThenPark::new(Mutex::default()),
             settled: Notify::new(),
             resubmitting: Default::default(),
@@ -317,7 +314,7 @@ impl Owner {
     pub fn tick(self: &Arc<Self>) {
         // A change whose write had no known outcome may have been made since.
         self.settings.refresh(&self.history);
-        self.sweep_queues();
+        self.sweep_submissions();
         let mut state = self.state.lock();
         self.expire_lock_generation(&mut state);
         let State { uploads, sequencer, holder_throttles, .. } = &mut *state;
@@ -332,7 +329,6 @@ impl Owner {
             sequencer.shrink();
             self.change_feed.shrink();
             self.submissions.shrink();
-            self.answers.lock().shrink_to_fit();
         }
         uploads.retain(|caller, _| pins.holds(caller));
     }
@@ -386,9 +382,8 @@ impl Owner {
         self.is_serving.store(false, SeqCst);
         *self.pins.lock() = Pins::default();
         turn_all_away(state);
-        let unjudged = self.submissions.remove(|_| true).into_iter().map(|(_, waiter)| waiter);
-        let unanswered = std::mem::take(&mut *self.answers.lock()).into_iter().map(|(waiter, _)| waiter);
-        unjudged.chain(unanswered).for_each(|waiter| waiter.reply.refuse(Refusal::NotOwner));
+        let unjudged = self.submissions.remove(|_| true);
+        unjudged.into_iter().for_each(|(_, waiter)| waiter.reply.refuse(Refusal::NotOwner));
         state.uploads.clear();
         self.history.close();
         self.settled.notify_waiters();

@@ -1,8 +1,8 @@
 //! The requests that are on their way to the sequencer.
 //!
-//! One thread at a time, the *leader*, judges them. Another that comes meanwhile leaves its request here, sends one of the
-//! leader's answers, and goes back to its sockets. So no thread spins for the owner's lock, and the sequencer's memory stays in
-//! one processor's cache for several requests. journal/owner-lock.md has the measurements.
+//! One thread at a time, the *leader*, judges them. Another that comes meanwhile leaves its request here and goes back to its
+//! sockets. So no thread spins for the owner's lock, and the sequencer's memory stays in one processor's cache for several
+//! requests. journal/owner-lock.md has the measurements.
 
 use std::collections::VecDeque;
 

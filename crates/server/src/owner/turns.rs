@@ -32,10 +32,7 @@ const TICK: Duration = Duration::from_millis(10);
 const SLICE: Duration = Duration::from_millis(10);
 
 /// Once a leader has judged this many requests, it answers them and leaves the next to another thread.
-const MOST_FOR_A_LEADER: usize = 12;
-
-/// A thread that leaves its request to the leader sends this many of the leader's answers in return.
-const FEWEST_ANSWERS: usize = 1;
+const MOST_FOR_A_LEADER: usize = 8;
 
 /// A request that needs more pages than this from packs loses. They will be in memory for its next attempt.
 const MOST_LOADS: u16 = 512;
@@ -101,7 +98,7 @@ pub struct Cargo {
 }
 
 /// An answer that is decided, and not yet sent.
-pub enum Due {
+enum Due {
     Begin(Option<LockHints>),
     GrantedTurn(GrantedTurn),
     /// With whether there are other writers.
@@ -116,8 +113,6 @@ pub enum Due {
 struct Decided {
     began: Instant,
     due: Vec<(Waiter, Due)>,
-    /// How many of the owner's answers it must send, unless others have sent them all by then.
-    owed: usize,
     /// That of the commits that it has ordered.
     urgency: Urgency,
     throttle: Option<Arc<Throttle>>,
@@ -125,7 +120,7 @@ struct Decided {
 
 impl Decided {
     fn new() -> Self {
-        Self { began: now(), due: Vec::new(), owed: 0, urgency: Urgency::Low, throttle: None }
+        Self { began: now(), due: Vec::new(), urgency: Urgency::Low, throttle: None }
     }
 
     /// Whether the thread may go on with this database.
@@ -135,7 +130,7 @@ impl Decided {
 }
 
 /// A turn, with the snapshot before it, and the one after if that has moved.
-pub struct GrantedTurn {
+struct GrantedTurn {
     want: Want,
     from: Version,
     to: Option<Snapshot>,
@@ -252,20 +247,13 @@ impl Owner {
             drop(leader);
             self.unlock(state, &mut decided);
         }
-        decided.owed = decided.owed.max(FEWEST_ANSWERS);
         self.deliver_all(decided);
     }
 
-    /// Takes up what a thread has left in the two queues, as one does that panics.
-    pub(super) fn sweep_queues(self: &Arc<Self>) {
-        let owed = self.answers.lock().len();
-        if owed > 0 || !self.submissions.is_empty() {
-            // In a task of its own, since what is left may panic too.
-            let owner = self.clone();
-            tokio::spawn(async move {
-                owner.deliver_all(Decided { owed, ..Decided::new() });
-                owner.lead();
-            });
+    /// Sees to it that no submission stays behind, as one would if its leader panicked.
+    pub(super) fn sweep_submissions(self: &Arc<Self>) {
+        if !self.submissions.is_empty() {
+            tokio::spawn(self.clone().lead_later(None));
         }
     }
 
@@ -455,8 +443,7 @@ impl Owner {
         }
     }
 
-    /// Lets go of the lock, leaves the answers where any thread may send them, and wakes the tasks and the log writer if
-    /// they have been left work.
+    /// Lets go of the lock, and wakes the tasks and the log writer if they have been left work.
     fn unlock(self: &Arc<Self>, mut state: MutexGuard<'_, State>, decided: &mut Decided) {
         let mut urgency = std::mem::take(&mut decided.urgency);
         if state.sequencer.is_behind() && !std::mem::replace(&mut state.is_catching_up, true) {
@@ -471,8 +458,6 @@ impl Owner {
         let (needs_submitting, needs_hurrying) =
             (state.unsaved.needs_submitting(), state.unsaved.needs_hurrying(urgency));
         drop(state);
-        decided.owed += decided.due.len();
-        self.answers.lock().extend(decided.due.drain(..));
         if needs_submitting {
             self.log.submit(self);
         }
@@ -481,21 +466,19 @@ impl Owner {
         }
     }
 
-    /// Sends as many answers as this thread owes. They are the oldest, whoever has decided them.
-    fn deliver_all(self: &Arc<Self>, decided: Decided) {
-        let mut due =
-            (0..decided.owed).rev().map_while(|left| Some((left, self.answers.lock().pop_front()?)));
-        while let Some((left, (waiter, answer))) = due.next() {
-            if left > 0 && !decided.has_time() {
-                let rest: Vec<_> = [(waiter, answer)].into_iter().chain(due.map(|(_, it)| it)).collect();
-                return drop(tokio::spawn(self.clone().deliver_in_turns(rest)));
-            }
+    fn deliver_all(self: &Arc<Self>, mut decided: Decided) {
+        let mut due = std::mem::take(&mut decided.due).into_iter();
+        while due.len() == 1 || decided.has_time() {
+            let Some((waiter, answer)) = due.next() else { return };
             self.deliver(waiter, answer);
+        }
+        if due.len() > 0 {
+            tokio::spawn(self.clone().deliver_in_turns(due));
         }
     }
 
     /// An answer can take long to put together, and one release can make thousands due.
-    async fn deliver_in_turns(self: Arc<Self>, due: Vec<(Waiter, Due)>) {
+    async fn deliver_in_turns(self: Arc<Self>, due: impl Iterator<Item = (Waiter, Due)>) {
         for (waiter, answer) in due {
             give_way(waiter.reply.throttle.as_deref()).await;
             self.deliver(waiter, answer);
