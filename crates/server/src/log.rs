@@ -96,14 +96,11 @@ impl Log {
 async fn run(store: Arc<dyn CommitStore>, mut notices: mpsc::UnboundedReceiver<Notice>, shared: Handle) {
     let (store, mut flights) = (&*store, FuturesOrdered::new());
     let (mut ready, mut urgency, mut pace) = (VecDeque::new(), Urgency::Low, Pace::default());
-    // The writes behind one that had to be sent again have failed their guards, and so would any that followed those.
-    let mut is_out_of_order = false;
     loop {
         let (mut first, resume) = (None, pace.resume_at(&ready).filter(|_| flights.is_empty()));
         tokio::select! {
             biased;
             Some((batches, outcome)) = flights.next() => {
-                is_out_of_order |= !is_durable(&outcome);
                 acknowledge(land(store, batches, outcome).await, &shared);
                 pace.ended();
             }
@@ -119,13 +116,12 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: mpsc::UnboundedReceiver<N
                 Notice::Hurry(asked) => urgency = urgency.max(asked),
             }
         }
-        is_out_of_order &= !flights.is_empty();
         let is_due = match urgency {
             Urgency::Low => {
                 flights.is_empty() && pace.resume_at(&ready).is_none_or(|at| at <= Instant::now())
             }
             Urgency::Usual => flights.is_empty(),
-            Urgency::High => flights.len() < MOST_IN_FLIGHT && !is_out_of_order,
+            Urgency::High => flights.len() < MOST_IN_FLIGHT,
         };
         if is_due {
             pace.began(&ready);
@@ -198,10 +194,6 @@ async fn send(store: &dyn CommitStore, batches: &[Batch]) -> Result<Vec<bool>, S
     let outcome = store.write(batches.iter().map(|batch| batch.write.clone()).collect()).await;
     LOG_WRITES.observe(began.elapsed().as_secs_f64());
     outcome
-}
-
-fn is_durable(outcome: &Result<Vec<bool>, StoreError>) -> bool {
-    outcome.as_ref().is_ok_and(|held| held.iter().all(|held| *held))
 }
 
 /// Settles a write, now that all earlier ones are settled. Batches that are not plainly durable are sent again.
