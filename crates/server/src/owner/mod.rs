@@ -4,6 +4,7 @@
 //! `commit`. An owner lives for one epoch. When anything goes wrong it stops, and a new one starts from the log.
 
 mod activity;
+mod change_feed;
 mod commit;
 mod cost;
 mod lock_recovery;
@@ -15,11 +16,12 @@ mod reservations;
 mod rows;
 mod settings;
 mod stage;
+mod submissions;
 mod turns;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -33,12 +35,14 @@ use pagefold_sequencer::{Sequencer, Validator};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
+use self::change_feed::ChangeFeed;
 use self::commit::PendingCommits;
 pub use self::commit::{Acknowledgement, Batch};
 use self::lock_recovery::LockRecovery;
 use self::reservations::HolderThrottles;
 pub use self::reservations::Suspension;
 use self::settings::SettingsCache;
+use self::submissions::Submissions;
 use self::turns::{Cargo, Waiter, WaitingStatement, now};
 use crate::budget::Budget;
 use crate::keys::Upgrade;
@@ -59,12 +63,17 @@ const LAST_CALL_GAP: Duration = Duration::from_millis(20);
 pub struct Owner {
     ownership: OwnershipRecord,
     history: Arc<History>,
+    change_feed: ChangeFeed,
     lease: Arc<Lease>,
     log: Log,
     settings: SettingsCache,
     forces_rows: bool,
     upgrade: Upgrade,
     state: SpinThenPark<Mutex<State>>,
+    /// They are taken only under the lock of the state, so that none is between here and the sequencer.
+    submissions: Submissions<(pagefold_sequencer::Request<Cargo>, Waiter)>,
+    /// Every snapshot that is handed out comes here, so this has a lock of its own. It is taken after that of the state.
+    pins: SpinThenPark<Mutex<Pins>>,
     settled: Notify,
     /// Requests that have waited for a page are judged again one at a time, so that other databases get a turn between.
     resubmitting: tokio::sync::Mutex<()>,
@@ -102,7 +111,6 @@ struct State {
     unsaved: PendingCommits,
     /// Ids that were said not to be saved, and so must never be.
     barred: HashSet<CommitId>,
-    pins: Pins,
     validation: ValidationReport,
     uploads: HashMap<Caller, stage::Upload>,
 }
@@ -154,7 +162,6 @@ impl Owner {
             saved: snapshot_of(&head),
             unsaved: PendingCommits::default(),
             barred: HashSet::new(),
-            pins: Pins::default(),
             validation: ValidationReport::default(),
             uploads: HashMap::new(),
         }));
@@ -162,12 +169,15 @@ impl Owner {
         Arc::new(Self {
             ownership,
             history,
+            change_feed: ChangeFeed::after(&head),
             lease,
             log,
             settings,
             forces_rows: turns.forces_rows,
             upgrade,
             state,
+            submissions: Submissions::default(),
+            pins: SpinThenPark::new(Mutex::default()),
             settled: Notify::new(),
             resubmitting: Default::default(),
             storing_generation: Default::default(),
@@ -258,13 +268,13 @@ impl Owner {
             Request::Heartbeat => self.state.lock().sequencer.note_heartbeat(caller.into(), now()),
             Request::Report(counts) => self.add_report(&counts),
             Request::GiveUp => {
-                let mut state = self.state.lock();
+                let mut state = self.state_after_request_of(caller);
                 state.sequencer.give_up(caller.into(), now());
                 self.proceed(state);
             }
             Request::End { blamed } => {
-                let mut state = self.state.lock();
-                state.pins.release(&caller);
+                let mut state = self.state_after_request_of(caller);
+                self.pins.lock().release(&caller);
                 state.uploads.remove(&caller);
                 state.lock_recovery.note_release(caller);
                 state.sequencer.end(caller.into(), blamed, now());
@@ -281,18 +291,20 @@ impl Owner {
         budget: &Arc<Budget>,
     ) -> Result<(), Refusal> {
         let pin = self.history.pin(snapshot).map_err(refusal::of)?;
-        self.serving()?.pins.pin_snapshot(caller, pin, budget)
+        self.pins_while_serving()?.pin_snapshot(caller, pin, budget)
     }
 
     /// How long until only the window, and clients that asked, keep what is old now from being collected.
     pub fn until_collectable(&self) -> Duration {
         let window = self.history.retention();
-        self.state.lock().pins.brief_beyond(window)
+        self.pins.lock().brief_beyond(window)
     }
 
     /// Forgets a client process whose connection has closed. Its pins run their time, since it may be back.
     pub fn disconnected(self: &Arc<Self>, peer: PeerId) {
         let mut state = self.state.lock();
+        // They are as good as lost with the connection.
+        self.submissions.remove(|(_, waiter)| waiter.caller.peer == peer);
         state.uploads.retain(|caller, _| caller.peer != peer);
         state.sequencer.disconnect(peer.0, now());
         self.proceed(state);
@@ -302,9 +314,11 @@ impl Owner {
     pub fn tick(self: &Arc<Self>) {
         // A change whose write had no known outcome may have been made since.
         self.settings.refresh(&self.history);
+        self.sweep_submissions();
         let mut state = self.state.lock();
         self.expire_lock_generation(&mut state);
-        let State { pins, uploads, sequencer, holder_throttles, .. } = &mut *state;
+        let State { uploads, sequencer, holder_throttles, .. } = &mut *state;
+        let mut pins = self.pins.lock();
         holder_throttles.excuse(sequencer);
         pins.tick();
         // With nobody waiting, a writer's lease can run out late, and calls for no answers.
@@ -313,12 +327,14 @@ impl Owner {
         }
         if pins.is_empty() {
             sequencer.shrink();
+            self.change_feed.shrink();
+            self.submissions.shrink();
         }
         uploads.retain(|caller, _| pins.holds(caller));
     }
 
     pub fn is_serving(&self) -> bool {
-        self.is_serving.load(Relaxed)
+        self.is_serving.load(SeqCst)
     }
 
     pub fn is_stopped(&self) -> bool {
@@ -342,7 +358,7 @@ impl Owner {
         if let Ok(mut state) = self.serving() {
             leaves_no_holder = !state.has_reclaimable_lock();
             state.phase = Phase::Draining;
-            self.is_serving.store(false, Relaxed);
+            self.is_serving.store(false, SeqCst);
             turn_all_away(&mut state);
         }
         loop {
@@ -361,10 +377,13 @@ impl Owner {
     }
 
     fn stop_locked(&self, state: &mut State) {
-        (state.phase, state.pins) = (Phase::Stopped, Pins::default());
+        state.phase = Phase::Stopped;
         state.unsaved = PendingCommits::default();
-        self.is_serving.store(false, Relaxed);
+        self.is_serving.store(false, SeqCst);
+        *self.pins.lock() = Pins::default();
         turn_all_away(state);
+        let unjudged = self.submissions.remove(|_| true);
+        unjudged.into_iter().for_each(|(_, waiter)| waiter.reply.refuse(Refusal::NotOwner));
         state.uploads.clear();
         self.history.close();
         self.settled.notify_waiters();
@@ -373,6 +392,11 @@ impl Owner {
     /// The state, unless the owner has stopped taking requests.
     fn serving(&self) -> Result<MutexGuard<'_, State>, Refusal> {
         Some(self.state.lock()).filter(|state| state.phase == Phase::Serving).ok_or(Refusal::NotOwner)
+    }
+
+    /// The pins, on the same condition.
+    fn pins_while_serving(&self) -> Result<MutexGuard<'_, Pins>, Refusal> {
+        Some(self.pins.lock()).filter(|_| self.is_serving()).ok_or(Refusal::NotOwner)
     }
 
     /// The refusal for an error of the history, which may also be the end of this owner.
