@@ -6,10 +6,11 @@
 
 mod scheduling;
 
+use std::cell::LazyCell;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use pagefold_format::btree::{Kind, Node, Tree};
 use pagefold_format::tree::Action;
 use pagefold_format::{Epoch, PageNo, PageSet, Version};
@@ -812,7 +813,9 @@ impl<T, C> Sequencer<T, C> {
             .collect();
         let is_reserved = self.has_reservation(id);
         if !is_reserved {
-            let is_changed = |root| proposal.rows.changes.iter().any(|change| change.tree.root == root);
+            let roots =
+                LazyCell::new(|| HashSet::from_iter(proposal.rows.changes.iter().map(|it| it.tree.root)));
+            let is_changed = |root| roots.contains(&root);
             if !self.scheduler.may_exit(id, now)
                 || !self.scheduler.may_commit_rows(id, &keys, now)
                 || !self.scheduler.may_change_trees(id, is_changed, &proposal.footprint.reads, now)

@@ -7,10 +7,15 @@
 use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
+use foldhash::HashSet;
+
 use super::concurrency_limit::ConcurrencyLimit;
 use super::lock_table::{Lock, Obstacles, Rank, Resource};
 use super::writer::{Place, Queued, State, Wait, Writer};
 use super::{Scheduler, WriterId};
+
+/// To find that a wait would close a cycle takes a walk through the graph. One request gets only so many.
+const MOST_TRIES: usize = 16;
 
 impl Scheduler {
     /// A writer's place in the queues of the lock table, or the one that it would have if it had to wait now.
@@ -62,7 +67,9 @@ impl Scheduler {
         now: Instant,
     ) -> Option<Wait> {
         let others = obstacles.waiter.into_iter().chain(obstacles.holders.into_iter().rev());
-        let mut waits = others.map(|(other, lock)| (other, Wait::of(lock)));
+        let mut tried = HashSet::default();
+        let distinct = others.filter(|(other, _)| tried.insert(*other));
+        let mut waits = distinct.take(MOST_TRIES).map(|(other, lock)| (other, Wait::of(lock)));
         waits.find(|(other, wait)| self.follow(id, *other, *wait, now)).map(|(_, wait)| wait)
     }
 
