@@ -135,7 +135,9 @@ impl Owner {
             sequencer.always_expect_other_writers();
         }
         if turns.schedules_at_random {
-            sequencer.schedule_at_random(fastrand::u64(..));
+            let seed = fastrand::u64(..);
+            tracing::info!(seed, "scheduling at random");
+            sequencer.schedule_at_random(seed);
         }
         if head.version > Version(0) {
             // The last owner's writers arrive all at once. The first would take itself to be alone, and lose.

@@ -1,5 +1,6 @@
 //! Writers that are validated by rows, in virtual time, on a few small tables.
 
+mod any_order;
 mod costly_reads;
 mod exclusive;
 mod fairness;
@@ -215,14 +216,14 @@ impl Database {
     }
 
     fn advisory_lock(&mut self, writer: Writer, page: PageNo) -> Outcome {
-        let want = Want::Page {
-            route: Route { page, tree: page, parent: None, is_last_child: false },
-            is_cached: true,
-        };
+        self.ask(writer, self.request_for(page_want(page), page))
+    }
+
+    fn request_for(&self, want: Want, class: PageNo) -> Request {
         let (snapshot, reads) = (self.saved(), PageSet::new());
         let advisory_lock =
-            AdvisoryLock { want, snapshot, reads, ceiling: u32::MAX, seen: None, class: page, losses: 0 };
-        self.ask(writer, Request::AdvisoryLock { advisory_lock, is_leaf: true })
+            AdvisoryLock { want, snapshot, reads, ceiling: u32::MAX, seen: None, class, losses: 0 };
+        Request::AdvisoryLock { advisory_lock, is_leaf: matches!(want, Want::Page { .. }) }
     }
 
     /// Asks for the predicate lock that a commit of these rows needs.
@@ -270,6 +271,10 @@ impl Database {
     fn increment(&self, key: i64) -> Rows {
         increment(&self.past, self.saved(), key)
     }
+}
+
+fn page_want(page: PageNo) -> Want {
+    Want::Page { route: Route { page, tree: page, parent: None, is_last_child: false }, is_cached: true }
 }
 
 fn empty_tables() -> (Versions, Validator) {
