@@ -202,8 +202,19 @@ impl LockTable {
         &self,
         writer: WriterId,
         locks: &'a [Lock],
-        Precedence { rank, passes }: Precedence,
+        precedence: Precedence,
         counts: impl Fn(WriterId) -> bool,
+    ) -> Obstacles<'a> {
+        self.obstacles_among(writer, locks, precedence, |other, _| counts(other))
+    }
+
+    /// The same, where it also matters whether the other only waits for the lock that is in the way.
+    pub fn obstacles_among<'a>(
+        &self,
+        writer: WriterId,
+        locks: &'a [Lock],
+        Precedence { rank, passes }: Precedence,
+        counts: impl Fn(WriterId, bool) -> bool,
     ) -> Obstacles<'a> {
         let (mut work_budget, mut last, mut obstacles) = (WorkBudget::RANGES, None, Obstacles::default());
         for lock in locks {
@@ -215,7 +226,10 @@ impl LockTable {
                     return obstacles;
                 }
                 let is_ahead = entry.rank.is_none_or(|theirs| theirs < rank && last < Some(theirs));
-                if !is_ahead || !entry.lock.conflicts_with(lock, &mut work_budget) || !counts(entry.writer) {
+                if !is_ahead
+                    || !entry.lock.conflicts_with(lock, &mut work_budget)
+                    || !counts(entry.writer, entry.rank.is_some())
+                {
                     continue;
                 }
                 if entry.rank >= Some(passes) && !lock.covers(&entry.lock, &mut work_budget) {

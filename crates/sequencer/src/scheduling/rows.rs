@@ -167,12 +167,16 @@ impl Scheduler {
         {
             return false;
         }
-        // Going first would make the holder lose, and a stream of commits could starve a waiter. One who has committed
-        // has nothing left to lose.
+        // Going first would make a holder lose, unless that has committed. A waiter has read nothing yet, and is only
+        // delayed. But a stream of commits could starve it, so once it is behind one, the next goes after it.
+        let may_be_passed =
+            |other| self.writers.get(&other).and_then(|it| it.queued).is_some_and(|it| !it.is_behind_commit);
         let rank = self.writers.get(&id).and_then(|writer| writer.commit_rank);
         let rank =
             rank.unwrap_or_else(|| self.locks.next_rank(Duration::ZERO, now)).passing(self.seniority(), now);
-        let obstacles = self.locks.obstacles(id, keys, rank, |other| !self.has_committed(other));
+        let obstacles = self.locks.obstacles_among(id, keys, rank, |other, is_waiting| {
+            !self.has_committed(other) && !(is_waiting && may_be_passed(other))
+        });
         self.follow_any(id, obstacles, now).is_none()
     }
 

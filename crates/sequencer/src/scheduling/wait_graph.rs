@@ -43,16 +43,17 @@ impl Scheduler {
         now: Instant,
     ) -> Option<Wait> {
         let wait = self.follow_any(id, obstacles, now);
+        let is_behind_commit = self.awaited_by(id).is_some_and(|(other, _)| self.has_committed(other));
         let writer = self.writers.get_mut(&id)?;
-        match (wait, writer.queued) {
-            (Some(_), Some(_)) => {}
+        match (wait, &mut writer.queued) {
+            (Some(_), Some(queued)) => queued.is_behind_commit |= is_behind_commit,
             (Some(_), None) => {
-                writer.queued = Some(Queued { rank, since: now, resource: locks[0].resource() });
+                writer.queued =
+                    Some(Queued { rank, since: now, resource: locks[0].resource(), is_behind_commit });
                 self.locks.enqueue(id, locks, rank);
             }
             (None, queued) => {
-                writer.queued = None;
-                queued.inspect(|_| self.locks.withdraw(id));
+                queued.take().inspect(|_| self.locks.withdraw(id));
                 self.locks.grant(id, locks);
             }
         }

@@ -43,6 +43,8 @@ pub struct Queued {
     pub since: Instant,
     /// That of the first lock that it has asked for.
     pub resource: Resource,
+    /// Whether it has been made to wait for a commit to be durable.
+    pub is_behind_commit: bool,
 }
 
 /// A writer's place in its class's concurrency limit.

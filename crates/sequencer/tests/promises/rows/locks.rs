@@ -142,3 +142,21 @@ fn requests_that_there_was_no_time_for_are_answered_later_however_late() {
     db.pass(STEP);
     assert_eq!([2, 3].map(|writer| db.outcome(writer)), [Granted; 2]);
 }
+
+#[test]
+fn a_commit_goes_before_a_line_of_waiters_but_a_stream_of_commits_does_not() {
+    let mut db = Database::with(1..=5);
+    assert_eq!([1, 2, 3].map(|writer| db.lock(writer, 1..=8, Exclusive)), [Granted, Waiting, Waiting]);
+    db.pass(LEASE);
+    assert_eq!(db.commit(1, db.increment(1)), Committed);
+    assert_eq!(db.commit(4, db.increment(4)), Committed);
+    // The first waiter's turn would have come with this version, but for the second commit.
+    let first = db.log.remove(0);
+    db.past.append(&first);
+    db.sequencer.saved(first.version, db.now);
+    db.poll();
+    assert_eq!(db.commit(5, db.increment(5)), Waiting);
+    db.flush();
+    assert_eq!(db.commit(2, db.increment(2)), Committed);
+    assert_eq!([3, 5].map(|writer| db.outcome(writer)), [Waiting, Committed]);
+}
