@@ -267,6 +267,7 @@ impl Scheduler {
             }
         }
         self.end_long_drains(now);
+        self.pass_stalls_at_trees(now);
         self.end_delays(now);
         self.admit_past_stalls(now);
         self.escalated_locks.expire(now);

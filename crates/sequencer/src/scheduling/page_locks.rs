@@ -42,7 +42,9 @@ impl Scheduler {
         let has_others = self.locks.pages_of(id).next().is_some();
         let rank = self.rank(id, HEAD_START * (u32::from(losses) + u32::from(has_others)), now);
         let locks = [Lock::Page { page, tree }, Lock::Tree(tree, Mode::Intention)];
-        let obstacles = self.locks.obstacles(id, &locks, rank.strict(), |_| true);
+        let obstacles = self.locks.obstacles_among(id, &locks, rank.strict(), |other, is_waiting| {
+            !(is_waiting && self.is_stalled_at_tree(other, now))
+        });
         let is_granted = self.grant_or_queue(id, &locks, rank, obstacles, now).is_none();
         let appends_under = match is_leaf {
             true => parent.filter(|_| is_last_child),

@@ -11,22 +11,26 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::{PageNo, PageSet, Version};
 
-use super::lock_table::{Lock, Mode, Resource};
+use super::lock_table::{Lock, Mode, Obstacles, Precedence, Resource};
+use super::tuning::exclusive::DRAIN;
 use super::tuning::tree_locks::LOSSES_BEFORE_TREES;
-use super::writer::Wait;
+use super::writer::{Place, State, Wait};
 use super::{Scheduler, WriterId};
 
 impl Scheduler {
     /// Whether a writer has some trees to itself. If not, it has been made to wait.
     pub fn lock_trees(&mut self, id: WriterId, roots: &[PageNo], now: Instant) -> bool {
         // Commits that have waited for the last holder go before the next.
-        if self.ready.iter().any(|other| self.is_committing(*other)) {
+        let are_commits_due = self.ready.iter().any(|other| self.is_committing(*other));
+        let Some(writer) = self.writers.get_mut(&id) else { return true };
+        writer.has_yielded = are_commits_due && !writer.has_yielded;
+        if writer.has_yielded {
             self.wake(id, now);
             return false;
         }
         let locks: Vec<_> = roots.iter().map(|root| Lock::Tree(*root, Mode::Exclusive)).collect();
         let rank = self.rank(id, Duration::ZERO, now);
-        let obstacles = self.locks.obstacles(id, &locks, rank.strict(), |other| !self.has_committed(other));
+        let obstacles = self.obstacles_in_trees(id, &locks, rank.strict(), now);
         if self.grant_or_queue(id, &locks, rank, obstacles, now).is_some() {
             return false;
         }
@@ -69,8 +73,35 @@ impl Scheduler {
         // One who waits for the tree may well be waiting for this writer's other ids.
         let has_ids = self.allocations.tables_of(id).next().is_some();
         let passing = if has_ids { rank.passing(self.seniority(), now) } else { rank.strict() };
-        let obstacles = self.locks.obstacles(id, &locks, passing, |other| !self.has_committed(other));
+        let obstacles = self.obstacles_in_trees(id, &locks, passing, now);
         self.grant_or_queue(id, &locks, rank, obstacles, now).is_none()
+    }
+
+    fn obstacles_in_trees<'a>(
+        &self,
+        id: WriterId,
+        locks: &'a [Lock],
+        precedence: Precedence,
+        now: Instant,
+    ) -> Obstacles<'a> {
+        self.locks.obstacles_among(id, locks, precedence, |other, is_waiting| {
+            !(self.has_committed(other) || is_waiting && self.is_stalled_at_tree(other, now))
+        })
+    }
+
+    /// Whether a writer has waited long for one other to leave a tree. It is passed until that one has, or a slow writer of
+    /// one table would hold up all the tables that this one wants.
+    pub(super) fn is_stalled_at_tree(&self, id: WriterId, now: Instant) -> bool {
+        self.writers.get(&id).is_some_and(|writer| {
+            matches!(writer.state, State::Waiting { at: Place::Behind(_, Wait::Tree(_)), since } if now >= since + DRAIN)
+        })
+    }
+
+    /// Has those ask again who are in line behind such a writer.
+    pub(super) fn pass_stalls_at_trees(&mut self, now: Instant) {
+        for id in self.find(|id, writer| !writer.followers.is_empty() && self.is_stalled_at_tree(id, now)) {
+            self.wake_followers(id, |wait| matches!(wait, Wait::Tree(_)), now);
+        }
     }
 
     /// Whether nobody else has a tree that a commit may change: one in which it changes rows, or whose root it has read as

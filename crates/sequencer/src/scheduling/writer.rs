@@ -26,6 +26,8 @@ pub struct Writer {
     pub queued: Option<Queued>,
     /// The roots of the trees that it has yet to lock, once that has been decided.
     pub trees_to_lock: Option<Vec<PageNo>>,
+    /// Whether it has let the commits that were due go first, since it last asked for its trees.
+    pub has_yielded: bool,
     /// The leaves that it asked for, each with its tree.
     pub leaves: Vec<(PageNo, PageNo)>,
     /// Those who have been made to wait behind it, in order. Some may have stopped waiting since.
@@ -136,6 +138,7 @@ impl Writer {
             entry: None,
             queued: None,
             trees_to_lock: None,
+            has_yielded: false,
             leaves: Vec::new(),
             followers: Vec::new(),
             commit_rank: None,

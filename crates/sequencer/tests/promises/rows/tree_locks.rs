@@ -72,3 +72,43 @@ fn a_transaction_that_keeps_losing_takes_its_trees_though_its_class_does_not() {
         assert_eq!(db.commit(2, insert(ORDERS, 0)), outcome);
     }
 }
+
+/// A retry that has lost often enough to ask for the counts and the orders whole.
+fn ask_for_trees(db: &mut Database, writer: Writer) -> Outcome {
+    db.retry(writer, 2);
+    db.advisory_lock(writer, COUNTS)
+}
+
+#[test]
+fn a_long_wait_for_one_tree_does_not_hold_up_the_writers_of_the_others() {
+    let mut db = Database::with(1..=3);
+    assert_eq!([COUNTS, ORDERS].map(|page| db.advisory_lock(1, page)), [Granted; 2]);
+    db.roll_back(1);
+    assert_eq!(db.allocation(2, ORDERS, AllocationKind::InOrder, None), After(0));
+    assert_eq!(ask_for_trees(&mut db, 1), Waiting);
+    assert_eq!(db.allocation(3, COUNTS, AllocationKind::InOrder, Some(1)), Waiting);
+    db.pass(20 * LEASE);
+    assert_eq!([1, 3].map(|writer| db.outcome(writer)), [Waiting, After(8)]);
+    [2, 3].into_iter().for_each(|writer| db.roll_back(writer));
+    assert_eq!(db.outcome(1), Granted);
+}
+
+#[test]
+fn two_whose_commits_found_no_room_do_not_yield_to_each_other_for_ever() {
+    let mut db = Database::with(1..=1);
+    assert_eq!([COUNTS, ORDERS].map(|page| db.advisory_lock(1, page)), [Granted; 2]);
+    db.roll_back(1);
+    for writer in [1, 2] {
+        db.retry(writer, 2);
+        let mut proposal = db.past.propose(db.saved(), &[], &[]);
+        proposal.rows = db.increment(writer.into());
+        db.sequencer.submit(id(writer), Request::Commit(proposal.into(), ()), writer, &db.past, db.now);
+        let answer = db.sequencer.poll_while(&db.past, db.now, || true, |_| false);
+        assert!(matches!(answer, Some((_, Answer::NoRoom))));
+    }
+    for writer in [1, 2] {
+        db.sequencer.submit(id(writer), db.request_for(page_want(COUNTS), COUNTS), writer, &db.past, db.now);
+    }
+    let mut steps = 0..100;
+    assert!(db.sequencer.poll_while(&db.past, db.now, || steps.next().is_some(), |_| true).is_some());
+}
