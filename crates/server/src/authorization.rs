@@ -149,6 +149,7 @@ pub fn needed_to_transact(request: &transaction::Request) -> Access {
         | Prefetch { .. }
         | LookUp { .. }
         | FreePages(_)
+        | Recall(_)
         | End { blamed: None } => Access::Read,
         Begin { .. }
         | AdvisoryLock(..)
@@ -168,6 +169,7 @@ pub fn needed_to_transact(request: &transaction::Request) -> Access {
         | ConvertLock { .. }
         | ConfirmReservation
         | ReclaimLock(_)
+        | Teach { .. }
         | CommitLocked(..) => Access::Write,
     }
 }

@@ -172,3 +172,44 @@ pub fn shell(pagefold: &Pagefold, sql: &str) -> Child {
     assert_eq!(answer.unwrap().unwrap(), "done");
     shell
 }
+
+#[test]
+fn a_new_process_waits_for_its_row_if_others_have_found_that_its_read_leads_to_a_write() {
+    const READ: &str = "SELECT balance FROM accounts WHERE id = 1";
+    const NEWCOMER: &str = "
+import sqlite3, sys
+loader = sqlite3.connect(':memory:')
+loader.enable_load_extension(True)
+loader.load_extension(sys.argv[1])
+db = sqlite3.connect('file:db?vfs=pagefold', uri=True, isolation_level=None, timeout=60)
+db.execute('SELECT * FROM letters').fetchall()
+db.execute('BEGIN')
+[(balance,)] = db.execute(sys.argv[2]).fetchall()
+db.execute('UPDATE accounts SET balance = ? WHERE id = 1', [balance * 2])
+db.execute('COMMIT')";
+    let pagefold = Pagefold::serve_with(&["--turn-lease", LONG_LEASE, "--force-rows", "--metrics=+1"]);
+    let db = pagefold.open("db");
+    db.run("CREATE TABLE accounts(id INTEGER PRIMARY KEY, balance); CREATE TABLE letters(body)");
+    db.run("INSERT INTO accounts VALUES (1, 0)");
+    for _ in 0..3 {
+        db.run("BEGIN");
+        db.number(READ);
+        db.run(&format!("{DEPOSIT}; COMMIT"));
+    }
+    db.run(&format!("BEGIN IMMEDIATE; {DEPOSIT}"));
+    let mut python = pagefold.client("/usr/bin/python3");
+    let mut newcomer =
+        python.args(["-c", NEWCOMER]).arg(pagefold_tests::extension()).arg(READ).spawn().unwrap();
+    let deadline = Instant::now() + BOUND;
+    while !pagefold
+        .monitor("/metrics")
+        .lines()
+        .any(|line| line.starts_with("pagefold_waiting_writers") && line.ends_with(" 1"))
+    {
+        assert!(Instant::now() < deadline, "it does not wait");
+        thread::sleep(Duration::from_millis(10));
+    }
+    db.run("COMMIT");
+    assert!(newcomer.wait().unwrap().success());
+    assert_eq!(db.number(READ), 8);
+}

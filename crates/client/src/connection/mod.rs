@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use pagefold_format::{Epoch, Label, Timestamp, Version};
 use pagefold_protocol::ProtocolVersion;
+use pagefold_protocol::transaction::Habit;
 use pagefold_protocol::transaction::{Request, Snapshot};
 use pagefold_transaction::{FileState, Idle, Plan, RowTransaction, Start, Transaction};
 
@@ -162,7 +163,8 @@ impl Connection {
         let file = transaction.file();
         if context.session.process.is_current() {
             if let Some(Purpose::Unsure { statement }) = context.advice.purpose {
-                context.session.process.write_predictor.learn(statement, file.is_writing());
+                let news = context.session.process.write_predictor.learn(statement, file.is_writing());
+                context.session.teach(statement, Habit::Writes, news);
             }
             context.study(file);
             if let Some(rows) =

@@ -7,7 +7,6 @@ use pagefold_protocol::rows::{Counter, LockMode, MOST_NEEDS, Need, Needs};
 use pagefold_transaction::{Planner, StatementInfo, Wish, counter_of, tables_read_to_the_end};
 
 use super::TransactionContext;
-use crate::Purpose;
 use crate::statement_stats::Prediction;
 
 /// After this many losses in a row, a transaction's ids count on nobody.
@@ -138,10 +137,8 @@ impl StatementAdvisor<'_, '_, '_> {
         let prediction = self.prediction(|prediction| *prediction.tree(read.tree.root));
         let turn = &self.context.advice.turn;
         let has_lost = prediction.is_blamed() || turn.losses() > 0 || self.is_crowded(read.tree.root);
-        let is_likely_written = || {
-            let is_writer = !matches!(self.context.advice.purpose, Some(Purpose::Unsure { .. }));
-            prediction.leads_to_write().unwrap_or(is_writer)
-        };
+        let is_likely_written =
+            || prediction.leads_to_write().unwrap_or(turn.is_writer(self.planner.file().is_writing()));
         let mode = match access_set.writes_in(read) || is_likely_written() {
             // Only when its page is missing does AUTOINCREMENT's own look count as a read. Rowid allocations see to that
             // row.

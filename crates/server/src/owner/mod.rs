@@ -6,6 +6,7 @@
 mod activity;
 mod commit;
 mod cost;
+mod habits;
 mod lock_recovery;
 mod lookup;
 mod prefetch;
@@ -27,7 +28,7 @@ use pagefold_format::{CommitId, PageSet, Version};
 use pagefold_history::{Commit, History, SpinThenPark};
 use pagefold_protocol::fallbacks::ValidationReport;
 use pagefold_protocol::rows::Rows;
-use pagefold_protocol::transaction::{Request, Snapshot};
+use pagefold_protocol::transaction::{Answer, Request, Snapshot};
 use pagefold_protocol::{DatabaseSettings, Refusal, Setting};
 use pagefold_sequencer::{Sequencer, Validator};
 use parking_lot::{Mutex, MutexGuard};
@@ -35,6 +36,7 @@ use tokio::sync::Notify;
 
 use self::commit::PendingCommits;
 pub use self::commit::{Acknowledgement, Batch};
+use self::habits::Habits;
 use self::lock_recovery::LockRecovery;
 use self::reservations::HolderThrottles;
 pub use self::reservations::Suspension;
@@ -104,6 +106,7 @@ struct State {
     barred: HashSet<CommitId>,
     pins: Pins,
     validation: ValidationReport,
+    habits: Habits,
     uploads: HashMap<Caller, stage::Upload>,
 }
 
@@ -158,6 +161,7 @@ impl Owner {
             barred: HashSet::new(),
             pins: Pins::default(),
             validation: ValidationReport::default(),
+            habits: Habits::default(),
             uploads: HashMap::new(),
         }));
         let settings = SettingsCache::of(&history);
@@ -259,6 +263,13 @@ impl Owner {
             }
             Request::Heartbeat => self.state.lock().sequencer.note_heartbeat(caller.into(), now()),
             Request::Report(counts) => self.add_report(&counts),
+            Request::Teach { statement, habit, holds } => {
+                self.state.lock().habits.teach(statement, habit, holds)
+            }
+            Request::Recall(statement) => {
+                let habits = self.state.lock().habits.of(statement);
+                reply.answer(Answer::Habits(habits))
+            }
             Request::GiveUp => {
                 let mut state = self.state.lock();
                 state.sequencer.give_up(caller.into(), now());
