@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::budget::Budget;
 use crate::cursor::CursorId;
-use crate::value::Register;
+use crate::register::Register;
 use crate::{Unsupported, Value};
 
 /// No program of a short statement has more.
@@ -58,6 +58,11 @@ impl Frame {
     /// What a register holds. One that has never been set is unknown.
     pub fn register(&self, register: i32) -> Register {
         self.registers.get(register as usize).cloned().unwrap_or_default()
+    }
+
+    /// What all registers hold, from one on.
+    pub fn registers_from(&self, first: i32) -> Vec<Register> {
+        self.registers.get(first as usize..).unwrap_or_default().to_vec()
     }
 
     pub fn put(&mut self, register: i32, content: Register, budget: &Budget) -> Result<(), Unsupported> {

@@ -12,7 +12,7 @@ fn some_needs(rng: &mut fastrand::Rng) -> Needs {
     for _ in 0..rng.usize(1..3) {
         let (table, key) = (TABLES[rng.usize(..3)], rng.i64(1..4));
         if table == COUNTS || rng.bool() {
-            let lock = rng.choice([Shared, Speculative, Exclusive]);
+            let lock = rng.choice([Shared, Speculative, Exclusive]).map(Into::into);
             needs.keys.push(Need { lock, ..need(table, key..=key + rng.i64(0..2)) });
         } else {
             let (count, kind) = (rng.bool().then_some(1), if rng.u8(..4) == 0 { Certain } else { InOrder });
