@@ -196,7 +196,7 @@ db.execute('COMMIT')";
         db.number(READ);
         db.run(&format!("{DEPOSIT}; COMMIT"));
     }
-    db.run(&format!("BEGIN IMMEDIATE; {DEPOSIT}"));
+    db.run("BEGIN IMMEDIATE; UPDATE accounts SET balance = balance * 2 WHERE id = 1");
     let mut python = pagefold.client("/usr/bin/python3");
     let mut newcomer =
         python.args(["-c", NEWCOMER]).arg(pagefold_tests::extension()).arg(READ).spawn().unwrap();
@@ -204,12 +204,12 @@ db.execute('COMMIT')";
     while !pagefold
         .monitor("/metrics")
         .lines()
-        .any(|line| line.starts_with("pagefold_waiting_writers") && line.ends_with(" 1"))
+        .any(|line| line.starts_with("pagefold_waiting_writers") && line.ends_with(" 1.0"))
     {
         assert!(Instant::now() < deadline, "it does not wait");
         thread::sleep(Duration::from_millis(10));
     }
     db.run("COMMIT");
     assert!(newcomer.wait().unwrap().success());
-    assert_eq!(db.number(READ), 8);
+    assert_eq!(db.number(READ), 12);
 }
