@@ -115,8 +115,9 @@ impl RowAdvice {
         root: PageNo,
     ) {
         let is_paged = file.status().is_paged();
-        // Once it has read rows, its snapshot can't move to where the pages that it locks are current.
-        session.retries_by_pages |= is_paged;
+        // Once it has read rows, its snapshot can't move to where the pages that it locks are current. Where rows are
+        // forced, they are tried again all the same, unless ids were in the way.
+        session.retries_by_pages |= is_paged && (!rows.validation_mode().is_forced || rows.ids().has_gap());
         // A change of the schema makes every kind of transaction lose.
         if std::mem::replace(&mut self.has_taught, true) || root == PageNo::FIRST {
             return;
