@@ -57,7 +57,32 @@ rows. If no holder of a permit has committed for 500 ms, the line goes on withou
 **A lone statement that loses is run again as rows** (`sqlite/tracker.rs`). It used to be run again as pages, and so took the id of a
 writer of rows, who was run again as pages in turn.
 
-## Where it stands
+**A class of pages that loses although it runs one transaction at a time locks its trees,** all at once and before it reads them
+(`scheduling/tree_locks.rs`). So does any transaction of pages after two losses. It used to take the whole database after four. That is what
+keeps FTS5 from holding up the writers of other tables. One that has waited 500 ms for a single holder is passed until that has gone, or a slow
+inserter would hold up every table on the waiter's list.
+
+**In a deadlock, the one who has lost most often goes on** without its lock, since it will probably commit first.
+
+**A commit passes those who only wait.** They have read nothing yet. It used to give way to all who had waited long, and an insert into a
+nearly empty queue then stood behind everyone who wanted the head, holding its own rows and ids. Now it gives way only to a waiter that a
+commit has already held up. In seed 1 of the generator, with 200 writers, that cut the longest wait from 8.5 s to 2.3 s. It also cut the
+rate from 291 to 223, since each turn at the head now waits for one more write to the log. We chose not to starve anyone.
+
+**The owner keeps what processes learn of a statement** (`server/owner/habits.rs`). A plain `BEGIN` and a `SELECT` look like a reader. Each
+new process found out otherwise by losing, once for each kind of transaction, and with 200 of them on a slow schema that was a tenth of all attempts.
+
+| option | on the Rails-like mix with plain `BEGIN` and 200 new processes |
+| --- | --- |
+| Each process learns by itself. | 858 a second, with 7.4% lost |
+| Take every new statement for one that may write. | A true reader then waited for a writer's lock, which a test forbids. |
+| The same, but it locks nothing until it writes. | 898, with 9.8% lost. All had read the same head of the queue. |
+| **A process tells the owner, and a new one asks.** | 1,293, with none lost. It costs one round trip for each such statement in the life of a process. |
+
+The first of those rows is from a quiet machine, and the others from a busy one. The first transactions of processes that all start at one moment still lose, since
+nobody knows anything yet.
+
+## Where it stood before the lock table
 
 An otherwise idle 32-core machine, three replicas under `scripts/far`, and one run of 6 s after 3 s of warming, from new processes.
 "Before" is d0cd9aa. The figures are commits a second, with the share of attempts that were lost.
@@ -95,11 +120,25 @@ code had sysbench at 18 to 25, the mix at 392 to 415 (21%), TPC-C at 196 to 289,
 Two runs of the final design on those machines were worse than the old code's next run: TPC-C at 93 against 196, and
 `hot --keys serial --mb 4` at 1,070 (0.7%) against 1,409 (0.1%). The idle machine did not repeat the first. The second has not been run again.
 
+These came later, and are single runs of 4 to 6 s on a busy 32-core machine.
+
+| | what happened |
+| --- | --- |
+| Giving rows up after one loss, for a kind that has never gone as rows (1a8c6b1) | A table's first row can't go as rows. So every new process went by pages 48 times, and they made each other lose. Removed. |
+| Cutting a class at 4% of losses, to 1.3 permits for each at work | Seed 8 lost 7% instead of 19%, and made 202 instead of 337. Neither meets both limits. Not kept. |
+| Letting a waiter pass those who came shortly before it, however long both have waited | `hot` with 1,000 writers made 4,462 against 4,474, with a longer tail. Not kept. |
+| No lock for a read of keys alone, such as a foreign key's | No change in seed 8, whose deadlocks are between different parents. |
+
 ## What is open
 
-- **Writers of pages still pass writers of rows,** and FTS5 still holds up everybody: its transactions read rows first, so their snapshots
-  can't move, and after four losses they take the whole database. With FTS5 the mix made 154 (32%), against 144 (20%). They need a lock on
-  their trees, taken before their first read, which the owner would have to learn for their class.
-- **Sysbench with 200 clients makes 0.69 of its rate with 32,** and we wanted 0.8. The mix makes 0.83 of it, and is unsteady. With plain
-  `BEGIN` the mix still lost 6.5% (20% before): a transaction that may only read is never made to wait for a permit.
-- A class that loses between 5% and an eighth of its attempts is not limited at all.
+[docs/benchmarks.md](../docs/benchmarks.md#ordinary-schemas-and-more-writers) has the figures.
+
+- **Where one row or range is the limit, more writers still make it slower.** A writer that has waited long has a cache that is far behind, and
+  fetches its pages while it holds the lock. The owner could send them with the grant only if it knew the transaction's later statements.
+- **A class that loses between 5% and an eighth of its attempts is not limited,** and one that loses more is steered to its best rate, and not to 5%.
+- **A transaction that reads rows and then turns to pages can't move its snapshot,** so it loses beside any writer of its trees. A trigger that
+  writes to FTS5 does that, until its kind is known to need pages. So does a connection's first use of a virtual table.
+- **A change of over 512 KB goes as pages,** and with a hidden rowid it needs the table to itself for about 25 ms.
+- **A process's first two runs of a `RETURNING` statement outside a transaction take the whole database.** Other processes could vouch for
+  the statement, as they do for its habits. But a wrong guess there is an error that the application sees, and not only a wait.
+- Who is alone, and who has whole trees, is recorded both in the lock table and beside it. Commits that wait for a reservation have a list of their own.
