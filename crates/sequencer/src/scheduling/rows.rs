@@ -175,7 +175,7 @@ impl Scheduler {
         let rank =
             rank.unwrap_or_else(|| self.locks.next_rank(Duration::ZERO, now)).passing(self.seniority(), now);
         let obstacles = self.locks.obstacles_among(id, keys, rank, |other, is_waiting| {
-            !self.has_committed(other) && !(is_waiting && may_be_passed(other))
+            !(self.has_committed(other) || is_waiting && may_be_passed(other))
         });
         self.follow_any(id, obstacles, now).is_none()
     }
