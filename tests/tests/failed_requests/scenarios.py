@@ -14,7 +14,8 @@ COMMON_SCHEMA = """
     CREATE TEMP TABLE numbers AS
         WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 60) SELECT i FROM n;
 """
-FIRST_HALF = "UPDATE halves SET first = first + 1"
+# It reads the value, so that a rival that commits after it can't come before it, as one could before a merge.
+FIRST_HALF = "UPDATE halves SET first = 1 * first + 1"
 SECOND_HALF = "UPDATE halves SET second = second + 1"
 HALVES = "SELECT * FROM halves"
 

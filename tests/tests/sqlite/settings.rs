@@ -11,7 +11,7 @@ fn commits_and_conflicts(db: &Connection, other: &Connection, settings: &str) {
     add(db, 1);
     db.run("BEGIN; UPDATE counter SET n = n + 1; COMMIT; BEGIN; UPDATE counter SET n = -1; ROLLBACK");
     assert_eq!(count(other), before + 2, "{settings}");
-    db.run("BEGIN; UPDATE counter SET n = n + 1");
+    db.run("BEGIN; UPDATE counter SET n = 1 * n + 1");
     add(other, 10);
     assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_BUSY, "{settings}");
     db.run("ROLLBACK");

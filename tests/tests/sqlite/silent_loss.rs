@@ -15,7 +15,7 @@ use crate::{add, count, counter, why};
 const A_LONG_THOUGHT: Duration = Duration::from_millis(1500);
 
 fn lose_a_commit(db: &Connection, other: &Connection) {
-    db.run("BEGIN; UPDATE counter SET n = n + 1");
+    db.run("BEGIN; UPDATE counter SET n = 1 * n + 1");
     add(other, 10);
     assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_BUSY);
 }

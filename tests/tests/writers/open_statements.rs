@@ -87,7 +87,7 @@ fn a_connection_can_write_again_after_an_insert_has_been_interrupted() {
 
 #[test]
 fn a_rerun_that_never_came_about_does_not_put_old_counters_back_later() {
-    const ADD: &str = "UPDATE t SET n = n + 1 WHERE id = 1";
+    const ADD: &str = "UPDATE t SET n = 1 * n + 1 WHERE id = 1";
     let (_pagefold, mut db, other) = two_writers(COUNTERS);
     let [has_conflicted, refuses] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
     let [in_hook, in_authorizer] = [(); 2].map(|()| refuses.clone());

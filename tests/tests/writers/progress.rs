@@ -126,7 +126,7 @@ fn a_lone_statement_that_loses_is_run_again_as_rows() {
     }))
     .unwrap();
     let before = count(&db, "row_commits");
-    db.run("UPDATE accounts SET balance = balance + 1 WHERE id = 1");
+    db.run("UPDATE accounts SET balance = 1 * balance + 1 WHERE id = 1");
     assert_eq!((count(&db, "conflicts"), count(&db, "row_commits") - before), (1, 1));
     assert_eq!(db.number("SELECT balance FROM accounts WHERE id = 1"), 2);
 }

@@ -12,11 +12,12 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::traffic::Traffic;
 use crate::{LONG_LEASE, bank, overlap};
 
-const DEPOSIT: &str = "UPDATE accounts SET balance = balance + 1 WHERE id = 1";
+/// The multiplication makes it read the balance. A plain addition would be merged, and wait for nobody.
+const DEPOSIT: &str = "UPDATE accounts SET balance = 1 * balance + 1 WHERE id = 1";
 
 /// What a writer can hold: the first account's leaf, or the whole database.
 const HOLDS: [&str; 2] = [
-    "BEGIN IMMEDIATE; UPDATE accounts SET balance = balance + 1000 WHERE id = 1",
+    "BEGIN IMMEDIATE; UPDATE accounts SET balance = 1 * balance + 1000 WHERE id = 1",
     "BEGIN; CREATE INDEX by_balance ON accounts(balance)",
 ];
 
