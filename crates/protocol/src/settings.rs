@@ -17,11 +17,11 @@ pub struct DatabaseSettings {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Validation {
     /// Rows, wherever a transaction's statements are understood, and pages elsewhere.
-    #[default]
     Rows,
     /// Pages, always.
     Pages,
     /// The same as `Rows`, but only the columns that have made a difference, and updates are merged.
+    #[default]
     Columns,
 }
 

@@ -5,8 +5,8 @@ use crate::output;
 
 /// Change one of a database's settings while it runs
 ///
-/// `validation rows`, the default, lets transactions that change different rows of one page commit side by side.
-/// `validation pages` turns that off. `validation columns` also lets those that change one row, as with `n = n + 1`.
+/// `validation columns`, the default, lets transactions commit side by side though they change one row, as with
+/// `n = n + 1`. Under `validation rows` they must have different rows, and under `validation pages` different pages.
 ///
 /// With `ids exact` the ids that SQLite assigns rise in commit order and have no gaps. `ids loose` lets them have gaps
 /// and commit out of order, so that no writer waits for another's id. `ids declared`, the default for new databases,

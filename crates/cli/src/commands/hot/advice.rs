@@ -131,7 +131,10 @@ impl Advisor<'_> {
     fn way_to_rows(&self) -> String {
         match self.settings.validation {
             Validation::Pages => {
-                format!("Validation by rows is off: `pagefold set {} validation rows`.", self.activity.name)
+                format!(
+                    "Validation by rows is off: `pagefold set {} validation columns`.",
+                    self.activity.name
+                )
             }
             Validation::Rows | Validation::Columns => {
                 format!(
@@ -191,7 +194,7 @@ mod tests {
                 && !by_rows.contains("random")
         );
         let by_pages = advice(TreeKind::HiddenRowid, Ids::Exact, Validation::Pages, APPENDS);
-        assert!(by_pages.contains("validation rows") && by_pages.contains("WITHOUT ROWID"));
+        assert!(by_pages.contains("validation columns") && by_pages.contains("WITHOUT ROWID"));
         assert!(!by_pages.contains("ids"), "no kind of id helps pages: {by_pages}");
     }
 
