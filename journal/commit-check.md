@@ -211,11 +211,15 @@ its owner confirms the reservation. Each such trial is now run twice: as before,
 ## What a seventh reading found
 
 The replay had lost one returned row in seven million attempts, and this reader found out why. To go from rowid 70 to 71, SQLite first tries the next row, which may be in
-a leaf that a search would not come to. The dry run had not visited that leaf, so it was validated as a page, after the row was out. The dry run now takes the same step.
-That cures the case and not its kind: a page that is read for a split can't be told from one that is read by surprise until the statement has ended. So the replay now fails
-on any unvisited page under a predicate lock, which needs no rival and is thousands of times likelier than the loss.
+a leaf that a search would not come to. The dry run had not visited that leaf, so it was validated as a page, after the row was out. 
 
-Two of the last fixes had bugs of their own, and two were incomplete. A write that can stop halfway now takes the lock if the trace callback has not heard it. But a
+We first had the dry run take the same step (2460685), and had the replay fail on any unvisited page under a predicate lock, which needs no rival. That cured the case and not its
+kind. The next reader lost a row again by deleting the next one first, the replay found a deletion from an index's interior page within a million attempts, and a cold `IN` list took up
+to 16 round trips where it had taken one. **Now a page is judged as it is read,** before any row is out. The statement may have what its dry run visited, the way to each foretold write, and
+the siblings there that a split or a join would use. For any other page it starts again with the whole database. The price is that those siblings are trusted as the rest of a visited leaf is.
+
+Two of the last fixes had bugs of their own, and two were incomplete. A write that can stop halfway at a row now takes the lock if the trace callback has not heard it. The same for any
+connection with an attached file cost its lone writes up to 88% in failures, and was taken back. And a
 function's write that the callback does not hear is still [lost in a second run](../docs/promises.md#8-no-silent-loss) that does not repeat it. To run no statement again
 under another's trace callback would rule that out, and give busy errors to every program that logs its SQL.
 

@@ -178,7 +178,6 @@ impl<'a, P: Pages> Cursors<'a, P> {
     /// Goes to the nearest row on one side of the place before, or after, all keys that start with `prefix`.
     pub fn seek(&mut self, id: CursorId, prefix: &[Value], is_after: bool, direction: Direction) -> Found {
         self.attempt(id, |this| {
-            this.try_next_row(id, prefix)?;
             let start = this.begin_passage(id, prefix, is_after, direction)?;
             if let Some(tree) = this.tree(id) {
                 this.all[id].scan = Some((tree.scan(&start, direction, this.pages)?, None));
@@ -191,7 +190,6 @@ impl<'a, P: Pages> Cursors<'a, P> {
     pub fn find(&mut self, id: CursorId, prefix: &[Value]) -> Found {
         let found = match (self.tree(id), prefix) {
             (Some(tree), [Value::Integer(rowid)]) if tree.order.is_rowid() => self.attempt(id, |this| {
-                this.try_next_row(id, prefix)?;
                 this.begin_passage(id, prefix, false, Direction::Forward)?;
                 this.count_row(id)?;
                 this.all[id].row = match this.store(id).get(prefix)? {
@@ -210,24 +208,6 @@ impl<'a, P: Pages> Cursors<'a, P> {
             self.limit(id, prefix, true, Direction::Forward);
         }
         Ok(found)
-    }
-
-    /// To go from one rowid to the next higher, SQLite first tries the next row, which may be in a leaf that a search would
-    /// not come to. That makes no difference to the statement, but the leaf must be visited.
-    fn try_next_row(&mut self, id: CursorId, sought: &[Value]) -> Result<(), Stop> {
-        let (Some(tree), [Value::Integer(rowid)]) = (self.tree(id), sought) else { return Ok(()) };
-        let Some(before) = rowid.checked_sub(1).filter(|_| tree.order.is_rowid()) else { return Ok(()) };
-        let may_be_there = match &self.all[id].row {
-            Row::Stored(entry) => entry.row().rowid == Some(before),
-            Row::Written(row) => row.key[..] == [Value::Integer(before)],
-            Row::Unknown => true,
-            Row::None => false,
-        };
-        if may_be_there {
-            let after = Bound::new([row::Value::Integer(before)], true);
-            tree.scan(&after, Direction::Forward, self.pages)?.next(self.pages)?;
-        }
-        Ok(())
     }
 
     /// Takes a unique key of so many columns to be new, though it is not known. [`AccessSet::late_reads`] will check.

@@ -166,12 +166,7 @@ impl Host {
         self.schemas().filter(|schema| !schema.is_this_file())
     }
 
-    /// Whether it has another database than this one and `temp`.
-    pub fn has_attachment(&self) -> bool {
-        self.others().any(|other| other.name != c"temp")
-    }
-
-    /// How many others it has, unless one of them is in a transaction.
+    /// How many those are, unless one of them is in a transaction.
     pub fn idle_others(&self) -> Option<usize> {
         self.others().try_fold(0, |count, other| other.is_idle().then_some(count + 1))
     }

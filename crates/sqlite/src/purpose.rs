@@ -47,13 +47,9 @@ pub fn needs_exclusive(host: &Host) -> bool {
     host.may_commit_late() || host.autocommit() && host.is_between_statements()
 }
 
-/// Whether a write outside a transaction may return before its end: at a pragma's row, or because another file is busy.
+/// Whether a write outside a transaction may return at a row before its end, as some pragmas do.
 pub fn may_stop_halfway(host: &Host) -> bool {
-    let is_at_risk = |it: Statement<'_>| {
-        it.verb().is_some_and(|verb| !sql::is_any(verb, &["begin"]))
-            && (it.returns_rows() || host.has_attachment())
-    };
-    host.autocommit() && host.only_writer().is_some_and(is_at_risk)
+    host.autocommit() && host.only_writer().is_some_and(Statement::returns_rows)
 }
 
 /// Whether the application has asked for the lock, for a transaction that is about to write.

@@ -145,14 +145,20 @@ fn a_write_does_not_join_one_that_has_stopped_halfway_with_no_lock() {
     assert_eq!(other.number("SELECT count(*) FROM t WHERE n = 'mine'"), i64::from(inserted.is_ok()));
 }
 
-#[test]
-fn a_returned_row_is_saved_though_sqlite_has_looked_for_it_in_the_next_leaf() {
-    const MOVE: &str = "UPDATE wide SET id = id + 1 WHERE id = ?1 RETURNING id";
+/// To go from row 70 to 71 of this table, SQLite reads the next leaf, which a search would not.
+fn with_a_stale_divider() -> (Pagefold, Connection) {
     let (pagefold, other) = counters();
     other.run("CREATE TABLE wide(id INTEGER PRIMARY KEY, n, body)");
     (1..=40).for_each(|row| other.run(&format!("INSERT INTO wide VALUES ({row}0, 0, zeroblob(900))")));
     // That was the last row of its leaf, and stays the divider.
     other.run("DELETE FROM wide WHERE id = 80");
+    (pagefold, other)
+}
+
+#[test]
+fn a_returned_row_is_saved_though_sqlite_has_looked_for_it_in_the_next_leaf() {
+    const MOVE: &str = "UPDATE wide SET id = id + 1 WHERE id = ?1 RETURNING id";
+    let (pagefold, other) = with_a_stale_divider();
     let db = pagefold.open("db");
     (10..16).for_each(|id| db.query_row(MOVE, [id], |_| Ok(())).unwrap());
     db.query_row(MOVE, [70], |_| other.execute_batch("UPDATE wide SET n = 1 WHERE id = 100")).unwrap();
@@ -172,4 +178,17 @@ fn a_write_that_is_not_heard_takes_the_lock_if_it_may_stop_halfway() {
     let _ = other.execute_batch("INSERT INTO t(n) VALUES ('theirs')");
     drop(rows);
     assert_eq!(other.number("SELECT count(*) FROM t WHERE n = 'mine'"), 1);
+}
+
+#[test]
+fn a_returned_row_is_saved_though_sqlite_has_read_the_next_leaf_of_another_table() {
+    const COUNT: &str =
+        "UPDATE t SET n = (SELECT count(n) FROM wide WHERE id IN (?1, ?1 + 1)) WHERE id = 1 RETURNING n";
+    let (pagefold, other) = with_a_stale_divider();
+    let db = practised(&pagefold, COUNT, [15]);
+    // It may have to wait.
+    db.query_row(COUNT, [70], |_| Ok(other.execute_batch("UPDATE wide SET n = 1 WHERE id = 100")))
+        .unwrap()
+        .ok();
+    assert_eq!(other.number("SELECT n FROM t WHERE id = 1"), 1);
 }

@@ -536,7 +536,12 @@ impl RowTransaction {
         // A digest covers a row's cell. What lies beyond that is validated by its pages.
         let is_beyond_cells = matches!(node.kind(), Kind::Overflow | Kind::Uncertain);
         if self.is_predicate_locked && is_beyond_cells {
-            return Err(self.outgrow_predicate_lock(context));
+            // It will again, so it should not ask for another.
+            self.note_overlap(context);
+            return Err(self.outgrow_predicate_lock());
+        }
+        if self.is_predicate_locked && !self.covers_page(number, file.highest_page()) {
+            return Err(self.outgrow_predicate_lock());
         }
         if is_beyond_cells {
             file.read_set.add(number, &page);

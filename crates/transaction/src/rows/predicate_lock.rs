@@ -6,7 +6,9 @@
 
 use pagefold_bytecode::Write;
 
-use pagefold_format::tree::{self, Bound, KeyRange};
+use pagefold_format::PageNo;
+use pagefold_format::btree::Node;
+use pagefold_format::tree::{self, BTree, Bound, Direction, KeyRange, WorkBudget};
 use pagefold_protocol::rows::{Need, PredicateLock, RangeRead, Rows};
 
 use super::RowTransaction;
@@ -15,6 +17,9 @@ use crate::{Context, Error, FileState};
 
 /// Changes that might be longer than this take the exclusive lock, under which they need not fit in memory.
 const MOST_BYTES: usize = 4 << 20;
+
+/// SQLite shares cells out among so many children of one parent.
+const SIBLINGS: usize = 3;
 
 impl RowTransaction {
     /// Whether the owner has promised that its one statement will meet no conflict.
@@ -74,10 +79,43 @@ impl RowTransaction {
         if self.is_predicate_locked { u64::MAX } else { tree::LONGEST_ROW }
     }
 
+    /// Whether the statement may read a stored page. This is rule 3, applied as the page is read, since the commit
+    /// comes after the first row.
+    ///
+    /// Beyond what its dry run has visited, SQLite needs the pages on the way to each write, and their neighbours for a split or a join.
+    pub(super) fn covers_page(&mut self, number: PageNo, highest: PageNo) -> bool {
+        let Some(scope) = self.running.as_mut().filter(|scope| !scope.visited.contains(number.0)) else {
+            return true;
+        };
+        let is_near = |tree: &BTree, place: &Bound| {
+            let mut path = Vec::new();
+            let stored = |number| {
+                path.push(number);
+                self.base.get(number).cloned().ok_or(tree::Error::Missing(number))
+            };
+            // It ends at the first page that nobody has read yet.
+            let _ = tree.scan(place, Direction::Forward, &mut WorkBudget::UNLIMITED.on(stored));
+            path.iter().filter_map(|parent| Some(Node::new(*parent, self.base.get(*parent)?, highest))).any(
+                |parent| {
+                    let children: Vec<_> = parent.children().collect();
+                    children
+                        .windows(SIBLINGS.min(children.len()).max(1))
+                        .any(|it| it.contains(&number) && it.iter().any(|it| path.contains(it)))
+                },
+            )
+        };
+        let is_covered = scope
+            .access_set
+            .writes
+            .iter()
+            .any(|Write { tree, place, .. }| is_near(tree, &place.low) || is_near(tree, &place.high));
+        scope.visited.extend(is_covered.then_some(number.0));
+        is_covered
+    }
+
     /// The statement needs what its predicate lock does not cover. It has given no row yet, and must not go on.
-    pub(super) fn outgrow_predicate_lock(&mut self, context: &mut dyn Context) -> Error {
+    pub(super) fn outgrow_predicate_lock(&mut self) -> Error {
         self.is_predicate_locked = false;
-        self.note_overlap(context);
         Error::Busy("a statement with RETURNING outside a transaction read more than it had reserved".into())
     }
 }

@@ -1,7 +1,7 @@
 //! One connection, making random attempts and recording them.
 
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -101,7 +101,7 @@ impl<'a> Actor<'a> {
 
     fn attempt(&mut self, session: &mut Session) {
         let last_insert_rowid = session.db.last_insert_rowid();
-        let (server, unvisited) = ((self.stage.server_pid)(), session.db.stat("unvisited_pages"));
+        let (outages, unvisited) = (self.stage.outages.load(SeqCst), session.db.stat("unvisited_pages"));
         if self.stage.focus == Focus::Merges {
             self.has_preupdate_hook = preupdate::set(&session.db, self.rng.u32(..8) == 0);
         }
@@ -119,7 +119,8 @@ impl<'a> Actor<'a> {
         session.end_attempt();
         let (version, commits) = (session.db.version(), session.db.stat("commits"));
         let is_saved = std::mem::replace(&mut self.commits, commits) < commits;
-        self.hear_of_late_failure(session, is_saved, (self.stage.server_pid)() != server, unvisited);
+        let has_crashed = outages % 2 == 1 || self.stage.outages.load(SeqCst) != outages;
+        self.hear_of_late_failure(session, is_saved, has_crashed, unvisited);
         let place = if is_saved { Place::Made(version) } else { Place::Read(version) };
         let (steps, number) = (std::mem::take(&mut self.steps), self.attempts.len());
         let attempt = Attempt { steps, place, actor: self.number, number, last_insert_rowid };
@@ -241,11 +242,12 @@ impl<'a> Actor<'a> {
         if answer.error.is_none() && answer.is_in_transaction {
             return Some(());
         }
-        let answer = self.with_hidden_failure(session, answer);
-        let next_use = session.run(&Query::plain("PRAGMA user_version"));
+        let is_rolled_back = answer.error == Some(ffi::SQLITE_INTERRUPT) && !answer.is_in_transaction;
+        let is_forbidden =
+            answer.error == Some(ffi::SQLITE_READONLY) && self.with_hidden_failure(session, answer).is_busy();
         assert!(
-            self.may_have_failed_unseen() && (answer.is_cut_short() || next_use.is_cut_short()),
-            "{answer:?}"
+            self.may_have_failed_unseen() && (is_rolled_back || is_forbidden),
+            "a local write has failed"
         );
         None
     }
@@ -339,10 +341,15 @@ impl<'a> Actor<'a> {
         let answer = session.fetch(cursor, count);
         // If SQLite was interrupted as it loaded the schema, it takes that for a change, and `ROLLBACK TO` ends all cursors.
         let was_interrupted = self.steps.iter().any(|step| step.answer.error == Some(ffi::SQLITE_INTERRUPT));
-        let has_rolled_back = self.steps.last().is_some_and(
-            |step| matches!(&step.operation, Operation::Run(it) if it.sql.starts_with("ROLLBACK TO")),
-        );
-        if was_interrupted && has_rolled_back && answer.error == Some(ffi::SQLITE_ABORT_ROLLBACK) {
+        let has_rolled_back = self.steps.last().is_some_and(|step| {
+            step.answer.error.is_none()
+                && matches!(&step.operation, Operation::Run(it) if it.sql.starts_with("ROLLBACK TO"))
+        });
+        if was_interrupted
+            && has_rolled_back
+            && answer.is_in_transaction
+            && answer.error == Some(ffi::SQLITE_ABORT_ROLLBACK)
+        {
             return Some(());
         }
         self.note(Operation::Fetch(count), answer)

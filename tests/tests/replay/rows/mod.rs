@@ -12,6 +12,7 @@ mod statements;
 
 use std::ops::Range;
 use std::sync::RwLock;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
@@ -59,8 +60,8 @@ pub struct Stage<'a> {
     pauses: Pauses,
     /// Whether each connection falsifies what it hears of its statements.
     has_false_hints: bool,
-    /// It changes with each crash.
-    server_pid: &'a (dyn Fn() -> u32 + Sync),
+    /// How many outages have begun, plus how many have ended.
+    outages: &'a AtomicU32,
 }
 
 /// What the rounds are about.
@@ -179,12 +180,16 @@ fn play_with(
     let mut arguments = vec!["--force-rows", "--turn-lease", turn_lease];
     arguments.extend((upheaval == Upheaval::RandomScheduling).then_some("--schedule-at-random"));
     let pagefold = &RwLock::new(Pagefold::serve_with(&arguments));
+    let outages = &AtomicU32::new(0);
     let crash = || {
         let mut pagefold = pagefold.write().unwrap();
+        outages.fetch_add(1, SeqCst);
         pagefold.kill();
         pagefold.start();
+        outages.fetch_add(1, SeqCst);
     };
-    let rounds = || play_rounds(usual_seeds, |seed| play_round(pagefold, focus, order, upheaval, seed));
+    let rounds =
+        || play_rounds(usual_seeds, |seed| play_round(pagefold, outages, focus, order, upheaval, seed));
     let counts = beside(upheaval, Duration::from_secs(4), crash, rounds);
     println!("{} on SQLite {}: {counts}", thread::current().name().unwrap(), rusqlite::version());
     if upheaval == Upheaval::None {
@@ -198,6 +203,7 @@ fn play_with(
 /// Panics unless all that happened could have happened one transaction at a time.
 fn play_round(
     pagefold: &RwLock<Pagefold>,
+    outages: &AtomicU32,
     focus: Focus,
     order: Order,
     upheaval: Upheaval,
@@ -225,7 +231,7 @@ fn play_round(
         is_regular,
         shapes: seed << 16..(seed << 16) + pick(&mut rng, &[2, 6, 20, 60]),
         pauses: Pauses::new(order, actors, rng.fork()),
-        server_pid: &|| pagefold.read().unwrap().pid(),
+        outages,
         has_false_hints: upheaval == Upheaval::FalseHints,
         setup: schema.setup(&mut rng),
         schema,
