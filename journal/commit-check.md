@@ -226,6 +226,14 @@ under another's trace callback would rule that out, and give busy errors to ever
 We had also taught the replay to expect two errors that are not busy ones, after a failure that an interruption or a constraint had hidden. The reader refused that, rightly.
 Such a write or commit is now interrupted and rolled back, like any other statement in a failed transaction.
 
+## What an eighth reading found
+
+Besides the above, one silent loss. SQLite keeps the savepoint of an outermost `RELEASE` that has failed, and we had guarded against that only where the commit itself fails. It can also fail
+before, in a module's flush, or after, with nothing to save. The guard now lies where all three end, as the file is unlocked. And 70,000 random expressions gave two values on which the dry run and one release of
+SQLite disagree: `-0.0` as an integer, and a generated real in a temporary table. Both are now unknown to it. Any such disagreement can still lose a returned row, or validate the wrong row of a leaf.
+
+**Every reader so far has found something.** The last fixes have been read, but no ninth reader has been asked to lose a write.
+
 ## What it costs
 
 With 200 writers of `hot` and 1 ms on every link, the client's processor time for a commit rose from 992 to 1,199 µs with random keys, and from 1,026 to

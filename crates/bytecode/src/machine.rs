@@ -496,6 +496,10 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                 self.apply(p1, &[p2 as u8])
             }
             Cast => self.update(p1, p1, |value| Some(value.cast(p2 as u8))),
+            // That is a generated column. Older releases keep it a real that a temporary table stores as an integer.
+            Affinity if letters == [REAL] && matches!(self.get(p1), Value::Integer(_)) => {
+                self.set(p1, Value::Unknown)
+            }
             Affinity => self.apply(p1, letters),
             TypeCheck if letters.is_empty() => Err(MALFORMED),
             TypeCheck => self.apply(p1, letters).and_then(|_| self.may_fail()),

@@ -137,6 +137,8 @@ impl Value {
             },
             (REAL, Self::Integer(number)) if is_small(number) => Self::Real(number as f64),
             (REAL, Self::Integer(_)) => Self::Unknown,
+            // Releases differ on whether this is the integer 0.
+            (NUMERIC | INTEGER, Self::Real(zero)) if zero == 0.0 && zero.is_sign_negative() => Self::Unknown,
             (NUMERIC | INTEGER, Self::Real(number)) if number.fract() == 0.0 => match is_small(number as i64)
             {
                 true => Self::Integer(number as i64),

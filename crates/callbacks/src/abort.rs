@@ -278,8 +278,11 @@ pub fn may_be_flushing(host: &impl HostView) -> bool {
 /// SQLite would keep the savepoint, and releasing it again would succeed without a call to any file. While it commits it
 /// is in autocommit mode, where `BEGIN` does nothing but drop all savepoints and leave that mode, as it is about to anyway.
 pub fn must_forget_savepoints(host: &impl HostView, failure: &Failure) -> bool {
-    failure.code != codes::BUSY
-        && host.autocommit()
+    failure.code != codes::BUSY && is_releasing_outermost(host)
+}
+
+pub(crate) fn is_releasing_outermost(host: &impl HostView) -> bool {
+    host.autocommit()
         && host.running().filter_map(StatementView::verb).any(|verb| sql::is_any(verb, &["release"]))
         && !host.running().any(StatementView::writes)
 }

@@ -16,7 +16,7 @@ use std::ffi::c_int;
 use pagefold_format::header::Header;
 use pagefold_transaction::Error;
 
-use crate::abort::{Abort, Recovery, may_be_flushing};
+use crate::abort::{Abort, Recovery, is_releasing_outermost, may_be_flushing};
 use crate::cookie::{CookieSkew, User};
 use crate::{Account, During, Failure, HostView, StatementView, Tracker, codes, sql};
 
@@ -238,6 +238,12 @@ impl<H: HostView> Machine<H> {
         self.tracker.spoil().then_some(Account::Abandon)
     }
 
+    /// Whether that is a failed `RELEASE`, whose savepoint has yet to be dropped as for [`crate::must_forget_savepoints`].
+    pub fn leaves_savepoint(&self, host: &H) -> bool {
+        let has_failed = self.is_writing() && self.abort.reason().is_some();
+        has_failed && is_releasing_outermost(host)
+    }
+
     /// Now it has. `is_mixed` says that SQLite's cache holds pages that are of no one version, as when a rollback has put
     /// them there from the journal. Returns whether an open cursor must be kept from those.
     pub fn note_unlock(&mut self, level: c_int, is_mixed: bool) -> bool {
@@ -262,6 +268,12 @@ impl<H: HostView> Machine<H> {
         if host.running().any(StatementView::rolls_back) {
             return;
         }
+        // It may have failed in a module's flush, or with nothing to save.
+        self.abort
+            .reason()
+            .cloned()
+            .into_iter()
+            .for_each(|reason| self.look_for_failed_release(host, reason));
         let is_in_transaction = !host.autocommit() && host.running().any(StatementView::writes);
         if is_in_transaction || self.being_reset(host).next().is_some() {
             let will_hear =
@@ -503,16 +515,25 @@ impl<H: HostView> Machine<H> {
         // After a busy error from `COMMIT` or `RELEASE`, SQLite keeps the transaction open.
         if failure.code == codes::BUSY && !host.running().any(StatementView::writes) {
             self.abort.poison(error, true);
-        } else if host.running().filter_map(StatementView::verb).any(|verb| sql::is_any(verb, &["release"])) {
-            // Without the trace callback, a `COMMIT` of the empty transaction can't be told from a rollback.
-            // Beside an open cursor, its statements take no snapshot and can't be interrupted.
-            if self.stepping.is_none() || host.only_running().is_none() {
-                let message = format!("the last transaction's RELEASE failed: {error}");
-                self.abort.report_later(Failure::new(codes::IOERR_LOCK, message));
-            }
-            self.abort.note_failed_release(error);
+        } else {
+            self.look_for_failed_release(host, error);
         }
         failure
+    }
+
+    /// SQLite is rolling back for this reason. If that is at the outermost `RELEASE`, it will stay out of autocommit mode.
+    fn look_for_failed_release(&mut self, host: &H, error: Error) {
+        let mut verbs = host.running().filter_map(StatementView::verb);
+        if !host.autocommit() || !verbs.any(|verb| sql::is_any(verb, &["release"])) {
+            return;
+        }
+        // Without the trace callback, a `COMMIT` of the empty transaction can't be told from a rollback.
+        // Beside an open cursor, its statements take no snapshot and can't be interrupted.
+        if host.only_running().is_none_or(|release| self.stepping != Some(release.id())) {
+            let message = format!("the last transaction's RELEASE failed: {error}");
+            self.abort.report_later(Failure::new(codes::IOERR_LOCK, message));
+        }
+        self.abort.note_failed_release(error);
     }
 
     /// The last chance to keep SQLite from reporting a commit that was not made.

@@ -255,9 +255,11 @@ impl Database {
         self.leftover.check()?;
         let (host, writers) = (self.host.as_ref(), self.connection.writers());
         // A write that joins one which has stopped halfway can be refused only by the trace callback.
-        let is_heard = self.machine.stepping().is_some() || self.rerun.is_repeating();
+        let is_heard = |host: &Host| {
+            host.only_writer().map(Statement::id) == self.machine.stepping() || self.rerun.is_repeating()
+        };
         let needs_lock = host.is_some_and(|host| {
-            purpose::needs_exclusive(host) || !is_heard && purpose::may_stop_halfway(host)
+            purpose::needs_exclusive(host) || !is_heard(host) && purpose::may_stop_halfway(host)
         });
         let is_asked_for =
             writers == Writers::One || host.is_some_and(|host| purpose::asks_for_lock(host, writers));
@@ -390,6 +392,7 @@ impl Database {
         }
         let host = self.host;
         self.accounts().before_unlock(host.as_ref());
+        host.filter(|host| self.machine.leaves_savepoint(host)).inspect(|host| host.execute(c"BEGIN"));
         let is_mixed = self.connection.has_outlived_journal() || self.connection.has_committed_rows();
         match level {
             ffi::LOCK_NONE => self.connection.end(),

@@ -385,6 +385,26 @@ def a_release_that_has_failed_cannot_be_repeated():
         assert was_in_doubt
 
 
+def nothing_is_lost_after_a_release_that_fails_before_its_commit():
+    """It fails with nothing to save, or in the flush of a full-text index, after a read that was busy."""
+    schema = """CREATE TABLE t(a); CREATE VIRTUAL TABLE notes USING fts5(a);
+        INSERT INTO notes SELECT printf('%.300c', 'w') FROM numbers LIMIT 5"""
+    template, failures = scenarios.in_memory(schema), 0
+    writes, followers = ("DELETE FROM t", "INSERT INTO notes VALUES ('three')"), ("RELEASE s", "INSERT INTO t VALUES (1)")
+    for kind, write, following in itertools.product((Kind.PLAIN, Kind.TRACED), writes, followers):
+        for k in every_k():
+            with clients(template, kind) as (db, other):
+                assert failure_of(db, "SAVEPOINT s", write) == 0
+                proxy.arm(Fault.REFUSAL, k)
+                failure_of(db, "SELECT * FROM notes")
+                proxy.disarm()
+                if failure_of(db, "RELEASE s"):
+                    failures += 1
+                    is_acknowledged = not failure_of(db, following)
+                    assert not is_acknowledged or other.execute("SELECT * FROM t").fetchall(), (kind, write, following)
+    assert failures > 0, "no RELEASE failed"
+
+
 def a_predicate_locked_row_that_is_lost_after_the_trace_callback_was_taken_fails_the_next_use():
     """One refusal is made up for by converting the lock, so the row is lost only if that is refused too."""
     assert lose_predicate_locked_rows(Fault.CONFLICT) == 0

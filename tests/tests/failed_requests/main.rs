@@ -117,6 +117,7 @@ cases! {
     a_reset_does_not_wait_for_a_database_that_has_been_dropped,
     a_failed_flush_at_a_savepoint_leaves_the_transaction_open,
     a_release_that_has_failed_cannot_be_repeated,
+    nothing_is_lost_after_a_release_that_fails_before_its_commit,
     a_predicate_locked_row_that_is_lost_after_the_trace_callback_was_taken_fails_the_next_use,
     a_failed_write_leaves_no_stale_answer_if_the_application_has_taken_the_trace_callback,
     a_failed_write_leaves_no_snapshot_if_an_authorizer_denies_pragmas,
