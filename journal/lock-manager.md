@@ -69,18 +69,22 @@ nearly empty queue then stood behind everyone who wanted the head, holding its o
 commit has already held up. In seed 1 of the generator, with 200 writers, that cut the longest wait from 8.5 s to 2.3 s. It also cut the
 rate from 291 to 223, since each turn at the head now waits for one more write to the log. We chose not to starve anyone.
 
-**The owner keeps what processes learn of a statement** (`server/owner/habits.rs`). A plain `BEGIN` and a `SELECT` look like a reader. Each
-new process found out otherwise by losing, once for each kind of transaction, and with 200 of them on a slow schema that was a tenth of all attempts.
+**Each process still learns by itself what a statement leads to.** A plain `BEGIN` and a `SELECT` look like a reader. Each
+new process finds out otherwise by losing, once for each kind of transaction, and with 200 of them on a slow schema that is up to a tenth of all attempts.
 
 | option | on the Rails-like mix with plain `BEGIN` and 200 new processes |
 | --- | --- |
-| Each process learns by itself. | 858 a second, with 7.4% lost |
+| **Each process learns by itself.** | 858 a second, with 7.4% lost |
 | Take every new statement for one that may write. | A true reader then waited for a writer's lock, which a test forbids. |
 | The same, but it locks nothing until it writes. | 898, with 9.8% lost. All had read the same head of the queue. |
-| **A process tells the owner, and a new one asks.** | 1,293, with none lost. It costs one round trip for each such statement in the life of a process. |
+| A process tells the owner, and a new one asks (c249a07, since removed). | 1,293, with none lost. It costs one round trip for each such statement in the life of a process. |
 
 The first of those rows is from a quiet machine, and the others from a busy one. The first transactions of processes that all start at one moment still lose, since
 nobody knows anything yet.
+
+The last was the fastest, and lost on its promises. A process that had never written took a query for a writer's on hearsay, and was then busy for as long as another had the
+exclusive lock. One large transaction taught that its kind needs pages, and short-lived processes never took that back. And a failure of the question itself was swallowed. It may
+come back if hearsay can choose locks but never make anyone wait, and if the owner forgets what is not taught again.
 
 ## Where it stood before the lock table
 
@@ -140,5 +144,5 @@ These came later, and are single runs of 4 to 6 s on a busy 32-core machine.
   writes to FTS5 does that, until its kind is known to need pages. So does a connection's first use of a virtual table.
 - **A change of over 512 KB goes as pages,** and with a hidden rowid it needs the table to itself for about 25 ms.
 - **A process's first two runs of a `RETURNING` statement outside a transaction take the whole database.** Other processes could vouch for
-  the statement, as they do for its habits. But a wrong guess there is an error that the application sees, and not only a wait.
+  the statement. But a wrong guess there is an error that the application sees, and not only a wait.
 - Who is alone, and who has whole trees, is recorded both in the lock table and beside it. Commits that wait for a reservation have a list of their own.

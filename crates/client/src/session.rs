@@ -8,7 +8,7 @@ use pagefold_format::{Epoch, Page, PageNo, Version};
 use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::rows::ValidationMode;
 use pagefold_protocol::transaction::{
-    AdvisoryLock, Answer, Changes, Fetched, Habit, Lookup, Request, Snapshot, Want,
+    AdvisoryLock, Answer, Changes, Fetched, Lookup, Request, Snapshot, Want,
 };
 use pagefold_transaction::ReadSet;
 
@@ -26,9 +26,6 @@ use crate::{Error, Stats};
 const GRACE: Duration = Duration::from_millis(40);
 /// How long a concurrent writer polls for an answer before it sleeps, if answers can come that soon.
 const STAY_AWAKE: Duration = Duration::from_micros(200);
-
-/// Advice is not worth a longer wait than this.
-const RECALL_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// How long the caller will wait for a turn.
 pub trait BusyHandler {
@@ -158,43 +155,6 @@ impl ClientSession {
     /// What the process has learned of the statement with this fingerprint.
     pub fn prediction<T>(&self, statement: u64, use_it: impl FnOnce(&mut Prediction) -> T) -> T {
         self.process.statement_stats.with((self.remote.database(), statement), use_it)
-    }
-
-    /// Asks what other processes have learned of a statement that begins transactions, once in the life of this one.
-    pub fn recall(&mut self, statement: u64) {
-        if self.writers == Writers::One
-            || self.remote.version() < ProtocolVersion::V4
-            || !self.prediction(statement, Prediction::should_recall)
-        {
-            return;
-        }
-        let outcome = self.remote.ask_once(&Request::Recall(statement), &mut Deadline::after(RECALL_TIMEOUT));
-        let Outcome::Answered(Answer::Habits(habits)) = outcome else { return };
-        for habit in habits {
-            match habit {
-                Habit::Writes => self.process.write_predictor.assume_writes(statement),
-                Habit::NeedsPages => self.prediction(statement, Prediction::assume_pages),
-            }
-        }
-    }
-
-    /// Tells the owner whether a statement has a habit, if there is anything to tell.
-    pub fn teach(&mut self, statement: u64, habit: Habit, holds: Option<bool>) {
-        if let Some(holds) = holds {
-            self.remote.tell(&Request::Teach { statement, habit, holds });
-        }
-    }
-
-    /// Notes how a transaction that began with this statement went.
-    pub fn learn_outcome(&mut self, statement: u64, needed_pages: bool) {
-        let news = self.prediction(statement, |it| it.learn_outcome(needed_pages));
-        self.teach(statement, Habit::NeedsPages, news);
-    }
-
-    /// Whether one that begins with it should try rows.
-    pub fn should_try_rows(&mut self, statement: u64) -> bool {
-        self.recall(statement);
-        self.prediction(statement, Prediction::should_try_rows)
     }
 
     /// What the running statement will probably need and the cache lacks, as of `version`.

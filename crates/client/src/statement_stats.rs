@@ -23,8 +23,6 @@ const COUNT_MEMORY: f32 = 32.0;
 /// Once a kind of transaction has gone as pages this often in a row, so many of them don't try rows at all.
 const FAILURES_TO_GIVE_UP: u8 = 3;
 const GIVE_UP_FOR: u16 = 48;
-/// So many don't if another process's last try has failed, which may have been a passing matter.
-const BELIEVE_FOR: u16 = 8;
 /// A statement is trusted with a predicate lock after this many plain runs in a row: at first, and after one that was not.
 const FIRST_PROOF: u16 = 2;
 const LATER_PROOF: u16 = 1024;
@@ -42,8 +40,6 @@ pub struct Prediction {
     /// For a statement that begins transactions: how many in a row have gone as pages, and how many more should.
     failures: u8,
     skips: u16,
-    /// Whether the owner has been asked what other processes know of it.
-    is_recalled: bool,
     /// For one that answers before it commits: its plain runs in a row, and whether it has ever had another kind.
     plain_runs: u16,
     has_misbehaved: bool,
@@ -126,24 +122,11 @@ impl Prediction {
         self.has_misbehaved |= !was_plain;
     }
 
-    /// Notes how a transaction went. If others should now be told whether its kind needs pages, says which.
-    pub fn learn_outcome(&mut self, needed_pages: bool) -> Option<bool> {
-        let had_failed = self.failures > 0;
+    pub fn learn_outcome(&mut self, needed_pages: bool) {
         self.failures = if needed_pages { self.failures.saturating_add(1) } else { 0 };
         if self.failures >= FAILURES_TO_GIVE_UP {
             self.skips = GIVE_UP_FOR;
         }
-        (needed_pages || had_failed).then_some(needed_pages)
-    }
-
-    /// Takes the word of other processes that it needs pages.
-    pub fn assume_pages(&mut self) {
-        (self.failures, self.skips) = (FAILURES_TO_GIVE_UP, BELIEVE_FOR);
-    }
-
-    /// True the first time only.
-    pub fn should_recall(&mut self) -> bool {
-        !std::mem::replace(&mut self.is_recalled, true)
     }
 }
 

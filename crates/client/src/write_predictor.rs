@@ -17,8 +17,6 @@ const MOST_STATEMENTS: usize = 1024;
 const ALWAYS: f32 = 0.92;
 /// One that does so this often is given a view that can move, in case it does.
 const SOMETIMES: f32 = 0.05;
-/// A statement starts as if this much of a transaction had only read. So one write is no pattern yet, and two are.
-const FIRST_DOUBT: f32 = 0.15;
 const MEMORY: f32 = 32.0;
 
 /// What a transaction is expected to do. All but `Exclusive` are hints for scheduling.
@@ -60,8 +58,6 @@ struct WriteStats {
     share: f32,
     /// How many transactions the share stands for.
     weight: f32,
-    /// It wraps around.
-    runs: u8,
 }
 
 impl WritePredictor {
@@ -69,25 +65,16 @@ impl WritePredictor {
         lock(&self.0).get(&statement).map_or(0.0, |prediction| prediction.share)
     }
 
-    /// Takes the word of other processes that a statement leads to writes, until this one sees otherwise.
-    pub fn assume_writes(&self, statement: u64) {
-        lock(&self.0).entry(statement).or_insert(WriteStats { share: 1.0, weight: 1.0, runs: 0 });
-    }
-
-    /// Notes a transaction. If others should now be told whether its statement is a writer's, says which.
-    pub fn learn(&self, statement: u64, wrote: bool) -> Option<bool> {
+    pub fn learn(&self, statement: u64, wrote: bool) {
         let mut shares = lock(&self.0);
         if shares.len() >= MOST_STATEMENTS {
             shares.clear();
         }
-        let WriteStats { share, weight, runs } =
-            shares.entry(statement).or_insert(WriteStats { share: 0.0, weight: FIRST_DOUBT, runs: 0 });
-        let was_writer = *share >= ALWAYS;
-        (*weight, *runs) = ((*weight + 1.0).min(MEMORY), runs.wrapping_add(1));
+        // It starts as if half a transaction had only read, so that a few writes aren't yet a pattern.
+        let WriteStats { share, weight } =
+            shares.entry(statement).or_insert(WriteStats { share: 0.0, weight: 0.5 });
+        *weight = (*weight + 1.0).min(MEMORY);
         *share += (f32::from(wrote) - *share) / *weight;
-        let is_writer = *share >= ALWAYS;
-        // A new owner knows nothing, so it is said again now and then.
-        (is_writer != was_writer || is_writer && *runs == 0).then_some(is_writer)
     }
 }
 

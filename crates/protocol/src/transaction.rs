@@ -140,26 +140,6 @@ pub enum Request {
     /// As [`Request::ConfirmReservation`], but an owner that has just taken over first gives the caller the lock that it
     /// had from the last one.
     ReclaimLock(LockName),
-    /// Says what a process has found of the transactions that begin with a statement. It needs no answer.
-    Teach {
-        /// A hash of the statement's text.
-        statement: u64,
-        /// What they may tend to do.
-        habit: Habit,
-        /// Whether they do.
-        holds: bool,
-    },
-    /// Asks what has been taught of the statement with this hash.
-    Recall(u64),
-}
-
-/// Something that is true of most transactions that begin with one statement. It is only advice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Habit {
-    /// They go on to write, though they begin with a plain `BEGIN` and a read.
-    Writes,
-    /// They end up being validated by pages.
-    NeedsPages,
 }
 
 impl Request {
@@ -184,7 +164,6 @@ impl Request {
                 | ConvertLock { .. }
                 | ConfirmReservation
                 | ReclaimLock(_)
-                | Recall(_)
         )
     }
 }
@@ -569,8 +548,6 @@ pub enum Answer {
     },
     /// Whether the caller has a reservation.
     Reserved(bool),
-    /// Those that other processes have found to hold.
-    Habits(Vec<Habit>),
 }
 
 /// What one table or index has cost its writers.

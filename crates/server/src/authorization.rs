@@ -149,7 +149,6 @@ pub fn needed_to_transact(request: &transaction::Request) -> Access {
         | Prefetch { .. }
         | LookUp { .. }
         | FreePages(_)
-        | Recall(_)
         | End { blamed: None } => Access::Read,
         Begin { .. }
         | AdvisoryLock(..)
@@ -169,7 +168,6 @@ pub fn needed_to_transact(request: &transaction::Request) -> Access {
         | ConvertLock { .. }
         | ConfirmReservation
         | ReclaimLock(_)
-        | Teach { .. }
         | CommitLocked(..) => Access::Write,
     }
 }

@@ -107,9 +107,6 @@ impl<'a> IdleFile<'a> {
         let mut database = self.enter()?;
         let is_open = database.machine.is_locked();
         let Database { machine, connection, .. } = &mut *database;
-        if !is_open && !self.host.autocommit() {
-            connection.recall(purpose::guess(&self.host));
-        }
         let is_hoping = !is_open && connection.hopes_for_rows();
         let has_rows =
             (if is_open { connection.tracks_rows() } else { is_hoping || connection.expects_rows() })

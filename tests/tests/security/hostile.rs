@@ -78,7 +78,6 @@ fn changing(database: DatabaseId) -> Vec<Request> {
         Step::Resolve { id, snapshot: SNAPSHOT, epoch },
         Step::Renew,
         Step::Heartbeat,
-        Step::Teach { statement: 1, habit: pagefold_protocol::transaction::Habit::Writes, holds: true },
     ];
     let fork = Manage::Fork { name: "ours/loot".parse().unwrap(), at: At::Latest, nonce: 1 };
     let chores = [

@@ -54,9 +54,9 @@ impl RowAdvice {
     }
 
     /// Teaches the process from a transaction that has run to its end.
-    pub fn learn(&self, session: &mut ClientSession, file: &FileState, rows: &RowTransaction) {
+    pub fn learn(&self, session: &ClientSession, file: &FileState, rows: &RowTransaction) {
         if let Some(kind) = self.kind.filter(|_| !rows.validation_mode().is_forced) {
-            session.learn_outcome(kind, file.status().is_paged());
+            session.prediction(kind, |prediction| prediction.learn_outcome(file.status().is_paged()));
         }
         let keys: Vec<_> = rows.changes().iter().map(|change| (change, change.key())).collect();
         for run in rows.ranges().chunk_by(|(a, one), (b, other)| (a, one.tree.root) == (b, other.tree.root)) {
@@ -81,7 +81,7 @@ impl RowAdvice {
     /// Teaches it from one that rows have failed. Its next attempt does without them.
     pub fn learn_from_failure(&mut self, session: &mut ClientSession) {
         if let (Some(kind), false) = (self.kind, std::mem::replace(&mut self.has_taught, true)) {
-            session.learn_outcome(kind, true);
+            session.prediction(kind, |it| it.learn_outcome(true));
         }
         session.retries_by_pages = true;
     }
@@ -125,7 +125,7 @@ impl RowAdvice {
         if let Some(kind) = self.kind {
             let needed_pages = is_paged
                 || rows.has_ordinary_reads() && rows.ranges().iter().all(|(_, it)| it.tree.root != root);
-            session.learn_outcome(kind, needed_pages);
+            session.prediction(kind, |it| it.learn_outcome(needed_pages));
         }
         for (statement, _) in rows.ranges().iter().filter(|(_, range)| range.tree.root == root) {
             session.prediction(*statement, |prediction| prediction.tree(root).lost());

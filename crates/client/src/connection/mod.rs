@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use pagefold_format::{Epoch, Label, Timestamp, Version};
 use pagefold_protocol::ProtocolVersion;
-use pagefold_protocol::transaction::Habit;
 use pagefold_protocol::transaction::{Request, Snapshot};
 use pagefold_transaction::{FileState, Idle, Plan, RowTransaction, Start, Transaction};
 
@@ -163,8 +162,7 @@ impl Connection {
         let file = transaction.file();
         if context.session.process.is_current() {
             if let Some(Purpose::Unsure { statement }) = context.advice.purpose {
-                let news = context.session.process.write_predictor.learn(statement, file.is_writing());
-                context.session.teach(statement, Habit::Writes, news);
+                context.session.process.write_predictor.learn(statement, file.is_writing());
             }
             context.study(file);
             if let Some(rows) =

@@ -24,14 +24,6 @@ impl Connection {
         !self.session.knows_validation_mode && self.session.writers == crate::Writers::Many
     }
 
-    /// Finds out from the owner whether a transaction that is about to begin is a writer's, if this process can't tell.
-    pub fn recall(&mut self, purpose: Purpose) {
-        let may_ask = !self.read_only && !self.is_unproven && self.session.process.is_current();
-        if let (Purpose::Unsure { statement }, true) = (purpose, may_ask) {
-            self.session.recall(statement);
-        }
-    }
-
     /// Whether a transaction that begins for this purpose would be taken for a writer's.
     pub fn may_write(&self, purpose: Purpose) -> bool {
         let mut retry_state = self.session.retry_state.clone();
@@ -112,7 +104,7 @@ impl Connection {
         let known = session.last_validation_mode.zip(session.seen()).filter(|_| session.process.is_current());
         let Some((validation_mode, seen)) = known else { return };
         let fingerprint = statement.fingerprint;
-        if !session.should_try_rows(fingerprint) {
+        if !session.prediction(fingerprint, |prediction| prediction.should_try_rows()) {
             return;
         }
         let (advice, reservation) = (&mut TransactionAdvice::default(), &mut Reservation::default());

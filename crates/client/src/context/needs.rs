@@ -7,6 +7,7 @@ use pagefold_protocol::rows::{Counter, LockMode, LockRequest, MOST_NEEDS, Need, 
 use pagefold_transaction::{Planner, StatementInfo, Wish, counter_of, tables_read_to_the_end};
 
 use super::TransactionContext;
+use crate::Purpose;
 use crate::advice::ReadUse;
 use crate::statement_stats::Prediction;
 
@@ -143,7 +144,7 @@ impl StatementAdvisor<'_, '_, '_> {
         let ReadUse { is_written, is_blind, shared, exclusive } =
             ReadUse::new(read, access_set, is_by_columns);
         let is_likely_written = || {
-            let is_writer = turn.is_writer(self.planner.file().is_writing());
+            let is_writer = !matches!(self.context.advice.purpose, Some(Purpose::Unsure { .. }));
             prediction.leads_to_write().unwrap_or(is_writer && !is_blind)
         };
         let (mode, columns) = match is_written || is_likely_written() {

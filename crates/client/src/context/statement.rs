@@ -38,7 +38,9 @@ impl TransactionContext<'_> {
         let (mut planner, fingerprint) =
             (transaction.plan_statement(statement, self)?, statement.fingerprint);
         let opening = self.advice.rows.opening.take().filter(|opening| opening.fingerprint == fingerprint);
-        if self.advice.rows.kind.is_none() && opening.is_none() && !self.session.should_try_rows(fingerprint)
+        if self.advice.rows.kind.is_none()
+            && opening.is_none()
+            && !self.session.prediction(fingerprint, |it| it.should_try_rows())
         {
             transaction.go_as_pages(self);
             return Err(FallbackReason::Lost);

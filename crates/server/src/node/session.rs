@@ -252,12 +252,12 @@ fn needs_the_present(request: &Request) -> bool {
 
 /// Whether a request is over as soon as it has been read, and so can't pile up.
 fn is_immediate(request: &Request) -> bool {
-    use transaction::Request::{End, GiveUp, Heartbeat, Renew, Report, Teach};
+    use transaction::Request::{End, GiveUp, Heartbeat, Renew, Report};
     matches!(
         request,
         Request::Probe(_)
             | Request::Pin(..)
-            | Request::Transaction(_, _, Renew | Heartbeat | GiveUp | End { .. } | Report(_) | Teach { .. })
+            | Request::Transaction(_, _, Renew | Heartbeat | GiveUp | End { .. } | Report(_))
     )
 }
 

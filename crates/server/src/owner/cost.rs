@@ -80,8 +80,6 @@ impl Owner {
             | Request::ConfirmReservation
             | Request::Heartbeat
             | Request::ReclaimLock(_)
-            | Request::Teach { .. }
-            | Request::Recall(_)
             | Request::GiveUp
             | Request::End { .. }
             | Request::Report(_) => 0,

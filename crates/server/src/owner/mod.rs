@@ -7,7 +7,6 @@ mod activity;
 mod change_feed;
 mod commit;
 mod cost;
-mod habits;
 mod lock_recovery;
 mod lookup;
 mod prefetch;
@@ -30,7 +29,7 @@ use pagefold_format::{CommitId, PageSet, Version};
 use pagefold_history::{Commit, History, SpinThenPark};
 use pagefold_protocol::fallbacks::ValidationReport;
 use pagefold_protocol::rows::Rows;
-use pagefold_protocol::transaction::{Answer, Request, Snapshot};
+use pagefold_protocol::transaction::{Request, Snapshot};
 use pagefold_protocol::{DatabaseSettings, Refusal, Setting};
 use pagefold_sequencer::{Sequencer, Validator};
 use parking_lot::{Mutex, MutexGuard};
@@ -39,7 +38,6 @@ use tokio::sync::Notify;
 use self::change_feed::ChangeFeed;
 use self::commit::PendingCommits;
 pub use self::commit::{Acknowledgement, Batch};
-use self::habits::Habits;
 use self::lock_recovery::LockRecovery;
 use self::reservations::HolderThrottles;
 pub use self::reservations::Suspension;
@@ -114,7 +112,6 @@ struct State {
     /// Ids that were said not to be saved, and so must never be.
     barred: HashSet<CommitId>,
     validation: ValidationReport,
-    habits: Habits,
     uploads: HashMap<Caller, stage::Upload>,
 }
 
@@ -168,7 +165,6 @@ impl Owner {
             unsaved: PendingCommits::default(),
             barred: HashSet::new(),
             validation: ValidationReport::default(),
-            habits: Habits::default(),
             uploads: HashMap::new(),
         }));
         let settings = SettingsCache::of(&history);
@@ -273,13 +269,6 @@ impl Owner {
             }
             Request::Heartbeat => self.state.lock().sequencer.note_heartbeat(caller.into(), now()),
             Request::Report(counts) => self.add_report(&counts),
-            Request::Teach { statement, habit, holds } => {
-                self.state.lock().habits.teach(statement, habit, holds)
-            }
-            Request::Recall(statement) => {
-                let habits = self.state.lock().habits.of(statement);
-                reply.answer(Answer::Habits(habits))
-            }
             Request::GiveUp => {
                 let mut state = self.state_after_request_of(caller);
                 state.sequencer.give_up(caller.into(), now());
