@@ -64,6 +64,12 @@ impl Host {
         unsafe { Counters::of(self.api, self.db()) }
     }
 
+    pub fn length_limit(&self) -> usize {
+        const SQLITE_LIMIT_LENGTH: i32 = 0;
+        // SAFETY: the connection is open, and a negative value leaves the limit as it is.
+        unsafe { self.api.limit(self.db(), SQLITE_LIMIT_LENGTH, -1) as usize }
+    }
+
     pub fn may_have_preupdate_hook(&self) -> bool {
         // SAFETY: SQLite holds the connection's mutex.
         unsafe { Internals::of(self.api).may_have_preupdate_hook(self.db()) }
@@ -160,7 +166,12 @@ impl Host {
         self.schemas().filter(|schema| !schema.is_this_file())
     }
 
-    /// How many those are, unless one of them is in a transaction.
+    /// Whether it has another database than this one and `temp`.
+    pub fn has_attachment(&self) -> bool {
+        self.others().any(|other| other.name != c"temp")
+    }
+
+    /// How many others it has, unless one of them is in a transaction.
     pub fn idle_others(&self) -> Option<usize> {
         self.others().try_fold(0, |count, other| other.is_idle().then_some(count + 1))
     }

@@ -72,7 +72,7 @@ impl Scheduler {
         let Lock::Range(lock) = lock else { return true };
         let root = lock.root();
         match lock.mode {
-            LockMode::Speculative => return self.trees.has_lately_changed(root, now),
+            LockMode::Speculative => return self.trees.lately_changed(root, now).intersects(lock.columns),
             LockMode::Shared if self.trees.note_shared_lock(root) => lock.mode = LockMode::Speculative,
             LockMode::Exclusive
                 if self.trees.has_costly_reads(root) && self.locks.has_read_lock(id, lock) =>
@@ -167,12 +167,16 @@ impl Scheduler {
         {
             return false;
         }
-        // Going first would make the holder lose, and a stream of commits could starve a waiter. One who has committed
-        // has nothing left to lose.
+        // Going first would make a holder lose, unless that has committed. A waiter has read nothing yet, and is only
+        // delayed. But a stream of commits could starve it, so once it is behind one, the next goes after it.
+        let may_be_passed =
+            |other| self.writers.get(&other).and_then(|it| it.queued).is_some_and(|it| !it.is_behind_commit);
         let rank = self.writers.get(&id).and_then(|writer| writer.commit_rank);
         let rank =
             rank.unwrap_or_else(|| self.locks.next_rank(Duration::ZERO, now)).passing(self.seniority(), now);
-        let obstacles = self.locks.obstacles(id, keys, rank, |other| !self.has_committed(other));
+        let obstacles = self.locks.obstacles_among(id, keys, rank, |other, is_waiting| {
+            !(self.has_committed(other) || is_waiting && may_be_passed(other))
+        });
         self.follow_any(id, obstacles, now).is_none()
     }
 
@@ -206,7 +210,11 @@ impl Scheduler {
         now: Instant,
     ) {
         self.locks.grant(id, keys);
-        keys.iter().filter_map(Lock::tree).for_each(|root| self.trees.changed(root, now));
+        for key in keys {
+            if let Lock::Range(key) = key {
+                self.trees.changed(key.root(), key.columns, now);
+            }
+        }
         self.end_reservation(id, now);
         let counters = self.allocations.counters_of(id);
         let max_rowids: Vec<_> =

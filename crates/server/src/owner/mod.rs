@@ -7,6 +7,7 @@ mod activity;
 mod change_feed;
 mod commit;
 mod cost;
+mod habits;
 mod lock_recovery;
 mod lookup;
 mod prefetch;
@@ -29,7 +30,7 @@ use pagefold_format::{CommitId, PageSet, Version};
 use pagefold_history::{Commit, History, SpinThenPark};
 use pagefold_protocol::fallbacks::ValidationReport;
 use pagefold_protocol::rows::Rows;
-use pagefold_protocol::transaction::{Request, Snapshot};
+use pagefold_protocol::transaction::{Answer, Request, Snapshot};
 use pagefold_protocol::{DatabaseSettings, Refusal, Setting};
 use pagefold_sequencer::{Sequencer, Validator};
 use parking_lot::{Mutex, MutexGuard};
@@ -38,6 +39,7 @@ use tokio::sync::Notify;
 use self::change_feed::ChangeFeed;
 use self::commit::PendingCommits;
 pub use self::commit::{Acknowledgement, Batch};
+use self::habits::Habits;
 use self::lock_recovery::LockRecovery;
 use self::reservations::HolderThrottles;
 pub use self::reservations::Suspension;
@@ -112,6 +114,7 @@ struct State {
     /// Ids that were said not to be saved, and so must never be.
     barred: HashSet<CommitId>,
     validation: ValidationReport,
+    habits: Habits,
     uploads: HashMap<Caller, stage::Upload>,
 }
 
@@ -143,7 +146,9 @@ impl Owner {
             sequencer.always_expect_other_writers();
         }
         if turns.schedules_at_random {
-            sequencer.schedule_at_random(fastrand::u64(..));
+            let seed = fastrand::u64(..);
+            tracing::info!(seed, "scheduling at random");
+            sequencer.schedule_at_random(seed);
         }
         if head.version > Version(0) {
             // The last owner's writers arrive all at once. The first would take itself to be alone, and lose.
@@ -163,6 +168,7 @@ impl Owner {
             unsaved: PendingCommits::default(),
             barred: HashSet::new(),
             validation: ValidationReport::default(),
+            habits: Habits::default(),
             uploads: HashMap::new(),
         }));
         let settings = SettingsCache::of(&history);
@@ -267,6 +273,13 @@ impl Owner {
             }
             Request::Heartbeat => self.state.lock().sequencer.note_heartbeat(caller.into(), now()),
             Request::Report(counts) => self.add_report(&counts),
+            Request::Teach { statement, habit, holds } => {
+                self.state.lock().habits.teach(statement, habit, holds)
+            }
+            Request::Recall(statement) => {
+                let habits = self.state.lock().habits.of(statement);
+                reply.answer(Answer::Habits(habits))
+            }
             Request::GiveUp => {
                 let mut state = self.state_after_request_of(caller);
                 state.sequencer.give_up(caller.into(), now());
