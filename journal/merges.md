@@ -54,3 +54,11 @@ four transactions' time. Without the second rule the row is never free, since ea
 - **A merge into a long row** let a commit of 50 bytes have megabytes written again. No client of ours would send one, so the owner now refuses it.
 - **The replay was too tame at first.** With classes left out of the digest, 60 rounds passed. A round has few statements, and they soon left each hot column NULL or far from
   every guard. Now other statements keep stirring those columns.
+- **The judge was wrong on SQLite 3.40,** in ten rounds of a long run. There a type error in a STRICT table undoes a statement's earlier rows only if the statement calls a function, and
+  the judge's own statements do. Both sides now call one.
+- **Speculative locks went by tree.** A new process locks what it reads until it knows better, if the tree has lately changed. So 200 new clients of TPC-C queued for `w_tax`, which nobody
+  changes, and `warehouse` had half of all the waiting. The owner now remembers which columns have changed.
+
+## Where it stands
+
+[docs/benchmarks.md](../docs/benchmarks.md#hot-rows) has the runs.
