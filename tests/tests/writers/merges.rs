@@ -1,5 +1,7 @@
 //! Validation by columns: which transactions on one row commit side by side, and which must not.
 
+use std::io::Write;
+
 use pagefold_tests::{Pagefold, Sql, extension, is_busy};
 use rusqlite::Connection;
 use rusqlite::limits::Limit;
@@ -320,4 +322,30 @@ fn a_session_is_never_shown_old_values_that_were_not_the_newest() {
     assert!(commits(&[]));
     // A session's first change makes it run statements of its own, which would send the transaction to pages.
     assert!(!commits(&[".session open main s", ".session s attach t", "UPDATE t SET n = 0 WHERE id = 2"]));
+}
+
+/// Debian's SQLite 3.40 keeps the rows that a statement has changed before such an error, and the replay can't meet that.
+#[test]
+fn a_type_error_halfway_leaves_the_merges_that_it_leaves_in_a_local_file() {
+    const HALFWAY: &str = "UPDATE OR FAIL t SET n = n + 1, x = iif(id = 1, 1, 0.5) WHERE id < 3";
+    const CONTENTS: &str = "SELECT * FROM t";
+    let setup = table(", x INT DEFAULT 0) STRICT");
+    let (pagefold, ..) = by_columns(&setup);
+    let shown = |steps: &[&str]| {
+        let mut script = tempfile::NamedTempFile::new().unwrap();
+        for step in steps {
+            writeln!(script, "{step}{}", if step.starts_with('.') { "" } else { ";" }).unwrap();
+        }
+        let done = pagefold.client("sqlite3").stdin(script.reopen().unwrap()).output().unwrap();
+        let errors = String::from_utf8_lossy(&done.stderr);
+        assert!(errors.contains("cannot store") && errors.lines().count() == 1, "{errors}");
+        String::from_utf8(done.stdout).unwrap()
+    };
+    let (load, open) = (format!(".load {}", extension().display()), format!(".open {}", pagefold.uri("db")));
+    let mine = [&load, &open, "BEGIN IMMEDIATE; ROLLBACK; BEGIN IMMEDIATE", HALFWAY];
+    let rest = [".connection 1", &open, ADD, ".connection 0", "COMMIT", CONTENTS];
+    assert_eq!(
+        shown(&[&mine[..], &rest].concat()),
+        shown(&[&setup, ADD, "BEGIN", HALFWAY, "COMMIT", CONTENTS])
+    );
 }
