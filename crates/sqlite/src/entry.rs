@@ -1,7 +1,8 @@
 //! The extension's entry points.
 
-use std::env;
 use std::ffi::{c_char, c_int, c_void};
+
+use pagefold_client::Files;
 
 use crate::api::Api;
 use crate::file::guard;
@@ -67,8 +68,7 @@ fn register(api: Api) -> Result<(), String> {
     }
     internals::is_allowed()?;
     internals::certified_by_operator()?;
-    let setting = env::var_os("PAGEFOLD_FILES").filter(|setting| !setting.is_empty());
-    let files = setting.map(|setting| setting.to_string_lossy().parse()).transpose()?;
+    let files = Files::from_env()?;
     vfs::register(api, None)?;
     if files.is_some() {
         vfs::register(api, files)?;

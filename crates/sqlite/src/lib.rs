@@ -23,7 +23,6 @@ mod failure;
 mod ffi;
 #[allow(unsafe_code)]
 mod file;
-mod files;
 mod hints;
 #[allow(unsafe_code)]
 mod host;

@@ -5,13 +5,12 @@ use std::ffi::{CStr, c_int};
 use std::path::Path;
 use std::time::Duration;
 
-use pagefold_client::{At, Client, Connection, Error, Settings, Target, Writers};
+use pagefold_client::{At, Client, Connection, Error, Files, Place, Settings, Target, Writers};
 use pagefold_format::{Timestamp, Version};
 
 use crate::database::Database;
 use crate::failure::{During, Failure};
 use crate::ffi;
-use crate::files::{Files, Place};
 
 /// The parameters of the URI that is being opened.
 pub trait Parameters {

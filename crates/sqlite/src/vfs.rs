@@ -6,14 +6,13 @@ use std::ptr;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use pagefold_client::Writers;
+use pagefold_client::{Files, Place, Writers};
 
 use crate::api::{Api, optional};
 use crate::busy_handler;
 use crate::failure::Failure;
 use crate::ffi::{self, Vfs};
 use crate::file::{self, guard};
-use crate::files::{Files, Place};
 use crate::open::{self, Parameters};
 
 /// Stands for `/` in an alias, so that the super-journal that is named after it needs no folder.

@@ -3,12 +3,12 @@
 //! The setting is a list such as `shop.db=shop,/var/tenants/*.db=tenants/*,!*.cache`. The first pattern
 //! that matches decides, and one that starts with `!` leaves a file on this machine.
 
+use std::env;
 use std::str::FromStr;
 
-use pagefold_client::Name;
+use pagefold_protocol::Name;
 
-use crate::open;
-
+/// The rules of a `PAGEFOLD_FILES`.
 pub struct Files(Vec<Rule>);
 
 struct Rule {
@@ -18,15 +18,24 @@ struct Rule {
     database: Option<String>,
 }
 
+/// Where a file belongs.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Place {
+    /// This database stands in for it.
     Pagefold(String),
+    /// It is to stay on this machine.
     Local,
     /// A mistyped pattern ends here, so such a file may be opened but never created.
     Unlisted,
 }
 
 impl Files {
+    /// Reads `PAGEFOLD_FILES`, if that is set.
+    pub fn from_env() -> Result<Option<Self>, String> {
+        let setting = env::var_os("PAGEFOLD_FILES").filter(|setting| !setting.is_empty());
+        setting.map(|setting| setting.to_string_lossy().parse()).transpose()
+    }
+
     /// Where the file with this absolute path belongs.
     pub fn place(&self, path: &str) -> Place {
         let found = self.0.iter().find_map(|rule| Some((rule, rule.matched(path)?)));
@@ -54,8 +63,7 @@ impl Rule {
             None => text.split_once('=').map(|(pattern, name)| (pattern, Some(name)))?,
         };
         let stars = |text: &str| text.matches('*').count();
-        let is_name =
-            |name: &str| !open::is_path(name.as_bytes()) && name.replace('*', "x").parse::<Name>().is_ok();
+        let is_name = |name: &str| name.replace('*', "x").parse::<Name>().is_ok();
         let sound = !pattern.is_empty()
             && (pattern.starts_with('/') || !pattern.contains('/'))
             && stars(pattern) <= 1
