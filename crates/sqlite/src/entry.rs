@@ -6,7 +6,7 @@ use pagefold_client::Files;
 
 use crate::api::Api;
 use crate::file::guard;
-use crate::{ffi, internals, trace, vfs};
+use crate::{ffi, internals, too_late, trace, vfs};
 
 const OLDEST_SQLITE: c_int = 3_040_000;
 
@@ -69,6 +69,7 @@ fn register(api: Api) -> Result<(), String> {
     internals::is_allowed()?;
     internals::certified_by_operator()?;
     let files = Files::from_env()?;
+    too_late::check(files.as_ref())?;
     vfs::register(api, None)?;
     if files.is_some() {
         vfs::register(api, files)?;

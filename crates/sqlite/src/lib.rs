@@ -43,6 +43,7 @@ mod query;
 mod register;
 mod rerun;
 mod sql;
+mod too_late;
 #[allow(unsafe_code)]
 mod trace;
 mod tracker;

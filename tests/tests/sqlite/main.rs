@@ -9,6 +9,7 @@ mod conflicts;
 mod loading;
 mod processes;
 mod rerun;
+mod run;
 mod settings;
 mod silent_loss;
 mod snapshots;

@@ -23,6 +23,7 @@ mod node;
 mod recover;
 mod restore;
 mod retention;
+mod run;
 mod serve;
 mod set;
 mod status;
@@ -38,6 +39,7 @@ pub enum Command {
     Cluster(cluster::Args),
     Node(node::Args),
     Status(status::Args),
+    Run(run::Args),
     Import(import::Args),
     Export(export::Args),
     List(list::Args),
@@ -73,6 +75,7 @@ impl Command {
             Self::Cluster(args) => cluster::run(args),
             Self::Node(args) => node::run(args),
             Self::Status(args) => status::run(args),
+            Self::Run(args) => run::run(args),
             Self::Import(args) => import::run(args),
             Self::Export(args) => export::run(args),
             Self::List(args) => list::run(args),

@@ -1,0 +1,92 @@
+use std::env;
+use std::ffi::OsString;
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, anyhow, ensure};
+use elf::ElfStream;
+use elf::abi::PT_INTERP;
+use elf::endian::AnyEndian;
+use pagefold_client::Files;
+
+const PRELOAD: &str = "libpagefold_preload.so";
+
+/// Where the libraries may be, from the command's folder: in a build, and as a package installs them.
+const LIBRARY_FOLDERS: [&str; 2] = [".", "../lib/pagefold"];
+
+/// Run a program with Pagefold databases in place of its SQLite files
+///
+/// The program needs no change if it uses the system's SQLite. Its writers take turns, as on a local file,
+/// unless PAGEFOLD_WRITERS=many is set. Copy its data first, with `pagefold import`.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Which files, such as app.db=shop or '/var/tenants/*.db=tenants/*,!*.cache'
+    #[arg(long, value_name = "PATTERNS", env = "PAGEFOLD_FILES")]
+    files: String,
+    /// The program and its arguments
+    #[arg(required = true, trailing_var_arg = true)]
+    command: Vec<OsString>,
+}
+
+pub fn run(Args { files, command }: Args) -> anyhow::Result<()> {
+    files.parse::<Files>().map_err(anyhow::Error::msg)?;
+    let (program, arguments) = command.split_first().expect("one is required");
+    let cannot_run = || format!("cannot run {}", program.display());
+    ensure_preloadable(&which::which(program).with_context(cannot_run)?).with_context(cannot_run)?;
+
+    let mut preload = preload_library()?.into_os_string();
+    if let Some(others) = env::var_os("LD_PRELOAD") {
+        preload.extend([":".as_ref(), &*others]);
+    }
+    // It takes this process's place, so its signals and its status are its own.
+    let error =
+        Command::new(program).args(arguments).env("PAGEFOLD_FILES", files).env("LD_PRELOAD", preload).exec();
+    Err(anyhow!(error).context(cannot_run()))
+}
+
+fn preload_library() -> anyhow::Result<PathBuf> {
+    let command = env::current_exe()?;
+    let found = LIBRARY_FOLDERS
+        .iter()
+        .find_map(|folder| command.with_file_name(folder).join(PRELOAD).canonicalize().ok());
+    let path = found
+        .with_context(|| format!("{PRELOAD} is not beside {}; `cargo build` makes it", command.display()))?;
+    // The dynamic linker would only warn, and the program would write a local file.
+    ensure!(
+        !path.to_string_lossy().contains([' ', ':']),
+        "LD_PRELOAD cannot name {}; move it to a path with no space or colon",
+        path.display()
+    );
+    Ok(path)
+}
+
+/// Refuses a program in which the library could neither load the extension nor say that it has not.
+fn ensure_preloadable(program: &Path) -> anyhow::Result<()> {
+    const ADVICE: &str = "Build it with the system's SQLite, or set PAGEFOLD_FILES and have it load libpagefold.so, as \
+        docs/clients.md shows. If it only starts another program, put `pagefold run` directly before that one";
+    const SET_USER_OR_GROUP: u32 = 0o6000;
+
+    ensure!(
+        program.metadata()?.mode() & SET_USER_OR_GROUP == 0,
+        "it changes its user or group, so Linux loads no library of ours into it. Put `pagefold run` after it"
+    );
+    // Anything else is a script.
+    let Ok(mut elf) = ElfStream::<AnyEndian, _>::open_stream(File::open(program)?) else { return Ok(()) };
+    let is_dynamic = elf.segments().iter().any(|segment| segment.p_type == PT_INTERP);
+    ensure!(is_dynamic, "it is linked statically, so it does not use the system's SQLite. {ADVICE}");
+    // Go makes its own system calls, and has a SQLite that is written in Go.
+    let is_go = elf.section_header_by_name(".go.buildinfo")?.is_some();
+    let uses_sqlite = elf.dynamic_symbol_table()?.is_some_and(|(symbols, names)| {
+        symbols
+            .iter()
+            .any(|symbol| names.get(symbol.st_name as usize).is_ok_and(|name| name.starts_with("sqlite3_")))
+    });
+    ensure!(
+        !is_go || uses_sqlite,
+        "it does not use the system's SQLite; in Go that takes `-tags libsqlite3`. {ADVICE}"
+    );
+    Ok(())
+}

@@ -1,0 +1,19 @@
+//! `libpagefold_preload.so`, which `pagefold run` puts in `LD_PRELOAD`.
+//!
+//! It comes before SQLite's functions that open a database, and loads the extension at the first call. A SQLite that is
+//! built into the program never calls those, so it also comes before the C library's `open`, and refuses such a SQLite
+//! the files that Pagefold stands in for. `journal/unchanged-programs.md` has the alternatives.
+
+#![allow(unsafe_code)]
+#![warn(clippy::undocumented_unsafe_blocks)]
+
+mod library;
+mod local_files;
+mod sqlite;
+
+use std::io::{self, Write};
+
+/// Nothing else can tell the user, since the program knows nothing of us.
+fn complain(message: &str) {
+    _ = io::stderr().write_all(format!("pagefold: {message}\n").as_bytes());
+}

@@ -1,0 +1,56 @@
+//! The C library's `open`, which refuses SQLite a file that Pagefold stands in for.
+//!
+//! Only a SQLite without the extension asks for one. It is known by an absolute path and `O_NOFOLLOW`, which it has always
+//! passed since 3.31. The program's own look at the file is left alone.
+
+use std::ffi::{CStr, c_char, c_int};
+use std::sync::OnceLock;
+
+use pagefold_client::{Files, Place};
+
+const ADVICE: &str = "This program has its own copy of SQLite, or bypasses the default VFS. Build it with the system's \
+    SQLite, or have it load libpagefold.so before it opens the file: docs/clients.md shows how in each language";
+
+static FILES: OnceLock<Files> = OnceLock::new();
+
+/// `open` may be called from a signal handler, or before `malloc` works, so the setting is read as the program starts.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static AT_START: extern "C" fn() = {
+    extern "C" fn read_setting() {
+        // The extension reports one that is wrong.
+        Files::from_env().ok().flatten().map(|files| FILES.set(files));
+    }
+    read_setting
+};
+
+/// `mode` is optional in C. Linux's calling conventions pass it as if it were not, and the flags say whether it counts.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: libc::mode_t) -> c_int {
+    // SAFETY: the same contract.
+    unsafe { if is_refused(path, flags) { -1 } else { libc::openat(libc::AT_FDCWD, path, flags, mode) } }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: libc::mode_t) -> c_int {
+    // SAFETY: the same contract.
+    unsafe { if is_refused(path, flags) { -1 } else { libc::openat64(libc::AT_FDCWD, path, flags, mode) } }
+}
+
+/// If so, it has said why and set `errno`. The path must be a C string, or null.
+unsafe fn is_refused(path: *const c_char, flags: c_int) -> bool {
+    let may_be_sqlite = flags & (libc::O_NOFOLLOW | libc::O_DIRECTORY) == libc::O_NOFOLLOW && !path.is_null();
+    let Some(files) = FILES.get().filter(|_| may_be_sqlite) else { return false };
+    // SAFETY: the caller's promise.
+    let Some(path) = unsafe { CStr::from_ptr(path) }.to_str().ok().filter(|path| path.starts_with('/'))
+    else {
+        return false;
+    };
+    let Place::Pagefold(name) = files.place(path) else { return false };
+    crate::complain(&format!(
+        "{path} is to be the database {name}, and must not be opened as a local file. {ADVICE}"
+    ));
+    // SAFETY: each thread has its own. After this error SQLite does not try again for reading alone.
+    unsafe { *libc::__errno_location() = libc::EISDIR };
+    true
+}

@@ -1,0 +1,96 @@
+//! `pagefold run` moves a program in with no change to it, or says why not. Nothing quietly writes a local file.
+
+use std::fs;
+use std::process::Command;
+
+use pagefold_tests::{Pagefold, Sql, binary, extension, output};
+
+fn run(pagefold: &Pagefold, program: &[&str]) -> Command {
+    let mut command = pagefold.client(binary());
+    command.args(["run", "--files", "app.db=shop", "--"]).args(program);
+    command
+}
+
+/// What a program that must fail has said.
+#[track_caller]
+fn complaint(command: &mut Command) -> String {
+    let result = command.output().unwrap();
+    assert!(result.status.code().is_some_and(|code| code != 0), "{result:?}");
+    String::from_utf8(result.stderr).unwrap()
+}
+
+fn compile(pagefold: &Pagefold, source: &str, options: &[&str]) {
+    fs::write(pagefold.path("source.c"), source).unwrap();
+    output(pagefold.client("cc").arg("source.c").args(options));
+}
+
+#[test]
+fn a_program_that_configures_sqlite_before_it_opens_a_file_runs_unchanged() {
+    let pagefold = Pagefold::serve();
+    let script = "sqlite3 app.db 'CREATE TABLE t AS SELECT 7 AS n; SELECT n FROM t' 2>&1; exit 3";
+    let result = run(&pagefold, &["sh", "-c", script]).output().unwrap();
+    assert_eq!((result.status.code(), &*result.stdout), (Some(3), &b"7\n"[..]));
+    assert_eq!(pagefold.open("shop").number("SELECT n FROM t"), 7);
+    assert!(!pagefold.path("app.db").exists());
+}
+
+#[test]
+fn an_interpreter_that_loads_sqlite_later_runs_unchanged_and_its_writers_take_turns() {
+    let pagefold = Pagefold::serve();
+    let program = "if True:
+        import sqlite3
+        own_look = open('app.db', 'a')
+        one, other = (sqlite3.connect('app.db', timeout=60, isolation_level=None) for _ in range(2))
+        one.executescript('CREATE TABLE t(n); BEGIN IMMEDIATE; INSERT INTO t VALUES (7)')
+        try:
+            other.executescript('PRAGMA busy_timeout = 1; BEGIN IMMEDIATE')
+        except sqlite3.OperationalError as error:
+            print(error)
+        one.commit()";
+    assert_eq!(output(&mut run(&pagefold, &["/usr/bin/python3", "-c", program])), "database is locked\n");
+    assert_eq!(pagefold.open("shop").number("SELECT n FROM t"), 7);
+}
+
+#[test]
+fn a_program_with_its_own_sqlite_is_told_what_to_do_and_writes_no_file() {
+    let pagefold = Pagefold::serve();
+    let source = "#include <sqlite3.h>\nint main() { sqlite3 *db; return sqlite3_open(\"app.db\", &db); }";
+    for (linked, reason) in [("-l:libsqlite3.a", "its own copy of SQLite"), ("-static", "linked statically")]
+    {
+        compile(&pagefold, source, &[linked, "-Wl,--as-needed", "-lsqlite3", "-lm"]);
+        let complaint = complaint(&mut run(&pagefold, &["./a.out"]));
+        assert!(complaint.contains(reason) && complaint.contains("load libpagefold.so"), "{complaint}");
+        assert!(!pagefold.path("app.db").exists());
+    }
+}
+
+#[test]
+fn a_module_that_brings_another_sqlite_is_not_given_the_systems() {
+    let pagefold = Pagefold::serve();
+    let brought = "int sqlite3_open(const char *name, void **db) { return 1234; }";
+    compile(&pagefold, brought, &["-shared", "-fPIC", "-o", "libbrought.so"]);
+    let module =
+        "int sqlite3_open(const char *, void **); int f() { void *db; return sqlite3_open(\"\", &db); }";
+    compile(&pagefold, module, &["-shared", "-fPIC", "-o", "module.so", "./libbrought.so"]);
+    let program = "import ctypes, sqlite3; sqlite3.connect('app.db'); print(ctypes.CDLL('./module.so').f())";
+    assert_eq!(output(&mut run(&pagefold, &["/usr/bin/python3", "-c", program])), "1234\n");
+}
+
+#[test]
+fn a_mistake_in_the_command_is_reported_before_anything_runs() {
+    let pagefold = Pagefold::serve();
+    assert!(complaint(&mut run(&pagefold, &["./missing"])).contains("cannot run ./missing"));
+    let mut command = pagefold.client(binary());
+    assert!(complaint(command.args(["run", "--files", "app.db", "true"])).contains("FILE=DATABASE"));
+}
+
+#[test]
+fn the_extension_refuses_to_load_once_its_database_is_open_as_a_local_file() {
+    let pagefold = Pagefold::serve();
+    for (file, files) in [("app.db", "app.db=shop"), ("./file:shop?vfs=pagefold", "")] {
+        let mut shell = pagefold.client("sqlite3");
+        shell.args([file, &format!(".load {}", extension().display()), "CREATE TABLE t(n)"]);
+        assert!(complaint(shell.env("PAGEFOLD_FILES", files)).contains("open as a local file already"));
+        assert_eq!(pagefold.path(file).metadata().unwrap().len(), 0);
+    }
+}
