@@ -1,34 +1,12 @@
 //! Rules 7 to 10: validating a transaction by the rows that it read, and making its changes in the newest tree.
 
-use pagefold_format::tree::{self, BTree, Draft, Edits, Pages, SequenceRow, WorkBudget};
+use pagefold_format::tree::{self, BTree, Draft, Pages, SequenceRow, WorkBudget};
 use pagefold_format::{Page, PageNo, PageSet, PageSize};
 use pagefold_protocol::rows::{Counter, MOST_ROWS, MaxRowid, RangeRead, Rows, Sequence};
+use pagefold_protocol::transaction::AbortReason;
 
-use super::{LooseIds, Precheck, Rejection, Reservations, Rewrite};
-
-/// The most bytes of pages that one commit's changes may write and free.
-pub const MOST_EDITED_BYTES: usize = 8 << 20;
-
-/// The pages that some changes to rows write and free.
-#[derive(Clone, Debug, Default)]
-pub struct RowEdits {
-    pub writes: Vec<Rewrite>,
-    /// Each with what it had held.
-    pub freed: Vec<(PageNo, Page)>,
-}
-
-impl From<Edits> for RowEdits {
-    fn from(Edits { written, freed }: Edits) -> Self {
-        let writes = written.into_iter().map(|(number, (before, after))| Rewrite::new(number, before, after));
-        Self { writes: writes.collect(), freed: freed.into_iter().collect() }
-    }
-}
-
-impl RowEdits {
-    pub fn pages(&self) -> impl Iterator<Item = PageNo> {
-        self.writes.iter().map(|write| write.number).chain(self.freed.iter().map(|(number, _)| *number))
-    }
-}
+use super::outcome::RowEdits;
+use super::{LooseIds, MOST_EDITED_BYTES, Precheck, Rejection, Reservations};
 
 /// Rules 7, 8 and 10. `newest` is the version that the commit is to follow, and all of `precheck` holds there.
 pub fn check(
@@ -67,7 +45,7 @@ pub fn check(
     // Trees share a page if one has been dropped, and its root is now inside the other.
     let distinct: PageSet = edits.pages().map(|page| page.0).collect();
     if distinct.len() < edits.pages().count() as u64 {
-        return Err(Rejection::Stale(PageNo::FIRST));
+        return Err(AbortReason::TreeDropped.into());
     }
     Ok(edits)
 }

@@ -1,0 +1,293 @@
+//! A transaction that can no longer commit, though SQLite still has it open.
+//!
+//! That happens when a commit is refused, and when a read fails where SQLite might hide the error from the
+//! application. Such a transaction has to stay open: if SQLite rolled it back unseen, the application's next
+//! statements would each commit by themselves, and its last `commit()` would find nothing to complain of. But
+//! nothing more may succeed in it. SQLite answers from its cache without calling the file, so it is *poisoned*
+//! with two of SQLite's own settings. journal/failed-operations.md has the reasons.
+
+use pagefold_transaction::Error;
+
+use crate::{Failure, HostView, StatementView, codes, sql};
+
+/// Makes SQLite call `xFetch`, which can fail, for each page that a query reads from its cache.
+pub const CHECK_EVERY_READ: &str = "mmap_size = 1";
+const FORBID_WRITES: &str = "query_only = 1";
+const ALLOW_WRITES: &str = "query_only = 0";
+
+const ABANDONED: &str =
+    "a transaction that had failed was left open, and has now been rolled back; this statement has not run";
+
+/// What to do to SQLite's transaction, from the trace callback.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recovery {
+    /// Ends a poisoned transaction that the application has left open. The statement that is starting fails with
+    /// one of the codes after which SQLite may have rolled back. A busy error would invite a retry of that
+    /// statement alone, and so save the second half of a transaction.
+    RollBackAndInterrupt,
+    /// Ends it before a `COMMIT` or `RELEASE`, which then fails for want of a transaction.
+    RollBack,
+    /// Opens an empty transaction in place of one that SQLite has rolled back, as the application is about to be told
+    /// no more than that one statement was busy.
+    Reopen,
+}
+
+impl Recovery {
+    /// How to fail the statement that is starting. Beside an open cursor an interruption would last until that is reset.
+    pub(crate) fn before_statement(host: &impl HostView) -> Self {
+        if host.only_running().is_some() { Self::RollBackAndInterrupt } else { Self::RollBack }
+    }
+}
+
+/// Why the open transaction can't commit, and what has been done to SQLite about that.
+#[derive(Default)]
+pub struct Abort {
+    reason: Option<Error>,
+    /// Whether all that has failed in the transaction is a query, so that its pages are still whole.
+    pub has_only_failed_to_read: bool,
+    /// Why SQLite must be shown no more of the transaction, until the file is next used and that becomes the reason.
+    pub fatal: Option<Error>,
+    /// A failure that the application may not have heard of. It outlasts the transaction.
+    unreported: Option<Failure>,
+    /// Why a transaction was rolled back, for as long as an empty one may be open in its place.
+    emptied: Option<Error>,
+    /// Why SQLite has rolled back a transaction inside the statement that is being stepped or reset.
+    lost: Option<Error>,
+    interrupted: Option<Interrupted>,
+    /// A write that has just failed its check of the schema, and how often it had been prepared. Its second run is part
+    /// of the same step, and SQLite tells only of its end.
+    expired: Option<(usize, u32)>,
+    wanted: Poison,
+    applied: Poison,
+}
+
+/// The statement before which a transaction was rolled back for the application.
+///
+/// SQLite forgets an interruption if it prepares the statement again, as after a change of schema, and tells of no
+/// second start. So the file fails too: for anybody until another statement starts, and then for that second run.
+struct Interrupted {
+    statement: usize,
+    reprepares: u32,
+    failure: Failure,
+    is_latest: bool,
+}
+
+impl Interrupted {
+    fn is_run_again<'a>(&self, statement: impl StatementView<'a>) -> bool {
+        statement.id() == self.statement && statement.reprepares() > self.reprepares
+    }
+
+    fn is_due(&self, host: &impl HostView) -> bool {
+        self.is_latest || host.running().any(|statement| self.is_run_again(statement))
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Poison {
+    reads: bool,
+    writes: bool,
+}
+
+impl Abort {
+    pub fn reason(&self) -> Option<&Error> {
+        self.reason.as_ref()
+    }
+
+    /// Notes a failure that the transaction will hear of at its next read, or at its commit.
+    pub fn defer(&mut self, reason: Error) {
+        self.reason.get_or_insert(reason);
+    }
+
+    /// Notes a failure after which the application may carry on. One that has not written need not be poisoned against
+    /// its writes, since the first would ask for a lock.
+    pub fn poison(&mut self, reason: Error, has_written: bool) {
+        self.defer(reason);
+        self.wanted = Poison { reads: true, writes: self.wanted.writes || has_written };
+    }
+
+    /// After any error but a busy one from the outermost `RELEASE`, SQLite rolls back and yet stays out of
+    /// autocommit mode. What followed would never be committed, and a second `RELEASE` would succeed.
+    pub fn note_failed_release(&mut self, reason: Error) {
+        self.emptied = Some(reason);
+    }
+
+    /// SQLite is rolling back a transaction that has written, because it could not end a statement. It does so whatever
+    /// the code was, and a reset may tell nobody.
+    pub fn note_unasked_rollback(&mut self, can_reopen: bool) {
+        let Some(reason) = &self.reason else { return };
+        let message = format!("a transaction was rolled back as a statement ended or was reset: {reason}");
+        self.unreported.get_or_insert(Failure { message, ..abandoned(reason) });
+        self.lost = can_reopen.then(|| reason.clone());
+    }
+
+    /// The same, as found after a reset. `reason` serves if no request has failed, as after an interruption.
+    pub fn note_rollback_at_reset(&mut self, reason: Error) {
+        let reason = self.lost.get_or_insert(reason);
+        self.unreported.get_or_insert_with(|| abandoned(reason));
+    }
+
+    /// [`Recovery::Reopen`] has been done, and the empty transaction takes over the telling. But if a cursor has kept
+    /// the snapshot, no statement would ask for one, so reads and writes must go on failing.
+    pub fn note_reopened(&mut self, has_snapshot: bool) {
+        self.emptied = self.lost.take();
+        self.unreported.take_if(|_| !has_snapshot);
+    }
+
+    /// Fails a statement that takes a snapshot in what may be that empty transaction, and so has SQLite end it.
+    /// With the trace callback it has been ended before.
+    pub fn end_emptied(&mut self, host: &impl HostView) -> Result<(), Failure> {
+        match self.emptied.take().filter(|_| !host.autocommit()) {
+            Some(reason) => Err(Failure { code: codes::IOERR_LOCK, ..abandoned(&reason) }),
+            None => Ok(()),
+        }
+    }
+
+    /// The transaction has been rolled back.
+    pub fn clear(&mut self) {
+        (self.reason, self.has_only_failed_to_read) = (None, false);
+        self.wanted = Poison::default();
+    }
+
+    /// Has the application's next use of the database fail in this way.
+    pub fn report_later(&mut self, failure: Failure) {
+        self.unreported = Some(failure);
+    }
+
+    /// What the statements that are running must fail with.
+    pub fn unreported(&self, host: Option<&impl HostView>) -> Option<&Failure> {
+        let due = || self.interrupted.as_ref().filter(|it| host.is_some_and(|host| it.is_due(host)));
+        self.unreported.as_ref().or_else(|| Some(&due()?.failure))
+    }
+
+    pub fn mark_reported(&mut self) {
+        // An I/O error also makes SQLite end the empty transaction.
+        self.emptied.take_if(|_| self.unreported.as_ref().is_some_and(|it| it.code == codes::IOERR_LOCK));
+        self.unreported = None;
+        self.interrupted = None;
+        self.lost = None;
+    }
+
+    /// The pragmas that bring SQLite into line. They come back to the file, so it is for the caller to run
+    /// them, once it has let go of that.
+    ///
+    /// A transaction that has not failed is poisoned too: against writes while it `is_reserved` for one statement, and
+    /// altogether while SQLite's cache `is_inconsistent`.
+    pub fn take_pragmas(&mut self, is_reserved: bool, is_inconsistent: bool) -> Vec<&'static str> {
+        let now = Poison {
+            reads: self.wanted.reads
+                || self.unreported.is_some()
+                || is_inconsistent
+                || self.applied.reads && self.reason.is_some(),
+            writes: self.wanted.writes || is_reserved || is_inconsistent,
+        };
+        let was = std::mem::replace(&mut self.applied, now);
+        let mut pragmas = Vec::new();
+        if was.reads != now.reads {
+            pragmas.push(if now.reads { CHECK_EVERY_READ } else { "mmap_size = 0" });
+        }
+        if was.writes != now.writes {
+            pragmas.push(if now.writes { FORBID_WRITES } else { ALLOW_WRITES });
+        }
+        pragmas
+    }
+
+    /// SQLite has not taken one of those.
+    pub fn put_back_pragma(&mut self, pragma: &str) {
+        if matches!(pragma, FORBID_WRITES | ALLOW_WRITES) {
+            self.applied.writes = pragma == ALLOW_WRITES;
+        }
+    }
+
+    /// Says why, if a statement that is starting shows that the application is not going to roll back. The caller
+    /// must then do [`Recovery::before_statement`].
+    ///
+    /// Beside an open cursor, the only statement that is stopped is one that would commit an empty transaction.
+    pub fn note_start<'a>(
+        &mut self,
+        host: &impl HostView,
+        starting: impl StatementView<'a>,
+    ) -> Option<Failure> {
+        // A module's statement runs alone while it is being connected, and the module may ignore what becomes of it.
+        let has_failed = self.reason.is_some() || self.emptied.is_some() || self.interrupted.is_some();
+        if !has_failed || starting.looks_like_a_modules() {
+            return None;
+        }
+        self.interrupted.take_if(|it| it.statement == starting.id() || starting.writes());
+        self.interrupted.iter_mut().for_each(|it| it.is_latest = false);
+        self.emptied.take_if(|_| host.autocommit());
+        let reason = self.reason.as_ref().filter(|_| self.wanted.reads).or(self.emptied.as_ref())?;
+        // A module may write as the transaction commits, and the commit should then be busy and not read-only.
+        self.wanted.writes &= !starting.commits();
+        let is = |verbs| starting.verb().is_some_and(|verb| sql::is_any(verb, verbs));
+        if host.autocommit()
+            || host.only_running().is_none() && !starting.commits()
+            || starting.rolls_back()
+            || starting.commits() && self.emptied.is_none()
+            || is(&["pragma"]) && !starting.writes()
+        {
+            return None;
+        }
+        let failure = abandoned(reason);
+        let may_read = !is(&["begin", "savepoint"]) && !starting.commits();
+        self.interrupted = may_read.then(|| Interrupted {
+            statement: starting.id(),
+            reprepares: starting.reprepares(),
+            failure: failure.clone(),
+            is_latest: true,
+        });
+        Some(failure)
+    }
+
+    /// A statement has ended or is about to be reset. `was_stepping` unless it ran inside another.
+    pub fn note_end<'a>(&mut self, ending: impl StatementView<'a>, was_stepping: bool) -> Option<Recovery> {
+        if let Some(unheard) = self.interrupted.take_if(|it| it.is_run_again(ending)) {
+            // It has been run again, and did not come to this file.
+            self.report_later(unheard.failure);
+        }
+        if !ending.writes() || !was_stepping && !self.is_second_run(ending) {
+            return None;
+        }
+        self.expired = ending.is_expired().then(|| (ending.id(), ending.reprepares()));
+        self.lost.as_ref().map(|_| Recovery::Reopen)
+    }
+
+    fn is_second_run<'a>(&self, statement: impl StatementView<'a>) -> bool {
+        self.expired.is_some_and(|(id, before)| id == statement.id() && statement.reprepares() > before)
+    }
+
+    /// Whether a write is being stepped whose end the trace callback will hear, and so can do [`Recovery::Reopen`].
+    pub fn will_hear_write_end(&self, host: &impl HostView, stepping: Option<usize>) -> bool {
+        host.running().any(|it| it.writes() && (stepping == Some(it.id()) || self.is_second_run(it)))
+    }
+}
+
+/// Whether a read may be a module's as a write of an open transaction ends. SQLite rolls back if that fails.
+///
+/// Nothing tells the end from the middle, so this holds for any statement that runs inside or beside such a write.
+/// While `SAVEPOINT` runs, any write is a module's own.
+pub fn may_be_flushing(host: &impl HostView) -> bool {
+    !host.autocommit()
+        && !host.running().filter_map(StatementView::verb).any(|verb| sql::is_any(verb, &["savepoint"]))
+        && host.running().any(|it| it.writes() && it.sql().is_some())
+        && host.running().filter(|it| !it.is_waiting_query()).nth(1).is_some()
+}
+
+/// Whether to run `BEGIN` now, so that the outermost `RELEASE` can't be repeated, if its commit is failing in a way that rolls back.
+///
+/// SQLite would keep the savepoint, and releasing it again would succeed without a call to any file. While it commits it
+/// is in autocommit mode, where `BEGIN` does nothing but drop all savepoints and leave that mode, as it is about to anyway.
+pub fn must_forget_savepoints(host: &impl HostView, failure: &Failure) -> bool {
+    failure.code != codes::BUSY
+        && host.autocommit()
+        && host.running().filter_map(StatementView::verb).any(|verb| sql::is_any(verb, &["release"]))
+        && !host.running().any(StatementView::writes)
+}
+
+fn abandoned(reason: &Error) -> Failure {
+    // A conflict is never an I/O error.
+    let is_conflict = matches!(reason, Error::Conflict { .. } | Error::Busy(_));
+    Failure::new(
+        if is_conflict { codes::INTERRUPT } else { codes::IOERR_LOCK },
+        format!("{ABANDONED}: {reason}"),
+    )
+}
