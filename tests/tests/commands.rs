@@ -178,6 +178,71 @@ fn neither_import_nor_export_replaces_what_exists() {
 }
 
 #[test]
+fn the_import_of_a_folder_goes_on_where_it_stopped_and_never_mistakes_other_data_for_its_own() {
+    let pagefold = Pagefold::serve();
+    fs::create_dir_all(pagefold.path("all/eu")).unwrap();
+    let ann = local(&pagefold, "all/ann.db", "PRAGMA journal_mode = WAL");
+    let bob = local(&pagefold, "all/eu/bob", "");
+    fs::write(pagefold.path("all/README"), "not a database").unwrap();
+    fs::write(pagefold.path("all/cy.sqlite"), "damaged").unwrap();
+    let import = ["import", "all", "tenants/*"];
+    assert_refused(pagefold.client(binary()).args(import), "1 of 3 databases failed");
+    assert_same_rows(&ann, &pagefold.open("tenants/ann"));
+    assert_same_rows(&bob, &pagefold.open("tenants/eu/bob"));
+
+    // An import that is interrupted leaves an empty database, and one that is done may be in use.
+    pagefold.open("tenants/cy").number("PRAGMA page_count");
+    pagefold.open("tenants/ann").run("DELETE FROM t");
+    fs::remove_file(pagefold.path("all/cy.sqlite")).unwrap();
+    let cy = local(&pagefold, "all/cy.sqlite", "");
+    let report = pagefold.command(&import);
+    assert!(report.contains("tenants/ann: already imported") && report.contains("tenants/cy: imported"), "{report}");
+    assert_same_rows(&cy, &pagefold.open("tenants/cy"));
+    assert_eq!(pagefold.open("tenants/ann").number("SELECT count(*) FROM t"), 0);
+
+    ann.run("DELETE FROM t WHERE id = 1");
+    assert_refused(pagefold.client(binary()).args(["import", "all", "tenants"]), "1 of 3 databases failed");
+    drop(local(&pagefold, "all/cy.db", ""));
+    assert_refused(pagefold.client(binary()).args(import), "would both be tenants/cy");
+}
+
+#[test]
+fn a_migration_is_applied_to_each_matching_database_whole_or_not_at_all() {
+    let pagefold = Pagefold::serve();
+    for (name, columns) in [("tenants/a", "a"), ("tenants/b", "a, b"), ("tenants/c", "a"), ("other", "a")] {
+        pagefold.open(name).run(&format!("CREATE TABLE t({columns})"));
+    }
+    fs::write(pagefold.path("up.sql"), "INSERT INTO t(a) VALUES (1) RETURNING a; ALTER TABLE t ADD b;").unwrap();
+    let result = pagefold.client(binary()).args(["sql", "tenants/*", "up.sql", "--json"]).output().unwrap();
+    let report: Vec<Value> = serde_json::from_slice(&result.stdout).unwrap();
+    assert_eq!(result.status.code(), Some(1));
+    assert_eq!(report.iter().map(|row| &row["ok"]).collect::<Vec<_>>(), [true, false, true]);
+    assert!(report[1]["outcome"].as_str().unwrap().contains("duplicate column"));
+    let rows = |name| pagefold.open(name).number("SELECT count(*) FROM t");
+    assert_eq!(["tenants/a", "tenants/b", "tenants/c", "other"].map(rows), [1, 0, 1, 0]);
+    assert_refused(pagefold.client(binary()).args(["sql", "nobody/*", "up.sql"]), "no database matches");
+}
+
+#[test]
+fn a_migration_may_have_its_own_transactions_and_has_sqlites_default_for_foreign_keys() {
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    db.run(
+        "CREATE TABLE parent(id PRIMARY KEY); CREATE TABLE child(id REFERENCES parent ON DELETE CASCADE);
+         INSERT INTO parent VALUES (1), (2), (3); INSERT INTO child SELECT id FROM parent",
+    );
+    let apply = |script: &str| {
+        fs::write(pagefold.path("up.sql"), script).unwrap();
+        let result = pagefold.client(binary()).args(["sql", "shop", "up.sql"]).output().unwrap();
+        (result.status.success(), db.text("SELECT group_concat(id) FROM child"))
+    };
+    assert_eq!(apply("DELETE FROM parent WHERE id = 1"), (true, "1,2,3".into()));
+    assert_eq!(apply("PRAGMA foreign_keys = ON; DELETE FROM parent WHERE id = 2"), (true, "1,3".into()));
+    assert_eq!(apply("INSERT INTO child VALUES (4); BEGIN; SELECT 1; COMMIT"), (true, "1,3,4".into()));
+    assert_eq!(apply("BEGIN; DELETE FROM child"), (false, "1,3,4".into()));
+}
+
+#[test]
 fn the_log_lists_every_commit_and_each_can_be_exported() {
     let pagefold = Pagefold::serve();
     let db = pagefold.open("shop");

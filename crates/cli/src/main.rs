@@ -2,6 +2,7 @@
 
 mod commands;
 mod daemon;
+mod each;
 mod options;
 mod output;
 mod rig;

@@ -120,6 +120,11 @@ fn check(path: &Path) -> anyhow::Result<Shape> {
     Ok(shape)
 }
 
+/// Whether the file begins as a SQLite database does.
+pub fn has_header(path: &Path) -> io::Result<bool> {
+    Ok(start_of(path)?.starts_with(b"SQLite format 3\0"))
+}
+
 /// A file's header, or as much of one as it has.
 fn start_of(path: &Path) -> io::Result<Vec<u8>> {
     let mut start = Vec::new();

@@ -26,6 +26,7 @@ mod retention;
 mod run;
 mod serve;
 mod set;
+mod sql;
 mod status;
 mod token;
 mod top;
@@ -42,6 +43,7 @@ pub enum Command {
     Run(run::Args),
     Import(import::Args),
     Export(export::Args),
+    Sql(sql::Args),
     List(list::Args),
     Info(info::Args),
     Log(log::Args),
@@ -78,6 +80,7 @@ impl Command {
             Self::Run(args) => run::run(args),
             Self::Import(args) => import::run(args),
             Self::Export(args) => export::run(args),
+            Self::Sql(args) => sql::run(args),
             Self::List(args) => list::run(args),
             Self::Info(args) => info::run(args),
             Self::Log(args) => log::run(args),

@@ -1,15 +1,17 @@
+mod folder;
 #[cfg(test)]
 mod fuzz;
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
 use pagefold_client::{At, Client, Connection, Ids, Name, Purpose, Target};
-use pagefold_format::{Version, header};
+use pagefold_format::{Label, Version, header};
 
+use crate::each::Each;
 use crate::options::{admin, busy_handler};
 use crate::output;
 use crate::source::Source;
@@ -17,28 +19,37 @@ use crate::source::Source;
 /// How many tables a notice lists.
 const MOST_NAMED: usize = 5;
 
-/// Copy a SQLite file into a new database, in one commit
+/// Copy a SQLite file into a new database, in one commit, or each file in a folder
 ///
-/// The file is checked first, and is never changed. Its write-ahead log is taken along, and
-/// auto_vacuum is turned off in the copy.
+/// A file is checked first, and is never changed. Its write-ahead log is taken along, and
+/// auto_vacuum is turned off in the copy. The import of a folder can be run again after an
+/// interruption, and then leaves out what it has done.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The SQLite file
+    /// The SQLite file, or a folder of them
     file: PathBuf,
-    /// The database, which must be new or empty
-    name: Name,
+    /// The database, which must be new or empty. For a folder, a prefix such as tenants, or a pattern such as
+    /// 'tenants/*', in which * is a file's path without .db or .sqlite
+    name: Option<String>,
+    #[command(flatten, next_help_heading = "For a folder")]
+    each: Each,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    import(&args).with_context(|| format!("cannot import {}", args.file.display()))
+pub fn run(Args { file, name, each }: Args) -> anyhow::Result<()> {
+    let imported = if file.is_dir() {
+        folder::import(&file, name.as_deref().unwrap_or("*"), &each)
+    } else {
+        import(&file, &name.context("name the new database: pagefold import FILE NAME")?.parse()?)
+    };
+    imported.with_context(|| format!("cannot import {}", file.display()))
 }
 
-fn import(Args { file, name }: &Args) -> anyhow::Result<()> {
+fn import(file: &Path, name: &Name) -> anyhow::Result<()> {
     let checking = output::spinner("checking");
     let source = Source::prepare(file)?;
     drop(checking);
     let progress = output::progress("importing", source.shape.file_size());
-    let version = copy(&source, Client::from_env()?, name, &progress)?;
+    let version = copy(&source, Client::from_env()?, name, None, &progress)?;
     drop(progress);
     output::print(format!(
         "Imported {} as {name}, version {version}.",
@@ -66,12 +77,13 @@ fn notice(tables: &[String], name: &Name) -> String {
     )
 }
 
-fn copy(source: &Source, client: Client, name: &Name, progress: &ProgressBar) -> anyhow::Result<Version> {
+fn copy(source: &Source, client: Client, name: &Name, note: Option<Label>, progress: &ProgressBar) -> anyhow::Result<Version> {
     let file = File::open(&source.path)?;
     let mut page = vec![0; source.shape.page_size.bytes()];
 
     let target = Target { name: name.to_string(), at: At::Latest, create: true, read_only: false };
     let mut db = Connection::open(client, target)?;
+    db.set_note(note);
     db.begin(Purpose::Bulk, &mut busy_handler())?;
     // Reading, as against asking for the size, makes the commit fail if someone else fills it first.
     let is_empty = db.read(&mut page, 0, &mut busy_handler())? == 0;
