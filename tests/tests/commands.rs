@@ -196,7 +196,10 @@ fn the_import_of_a_folder_goes_on_where_it_stopped_and_never_mistakes_other_data
     fs::remove_file(pagefold.path("all/cy.sqlite")).unwrap();
     let cy = local(&pagefold, "all/cy.sqlite", "");
     let report = pagefold.command(&import);
-    assert!(report.contains("tenants/ann: already imported") && report.contains("tenants/cy: imported"), "{report}");
+    assert!(
+        report.contains("tenants/ann: already imported") && report.contains("tenants/cy: imported"),
+        "{report}"
+    );
     assert_same_rows(&cy, &pagefold.open("tenants/cy"));
     assert_eq!(pagefold.open("tenants/ann").number("SELECT count(*) FROM t"), 0);
 
@@ -212,7 +215,8 @@ fn a_migration_is_applied_to_each_matching_database_whole_or_not_at_all() {
     for (name, columns) in [("tenants/a", "a"), ("tenants/b", "a, b"), ("tenants/c", "a"), ("other", "a")] {
         pagefold.open(name).run(&format!("CREATE TABLE t({columns})"));
     }
-    fs::write(pagefold.path("up.sql"), "INSERT INTO t(a) VALUES (1) RETURNING a; ALTER TABLE t ADD b;").unwrap();
+    fs::write(pagefold.path("up.sql"), "INSERT INTO t(a) VALUES (1) RETURNING a; ALTER TABLE t ADD b;")
+        .unwrap();
     let result = pagefold.client(binary()).args(["sql", "tenants/*", "up.sql", "--json"]).output().unwrap();
     let report: Vec<Value> = serde_json::from_slice(&result.stdout).unwrap();
     assert_eq!(result.status.code(), Some(1));

@@ -60,6 +60,10 @@ impl Each {
             self.format.rows(rows)?;
         }
         ensure!(failed == 0, "{failed} of {} failed", output::databases(count));
-        if self.format.json { Ok(()) } else { output::print(format!("Done with {}.", output::databases(count))) }
+        if self.format.json {
+            Ok(())
+        } else {
+            output::print(format!("Done with {}.", output::databases(count)))
+        }
     }
 }

@@ -35,15 +35,16 @@ pub struct Args {
 }
 
 pub fn run(Args { pattern, file, no_transaction, each }: Args) -> anyhow::Result<()> {
-    let script = if file.as_os_str() == "-" { io::read_to_string(io::stdin()) } else { fs::read_to_string(&file) };
+    let script =
+        if file.as_os_str() == "-" { io::read_to_string(io::stdin()) } else { fs::read_to_string(&file) };
     let script = script.with_context(|| format!("cannot read {}", file.display()))?;
     let note = Label::truncated(&format!("pagefold sql {}", file.file_name().unwrap_or_default().display()));
     pagefold_sqlite::register()?;
     let names = matching(&pattern)?;
     ensure!(!names.is_empty(), "no database matches {pattern}; `pagefold list` has their names");
     each.run(names.into_iter().map(|name| (name, ())).collect(), |name, ()| {
-        let db = open(name, &note)?;
-        if no_transaction || !apply_in_one_transaction(&db, &script)? {
+        let mut db = open(name, &note)?;
+        if no_transaction || !apply_in_one_transaction(&mut db, &script)? {
             apply_as_written(&db, &script).context("what it had committed before is kept")?;
         }
         let version: String = db.query_row("PRAGMA pagefold_version", [], |row| row.get(0))?;
@@ -71,7 +72,7 @@ fn open(name: &Name, note: &Label) -> rusqlite::Result<Connection> {
 }
 
 /// False if the script can't be run so. Nothing has been changed then.
-fn apply_in_one_transaction(db: &Connection, script: &str) -> anyhow::Result<bool> {
+fn apply_in_one_transaction(db: &mut Connection, script: &str) -> anyhow::Result<bool> {
     execute(db, "BEGIN IMMEDIATE")?;
     let was_refused = Arc::new(AtomicBool::new(false));
     let refusal = was_refused.clone();
@@ -104,12 +105,17 @@ fn apply_as_written(db: &Connection, script: &str) -> anyhow::Result<()> {
 
 /// Runs every statement to its end.
 fn execute(db: &Connection, script: &str) -> anyhow::Result<()> {
-    let outcome = Batch::new(db, script).for_each(|mut statement| statement.raw_query().for_each(|_| Ok(())));
+    let outcome = Batch::new(db, script)
+        .for_each(|mut statement| statement.raw_query().map(|_| Ok(())).count().map(drop));
     outcome.map_err(|error| match error {
         // Its text would repeat the rest of the script.
         rusqlite::Error::SqlInputError { msg, .. } => anyhow!(msg),
         // SQLite's own words are only "database is locked" or "disk I/O error".
-        _ if matches!(error.sqlite_error_code(), Some(ErrorCode::DatabaseBusy | ErrorCode::SystemIoFailure)) => {
+        _ if matches!(
+            error.sqlite_error_code(),
+            Some(ErrorCode::DatabaseBusy | ErrorCode::SystemIoFailure)
+        ) =>
+        {
             let reason = db.query_row("PRAGMA pagefold_error", [], |row| row.get::<_, String>(0));
             anyhow!("{error}: {}", reason.unwrap_or_default())
         }

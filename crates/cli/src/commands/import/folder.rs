@@ -31,11 +31,13 @@ pub fn import(folder: &Path, names: &str, each: &Each) -> anyhow::Result<()> {
 
 /// Each file, under the name that it is to have.
 fn find(folder: &Path, names: &str) -> anyhow::Result<BTreeMap<Name, PathBuf>> {
-    let pattern = if names.contains('*') { names.into() } else { format!("{}/*", names.trim_end_matches('/')) };
+    let pattern =
+        if names.contains('*') { names.into() } else { format!("{}/*", names.trim_end_matches('/')) };
     let mut found = BTreeMap::new();
     for entry in WalkDir::new(folder).follow_links(true).sort_by_file_name() {
         let file = entry?.into_path();
-        let is_side_file = SIDE_FILES.iter().chain(&["-shm"]).any(|end| file.to_string_lossy().ends_with(end));
+        let is_side_file =
+            SIDE_FILES.iter().chain(&["-shm"]).any(|end| file.to_string_lossy().ends_with(end));
         if !file.is_file() || is_side_file {
             continue;
         }
@@ -57,7 +59,8 @@ fn find(folder: &Path, names: &str) -> anyhow::Result<BTreeMap<Name, PathBuf>> {
 fn import_once(file: &Path, name: &Name, client: &Client) -> anyhow::Result<String> {
     let note = note_for(file)?;
     // If this can't be learned, the import is tried, and refuses a database that has anything in it.
-    let first_commit = Admin::new(client.clone()).inspect(name.as_str()).and_then(|mut it| it.commit(Version(1)));
+    let first_commit =
+        Admin::new(client.clone()).inspect(name.as_str()).and_then(|mut it| it.commit(Version(1)));
     if first_commit.is_ok_and(|commit| commit.author.note.as_ref() == Some(&note)) {
         return Ok("already imported".into());
     }

@@ -77,7 +77,13 @@ fn notice(tables: &[String], name: &Name) -> String {
     )
 }
 
-fn copy(source: &Source, client: Client, name: &Name, note: Option<Label>, progress: &ProgressBar) -> anyhow::Result<Version> {
+fn copy(
+    source: &Source,
+    client: Client,
+    name: &Name,
+    note: Option<Label>,
+    progress: &ProgressBar,
+) -> anyhow::Result<Version> {
     let file = File::open(&source.path)?;
     let mut page = vec![0; source.shape.page_size.bytes()];
 
