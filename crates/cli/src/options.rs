@@ -1,10 +1,10 @@
 //! Arguments that several commands take.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
 use pagefold_client::{Admin, At, BusyHandler, Client};
-use pagefold_format::{Timestamp, Version};
+use pagefold_format::{Timestamp, Version, words};
 
 /// The cluster that the environment names.
 pub fn admin() -> anyhow::Result<Admin> {
@@ -20,8 +20,8 @@ pub fn busy_handler() -> impl BusyHandler {
 // Which version of a database is meant: the newest, unless one of these is given.
 #[derive(clap::Args)]
 pub struct When {
-    /// The database as it was at this time, such as 2027-01-04T09:00:00Z
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    /// The database as it was at this time, such as 2027-01-04T09:00:00Z, 2027-01-04 or -5m
+    #[arg(long, value_name = "TIME", value_parser = parse_time, allow_hyphen_values = true)]
     at: Option<Timestamp>,
     /// The database as it was at this version
     #[arg(long, conflicts_with = "at")]
@@ -45,7 +45,6 @@ pub fn parse_moment(text: &str) -> anyhow::Result<At> {
 }
 
 pub fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
-    let time: jiff::Timestamp =
-        text.parse().ok().context("write a time with its offset, such as 2027-01-04T09:00:00Z")?;
-    Ok(Timestamp(time.as_microsecond().try_into().context("no database is older than 1970")?))
+    words::parse_time(text, SystemTime::now())
+        .with_context(|| format!("write a time since 1970, such as {}", words::TIME_FORMS))
 }

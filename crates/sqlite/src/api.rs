@@ -6,7 +6,7 @@
 use std::ffi::{CStr, CString, c_char, c_int, c_uint, c_void};
 use std::ptr::NonNull;
 
-use crate::ffi::{Db, EntryPoint, Stmt, TraceCallback, Value, Vfs};
+use crate::ffi::{Db, EntryPoint, Serialize, SetAuthorizer, Stmt, TraceCallback, Value, Vfs};
 
 /// SQLite's `sqlite3_api_routines`: an array of functions that only ever grows at its end.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,6 +79,7 @@ routines! {
     214 fn trace_v2(db: *mut Db, events: c_uint, callback: TraceCallback, context: *mut c_void) -> c_int;
     215 fn expanded_sql(statement: *mut Stmt) -> *mut c_char;
     216 fn set_last_insert_rowid(db: *mut Db, rowid: i64) -> ();
+    245 fn uri_key(file: *const c_char, index: c_int) -> *const c_char;
     252 fn txn_state(db: *mut Db, schema: *const c_char) -> c_int;
     253 fn changes64(db: *mut Db) -> i64;
     254 fn total_changes64(db: *mut Db) -> i64;
@@ -115,6 +116,18 @@ impl Api {
         type Expired = Option<unsafe extern "C" fn(*mut Stmt) -> c_int>;
         // SAFETY: sqlite3ext.h gives this slot this signature, or null.
         unsafe { self.routine::<Expired>(56).is_some_and(|expired| expired(statement) != 0) }
+    }
+
+    /// `sqlite3_serialize`, which a build may leave out.
+    pub fn serialize(self) -> Option<Serialize> {
+        // SAFETY: sqlite3ext.h gives this slot this signature, or null.
+        unsafe { self.routine::<Option<Serialize>>(263) }
+    }
+
+    /// `sqlite3_set_authorizer`, which a build may leave out.
+    pub fn set_authorizer(self) -> Option<SetAuthorizer> {
+        // SAFETY: sqlite3ext.h gives this slot this signature, or null.
+        unsafe { self.routine::<Option<SetAuthorizer>>(91) }
     }
 
     /// A copy of `text` for SQLite to free, or null if memory has run out.

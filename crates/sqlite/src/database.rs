@@ -22,7 +22,7 @@ use crate::rerun::Rerun;
 use crate::tracker::{DryRuns, StatementAccounts};
 use crate::{ffi, obstacle, purpose};
 
-pub const NO_AUTO_VACUUM: &str = "Pagefold does not support auto_vacuum, which makes all writers \
+const NO_AUTO_VACUUM: &str = "Pagefold does not support auto_vacuum, which makes all writers \
     conflict; free pages take no space here, and `pagefold import` converts a file that has it";
 const TWO_DATABASES: &str = "one transaction cannot write two Pagefold databases atomically; nothing \
     was saved, so write each in a transaction of its own";

@@ -12,7 +12,7 @@ use crate::database::Database;
 use crate::host::{Host, Statement};
 use crate::journal::Journal;
 use crate::tracker::IdleFile;
-use crate::{attached, ffi, leftover, pragma};
+use crate::{attached, ffi, internals, leftover, pragma};
 
 /// What a database and a journal have in common.
 pub trait Contents {
@@ -264,6 +264,21 @@ unsafe fn asks_page_size([_, name, value]: &[*mut c_char; 3]) -> bool {
         && unsafe { optional(*name) }.is_some_and(|name| name.to_bytes().eq_ignore_ascii_case(b"page_size"))
 }
 
+/// Has SQLite take any `auto_vacuum` for 0. The argument is that of `SQLITE_FCNTL_PRAGMA`.
+///
+/// If the file answered the pragma instead, it would have a row, or a column with no name, and some drivers fail on each.
+/// So that is left for a process that keeps us out of SQLite's memory.
+unsafe fn turn_auto_vacuum_off([_, name, value]: &[*mut c_char; 3]) {
+    // SAFETY: both are C strings. The value is SQLite's own copy, which it has yet to read, and has room for a digit.
+    unsafe {
+        if lower_case(*name).as_deref() == Some("auto_vacuum")
+            && optional(*value).is_some_and(|it| !it.is_empty())
+        {
+            value.copy_from(c"0".as_ptr(), 2);
+        }
+    }
+}
+
 unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argument: *mut c_void) -> c_int {
     // A panic in a commit leaves its outcome unknown.
     let on_panic = if operation == ffi::FCNTL_SYNC { ffi::IOERR_FSYNC } else { ffi::IOERR };
@@ -278,6 +293,9 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
                 Ok(())
             });
             unread.map(|host| host.run_pragma("schema_version"));
+        }
+        if operation == ffi::FCNTL_PRAGMA && internals::is_allowed() == Ok(true) {
+            turn_auto_vacuum_off(&*argument.cast());
         }
         enter::<Database>(file, on_panic, |database| {
             match operation {
@@ -300,7 +318,7 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
                     let exact = optional(*value).map(|value| value.to_string_lossy());
                     let (name, value) = (lower_case(*name).unwrap_or_default(), lower_case(*value));
                     let text = attached::forward(file.addr(), &name, value.as_deref())
-                        .and_then(|()| pragma::run(database, &name, exact.as_deref()))
+                        .and_then(|()| pragma::run(api, database, &name, exact.as_deref()))
                         .inspect_err(|failure| *answer = api.string(&failure.message))?;
                     *answer = api.string(&text.ok_or(Failure::quiet(ffi::NOTFOUND))?);
                 }

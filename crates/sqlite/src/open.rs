@@ -3,17 +3,21 @@
 use std::env;
 use std::ffi::{CStr, c_int};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use pagefold_callbacks::{During, Failure};
 use pagefold_client::{At, Client, Connection, Error, Files, Place, Settings, Target, Writers};
-use pagefold_format::{Timestamp, Version};
+use pagefold_format::{Version, words};
 
 use crate::database::Database;
 use crate::ffi;
 
+/// The parameters that are ours.
+const KEYS: [&str; 6] = ["at", "version", "staleness", "writers", "url", "token"];
+
 /// The parameters of the URI that is being opened.
 pub trait Parameters {
+    fn keys(&self) -> Vec<String>;
     fn text(&self, key: &CStr) -> Option<String>;
     fn flag(&self, key: &CStr) -> bool;
 }
@@ -46,6 +50,7 @@ pub fn database(
     usual: Writers,
 ) -> Result<Database, Failure> {
     let open = || {
+        check_spelling(parameters)?;
         let target = target(name, parameters, flags)?;
         let mut settings = Settings::from_env()?;
         settings.url = parameters.text(c"url").unwrap_or(settings.url);
@@ -83,8 +88,8 @@ fn target(name: &str, parameters: &dyn Parameters, flags: c_int) -> Result<Targe
     }
     let at = match (parameters.text(c"at"), parameters.text(c"version")) {
         (None, None) => At::Latest,
-        (Some(time), None) => At::Time(parse_time(&time).ok_or_else(|| {
-            invalid(&format!("at={time} is not a time since 1970; write it as 2027-01-04T09:00:00Z"))
+        (Some(time), None) => At::Time(words::parse_time(&time, SystemTime::now()).ok_or_else(|| {
+            invalid(&format!("at={time} is not a time since 1970; write it as {}", words::TIME_FORMS))
         })?),
         (None, Some(version)) => At::Version(Version(version.parse().map_err(|_| {
             invalid(&format!("version={version} is not a number; `pagefold log` lists the versions"))
@@ -103,7 +108,19 @@ fn staleness(parameters: &dyn Parameters) -> Result<Duration, Error> {
     })
 }
 
-fn parse_time(text: &str) -> Option<Timestamp> {
-    let time: jiff::Timestamp = text.parse().ok()?;
-    time.as_microsecond().try_into().ok().map(Timestamp)
+/// SQLite ignores a parameter that nobody asks for, so `versoin=7` would open the present, for writing.
+///
+/// Others are let through, since drivers put their own in the URI.
+fn check_spelling(parameters: &dyn Parameters) -> Result<(), Error> {
+    // SQLAlchemy's `uri=true` is one letter from `url`.
+    let is_known =
+        |key: &str| KEYS.contains(&key) || key.starts_with('_') || (key == "uri" && parameters.flag(c"uri"));
+    for key in parameters.keys().into_iter().filter(|key| !is_known(key)) {
+        let is_near =
+            |ours: &&str| strsim::damerau_levenshtein(&key.to_lowercase(), ours) <= (ours.len() / 4).max(1);
+        if let Some(ours) = KEYS.into_iter().find(is_near) {
+            return Err(Error::Invalid(format!("there is no parameter {key}; did you mean {ours}?")));
+        }
+    }
+    Ok(())
 }

@@ -113,6 +113,12 @@ fn unalias(alias: &str) -> String {
 struct Uri(Api, *const c_char);
 
 impl Parameters for Uri {
+    fn keys(&self) -> Vec<String> {
+        // SAFETY: the name came from `xOpen`.
+        let keys = (0..).map_while(|index| unsafe { optional(self.0.uri_key(self.1, index)) });
+        keys.map(|key| key.to_string_lossy().into()).collect()
+    }
+
     fn text(&self, key: &CStr) -> Option<String> {
         // SAFETY: the name came from `xOpen`.
         unsafe { optional(self.0.uri_parameter(self.1, key.as_ptr())) }

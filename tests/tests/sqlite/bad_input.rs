@@ -37,6 +37,12 @@ fn a_bad_name_or_time_is_refused_with_its_reason() {
         ("db", "&version=-1", "not a number"),
         ("db", "&version=999", "999"),
         ("db", "&version=1&at=2020-01-01T00:00:00Z", "not both"),
+        ("db", "&at=2999-01-01", "future"),
+        ("db", "&at=2999-01-01%2009:00:00", "future"),
+        ("db", "&versoin=1", "did you mean version?"),
+        ("db", "&AT=2020-01-01", "did you mean at?"),
+        ("db", "&writer=one", "did you mean writers?"),
+        ("db", "&uri=pagefold://elsewhere", "did you mean url?"),
         ("db", "&cache=shared", "leave it out"),
         ("db", "&nolock=1", "leave them out"),
     ] {

@@ -133,19 +133,49 @@ fn opening_without_locks_is_refused() {
 }
 
 #[test]
-fn auto_vacuum_is_refused() {
+fn auto_vacuum_is_accepted_and_has_no_effect() {
     let pagefold = Pagefold::serve();
-    let db = pagefold.open("db");
-    for mode in ["FULL", "INCREMENTAL", "1", "2"] {
-        let error = db.execute_batch(&format!("PRAGMA auto_vacuum = {mode}")).unwrap_err();
-        assert!(error.to_string().contains("pagefold import"));
+    for mode in ["FULL", "'incremental'", "1", "2", "01", "''"] {
+        let db = pagefold.open(&format!("db{}", mode.replace('\'', "")));
+        db.execute(&format!("PRAGMA auto_vacuum = {mode}"), []).unwrap();
+        fill(&db, 10);
+        db.run(&format!(
+            "PRAGMA auto_vacuum = {mode}; VACUUM; DELETE FROM big WHERE id > 5; PRAGMA incremental_vacuum"
+        ));
+        assert_eq!([db.number("PRAGMA auto_vacuum"), db.number("SELECT count(*) FROM big")], [0, 5]);
+        db.check();
     }
-    fill(&db, 10);
-    // A spelling that only SQLite understands gets as far as the commit.
-    db.execute_batch("PRAGMA auto_vacuum = 01; VACUUM").unwrap_err();
-    assert!(why(&db).contains("auto_vacuum"));
-    assert_eq!(pagefold.open("db").number("PRAGMA auto_vacuum"), 0);
-    assert_eq!(db.number("SELECT count(*) FROM big"), 10);
+}
+
+#[test]
+fn auto_vacuum_has_no_effect_in_a_process_that_keeps_the_extension_out_of_sqlites_memory() {
+    let pagefold = Pagefold::serve();
+    let mut shell = pagefold.client("sqlite3");
+    shell.env("PAGEFOLD_SQLITE_INTERNALS", "off").args([
+        ":memory:",
+        &format!(".load {}", pagefold_tests::extension().display()),
+        ".open file:db?vfs=pagefold",
+        "PRAGMA auto_vacuum = FULL; CREATE TABLE t(a); VACUUM; PRAGMA auto_vacuum",
+    ]);
+    assert_eq!(pagefold_tests::output(&mut shell), "0\n0\n");
+}
+
+#[test]
+fn a_backup_from_a_file_with_auto_vacuum_is_refused() {
+    let pagefold = Pagefold::serve();
+    let (source, mut db) = (Connection::open_in_memory().unwrap(), pagefold.open("db"));
+    source.run("PRAGMA auto_vacuum = FULL; CREATE TABLE t(a)");
+    rusqlite::backup::Backup::new(&source, &mut db).unwrap().step(-1).unwrap_err();
+    assert!(why(&db).contains("pagefold import"));
+    assert_eq!(pagefold.open("db").number("PRAGMA page_count"), 0);
+}
+
+#[test]
+fn parameters_that_drivers_add_to_the_uri_are_harmless() {
+    let pagefold = Pagefold::serve();
+    let uri =
+        pagefold.uri("db") + "&uri=true&_txlock=immediate&_fk=1&timeout=5&mode=rwc&cache=private&psow=1";
+    pagefold_tests::connect(&uri).unwrap().run("CREATE TABLE t(a)");
 }
 
 #[test]

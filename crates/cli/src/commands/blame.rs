@@ -21,7 +21,7 @@ pub struct Args {
     #[arg(required = true, allow_negative_numbers = true)]
     key: Vec<String>,
     /// Only up to this time or version
-    #[arg(long, value_name = "WHEN", value_parser = parse_moment, default_value = "now")]
+    #[arg(long, value_name = "WHEN", value_parser = parse_moment, allow_hyphen_values = true, default_value = "now")]
     until: At,
     /// How many changes at most
     #[arg(long, short = 'n')]

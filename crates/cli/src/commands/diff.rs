@@ -18,10 +18,10 @@ pub struct Args {
     /// The database
     name: Name,
     /// A version, or a time such as 2027-01-04T09:00:00Z
-    #[arg(long, value_name = "WHEN", value_parser = parse_moment)]
+    #[arg(long, value_name = "WHEN", value_parser = parse_moment, allow_hyphen_values = true)]
     from: At,
     /// Another, which may be the earlier one
-    #[arg(long, value_name = "WHEN", value_parser = parse_moment, default_value = "now")]
+    #[arg(long, value_name = "WHEN", value_parser = parse_moment, allow_hyphen_values = true, default_value = "now")]
     to: At,
     /// Only this table
     #[arg(long)]

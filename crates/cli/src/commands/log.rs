@@ -21,10 +21,10 @@ pub struct Args {
     #[arg(long, conflicts_with_all = ["at", "version"])]
     cluster: bool,
     /// Only from this time or version on
-    #[arg(long, value_name = "WHEN", value_parser = parse_moment)]
+    #[arg(long, value_name = "WHEN", value_parser = parse_moment, allow_hyphen_values = true)]
     since: Option<At>,
     /// Only up to this time or version
-    #[arg(long, value_name = "WHEN", value_parser = parse_moment, conflicts_with_all = ["at", "version"])]
+    #[arg(long, value_name = "WHEN", value_parser = parse_moment, allow_hyphen_values = true, conflicts_with_all = ["at", "version"])]
     until: Option<At>,
     /// How many at most [default: 1000, or all with --since]
     #[arg(long, short = 'n')]
