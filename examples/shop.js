@@ -1,9 +1,10 @@
-// npm install better-sqlite3 && node examples/shop.js target/release/libpagefold.so
+// npm install better-sqlite3 target/packages/pagefold-0.1.0.tgz && node examples/shop.js
+
+const Database = require("better-sqlite3");
+const pagefold = require("pagefold");
 
 // better-sqlite3 would take a URI for a local file's name, so name the database here instead.
-process.env.PAGEFOLD_FILES = "shop.db=shop";
-const Database = require("better-sqlite3");
-new Database(":memory:").loadExtension(process.argv[2]).close();
+pagefold.load({ files: "shop.db=shop", writers: "many" });
 
 const db = new Database("shop.db");
 const visit = db.transaction((client) => {
@@ -11,12 +12,5 @@ const visit = db.transaction((client) => {
   db.prepare("INSERT INTO visits VALUES (?)").run(client);
 });
 
-for (let attempt = 1; ; attempt++) {
-  try {
-    visit.immediate("node");
-    break;
-  } catch (error) {
-    // SQLITE_BUSY means that nothing was saved.
-    if (error.code !== "SQLITE_BUSY" || attempt === 100) throw error;
-  }
-}
+// This can go round a whole request's handler too.
+pagefold.retry(visit)("node");

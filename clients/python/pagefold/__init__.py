@@ -7,17 +7,16 @@ Importing this registers Pagefold's VFS with Python's own `sqlite3`.
 """
 
 import functools
-import random
 import sqlite3
-import time
 from datetime import datetime
 from urllib.parse import quote, urlencode
 
+from ._attempt import attempts, is_busy, note_effects, watch
 from ._load import EXTENSION, load
 
-__all__ = ["EXTENSION", "connect", "is_busy", "retry", "transaction", "uri"]
+__all__ = ["EXTENSION", "connect", "is_busy", "note_effects", "retry", "transaction", "uri"]
 
-_PARAMETERS = ("at", "version", "staleness", "url", "token", "mode")
+_PARAMETERS = ("at", "version", "staleness", "writers", "url", "token", "mode")
 
 load()
 
@@ -35,17 +34,10 @@ def uri(name, **parameters):
 def connect(name, **options):
     """An ordinary `sqlite3.Connection` to a database.
 
-    It takes `at`, `version`, `staleness`, `url`, `token` and `mode`. Other options go to `sqlite3.connect`.
+    It takes `at`, `version`, `staleness`, `writers`, `url`, `token` and `mode`. The rest go to `sqlite3.connect`.
     """
     parameters = {key: options.pop(key) for key in _PARAMETERS if key in options}
     return sqlite3.connect(uri(name, **parameters), uri=True, **options)
-
-
-def is_busy(error):
-    """Whether nothing was saved and trying again may work, even if a framework has wrapped the error."""
-    while error is not None and not isinstance(error, sqlite3.Error):
-        error = error.__cause__
-    return getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_BUSY
 
 
 def retry(function=None, *, timeout=30.0):
@@ -59,16 +51,13 @@ def retry(function=None, *, timeout=30.0):
 
     @functools.wraps(function)
     def retried(*arguments, **options):
-        deadline, longest_pause = time.monotonic() + timeout, 0.0
-        while True:
-            try:
-                return function(*arguments, **options)
-            except Exception as error:
-                if not is_busy(error) or time.monotonic() > deadline:
-                    raise
-            # The server gives a loser priority, so the first retry does not pause.
-            time.sleep(random.uniform(0, longest_pause))
-            longest_pause = min(2 * longest_pause + 0.001, 0.1)
+        for attempt in attempts(timeout):
+            with attempt:
+                try:
+                    return function(*arguments, **options)
+                except Exception as error:
+                    if not is_busy(error) or attempt.is_late():
+                        raise
 
     return retried
 
@@ -81,7 +70,8 @@ def transaction(db, work, *, timeout=30.0):
         db.execute("BEGIN IMMEDIATE")
         try:
             result = work()
-            db.execute("COMMIT")
+            with watch():
+                db.execute("COMMIT")
             return result
         except sqlite3.Error as error:
             # SQLite's own words are only "database is locked" or "disk I/O error".

@@ -2,7 +2,8 @@
 
 mod drivers;
 
-use std::fs::File;
+use std::fs::{self, File};
+use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -66,10 +67,15 @@ fn the_rust_example_runs() {
 }
 
 #[test]
-fn the_node_example_runs() {
-    let pagefold = Pagefold::serve();
-    let mut node = pagefold.client("node");
-    output(node.env("NODE_PATH", packages().join("node_modules")).arg(example("shop.js")).arg(extension()));
+fn the_node_example_runs_and_its_package_retries_what_is_safe() {
+    let pagefold = Pagefold::serve_with(&["--turn-lease", "0"]);
+    fs::create_dir(pagefold.path("site")).unwrap();
+    output(pagefold.client("cp").arg("-r").arg(repository().join("clients/node")).arg("site/pagefold"));
+    symlink(extension(), pagefold.path("site/pagefold/libpagefold.so")).unwrap();
+    let modules = std::env::join_paths([pagefold.path("site"), packages().join("node_modules")]).unwrap();
+    for program in [example("shop.js"), repository().join("tests/tests/clients/package.js")] {
+        output(pagefold.client("node").env("NODE_PATH", &modules).arg(program));
+    }
     assert_eq!(visits(&pagefold), "node");
 }
 
@@ -100,4 +106,10 @@ fn the_python_examples_run_from_the_wheel() {
     assert!(output(pagefold.client(pagefold.path("site/bin/pagefold")).arg("list")).contains("shop"));
 
     output(python().arg(repository().join("tests/tests/clients/package.py")));
+}
+
+#[test]
+fn the_middleware_serves_a_request_again_while_that_is_safe() {
+    let pagefold = Pagefold::serve_with(&["--turn-lease", "0"]);
+    output(install_wheel(&pagefold)().arg(repository().join("tests/tests/clients/middleware.py")));
 }

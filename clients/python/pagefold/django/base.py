@@ -6,6 +6,7 @@ from django.db.backends.base.creation import BaseDatabaseCreation
 from django.db.backends.sqlite3 import base
 
 import pagefold
+from pagefold import _attempt
 
 
 class DatabaseClient(BaseDatabaseClient):
@@ -50,6 +51,20 @@ class DatabaseCreation(BaseDatabaseCreation):
         return closing(sqlite3.connect(self.connection.uri(name), uri=True))
 
 
+class Cursor(base.SQLiteCursorWrapper):
+    def execute(self, query, params=None):
+        with _attempt.watch_statement(self.connection, query):
+            return super().execute(query, params)
+
+    def executemany(self, query, param_list):
+        with _attempt.watch_batch(self.connection):
+            return super().executemany(query, param_list)
+
+    def executescript(self, script):
+        _attempt.note_effects()
+        return super().executescript(script)
+
+
 class DatabaseWrapper(base.DatabaseWrapper):
     """HOST stands for PAGEFOLD_URL and PASSWORD for PAGEFOLD_TOKEN. OPTIONS are those of SQLite's backend."""
 
@@ -65,3 +80,18 @@ class DatabaseWrapper(base.DatabaseWrapper):
 
     def is_in_memory_db(self):
         return False
+
+    def create_cursor(self, name=None):
+        return self.connection.cursor(factory=Cursor)
+
+    def _commit(self):
+        # Even one that wrote nothing counts, since its `on_commit` hooks are about to run.
+        with _attempt.watch():
+            return super()._commit()
+
+    def _start_transaction_under_autocommit(self):
+        # Work that can no longer be repeated must not lose, or it would be left half done.
+        if _attempt.has_effects():
+            self.cursor().execute("BEGIN EXCLUSIVE")
+        else:
+            super()._start_transaction_under_autocommit()

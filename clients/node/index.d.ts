@@ -1,0 +1,24 @@
+/** The path of libpagefold.so, for other bindings. */
+export const extension: string;
+
+/**
+ * Loads the extension into better-sqlite3. Call it on the main thread, before any database is opened.
+ * `files` and `writers` stand for PAGEFOLD_FILES and PAGEFOLD_WRITERS.
+ */
+export function load(options?: { files?: string; writers?: "one" | "many" }): void;
+
+/** Whether nothing was saved and trying again may work, even if an ORM has wrapped the error. */
+export function isBusy(error: unknown): boolean;
+
+/**
+ * Wraps a request's handler, or any other function, to run it again if it fails after a busy error. That goes on
+ * for `timeout` milliseconds, and only while it has committed nothing and sent no response.
+ * After its first commit its transactions take the exclusive lock, so that it is not left half done.
+ */
+export function retry<A extends unknown[], R>(
+  work: (...args: A) => R,
+  options?: { timeout?: number },
+): (...args: A) => Promise<Awaited<R>>;
+
+/** Keeps the function that is under way from being run again. Call it before an effect outside the database. */
+export function noteEffects(): void;

@@ -1,0 +1,110 @@
+"""Serves a request again if its transaction lost a conflict and nothing of it was saved.
+
+    MIDDLEWARE = ["pagefold.django.middleware.RetryMiddleware", ...]
+
+Once a request has saved something it can't be repeated. Its later transactions then take the exclusive lock,
+so that they can't lose and leave it half done. So do all those of a request whose body is too long to keep.
+"""
+
+import functools
+import io
+from contextlib import ExitStack
+
+from django.core.exceptions import ImproperlyConfigured
+from django.db import connections
+
+from pagefold import _attempt
+
+from .base import DatabaseWrapper
+
+
+def never_retry(view):
+    """Decorates a view that does something outside the database before it commits, such as sending mail.
+
+    Its transactions take the exclusive lock instead.
+    """
+
+    @functools.wraps(view)
+    def marked(*arguments, **options):
+        return view(*arguments, **options)
+
+    marked.pagefold_never_retry = True
+    return marked
+
+
+class _Repeat(BaseException):
+    """Django would log an `Exception`, and the other middleware would act on its error page."""
+
+
+class RetryMiddleware:
+    """It must be the first, since a request is repeated with all that the others have done to it undone."""
+
+    #: For how many seconds a request is repeated.
+    timeout = 10.0
+
+    def __init__(self, get_response):
+        self.get_response = get_response
+
+    def __call__(self, request):
+        if hasattr(request, "session"):
+            raise ImproperlyConfigured("Pagefold's RetryMiddleware must be the first in MIDDLEWARE")
+        rewind = _keep(request)
+        for attempt in _attempt.attempts(self.timeout):
+            attempt.has_effects = rewind is None
+            request._pagefold_attempt = attempt
+            try:
+                with attempt, _watch_other_databases():
+                    response = self.get_response(request)
+                # A busy error in other middleware is a 500 by now, or a 400 if it came from saving a session.
+                has_failed = response.status_code == 400 or response.status_code >= 500
+                if not (has_failed and attempt.should_repeat()):
+                    return response
+            except _Repeat:
+                pass
+            rewind()
+
+    def process_view(self, request, view, arguments, options):
+        if getattr(view, "pagefold_never_retry", False):
+            _attempt.note_effects()
+
+    def process_exception(self, request, exception):
+        if request._pagefold_attempt.should_repeat():
+            raise _Repeat
+
+
+def _keep(request):
+    """Returns a function that makes the request as it is now, or None if its body can't be kept."""
+    length = _attempt.body_length(request.META)
+    if length is None or length > _attempt.LONGEST_BODY or request._read_started:
+        return None
+    attributes, headers = dict(vars(request)), dict(request.META)
+    # Not `request.body`, after which a view could no longer choose its handlers for uploads.
+    body = request.read(length + 1)
+    if len(body) > length:
+        # Under ASGI a body needs no header, and is in a file.
+        request._stream.seek(0)
+        request._read_started = False
+        return None
+
+    def rewind():
+        request.close()
+        vars(request).clear()
+        vars(request).update(attributes, _stream=io.BytesIO(body))
+        request.META.clear()
+        request.META.update(headers)
+
+    rewind()
+    return rewind
+
+
+def _watch_other_databases():
+    def note_write(execute, sql, *more):
+        if _attempt.is_write(str(sql)):
+            _attempt.note_effects()
+        return execute(sql, *more)
+
+    wrappers = ExitStack()
+    for connection in connections.all():
+        if not isinstance(connection, DatabaseWrapper):
+            wrappers.enter_context(connection.execute_wrapper(note_write))
+    return wrappers
