@@ -1,0 +1,56 @@
+# Programs that nobody has changed
+
+## The problem
+
+A study ran 31 cases of other people's software with 32 writers, and 17 did worse than on a local file. They count on what SQLite documents:
+once `BEGIN IMMEDIATE` has succeeded, `COMMIT` is not busy. [The exclusive lock](exclusive-lock.md) gives them that. This is about the rest:
+getting such a program in, the settings that it brings, and what it takes to get from one writer's speed to full speed.
+
+None of the choices in the next three sections was made by measuring speed.
+
+## Getting in: `pagefold run`
+
+| option | why not |
+| --- | --- |
+| A `libsqlite3.so.0` of ours, in `LD_LIBRARY_PATH` | The program would no longer run the SQLite that it was tested with, and we would have to ship SQLite's security fixes. |
+| Preload the extension, and register it as the process starts | That initializes SQLite, and `sqlite3_config` fails from then on. The `sqlite3` shell calls it. And Python has not yet loaded any SQLite. |
+| A hook for each language, such as `sitecustomize` and `RUBYOPT` | One for each, and none for C or Go. It is what is left for better-sqlite3, which has its own SQLite. |
+| **Preload a small library that comes before `sqlite3_open`** | Chosen. It finds the SQLite that its caller would have got, and loads the extension into that. |
+
+The danger is a program that runs well and writes a local file. A SQLite that is built into the program never calls our `sqlite3_open`, but it
+does call the C library's `open`, always with an absolute path and `O_NOFOLLOW`. So the library refuses that for a file that Pagefold stands in for.
+The same flag tells the extension, as it loads, that SQLite has such a file open already. A static program, or SQLite written in Go, calls
+neither. `run` looks at the program's ELF headers for those, and so misses one that a script starts.
+
+## Harmless settings
+
+**`auto_vacuum`.** A file can answer a pragma in SQLite's place, but the statement then has a column. With a row, rusqlite's `execute` fails.
+With no row the column has no name, and Python raises `MemoryError`. So the file writes `0` over the value that SQLite shows it, and SQLite
+goes on as usual. That is SQLite's memory, so under `PAGEFOLD_SQLITE_INTERNALS=off` the file answers with a row.
+
+**`page_count` in a padded view** was busy for the sake of `sqlite3_serialize`, which begins with that pragma and ignores every later error. It
+would have returned a file that fails the integrity check. The two have to be told apart while the statement is prepared:
+
+| option | why not |
+| --- | --- |
+| The file answers with the true count | Its answer is text, and `count * size` in Python is then a long string. `sqlite3_serialize` would still copy padded pages. |
+| Know its statement by its text, in the trace callback | An application can replace that callback, and would then get a damaged copy with no error. |
+| **Look for `sqlite3_serialize` on the call stack** | Chosen. A trial on a scratch connection first shows that it would be seen there. If not, the pragma is busy as before. |
+
+The count includes the padding. What programs do with it is to estimate their size, as diskcache does, and it is too high by a megabyte or so.
+
+## Retrying a request
+
+Running a request again is safe if it has had no effect. We can see its effects on databases, and no others.
+
+- **The whole request is repeated, not the view.** Django's admin queues its message of success inside the transaction, and views change the
+  session. A view that is called again with the same request does those twice. So the middleware comes first, keeps the body, and
+  starts each attempt from a copy. It unwinds a lost one with a `BaseException`, which Django neither logs nor turns into a page.
+- **Any commit ends the retries,** even one that wrote nothing, since `on_commit` hooks run then.
+- **Later transactions take the lock.** A request that commits twice and loses the second time is half saved, which is what the study saw in
+  Wagtail. The other cure is to keep a transaction's statements and replay them, checking that each result is the same. That keeps full speed,
+  but still fails when a result differs, which is the case that matters.
+- **Not so under SQLAlchemy.** It begins a transaction for any read, and reads every object again after a commit. Nearly every request would
+  lock the database to read it.
+- `@pagefold.retry` in Python is the programmer's word that a function can be repeated, and still is, whatever it commits. We first gave it the
+  middleware's rule, and three tests of the released behaviour failed.
