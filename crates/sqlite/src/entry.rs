@@ -52,7 +52,10 @@ unsafe fn enter(error: *mut *mut c_char, routines: *const c_void) -> c_int {
             return ffi::ERROR;
         }
         // If SQLite is going through its automatic extensions, it comes to this one for the same connection.
-        trace::listen_to_new_connections(api);
+        // A connection has one callback, and another copy's files would hear nothing from ours.
+        if !vfs::is_another_copys(api) {
+            trace::listen_to_new_connections(api);
+        }
         ffi::OK
     })
 }

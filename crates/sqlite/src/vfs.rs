@@ -32,9 +32,18 @@ struct Pagefold {
     files: Option<Files>,
 }
 
+/// Its address tells our VFS from that of another copy of the extension.
+static NAME: &CStr = c"pagefold";
+
+/// Whether another copy of the extension came first, as when a program under `pagefold run` loads its own.
+pub fn is_another_copys(api: Api) -> bool {
+    // SAFETY: a registered VFS lives for ever.
+    unsafe { api.vfs_find(NAME.as_ptr()).as_ref().is_some_and(|vfs| vfs.name != NAME.as_ptr()) }
+}
+
 /// Registers the VFS `pagefold`, or with `files` the default VFS `pagefold-files`, unless it is there.
 pub fn register(api: Api, files: Option<Files>) -> Result<(), &'static str> {
-    let (name, default) = if files.is_some() { (c"pagefold-files", 1) } else { (c"pagefold", 0) };
+    let (name, default) = if files.is_some() { (c"pagefold-files", 1) } else { (NAME, 0) };
     // SAFETY: a registered VFS lives for ever, and so does ours.
     unsafe {
         let (mut vfs, local) = (api.vfs_find(name.as_ptr()), api.vfs_find(c"unix".as_ptr()));

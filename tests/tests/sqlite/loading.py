@@ -2,6 +2,7 @@
 
 import ctypes
 import json
+import shutil
 import sqlite3
 import sys
 
@@ -36,6 +37,12 @@ def ordinarily():
         loader.load_extension(sys.argv[1])
     except sqlite3.OperationalError as error:
         return print(error)
+    write()
+
+
+def with_a_second_copy():
+    run_once(extension.sqlite3_pagefold_auto_init)
+    run_once(ctypes.CDLL(shutil.copy(sys.argv[1], "./libpagefold.so")).sqlite3_pagefold_auto_init)
     write()
 
 

@@ -25,6 +25,11 @@ fn loading_it_once_as_an_automatic_extension_gives_later_connections_rows() {
 }
 
 #[test]
+fn a_second_copy_of_the_extension_leaves_the_first_as_it_was() {
+    assert_eq!(told("with_a_second_copy", ""), "rows, run again, 12");
+}
+
+#[test]
 fn a_process_can_keep_the_extension_out_of_sqlites_private_memory() {
     assert_eq!(told("ordinarily", "on"), "rows, run again, 12");
     // Rows are all that reading it is for, and running a statement again is all that writing it is for.
