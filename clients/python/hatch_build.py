@@ -18,14 +18,16 @@ class Native(BuildHookInterface):
                 ["cargo", "build", "--release", "--target-dir", "target"], cwd=repository, check=True
             )
             built = repository / "target/release"
-        # Line tables are most of both files.
         self.stripped = tempfile.TemporaryDirectory()
         for kind, name, place in [
             ("force_include", "libpagefold.so", "pagefold/libpagefold.so"),
             ("shared_scripts", "pagefold", "pagefold"),
+            # `pagefold run` looks for these beside its own folder, and knows nothing of Python's.
+            ("shared_data", "libpagefold.so", "lib/pagefold/libpagefold.so"),
+            ("shared_data", "libpagefold_preload.so", "lib/pagefold/libpagefold_preload.so"),
         ]:
-            copy = f"{self.stripped.name}/{name}"
-            subprocess.run(["strip", "--strip-debug", "-o", copy, f"{built}/{name}"], check=True)
+            copy = f"{self.stripped.name}/{kind}-{name}"
+            subprocess.run(["strip", "-o", copy, f"{built}/{name}"], check=True)
             build_data[kind][copy] = place
         # Nothing in it is linked to Python, so one wheel serves every version.
         build_data["pure_python"] = False
