@@ -60,6 +60,14 @@ fn the_c_example_runs() {
 }
 
 #[test]
+fn the_php_example_runs() {
+    let pagefold = Pagefold::serve();
+    let folder = format!("sqlite3.extension_dir={}", extension().parent().unwrap().display());
+    output(pagefold.client("php").args(["-d", &folder]).arg(example("shop.php")));
+    assert_eq!(visits(&pagefold), "php");
+}
+
+#[test]
 fn the_rust_example_runs() {
     let pagefold = Pagefold::serve();
     output(&mut pagefold.client(pagefold_tests::rust_example("shop")));
