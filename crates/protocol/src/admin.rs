@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use pagefold_format::proof::Digest;
-use pagefold_format::{Checksum, DatabaseId, Epoch, PageSet, Shape, Timestamp, Version};
+use pagefold_format::{DatabaseId, Epoch, PageSet, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
+pub use crate::audit::LogEntry;
 use crate::audit::{Action, Bookmark, Finding, Inquiry, LogPart};
+pub use crate::name::Listing;
 use crate::transaction::TreeReport;
 use crate::{At, DatabaseSettings, Name, Setting, recovery};
 
@@ -197,34 +199,6 @@ pub enum Destination {
     Owner(String),
     /// The database has no owner, and this server should be asked to become it.
     Candidate(String),
-}
-
-/// A database's entry in the catalog.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Listing {
-    /// Its name.
-    pub name: Name,
-    /// Its identity.
-    pub id: DatabaseId,
-    /// The commit store group that holds its commits.
-    pub group: u16,
-    /// When it was created.
-    pub created: Timestamp,
-}
-
-/// One commit, as the log shows it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LogEntry {
-    /// The version that it made.
-    pub version: Version,
-    /// When.
-    pub time: Timestamp,
-    /// The database's dimensions after it.
-    pub shape: Shape,
-    /// The whole database's checksum after it.
-    pub checksum: Checksum,
-    /// How many pages it changed.
-    pub pages: u64,
 }
 
 /// What an owner knows of its database.

@@ -14,15 +14,16 @@ use pagefold_format::btree::{Kind, Node, Tree};
 use pagefold_format::tree::Action;
 use pagefold_format::{Epoch, PageNo, PageSet, Version};
 use pagefold_protocol::rows::{
-    AllocationKind, GrantedLocks, IdRequest, LockMode, MOST_COUNTERS, MOST_NEEDS, MaxRowid, Needs,
-    PredicateLock, RowidAllocation, Rows, Sequence,
+    AllocationKind, GrantedLocks, IdRequest, LockMode, MOST_COUNTERS, MOST_NEEDS, MaxRowid, Need, Needs,
+    PredicateLock, RangeRead, RowidAllocation, Rows, Sequence,
 };
 pub use pagefold_protocol::transaction::Position;
 use pagefold_protocol::transaction::{AbortReason, AdvisoryLock, LockHints, TreeReport, Want, WriterHints};
 
 pub use self::scheduling::Gauges;
 use self::scheduling::tuning::exclusive::FEW_READS;
-use self::scheduling::{Class, Prospect, Scheduler};
+use self::scheduling::tuning::rows::MOST_EARLIER_READS;
+use self::scheduling::{Class, Interference, Lock, Prospect, Scheduler};
 pub use pagefold_validator::{
     Effects, MOST_EDITED_BYTES, Past, Precheck, Proposal, RESERVATION_TIMEOUT, Rejection, Repairs, Rewrite,
     Validator, WriterId, check_ranges,
@@ -61,7 +62,9 @@ pub enum Request<C = ()> {
 /// A statement's request for range locks and rowid allocations, and how far it has got.
 #[derive(Debug)]
 pub struct Acquisition {
-    locks: Vec<RangeLock>,
+    locks: Vec<Lock>,
+    /// The ranges that its transaction has read last.
+    earlier_reads: Vec<Lock>,
     ids: Vec<IdRequest>,
     position: Position,
     /// That of the owner, which loose allocations carry.
@@ -71,8 +74,8 @@ pub struct Acquisition {
     /// Whether its transaction has read and changed no rows yet.
     is_first: bool,
     has_awaited_permit: bool,
-    /// Since when it has had to wait for its locks, and in which tree.
-    queued: Option<(Instant, PageNo)>,
+    /// The tree in which it has first had to wait for a lock.
+    waited_in: Option<PageNo>,
     allocations: Vec<RowidAllocation>,
 }
 
@@ -80,28 +83,38 @@ impl Acquisition {
     /// What the sequencer has to grant of a statement's needs.
     pub fn new(needs: &Needs, position: Position, epoch: Epoch) -> Self {
         let keys = needs.keys.iter().take(MOST_NEEDS);
-        let locks =
-            keys.filter_map(|need| RangeLock::new(&need.tree, need.range.clone(), need.lock?)).collect();
+        let locks = keys
+            .filter_map(|need| RangeLock::new(&need.tree, need.range.clone(), need.lock?))
+            .map(Lock::from)
+            .collect();
         let is_short =
             |request: &&IdRequest| request.counter.sequence.as_ref().is_none_or(Sequence::is_short);
         let ids = needs.ids.iter().take(MOST_COUNTERS).filter(is_short).rev().cloned().collect();
         let class = needs.keys.first().map(|need| need.tree.root);
         Self {
             locks,
+            earlier_reads: Vec::new(),
             ids,
             position,
             epoch,
             class,
             is_first: true,
             has_awaited_permit: false,
-            queued: None,
+            waited_in: None,
             allocations: Vec::new(),
         }
     }
 
-    /// The same for a transaction that has already used rows, the first of them in this tree.
-    pub fn after(self, first_tree: Option<PageNo>) -> Self {
-        Self { class: first_tree.or(self.class), is_first: first_tree.is_none(), ..self }
+    /// The same for a transaction that has already read and changed some rows.
+    pub fn after(self, ranges: &[RangeRead], changed: &[Need]) -> Self {
+        let first_tree =
+            ranges.iter().map(|it| it.tree.root).chain(changed.iter().map(|it| it.tree.root)).next();
+        let latest = ranges.iter().rev().take(MOST_EARLIER_READS).filter(|it| !it.keys_only);
+        let earlier_reads = latest
+            .filter_map(|it| RangeLock::new(&it.tree, it.range.clone(), LockMode::Shared))
+            .map(Lock::from)
+            .collect();
+        Self { class: first_tree.or(self.class), is_first: first_tree.is_none(), earlier_reads, ..self }
     }
 }
 
@@ -186,6 +199,11 @@ impl<T, C> Sequencer<T, C> {
         self.scheduler.always_expect_other_writers();
     }
 
+    /// Has the scheduler often answer at random, so that tests can show that no promise rests on it.
+    pub fn schedule_at_random(&mut self, seed: u64) {
+        self.scheduler.answer_at_random(seed);
+    }
+
     /// What has been ordered so far.
     pub fn validator(&self) -> &Validator {
         &self.validator
@@ -209,7 +227,8 @@ impl<T, C> Sequencer<T, C> {
         match &mut request {
             Request::Begin(WriterHints { tentative: true, .. }) => {
                 self.scheduler.start_afresh(id, now);
-                return self.decided.push_back((token, Answer::Begin(self.lock_hints(id, now))));
+                let answer = Answer::Begin(self.lock_hints(id, now));
+                return self.decided.push_back((token, answer));
             }
             Request::Begin(writer_hints) => self.scheduler.begin(id, *writer_hints, now),
             // It would wait in vain.
@@ -253,6 +272,7 @@ impl<T, C> Sequencer<T, C> {
                 (class, losses) => {
                     self.scheduler.enrol(id, losses, now);
                     class.inspect(|class| self.scheduler.classify(id, Class::Rows(*class), now));
+                    self.scheduler.lock_earlier_reads(id, std::mem::take(&mut acquisition.earlier_reads));
                 }
             },
             Request::PredicateLock(_) | Request::ConvertLock => self.scheduler.enrol(id, 0, now),
@@ -265,7 +285,7 @@ impl<T, C> Sequencer<T, C> {
                     self.scheduler.lose(id, reason.page().unwrap_or(PageNo::FIRST), now);
                     return self.decided.push_back((token, Answer::Lost(reason)));
                 }
-                Want::Page { route, .. } => self.scheduler.advisory_lock(
+                Want::Page { route, .. } => self.scheduler.approach_page(
                     id,
                     advisory_lock.class,
                     advisory_lock.losses,
@@ -319,7 +339,17 @@ impl<T, C> Sequencer<T, C> {
         self.validator.reservations.is_held_by(id)
     }
 
-    /// Whether any writer has.
+    /// Gives a writer the exclusive lock that it had from the last owner, before any other has been let in. It fails
+    /// while reservations are suspended.
+    pub fn restore_lock(&mut self, id: WriterId, past: &impl Past, now: Instant) -> Result<(), Rejection> {
+        self.validator.lock(id, None, past, now)?;
+        self.scheduler.queue_for_lock(id, now);
+        self.scheduler.enter(id, now);
+        self.scheduler.note_reservation(id, now);
+        Ok(())
+    }
+
+    /// Whether any writer has a reservation.
     pub fn has_reservations(&self) -> bool {
         !self.validator.reservations.is_empty()
     }
@@ -367,6 +397,11 @@ impl<T, C> Sequencer<T, C> {
     pub fn renew(&mut self, id: WriterId, now: Instant) {
         self.validator.reservations.renew(id, now);
         self.scheduler.renew(id, now);
+    }
+
+    /// A writer's process is alive, though it may not be at work.
+    pub fn note_heartbeat(&mut self, id: WriterId, now: Instant) {
+        self.scheduler.note_heartbeat(id, now);
     }
 
     /// A writer has run out of time. If it still waits for others, it loses.
@@ -512,10 +547,28 @@ impl<T, C> Sequencer<T, C> {
         *ceiling > 0 && reads.len() <= FEW_READS && reads.iter().skip_while(|page| *page == 1).all(is_quiet)
     }
 
+    /// Whether a writer has passed the entry queue, and has the page that it asks for. If not, it has been made to wait.
+    fn has_turn(&mut self, id: WriterId, request: &Request<C>, now: Instant) -> bool {
+        match *request {
+            Request::AdvisoryLock {
+                advisory_lock: AdvisoryLock { want: Want::Page { route, .. }, losses, .. },
+                is_leaf,
+            } => {
+                self.scheduler.lock_trees_of_class(id, now)
+                    && self.scheduler.lock_page(id, losses, route, is_leaf, now)
+            }
+            Request::AdvisoryLock { advisory_lock: AdvisoryLock { want: Want::Admission, .. }, .. } => {
+                self.scheduler.lock_trees_of_class(id, now)
+            }
+            _ => self.scheduler.enter(id, now),
+        }
+    }
+
     /// Nobody reads a commit that isn't durable, so one who needs it has to wait.
     fn needs_log(&self, id: WriterId, request: &Request<C>) -> bool {
         let saved = self.validator.saved();
         match request {
+            Request::AdvisoryLock { .. } if self.scheduler.trees_locked_at(id) > Some(saved) => true,
             Request::Begin(_)
             | Request::AdvisoryLock { advisory_lock: AdvisoryLock { want: Want::Protection, .. }, .. } => {
                 self.scheduler.is_sole(id) && saved < self.validator.head()
@@ -536,7 +589,7 @@ impl<T, C> Sequencer<T, C> {
     }
 
     /// Advice brings a padded view, and new pages that stayed behind the padding would lengthen the file for ever.
-    fn lock_hints(&self, id: WriterId, now: Instant) -> Option<LockHints> {
+    fn lock_hints(&mut self, id: WriterId, now: Instant) -> Option<LockHints> {
         self.scheduler.lock_hints(id, self.validator.shape().page_size, now).filter(|_| !self.is_opaque)
     }
 
@@ -559,6 +612,12 @@ impl<T, C> Sequencer<T, C> {
             && let Err(rejection) = self.validator.reservations.convert(id)
         {
             return Ok(self.reject(id, rejection, now));
+        }
+        match self.scheduler.interfere(id, now) {
+            Some(Interference::Refused) => return Ok(self.reject(id, Rejection::Unreservable, now)),
+            Some(Interference::Delayed) => return Err(request),
+            None if !self.has_turn(id, &request, now) => return Err(request),
+            None => {}
         }
         if self.needs_log(id, &request) {
             self.scheduler.await_log(id, now);
@@ -610,9 +669,7 @@ impl<T, C> Sequencer<T, C> {
     /// The holder of a predicate lock can have met no conflict, only a limit. It keeps the lock, so as to convert it.
     fn reject_commit(&mut self, id: WriterId, rejection: Rejection, now: Instant) -> Answer<C> {
         match rejection {
-            Rejection::Stale(page) if self.validator.reservations.may_convert(id) => {
-                Answer::Lost(AbortReason::Stale(page))
-            }
+            Rejection::Aborted(reason) if self.validator.reservations.may_convert(id) => Answer::Lost(reason),
             rejection => self.reject(id, rejection, now),
         }
     }
@@ -620,10 +677,7 @@ impl<T, C> Sequencer<T, C> {
     fn reject(&mut self, id: WriterId, rejection: Rejection, now: Instant) -> Answer<C> {
         self.validator.reservations.release(id);
         match rejection {
-            Rejection::Stale(page) | Rejection::Missing(page) => {
-                self.scheduler.lose(id, page, now);
-                Answer::Lost(AbortReason::Stale(page))
-            }
+            Rejection::Missing(page) => self.reject(id, AbortReason::Unchecked(page).into(), now),
             Rejection::Aborted(reason) => {
                 self.scheduler.lose(id, reason.page().unwrap_or(PageNo::FIRST), now);
                 Answer::Lost(reason)
@@ -656,9 +710,17 @@ impl<T, C> Sequencer<T, C> {
         now: Instant,
     ) -> Result<Option<Answer<C>>, Rejection> {
         let Acquisition {
-            locks, ids, position, epoch, class, has_awaited_permit, queued, allocations, ..
+            locks,
+            ids,
+            position,
+            epoch,
+            class,
+            has_awaited_permit,
+            waited_in,
+            allocations,
+            ..
         } = acquisition;
-        if !locks.is_empty() && !self.scheduler.lock_ranges(id, locks, queued, now) {
+        if !locks.is_empty() && !self.scheduler.lock_ranges(id, locks, waited_in, now) {
             return Ok(None);
         }
         locks.clear();
@@ -693,7 +755,7 @@ impl<T, C> Sequencer<T, C> {
         let grant = GrantedLocks {
             allocations: std::mem::take(allocations),
             kept: Vec::new(),
-            waited_in: queued.map(|(_, root)| root).or(class.filter(|_| *has_awaited_permit)),
+            waited_in: waited_in.or(class.filter(|_| *has_awaited_permit)),
         };
         Ok(Some(Answer::Acquired { newest: newest.unwrap_or(*snapshot), grant }))
     }
@@ -725,10 +787,10 @@ impl<T, C> Sequencer<T, C> {
     }
 
     /// Refuses one who would take an id that is on another's rowid allocation, and so make all who have one lose.
-    fn check_allocations(&self, id: WriterId, rows: &Rows) -> Result<(), Rejection> {
+    fn check_allocations(&mut self, id: WriterId, rows: &Rows) -> Result<(), Rejection> {
         rows.max_rowids.iter().try_for_each(|max_rowid| match max_rowid {
             MaxRowid::Exactly(counter, _) if self.scheduler.would_trespass(id, counter.table) => {
-                Err(Rejection::Stale(counter.table))
+                Err(AbortReason::WrongIds(counter.table).into())
             }
             _ => Ok(()),
         })
@@ -742,20 +804,26 @@ impl<T, C> Sequencer<T, C> {
         proposal: &mut Proposal,
         past: &impl Past,
         now: Instant,
-    ) -> Result<Option<(CheckedRows, Vec<RangeLock>)>, Rejection> {
+    ) -> Result<Option<(CheckedRows, Vec<Lock>)>, Rejection> {
         let changes = proposal.rows.changes.iter().filter(|it| it.action != Action::Raise).take(MOST_NEEDS);
-        let keys: Vec<_> =
-            changes.filter_map(|it| RangeLock::new(&it.tree, it.key(), LockMode::Exclusive)).collect();
+        let keys: Vec<_> = changes
+            .filter_map(|it| RangeLock::new(&it.tree, it.key(), LockMode::Exclusive))
+            .map(Lock::from)
+            .collect();
         let is_reserved = self.has_reservation(id);
         if !is_reserved {
-            if !self.scheduler.may_exit(id, now) || !self.scheduler.may_commit_rows(id, &keys, now) {
+            let is_changed = |root| proposal.rows.changes.iter().any(|change| change.tree.root == root);
+            if !self.scheduler.may_exit(id, now)
+                || !self.scheduler.may_commit_rows(id, &keys, now)
+                || !self.scheduler.may_change_trees(id, is_changed, &proposal.footprint.reads, now)
+            {
                 return Ok(None);
             }
             self.check_allocations(id, &proposal.rows)?;
         }
         let rows = match self.validator.check_rows(id, proposal, past) {
             Err(Rejection::Reserved(holder)) => {
-                // One that has gone beyond its own predicate lock gives that up, so that no holder ever waits.
+                // One that has gone beyond its own predicate lock gives that up, or two holders could wait for each other.
                 self.validator.reservations.release(id);
                 self.scheduler.queue_commit(id, &proposal.rows, holder, now);
                 return Ok(None);
@@ -771,7 +839,7 @@ impl<T, C> Sequencer<T, C> {
         id: WriterId,
         proposal: Proposal,
         rows: CheckedRows,
-        keys: &[RangeLock],
+        keys: &[Lock],
         past: &impl Past,
         now: Instant,
     ) -> Result<(Effects, bool), Rejection> {

@@ -7,8 +7,8 @@ use std::process;
 use std::time::{Duration, Instant};
 
 use pagefold_callbacks::{
-    Account, CHECK_EVERY_READ, EXCLUSIVE_MODE_REFUSED, Event, FORKED, Failure, HostView, Machine, Recovery,
-    RefusedRead, StatementView, must_forget_savepoints, sql,
+    Account, CHECK_EVERY_READ, EXCLUSIVE_MODE_REFUSED, Event, FORBID_WRITES, FORKED, Failure, HostView,
+    Machine, Recovery, RefusedRead, StatementView, must_forget_savepoints, sql,
 };
 use pagefold_client::{Connection, Error, Obstacle, Purpose, Writers};
 use pagefold_format::header::{self, Header};
@@ -131,6 +131,10 @@ impl Database {
                 self.is_shared = true;
                 if self.machine.is_writing() && statement.writes() {
                     self.look_for_bulk();
+                    if self.is_reserved() {
+                        // `PRAGMA temp.query_only` allows writes again, and no file of ours is shown it.
+                        self.machine.put_back_pragma(FORBID_WRITES);
+                    }
                 }
                 // With `:memory:` for a main database there is no file to hear of it from.
                 self.may_lack_journal |= self.is_unguarded && statement.is_pragma("journal_mode");
@@ -149,6 +153,10 @@ impl Database {
             self.machine.note_lock(ffi::LOCK_SHARED);
         }
         if level >= ffi::LOCK_RESERVED && !self.machine.is_writing() {
+            if self.would_doom_an_answer() {
+                // This code fails the one statement, and rolls nothing back.
+                return Err(Failure::new(ffi::ERROR, TWO_DATABASES));
+            }
             self.begin_write().map_err(|error| self.machine.lock_failed(self.host.as_ref(), &error))?;
         }
         self.machine.note_lock(level);
@@ -165,10 +173,13 @@ impl Database {
             self.leftover = Leftover::at_snapshot(&host);
             self.listen_for_pragmas(&host);
             if !self.connection.is_read_only() {
-                let is_retry = std::mem::take(&mut self.wants_exclusive)
-                    && (purpose::needs_exclusive(&host)
-                        || purpose::asks_for_lock(&host, self.connection.writers()));
-                purpose = if is_retry { Purpose::Exclusive } else { purpose::guess(&host) };
+                let retry = std::mem::take(&mut self.wants_exclusive)
+                    .then(|| purpose::asks_for_lock(&host, self.connection.writers()))
+                    .filter(|is_asked_for| *is_asked_for || purpose::needs_exclusive(&host));
+                purpose = retry.map_or_else(
+                    || purpose::guess(&host),
+                    |is_asked_for| Purpose::Exclusive { is_asked_for },
+                );
             }
         }
         self.reads = (purpose != Purpose::Bulk).then_some(0);
@@ -191,7 +202,7 @@ impl Database {
     /// A statement that must not meet a conflict asks for a predicate lock if it can, and else for the whole database.
     fn take_snapshot(&mut self, purpose: Purpose) -> Result<(), Error> {
         let opening = self.machine.tracker.opening().map(|compiled| compiled.fingerprint);
-        if let Some(statement) = opening.filter(|_| purpose == Purpose::Exclusive) {
+        if let Some(statement) = opening.filter(|_| purpose.is_exclusive()) {
             self.take_snapshot(Purpose::Write)?;
             let is_predicate_locked = self.connection.ask_for_predicate_lock(statement, &mut self.waiter);
             if is_predicate_locked == Ok(true) {
@@ -226,11 +237,12 @@ impl Database {
         self.leftover.check()?;
         let (host, writers) = (self.host.as_ref(), self.connection.writers());
         let needs_lock = host.is_some_and(purpose::needs_exclusive);
-        if needs_lock
-            || writers == Writers::One
-            || host.is_some_and(|host| purpose::asks_for_lock(host, writers))
-        {
-            self.connection.make_exclusive(&mut self.waiter).inspect_err(|_| self.wants_exclusive = true)?;
+        let is_asked_for =
+            writers == Writers::One || host.is_some_and(|host| purpose::asks_for_lock(host, writers));
+        if needs_lock || is_asked_for {
+            self.connection
+                .make_exclusive(is_asked_for, &mut self.waiter)
+                .inspect_err(|_| self.wants_exclusive = true)?;
             // One that could not report a failure is better saved without the lock, if it can be.
             match needs_lock {
                 true => self.connection.check_room()?,
@@ -238,6 +250,7 @@ impl Database {
             }
         }
         self.connection.begin_write()?;
+        host.inspect(|host| self.machine.note_write_start(host));
         let reserver = self.host.filter(|_| needs_lock).and_then(|host| {
             let statement = host.running().find(|it| it.answers_before_it_ends() && it.sql().is_some())?;
             Some((statement.id(), statement.steps()))
@@ -373,7 +386,9 @@ impl Database {
     pub fn sync(&mut self) -> Result<(), Failure> {
         let Some(header) = self.machine.sync()? else { return Ok(()) };
         self.commit(header).inspect_err(|failure| {
-            if let Some(host) = self.host.filter(|host| must_forget_savepoints(host, failure)) {
+            let Some(host) = self.host else { return };
+            self.machine.note_unsaved(&host, failure, self.connection.is_predicate_locked());
+            if must_forget_savepoints(&host, failure) {
                 host.execute(c"BEGIN");
             }
         })
@@ -385,7 +400,7 @@ impl Database {
     }
 
     fn commit_failed(&mut self, error: Error) -> Failure {
-        self.machine.commit_failed(self.host.as_ref(), error, self.connection.is_predicate_locked())
+        self.machine.commit_failed(self.host.as_ref(), error)
     }
 
     fn commit(&mut self, header: Header) -> Result<(), Failure> {
@@ -393,13 +408,16 @@ impl Database {
         if self.writer != process::id() {
             return Err(Failure::new(ffi::ERROR, FORKED));
         }
+        let is_for_another = self.host.is_some_and(|host| self.machine.commits_for_another(&host));
         if let Some(host) = &self.host {
             let answered = host.running().find(|it| it.answers_before_it_ends()).and_then(Statement::sql);
             if let Some(text) = answered {
                 self.connection.learn_of_early_answer(sql::fingerprint(text), !self.is_shared);
             }
             // A blob has no rows, and what was written to it is owed from here on.
-            if self.connection.is_predicate_locked() || host.running().any(Statement::answers_before_it_ends)
+            if self.connection.is_predicate_locked()
+                || is_for_another
+                || host.running().any(Statement::answers_before_it_ends)
             {
                 self.connection.owe_commit();
             }
@@ -426,7 +444,8 @@ impl Database {
             Err(Error::Busy(_)) => self.connection.retries_by_pages(),
             result => matches!(result, Err(Error::Conflict { .. })),
         };
-        if let (true, Some(host)) = (may_succeed_at_once, &self.host)
+        // Only the statement that is ending would run again.
+        if let (true, Some(host)) = (may_succeed_at_once && !is_for_another, &self.host)
             && self.rerun.allows(host, &mut self.waiter)
         {
             self.machine.tracker.expect_rerun();
@@ -466,6 +485,16 @@ impl Database {
                     || self.may_lack_journal()
                     || host.schemas().any(|schema| schema.is_this_file() && !schema.has_journal())
             })
+        })
+    }
+
+    /// Whether a write here would join one to another Pagefold database, whose commit can't report that this is refused.
+    fn would_doom_an_answer(&self) -> bool {
+        let is_begin = |it: Statement<'_>| it.verb().is_some_and(|verb| sql::is_any(verb, &["begin"]));
+        self.host.is_some_and(|host| {
+            host.others().any(|other| other.is_writing() && other.ask(|_| ()).is_some())
+                && host.may_commit_late()
+                && !host.running().any(is_begin)
         })
     }
 

@@ -85,7 +85,7 @@ fn racing_updates_return_each_number_once_beside_changes_of_the_schema() {
 }
 
 /// A connection that has run a statement often enough for it to be given a predicate lock, if it can be.
-fn practised(pagefold: &Pagefold, sql: &str, values: impl Params + Copy) -> Connection {
+pub fn practised(pagefold: &Pagefold, sql: &str, values: impl Params + Copy) -> Connection {
     let db = pagefold.open("db");
     (0..5).for_each(|_| _ = first_row(&db, sql, values));
     db
@@ -285,6 +285,24 @@ fn a_statement_that_suddenly_splits_many_large_pages_loses_nothing() {
     (0..44).for_each(|it| other.run(&format!("CREATE INDEX i{it} ON t(body) WHERE body IS NOT NULL")));
     let db = practised(&pagefold, ADD, [None::<&str>]);
     let id = first_row(&db, ADD, [&format!("{:099}xxx", 5)]);
+    assert_eq!((other.number("SELECT max(id) FROM t"), db.stat("converted_commits")), (id, 1));
+    other.check();
+}
+
+#[test]
+fn a_statement_whose_splits_are_too_many_bytes_for_the_log_loses_nothing() {
+    const ADD: &str = "INSERT INTO t(body) VALUES (?1) RETURNING id";
+    let pagefold = Pagefold::serve_with(&["--force-rows"]);
+    let other = pagefold.open("db");
+    // Each index is one full page of bytes that don't compress. The owner can afford to edit these, but not to log them.
+    other.run(
+        "PRAGMA page_size = 65536; CREATE TABLE t(id INTEGER PRIMARY KEY, body);
+         WITH ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < 602)
+         INSERT INTO t SELECT id, CAST(printf('%.4d', id) || randomblob(96) AS TEXT) FROM ids",
+    );
+    (0..38).for_each(|it| other.run(&format!("CREATE INDEX i{it} ON t(body) WHERE body IS NOT NULL")));
+    let db = practised(&pagefold, ADD, [None::<&str>]);
+    let id = first_row(&db, ADD, [&format!("0005{}", "x".repeat(200))]);
     assert_eq!((other.number("SELECT max(id) FROM t"), db.stat("converted_commits")), (id, 1));
     other.check();
 }

@@ -13,6 +13,8 @@ pub const CONTENTION_MEMORY: Duration = Duration::from_secs(2);
 pub const RECENT: Duration = Duration::from_millis(500);
 /// The head start in a line for each loss, and for holding a page that others may be waiting for.
 pub const HEAD_START: Duration = Duration::from_millis(100);
+/// The same in a line for a permit or for ids, where all of a class may be waiting.
+pub const LONG_HEAD_START: Duration = Duration::from_secs(1);
 
 /// How far a view is padded beyond the end of the file, so that its snapshot can move.
 pub mod headroom {
@@ -41,8 +43,10 @@ pub mod silence {
     /// `LEASE_GROWTH` times the lease that it had.
     pub const MARGIN: u32 = 2;
     pub const LEASE_GROWTH: u32 = 8;
-    /// A frozen writer looks the same, so this is below the 5 s that most drivers wait for a lock.
-    pub const LONGEST_LEASE: Duration = Duration::from_secs(4);
+    pub const LONGEST_LEASE: Duration = Duration::from_secs(5 * 60);
+    /// Such a lease is only for a process that is alive. A heartbeat comes every 100 ms.
+    pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(500);
+    /// How long it is remembered, beyond the time for one more attempt.
     pub const LEASE_MEMORY: Duration = Duration::from_secs(60);
 }
 
@@ -52,6 +56,10 @@ pub mod rows {
 
     /// Every writer locks what it reads in a tree whose rows cost this many attempts, for each commit to the database.
     pub const COSTLY_READS: Threshold = Threshold { once_in: 128, memory: 2048 };
+    /// There each request also locks what was read before it, up to this many ranges.
+    pub const MOST_EARLIER_READS: usize = 16;
+    /// Its shared locks are given as exclusive ones, if this many of them are followed by a write.
+    pub const UPGRADES: Threshold = Threshold { once_in: 3, memory: 64 };
     /// A tree's locks are granted in the order of the writers' ids, if this many requests meet a writer in the same line.
     pub const CONFLICTS_IN_LINE: Threshold = Threshold { once_in: 64, memory: 4096 };
     /// A table's allocations have no limit, if this many commits take another number of ids than they foretold.
@@ -64,6 +72,9 @@ pub mod rows {
     pub const SENIORITY: u32 = 4;
     pub const LEAST_SENIORITY: Duration = Duration::from_millis(15);
     pub const MOST_SENIORITY: Duration = Duration::from_millis(250);
+    /// Or, if that is longer, for this many times as long as those who wait usually do.
+    pub const WAITS_BEFORE_SENIORITY: u32 = 3;
+    pub const LATEST_SENIORITY: Duration = Duration::from_secs(1);
     /// How long a transaction takes, apart from its waits, is the average of about this many.
     pub const DURATION_MEMORY: u32 = 64;
     /// How long a rowid allocation that has been given back may wait for a new holder, before those behind it begin to
@@ -81,6 +92,8 @@ pub mod exclusive {
     /// inside after that is likely to lose.
     pub const DRAIN: Duration = Duration::from_millis(500);
     pub const LONGEST_DRAIN: Duration = Duration::from_secs(3);
+    /// One that is inside already goes before all who wait to come in.
+    pub const UPGRADE_HEAD_START: Duration = LARGEST_BUDGET;
     /// A running transaction that asks for it with no more reads than this does so for a change of the schema.
     pub const FEW_READS: u64 = 64;
     /// A turn that is shorter than this costs none of the budget. Writers enter in order, so each gets its own soon.
@@ -89,6 +102,19 @@ pub mod exclusive {
     /// About three times what `VACUUM` has taken on a busy cluster.
     pub const BUDGET_FOR_EACH_GIB: Duration = Duration::from_secs(2 * 60);
     pub const LARGEST_BUDGET: Duration = Duration::from_secs(3600);
+}
+
+/// Locks on whole trees, for a class of pages.
+pub mod tree_locks {
+    use super::Threshold;
+
+    /// It takes them if it loses this often, although it runs one transaction at a time.
+    pub const LOSSES: Threshold = Threshold { once_in: 48, memory: 1024 };
+    /// So does any of its transactions that has lost this many attempts in a row.
+    pub const LOSSES_BEFORE_TREES: u8 = 2;
+    /// They are on the trees in which one of this many of its last attempts has asked for a leaf.
+    pub const TREE_MEMORY: u32 = 64;
+    pub const MOST_TREES: usize = 64;
 }
 
 /// Page locks.
