@@ -28,16 +28,15 @@ neither. `run` looks at the program's ELF headers for those, and so misses one t
 With no row the column has no name, and Python raises `MemoryError`. So the file writes `0` over the value that SQLite shows it, and SQLite
 goes on as usual. That is SQLite's memory, so under `PAGEFOLD_SQLITE_INTERNALS=off` the file answers with a row.
 
-**`page_count` in a padded view** was busy for the sake of `sqlite3_serialize`, which begins with that pragma and ignores every later error. It
-would have returned a file that fails the integrity check. The two have to be told apart while the statement is prepared:
+**`page_count` and `freelist_count` are still busy in a padded view,** which a transaction has if it writes beside others and did not begin with the
+lock. They were meant to answer there, and we found no way to make the answer true:
 
 | option | why not |
 | --- | --- |
-| The file answers with the true count | Its answer is text, and `count * size` in Python is then a long string. `sqlite3_serialize` would still copy padded pages. |
-| Know its statement by its text, in the trace callback | An application can replace that callback, and would then get a damaged copy with no error. |
-| **Look for `sqlite3_serialize` on the call stack** | Chosen. A trial on a scratch connection first shows that it would be seen there. If not, the pragma is busy as before. |
+| Leave them to SQLite, and refuse only `sqlite3_serialize`, which begins with `page_count` and is known by the call stack. 7ed2eef has it. | SQLite counts the padding, and none of the free pages. A reader got 5,348 pages and none free where the truth was 5,015 and 5,012, and committed that. |
+| The file answers with the snapshot's counts | Its answer is text, so `count * size` in Python is a long string, and the column's name is that text too. It misses the transaction's own writes, which are in SQLite's cache. |
 
-The count includes the padding. What programs do with it is to estimate their size, as diskcache does, and it is too high by a megabyte or so.
+A program with `writers=many` retries a busy transaction, and the retry has an exact view. So has `BEGIN IMMEDIATE` with `writers=one`.
 
 ## Retrying a request
 

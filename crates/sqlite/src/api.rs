@@ -6,7 +6,7 @@
 use std::ffi::{CStr, CString, c_char, c_int, c_uint, c_void};
 use std::ptr::NonNull;
 
-use crate::ffi::{Db, EntryPoint, Serialize, SetAuthorizer, Stmt, TraceCallback, Value, Vfs};
+use crate::ffi::{Db, EntryPoint, Stmt, TraceCallback, Value, Vfs};
 
 /// SQLite's `sqlite3_api_routines`: an array of functions that only ever grows at its end.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -116,18 +116,6 @@ impl Api {
         type Expired = Option<unsafe extern "C" fn(*mut Stmt) -> c_int>;
         // SAFETY: sqlite3ext.h gives this slot this signature, or null.
         unsafe { self.routine::<Expired>(56).is_some_and(|expired| expired(statement) != 0) }
-    }
-
-    /// `sqlite3_serialize`, which a build may leave out.
-    pub fn serialize(self) -> Option<Serialize> {
-        // SAFETY: sqlite3ext.h gives this slot this signature, or null.
-        unsafe { self.routine::<Option<Serialize>>(263) }
-    }
-
-    /// `sqlite3_set_authorizer`, which a build may leave out.
-    pub fn set_authorizer(self) -> Option<SetAuthorizer> {
-        // SAFETY: sqlite3ext.h gives this slot this signature, or null.
-        unsafe { self.routine::<Option<SetAuthorizer>>(91) }
     }
 
     /// A copy of `text` for SQLite to free, or null if memory has run out.

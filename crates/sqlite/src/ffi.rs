@@ -33,7 +33,6 @@ pub const STMTSTATUS_VM_STEP: c_int = 4;
 pub const STMTSTATUS_REPREPARE: c_int = 5;
 pub const STMTSTATUS_RUN: c_int = 6;
 pub const STMTSTATUS_MEMUSED: c_int = 99;
-pub const DENY: c_int = 1;
 pub const TXN_NONE: c_int = 0;
 pub const TXN_WRITE: c_int = 2;
 pub const TRACE_STMT: c_uint = 1;
@@ -61,20 +60,6 @@ pub type Value = c_void;
 pub type EntryPoint = unsafe extern "C" fn(*mut Db, *mut *mut c_char, *const c_void) -> c_int;
 /// What `sqlite3_trace_v2` takes.
 pub type TraceCallback = unsafe extern "C" fn(c_uint, *mut c_void, *mut c_void, *mut c_void) -> c_int;
-
-/// `sqlite3_serialize`.
-pub type Serialize = unsafe extern "C" fn(*mut Db, *const c_char, *mut i64, c_uint) -> *mut u8;
-/// `sqlite3_set_authorizer`.
-pub type SetAuthorizer = unsafe extern "C" fn(*mut Db, Authorizer, *mut c_void) -> c_int;
-/// What that takes.
-pub type Authorizer = unsafe extern "C" fn(
-    *mut c_void,
-    c_int,
-    *const c_char,
-    *const c_char,
-    *const c_char,
-    *const c_char,
-) -> c_int;
 
 /// `sqlite3_file`.
 #[repr(C)]

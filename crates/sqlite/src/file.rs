@@ -318,7 +318,7 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
                     let exact = optional(*value).map(|value| value.to_string_lossy());
                     let (name, value) = (lower_case(*name).unwrap_or_default(), lower_case(*value));
                     let text = attached::forward(file.addr(), &name, value.as_deref())
-                        .and_then(|()| pragma::run(api, database, &name, exact.as_deref()))
+                        .and_then(|()| pragma::run(database, &name, exact.as_deref()))
                         .inspect_err(|failure| *answer = api.string(&failure.message))?;
                     *answer = api.string(&text.ok_or(Failure::quiet(ffi::NOTFOUND))?);
                 }

@@ -39,8 +39,6 @@ mod query;
 #[allow(unsafe_code)]
 mod register;
 mod rerun;
-#[allow(unsafe_code)]
-mod serialize;
 mod too_late;
 #[allow(unsafe_code)]
 mod trace;

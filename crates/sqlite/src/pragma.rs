@@ -4,17 +4,11 @@ use jiff::Timestamp;
 use pagefold_callbacks::{During, EXCLUSIVE_MODE_REFUSED, Failure, sql};
 use pagefold_format::Label;
 
-use crate::api::Api;
 use crate::database::{Database, RESERVED};
-use crate::{ffi, serialize};
+use crate::ffi;
 
 /// Sees a pragma being prepared, with its name in lower case. Returns its answer, or `None` to leave it to SQLite.
-pub fn run(
-    api: Api,
-    database: &mut Database,
-    name: &str,
-    value: Option<&str>,
-) -> Result<Option<String>, Failure> {
+pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<Option<String>, Failure> {
     let refuse = |message: &str| Err(Failure::new(ffi::ERROR, message));
     if matches!(name, "mmap_size" | "query_only")
         && value.is_some_and(|value| value != "1")
@@ -69,10 +63,6 @@ pub fn run(
         ("auto_vacuum", Some(mode)) if !matches!(mode, "0" | "none" | "") => Ok(Some("0".into())),
         ("journal_mode", Some(mode)) => {
             database.note_journal_mode(mode);
-            Ok(None)
-        }
-        // These tell of the file that the transaction is shown, padding and all.
-        ("page_count" | "freelist_count", _) if connection.is_padded() && !serialize::may_be_calling(api) => {
             Ok(None)
         }
         // `sqlite3_serialize` asks for the count first. That is our one chance, as it ignores a failed read.

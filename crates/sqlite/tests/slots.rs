@@ -6,13 +6,7 @@ use std::process::{Command, Stdio};
 const API: &str = include_str!("../src/api.rs");
 
 /// The functions that take any number of arguments or may be missing, and so can't be in the list: each by its type's name there.
-const UNLISTED: [(&str, &str); 5] = [
-    ("Mprintf", "mprintf"),
-    ("Log", "log"),
-    ("Expired", "expired"),
-    ("Option<Serialize>", "serialize"),
-    ("Option<SetAuthorizer>", "set_authorizer"),
-];
+const UNLISTED: [(&str, &str); 3] = [("Mprintf", "mprintf"), ("Log", "log"), ("Expired", "expired")];
 
 /// Each slot that `api.rs` uses, and the function that it expects there.
 fn slots() -> Vec<(usize, &'static str)> {

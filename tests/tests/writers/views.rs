@@ -2,7 +2,7 @@
 
 use pagefold_tests::{Sql, code, connect, retry};
 use rusqlite::backup::{Backup, StepResult};
-use rusqlite::ffi::SQLITE_BUSY_SNAPSHOT;
+use rusqlite::ffi::{SQLITE_BUSY, SQLITE_BUSY_SNAPSHOT};
 use rusqlite::{Connection, MAIN_DB, Result};
 
 use crate::{LONG_LEASE, bank, overlap, up_to};
@@ -90,27 +90,32 @@ fn a_backup_never_copies_a_padded_file_and_works_when_it_is_retried() {
 }
 
 #[test]
-fn a_padded_file_is_measured_but_not_serialized() {
+fn a_padded_file_is_neither_serialized_nor_measured() {
     let pagefold = bank(LONG_LEASE);
     let (mut db, other) = (pagefold.open("db"), pagefold.open("db"));
     read_like_a_writer(&db, &other);
-    for pragma in ["PRAGMA page_count", "PRAGMA \"main\".page_count", "SELECT * FROM pragma_page_count"] {
-        assert!(db.number(pragma) > other.number(pragma));
-    }
-    assert_eq!(db.number("PRAGMA freelist_count"), 0);
     assert!(db.serialize(MAIN_DB).is_err());
+    for pragma in ["PRAGMA page_count", "PRAGMA freelist_count"] {
+        assert!(db.execute_batch(pragma).unwrap_err().to_string().contains("try again"));
+        assert_eq!(code(db.execute_batch(pragma)), SQLITE_BUSY);
+    }
     db.run("ROLLBACK; BEGIN; SELECT sum(balance) FROM accounts");
     let pages = pagefold.open("db").number("PRAGMA page_count");
     assert_eq!(db.serialize(MAIN_DB).unwrap().len() as i64, 4096 * pages);
 }
 
 #[test]
-fn a_transaction_that_is_validated_by_rows_can_measure_the_file_and_commit() {
-    let (_pagefold, db, other) = crate::row_hazards::two_writers("CREATE TABLE t(id INTEGER PRIMARY KEY, n)");
-    db.run("BEGIN IMMEDIATE; INSERT INTO t VALUES (1, 0)");
-    assert!(db.number("PRAGMA page_count") - db.number("PRAGMA freelist_count") >= 2);
-    db.run("INSERT INTO t VALUES (2, 0); COMMIT");
-    assert_eq!(other.number("SELECT count(*) FROM t"), 2);
+fn a_transaction_that_begins_with_the_lock_measures_the_true_file_among_other_writers() {
+    let pagefold = bank(LONG_LEASE);
+    let (db, other) = (pagefold.open("db"), pagefold.open("db"));
+    other.run("CREATE TABLE gone AS SELECT zeroblob(100000); DROP TABLE gone");
+    read_like_a_writer(&db, &other);
+    db.run("ROLLBACK");
+    let counts = |db: &Connection| ["PRAGMA page_count", "PRAGMA freelist_count"].map(|it| db.number(it));
+    let one = pagefold_tests::connect(&(pagefold.uri("db") + "&writers=one")).unwrap();
+    one.run("BEGIN IMMEDIATE; UPDATE accounts SET balance = balance + 1");
+    assert_eq!(counts(&one), counts(&other));
+    one.run("COMMIT");
 }
 
 #[test]
