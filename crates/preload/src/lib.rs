@@ -7,6 +7,8 @@
 #![allow(unsafe_code)]
 #![warn(clippy::undocumented_unsafe_blocks)]
 
+#[cfg(target_arch = "x86_64")]
+mod deep_binding;
 mod library;
 mod local_files;
 mod sqlite;

@@ -15,6 +15,7 @@ impl Library {
     ///
     /// That is the next in the global order, if any there has it. But an interpreter loads its modules outside that
     /// order, and each may bring another SQLite. So it is then the one among the caller's own dependencies.
+    /// A caller that has jumped to us is not on the stack, and is given the system's.
     pub fn hidden_by_us(name: &CStr) -> Option<Self> {
         // SAFETY: the name is a C string.
         Self::at(unsafe { libc::dlsym(libc::RTLD_NEXT, name.as_ptr()) }).or_else(|| {
@@ -22,13 +23,17 @@ impl Library {
             // SAFETY: there is room for that many.
             let count = unsafe { libc::backtrace(callers.as_mut_ptr(), FRAMES as c_int) };
             let callers = callers.into_iter().take(count as usize).filter_map(|it| Self::at(it));
-            callers.filter_map(|caller| Self::at(caller.address(name))).next()
+            let callers_own = callers.filter_map(|caller| Self::at(caller.address(name))).next();
+            callers_own.or_else(|| Self::loaded(c"libsqlite3.so.0"))
         })
     }
 
     /// The library that has this address, unless that is ours.
     fn at(address: *const c_void) -> Option<Self> {
-        let path = path_at(address).filter(|path| Some(*path) != own_path())?;
+        Self::loaded(path_at(address).filter(|path| Some(*path) != own_path())?)
+    }
+
+    fn loaded(path: &CStr) -> Option<Self> {
         // SAFETY: with `RTLD_NOLOAD` this only counts a reference.
         NonNull::new(unsafe { libc::dlopen(path.as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD) }).map(Self)
     }

@@ -8,8 +8,9 @@ use std::sync::OnceLock;
 
 use pagefold_client::{Files, Place};
 
-const ADVICE: &str = "This program has its own copy of SQLite, or bypasses the default VFS. Build it with the system's \
-    SQLite, or have it load libpagefold.so before it opens the file: docs/clients.md shows how in each language";
+const ADVICE: &str = "This program has its own copy of SQLite, bypasses the default VFS, or has cleared its \
+    environment. Build it with the system's SQLite and let it keep the PAGEFOLD_ settings, \
+    or have it load libpagefold.so before it opens the file: docs/clients.md shows how in each language";
 
 static FILES: OnceLock<Files> = OnceLock::new();
 

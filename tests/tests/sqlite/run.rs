@@ -77,6 +77,21 @@ fn a_module_that_brings_another_sqlite_is_not_given_the_systems() {
 }
 
 #[test]
+fn a_module_that_is_loaded_as_php_loads_its_own_or_jumps_to_sqlite_runs_unchanged() {
+    let pagefold = Pagefold::serve();
+    let module = "#include <sqlite3.h>
+        int open_it(const char *name, sqlite3 **db) { return sqlite3_open(name, db); }
+        int fill(sqlite3 *db) { return sqlite3_exec(db, \"CREATE TABLE t AS SELECT 7\", 0, 0, 0); }";
+    compile(&pagefold, module, &["-O2", "-shared", "-fPIC", "-o", "pdo_sqlite.so", "-lsqlite3"]);
+    let program = "if True:
+        import ctypes, os
+        module, db = ctypes.CDLL('./pdo_sqlite.so', os.RTLD_DEEPBIND), ctypes.c_void_p()
+        print(module.open_it(b'app.db', ctypes.byref(db)), module.fill(db))";
+    assert_eq!(output(&mut run(&pagefold, &["/usr/bin/python3", "-c", program])), "0 0\n");
+    assert_eq!(pagefold.open("shop").number("SELECT * FROM t"), 7);
+}
+
+#[test]
 fn a_mistake_in_the_command_is_reported_before_anything_runs() {
     let pagefold = Pagefold::serve();
     assert!(complaint(&mut run(&pagefold, &["./missing"])).contains("cannot run ./missing"));
