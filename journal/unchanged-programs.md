@@ -22,6 +22,16 @@ does call the C library's `open`, always with an absolute path and `O_NOFOLLOW`.
 The same flag tells the extension, as it loads, that SQLite has such a file open already. A static program, or SQLite written in Go, calls
 neither. `run` looks at the program's ELF headers for those, and so misses one that a script starts.
 
+**We thought that was all of them, and a reader found five more.** PHP loads its modules with `RTLD_DEEPBIND`, which passes both hooks by. A pattern
+was matched only after links were followed. A child can have its own environment, a program a file capability, and an ORM its own better-sqlite3.
+The first two are cured, but the list has no end. So the rule is that *the local file must be unusable*, and then any way round is an error:
+
+| option | |
+| --- | --- |
+| **`import --retire` leaves a line of text in the file's place** | Chosen. Only `import` knows where the file is, since a pattern may be a bare name, and it holds for programs that were never under `run`. |
+| `run` refuses while a real database is there, or moves it away | A first try should neither fail nor touch the only copy. It warns, and holds a lock on the file that its children inherit. |
+| A seccomp filter on `openat` | It can't read a path, so it needs a supervising process, and it forbids `sudo` and `sendmail` to the program. |
+
 ## Harmless settings
 
 **`auto_vacuum`.** A file can answer a pragma in SQLite's place, but the statement then has a column. With a row, rusqlite's `execute` fails.

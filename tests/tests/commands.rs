@@ -210,6 +210,20 @@ fn the_import_of_a_folder_goes_on_where_it_stopped_and_never_mistakes_other_data
 }
 
 #[test]
+fn the_import_of_a_folder_goes_on_past_odd_files_and_can_retire_the_rest() {
+    let pagefold = Pagefold::serve();
+    fs::create_dir(pagefold.path("all")).unwrap();
+    drop(["all/a b.db", "all/wall-street-journal"].map(|file| local(&pagefold, file, "")));
+    fs::write(pagefold.path("all/new.db"), "").unwrap();
+    let import = ["import", "--retire", "all"];
+    assert_refused(pagefold.client(binary()).args(import), "1 of 2 databases failed");
+    let kept = Connection::open(pagefold.path("all/wall-street-journal.imported")).unwrap();
+    assert_same_rows(&kept, &pagefold.open("wall-street-journal"));
+    fs::remove_file(pagefold.path("all/a b.db")).unwrap();
+    assert_eq!(pagefold.command(&import).trim(), "Done with 0 databases.");
+}
+
+#[test]
 fn a_migration_is_applied_to_each_matching_database_whole_or_not_at_all() {
     let pagefold = Pagefold::serve();
     for (name, columns) in [("tenants/a", "a"), ("tenants/b", "a, b"), ("tenants/c", "a"), ("other", "a")] {

@@ -1,14 +1,23 @@
 //! Doing one thing to many databases, and saying how each went.
 
 use std::sync::{Mutex, mpsc};
-use std::thread;
+use std::{fmt, thread};
 
 use anyhow::ensure;
 use indicatif::{ProgressBar, ProgressStyle};
-use pagefold_client::Name;
 use serde_json::json;
 
 use crate::output::{self, Format};
+
+/// The context of an error after which the work may have been done. Its `ok` is null.
+#[derive(Debug)]
+pub struct UnknownOutcome;
+
+impl fmt::Display for UnknownOutcome {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("it may have been saved, so look before you repeat it")
+    }
+}
 
 #[derive(clap::Args)]
 pub struct Each {
@@ -23,8 +32,8 @@ impl Each {
     /// Does all of the work though some of it fails, and fails then. `work` says in words what it did.
     pub fn run<T: Send>(
         &self,
-        all: Vec<(Name, T)>,
-        work: impl Fn(&Name, T) -> anyhow::Result<String> + Sync,
+        all: Vec<(String, T)>,
+        work: impl Fn(&str, T) -> anyhow::Result<String> + Sync,
     ) -> anyhow::Result<()> {
         let count = all.len();
         let style = ProgressStyle::with_template("{bar:40} {pos}/{len} databases, {eta} left");
@@ -44,12 +53,14 @@ impl Each {
             }
             for (outcome, name) in outcomes {
                 let is_ok = outcome.is_ok();
+                let is_known = !outcome.as_ref().is_err_and(|error| error.is::<UnknownOutcome>());
                 let words = outcome.unwrap_or_else(|error| format!("failed: {error:#}"));
-                if !self.format.json {
-                    // Half a migration is worse than one that nobody watches.
-                    _ = bar.suspend(|| output::print(format!("{name}: {}", output::harmless(&words))));
-                }
-                rows.push(json!({"name": name, "ok": is_ok, "outcome": words}));
+                let line = output::harmless(&format!("{name}: {words}"));
+                // Half a migration is worse than one that nobody watches. One that is interrupted must have said how far it got.
+                bar.suspend(
+                    || if self.format.json { output::complain(line) } else { _ = output::print(line) },
+                );
+                rows.push(json!({"name": name, "ok": is_known.then_some(is_ok), "outcome": words}));
                 failed += usize::from(!is_ok);
                 bar.inc(1);
             }

@@ -13,6 +13,8 @@ use tempfile::TempDir;
 
 /// Files in which SQLite keeps a part of the truth about the file that they are named after.
 pub const SIDE_FILES: [&str; 2] = ["-wal", "-journal"];
+/// Those, and one that holds nothing of the database.
+pub const ALL_SIDE_FILES: [&str; 3] = ["-wal", "-journal", "-shm"];
 
 /// A checked database in one file, with no log, no journal and no pointer maps.
 pub struct Source {
@@ -126,7 +128,7 @@ pub fn has_header(path: &Path) -> io::Result<bool> {
 }
 
 /// A file's header, or as much of one as it has.
-fn start_of(path: &Path) -> io::Result<Vec<u8>> {
+pub fn start_of(path: &Path) -> io::Result<Vec<u8>> {
     let mut start = Vec::new();
     File::open(path)?.take(header::LENGTH as u64).read_to_end(&mut start)?;
     Ok(start)

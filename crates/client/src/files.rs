@@ -3,8 +3,9 @@
 //! The setting is a list such as `shop.db=shop,/var/tenants/*.db=tenants/*,!*.cache`. The first pattern
 //! that matches decides, and one that starts with `!` leaves a file on this machine.
 
-use std::env;
+use std::path::Path;
 use std::str::FromStr;
+use std::{env, fs};
 
 use pagefold_protocol::Name;
 
@@ -14,6 +15,8 @@ pub struct Files(Vec<Rule>);
 struct Rule {
     /// Matches a whole path if it starts with `/`, and otherwise the last part of one.
     pattern: String,
+    /// The same with its links followed, as SQLite does.
+    resolved: Option<String>,
     /// A `*` in it stands for what the pattern's `*` matched.
     database: Option<String>,
 }
@@ -38,12 +41,24 @@ impl Files {
 
     /// Where the file with this absolute path belongs.
     pub fn place(&self, path: &str) -> Place {
-        let found = self.0.iter().find_map(|rule| Some((rule, rule.matched(path)?)));
+        self.place_of_any(&[path])
+    }
+
+    /// Where a file belongs that has all of these paths, as through a link.
+    pub fn place_of_any(&self, paths: &[&str]) -> Place {
+        let found =
+            self.0.iter().find_map(|rule| Some((rule, paths.iter().find_map(|path| rule.matched(path))?)));
         match found {
             Some((Rule { database: Some(name), .. }, part)) => Place::Pagefold(name.replace('*', part)),
             Some(_) => Place::Local,
             None => Place::Unlisted,
         }
+    }
+
+    /// The folders that the patterns name, and the working directory for those that name none.
+    pub fn folders(&self) -> impl Iterator<Item = &Path> {
+        let rules = self.0.iter().filter(|rule| rule.database.is_some());
+        rules.map(|rule| Path::new(folder_of(&rule.pattern).map_or(".", |(folder, _)| folder)))
     }
 }
 
@@ -51,10 +66,10 @@ impl Rule {
     /// What the pattern's `*` stands for, if the pattern matches.
     fn matched<'a>(&self, path: &'a str) -> Option<&'a str> {
         let text = if self.pattern.starts_with('/') { path } else { path.rsplit('/').next()? };
-        match self.pattern.split_once('*') {
+        [&self.pattern].into_iter().chain(&self.resolved).find_map(|pattern| match pattern.split_once('*') {
             Some((start, end)) => text.strip_prefix(start)?.strip_suffix(end),
-            None => (text == self.pattern).then_some(""),
-        }
+            None => (text == pattern).then_some(""),
+        })
     }
 
     fn parse(text: &str) -> Option<Self> {
@@ -69,8 +84,23 @@ impl Rule {
             && stars(pattern) <= 1
             // Otherwise several files would share one database.
             && database.is_none_or(|name| is_name(name) && stars(name) == stars(pattern));
-        sound.then(|| Self { pattern: pattern.into(), database: database.map(Into::into) })
+        sound.then(|| Self {
+            pattern: pattern.into(),
+            resolved: resolve(pattern),
+            database: database.map(Into::into),
+        })
     }
+}
+
+/// An absolute pattern's folder before any `*`, with its last slash, and the rest.
+fn folder_of(pattern: &str) -> Option<(&str, &str)> {
+    Some(pattern.split_at(pattern.split('*').next()?.rfind('/')? + 1))
+}
+
+fn resolve(pattern: &str) -> Option<String> {
+    let (folder, rest) = folder_of(pattern)?;
+    let resolved = fs::canonicalize(pattern).or_else(|_| fs::canonicalize(folder).map(|it| it.join(rest)));
+    resolved.ok()?.into_os_string().into_string().ok()
 }
 
 impl FromStr for Files {

@@ -238,7 +238,12 @@ unsafe extern "C" fn full_pathname(
             }
             let code = ((*local).full_pathname)(local, path, room, full);
             let files = files.filter(|_| code & 0xff == ffi::OK);
-            match files.map(|files| files.place(&CStr::from_ptr(full).to_string_lossy())) {
+            // That has followed links, and a pattern may name the link.
+            let unresolved = std::path::absolute(&*String::from_utf8_lossy(given)).unwrap_or_default();
+            let place = |files: &Files| {
+                files.place_of_any(&[&unresolved.to_string_lossy(), &CStr::from_ptr(full).to_string_lossy()])
+            };
+            match files.map(place) {
                 Some(Place::Pagefold(name)) => answer(&name),
                 _ => Ok(code),
             }

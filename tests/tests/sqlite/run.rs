@@ -92,6 +92,39 @@ fn a_module_that_is_loaded_as_php_loads_its_own_or_jumps_to_sqlite_runs_unchange
 }
 
 #[test]
+fn a_pattern_matches_through_links() {
+    let pagefold = Pagefold::serve();
+    let layout = "mkdir releases; ln -s releases current; touch releases/real; ln -s releases/real app.db";
+    output(pagefold.client("sh").args(["-c", layout]));
+    let through_folder = format!("{}=shop", pagefold.path("current/real").display());
+    for (files, file) in
+        [("app.db=shop", "app.db"), (&through_folder, "current/real"), (&through_folder, "releases/real")]
+    {
+        let insert = "CREATE TABLE IF NOT EXISTS t(n); INSERT INTO t VALUES (1)";
+        pagefold.command(&["run", "--files", files, "--", "sqlite3", file, insert]);
+    }
+    assert_eq!(pagefold.open("shop").number("SELECT count(*) FROM t"), 3);
+}
+
+#[test]
+fn a_program_that_escapes_cannot_use_the_file_that_was_imported() {
+    let pagefold = Pagefold::serve();
+    output(pagefold.client("sqlite3").args(["app.db", "PRAGMA journal_mode = WAL; CREATE TABLE t(n)"]));
+    let insert = ["sqlite3", "app.db", "INSERT INTO t VALUES (1)"];
+    pagefold.command(&["import", "app.db", "shop"]);
+    let escaping = [&["env", "-i"][..], &insert].concat();
+    let said = complaint(&mut run(&pagefold, &escaping));
+    assert!(said.contains("database is locked") && said.contains("--retire"), "{said}");
+
+    // Once it is retired, that goes for a program that was never under `run`, too.
+    pagefold.command(&["import", "--retire", "app.db", "other"]);
+    assert!(complaint(pagefold.client("env").args(insert)).contains("not a database"));
+    output(&mut run(&pagefold, &insert));
+    assert_eq!(pagefold.open("shop").number("SELECT count(*) FROM t"), 1);
+    assert_eq!(output(pagefold.client("sqlite3").args(["app.db.imported", "SELECT count(*) FROM t"])), "0\n");
+}
+
+#[test]
 fn a_mistake_in_the_command_is_reported_before_anything_runs() {
     let pagefold = Pagefold::serve();
     assert!(complaint(&mut run(&pagefold, &["./missing"])).contains("cannot run ./missing"));

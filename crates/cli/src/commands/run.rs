@@ -12,6 +12,8 @@ use elf::abi::PT_INTERP;
 use elf::endian::AnyEndian;
 use pagefold_client::Files;
 
+use crate::local_copy;
+
 const PRELOAD: &str = "libpagefold_preload.so";
 
 /// Where the libraries may be, from the command's folder: in a build, and as a package installs them.
@@ -20,7 +22,7 @@ const LIBRARY_FOLDERS: [&str; 2] = [".", "../lib/pagefold"];
 /// Run a program with Pagefold databases in place of its SQLite files
 ///
 /// The program needs no change if it uses the system's SQLite. Its writers take turns, as on a local file,
-/// unless PAGEFOLD_WRITERS=many is set. Copy its data first, with `pagefold import`.
+/// unless PAGEFOLD_WRITERS=many is set. Copy its data first, with `pagefold import --retire`.
 #[derive(clap::Args)]
 pub struct Args {
     /// Which files, such as app.db=shop or '/var/tenants/*.db=tenants/*,!*.cache'
@@ -32,7 +34,7 @@ pub struct Args {
 }
 
 pub fn run(Args { files, command }: Args) -> anyhow::Result<()> {
-    files.parse::<Files>().map_err(anyhow::Error::msg)?;
+    let patterns = files.parse::<Files>().map_err(anyhow::Error::msg)?;
     let (program, arguments) = command.split_first().expect("one is required");
     let cannot_run = || format!("cannot run {}", program.display());
     ensure_preloadable(&which::which(program).with_context(cannot_run)?).with_context(cannot_run)?;
@@ -41,6 +43,7 @@ pub fn run(Args { files, command }: Args) -> anyhow::Result<()> {
     if let Some(others) = env::var_os("LD_PRELOAD") {
         preload.extend([":".as_ref(), &*others]);
     }
+    local_copy::lock_all(&patterns);
     // It takes this process's place, so its signals and its status are its own.
     let error =
         Command::new(program).args(arguments).env("PAGEFOLD_FILES", files).env("LD_PRELOAD", preload).exec();

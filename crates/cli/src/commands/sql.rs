@@ -5,7 +5,6 @@ use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, anyhow, ensure};
-use pagefold_client::Name;
 use pagefold_format::Label;
 use rusqlite::fallible_iterator::FallibleIterator;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
@@ -52,17 +51,17 @@ pub fn run(Args { pattern, file, no_transaction, each }: Args) -> anyhow::Result
     })
 }
 
-fn matching(pattern: &str) -> anyhow::Result<Vec<Name>> {
+fn matching(pattern: &str) -> anyhow::Result<Vec<String>> {
     let (scratch, mut names) = (Connection::open_in_memory()?, Vec::new());
     for listing in admin()?.list()? {
         if scratch.query_row("SELECT ? GLOB ?", [listing.name.as_str(), pattern], |row| row.get(0))? {
-            names.push(listing.name.as_str().parse()?);
+            names.push(listing.name.as_str().into());
         }
     }
     Ok(names)
 }
 
-fn open(name: &Name, note: &Label) -> rusqlite::Result<Connection> {
+fn open(name: &str, note: &Label) -> rusqlite::Result<Connection> {
     let db = Connection::open(format!("file:{name}?vfs=pagefold&mode=rw&writers=one"))?;
     db.busy_timeout(BUSY_TIMEOUT)?;
     // That is SQLite's default, which this build of it has changed. With it on, DROP TABLE deletes other tables' rows.

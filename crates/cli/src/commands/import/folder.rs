@@ -13,60 +13,80 @@ use pagefold_format::{Label, Version};
 use walkdir::WalkDir;
 
 use crate::each::Each;
-use crate::output;
-use crate::source::{self, SIDE_FILES, Source, with_suffix};
+use crate::source::{self, ALL_SIDE_FILES, SIDE_FILES, Source, with_suffix};
+use crate::{local_copy, output};
 
 /// A file with one of these is meant to be a database, so it is an error if it is none.
 const EXTENSIONS: [&str; 4] = ["db", "db3", "sqlite", "sqlite3"];
 
-pub fn import(folder: &Path, names: &str, each: &Each) -> anyhow::Result<()> {
+pub fn import(folder: &Path, names: &str, retires: bool, each: &Each) -> anyhow::Result<()> {
     let (files, client) = (find(folder, names)?, Client::from_env()?);
-    ensure!(!files.is_empty(), "it has no SQLite files");
     // A cluster that can't be reached is reported once, and not for each file.
     Admin::new(client.clone()).list()?;
     each.run(files.into_iter().collect(), |name, file| {
-        import_once(&file, name, &client).with_context(|| file.display().to_string())
+        import_once(&file, &name.parse()?, retires, &client).with_context(|| file.display().to_string())
     })
 }
 
 /// Each file, under the name that it is to have.
-fn find(folder: &Path, names: &str) -> anyhow::Result<BTreeMap<Name, PathBuf>> {
+fn find(folder: &Path, names: &str) -> anyhow::Result<BTreeMap<String, PathBuf>> {
     let pattern =
         if names.contains('*') { names.into() } else { format!("{}/*", names.trim_end_matches('/')) };
-    let mut found = BTreeMap::new();
+    let (mut found, mut has_retired) = (BTreeMap::new(), false);
     for entry in WalkDir::new(folder).follow_links(true).sort_by_file_name() {
         let file = entry?.into_path();
+        if !file.is_file() {
+            continue;
+        }
+        let has_header = source::has_header(&file).with_context(|| file.display().to_string())?;
         let is_side_file =
-            SIDE_FILES.iter().chain(&["-shm"]).any(|end| file.to_string_lossy().ends_with(end));
-        if !file.is_file() || is_side_file {
+            !has_header && ALL_SIDE_FILES.iter().any(|end| file.to_string_lossy().ends_with(end));
+        let is_retired = local_copy::is_retired(&file);
+        has_retired |= is_retired;
+        if is_side_file || is_retired {
             continue;
         }
         let has_extension = file.extension().is_some_and(|it| EXTENSIONS.iter().any(|known| it == *known));
         let path = file.strip_prefix(folder)?;
-        if !has_extension && !source::has_header(&file).with_context(|| path.display().to_string())? {
-            output::complain(format!("leaving out {}, which is not a SQLite file", path.display()));
+        let is_empty = file.metadata()?.len() == 0;
+        if is_empty || !(has_extension || has_header) {
+            let why = if is_empty { "empty" } else { "not a SQLite file" };
+            output::complain(format!("leaving out {}, which is {why}", path.display()));
             continue;
         }
         let stem = if has_extension { path.with_extension("") } else { path.into() };
-        let name: Name = pattern.replace('*', &stem.to_string_lossy()).parse()?;
+        let name = pattern.replace('*', &stem.to_string_lossy());
         if let Some(other) = found.insert(name.clone(), file.clone()) {
             bail!("{} and {} would both be {name}; rename one", other.display(), file.display());
         }
     }
+    ensure!(has_retired || !found.is_empty(), "it has no SQLite files");
     Ok(found)
 }
 
-fn import_once(file: &Path, name: &Name, client: &Client) -> anyhow::Result<String> {
+fn import_once(file: &Path, name: &Name, retires: bool, client: &Client) -> anyhow::Result<String> {
     let note = note_for(file)?;
     // If this can't be learned, the import is tried, and refuses a database that has anything in it.
     let first_commit =
         Admin::new(client.clone()).inspect(name.as_str()).and_then(|mut it| it.commit(Version(1)));
-    if first_commit.is_ok_and(|commit| commit.author.note.as_ref() == Some(&note)) {
+    if let Some(first) = first_commit.ok().map(|commit| commit.author.note) {
+        ensure!(
+            first == Some(note),
+            "the database exists, and was not imported from the file as that is now"
+        );
+        if retires {
+            local_copy::retire(file, name)?;
+        }
         return Ok("already imported".into());
     }
     let source = Source::prepare(file)?;
     super::copy(&source, client.clone(), name, Some(note), &ProgressBar::hidden())?;
-    Ok(format!("imported {}", output::size(source.shape.file_size())))
+    let is_exact = super::tables_with_loose_rowids(&source, name).is_empty();
+    if retires {
+        super::retire(&source, file, name)?;
+    }
+    let notice = if is_exact { "" } else { "; hidden rowids may now have gaps, unless you set `ids exact`" };
+    Ok(format!("imported {}{notice}", output::size(source.shape.file_size())))
 }
 
 fn note_for(file: &Path) -> anyhow::Result<Label> {

@@ -13,15 +13,15 @@ use pagefold_format::{Label, Version, header};
 
 use crate::each::Each;
 use crate::options::{admin, busy_handler};
-use crate::output;
 use crate::source::Source;
+use crate::{local_copy, output};
 
 /// How many tables a notice lists.
 const MOST_NAMED: usize = 5;
 
 /// Copy a SQLite file into a new database, in one commit, or each file in a folder
 ///
-/// A file is checked first, and is never changed. Its write-ahead log is taken along, and
+/// A file is checked first, and is not changed. Its write-ahead log is taken along, and
 /// auto_vacuum is turned off in the copy. The import of a folder can be run again after an
 /// interruption, and then leaves out what it has done.
 #[derive(clap::Args)]
@@ -31,20 +31,26 @@ pub struct Args {
     /// The database, which must be new or empty. For a folder, a prefix such as tenants, or a pattern such as
     /// 'tenants/*', in which * is a file's path without .db or .sqlite
     name: Option<String>,
+    /// Then rename the file to FILE.imported, and leave a note in its place, so that no program can go on using it
+    #[arg(long)]
+    retire: bool,
     #[command(flatten, next_help_heading = "For a folder")]
     each: Each,
 }
 
-pub fn run(Args { file, name, each }: Args) -> anyhow::Result<()> {
+pub fn run(Args { file, name, retire, each }: Args) -> anyhow::Result<()> {
     let imported = if file.is_dir() {
-        folder::import(&file, name.as_deref().unwrap_or("*"), &each)
+        folder::import(&file, name.as_deref().unwrap_or("*"), retire, &each)
     } else {
-        import(&file, &name.context("name the new database: pagefold import FILE NAME")?.parse()?)
+        import(&file, &name.context("name the new database: pagefold import FILE NAME")?.parse()?, retire)
     };
     imported.with_context(|| format!("cannot import {}", file.display()))
 }
 
-fn import(file: &Path, name: &Name) -> anyhow::Result<()> {
+fn import(file: &Path, name: &Name, retires: bool) -> anyhow::Result<()> {
+    if retires {
+        local_copy::ensure_retirable(file)?;
+    }
     let checking = output::spinner("checking");
     let source = Source::prepare(file)?;
     drop(checking);
@@ -55,14 +61,23 @@ fn import(file: &Path, name: &Name) -> anyhow::Result<()> {
         "Imported {} as {name}, version {version}.",
         output::size(source.shape.file_size())
     ))?;
-    // The import has succeeded, whatever becomes of this.
+    let tables = tables_with_loose_rowids(&source, name);
+    if retires {
+        retire(&source, file, name)?;
+    }
+    if tables.is_empty() { Ok(()) } else { output::print(notice(&tables, name)) }
+}
+
+fn retire(source: &Source, file: &Path, name: &Name) -> anyhow::Result<()> {
+    let retired = source.ensure_unchanged().and_then(|()| local_copy::retire(file, name));
+    retired.context("it was imported, but is not retired")
+}
+
+/// None if that can't be learned, since the import has succeeded all the same.
+fn tables_with_loose_rowids(source: &Source, name: &Name) -> Vec<String> {
     let tables = source.tables_with_other_keys().unwrap_or_default();
     let is_exact = || anyhow::Ok(admin()?.settings(name.as_str())?.ids == Ids::Exact);
-    if tables.is_empty() || is_exact().unwrap_or(false) {
-        Ok(())
-    } else {
-        output::print(notice(&tables, name))
-    }
+    if tables.is_empty() || is_exact().unwrap_or(false) { Vec::new() } else { tables }
 }
 
 fn notice(tables: &[String], name: &Name) -> String {
