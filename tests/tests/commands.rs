@@ -258,6 +258,22 @@ fn a_migration_may_have_its_own_transactions_and_has_sqlites_default_for_foreign
     assert_eq!(apply("PRAGMA foreign_keys = ON; DELETE FROM parent WHERE id = 2"), (true, "1,3".into()));
     assert_eq!(apply("INSERT INTO child VALUES (4); BEGIN; SELECT 1; COMMIT"), (true, "1,3,4".into()));
     assert_eq!(apply("BEGIN; DELETE FROM child"), (false, "1,3,4".into()));
+    for failing in [
+        "PRAGMA foreign_keys = OFF; DELETE FROM child; SELECT * FROM missing",
+        "BEGIN; DELETE FROM child; COMMIT; SELECT * FROM missing",
+        "DELETE FROM child; ROLLBACK; DELETE FROM child",
+        "DELETE FROM child; PRAGMA foreign_keys = ON; DELETE FROM parent",
+        "DELETE FROM child;\0SELECT 1",
+        "DELETE FROM child; ATTACH 'seed.db' AS seed",
+    ] {
+        assert_eq!(apply(failing), (false, "1,3,4".into()), "{failing}");
+    }
+    // Other writers can't come between the steps of a table's rebuilding, since it is one commit.
+    let version = || db.text("PRAGMA pagefold_version").parse::<u64>().unwrap();
+    let before = version();
+    let rebuilding = "PRAGMA foreign_keys = OFF; ATTACH './seed.db' AS seed; CREATE TABLE new(id PRIMARY KEY);
+        INSERT INTO new SELECT * FROM parent; DROP TABLE parent; ALTER TABLE new RENAME TO parent; PRAGMA foreign_keys = ON";
+    assert_eq!((apply(rebuilding), version()), ((true, "1,3,4".into()), before + 1));
 }
 
 #[test]

@@ -57,8 +57,8 @@ pub fn lock_all(files: &Files) {
     found.dedup();
     let Some(first) = found.first() else { return };
     output::complain(format!(
-        "warning: {} is still a local database, which a program that misses Pagefold could use; \
-         `pagefold import --retire` prevents that, and so does overwriting it with a line of text",
+        "warning: {} is still a local database, and is locked while this runs if it can be; \
+         a program that misses Pagefold could use it, unless you import it with --retire",
         first.display()
     ));
     // Another `pagefold run` may have the lock.

@@ -1,32 +1,36 @@
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{fs, io};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use pagefold_format::Label;
 use rusqlite::fallible_iterator::FallibleIterator;
-use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
-use rusqlite::{Batch, Connection, ErrorCode};
+use rusqlite::ffi::SQLITE_IOERR_FSYNC;
+use rusqlite::hooks::{AuthAction, AuthContext, Authorization, TransactionOperation};
+use rusqlite::{Batch, Connection, ErrorCode, Statement};
 
-use crate::each::Each;
+use crate::each::{Each, UnknownOutcome};
 use crate::options::admin;
 
 /// How long one database's other writers are waited for.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 
+const TWO_SETTINGS: &str =
+    "it writes both with foreign_keys on and with it off, which one transaction can't; split the file";
+const NOT_ALLOWED: &str = "ROLLBACK needs --no-transaction, and ATTACH a path that starts with / or ./";
+
 /// Apply a file of SQL to many databases, and say how each went
 ///
-/// Each database gets all of it or none, in one transaction under the exclusive lock. A file that has its own
-/// BEGIN, or sets foreign_keys, is run as it is written. Rows that it returns are not shown.
+/// Each database gets all of it or none, in one transaction under the exclusive lock. The file's own
+/// BEGIN and COMMIT are left out, and it may set foreign_keys. Rows that it returns are not shown.
 #[derive(clap::Args)]
 pub struct Args {
     /// The databases: a name, or a pattern as for SQLite's GLOB, such as 'tenants/*'
     pattern: String,
     /// The SQL, or - for standard input
     file: PathBuf,
-    /// Run each statement in a transaction of its own, as VACUUM needs
+    /// Run the file as it is written, as VACUUM needs. Other writers may then come between its statements
     #[arg(long)]
     no_transaction: bool,
     #[command(flatten)]
@@ -37,15 +41,17 @@ pub fn run(Args { pattern, file, no_transaction, each }: Args) -> anyhow::Result
     let script =
         if file.as_os_str() == "-" { io::read_to_string(io::stdin()) } else { fs::read_to_string(&file) };
     let script = script.with_context(|| format!("cannot read {}", file.display()))?;
+    ensure!(!script.contains('\0'), "{} has a NUL, at which SQLite would stop reading", file.display());
     let note = Label::truncated(&format!("pagefold sql {}", file.file_name().unwrap_or_default().display()));
     pagefold_sqlite::register()?;
     let names = matching(&pattern)?;
     ensure!(!names.is_empty(), "no database matches {pattern}; `pagefold list` has their names");
     each.run(names.into_iter().map(|name| (name, ())).collect(), |name, ()| {
-        let mut db = open(name, &note)?;
-        if no_transaction || !apply_in_one_transaction(&mut db, &script)? {
-            apply_as_written(&db, &script).context("what it had committed before is kept")?;
-        }
+        let open = || open(name, &note);
+        let db = match no_transaction {
+            true => apply_as_written(open()?, &script).context("what it had committed before is kept")?,
+            false => apply_whole(open, &script)?,
+        };
         let version: String = db.query_row("PRAGMA pagefold_version", [], |row| row.get(0))?;
         Ok(format!("applied, now at version {version}"))
     })
@@ -70,54 +76,98 @@ fn open(name: &str, note: &Label) -> rusqlite::Result<Connection> {
     Ok(db)
 }
 
-/// False if the script can't be run so. Nothing has been changed then.
-fn apply_in_one_transaction(db: &mut Connection, script: &str) -> anyhow::Result<bool> {
-    execute(db, "BEGIN IMMEDIATE")?;
-    let was_refused = Arc::new(AtomicBool::new(false));
-    let refusal = was_refused.clone();
-    db.authorizer(Some(move |context: AuthContext<'_>| {
-        let needs_own_transactions = match context.action {
-            AuthAction::Transaction { .. } => true,
-            // Inside a transaction SQLite would ignore it.
-            AuthAction::Pragma { pragma_name, pragma_value: Some(_) } => {
-                pragma_name.eq_ignore_ascii_case("foreign_keys")
+/// What a script has asked for that can't be done inside a transaction.
+#[derive(Default)]
+struct Asked {
+    foreign_keys: bool,
+    is_in_transaction: bool,
+}
+
+impl Asked {
+    fn authorize(&mut self, action: AuthAction<'_>) -> Authorization {
+        match action {
+            AuthAction::Transaction { operation: TransactionOperation::Rollback } => {
+                return Authorization::Deny;
             }
-            _ => false,
-        };
-        refusal.fetch_or(needs_own_transactions, Relaxed);
-        if needs_own_transactions { Authorization::Deny } else { Authorization::Allow }
-    }))?;
-    let outcome = execute(db, script);
-    db.authorizer(None::<fn(AuthContext<'_>) -> Authorization>)?;
-    if was_refused.load(Relaxed) {
-        return execute(db, "ROLLBACK").map(|()| false);
-    }
-    outcome.context("nothing was changed")?;
-    execute(db, "COMMIT").map(|()| true)
-}
-
-fn apply_as_written(db: &Connection, script: &str) -> anyhow::Result<()> {
-    execute(db, script)?;
-    ensure!(db.is_autocommit(), "the file ends inside a transaction, which was rolled back");
-    Ok(())
-}
-
-/// Runs every statement to its end.
-fn execute(db: &Connection, script: &str) -> anyhow::Result<()> {
-    let outcome = Batch::new(db, script)
-        .for_each(|mut statement| statement.raw_query().map(|_| Ok(())).count().map(drop));
-    outcome.map_err(|error| match error {
-        // Its text would repeat the rest of the script.
-        rusqlite::Error::SqlInputError { msg, .. } => anyhow!(msg),
-        // SQLite's own words are only "database is locked" or "disk I/O error".
-        _ if matches!(
-            error.sqlite_error_code(),
-            Some(ErrorCode::DatabaseBusy | ErrorCode::SystemIoFailure)
-        ) =>
-        {
-            let reason = db.query_row("PRAGMA pagefold_error", [], |row| row.get::<_, String>(0));
-            anyhow!("{error}: {}", reason.unwrap_or_default())
+            AuthAction::Transaction { operation } => {
+                self.is_in_transaction = operation == TransactionOperation::Begin
+            }
+            AuthAction::Pragma { pragma_name, pragma_value: Some(value) }
+                if pragma_name.eq_ignore_ascii_case("foreign_keys") =>
+            {
+                let is_yes = ["on", "yes", "true"].iter().any(|yes| value.eq_ignore_ascii_case(yes));
+                self.foreign_keys = is_yes || value.parse::<u8>().is_ok_and(|number| number != 0);
+            }
+            // Any other name would create a Pagefold database, whatever became of the transaction.
+            AuthAction::Attach { filename } if !filename.starts_with(['/', '.', ':']) => {
+                return Authorization::Deny;
+            }
+            _ => return Authorization::Allow,
         }
+        Authorization::Ignore
+    }
+}
+
+/// Applies all of the script or none, with `foreign_keys` as that has set it by its first write.
+fn apply_whole(open: impl Fn() -> rusqlite::Result<Connection>, script: &str) -> anyhow::Result<Connection> {
+    for foreign_keys in [false, true] {
+        let mut db = open()?;
+        db.pragma_update(None, "foreign_keys", foreign_keys)?;
+        execute(&db, "BEGIN IMMEDIATE")?;
+        if stage(&mut db, script, foreign_keys).context("nothing was changed")? {
+            return execute(&db, "COMMIT").map(|()| db);
+        }
+    }
+    bail!("nothing was changed: {TWO_SETTINGS}")
+}
+
+/// Runs the script in the open transaction. False if it writes with the other setting of `foreign_keys`.
+fn stage(db: &mut Connection, script: &str, foreign_keys: bool) -> anyhow::Result<bool> {
+    let shared = Arc::new(Mutex::new(Asked::default()));
+    let (theirs, asked) = (shared.clone(), || shared.lock().expect("nothing panics with it"));
+    db.authorizer(Some(move |context: AuthContext<'_>| {
+        theirs.lock().expect("nothing panics with it").authorize(context.action)
+    }))?;
+    let mut statements = Batch::new(db, script);
+    while let Some(statement) = statements.next().map_err(|error| explain(db, error))? {
+        if !statement.readonly() && asked().foreign_keys != foreign_keys {
+            return Ok(false);
+        }
+        finish(statement).map_err(|error| explain(db, error))?;
+    }
+    ensure!(!asked().is_in_transaction, "the file ends inside a transaction");
+    db.authorizer(None::<fn(AuthContext<'_>) -> Authorization>)?;
+    Ok(true)
+}
+
+fn apply_as_written(db: Connection, script: &str) -> anyhow::Result<Connection> {
+    execute(&db, script)?;
+    ensure!(db.is_autocommit(), "the file ends inside a transaction, which was rolled back");
+    Ok(db)
+}
+
+fn execute(db: &Connection, script: &str) -> anyhow::Result<()> {
+    Batch::new(db, script).for_each(finish).map_err(|error| explain(db, error))
+}
+
+fn finish(mut statement: Statement<'_>) -> rusqlite::Result<()> {
+    statement.raw_query().map(|_| Ok(())).count().map(drop)
+}
+
+fn explain(db: &Connection, error: rusqlite::Error) -> anyhow::Error {
+    // Its text would repeat the rest of the script.
+    if let rusqlite::Error::SqlInputError { msg, .. } = error {
+        return anyhow!(msg);
+    }
+    // SQLite's own words are only "database is locked" or "disk I/O error".
+    let with_reason = || {
+        let reason = db.query_row("PRAGMA pagefold_error", [], |row| row.get::<_, String>(0));
+        anyhow!("{error}: {}", reason.unwrap_or_default())
+    };
+    match error.sqlite_error().map(|it| (it.code, it.extended_code.get())) {
+        Some((_, SQLITE_IOERR_FSYNC)) => with_reason().context(UnknownOutcome),
+        Some((ErrorCode::DatabaseBusy | ErrorCode::SystemIoFailure, _)) => with_reason(),
+        Some((ErrorCode::AuthorizationForStatementDenied, _)) => anyhow!(NOT_ALLOWED),
         _ => anyhow!("{error}"),
-    })
+    }
 }
