@@ -8,10 +8,14 @@ const Database = require("better-sqlite3");
 
 // Any other statement is taken for a write.
 const HARMLESS = /^[\s(]*(SELECT|BEGIN|SAVEPOINT|ROLLBACK|PRAGMA|EXPLAIN)\b/i;
+const COMMIT = /^\s*(COMMIT|END)\b/i;
+const ABANDONED = "pagefold.retry has given up the attempt that this statement belongs to, and begun another";
 
 const current = new AsyncLocalStorage();
 // For each connection, the attempt whose COMMIT was busy there.
 const losers = new WeakMap();
+// For each connection, the attempt that began its transaction.
+const owners = new WeakMap();
 let isWatching = false;
 
 function isBusy(error) {
@@ -19,30 +23,50 @@ function isBusy(error) {
   return String(error.code).startsWith("SQLITE_BUSY") || isBusy(error.cause ?? error.driverError ?? error.original);
 }
 
+// The attempts that the running code is part of, from the inside out. A promise or a timer can outlive them.
+function lineage(attempt = current.getStore()) {
+  return attempt ? [attempt, ...lineage(attempt.outer ?? null)] : [];
+}
+
+function underWay() {
+  return lineage().find((attempt) => !attempt.isOver);
+}
+
 function noteEffects() {
-  const attempt = current.getStore();
-  if (attempt) attempt.hasEffects = true;
+  for (const attempt of lineage()) attempt.hasEffects = true;
+}
+
+// What is left of an attempt must not save what the next one will, as the other branches of a `Promise.all` could.
+function isAbandoned() {
+  return lineage().some((attempt) => attempt.isAbandoned);
 }
 
 function retry(work, { timeout = 10_000 } = {}) {
   watchDriver();
-  return async function (...args) {
-    const deadline = performance.now() + timeout;
-    for (let longestPause = 0; ; longestPause = Math.min(2 * longestPause + 1, 100)) {
-      const attempt = { hasLost: false, hasEffects: false };
-      try {
-        return await current.run(attempt, () => work.apply(this, args));
-      } catch (error) {
-        const hasAnswered = args.some((argument) => argument?.headersSent || argument?.sent === true);
-        const canRepeat = !attempt.hasEffects && !hasAnswered && performance.now() < deadline;
-        if (!(canRepeat && (attempt.hasLost || isBusy(error)))) throw error;
-      } finally {
-        if (attempt.hasEffects) noteEffects();
-      }
-      // The server gives a loser priority, so the first retry does not pause.
-      if (longestPause) await sleep(Math.random() * longestPause);
-    }
+  return function (...args) {
+    const outcome = repeat(() => work.apply(this, args), args, performance.now() + timeout);
+    // Express 4 ignores a handler's promise, and Node ends the process if that is rejected.
+    const [, response, next] = args;
+    return typeof next === "function" && response?.headersSent !== undefined ? outcome.catch(next) : outcome;
   };
+}
+
+async function repeat(work, args, deadline) {
+  for (let longestPause = 0; ; longestPause = Math.min(2 * longestPause + 1, 100)) {
+    const attempt = { outer: current.getStore(), hasLost: false, hasEffects: false, isOver: false, isAbandoned: false };
+    try {
+      return await current.run(attempt, work);
+    } catch (error) {
+      const hasAnswered = args.some((argument) => argument?.headersSent || argument?.sent === true);
+      const canRepeat = !attempt.hasEffects && !hasAnswered && performance.now() < deadline;
+      if (!(canRepeat && (attempt.hasLost || isBusy(error)))) throw error;
+      attempt.isAbandoned = true;
+    } finally {
+      attempt.isOver = true;
+    }
+    // The server gives a loser priority, so the first retry does not pause.
+    if (longestPause) await sleep(Math.random() * longestPause);
+  }
 }
 
 function watchDriver() {
@@ -55,7 +79,10 @@ function watchDriver() {
   const { exec } = Database.prototype;
   Database.prototype.exec = function (script) {
     // Part of a script may be saved, however the rest ends.
-    if (/;\s*\S/.test(script)) noteEffects();
+    if (/;\s*\S/.test(script)) {
+      if (isAbandoned()) throw new Error(ABANDONED);
+      noteEffects();
+    }
     return watch(this, script, (sql) => exec.call(this, sql));
   };
   for (const name of ["run", "get", "all", "iterate"]) {
@@ -69,12 +96,17 @@ function watchDriver() {
 
 // Has `run` run `sql`, or what is to take its place, and tells the attempt that is under way how that went.
 function watch(db, sql, run) {
-  const attempt = current.getStore();
+  const [attempt, isWrite] = [underWay(), !HARMLESS.test(sql)];
+  if (isWrite && isAbandoned()) {
+    if (db.inTransaction && COMMIT.test(sql)) db.exec("ROLLBACK");
+    throw new Error(ABANDONED);
+  }
   // Knex gives such a connection to the next request with no ROLLBACK.
   if (losers.has(db) && losers.get(db) !== attempt) {
     losers.delete(db);
     if (db.inTransaction && !/^\s*ROLLBACK\b/i.test(sql)) db.exec("ROLLBACK");
   }
+  if (!db.inTransaction) owners.set(db, attempt);
   if (!attempt) return run(sql);
 
   let isLost = false;
@@ -83,13 +115,13 @@ function watch(db, sql, run) {
     return run(attempt.hasEffects && /^\s*BEGIN\b[\s\w]*;?\s*$/i.test(sql) ? "BEGIN EXCLUSIVE" : sql);
   } catch (error) {
     isLost = isBusy(error);
-    if (isLost && /^\s*(COMMIT|END)\b/i.test(sql)) losers.set(db, attempt);
+    if (isLost && COMMIT.test(sql)) losers.set(db, attempt);
     throw error;
   } finally {
     if (!db.inTransaction) losers.delete(db);
     if (isLost) attempt.hasLost = true;
-    // Any other error may hide a commit.
-    else if (!db.inTransaction && !HARMLESS.test(sql)) attempt.hasEffects = true;
+    // Any other error may hide a commit. And requests may share a connection, so that another will commit this write.
+    else if (isWrite && (!db.inTransaction || owners.get(db) !== attempt)) noteEffects();
   }
 }
 

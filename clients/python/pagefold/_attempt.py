@@ -3,15 +3,16 @@
 The Django backend and the SQLAlchemy dialect report their statements and commits to the attempt that is under way.
 """
 
+import math
 import random
 import re
 import sqlite3
+import tempfile
 import time
 from contextlib import contextmanager
 from contextvars import ContextVar
 
-#: A request with a longer body is not kept for another attempt.
-LONGEST_BODY = 2_621_440
+_MOST_IN_MEMORY = 2 << 20
 
 _current = ContextVar("pagefold_attempt", default=None)
 
@@ -63,10 +64,12 @@ def attempts(timeout):
         longest_pause = min(2 * longest_pause + 0.001, 0.1)
 
 
-def body_length(environ):
-    """The length of an HTTP request's body, or None if its headers don't say."""
-    length = str(environ.get("CONTENT_LENGTH") or 0)
-    return int(length) if length.isdecimal() and "HTTP_TRANSFER_ENCODING" not in environ else None
+def spool(stream, length=math.inf):
+    """Copies a request's body, so that each attempt can read it, and no transaction waits for a slow client."""
+    copy = tempfile.SpooledTemporaryFile(_MOST_IN_MEMORY)
+    while chunk := stream.read(min(length - copy.tell(), 65536)):
+        copy.write(chunk)
+    return copy
 
 
 def note_effects():

@@ -1,6 +1,7 @@
 """SQLAlchemy's `sqlite+pagefold:///NAME`. Its query takes `timeout`, and what `pagefold.uri` does."""
 
-import io
+import math
+from contextlib import closing, nullcontext
 
 from sqlalchemy import Engine, event
 from sqlalchemy.dialects.sqlite.pysqlite import SQLiteDialect_pysqlite
@@ -64,42 +65,46 @@ class RetryMiddleware:
             event.listen(Engine, "before_cursor_execute", _note_other_databases)
 
     def __call__(self, environ, start_response):
-        length = _attempt.body_length(environ)
-        if length is None or length > _attempt.LONGEST_BODY:
-            return self.application(environ, start_response)
-        body = environ["wsgi.input"].read(length)
+        length = str(environ.get("CONTENT_LENGTH"))
+        length = int(length) if length.isdecimal() else math.inf if environ.get("wsgi.input_terminated") else 0
+        body = _attempt.spool(environ["wsgi.input"], length)
         for attempt in _attempt.attempts(self.timeout):
-            response = self._try(attempt, environ | {"wsgi.input": io.BytesIO(body)}, start_response)
+            body.seek(0)
+            with attempt:
+                response = self._try(attempt, environ | {"wsgi.input": body}, start_response)
             if response is not None:
                 return response
 
     def _try(self, attempt, environ, start_response):
         """The response, or None if the request is to be served again."""
-        is_dropped = False
+        held_back, error_page = None, []
 
         def start(status, *more):
-            nonlocal is_dropped
+            nonlocal held_back
             # Frameworks make an error page of the exception.
-            is_dropped = is_dropped or (status.startswith("5") and attempt.should_repeat())
-            if is_dropped:
-                return lambda data: None
+            if held_back or (status.startswith("5") and attempt.should_repeat()):
+                held_back = status, *more
+                return error_page.append
             attempt.has_effects = True
             return start_response(status, *more)
 
-        with attempt:
-            try:
-                response = self.application(environ, start)
-            except Exception:
-                if attempt.should_repeat():
-                    return None
-                raise
-        if not is_dropped:
-            # A generator has yet to start its response, and it will be too late to drop that.
-            attempt.has_effects = True
-            return response
-        if hasattr(response, "close"):
-            response.close()
-        return None
+        try:
+            response = self.application(environ, start)
+            if not held_back:
+                # A generator has yet to start its response, and it will be too late to hold that back.
+                attempt.has_effects = True
+                return response
+            # The application can still commit, until its response is closed.
+            with closing(response) if hasattr(response, "close") else nullcontext():
+                error_page.extend(response)
+        except Exception:
+            if attempt.should_repeat():
+                return None
+            raise
+        if attempt.should_repeat():
+            return None
+        start_response(*held_back)
+        return error_page
 
 
 def _note_other_databases(connection, cursor, statement, *_):

@@ -101,6 +101,15 @@ class Django(Case):
         self.assertEqual((response.content, hooks), (b"('hello', b'bytes', 1, 1)", [1]))
         self.assert_ended(21, attempts=3)
 
+    def test_so_is_one_with_a_long_body(self):
+        def view(request):
+            size = len(request.FILES["file"].read())
+            self.work()
+            return HttpResponse(size)
+
+        self.assertEqual(self.serve(view, {"file": SimpleUploadedFile("a", bytes(5_000_000))}).content, b"5000000")
+        self.assert_ended(21, attempts=3)
+
     def test_so_is_one_under_asgi(self):
         def view(request):
             self.work()
@@ -133,17 +142,16 @@ class Django(Case):
             return view
 
         insert = lambda: execute("INSERT INTO log VALUES (1)")
-        for view, data, lines in [
-            (view_after(insert), None, 1),
-            (view_after(transaction.atomic(insert)), None, 1),
-            (view_after(pagefold.retry(transaction.atomic(insert))), None, 1),
-            (view_after(lambda: connections["local"].cursor().execute("CREATE TABLE t(a)")), None, 0),
-            (view_after(pagefold.note_effects), None, 0),
-            (never_retry(view_after(lambda: None)), None, 0),
-            (view_after(lambda: None), {"file": SimpleUploadedFile("a", bytes(3_000_000))}, 0),
+        for view, lines in [
+            (view_after(insert), 1),
+            (view_after(transaction.atomic(insert)), 1),
+            (view_after(pagefold.retry(transaction.atomic(insert))), 1),
+            (view_after(lambda: connections["local"].cursor().execute("CREATE TABLE t(a)")), 0),
+            (view_after(pagefold.note_effects), 0),
+            (never_retry(view_after(lambda: None)), 0),
         ]:
             self.setUp()
-            self.assertEqual(self.serve(view, data).status_code, 200)
+            self.assertEqual(self.serve(view).status_code, 200)
             self.assert_ended(1, attempts=1, lines=lines)
 
     def test_a_busy_error_after_a_commit_is_reported(self):
@@ -179,7 +187,7 @@ class Django(Case):
 class SQLAlchemy(Case):
     engine = sqlalchemy.create_engine("sqlite+pagefold:///requests")
 
-    def serve(self, before=lambda: None, makes_error_page=True):
+    def serve(self, before=lambda: None, makes_error_page=True, teardown=lambda: None, headers=None):
         """The statuses that the server was given, and the body."""
 
         def application(environ, start_response):
@@ -194,16 +202,17 @@ class SQLAlchemy(Case):
                     raise
                 status = "500 Internal Server Error"
             start_response(status, [])
+            teardown()
             return [body]
 
-        statuses, environ = [], {"CONTENT_LENGTH": "5", "wsgi.input": io.BytesIO(b"hello")}
+        statuses, environ = [], {"wsgi.input": io.BytesIO(b"hello"), **(headers or {"CONTENT_LENGTH": "5"})}
         body = pagefold.sqlalchemy.RetryMiddleware(application)(environ, lambda it, _: statuses.append(it))
         return *statuses, *body
 
     def test_a_request_is_served_again_with_its_body(self):
-        for makes_error_page in True, False:
+        for options in {}, {"makes_error_page": False}, {"headers": {"wsgi.input_terminated": True}}:
             self.setUp()
-            self.assertEqual(self.serve(makes_error_page=makes_error_page), ("200 OK", b"hello"))
+            self.assertEqual(self.serve(**options), ("200 OK", b"hello"))
             self.assert_ended(21, attempts=3)
 
     def test_a_request_that_has_saved_something_anywhere_is_not(self):
@@ -219,6 +228,11 @@ class SQLAlchemy(Case):
             self.setUp()
             self.assertEqual(self.serve(lambda: write(engine, sql))[0], "500 Internal Server Error")
             self.assert_ended(10, attempts=1, lines=lines)
+
+        self.setUp()
+        response = self.serve(teardown=lambda: write(self.engine, "INSERT INTO log VALUES (1)"))
+        self.assertEqual(response, ("500 Internal Server Error", b"hello"))
+        self.assert_ended(10, attempts=1, lines=1)
 
 
 logging.getLogger("django.request").addHandler(logging.NullHandler())

@@ -71,6 +71,36 @@ test("a handler is not run again once it has committed, answered or said so", as
   }
 });
 
+test("what is left of a lost attempt saves nothing", async () => {
+  const branches = [];
+  const insertLater = async () => {
+    await new Promise(setImmediate);
+    db.prepare("INSERT INTO log VALUES (1)").run();
+  };
+  const handler = () => Promise.all([(async () => addOneAndLoseTwice())(), (branches[branches.length] = insertLater())]);
+  await pagefold.retry(handler)();
+  await Promise.allSettled(branches);
+  assert.deepEqual([count(), rival.prepare("SELECT count(*) FROM log").pluck().get()], [21, 1]);
+});
+
+test("a write inside another request's transaction is not repeated", async () => {
+  db.exec("BEGIN");
+  const handler = () => {
+    attempts++;
+    db.exec("INSERT INTO log VALUES (1)");
+    throw Object.assign(new Error(), { code: "SQLITE_BUSY" });
+  };
+  await assert.rejects(pagefold.retry(handler)());
+  db.exec("COMMIT");
+  assert.equal(attempts, 1);
+});
+
+test("an error goes to Express, which would leave a promise unhandled", async () => {
+  let passedOn;
+  await pagefold.retry(() => assert.fail("a bug"))({}, { headersSent: false }, (error) => (passedOn = error));
+  assert.equal(passedOn.message, "a bug");
+});
+
 test("another error is not retried, and a busy one only until the timeout", async () => {
   await assert.rejects(pagefold.retry(() => (attempts++, db.exec("SELECT * FROM missing")))(), /no such table/);
   await assert.rejects(pagefold.retry(addOneAndLoseTwice, { timeout: 0 })(), pagefold.isBusy);

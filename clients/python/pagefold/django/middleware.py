@@ -3,15 +3,15 @@
     MIDDLEWARE = ["pagefold.django.middleware.RetryMiddleware", ...]
 
 Once a request has saved something it can't be repeated. Its later transactions then take the exclusive lock,
-so that they can't lose and leave it half done. So do all those of a request whose body is too long to keep.
+so that they can't lose and leave it half done.
 """
 
 import functools
-import io
 from contextlib import ExitStack
 
 from django.core.exceptions import ImproperlyConfigured
 from django.db import connections
+from django.http import HttpRequest
 
 from pagefold import _attempt
 
@@ -46,11 +46,11 @@ class RetryMiddleware:
         self.get_response = get_response
 
     def __call__(self, request):
-        if hasattr(request, "session"):
+        if hasattr(request, "session") or request._read_started:
             raise ImproperlyConfigured("Pagefold's RetryMiddleware must be the first in MIDDLEWARE")
-        rewind = _keep(request)
+        body, rewind = _keep(request)
         for attempt in _attempt.attempts(self.timeout):
-            attempt.has_effects = rewind is None
+            rewind()
             request._pagefold_attempt = attempt
             try:
                 with attempt, _watch_other_databases():
@@ -58,10 +58,10 @@ class RetryMiddleware:
                 # A busy error in other middleware is a 500 by now, or a 400 if it came from saving a session.
                 has_failed = response.status_code == 400 or response.status_code >= 500
                 if not (has_failed and attempt.should_repeat()):
+                    response._resource_closers.append(body.close)
                     return response
             except _Repeat:
                 pass
-            rewind()
 
     def process_view(self, request, view, arguments, options):
         if getattr(view, "pagefold_never_retry", False):
@@ -73,28 +73,20 @@ class RetryMiddleware:
 
 
 def _keep(request):
-    """Returns a function that makes the request as it is now, or None if its body can't be kept."""
-    length = _attempt.body_length(request.META)
-    if length is None or length > _attempt.LONGEST_BODY or request._read_started:
-        return None
+    """Returns the request's body, and a function that makes the request as it is now."""
     attributes, headers = dict(vars(request)), dict(request.META)
     # Not `request.body`, after which a view could no longer choose its handlers for uploads.
-    body = request.read(length + 1)
-    if len(body) > length:
-        # Under ASGI a body needs no header, and is in a file.
-        request._stream.seek(0)
-        request._read_started = False
-        return None
+    body = _attempt.spool(request)
 
     def rewind():
-        request.close()
+        HttpRequest.close(request)
+        body.seek(0)
         vars(request).clear()
-        vars(request).update(attributes, _stream=io.BytesIO(body))
+        vars(request).update(attributes, _stream=body)
         request.META.clear()
         request.META.update(headers)
 
-    rewind()
-    return rewind
+    return body, rewind
 
 
 def _watch_other_databases():
