@@ -147,7 +147,7 @@ fn import_refuses_what_is_not_a_sound_database_and_creates_nothing() {
     let cases = [
         ("odd", "unknown format"),
         ("missing", "No such file"),
-        (".", "not a file"),
+        ("/dev/null", "not a file"),
         ("text", "not a SQLite database"),
         ("short", "damaged"),
         ("torn", "damaged"),
@@ -239,6 +239,12 @@ fn a_migration_is_applied_to_each_matching_database_whole_or_not_at_all() {
     let rows = |name| pagefold.open(name).number("SELECT count(*) FROM t");
     assert_eq!(["tenants/a", "tenants/b", "tenants/c", "other"].map(rows), [1, 0, 1, 0]);
     assert_refused(pagefold.client(binary()).args(["sql", "nobody/*", "up.sql"]), "no database matches");
+
+    // An import that was interrupted leaves such a one, and could no longer fill it.
+    pagefold.open("new/a").number("PRAGMA page_count");
+    fs::write(pagefold.path("up.sql"), "CREATE TABLE t(a)").unwrap();
+    assert_refused(pagefold.client(binary()).args(["sql", "new/*", "up.sql"]), "1 of 1 database failed");
+    pagefold.command(&["sql", "new/a", "up.sql"]);
 }
 
 #[test]

@@ -18,6 +18,8 @@ const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 
 const TWO_SETTINGS: &str =
     "it writes both with foreign_keys on and with it off, which one transaction can't; split the file";
+const UNWRITTEN: &str =
+    "it has never been written, as after an interrupted import; if it is meant, name it in full";
 const NOT_ALLOWED: &str = "ROLLBACK needs --no-transaction, and ATTACH a path that starts with / or ./";
 
 /// Apply a file of SQL to many databases, and say how each went
@@ -48,13 +50,17 @@ pub fn run(Args { pattern, file, no_transaction, each }: Args) -> anyhow::Result
     ensure!(!names.is_empty(), "no database matches {pattern}; `pagefold list` has their names");
     each.run(names.into_iter().map(|name| (name, ())).collect(), |name, ()| {
         let open = || open(name, &note);
+        ensure!(name == pattern || version(&open()?)? != "0", UNWRITTEN);
         let db = match no_transaction {
             true => apply_as_written(open()?, &script).context("what it had committed before is kept")?,
             false => apply_whole(open, &script)?,
         };
-        let version: String = db.query_row("PRAGMA pagefold_version", [], |row| row.get(0))?;
-        Ok(format!("applied, now at version {version}"))
+        Ok(format!("applied, now at version {}", version(&db)?))
     })
+}
+
+fn version(db: &Connection) -> rusqlite::Result<String> {
+    db.query_row("PRAGMA pagefold_version", [], |row| row.get(0))
 }
 
 fn matching(pattern: &str) -> anyhow::Result<Vec<String>> {
