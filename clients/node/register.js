@@ -1,3 +1,3 @@
-// Moves a program in with no change to it: PAGEFOLD_FILES=app.db=shop node --require pagefold/register app.js
+// Moves a program in with no change to it: pagefold run --files app.db=shop -- node --require pagefold/register app.js
 
 require(".").load();

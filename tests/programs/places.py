@@ -104,9 +104,7 @@ class Pagefold:
     def start(self, command, folder, environment={}, *, has_own_sqlite=False, **options):
         if has_own_sqlite:
             environment = environment | {"NODE_OPTIONS": "--require pagefold/register"}
-        else:
-            command = [self.launcher, "run", "--", *command]
-        return running(command, folder, self.environment | environment, **options)
+        return running([self.launcher, "run", "--", *command], folder, self.environment | environment, **options)
 
 
 class Earlier(Pagefold):
