@@ -17,6 +17,8 @@ const MOST_STATEMENTS: usize = 1024;
 const ALWAYS: f32 = 0.92;
 /// One that does so this often is given a view that can move, in case it does.
 const SOMETIMES: f32 = 0.05;
+/// With `writers=one`, one that does so this often, and has been overtaken before its write, waits to be alone.
+const MOSTLY: f32 = 0.5;
 const MEMORY: f32 = 32.0;
 
 /// What a transaction is expected to do. All but `Exclusive` are hints for scheduling.
@@ -58,11 +60,24 @@ struct WriteStats {
     share: f32,
     /// How many transactions the share stands for.
     weight: f32,
+    /// Whether any was refused the exclusive lock because what it had read had changed.
+    was_overtaken: bool,
 }
 
 impl WritePredictor {
     fn write_share(&self, statement: u64) -> f32 {
         lock(&self.0).get(&statement).map_or(0.0, |prediction| prediction.share)
+    }
+
+    /// Whether a transaction that begins so would probably fail at its first write, if it did not wait its turn first.
+    pub fn is_likely_overtaken(&self, statement: u64) -> bool {
+        lock(&self.0).get(&statement).is_some_and(|stats| stats.was_overtaken && stats.share >= MOSTLY)
+    }
+
+    /// A transaction meant to write, but what it had read had changed.
+    pub fn learn_overtaken(&self, statement: u64) {
+        self.learn(statement, true);
+        lock(&self.0).entry(statement).and_modify(|stats| stats.was_overtaken = true);
     }
 
     pub fn learn(&self, statement: u64, wrote: bool) {
@@ -71,8 +86,8 @@ impl WritePredictor {
             shares.clear();
         }
         // It starts as if half a transaction had only read, so that a few writes aren't yet a pattern.
-        let WriteStats { share, weight } =
-            shares.entry(statement).or_insert(WriteStats { share: 0.0, weight: 0.5 });
+        let WriteStats { share, weight, .. } =
+            shares.entry(statement).or_insert(WriteStats { share: 0.0, weight: 0.5, was_overtaken: false });
         *weight = (*weight + 1.0).min(MEMORY);
         *share += (f32::from(wrote) - *share) / *weight;
     }

@@ -239,6 +239,7 @@ impl<T, C> Sequencer<T, C> {
                 let answer = self.reject(id, stale, now);
                 return self.decided.push_back((token, answer));
             }
+            Request::Lock(Some(_)) if self.scheduler.keep_turn_for_lock(id, now) => {}
             Request::Lock(_) => self.scheduler.queue_for_lock(id, now),
             Request::Commit(proposal, _) => {
                 self.scheduler.ask_to_commit(id, now);

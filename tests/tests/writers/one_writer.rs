@@ -132,6 +132,36 @@ fn a_plain_begin_fails_at_its_first_write_if_what_it_has_read_has_changed_and_th
 }
 
 #[test]
+fn a_plain_begin_that_has_been_overtaken_waits_its_turn_before_it_reads_but_is_never_kept_out() {
+    let pagefold = bank("60s");
+    let (db, other) = (open_one(&pagefold), open_one(&pagefold));
+    let read = "BEGIN; SELECT balance AS overtaken FROM accounts WHERE id = 1";
+    db.run(read);
+    other.run(DEPOSIT);
+    assert!(is_busy(&db.execute_batch(DEPOSIT).unwrap_err()));
+    db.run(&format!("ROLLBACK; {read}"));
+
+    assert!(is_kept_out(&other, DEPOSIT));
+    db.run(&format!("{DEPOSIT}; COMMIT"));
+
+    other.run("BEGIN IMMEDIATE");
+    assert!(!is_kept_out(&db, read));
+}
+
+#[test]
+fn a_plain_begin_that_has_waited_its_turn_and_then_only_reads_does_not_keep_it() {
+    let pagefold = bank("50ms");
+    let (db, other) = (open_one(&pagefold), open_one(&pagefold));
+    let read = "BEGIN; SELECT balance AS only_read FROM accounts WHERE id = 1";
+    db.run(read);
+    other.run(DEPOSIT);
+    assert!(is_busy(&db.execute_batch(DEPOSIT).unwrap_err()));
+    db.run(&format!("ROLLBACK; {read}"));
+    other.run(DEPOSIT);
+    assert_eq!(db.number(BALANCE), 1);
+}
+
+#[test]
 fn a_plain_begin_never_writes_into_a_file_of_another_shape_than_it_was_shown() {
     for write in [PARCEL, "DELETE FROM accounts WHERE id BETWEEN 100 AND 150"] {
         let pagefold = bank("50ms");

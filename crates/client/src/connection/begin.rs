@@ -9,11 +9,15 @@ use pagefold_protocol::transaction::{
 };
 use pagefold_transaction::{ReadSet, Start};
 
+use super::exclusive::ALONE;
 use super::{Connection, State};
 use crate::advice::{Opening, TransactionAdvice};
 use crate::cache::Moment;
 use crate::statement_prefetch::Occasion;
 use crate::{At, BusyHandler, Error, Purpose, Writers};
+
+/// It waits for nobody, and among other writers is shown a view that can move when it takes the lock.
+const TENTATIVE: WriterHints = WriterHints { losses: 0, alone: false, tentative: true };
 
 impl Connection {
     /// Lets a reader take a snapshot that is up to this old, and so make no round trip. It still sees every
@@ -66,6 +70,14 @@ impl Connection {
                 self.is_unproven = false;
                 take_snapshot(self)?;
             }
+            // It may only want to read, and a reader is never kept out.
+            Err(error)
+                if error == Error::no_turn()
+                    && self.session.writers == Writers::One
+                    && matches!(purpose, Purpose::Unsure { .. }) =>
+            {
+                self.take_snapshot(At::Latest, purpose, Some(TENTATIVE), busy_handler)?;
+            }
             result => result?,
         }
         self.is_unproven = false;
@@ -88,10 +100,13 @@ impl Connection {
                 (purpose, self.session.retry_state.begin(purpose, &self.session.process.write_predictor))
             }
             (Writers::One, Purpose::Read) => (purpose, None),
-            // It waits for nobody, and among other writers is shown a view that can move when it takes the lock.
-            (Writers::One, Purpose::Unsure { .. }) => {
-                (purpose, Some(WriterHints { tentative: true, ..WriterHints::default() }))
+            // That is only advice, so one that goes on to read at its leisure holds nobody up for long.
+            (Writers::One, Purpose::Unsure { statement })
+                if self.session.process.write_predictor.is_likely_overtaken(statement) =>
+            {
+                (purpose, Some(ALONE))
             }
+            (Writers::One, Purpose::Unsure { .. }) => (purpose, Some(TENTATIVE)),
             (Writers::One, _) => (Purpose::LOCKED, Some(WriterHints::default())),
         };
         (purpose, writer_hints.filter(|_| !self.read_only))

@@ -16,8 +16,8 @@ use crate::{At, BusyHandler, Error, Purpose, Writers};
 const FULL: &str = "the database is over its limit, so no statement may give rows or open a blob before it \
     commits; use a transaction, delete rows, or raise --max-database-size";
 
-/// The nearest that a server before version 4 has to a lock.
-const ALONE: WriterHints = WriterHints { losses: 0, alone: true, tentative: false };
+/// Advice that others should wait. It is the nearest that a server before version 4 has to a lock.
+pub(super) const ALONE: WriterHints = WriterHints { losses: 0, alone: true, tentative: false };
 
 impl Connection {
     /// Chooses that, before the first transaction. With [`Writers::One`], one that is sure to write begins under the
@@ -96,7 +96,16 @@ impl Connection {
         let is_alone = context.session.writers == Writers::One && transaction.file().view().is_exact();
         let position = transaction.position_for_lock(context.advice.turn.can_move() || is_alone)?;
         self.follow_fork()?;
-        self.take_lock(Purpose::Exclusive { is_asked_for }, Some(position), busy_handler)
+        let result = self.take_lock(Purpose::Exclusive { is_asked_for }, Some(position), busy_handler);
+        if result == Err(Error::overtaken())
+            && let Some((_, context)) = self.active()
+            && let Some(Purpose::Unsure { statement }) = context.advice.purpose
+        {
+            context.session.process.write_predictor.learn_overtaken(statement);
+            // Its end would count it again, as one that only read.
+            context.advice.purpose = None;
+        }
+        result
     }
 
     fn take_lock(

@@ -46,6 +46,18 @@ impl Scheduler {
         self.join_entry_queue(id, Entry::Lock, 0, now);
     }
 
+    /// The same for a running transaction, if it is alone already. At the back of the line it would lose what it has read.
+    pub fn keep_turn_for_lock(&mut self, id: WriterId, now: Instant) -> bool {
+        let is_alone = self.is_sole(id) && !self.is_sole_for_lock && self.reserved.is_empty();
+        if is_alone {
+            self.is_sole_for_lock = true;
+            self.exclusive_budget.end_turn(now);
+            self.exclusive_budget.stop_spending(now);
+            self.wake(id, now);
+        }
+        is_alone
+    }
+
     /// Any transaction is beginning, so the writer's last one is over.
     pub fn start_afresh(&mut self, id: WriterId, now: Instant) {
         self.end(id, now);
