@@ -76,7 +76,7 @@ class Django(Site):
     def serve(self, place, folder, address, writers):
         lines = [f"from {self.settings} import *", "DEBUG, ALLOWED_HOSTS = False, ['*']"]
         lines += ["LOGGING = {'version': 1, 'handlers': {'all': {'class': 'logging.StreamHandler'}}}"]
-        lines += ["LOGGING['root'] = {'handlers': ['all']}"]
+        lines += ["LOGGING |= {'root': {'handlers': ['all']}, 'disable_existing_loggers': False}"]
         lines += [f"DATABASES['default']['OPTIONS'] = {{'transaction_mode': {self.mode!r}}}"]
         if self.retries and place.has_package:
             lines += ["DATABASES['default'] |= {'ENGINE': 'pagefold.django', 'NAME': 'shop'}"]
