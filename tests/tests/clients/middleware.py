@@ -110,6 +110,16 @@ class Django(Case):
         self.assertEqual(self.serve(view, {"file": SimpleUploadedFile("a", bytes(5_000_000))}).content, b"5000000")
         self.assert_ended(21, attempts=3)
 
+    def test_so_is_one_whose_body_is_read_whole(self):
+        def view(request):
+            body = request.body
+            self.work()
+            return HttpResponse(body)
+
+        post = lambda path, data: Client().post(path, data, "application/json")
+        self.assertEqual(self.serve(view, "[1]", post).content, b"[1]")
+        self.assert_ended(21, attempts=3)
+
     def test_so_is_one_under_asgi(self):
         def view(request):
             self.work()

@@ -10,6 +10,7 @@ import functools
 from contextlib import ExitStack
 
 from django.core.exceptions import ImproperlyConfigured
+from django.core.handlers.wsgi import LimitedStream
 from django.db import connections
 from django.http import HttpRequest
 
@@ -77,12 +78,14 @@ def _keep(request):
     attributes, headers = dict(vars(request)), dict(request.META)
     # Not `request.body`, after which a view could no longer choose its handlers for uploads.
     body = _attempt.spool(request)
+    length = body.tell()
 
     def rewind():
         HttpRequest.close(request)
         body.seek(0)
         vars(request).clear()
-        vars(request).update(attributes, _stream=body)
+        # Django closes the stream once it has read it whole.
+        vars(request).update(attributes, _stream=LimitedStream(body, length))
         request.META.clear()
         request.META.update(headers)
 
