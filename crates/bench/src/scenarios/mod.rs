@@ -6,18 +6,20 @@ mod blobs;
 mod counter;
 mod files;
 mod full_text;
+mod hot_rows;
 mod log;
 mod migration;
 mod orm;
 mod own_rows;
-pub(crate) mod quayline;
+mod quayline;
 mod queue;
 mod returning;
 pub(crate) mod schema_changes;
+mod standard;
 mod text_keys;
 mod triggers;
 
-/// Every scenario: Quayline's four, then the mixes that show whether a gain is general.
+/// Every scenario: Quayline's four, then the mixes that show whether a gain is general, and the standard ones.
 pub const SCENARIOS: &[crate::Scenario] = &[
     quayline::HOT,
     quayline::SLOW,
@@ -39,9 +41,22 @@ pub const SCENARIOS: &[crate::Scenario] = &[
     own_rows::SUMMARIES,
     own_rows::SETTINGS,
     counter::SCENARIO,
+    counter::LONE,
+    counter::MIXED,
+    hot_rows::CACHE,
+    hot_rows::STOCK,
+    hot_rows::SELLOUT,
     bank::TRANSFERS,
     bank::STALL,
     bank::CRASH,
+    standard::tpcc::WITHOUT_ROWIDS,
+    standard::tpcc::WITH_ROWIDS,
+    standard::tpcb::SCENARIO,
+    standard::smallbank::SCENARIO,
+    standard::tatp::SCENARIO,
+    standard::sysbench::SCENARIO,
+    standard::saas::PLAIN,
+    standard::saas::WITH_SEARCH,
 ];
 
 /// What most scenario files need.

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::builder::{PossibleValue, PossibleValuesParser};
-use pagefold_bench::{Ids, Job, Keys, SCENARIOS, Scenario};
-use pagefold_client::{DatabaseSettings, Validation};
+use pagefold_bench::{Ids, Isolation, Job, Keys, SCENARIOS, Scenario};
+use pagefold_client::{DatabaseSettings, Setting, Validation};
 
 // An option that is left out keeps the scenario's own value.
 #[derive(clap::Args)]
@@ -23,8 +23,11 @@ pub struct Args {
     #[arg(long, default_value = "declared")]
     ids: Ids,
     /// Set the databases' `validation` to this
-    #[arg(long, default_value = "rows", value_parser = ["rows", "pages"])]
+    #[arg(long, default_value = Setting::Validation(Validation::default()).words().1, value_parser = ["columns", "rows", "pages"])]
     validation: String,
+    /// The isolation of PostgreSQL's transactions
+    #[arg(long, default_value = "serializable")]
+    isolation: Isolation,
     /// How many application processes; several counts may be given, with commas
     #[arg(long, value_delimiter = ',')]
     processes: Vec<usize>,
@@ -120,7 +123,11 @@ impl Args {
     /// The settings that Pagefold's databases are to have.
     pub fn settings(&self) -> DatabaseSettings {
         DatabaseSettings {
-            validation: if self.validation == "pages" { Validation::Pages } else { Validation::Rows },
+            validation: match self.validation.as_str() {
+                "columns" => Validation::Columns,
+                "rows" => Validation::Rows,
+                _ => Validation::Pages,
+            },
             ids: match self.ids {
                 Ids::Exact => pagefold_client::Ids::Exact,
                 Ids::Declared => pagefold_client::Ids::Declared,
@@ -133,6 +140,7 @@ impl Args {
         let defined = Job::new(scenario);
         Job {
             ids: self.ids,
+            isolation: self.isolation,
             mb: self.mb.unwrap_or(defined.mb),
             databases: self.databases.map_or(defined.databases, NonZeroUsize::get),
             from: self.from.clone(),

@@ -90,7 +90,7 @@ fn where_all_wait_long_a_waiter_may_be_passed_for_longer_but_not_for_ever() {
 #[test]
 fn a_waiter_is_not_passed_for_the_very_lock_that_it_wants() {
     let mut db = Database::with(1..=3);
-    let keys = [1, 2].map(|key| Need { lock: Some(Exclusive), ..need(COUNTS, key..=key) }).into();
+    let keys = [1, 2].map(|key| Need { lock: Some(Exclusive.into()), ..need(COUNTS, key..=key) }).into();
     assert_eq!(db.lock(1, 1..=1, Exclusive), Granted);
     assert_eq!(db.acquire(2, &Needs { keys, ..Needs::default() }), Waiting);
     assert_eq!(db.lock(3, 2..=2, Exclusive), Waiting);
@@ -115,7 +115,7 @@ fn locks_beyond_a_databases_room_for_them_are_not_kept() {
     let long = |root| Need {
         tree: BTree::table(PageNo(root)),
         range: KeyRange::prefix([Value::Blob(&[7; 500])]),
-        lock: Some(Exclusive),
+        lock: Some(Exclusive.into()),
         leads_to: None,
     };
     for writer in 3..=302 {
