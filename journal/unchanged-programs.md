@@ -67,3 +67,43 @@ Running a request again is safe if it has had no effect. We can see its effects 
 - **Any body is kept,** on disk if it is long. At first a long one made the request take the lock instead, and so let a slow client hold the database.
 - `@pagefold.retry` in Python is the programmer's word that a function can be repeated, and still is, whatever it commits. We first gave it the
   middleware's rule, and three tests of the released behaviour failed.
+
+## A plain `BEGIN` that reads first
+
+[The suite of real programs](../docs/compatibility.md#other-peoples-programs) showed that the lock had made two of them *worse*. Django as it comes, and TypeORM,
+send a plain `BEGIN`, read, and then write. With `writers=one` such a transaction waited for the lock after its reads, and by then those
+ahead of it had changed them. We had expected it to fail far less often than on a local file. It failed as often.
+
+| failed of 320, with 32 writers | Django's admin | TypeORM |
+| --- | ---: | ---: |
+| a local file in WAL mode | 262 | 301 |
+| the first release, whose scheduler guesses that it will write | 46 | 99 |
+| `writers=one`, taking the lock at the first write | 270 | 308 |
+| **the same, but after one such failure it begins *alone*** | 20 | 32 |
+
+A process already knows how often each first statement leads to a write. Once one has been overtaken, and if half or more write, later ones ask to be
+alone before they read. The scheduler lets one who is alone take the lock without going to the back of the line.
+
+- Taking the lock itself at the first read was rejected. A wrong guess would keep writers out for as long as a reader thinks, and a program that
+  writes through a second connection meanwhile would wait for itself. Being alone is advice, and lapses.
+- Guessing before any failure was rejected too, so that a program with no such conflicts never has a reader wait. The price is one failure for each process.
+- Redmine needed none of this. It failed 195 times on the file, and never with the lock.
+
+## Speed
+
+The aim was that all writers with `writers=one` together come within 10% of one writer. **The median misses that, at 11%.** This is `pagefold bench hot` at
+f28cca0, on a cluster of three with packs in a folder, on a quiet 32-core machine, in three alternating rounds of 4 s:
+
+| | commits/s | round trips for each | client's CPU µs for each |
+| --- | --- | --- | --- |
+| one writer | 373, 424, 420 | 3.9 to 4.0 | 399 to 469 |
+| `writers=one`, 32 processes | 389, 374, 342 | 4.6 to 4.8 | 873 to 979 |
+| `writers=one`, 32 threads of one process | 406, 390, 312 | 3.9 to 4.1 | 695 to 906 |
+
+The holder fetches pages while everyone waits. Each of 32 processes has seen a thirty-second of the commits, so its cache is colder than one writer's.
+Threads share a cache, and are 7% behind. Single runs on another machine, with 1 ms between clients and servers, gave 137 against 155. With 200 new processes
+and a tenth of the data they gave 58 against 129, in a run so short that each made one commit. No cure has been built. The one to try is to refresh a waiter's
+cache while it stands in line, which takes a new message.
+
+The middleware is worth having where transactions seldom meet. In the suite Django's admin took 0.8 s with it and 2.8 s with the lock. Wagtail commits
+several times in a request, so it takes the lock for most of its work and gains little: 27 s against 29. Both are single runs on a busy machine.
