@@ -81,11 +81,15 @@ ahead of it had changed them. We had expected it to fail far less often than on 
 | `writers=one`, taking the lock at the first write | 270 | 308 |
 | **the same, but after one such failure it begins *alone*** | 20 | 32 |
 
-A process already knows how often each first statement leads to a write. Once one has been overtaken, and if half or more write, later ones ask to be
+A process already knows how often each first statement leads to a write. Once one has been overtaken, and if all have written, later ones ask to be
 alone before they read. The scheduler lets one who is alone take the lock without going to the back of the line.
 
 - Taking the lock itself at the first read was rejected. A wrong guess would keep writers out for as long as a reader thinks, and a program that
   writes through a second connection meanwhile would wait for itself. Being alone is advice, and lapses.
+- At first (f28cca0) it was enough that half had written. A reader showed that readers then waited out their timeout again and again, and that a long report
+  made writers fail. Under `ATOMIC_REQUESTS` every request begins with the same statement. Now one transaction that only reads ends the guess for good, so such a
+  program does as on a local file, and no better. **The first such reader can still wait.** The issue asks both that none does and that no more
+  fail than in the first release, and we found no way to have both in full.
 - Guessing before any failure was rejected too, so that a program with no such conflicts never has a reader wait. The price is one failure for each process.
 - Redmine needed none of this. It failed 195 times on the file, and never with the lock.
 

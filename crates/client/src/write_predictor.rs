@@ -17,8 +17,6 @@ const MOST_STATEMENTS: usize = 1024;
 const ALWAYS: f32 = 0.92;
 /// One that does so this often is given a view that can move, in case it does.
 const SOMETIMES: f32 = 0.05;
-/// With `writers=one`, one that does so this often, and has been overtaken before its write, waits to be alone.
-const MOSTLY: f32 = 0.5;
 const MEMORY: f32 = 32.0;
 
 /// What a transaction is expected to do. All but `Exclusive` are hints for scheduling.
@@ -62,6 +60,8 @@ struct WriteStats {
     weight: f32,
     /// Whether any was refused the exclusive lock because what it had read had changed.
     was_overtaken: bool,
+    /// Whether any has ended without a write.
+    has_only_read: bool,
 }
 
 impl WritePredictor {
@@ -70,14 +70,15 @@ impl WritePredictor {
     }
 
     /// Whether a transaction that begins so would probably fail at its first write, if it did not wait its turn first.
+    /// Readers must not wait, so one of those is enough to say no for good.
     pub fn is_likely_overtaken(&self, statement: u64) -> bool {
-        lock(&self.0).get(&statement).is_some_and(|stats| stats.was_overtaken && stats.share >= MOSTLY)
+        lock(&self.0).get(&statement).is_some_and(|stats| stats.was_overtaken && !stats.has_only_read)
     }
 
-    /// A transaction meant to write, but what it had read had changed.
-    pub fn learn_overtaken(&self, statement: u64) {
+    /// A transaction meant to write, but did not get the lock.
+    pub fn learn_refused(&self, statement: u64, was_overtaken: bool) {
         self.learn(statement, true);
-        lock(&self.0).entry(statement).and_modify(|stats| stats.was_overtaken = true);
+        lock(&self.0).entry(statement).and_modify(|stats| stats.was_overtaken |= was_overtaken);
     }
 
     pub fn learn(&self, statement: u64, wrote: bool) {
@@ -86,8 +87,13 @@ impl WritePredictor {
             shares.clear();
         }
         // It starts as if half a transaction had only read, so that a few writes aren't yet a pattern.
-        let WriteStats { share, weight, .. } =
-            shares.entry(statement).or_insert(WriteStats { share: 0.0, weight: 0.5, was_overtaken: false });
+        let WriteStats { share, weight, has_only_read, .. } = shares.entry(statement).or_insert(WriteStats {
+            share: 0.0,
+            weight: 0.5,
+            was_overtaken: false,
+            has_only_read: false,
+        });
+        *has_only_read |= !wrote;
         *weight = (*weight + 1.0).min(MEMORY);
         *share += (f32::from(wrote) - *share) / *weight;
     }

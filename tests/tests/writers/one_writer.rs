@@ -152,7 +152,8 @@ fn a_plain_begin_that_has_been_overtaken_waits_its_turn_before_it_reads_but_is_n
 }
 
 #[test]
-fn a_plain_begin_that_has_waited_its_turn_and_then_only_reads_does_not_keep_it() {
+fn a_plain_begin_that_has_waited_its_turn_and_then_only_reads_does_not_keep_it_and_never_waits_again() {
+    static HAS_WAITED: AtomicBool = AtomicBool::new(false);
     let pagefold = bank("50ms");
     let (db, other) = (open_one(&pagefold), open_one(&pagefold));
     let read = "BEGIN; SELECT balance AS only_read FROM accounts WHERE id = 1";
@@ -162,6 +163,19 @@ fn a_plain_begin_that_has_waited_its_turn_and_then_only_reads_does_not_keep_it()
     db.run(&format!("ROLLBACK; {read}"));
     other.run(DEPOSIT);
     assert_eq!(db.number(BALANCE), 1);
+
+    db.run(&format!("COMMIT; {read}"));
+    other.run(DEPOSIT);
+    assert!(is_busy(&db.execute_batch(DEPOSIT).unwrap_err()));
+    db.run("ROLLBACK");
+    other.run("BEGIN IMMEDIATE");
+    db.busy_handler(Some(|_| {
+        HAS_WAITED.store(true, SeqCst);
+        false
+    }))
+    .unwrap();
+    db.run(read);
+    assert!(!HAS_WAITED.load(SeqCst));
 }
 
 #[test]

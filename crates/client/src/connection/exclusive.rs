@@ -102,11 +102,11 @@ impl Connection {
         let position = transaction.position_for_lock(context.advice.turn.can_move() || is_alone)?;
         self.follow_fork()?;
         let result = self.take_lock(Purpose::Exclusive { is_asked_for }, Some(position), busy_handler);
-        if result == Err(Error::overtaken())
+        if let Err(error) = &result
             && let Some((_, context)) = self.active()
             && let Some(Purpose::Unsure { statement }) = context.advice.purpose
         {
-            context.session.process.write_predictor.learn_overtaken(statement);
+            context.session.process.write_predictor.learn_refused(statement, *error == Error::overtaken());
             // Its end would count it again, as one that only read.
             context.advice.purpose = None;
         }
