@@ -264,6 +264,8 @@ fn a_migration_may_have_its_own_transactions_and_has_sqlites_default_for_foreign
     assert_eq!(apply("PRAGMA foreign_keys = ON; DELETE FROM parent WHERE id = 2"), (true, "1,3".into()));
     assert_eq!(apply("INSERT INTO child VALUES (4); BEGIN; SELECT 1; COMMIT"), (true, "1,3,4".into()));
     assert_eq!(apply("BEGIN; DELETE FROM child"), (false, "1,3,4".into()));
+    let ignored = "BEGIN; PRAGMA foreign_keys = ON; DELETE FROM parent WHERE id = 3; COMMIT";
+    assert_eq!(apply(ignored), (true, "1,3,4".into()));
     for failing in [
         "PRAGMA foreign_keys = OFF; DELETE FROM child; SELECT * FROM missing",
         "BEGIN; DELETE FROM child; COMMIT; SELECT * FROM missing",

@@ -99,7 +99,8 @@ impl Asked {
                 self.is_in_transaction = operation == TransactionOperation::Begin
             }
             AuthAction::Pragma { pragma_name, pragma_value: Some(value) }
-                if pragma_name.eq_ignore_ascii_case("foreign_keys") =>
+                // SQLite ignores it inside the script's own transaction, as it will inside ours.
+                if pragma_name.eq_ignore_ascii_case("foreign_keys") && !self.is_in_transaction =>
             {
                 let is_yes = ["on", "yes", "true"].iter().any(|yes| value.eq_ignore_ascii_case(yes));
                 self.foreign_keys = is_yes || value.parse::<u8>().is_ok_and(|number| number != 0);
