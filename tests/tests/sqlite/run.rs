@@ -116,6 +116,14 @@ fn a_program_that_escapes_cannot_use_the_file_that_was_imported() {
     let said = complaint(&mut run(&pagefold, &escaping));
     assert!(said.contains("database is locked") && said.contains("--retire"), "{said}");
 
+    let idle = rusqlite::Connection::open(pagefold.path("app.db")).unwrap();
+    idle.number("SELECT count(*) FROM t");
+    let said = complaint(pagefold.client(binary()).args(["import", "--retire", "app.db", "other"]));
+    assert!(said.contains("stop every program that has it open"), "{said}");
+    drop(idle);
+
+    // As if an earlier try had been interrupted.
+    fs::hard_link(pagefold.path("app.db"), pagefold.path("app.db.imported")).unwrap();
     // Once it is retired, that goes for a program that was never under `run`, too.
     pagefold.command(&["import", "--retire", "app.db", "other"]);
     assert!(complaint(pagefold.client("env").args(insert)).contains("not a database"));

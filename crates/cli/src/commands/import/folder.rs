@@ -13,8 +13,9 @@ use pagefold_format::{Label, Version};
 use walkdir::WalkDir;
 
 use crate::each::Each;
+use crate::local_copy::{self, Retiring};
+use crate::output;
 use crate::source::{self, ALL_SIDE_FILES, SIDE_FILES, Source, with_suffix};
-use crate::{local_copy, output};
 
 /// A file with one of these is meant to be a database, so it is an error if it is none.
 const EXTENSIONS: [&str; 4] = ["db", "db3", "sqlite", "sqlite3"];
@@ -65,7 +66,8 @@ fn find(folder: &Path, names: &str) -> anyhow::Result<BTreeMap<String, PathBuf>>
 }
 
 fn import_once(file: &Path, name: &Name, retires: bool, client: &Client) -> anyhow::Result<String> {
-    let note = note_for(file)?;
+    let lock = || retires.then(|| Retiring::begin(file)).transpose();
+    let (retiring, note) = (lock()?, note_for(file)?);
     // If this can't be learned, the import is tried, and refuses a database that has anything in it.
     let first_commit =
         Admin::new(client.clone()).inspect(name.as_str()).and_then(|mut it| it.commit(Version(1)));
@@ -74,17 +76,16 @@ fn import_once(file: &Path, name: &Name, retires: bool, client: &Client) -> anyh
             first == Some(note),
             "the database exists, and was not imported from the file as that is now"
         );
-        if retires {
-            local_copy::retire(file, name)?;
-        }
+        retiring.map(|it| it.finish(name)).transpose()?;
         return Ok("already imported".into());
     }
+    // The lock keeps our own SQLite out too. The copy fails if the file has changed meanwhile.
+    drop(retiring);
     let source = Source::prepare(file)?;
+    let (tables, retiring) = (source.tables_with_other_keys().unwrap_or_default(), lock()?);
     super::copy(&source, client.clone(), name, Some(note), &ProgressBar::hidden())?;
-    let is_exact = super::tables_with_loose_rowids(&source, name).is_empty();
-    if retires {
-        super::retire(&source, file, name)?;
-    }
+    super::retire(&source, retiring, name)?;
+    let is_exact = tables.is_empty() || super::has_exact_ids(name);
     let notice = if is_exact { "" } else { "; hidden rowids may now have gaps, unless you set `ids exact`" };
     Ok(format!("imported {}{notice}", output::size(source.shape.file_size())))
 }

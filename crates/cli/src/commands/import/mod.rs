@@ -12,9 +12,10 @@ use pagefold_client::{At, Client, Connection, Ids, Name, Purpose, Target};
 use pagefold_format::{Label, Version, header};
 
 use crate::each::Each;
+use crate::local_copy::Retiring;
 use crate::options::{admin, busy_handler};
+use crate::output;
 use crate::source::Source;
-use crate::{local_copy, output};
 
 /// How many tables a notice lists.
 const MOST_NAMED: usize = 5;
@@ -48,11 +49,11 @@ pub fn run(Args { file, name, retire, each }: Args) -> anyhow::Result<()> {
 }
 
 fn import(file: &Path, name: &Name, retires: bool) -> anyhow::Result<()> {
-    if retires {
-        local_copy::ensure_retirable(file)?;
-    }
     let checking = output::spinner("checking");
     let source = Source::prepare(file)?;
+    let tables = source.tables_with_other_keys().unwrap_or_default();
+    // After that, since it keeps our own SQLite out too.
+    let retiring = retires.then(|| Retiring::begin(file)).transpose()?;
     drop(checking);
     let progress = output::progress("importing", source.shape.file_size());
     let version = copy(&source, Client::from_env()?, name, None, &progress)?;
@@ -61,23 +62,22 @@ fn import(file: &Path, name: &Name, retires: bool) -> anyhow::Result<()> {
         "Imported {} as {name}, version {version}.",
         output::size(source.shape.file_size())
     ))?;
-    let tables = tables_with_loose_rowids(&source, name);
-    if retires {
-        retire(&source, file, name)?;
-    }
-    if tables.is_empty() { Ok(()) } else { output::print(notice(&tables, name)) }
+    retire(&source, retiring, name)?;
+    if tables.is_empty() || has_exact_ids(name) { Ok(()) } else { output::print(notice(&tables, name)) }
 }
 
-fn retire(source: &Source, file: &Path, name: &Name) -> anyhow::Result<()> {
-    let retired = source.ensure_unchanged().and_then(|()| local_copy::retire(file, name));
-    retired.context("it was imported, but is not retired")
+fn retire(source: &Source, retiring: Option<Retiring>, name: &Name) -> anyhow::Result<()> {
+    let Some(retiring) = retiring else { return Ok(()) };
+    source
+        .ensure_unchanged()
+        .and_then(|()| retiring.finish(name))
+        .context("it was imported, but is not retired")
 }
 
-/// None if that can't be learned, since the import has succeeded all the same.
-fn tables_with_loose_rowids(source: &Source, name: &Name) -> Vec<String> {
-    let tables = source.tables_with_other_keys().unwrap_or_default();
-    let is_exact = || anyhow::Ok(admin()?.settings(name.as_str())?.ids == Ids::Exact);
-    if tables.is_empty() || is_exact().unwrap_or(false) { Vec::new() } else { tables }
+/// False if that can't be learned, since the import has succeeded all the same.
+fn has_exact_ids(name: &Name) -> bool {
+    let ids = || anyhow::Ok(admin()?.settings(name.as_str())?.ids);
+    ids().is_ok_and(|ids| ids == Ids::Exact)
 }
 
 fn notice(tables: &[String], name: &Name) -> String {
