@@ -2,14 +2,14 @@
 //
 // An ORM does not say when it commits, so the first call of `retry` wraps the methods of better-sqlite3 that run SQL.
 
-const { AsyncLocalStorage } = require("node:async_hooks");
-const { setTimeout: sleep } = require("node:timers/promises");
+const { AsyncLocalStorage, createHook } = require("node:async_hooks");
+const { setImmediate: nextTurn, setTimeout: sleep } = require("node:timers/promises");
 const Database = require("better-sqlite3");
 
 // Any other statement is taken for a write.
 const HARMLESS = /^[\s(]*(SELECT|BEGIN|SAVEPOINT|ROLLBACK|PRAGMA|EXPLAIN)\b/i;
 const COMMIT = /^\s*(COMMIT|END)\b/i;
-const ABANDONED = "pagefold.retry has given up the attempt that this statement belongs to, and begun another";
+const SETTLING_MS = 200;
 
 const current = new AsyncLocalStorage();
 // For each connection, the attempt whose COMMIT was busy there.
@@ -36,11 +36,6 @@ function noteEffects() {
   for (const attempt of lineage()) attempt.hasEffects = true;
 }
 
-// What is left of an attempt must not save what the next one will, as the other branches of a `Promise.all` could.
-function isAbandoned() {
-  return lineage().some((attempt) => attempt.isAbandoned);
-}
-
 function retry(work, { timeout = 10_000 } = {}) {
   watchDriver();
   return function (...args) {
@@ -53,14 +48,14 @@ function retry(work, { timeout = 10_000 } = {}) {
 
 async function repeat(work, args, deadline) {
   for (let longestPause = 0; ; longestPause = Math.min(2 * longestPause + 1, 100)) {
-    const attempt = { outer: current.getStore(), hasLost: false, hasEffects: false, isOver: false, isAbandoned: false };
+    const attempt = { outer: current.getStore(), pending: 0, hasLost: false, hasEffects: false, isOver: false };
     try {
       return await current.run(attempt, work);
     } catch (error) {
-      const hasAnswered = args.some((argument) => argument?.headersSent || argument?.sent === true);
-      const canRepeat = !attempt.hasEffects && !hasAnswered && performance.now() < deadline;
-      if (!(canRepeat && (attempt.hasLost || isBusy(error)))) throw error;
-      attempt.isAbandoned = true;
+      const hasAnswered = () => args.some((argument) => argument?.headersSent || argument?.sent === true);
+      const canRepeat = () => !attempt.hasEffects && !hasAnswered() && performance.now() < deadline;
+      const hasLost = attempt.hasLost || isBusy(error);
+      if (!(hasLost && canRepeat() && (await hasSettled(attempt)) && canRepeat())) throw error;
     } finally {
       attempt.isOver = true;
     }
@@ -69,9 +64,33 @@ async function repeat(work, args, deadline) {
   }
 }
 
+// Whether all that the attempt started has ended. Another branch of a `Promise.all`, or a timer, may have yet to write.
+async function hasSettled(attempt) {
+  await nextTurn();
+  for (let waited = 0; attempt.pending && waited < SETTLING_MS; waited++) await sleep(1);
+  return !attempt.pending;
+}
+
+// Counts each attempt's timers, sockets and other requests of the system. A promise does nothing without one of those.
+function watchResources() {
+  const starters = new Map();
+  createHook({
+    init(id, type) {
+      const attempts = type === "PROMISE" ? [] : lineage().filter((attempt) => !attempt.isOver);
+      if (attempts.length) starters.set(id, attempts);
+      for (const attempt of attempts) attempt.pending++;
+    },
+    destroy(id) {
+      for (const attempt of starters.get(id) ?? []) attempt.pending--;
+      starters.delete(id);
+    },
+  }).enable();
+}
+
 function watchDriver() {
   if (isWatching) return;
   isWatching = true;
+  watchResources();
   const scratch = new Database(":memory:");
   const statements = Object.getPrototypeOf(scratch.prepare("SELECT 1"));
   scratch.close();
@@ -79,10 +98,7 @@ function watchDriver() {
   const { exec } = Database.prototype;
   Database.prototype.exec = function (script) {
     // Part of a script may be saved, however the rest ends.
-    if (/;\s*\S/.test(script)) {
-      if (isAbandoned()) throw new Error(ABANDONED);
-      noteEffects();
-    }
+    if (/;\s*\S/.test(script)) noteEffects();
     return watch(this, script, (sql) => exec.call(this, sql));
   };
   for (const name of ["run", "get", "all", "iterate"]) {
@@ -97,10 +113,6 @@ function watchDriver() {
 // Has `run` run `sql`, or what is to take its place, and tells the attempt that is under way how that went.
 function watch(db, sql, run) {
   const [attempt, isWrite] = [underWay(), !HARMLESS.test(sql)];
-  if (isWrite && isAbandoned()) {
-    if (db.inTransaction && COMMIT.test(sql)) db.exec("ROLLBACK");
-    throw new Error(ABANDONED);
-  }
   // Knex gives such a connection to the next request with no ROLLBACK.
   if (losers.has(db) && losers.get(db) !== attempt) {
     losers.delete(db);

@@ -34,6 +34,8 @@ test("a handler is run until it commits", async () => {
 });
 
 test("so is one that uses Knex, which does not roll back after a busy commit", async () => {
+  // Its pool starts a timer at its first use.
+  await knex("counter");
   await pagefold.retry(() =>
     knex.transaction(async (transaction) => {
       const [{ n }] = await transaction("counter");
@@ -71,16 +73,16 @@ test("a handler is not run again once it has committed, answered or said so", as
   }
 });
 
-test("what is left of a lost attempt saves nothing", async () => {
-  const branches = [];
-  const insertLater = async () => {
-    await new Promise(setImmediate);
-    db.prepare("INSERT INTO log VALUES (1)").run();
-  };
-  const handler = () => Promise.all([(async () => addOneAndLoseTwice())(), (branches[branches.length] = insertLater())]);
-  await pagefold.retry(handler)();
-  await Promise.allSettled(branches);
-  assert.deepEqual([count(), rival.prepare("SELECT count(*) FROM log").pluck().get()], [21, 1]);
+test("a handler is not run again if what it has left running writes, or goes on", async () => {
+  let timer;
+  const insert = () => db.prepare("INSERT INTO log VALUES (1)").run();
+  for (const leave of [() => setImmediate(insert), () => (timer = setInterval(() => {}, 1))]) {
+    attempts = 0;
+    await assert.rejects(pagefold.retry(() => (leave(), addOneAndLoseTwice()))(), pagefold.isBusy);
+    assert.equal(attempts, 1);
+  }
+  clearInterval(timer);
+  assert.equal(rival.prepare("SELECT count(*) FROM log").pluck().get(), 1);
 });
 
 test("a write inside another request's transaction is not repeated", async () => {
