@@ -155,7 +155,7 @@ fn a_plain_begin_that_has_been_overtaken_waits_its_turn_before_it_reads_but_is_n
 fn a_plain_begin_that_has_waited_its_turn_and_then_only_reads_does_not_keep_it_and_never_waits_again() {
     static HAS_WAITED: AtomicBool = AtomicBool::new(false);
     let pagefold = bank("50ms");
-    let (db, other) = (open_one(&pagefold), open_one(&pagefold));
+    let (mut db, other) = (open_one(&pagefold), open_one(&pagefold));
     let read = "BEGIN; SELECT balance AS only_read FROM accounts WHERE id = 1";
     db.run(read);
     other.run(DEPOSIT);
