@@ -17,6 +17,8 @@ const MOST_STATEMENTS: usize = 1024;
 const ALWAYS: f32 = 0.92;
 /// One that does so this often is given a view that can move, in case it does.
 const SOMETIMES: f32 = 0.05;
+/// A statement starts as if this much of a transaction had only read. So one write is no pattern yet, and two are.
+const FIRST_DOUBT: f32 = 0.15;
 const MEMORY: f32 = 32.0;
 
 /// What a transaction is expected to do. All but `Exclusive` are hints for scheduling.
@@ -54,6 +56,7 @@ impl Purpose {
 #[derive(Default)]
 pub struct WritePredictor(Mutex<HashMap<u64, WriteStats>>);
 
+#[derive(Default)]
 struct WriteStats {
     share: f32,
     /// How many transactions the share stands for.
@@ -62,6 +65,8 @@ struct WriteStats {
     was_overtaken: bool,
     /// Whether any has ended without a write.
     has_only_read: bool,
+    /// It wraps around.
+    runs: u8,
 }
 
 impl WritePredictor {
@@ -81,21 +86,30 @@ impl WritePredictor {
         lock(&self.0).entry(statement).and_modify(|stats| stats.was_overtaken |= was_overtaken);
     }
 
-    pub fn learn(&self, statement: u64, wrote: bool) {
+    /// Takes the word of other processes that a statement leads to writes, until this one sees otherwise.
+    pub fn assume_writes(&self, statement: u64) {
+        lock(&self.0).entry(statement).or_insert(WriteStats {
+            share: 1.0,
+            weight: 1.0,
+            ..WriteStats::default()
+        });
+    }
+
+    /// Notes a transaction. If others should now be told whether its statement is a writer's, says which.
+    pub fn learn(&self, statement: u64, wrote: bool) -> Option<bool> {
         let mut shares = lock(&self.0);
         if shares.len() >= MOST_STATEMENTS {
             shares.clear();
         }
-        // It starts as if half a transaction had only read, so that a few writes aren't yet a pattern.
-        let WriteStats { share, weight, has_only_read, .. } = shares.entry(statement).or_insert(WriteStats {
-            share: 0.0,
-            weight: 0.5,
-            was_overtaken: false,
-            has_only_read: false,
-        });
+        let WriteStats { share, weight, runs, has_only_read, .. } =
+            shares.entry(statement).or_insert(WriteStats { weight: FIRST_DOUBT, ..WriteStats::default() });
         *has_only_read |= !wrote;
-        *weight = (*weight + 1.0).min(MEMORY);
+        let was_writer = *share >= ALWAYS;
+        (*weight, *runs) = ((*weight + 1.0).min(MEMORY), runs.wrapping_add(1));
         *share += (f32::from(wrote) - *share) / *weight;
+        let is_writer = *share >= ALWAYS;
+        // A new owner knows nothing, so it is said again now and then.
+        (is_writer != was_writer || is_writer && *runs == 0).then_some(is_writer)
     }
 }
 

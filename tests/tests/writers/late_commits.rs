@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use pagefold_tests::{Pagefold, Sql, is_busy};
 use rusqlite::Connection;
+use rusqlite::trace::{TraceEvent, TraceEventCodes};
 
 use crate::predicate_locks::practised;
 
 const TAKE: &str = "UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n";
 
-/// The connection that is returned does not wait long for a lock.
+/// Only a reservation makes a writer wait here, and the connection that is returned does not wait long.
 fn counters() -> (Pagefold, Connection) {
-    let pagefold = Pagefold::serve_with(&["--force-rows", "--turn-lease", "10s"]);
+    let pagefold = Pagefold::serve_with(&["--force-rows", "--turn-lease", "0"]);
     let other = pagefold.open("db");
     other.run("CREATE TABLE t(id INTEGER PRIMARY KEY, n); INSERT INTO t VALUES (1, 0), (2, 0), (3, 0)");
     other.busy_timeout(Duration::from_millis(100)).unwrap();
@@ -110,15 +111,16 @@ fn an_upsert_is_saved_though_its_mark_has_split_the_last_leaf() {
 
 #[test]
 fn pages_that_a_commit_of_no_rows_has_rearranged_are_never_saved() {
-    const PUT: &str = "UPDATE wide SET id = ?1, n = ?2, body = zeroblob(700) WHERE id = ?1 RETURNING id";
+    const PUT: &str = "UPDATE wide SET id = ?1, n = ?2, body = ?3 WHERE id = ?1 RETURNING id";
     let (pagefold, other) = counters();
     other.run("CREATE TABLE wide(id INTEGER PRIMARY KEY, k UNIQUE, n, body)");
-    (1..=60).for_each(|id| other.run(&format!("INSERT INTO wide VALUES ({id}, {id}, 5, zeroblob(700))")));
+    let body = "x".repeat(700);
+    (1..=60).for_each(|id| other.run(&format!("INSERT INTO wide VALUES ({id}, {id}, 5, '{body}')")));
     other.run("DELETE FROM wide WHERE id IN (22, 23, 24)");
     let db = pagefold.open("db");
-    (10..16).for_each(|n| db.query_row(PUT, [3, n], |_| Ok(())).unwrap());
+    (10..16).for_each(|n| db.query_row(PUT, (3, n, &body), |_| Ok(())).unwrap());
     let (mut put, mut pragma) = (db.prepare(PUT).unwrap(), db.prepare("PRAGMA user_version").unwrap());
-    let (mut rows, mut cursor) = (put.query([21, 5]).unwrap(), pragma.query([]).unwrap());
+    let (mut rows, mut cursor) = (put.query((21, 5, &body)).unwrap(), pragma.query([]).unwrap());
     rows.next().unwrap().unwrap();
     cursor.next().unwrap().unwrap();
     drop(rows);
@@ -141,4 +143,33 @@ fn a_write_does_not_join_one_that_has_stopped_halfway_with_no_lock() {
     let _ = other.execute_batch("INSERT INTO t(n) VALUES ('theirs')");
     drop(rows);
     assert_eq!(other.number("SELECT count(*) FROM t WHERE n = 'mine'"), i64::from(inserted.is_ok()));
+}
+
+#[test]
+fn a_returned_row_is_saved_though_sqlite_has_looked_for_it_in_the_next_leaf() {
+    const MOVE: &str = "UPDATE wide SET id = id + 1 WHERE id = ?1 RETURNING id";
+    let (pagefold, other) = counters();
+    other.run("CREATE TABLE wide(id INTEGER PRIMARY KEY, n, body)");
+    (1..=40).for_each(|row| other.run(&format!("INSERT INTO wide VALUES ({row}0, 0, zeroblob(900))")));
+    // That was the last row of its leaf, and stays the divider.
+    other.run("DELETE FROM wide WHERE id = 80");
+    let db = pagefold.open("db");
+    (10..16).for_each(|id| db.query_row(MOVE, [id], |_| Ok(())).unwrap());
+    db.query_row(MOVE, [70], |_| other.execute_batch("UPDATE wide SET n = 1 WHERE id = 100")).unwrap();
+    assert_eq!(other.number("SELECT id FROM wide WHERE id BETWEEN 70 AND 79"), 71);
+}
+
+#[test]
+fn a_write_that_is_not_heard_takes_the_lock_if_it_may_stop_halfway() {
+    let (pagefold, other) = counters();
+    other.run("CREATE INDEX by_n ON t(n); CREATE TABLE u(a UNIQUE); INSERT INTO u VALUES (0)");
+    let mut db = pagefold.open("db");
+    db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
+    let mut optimize = db.prepare("PRAGMA optimize(-1)").unwrap();
+    let mut rows = optimize.query([]).unwrap();
+    rows.next().unwrap().unwrap();
+    db.run("INSERT INTO t(n) VALUES ('mine')");
+    let _ = other.execute_batch("INSERT INTO t(n) VALUES ('theirs')");
+    drop(rows);
+    assert_eq!(other.number("SELECT count(*) FROM t WHERE n = 'mine'"), 1);
 }

@@ -2,6 +2,7 @@
 
 use pagefold_tests::{Pagefold, Sql, extension, is_busy};
 use rusqlite::Connection;
+use rusqlite::limits::Limit;
 use rusqlite::types::Value;
 
 use crate::row_hazards::two_writers;
@@ -183,6 +184,25 @@ fn a_guard_counts_though_its_change_has_been_rolled_back() {
 }
 
 #[test]
+fn sets_that_cancel_out_are_saved_only_if_no_rollback_has_undone_them() {
+    let there_and_back = format!("{RENAME}; UPDATE t SET name = 'a' WHERE id = 1");
+    for (work, name) in [
+        (format!("SAVEPOINT s; {there_and_back}; {ADD}"), "theirs"),
+        (format!("{there_and_back}; SAVEPOINT s; {ADD}"), "a"),
+    ] {
+        let (_pagefold, db, other) = by_columns(&plain());
+        db.run(&format!("BEGIN IMMEDIATE; INSERT INTO u VALUES (1, 1); {work}; ROLLBACK TO s"));
+        other.run("UPDATE t SET name = 'theirs' WHERE id = 1");
+        let expected = match db.execute_batch("COMMIT") {
+            Ok(()) => name,
+            Err(error) if is_busy(&error) => "theirs",
+            Err(error) => panic!("{error}"),
+        };
+        assert_eq!(other.text("SELECT name FROM t WHERE id = 1"), expected, "{work}");
+    }
+}
+
+#[test]
 fn a_column_that_is_set_to_what_it_holds_is_still_set() {
     let same = "UPDATE t SET name = 'a' WHERE id = 1";
     assert_fate(Loses, &plain(), same, RENAME);
@@ -223,6 +243,15 @@ fn a_row_that_is_gone_or_long_or_older_than_a_column_is_not_merged_into() {
     assert_fate(Loses, &long, "SELECT n FROM t WHERE id = 1", ADD);
     let short = plain() + "; ALTER TABLE t ADD COLUMN late DEFAULT 1";
     assert_fate(Loses, &short, ADD, "UPDATE t SET late = 2 WHERE id = 1");
+}
+
+#[test]
+fn no_merge_makes_a_row_that_is_longer_than_its_connection_allows() {
+    let (_pagefold, db, other) = by_columns(&table(", x DEFAULT x'', y DEFAULT x'')"));
+    db.set_limit(Limit::SQLITE_LIMIT_LENGTH, 4500).unwrap();
+    db.run("BEGIN IMMEDIATE; UPDATE t SET x = zeroblob(3000) WHERE id = 1");
+    other.run("UPDATE t SET y = zeroblob(3000) WHERE id = 1");
+    assert!(db.execute_batch("COMMIT").is_err_and(|error| is_busy(&error)));
 }
 
 #[test]

@@ -67,9 +67,9 @@ impl Owner {
 
     /// The newest durable commit, kept for long enough that a short transaction needs no pin of its own.
     pub(super) fn pin_head(&self) -> Result<Commit, Refusal> {
-        let mut state = self.serving()?;
+        let mut pins = self.pins_while_serving()?;
         let head = self.history.head();
-        state.pins.pin_snapshot_briefly(|| self.history.pin(head.version)).map_err(refusal::of)?;
+        pins.pin_snapshot_briefly(|| self.history.pin(head.version)).map_err(refusal::of)?;
         Ok(head)
     }
 
@@ -111,7 +111,7 @@ impl Owner {
 
     /// What brings a client's cache from `seen` to `to`, as far as memory tells.
     pub(super) fn changes(&self, seen: Option<Version>, to: Version) -> Changes {
-        let remembered = seen.and_then(|seen| self.state.lock().sequencer.validator().changes(seen, to));
+        let remembered = seen.and_then(|seen| self.change_feed.changes(seen, to));
         remembered
             .unwrap_or_else(|| listed(seen, to, seen.and_then(|seen| self.history.changed_lately(seen, to))))
     }
