@@ -147,7 +147,7 @@ fn import_refuses_what_is_not_a_sound_database_and_creates_nothing() {
     let cases = [
         ("odd", "unknown format"),
         ("missing", "No such file"),
-        (".", "not a file"),
+        ("/dev/null", "not a file"),
         ("text", "not a SQLite database"),
         ("short", "damaged"),
         ("torn", "damaged"),
@@ -175,6 +175,113 @@ fn neither_import_nor_export_replaces_what_exists() {
         Connection::open(pagefold.path("file")).unwrap().text("SELECT name FROM sqlite_schema"),
         "precious"
     );
+}
+
+#[test]
+fn the_import_of_a_folder_goes_on_where_it_stopped_and_never_mistakes_other_data_for_its_own() {
+    let pagefold = Pagefold::serve();
+    fs::create_dir_all(pagefold.path("all/eu")).unwrap();
+    let ann = local(&pagefold, "all/ann.db", "PRAGMA journal_mode = WAL");
+    let bob = local(&pagefold, "all/eu/bob", "");
+    fs::write(pagefold.path("all/README"), "not a database").unwrap();
+    fs::write(pagefold.path("all/cy.sqlite"), "damaged").unwrap();
+    let import = ["import", "all", "tenants/*"];
+    assert_refused(pagefold.client(binary()).args(import), "1 of 3 databases failed");
+    assert_same_rows(&ann, &pagefold.open("tenants/ann"));
+    assert_same_rows(&bob, &pagefold.open("tenants/eu/bob"));
+
+    // An import that is interrupted leaves an empty database, and one that is done may be in use.
+    pagefold.open("tenants/cy").number("PRAGMA page_count");
+    pagefold.open("tenants/ann").run("DELETE FROM t");
+    fs::remove_file(pagefold.path("all/cy.sqlite")).unwrap();
+    let cy = local(&pagefold, "all/cy.sqlite", "");
+    let report = pagefold.command(&import);
+    assert!(
+        report.contains("tenants/ann: already imported") && report.contains("tenants/cy: imported"),
+        "{report}"
+    );
+    assert_same_rows(&cy, &pagefold.open("tenants/cy"));
+    assert_eq!(pagefold.open("tenants/ann").number("SELECT count(*) FROM t"), 0);
+
+    ann.run("DELETE FROM t WHERE id = 1");
+    assert_refused(pagefold.client(binary()).args(["import", "all", "tenants"]), "1 of 3 databases failed");
+    drop(local(&pagefold, "all/cy.db", ""));
+    assert_refused(pagefold.client(binary()).args(import), "would both be tenants/cy");
+}
+
+#[test]
+fn the_import_of_a_folder_goes_on_past_odd_files_and_can_retire_the_rest() {
+    let pagefold = Pagefold::serve();
+    fs::create_dir(pagefold.path("all")).unwrap();
+    drop(["all/a b.db", "all/wall-street-journal"].map(|file| local(&pagefold, file, "")));
+    fs::write(pagefold.path("all/new.db"), "").unwrap();
+    let import = ["import", "--retire", "all"];
+    assert_refused(pagefold.client(binary()).args(import), "1 of 2 databases failed");
+    let kept = Connection::open(pagefold.path("all/wall-street-journal.imported")).unwrap();
+    assert_same_rows(&kept, &pagefold.open("wall-street-journal"));
+    fs::remove_file(pagefold.path("all/a b.db")).unwrap();
+    assert_eq!(pagefold.command(&import).trim(), "Done with 0 databases.");
+}
+
+#[test]
+fn a_migration_is_applied_to_each_matching_database_whole_or_not_at_all() {
+    let pagefold = Pagefold::serve();
+    for (name, columns) in [("tenants/a", "a"), ("tenants/b", "a, b"), ("tenants/c", "a"), ("other", "a")] {
+        pagefold.open(name).run(&format!("CREATE TABLE t({columns})"));
+    }
+    fs::write(pagefold.path("up.sql"), "INSERT INTO t(a) VALUES (1) RETURNING a; ALTER TABLE t ADD b;")
+        .unwrap();
+    let result = pagefold.client(binary()).args(["sql", "tenants/*", "up.sql", "--json"]).output().unwrap();
+    let report: Vec<Value> = serde_json::from_slice(&result.stdout).unwrap();
+    assert_eq!(result.status.code(), Some(1));
+    assert_eq!(report.iter().map(|row| &row["ok"]).collect::<Vec<_>>(), [true, false, true]);
+    assert!(report[1]["outcome"].as_str().unwrap().contains("duplicate column"));
+    let rows = |name| pagefold.open(name).number("SELECT count(*) FROM t");
+    assert_eq!(["tenants/a", "tenants/b", "tenants/c", "other"].map(rows), [1, 0, 1, 0]);
+    assert_refused(pagefold.client(binary()).args(["sql", "nobody/*", "up.sql"]), "no database matches");
+
+    // An import that was interrupted leaves such a one, and could no longer fill it.
+    pagefold.open("new/a").number("PRAGMA page_count");
+    fs::write(pagefold.path("up.sql"), "CREATE TABLE t(a)").unwrap();
+    assert_refused(pagefold.client(binary()).args(["sql", "new/*", "up.sql"]), "1 of 1 database failed");
+    pagefold.command(&["sql", "new/a", "up.sql"]);
+}
+
+#[test]
+fn a_migration_may_have_its_own_transactions_and_has_sqlites_default_for_foreign_keys() {
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    db.run(
+        "CREATE TABLE parent(id PRIMARY KEY); CREATE TABLE child(id REFERENCES parent ON DELETE CASCADE);
+         INSERT INTO parent VALUES (1), (2), (3); INSERT INTO child SELECT id FROM parent",
+    );
+    let apply = |script: &str| {
+        fs::write(pagefold.path("up.sql"), script).unwrap();
+        let result = pagefold.client(binary()).args(["sql", "shop", "up.sql"]).output().unwrap();
+        (result.status.success(), db.text("SELECT group_concat(id) FROM child"))
+    };
+    assert_eq!(apply("DELETE FROM parent WHERE id = 1"), (true, "1,2,3".into()));
+    assert_eq!(apply("PRAGMA foreign_keys = ON; DELETE FROM parent WHERE id = 2"), (true, "1,3".into()));
+    assert_eq!(apply("INSERT INTO child VALUES (4); BEGIN; SELECT 1; COMMIT"), (true, "1,3,4".into()));
+    assert_eq!(apply("BEGIN; DELETE FROM child"), (false, "1,3,4".into()));
+    let ignored = "BEGIN; PRAGMA foreign_keys = ON; DELETE FROM parent WHERE id = 3; COMMIT";
+    assert_eq!(apply(ignored), (true, "1,3,4".into()));
+    for failing in [
+        "PRAGMA foreign_keys = OFF; DELETE FROM child; SELECT * FROM missing",
+        "BEGIN; DELETE FROM child; COMMIT; SELECT * FROM missing",
+        "DELETE FROM child; ROLLBACK; DELETE FROM child",
+        "DELETE FROM child; PRAGMA foreign_keys = ON; DELETE FROM parent",
+        "DELETE FROM child;\0SELECT 1",
+        "DELETE FROM child; ATTACH 'seed.db' AS seed",
+    ] {
+        assert_eq!(apply(failing), (false, "1,3,4".into()), "{failing}");
+    }
+    // Other writers can't come between the steps of a table's rebuilding, since it is one commit.
+    let version = || db.text("PRAGMA pagefold_version").parse::<u64>().unwrap();
+    let before = version();
+    let rebuilding = "PRAGMA foreign_keys = OFF; ATTACH './seed.db' AS seed; CREATE TABLE new(id PRIMARY KEY);
+        INSERT INTO new SELECT * FROM parent; DROP TABLE parent; ALTER TABLE new RENAME TO parent; PRAGMA foreign_keys = ON";
+    assert_eq!((apply(rebuilding), version()), ((true, "1,3,4".into()), before + 1));
 }
 
 #[test]

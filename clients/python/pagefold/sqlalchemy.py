@@ -1,9 +1,13 @@
 """SQLAlchemy's `sqlite+pagefold:///NAME`. Its query takes `timeout`, and what `pagefold.uri` does."""
 
+import math
+from contextlib import closing, nullcontext
+
+from sqlalchemy import Engine, event
 from sqlalchemy.dialects.sqlite.pysqlite import SQLiteDialect_pysqlite
 from sqlalchemy.pool import QueuePool
 
-from . import uri
+from . import _attempt, uri
 
 
 class Dialect(SQLiteDialect_pysqlite):
@@ -26,10 +30,83 @@ class Dialect(SQLiteDialect_pysqlite):
         if connection.isolation_level is not None and not connection.in_transaction:
             connection.execute("BEGIN")
 
+    def do_execute(self, cursor, statement, parameters, context=None):
+        with _attempt.watch_statement(cursor.connection, statement):
+            cursor.execute(statement, parameters)
+
+    def do_execute_no_params(self, cursor, statement, context=None):
+        self.do_execute(cursor, statement, ())
+
+    def do_executemany(self, cursor, statement, parameters, context=None):
+        with _attempt.watch_batch(cursor.connection):
+            cursor.executemany(statement, parameters)
+
     def do_commit(self, connection):
         # SQLite keeps a refused transaction open, but SQLAlchemy takes it for ended and pools it.
         try:
-            connection.commit()
+            with _attempt.watch():
+                connection.commit()
         except self.loaded_dbapi.Error:
             connection.rollback()
             raise
+
+
+class RetryMiddleware:
+    """Wraps a WSGI application, and serves a request again if it failed with a busy error and has saved nothing.
+
+        app.wsgi_app = RetryMiddleware(app.wsgi_app)
+
+    A view that does something outside the database before it commits should call `pagefold.note_effects` first.
+    """
+
+    def __init__(self, application, *, timeout=10.0):
+        self.application, self.timeout = application, timeout
+        if not event.contains(Engine, "before_cursor_execute", _note_other_databases):
+            event.listen(Engine, "before_cursor_execute", _note_other_databases)
+
+    def __call__(self, environ, start_response):
+        length = str(environ.get("CONTENT_LENGTH"))
+        length = int(length) if length.isdecimal() else math.inf if environ.get("wsgi.input_terminated") else 0
+        body = _attempt.spool(environ["wsgi.input"], length)
+        for attempt in _attempt.attempts(self.timeout):
+            body.seek(0)
+            with attempt:
+                response = self._try(attempt, environ | {"wsgi.input": body}, start_response)
+            if response is not None:
+                return response
+
+    def _try(self, attempt, environ, start_response):
+        """The response, or None if the request is to be served again."""
+        held_back, error_page = None, []
+
+        def start(status, *more):
+            nonlocal held_back
+            # Frameworks make an error page of the exception.
+            if held_back or (status.startswith("5") and attempt.should_repeat()):
+                held_back = status, *more
+                return error_page.append
+            attempt.has_effects = True
+            return start_response(status, *more)
+
+        try:
+            response = self.application(environ, start)
+            if not held_back:
+                # A generator has yet to start its response, and it will be too late to hold that back.
+                attempt.has_effects = True
+                return response
+            # The application can still commit, until its response is closed.
+            with closing(response) if hasattr(response, "close") else nullcontext():
+                error_page.extend(response)
+        except Exception:
+            if attempt.should_repeat():
+                return None
+            raise
+        if attempt.should_repeat():
+            return None
+        start_response(*held_back)
+        return error_page
+
+
+def _note_other_databases(connection, cursor, statement, *_):
+    if not isinstance(connection.dialect, Dialect) and _attempt.is_write(statement):
+        _attempt.note_effects()

@@ -2,6 +2,8 @@
 
 mod commands;
 mod daemon;
+mod each;
+mod local_copy;
 mod options;
 mod output;
 mod rig;

@@ -54,15 +54,32 @@ impl Purpose {
 #[derive(Default)]
 pub struct WritePredictor(Mutex<HashMap<u64, WriteStats>>);
 
+#[derive(Default)]
 struct WriteStats {
     share: f32,
     /// How many transactions the share stands for.
     weight: f32,
+    /// Whether any was refused the exclusive lock because what it had read had changed.
+    was_overtaken: bool,
+    /// Whether any has ended without a write.
+    has_only_read: bool,
 }
 
 impl WritePredictor {
     fn write_share(&self, statement: u64) -> f32 {
         lock(&self.0).get(&statement).map_or(0.0, |prediction| prediction.share)
+    }
+
+    /// Whether a transaction that begins so would probably fail at its first write, if it did not wait its turn first.
+    /// Readers must not wait, so one of those is enough to say no for good.
+    pub fn is_likely_overtaken(&self, statement: u64) -> bool {
+        lock(&self.0).get(&statement).is_some_and(|stats| stats.was_overtaken && !stats.has_only_read)
+    }
+
+    /// A transaction meant to write, but did not get the lock.
+    pub fn learn_refused(&self, statement: u64, was_overtaken: bool) {
+        self.learn(statement, true);
+        lock(&self.0).entry(statement).and_modify(|stats| stats.was_overtaken |= was_overtaken);
     }
 
     pub fn learn(&self, statement: u64, wrote: bool) {
@@ -71,8 +88,9 @@ impl WritePredictor {
             shares.clear();
         }
         // It starts as if half a transaction had only read, so that a few writes aren't yet a pattern.
-        let WriteStats { share, weight } =
-            shares.entry(statement).or_insert(WriteStats { share: 0.0, weight: 0.5 });
+        let WriteStats { share, weight, has_only_read, .. } =
+            shares.entry(statement).or_insert(WriteStats { weight: 0.5, ..WriteStats::default() });
+        *has_only_read |= !wrote;
         *weight = (*weight + 1.0).min(MEMORY);
         *share += (f32::from(wrote) - *share) / *weight;
     }

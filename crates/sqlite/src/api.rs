@@ -81,6 +81,7 @@ routines! {
     214 fn trace_v2(db: *mut Db, events: c_uint, callback: TraceCallback, context: *mut c_void) -> c_int;
     215 fn expanded_sql(statement: *mut Stmt) -> *mut c_char;
     216 fn set_last_insert_rowid(db: *mut Db, rowid: i64) -> ();
+    245 fn uri_key(file: *const c_char, index: c_int) -> *const c_char;
     252 fn txn_state(db: *mut Db, schema: *const c_char) -> c_int;
     253 fn changes64(db: *mut Db) -> i64;
     254 fn total_changes64(db: *mut Db) -> i64;

@@ -1,11 +1,12 @@
 //! The extension's entry points.
 
-use std::env;
 use std::ffi::{c_char, c_int, c_void};
+
+use pagefold_client::Files;
 
 use crate::api::Api;
 use crate::file::guard;
-use crate::{ffi, internals, trace, vfs};
+use crate::{ffi, internals, too_late, trace, vfs};
 
 const OLDEST_SQLITE: c_int = 3_040_000;
 
@@ -51,7 +52,10 @@ unsafe fn enter(error: *mut *mut c_char, routines: *const c_void) -> c_int {
             return ffi::ERROR;
         }
         // If SQLite is going through its automatic extensions, it comes to this one for the same connection.
-        trace::listen_to_new_connections(api);
+        // A connection has one callback, and another copy's files would hear nothing from ours.
+        if !vfs::is_another_copys(api) {
+            trace::listen_to_new_connections(api);
+        }
         ffi::OK
     })
 }
@@ -67,8 +71,8 @@ fn register(api: Api) -> Result<(), String> {
     }
     internals::is_allowed()?;
     internals::certified_by_operator()?;
-    let setting = env::var_os("PAGEFOLD_FILES").filter(|setting| !setting.is_empty());
-    let files = setting.map(|setting| setting.to_string_lossy().parse()).transpose()?;
+    let files = Files::from_env()?;
+    too_late::check(files.as_ref())?;
     vfs::register(api, None)?;
     if files.is_some() {
         vfs::register(api, files)?;

@@ -21,7 +21,6 @@ mod exclusive;
 mod ffi;
 #[allow(unsafe_code)]
 mod file;
-mod files;
 #[allow(unsafe_code)]
 mod host;
 #[allow(unsafe_code)]
@@ -40,6 +39,7 @@ mod query;
 #[allow(unsafe_code)]
 mod register;
 mod rerun;
+mod too_late;
 #[allow(unsafe_code)]
 mod trace;
 mod tracker;

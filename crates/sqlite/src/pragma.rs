@@ -4,7 +4,7 @@ use jiff::Timestamp;
 use pagefold_callbacks::{During, EXCLUSIVE_MODE_REFUSED, Failure, sql};
 use pagefold_format::Label;
 
-use crate::database::{Database, NO_AUTO_VACUUM, RESERVED};
+use crate::database::{Database, RESERVED};
 use crate::ffi;
 
 /// Sees a pragma being prepared, with its name in lower case. Returns its answer, or `None` to leave it to SQLite.
@@ -59,7 +59,8 @@ pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<O
              pagefold_error, pagefold_fallback and pagefold_stats",
         ),
         ("locking_mode", Some("exclusive")) => refuse(EXCLUSIVE_MODE_REFUSED),
-        ("auto_vacuum", Some("1" | "2" | "full" | "incremental")) => refuse(NO_AUTO_VACUUM),
+        // The file has usually made it 0 by now.
+        ("auto_vacuum", Some(mode)) if !matches!(mode, "0" | "none" | "") => Ok(Some("0".into())),
         ("journal_mode", Some(mode)) => {
             database.note_journal_mode(mode);
             Ok(None)

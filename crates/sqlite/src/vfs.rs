@@ -7,13 +7,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use pagefold_callbacks::Failure;
-use pagefold_client::Writers;
+use pagefold_client::{Files, Place, Writers};
 
 use crate::api::{Api, optional};
 use crate::busy_handler;
 use crate::ffi::{self, Vfs};
 use crate::file::{self, guard};
-use crate::files::{Files, Place};
 use crate::open::{self, Parameters};
 
 /// Stands for `/` in an alias, so that the super-journal that is named after it needs no folder.
@@ -33,9 +32,18 @@ struct Pagefold {
     files: Option<Files>,
 }
 
+/// Its address tells our VFS from that of another copy of the extension.
+static NAME: &CStr = c"pagefold";
+
+/// Whether another copy of the extension came first, as when a program under `pagefold run` loads its own.
+pub fn is_another_copys(api: Api) -> bool {
+    // SAFETY: a registered VFS lives for ever.
+    unsafe { api.vfs_find(NAME.as_ptr()).as_ref().is_some_and(|vfs| vfs.name != NAME.as_ptr()) }
+}
+
 /// Registers the VFS `pagefold`, or with `files` the default VFS `pagefold-files`, unless it is there.
 pub fn register(api: Api, files: Option<Files>) -> Result<(), &'static str> {
-    let (name, default) = if files.is_some() { (c"pagefold-files", 1) } else { (c"pagefold", 0) };
+    let (name, default) = if files.is_some() { (c"pagefold-files", 1) } else { (NAME, 0) };
     // SAFETY: a registered VFS lives for ever, and so does ours.
     unsafe {
         let (mut vfs, local) = (api.vfs_find(name.as_ptr()), api.vfs_find(c"unix".as_ptr()));
@@ -114,6 +122,12 @@ fn unalias(alias: &str) -> String {
 struct Uri(Api, *const c_char);
 
 impl Parameters for Uri {
+    fn keys(&self) -> Vec<String> {
+        // SAFETY: the name came from `xOpen`.
+        let keys = (0..).map_while(|index| unsafe { optional(self.0.uri_key(self.1, index)) });
+        keys.map(|key| key.to_string_lossy().into()).collect()
+    }
+
     fn text(&self, key: &CStr) -> Option<String> {
         // SAFETY: the name came from `xOpen`.
         unsafe { optional(self.0.uri_parameter(self.1, key.as_ptr())) }
@@ -224,7 +238,12 @@ unsafe extern "C" fn full_pathname(
             }
             let code = ((*local).full_pathname)(local, path, room, full);
             let files = files.filter(|_| code & 0xff == ffi::OK);
-            match files.map(|files| files.place(&CStr::from_ptr(full).to_string_lossy())) {
+            // That has followed links, and a pattern may name the link.
+            let unresolved = std::path::absolute(&*String::from_utf8_lossy(given)).unwrap_or_default();
+            let place = |files: &Files| {
+                files.place_of_any(&[&unresolved.to_string_lossy(), &CStr::from_ptr(full).to_string_lossy()])
+            };
+            match files.map(place) {
                 Some(Place::Pagefold(name)) => answer(&name),
                 _ => Ok(code),
             }

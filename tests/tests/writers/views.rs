@@ -105,6 +105,20 @@ fn a_padded_file_is_neither_serialized_nor_measured() {
 }
 
 #[test]
+fn a_transaction_that_begins_with_the_lock_measures_the_true_file_among_other_writers() {
+    let pagefold = bank(LONG_LEASE);
+    let (db, other) = (pagefold.open("db"), pagefold.open("db"));
+    other.run("CREATE TABLE gone AS SELECT zeroblob(100000); DROP TABLE gone");
+    read_like_a_writer(&db, &other);
+    db.run("ROLLBACK");
+    let counts = |db: &Connection| ["PRAGMA page_count", "PRAGMA freelist_count"].map(|it| db.number(it));
+    let one = pagefold_tests::connect(&(pagefold.uri("db") + "&writers=one")).unwrap();
+    one.run("BEGIN IMMEDIATE; UPDATE accounts SET balance = balance + 1");
+    assert_eq!(counts(&one), counts(&other));
+    one.run("COMMIT");
+}
+
+#[test]
 fn a_backup_beside_a_cursor_that_was_left_open_across_a_commit_skips_no_page() {
     let pagefold = bank("0");
     let (db, other) = (pagefold.open("db"), pagefold.open("db"));

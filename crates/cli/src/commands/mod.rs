@@ -23,8 +23,10 @@ mod node;
 mod recover;
 mod restore;
 mod retention;
+mod run;
 mod serve;
 mod set;
+mod sql;
 mod status;
 mod token;
 mod top;
@@ -38,8 +40,10 @@ pub enum Command {
     Cluster(cluster::Args),
     Node(node::Args),
     Status(status::Args),
+    Run(run::Args),
     Import(import::Args),
     Export(export::Args),
+    Sql(sql::Args),
     List(list::Args),
     Info(info::Args),
     Log(log::Args),
@@ -73,8 +77,10 @@ impl Command {
             Self::Cluster(args) => cluster::run(args),
             Self::Node(args) => node::run(args),
             Self::Status(args) => status::run(args),
+            Self::Run(args) => run::run(args),
             Self::Import(args) => import::run(args),
             Self::Export(args) => export::run(args),
+            Self::Sql(args) => sql::run(args),
             Self::List(args) => list::run(args),
             Self::Info(args) => info::run(args),
             Self::Log(args) => log::run(args),

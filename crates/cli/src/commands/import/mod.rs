@@ -1,15 +1,18 @@
+mod folder;
 #[cfg(test)]
 mod fuzz;
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
 use pagefold_client::{At, Client, Connection, Ids, Name, Purpose, Target};
-use pagefold_format::{Version, header};
+use pagefold_format::{Label, Version, header};
 
+use crate::each::Each;
+use crate::local_copy::Retiring;
 use crate::options::{admin, busy_handler};
 use crate::output;
 use crate::source::Source;
@@ -17,41 +20,64 @@ use crate::source::Source;
 /// How many tables a notice lists.
 const MOST_NAMED: usize = 5;
 
-/// Copy a SQLite file into a new database, in one commit
+/// Copy a SQLite file into a new database, in one commit, or each file in a folder
 ///
-/// The file is checked first, and is never changed. Its write-ahead log is taken along, and
-/// auto_vacuum is turned off in the copy.
+/// A file is checked first, and is not changed. Its write-ahead log is taken along, and
+/// auto_vacuum is turned off in the copy. The import of a folder can be run again after an
+/// interruption, and then leaves out what it has done.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The SQLite file
+    /// The SQLite file, or a folder of them
     file: PathBuf,
-    /// The database, which must be new or empty
-    name: Name,
+    /// The database, which must be new or empty. For a folder, a prefix such as tenants, or a pattern such as
+    /// 'tenants/*', in which * is a file's path without .db or .sqlite
+    name: Option<String>,
+    /// Then rename the file to FILE.imported, and leave a note in its place, so that no program can go on using it
+    #[arg(long)]
+    retire: bool,
+    #[command(flatten, next_help_heading = "For a folder")]
+    each: Each,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    import(&args).with_context(|| format!("cannot import {}", args.file.display()))
+pub fn run(Args { file, name, retire, each }: Args) -> anyhow::Result<()> {
+    let imported = if file.is_dir() {
+        folder::import(&file, name.as_deref().unwrap_or("*"), retire, &each)
+    } else {
+        import(&file, &name.context("name the new database: pagefold import FILE NAME")?.parse()?, retire)
+    };
+    imported.with_context(|| format!("cannot import {}", file.display()))
 }
 
-fn import(Args { file, name }: &Args) -> anyhow::Result<()> {
+fn import(file: &Path, name: &Name, retires: bool) -> anyhow::Result<()> {
     let checking = output::spinner("checking");
     let source = Source::prepare(file)?;
+    let tables = source.tables_with_other_keys().unwrap_or_default();
+    // After that, since it keeps our own SQLite out too.
+    let retiring = retires.then(|| Retiring::begin(file)).transpose()?;
     drop(checking);
     let progress = output::progress("importing", source.shape.file_size());
-    let version = copy(&source, Client::from_env()?, name, &progress)?;
+    let version = copy(&source, Client::from_env()?, name, None, &progress)?;
     drop(progress);
     output::print(format!(
         "Imported {} as {name}, version {version}.",
         output::size(source.shape.file_size())
     ))?;
-    // The import has succeeded, whatever becomes of this.
-    let tables = source.tables_with_other_keys().unwrap_or_default();
-    let is_exact = || anyhow::Ok(admin()?.settings(name.as_str())?.ids == Ids::Exact);
-    if tables.is_empty() || is_exact().unwrap_or(false) {
-        Ok(())
-    } else {
-        output::print(notice(&tables, name))
-    }
+    retire(&source, retiring, name)?;
+    if tables.is_empty() || has_exact_ids(name) { Ok(()) } else { output::print(notice(&tables, name)) }
+}
+
+fn retire(source: &Source, retiring: Option<Retiring>, name: &Name) -> anyhow::Result<()> {
+    let Some(retiring) = retiring else { return Ok(()) };
+    source
+        .ensure_unchanged()
+        .and_then(|()| retiring.finish(name))
+        .context("it was imported, but is not retired")
+}
+
+/// False if that can't be learned, since the import has succeeded all the same.
+fn has_exact_ids(name: &Name) -> bool {
+    let ids = || anyhow::Ok(admin()?.settings(name.as_str())?.ids);
+    ids().is_ok_and(|ids| ids == Ids::Exact)
 }
 
 fn notice(tables: &[String], name: &Name) -> String {
@@ -66,12 +92,19 @@ fn notice(tables: &[String], name: &Name) -> String {
     )
 }
 
-fn copy(source: &Source, client: Client, name: &Name, progress: &ProgressBar) -> anyhow::Result<Version> {
+fn copy(
+    source: &Source,
+    client: Client,
+    name: &Name,
+    note: Option<Label>,
+    progress: &ProgressBar,
+) -> anyhow::Result<Version> {
     let file = File::open(&source.path)?;
     let mut page = vec![0; source.shape.page_size.bytes()];
 
     let target = Target { name: name.to_string(), at: At::Latest, create: true, read_only: false };
     let mut db = Connection::open(client, target)?;
+    db.set_note(note);
     db.begin(Purpose::Bulk, &mut busy_handler())?;
     // Reading, as against asking for the size, makes the commit fail if someone else fills it first.
     let is_empty = db.read(&mut page, 0, &mut busy_handler())? == 0;

@@ -1,0 +1,152 @@
+//! `pagefold run` moves a program in with no change to it, or says why not. Nothing quietly writes a local file.
+
+use std::fs;
+use std::process::Command;
+
+use pagefold_tests::{Pagefold, Sql, binary, extension, output};
+
+fn run(pagefold: &Pagefold, program: &[&str]) -> Command {
+    let mut command = pagefold.client(binary());
+    command.args(["run", "--files", "app.db=shop", "--"]).args(program);
+    command
+}
+
+/// What a program that must fail has said.
+#[track_caller]
+fn complaint(command: &mut Command) -> String {
+    let result = command.output().unwrap();
+    assert!(result.status.code().is_some_and(|code| code != 0), "{result:?}");
+    String::from_utf8(result.stderr).unwrap()
+}
+
+fn compile(pagefold: &Pagefold, source: &str, options: &[&str]) {
+    fs::write(pagefold.path("source.c"), source).unwrap();
+    output(pagefold.client("cc").arg("source.c").args(options));
+}
+
+#[test]
+fn a_program_that_configures_sqlite_before_it_opens_a_file_runs_unchanged() {
+    let pagefold = Pagefold::serve();
+    let script = "sqlite3 app.db 'CREATE TABLE t AS SELECT 7 AS n; SELECT n FROM t' 2>&1; exit 3";
+    let result = run(&pagefold, &["sh", "-c", script]).output().unwrap();
+    assert_eq!((result.status.code(), &*result.stdout), (Some(3), &b"7\n"[..]));
+    assert_eq!(pagefold.open("shop").number("SELECT n FROM t"), 7);
+    assert!(!pagefold.path("app.db").exists());
+}
+
+#[test]
+fn an_interpreter_that_loads_sqlite_later_runs_unchanged_and_its_writers_take_turns() {
+    let pagefold = Pagefold::serve();
+    let program = "if True:
+        import sqlite3
+        own_look = open('app.db', 'a')
+        one, other = (sqlite3.connect('app.db', timeout=60, isolation_level=None) for _ in range(2))
+        one.executescript('CREATE TABLE t(n); BEGIN IMMEDIATE; INSERT INTO t VALUES (7)')
+        try:
+            other.executescript('PRAGMA busy_timeout = 1; BEGIN IMMEDIATE')
+        except sqlite3.OperationalError as error:
+            print(error)
+        one.commit()";
+    assert_eq!(output(&mut run(&pagefold, &["/usr/bin/python3", "-c", program])), "database is locked\n");
+    assert_eq!(pagefold.open("shop").number("SELECT n FROM t"), 7);
+}
+
+#[test]
+fn a_program_with_its_own_sqlite_is_told_what_to_do_and_writes_no_file() {
+    let pagefold = Pagefold::serve();
+    let source = "#include <sqlite3.h>\nint main() { sqlite3 *db; return sqlite3_open(\"app.db\", &db); }";
+    for (linked, reason) in [("-l:libsqlite3.a", "its own copy of SQLite"), ("-static", "linked statically")]
+    {
+        compile(&pagefold, source, &[linked, "-Wl,--as-needed", "-lsqlite3", "-lm"]);
+        let complaint = complaint(&mut run(&pagefold, &["./a.out"]));
+        assert!(complaint.contains(reason) && complaint.contains("load libpagefold.so"), "{complaint}");
+        assert!(!pagefold.path("app.db").exists());
+    }
+}
+
+#[test]
+fn a_module_that_brings_another_sqlite_is_not_given_the_systems() {
+    let pagefold = Pagefold::serve();
+    let brought = "int sqlite3_open(const char *name, void **db) { return 1234; }";
+    compile(&pagefold, brought, &["-shared", "-fPIC", "-o", "libbrought.so"]);
+    let module =
+        "int sqlite3_open(const char *, void **); int f() { void *db; return sqlite3_open(\"\", &db); }";
+    compile(&pagefold, module, &["-shared", "-fPIC", "-o", "module.so", "./libbrought.so"]);
+    let program = "import ctypes, sqlite3; sqlite3.connect('app.db'); print(ctypes.CDLL('./module.so').f())";
+    assert_eq!(output(&mut run(&pagefold, &["/usr/bin/python3", "-c", program])), "1234\n");
+}
+
+#[test]
+fn a_module_that_is_loaded_as_php_loads_its_own_or_jumps_to_sqlite_runs_unchanged() {
+    let pagefold = Pagefold::serve();
+    let module = "#include <sqlite3.h>
+        int open_it(const char *name, sqlite3 **db) { return sqlite3_open(name, db); }
+        int fill(sqlite3 *db) { return sqlite3_exec(db, \"CREATE TABLE t AS SELECT 7\", 0, 0, 0); }";
+    compile(&pagefold, module, &["-O2", "-shared", "-fPIC", "-o", "pdo_sqlite.so", "-lsqlite3"]);
+    let program = "if True:
+        import ctypes, os
+        module, db = ctypes.CDLL('./pdo_sqlite.so', os.RTLD_DEEPBIND), ctypes.c_void_p()
+        print(module.open_it(b'app.db', ctypes.byref(db)), module.fill(db))";
+    assert_eq!(output(&mut run(&pagefold, &["/usr/bin/python3", "-c", program])), "0 0\n");
+    assert_eq!(pagefold.open("shop").number("SELECT * FROM t"), 7);
+}
+
+#[test]
+fn a_pattern_matches_through_links() {
+    let pagefold = Pagefold::serve();
+    let layout = "mkdir releases; ln -s releases current; touch releases/real; ln -s releases/real app.db";
+    output(pagefold.client("sh").args(["-c", layout]));
+    let through_folder = format!("{}=shop", pagefold.path("current/real").display());
+    for (files, file) in
+        [("app.db=shop", "app.db"), (&through_folder, "current/real"), (&through_folder, "releases/real")]
+    {
+        let insert = "CREATE TABLE IF NOT EXISTS t(n); INSERT INTO t VALUES (1)";
+        pagefold.command(&["run", "--files", files, "--", "sqlite3", file, insert]);
+    }
+    assert_eq!(pagefold.open("shop").number("SELECT count(*) FROM t"), 3);
+}
+
+#[test]
+fn a_program_that_escapes_cannot_use_the_file_that_was_imported() {
+    let pagefold = Pagefold::serve();
+    output(pagefold.client("sqlite3").args(["app.db", "PRAGMA journal_mode = WAL; CREATE TABLE t(n)"]));
+    let insert = ["sqlite3", "app.db", "INSERT INTO t VALUES (1)"];
+    pagefold.command(&["import", "app.db", "shop"]);
+    let escaping = [&["env", "-i"][..], &insert].concat();
+    let said = complaint(&mut run(&pagefold, &escaping));
+    assert!(said.contains("database is locked") && said.contains("--retire"), "{said}");
+
+    let idle = rusqlite::Connection::open(pagefold.path("app.db")).unwrap();
+    idle.number("SELECT count(*) FROM t");
+    let said = complaint(pagefold.client(binary()).args(["import", "--retire", "app.db", "other"]));
+    assert!(said.contains("stop every program that has it open"), "{said}");
+    drop(idle);
+
+    // As if an earlier try had been interrupted.
+    fs::hard_link(pagefold.path("app.db"), pagefold.path("app.db.imported")).unwrap();
+    // Once it is retired, that goes for a program that was never under `run`, too.
+    pagefold.command(&["import", "--retire", "app.db", "other"]);
+    assert!(complaint(pagefold.client("env").args(insert)).contains("not a database"));
+    output(&mut run(&pagefold, &insert));
+    assert_eq!(pagefold.open("shop").number("SELECT count(*) FROM t"), 1);
+    assert_eq!(output(pagefold.client("sqlite3").args(["app.db.imported", "SELECT count(*) FROM t"])), "0\n");
+}
+
+#[test]
+fn a_mistake_in_the_command_is_reported_before_anything_runs() {
+    let pagefold = Pagefold::serve();
+    assert!(complaint(&mut run(&pagefold, &["./missing"])).contains("cannot run ./missing"));
+    let mut command = pagefold.client(binary());
+    assert!(complaint(command.args(["run", "--files", "app.db", "true"])).contains("FILE=DATABASE"));
+}
+
+#[test]
+fn the_extension_refuses_to_load_once_its_database_is_open_as_a_local_file() {
+    let pagefold = Pagefold::serve();
+    for (file, files) in [("app.db", "app.db=shop"), ("./file:shop?vfs=pagefold", "")] {
+        let mut shell = pagefold.client("sqlite3");
+        shell.args([file, &format!(".load {}", extension().display()), "CREATE TABLE t(n)"]);
+        assert!(complaint(shell.env("PAGEFOLD_FILES", files)).contains("open as a local file already"));
+        assert_eq!(pagefold.path(file).metadata().unwrap().len(), 0);
+    }
+}
