@@ -232,6 +232,10 @@ Besides the above, one silent loss. SQLite keeps the savepoint of an outermost `
 before, in a module's flush, or after, with nothing to save. The guard now lies where all three end, as the file is unlocked. And 70,000 random expressions gave two values on which the dry run and one release of
 SQLite disagree: `-0.0` as an integer, and a generated real in a temporary table. Both are now unknown to it. Any such disagreement can still lose a returned row, or validate the wrong row of a leaf.
 
+The long replay then found a write that had been rolled back and was committed, once in about fifteen million attempts. A row went from A to B, and inside a savepoint back to A and on to C. After two rollbacks,
+the journal's page fitted the undone statement that had found A, as well as the first. The commit's check catches that, but not if the snapshot has moved and the pages are made anew from the list. A statement
+that a rollback has passed over is now no place to go back to. We have this cause from the replay's record and a test of the list, and did not stage it again through SQLite.
+
 **Every reader so far has found something.** The last fixes have been read, but no ninth reader has been asked to lose a write.
 
 ## What it costs

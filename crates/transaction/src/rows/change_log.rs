@@ -30,6 +30,8 @@ struct Entry {
     /// The generation of the transaction's pages that its images are part of.
     generation: u32,
     has_freed: bool,
+    /// False once a rollback has gone back beyond its start, and so has dropped any savepoint there.
+    may_follow_savepoint: bool,
 }
 
 /// What a playback has turned out to undo.
@@ -76,7 +78,13 @@ impl ChangeLog {
     /// Adds a statement that has written pages.
     pub fn push(&mut self, changes: Vec<Change>, images: BeforeImages, generation: u32, has_freed: bool) {
         assert!(self.statements.last().is_none_or(|last| last.generation <= generation));
-        self.statements.push(Entry { start: self.changes.len(), images, generation, has_freed });
+        self.statements.push(Entry {
+            start: self.changes.len(),
+            images,
+            generation,
+            has_freed,
+            may_follow_savepoint: true,
+        });
         self.changes.extend(changes);
     }
 
@@ -93,7 +101,10 @@ impl ChangeLog {
         for (place, statement) in self.statements.iter().enumerate().rev() {
             journal.extend(statement.images.iter().map(|(number, image)| (*number, image.as_ref())));
             let is_played = |(number, image): (&PageNo, &Option<&Page>)| playback.get(number) == *image;
-            if journal.values().flatten().count() == playback.len() && journal.iter().all(is_played) {
+            if statement.may_follow_savepoint
+                && journal.values().flatten().count() == playback.len()
+                && journal.iter().all(is_played)
+            {
                 let dropped = journal.iter().filter(|(_, image)| image.is_none()).map(|(number, _)| *number);
                 fits.push((place, dropped.collect()));
             }
@@ -115,6 +126,7 @@ impl ChangeLog {
         for undone in &mut self.statements[place..] {
             (undone.start, undone.has_freed) = (self.changes.len(), false);
         }
+        self.statements[place + 1..].iter_mut().for_each(|undone| undone.may_follow_savepoint = false);
         Some(Undo { generation, dropped })
     }
 
@@ -178,6 +190,14 @@ mod tests {
         play(&mut log, &[(5, 2), (9, 3)]).unwrap();
         push(&mut log, 2, &[(6, Some(8))]);
         assert_eq!(play(&mut log, &[(5, 2), (9, 3), (6, 8)]).unwrap().0, [0]);
+    }
+
+    #[test]
+    fn no_rollback_goes_back_to_the_middle_of_what_another_has_undone() {
+        let mut log = ChangeLog::default();
+        [1, 2, 1].into_iter().for_each(|found| push(&mut log, 0, &[(5, Some(found))]));
+        assert_eq!(play(&mut log, &[(5, 2)]).unwrap().0, [0]);
+        assert_eq!(play(&mut log, &[(5, 1)]).unwrap().0, []);
     }
 
     #[test]
