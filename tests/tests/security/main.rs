@@ -5,6 +5,7 @@ mod fuzz;
 mod guarded;
 mod hostile;
 mod limits;
+mod lines;
 mod locks;
 mod raw;
 mod rows;

@@ -24,14 +24,14 @@ const INDEX: PageNo = PageNo(3);
 const SETUP: &str = "CREATE INDEX empty ON t(a) WHERE 0; INSERT INTO t VALUES (zeroblob(10000))";
 
 pub fn digest_of_nothing() -> Digest {
+    digest_of(&KeyRange::at(Bound::START))
+}
+
+/// That of a range in a table whose one row has the id 1.
+pub fn digest_of(range: &KeyRange) -> Digest {
     let leaf = btree::leaf_page(Tree::Table, &[&[1, 1, 1]], PAGE_SIZE).unwrap();
     BTree::table(TABLE)
-        .digest(
-            &KeyRange::at(Bound::START),
-            &Projection::Rows,
-            &mut 0,
-            &mut WorkBudget::UNLIMITED.on(|_| Ok(leaf.clone())),
-        )
+        .digest(range, &Projection::Rows, &mut 1, &mut WorkBudget::UNLIMITED.on(|_| Ok(leaf.clone())))
         .unwrap()
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Decisions are made under the owner's lock. Answers are put together and sent after it is released.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -36,6 +37,26 @@ const MOST_FOR_A_LEADER: usize = 8;
 
 /// A request that needs more pages than this from packs loses. They will be in memory for its next attempt.
 const MOST_LOADS: u16 = 512;
+
+thread_local! {
+    static IS_DELIVERING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Marks a thread that is putting answers together, until it is dropped.
+struct Delivery;
+
+impl Delivery {
+    /// `None` if the thread is inside a delivery already.
+    fn start() -> Option<Self> {
+        if IS_DELIVERING.replace(true) { None } else { Some(Self) }
+    }
+}
+
+impl Drop for Delivery {
+    fn drop(&mut self) {
+        IS_DELIVERING.set(false);
+    }
+}
 
 /// A request that is with the sequencer.
 pub struct Waiter {
@@ -466,9 +487,11 @@ impl Owner {
         }
     }
 
+    /// One answer can make the next due: a writer that turns out to have lost passes its locks on. That next one is left to
+    /// a task, or the stack would grow with the length of the line.
     fn deliver_all(self: &Arc<Self>, mut decided: Decided) {
-        let mut due = std::mem::take(&mut decided.due).into_iter();
-        while due.len() == 1 || decided.has_time() {
+        let (mut due, delivery) = (std::mem::take(&mut decided.due).into_iter(), Delivery::start());
+        while delivery.is_some() && (due.len() == 1 || decided.has_time()) {
             let Some((waiter, answer)) = due.next() else { return };
             self.deliver(waiter, answer);
         }
