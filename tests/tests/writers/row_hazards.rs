@@ -1,7 +1,7 @@
 //! Cases in which validation by rows could give a wrong answer. Some were found by the serial replay. Each of the
 //! others fails if a rule that the replay seldom reaches is taken out: see `scripts/break-rules`.
 
-use pagefold_tests::{Pagefold, Sql, is_busy};
+use pagefold_tests::{Pagefold, Sql, is_busy, retry};
 use rusqlite::Connection;
 use rusqlite::functions::FunctionFlags;
 use rusqlite::trace::{TraceEvent, TraceEventCodes};
@@ -501,5 +501,50 @@ fn a_new_id_tells_an_empty_table_from_one_whose_ids_are_not_positive() {
         db.run(&format!("BEGIN IMMEDIATE; {mine}"));
         other.run(theirs);
         assert!(db.execute_batch("COMMIT").is_err_and(|error| is_busy(&error)), "{mine}");
+    }
+}
+
+#[test]
+fn an_insert_that_is_rolled_back_is_not_saved_though_a_move_has_left_its_leaf_as_it_was() {
+    let (_pagefold, db, other) = two_writers(&format!(
+        "{COUNTERS}; CREATE TABLE ledger(id INTEGER PRIMARY KEY, n, note);
+         INSERT INTO ledger VALUES (1, 0, zeroblob(3000)), (2, 0, zeroblob(3000))"
+    ));
+    let mut attempts = 0;
+    retry(&db, || {
+        attempts += 1;
+        db.run("BEGIN IMMEDIATE; SAVEPOINT s; INSERT INTO ledger VALUES (20, 0, ''); UPDATE t SET n = 1 WHERE id = 1");
+        other.run(
+            "INSERT OR IGNORE INTO ledger VALUES (10, 0, zeroblob(3000)); UPDATE u SET n = 7 WHERE id = 1",
+        );
+        db.run("INSERT INTO u(n) VALUES (0); UPDATE ledger SET n = 1 WHERE id = 2");
+        db.execute_batch("ROLLBACK TO s; UPDATE t SET n = 2 WHERE id = 2; COMMIT")
+    });
+    assert_eq!(other.text("SELECT group_concat(id || ':' || n) FROM ledger"), "1:0,2:0,10:0");
+    assert_eq!((other.number("SELECT sum(n) FROM t"), db.stat("snapshot_moves"), attempts), (2, 1, 2));
+}
+
+#[test]
+fn a_delete_that_is_rolled_back_is_not_saved_though_a_mark_has_stood_in_for_its_row() {
+    let (pagefold, db, other) =
+        two_writers("CREATE TABLE t(id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)");
+    pagefold.command(&["set", "db", "ids", "loose"]);
+    let work = "BEGIN IMMEDIATE; SAVEPOINT s; DELETE FROM t WHERE id = 3; INSERT INTO t DEFAULT VALUES;
+                ROLLBACK TO s; INSERT INTO t VALUES (0); COMMIT";
+    retry(&db, || db.execute_batch(work));
+    assert_eq!(other.text("SELECT group_concat(id) FROM t"), "0,1,2,3");
+}
+
+#[test]
+fn a_rollback_that_fits_two_places_in_one_snapshot_commits_at_once_as_pages() {
+    let there_and_back = "UPDATE t SET n = 3 WHERE id = 1; UPDATE t SET n = 2 WHERE id = 1";
+    for work in [format!("SAVEPOINT s; {there_and_back}"), format!("{there_and_back}; SAVEPOINT s")] {
+        let (_pagefold, db, other) = two_writers(&format!("{COUNTERS}; UPDATE t SET n = 2"));
+        let row_commits = db.stat("row_commits");
+        db.run(&format!(
+            "BEGIN IMMEDIATE; UPDATE u SET n = 1; {work}; UPDATE t SET n = 4; ROLLBACK TO s; COMMIT"
+        ));
+        assert_eq!(other.number("SELECT sum(t.n * u.n) FROM t, u"), 4);
+        assert_eq!(db.stat("row_commits"), row_commits);
     }
 }

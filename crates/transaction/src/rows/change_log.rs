@@ -3,7 +3,9 @@
 //! Nothing has to tell us of savepoints. `ROLLBACK TO` plays the journal back through the file: for each page that has
 //! been written since the savepoint, SQLite writes the content that it had then. Say that three statements have
 //! written page 5, page 5 and page 9. If the file is now given page 5 as the second found it and page 9 as the third
-//! did, then those two have been undone. A playback that fits no statement is never guessed at.
+//! did, then those two have been undone. A playback that fits no statement is never guessed at. Nor is one
+//! that fits two with a change between them: equal pages need not be equal rows, once a snapshot has moved or a mark
+//! has been made, and changes that cancel out in the snapshot need not in the newest version.
 
 use foldhash::HashMap;
 use pagefold_bytecode::Read;
@@ -41,6 +43,8 @@ pub struct Undo {
     pub generation: u32,
     /// The new pages that SQLite has dropped.
     pub dropped: Vec<PageNo>,
+    /// Whether it is known which changes were undone. If not, the list is as it was, and must not be used again.
+    pub is_certain: bool,
 }
 
 impl ChangeLog {
@@ -95,7 +99,7 @@ impl ChangeLog {
         self.statements.iter().find(|statement| statement.images.iter().any(is_it)).map(|it| it.generation)
     }
 
-    /// Drops the changes that a playback has undone. `None` unless it is certain which those are.
+    /// Drops the changes that a playback has undone. `None` if it fits no statement.
     pub fn undo(&mut self, playback: &Playback) -> Option<Undo> {
         let (mut journal, mut fits) = (HashMap::default(), Vec::new());
         for (place, statement) in self.statements.iter().enumerate().rev() {
@@ -111,23 +115,16 @@ impl ChangeLog {
         }
         let earliest = &self.statements[fits.last()?.0];
         let (place, dropped) = fits.swap_remove(0);
-        // Within a generation, the same pages are the same rows. Across two, a row may have moved to another page.
         let (latest, generation) = (&self.statements[place], earliest.generation);
-        let in_doubt = &self.changes[earliest.start..latest.start];
-        if !in_doubt.is_empty() && generation != latest.generation {
-            return None;
-        }
-        // The changes between two fits cancel out in this snapshot. Whole rows are validated, and so cancel out in the newest
-        // version too. But a merge that sets a column back would overwrite what another has saved there.
-        if in_doubt.iter().any(|change| matches!(change.action, Action::Merge(_))) {
-            return None;
+        if earliest.start != latest.start {
+            return Some(Undo { generation, dropped: Vec::new(), is_certain: false });
         }
         self.changes.truncate(latest.start);
         for undone in &mut self.statements[place..] {
             (undone.start, undone.has_freed) = (self.changes.len(), false);
         }
         self.statements[place + 1..].iter_mut().for_each(|undone| undone.may_follow_savepoint = false);
-        Some(Undo { generation, dropped })
+        Some(Undo { generation, dropped, is_certain: true })
     }
 
     /// For tests of the commit's check.
@@ -169,9 +166,9 @@ mod tests {
 
     #[test]
     fn a_playback_says_which_statements_it_undoes() {
-        let undo = Undo { generation: 0, dropped: vec![PageNo(70)] };
+        let undo = Undo { generation: 0, dropped: vec![PageNo(70)], is_certain: true };
         assert_eq!(play(&mut three_statements(), &[(5, 2), (9, 3)]), Some((vec![0], undo)));
-        let undo = Undo { generation: 1, dropped: Vec::new() };
+        let undo = Undo { generation: 1, dropped: Vec::new(), is_certain: true };
         assert_eq!(play(&mut three_statements(), &[(9, 3), (70, 4)]), Some((vec![0, 1], undo)));
     }
 
@@ -201,10 +198,13 @@ mod tests {
     }
 
     #[test]
-    fn a_page_that_is_the_same_in_two_generations_does_not_say_which_is_meant() {
-        let mut log = ChangeLog::default();
-        push(&mut log, 0, &[(5, Some(1))]);
-        push(&mut log, 1, &[(5, Some(1))]);
-        assert_eq!(play(&mut log, &[(5, 1)]), None);
+    fn a_page_that_two_statements_found_the_same_does_not_say_which_is_meant() {
+        for later_generation in [0, 1] {
+            let mut log = ChangeLog::default();
+            push(&mut log, 0, &[(5, Some(1))]);
+            push(&mut log, later_generation, &[(5, Some(1))]);
+            let undo = Undo { generation: 0, dropped: Vec::new(), is_certain: false };
+            assert_eq!(play(&mut log, &[(5, 1)]), Some((vec![0, 1], undo)));
+        }
     }
 }

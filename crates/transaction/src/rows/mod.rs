@@ -307,10 +307,18 @@ impl RowTransaction {
                 let blocks = &mut file.write_set.blocks;
                 undo.dropped.into_iter().for_each(|number| blocks.remove(number));
                 playback.into_iter().try_for_each(|(number, page)| blocks.insert(number, page))?;
+                // The pages are now SQLite's own again, whichever statements it has undone.
+                if !undo.is_certain {
+                    self.go_as_pages(file, context);
+                }
                 true
             }
             // Pages of an older generation don't fit the rest, so all are made anew.
-            Some(_) => may_be_redone && self.overlay.redo(file, context, &mut self.base, &self.log)?,
+            Some(undo) => {
+                undo.is_certain
+                    && may_be_redone
+                    && self.overlay.redo(file, context, &mut self.base, &self.log)?
+            }
             None => false,
         };
         if !is_followed {

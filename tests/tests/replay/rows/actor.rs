@@ -14,7 +14,7 @@ use super::judge::{Attempt, Step, odd_sign};
 use super::schema::Kind;
 use super::session::{Answer, DEFER_KEYS, Operation, PURE, Query, Session};
 use super::statements::{Author, Verb};
-use super::{Focus, Ids, Stage, preupdate};
+use super::{Focus, Ids, Stage, preupdate, savepoints};
 use crate::record::{Counts, Place};
 use crate::workload::pick;
 
@@ -107,6 +107,7 @@ impl<'a> Actor<'a> {
         }
         self.pause(1);
         match self.rng.u32(..1000) {
+            _ if matches!(self.stage.focus, Focus::Savepoints(_)) => self.undo_writes(session),
             0..3 => self.change_schema(session),
             3..200 => {
                 let is_append = self.stage.is_regular && self.rng.bool();
@@ -155,6 +156,13 @@ impl<'a> Actor<'a> {
             self.counts.add(if has_crashed { "crashes at a reset" } else { "failures at a reset" }, 1);
             self.steps.clear();
         }
+    }
+
+    fn undo_writes(&mut self, session: &Session) -> Option<()> {
+        savepoints::attempt(&self.stage.schema, &mut self.rng).into_iter().try_for_each(|query| {
+            self.pause(2);
+            self.run(session, query)
+        })
     }
 
     /// These may have the database to themselves, so they don't pause.

@@ -6,6 +6,7 @@ mod actor;
 mod counters;
 mod judge;
 mod preupdate;
+mod savepoints;
 mod schema;
 mod session;
 mod statements;
@@ -72,6 +73,8 @@ enum Focus {
     Ids(Ids),
     /// Most statements add to a few rows, or set some of their columns.
     Merges,
+    /// Transactions roll back to savepoints across moves of their snapshots, with these ids.
+    Savepoints(Ids),
 }
 
 /// What is done to the system while the rounds go on.
@@ -154,6 +157,18 @@ fn merges_match_a_serial_run_under_locks_crashes_and_false_hints() {
     }
 }
 
+#[test]
+fn rollbacks_to_savepoints_across_moves_of_the_snapshot_match_a_serial_run() {
+    let counts = play_with(Focus::Savepoints(Ids::Exact), "0", Order::Seeded, Upheaval::None, 900..906);
+    counts.assert_some(&["commits as rows", "snapshot moves"]);
+}
+
+#[test]
+fn rollbacks_to_savepoints_across_marks_match_a_serial_run() {
+    let counts = play_with(Focus::Savepoints(Ids::Loose), "0", Order::Seeded, Upheaval::None, 920..926);
+    counts.assert_some(&["commits as rows", "loose rowids that left a gap"]);
+}
+
 fn play_every_way(ids: Ids, first: u64) {
     for (turn_lease, order, upheaval, seeds) in [
         ("0", Order::Seeded, Upheaval::None, first..first + 12),
@@ -212,10 +227,14 @@ fn play_round(
     let (mut rng, name) = (Rng::with_seed(seed), format!("round-{seed}"));
     let (uri, actors) = (pagefold.read().unwrap().uri(&name), rng.usize(2..8));
     let command = |arguments: &[&str]| pagefold.read().unwrap().command(arguments);
-    let ids = if let Focus::Ids(ids) = focus { Some(ids) } else { None };
+    let ids = if let Focus::Ids(ids) | Focus::Savepoints(ids) = focus { Some(ids) } else { None };
     let (mut schema, is_regular) = (Schema::new(ids.is_some(), &mut rng), rng.u32(..5) < 2);
     if focus == Focus::Merges {
         schema = schema.with_counters(&mut rng);
+    }
+    let is_for_savepoints = matches!(focus, Focus::Savepoints(_));
+    if is_for_savepoints {
+        schema = Schema::of_tables(&savepoints::TABLES, &mut rng);
     }
     let usual_ids = if schema.has_sequences() && seed.is_multiple_of(3) { Ids::Loose } else { Ids::Exact };
     let stage = Stage {
@@ -233,7 +252,7 @@ fn play_round(
         pauses: Pauses::new(order, actors, rng.fork()),
         outages,
         has_false_hints: upheaval == Upheaval::FalseHints,
-        setup: schema.setup(&mut rng),
+        setup: if is_for_savepoints { savepoints::SETUP.into() } else { schema.setup(&mut rng) },
         schema,
     };
     let (session, setup) = (Session::new(connect(&uri).unwrap()), &stage.setup);

@@ -93,6 +93,17 @@ impl Schema {
         Self { page_size, tables, pragmas, encoding: if favours_hidden_rowids { "UTF-8" } else { encoding } }
     }
 
+    /// For tables with an `INTEGER PRIMARY KEY` that are made elsewhere, and have statements of their own.
+    pub fn of_tables(names: &[&str], rng: &mut Rng) -> Self {
+        let table = |name: &&str| Table {
+            name: name.to_string(),
+            newest: AtomicI64::new(0),
+            ..Table::new(0, Kind::Serial, 512, rng)
+        };
+        let pragmas = "PRAGMA foreign_keys = off".into();
+        Self { page_size: 512, tables: names.iter().map(table).collect(), pragmas, encoding: "UTF-8" }
+    }
+
     /// Gives every table few rows, and the columns of `counters`.
     pub fn with_counters(mut self, rng: &mut Rng) -> Self {
         self.tables.truncate(pick(rng, &[1, 2, 2, 3]));
