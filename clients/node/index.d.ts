@@ -2,8 +2,9 @@
 export const extension: string;
 
 /**
- * Loads the extension into better-sqlite3. Call it on the main thread, before any database is opened.
+ * Loads the extension into better-sqlite3. Call it before any database is opened.
  * `files` and `writers` stand for PAGEFOLD_FILES and PAGEFOLD_WRITERS.
+ * It throws if an earlier call had other files, or if a worker gives settings that the process does not have.
  */
 export function load(options?: { files?: string; writers?: "one" | "many" }): void;
 
@@ -21,5 +22,8 @@ export function retry<A extends unknown[], R>(
   options?: { timeout?: number },
 ): (...args: A) => Promise<Awaited<R>>;
 
-/** Keeps the function that is under way from being run again. Call it before an effect outside the database. */
+/**
+ * Keeps the function that is under way from being run again. Call it before an effect outside the database.
+ * In a transaction that could still lose it throws a busy error instead, and `retry` begins again under the lock.
+ */
 export function noteEffects(): void;

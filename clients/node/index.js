@@ -1,19 +1,38 @@
 // Pagefold for better-sqlite3, and the ORMs on top of it. index.d.ts describes each function.
 
 const path = require("node:path");
+const { isMainThread } = require("node:worker_threads");
 const Database = require("better-sqlite3");
 const { isBusy, noteEffects, retry } = require("./retry");
 
 const extension = path.join(__dirname, "libpagefold.so");
 
 function load({ files, writers } = {}) {
+  const { PAGEFOLD_FILES = "", PAGEFOLD_WRITERS = "" } = process.env;
   if (files) process.env.PAGEFOLD_FILES = files;
   if (writers) process.env.PAGEFOLD_WRITERS = writers;
+  try {
+    checkSettings();
+    new Database(":memory:").loadExtension(extension).close();
+  } catch (error) {
+    Object.assign(process.env, { PAGEFOLD_FILES, PAGEFOLD_WRITERS });
+    throw error;
+  }
+}
+
+function checkSettings() {
   // better-sqlite3 takes a URI for a local file's name, so nothing else would reach Pagefold.
   if (!process.env.PAGEFOLD_FILES) {
     throw new Error("tell Pagefold which files it stands in for, as with PAGEFOLD_FILES=app.db=shop");
   }
-  new Database(":memory:").loadExtension(extension).close();
+  if (isMainThread) return;
+  // A worker's `process.env` is a copy. The extension reads the real one, which a report shows.
+  const real = process.report.getReport().environmentVariables;
+  for (const name of ["PAGEFOLD_FILES", "PAGEFOLD_WRITERS"]) {
+    if (process.env[name] && process.env[name] !== real[name]) {
+      throw new Error(`a worker can't set ${name}: call pagefold.load with the same settings on the main thread first`);
+    }
+  }
 }
 
 module.exports = { extension, isBusy, load, noteEffects, retry };

@@ -1,6 +1,8 @@
 //! The extension's entry points.
 
-use std::ffi::{c_char, c_int, c_void};
+use std::env;
+use std::ffi::{OsString, c_char, c_int, c_void};
+use std::sync::OnceLock;
 
 use pagefold_client::Files;
 
@@ -75,7 +77,20 @@ fn register(api: Api) -> Result<(), String> {
     too_late::check(files.as_ref())?;
     vfs::register(api, None)?;
     if files.is_some() {
+        check_files_unchanged()?;
         vfs::register(api, files)?;
     }
     Ok(())
+}
+
+/// The VFS keeps the rules that it was made with, so a file that only later ones list would be written locally.
+fn check_files_unchanged() -> Result<(), String> {
+    static FIRST: OnceLock<OsString> = OnceLock::new();
+    let setting = env::var_os("PAGEFOLD_FILES").unwrap_or_default();
+    match FIRST.get_or_init(|| setting.clone()) {
+        first if *first == setting => Ok(()),
+        first => {
+            Err(format!("Pagefold is loaded already, with PAGEFOLD_FILES={first:?}; list every file there"))
+        }
+    }
 }

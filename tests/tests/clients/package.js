@@ -2,7 +2,9 @@
 
 const assert = require("node:assert/strict");
 const { execFileSync } = require("node:child_process");
+const { once } = require("node:events");
 const { after, beforeEach, test } = require("node:test");
+const { Worker } = require("node:worker_threads");
 const Database = require("better-sqlite3");
 const pagefold = require("pagefold");
 
@@ -14,6 +16,11 @@ db.exec("CREATE TABLE counter AS SELECT 0 AS n; CREATE TABLE log(line)");
 const count = (on = rival) => on.prepare("SELECT n FROM counter").pluck().get();
 // The rival is another program, which is no part of the attempt.
 const interfere = require("node:async_hooks").AsyncResource.bind(() => rival.exec("UPDATE counter SET n = n + 10"));
+const lines = () => rival.prepare("SELECT count(*) FROM log").pluck().get();
+const insertLine = () => db.prepare("INSERT INTO log VALUES (1)").run();
+// As a program might make it, long before its first `retry`.
+const statement = db.prepare("INSERT INTO log VALUES (1)");
+const insertBound = statement.run.bind(statement);
 let attempts;
 
 const addOneAndLoseTwice = db.transaction(() => {
@@ -21,6 +28,26 @@ const addOneAndLoseTwice = db.transaction(() => {
   if (++attempts <= 2) interfere();
   db.prepare("UPDATE counter SET n = ?").run(n + 1);
 });
+
+const outside = require("node:async_hooks").AsyncResource.bind((work) => work());
+
+// A promise with a method that fulfils it.
+function gate() {
+  let open;
+  return Object.assign(new Promise((resolve) => (open = resolve)), { open });
+}
+
+// A transaction that stays open while `work` waits, as TypeORM's does.
+async function byHand(work) {
+  db.exec("BEGIN");
+  try {
+    await work();
+    db.exec("COMMIT");
+  } catch (error) {
+    db.exec("ROLLBACK");
+    throw error;
+  }
+}
 
 beforeEach(() => {
   db.exec("UPDATE counter SET n = 0; DELETE FROM log");
@@ -34,8 +61,6 @@ test("a handler is run until it commits", async () => {
 });
 
 test("so is one that uses Knex, which does not roll back after a busy commit", async () => {
-  // Its pool starts a timer at its first use.
-  await knex("counter");
   await pagefold.retry(() =>
     knex.transaction(async (transaction) => {
       const [{ n }] = await transaction("counter");
@@ -61,7 +86,7 @@ test("a handler is not run again once it has committed, answered or said so", as
   const busy = Object.assign(new Error(), { code: "SQLITE_BUSY" });
   const insert = () => db.prepare("INSERT INTO log VALUES (1) RETURNING 1").get();
   const answer = (response) => (response.headersSent = true);
-  for (const effect of [insert, db.transaction(insert), pagefold.retry(insert), answer, pagefold.noteEffects]) {
+  for (const effect of [insert, db.transaction(insert), pagefold.retry(insert), () => insertBound(), answer, pagefold.noteEffects]) {
     attempts = 0;
     const handler = async (response) => {
       attempts++;
@@ -71,6 +96,127 @@ test("a handler is not run again once it has committed, answered or said so", as
     await assert.rejects(pagefold.retry(handler)({}), busy);
     assert.equal(attempts, 1);
   }
+});
+
+test("what is left of a lost attempt saves nothing", async () => {
+  const branches = [];
+  const insertLater = async () => {
+    await new Promise(setImmediate);
+    db.prepare("INSERT INTO log VALUES (1)").run();
+  };
+  const handler = () => Promise.all([(async () => addOneAndLoseTwice())(), (branches[branches.length] = insertLater())]);
+  await pagefold.retry(handler)();
+  await Promise.allSettled(branches);
+  assert.deepEqual([count(), rival.prepare("SELECT count(*) FROM log").pluck().get()], [21, 1]);
+});
+
+test("nor does a branch that waits for something shared, and the process lives though nobody waits for it", async () => {
+  const inKnex = () => knex.transaction((transaction) => transaction("log").insert({ line: 1 }));
+  const saySo = () => (pagefold.noteEffects(), interfere());
+  const ways = [insertLine, db.transaction(insertLine), pagefold.retry(insertLine), inKnex, saySo];
+  for (const save of ways) {
+    db.exec("UPDATE counter SET n = 0; DELETE FROM log");
+    attempts = 0;
+    const [answer, ended] = [gate(), []];
+    await pagefold.retry(() => {
+      const end = gate();
+      ended.push(end);
+      answer.then(save).finally(end.open);
+      addOneAndLoseTwice();
+    })();
+    answer.open();
+    await Promise.all(ended);
+    assert.deepEqual([count(), lines(), attempts], save === saySo ? [31, 0, 3] : [21, 1, 3]);
+  }
+});
+
+test("nobody writes in a transaction that is left over, since it will be rolled back", async () => {
+  const [answer, begun, end] = [gate(), gate(), gate()];
+  const leftOver = async () => {
+    await answer;
+    db.exec("BEGIN");
+    begun.open();
+    await end;
+    assert.throws(() => db.exec("COMMIT"), { code: "PAGEFOLD_ABANDONED" });
+    db.exec("ROLLBACK");
+  };
+  let branch;
+  await pagefold.retry(() => ((branch ??= leftOver()), addOneAndLoseTwice()))();
+  answer.open();
+  await begun;
+  assert.throws(insertLine, pagefold.isBusy);
+  end.open();
+  await branch;
+  assert.equal(db.inTransaction, false);
+});
+
+test("a request waits for another's transaction on its connection, and is not lost with it", async () => {
+  const tried = gate();
+  const first = pagefold.retry(() => byHand(async () => (addOneAndLoseTwice(), await tried)))();
+  const second = pagefold.retry(() => (tried.open(), insertLine()))();
+  await Promise.all([first, second]);
+  assert.deepEqual([count(), lines()], [21, 1]);
+});
+
+test("a handler is not run again if the write of one that could not wait was lost with its own", async () => {
+  for (const otherRequest of [pagefold.retry(() => (pagefold.noteEffects(), insertLine())), insertLine]) {
+    attempts = 0;
+    const joined = gate();
+    const outcome = pagefold.retry(() => byHand(async () => (addOneAndLoseTwice(), await joined)))();
+    await otherRequest();
+    joined.open();
+    await assert.rejects(outcome, pagefold.isBusy);
+    assert.equal(attempts, 1);
+  }
+});
+
+test("a driver's ROLLBACK after a lost COMMIT succeeds, and ends nobody else's transaction", async () => {
+  for (const otherRequest of ["SELECT * FROM log", "BEGIN"]) {
+    attempts = 0;
+    const handler = () => {
+      db.exec("BEGIN");
+      addOneAndLoseTwice();
+      assert.throws(() => db.exec("COMMIT"), pagefold.isBusy);
+      outside(() => db.exec(otherRequest));
+      db.exec("ROLLBACK");
+    };
+    await pagefold.retry(handler)();
+    assert.equal(db.inTransaction, otherRequest === "BEGIN");
+  }
+  db.exec("COMMIT");
+});
+
+test("a handler is not run again if a queue may have saved something for it", async () => {
+  await assert.rejects(pagefold.retry(() => (outside(insertLine), addOneAndLoseTwice()))(), pagefold.isBusy);
+  assert.deepEqual([lines(), attempts], [1, 1]);
+});
+
+test("a handler whose first effect comes inside a transaction is not left half done", async () => {
+  const ledger = new Database(":memory:").exec("CREATE TABLE payment(x)");
+  const pay = () => ledger.exec("INSERT INTO payment VALUES (1)");
+  const buy = db.transaction((effect) => {
+    const n = count(db);
+    effect();
+    attempts++;
+    assert.throws(() => outside(() => hasty.exec("UPDATE counter SET n = n + 10")), pagefold.isBusy);
+    db.prepare("UPDATE counter SET n = ?").run(n + 1);
+  });
+  for (const effect of [pay, ledger.transaction(pay), pagefold.noteEffects]) await pagefold.retry(buy)(effect);
+  assert.deepEqual([count(), attempts, ledger.prepare("SELECT count(*) FROM payment").pluck().get()], [3, 3, 2]);
+
+  const catchesAll = pagefold.retry(() => (async () => buy(pagefold.noteEffects))().then(() => 200, () => 500));
+  assert.deepEqual([await catchesAll(), await catchesAll(), count(), attempts], [500, 200, 4, 4]);
+});
+
+test("a job that schedules its own next run can go on for ever", { timeout: 60_000 }, async () => {
+  const end = gate();
+  const poll = pagefold.retry(async () => {
+    setImmediate(++attempts < 20_000 ? poll : end.open);
+    // Each run is still under way when the next begins.
+    await new Promise(setImmediate);
+  });
+  poll();
+  await end;
 });
 
 test("a handler is not run again if what it has left running writes, or goes on", async () => {
@@ -107,6 +253,20 @@ test("another error is not retried, and a busy one only until the timeout", asyn
   await assert.rejects(pagefold.retry(() => (attempts++, db.exec("SELECT * FROM missing")))(), /no such table/);
   await assert.rejects(pagefold.retry(addOneAndLoseTwice, { timeout: 0 })(), pagefold.isBusy);
   assert.equal(attempts, 2);
+});
+
+test("load throws if its settings can't take effect, so that no file is written locally", async () => {
+  const inWorker = (files) => {
+    const program = `
+      require("pagefold").load({ files: "${files}" });
+      new (require("better-sqlite3"))("counter.db").exec("UPDATE counter SET n = n + 1")`;
+    return once(new Worker(program, { eval: true }), "exit");
+  };
+  assert.throws(() => pagefold.load({ files: "other.db=other" }), /loaded already/);
+  await assert.rejects(inWorker("other.db=other"), /main thread/);
+  pagefold.load();
+  await inWorker("counter.db=counter");
+  assert.equal(count(), 1);
 });
 
 test("a program that is not changed at all comes in through --require, and its writers take turns", () => {

@@ -1,0 +1,14 @@
+# In Node, repeating one request erased another's write
+
+**How it showed.** `programs/node_retry_drops_other_request`: B wrote in A's transaction on their shared connection, and was answered. A lost, and was
+repeated alone. Nobody saw an error.
+
+**Cause.** Only the request that joined a transaction was kept from being repeated, and not the one that began it.
+
+**Fix.** A request that can be repeated does not join another's transaction if that can lose. It is busy, and runs again later. Any other code joins
+as on a local file, and then neither side is repeated, so the error is seen. A driver's ROLLBACK after a lost COMMIT succeeds even if that transaction
+has been ended for it, and never ends a later one.
+
+**Test.** In `tests/tests/clients/package.js`: "a request waits for another's transaction on its connection", and the two tests after it.
+
+**Cost.** With `writers: "many"`, such a request waits for the other's transaction, for up to its timeout.
