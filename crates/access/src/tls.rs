@@ -76,13 +76,38 @@ impl Trust {
         let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
         let mut connection = ClientConnection::new(self.0.clone(), name).map_err(io::Error::other)?;
         while connection.is_handshaking() {
-            match connection.complete_io(socket) {
+            match connection.complete_io(&mut Interruptible(socket)) {
                 Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
                 _ if Instant::now() > deadline => return Err(io::ErrorKind::TimedOut.into()),
                 _ => {}
             }
         }
         Ok(Session::new(connection.into()))
+    }
+}
+
+/// Reports a signal as a timeout. rustls would otherwise read again by itself, for as long as a timer keeps firing.
+struct Interruptible<'a>(&'a mut TcpStream);
+
+impl Interruptible<'_> {
+    fn as_timeout(error: io::Error) -> io::Error {
+        if error.kind() == io::ErrorKind::Interrupted { io::ErrorKind::WouldBlock.into() } else { error }
+    }
+}
+
+impl io::Read for Interruptible<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer).map_err(Self::as_timeout)
+    }
+}
+
+impl io::Write for Interruptible<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes).map_err(Self::as_timeout)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

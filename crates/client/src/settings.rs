@@ -61,6 +61,20 @@ impl Settings {
         Ok(settings)
     }
 
+    /// Turns to the servers of another URL. The token is kept only if all of them were named before, and TLS is not lost.
+    ///
+    /// Whoever can run one `ATTACH` chooses that URL, and must not get the token by it.
+    pub fn redirect(&mut self, url: String) {
+        let before = Self::new(&std::mem::replace(&mut self.url, url));
+        let are_known = match (self.servers(), before.servers()) {
+            (Ok(servers), Ok(known)) => servers.iter().all(|server| known.contains(server)),
+            _ => false,
+        };
+        if !are_known || (before.uses_tls() && !self.uses_tls()) {
+            self.token = None;
+        }
+    }
+
     /// One server with TLS makes it so for all, since any may lead to the others.
     pub(crate) fn uses_tls(&self) -> bool {
         self.url.contains(TLS_SCHEME)
@@ -68,8 +82,10 @@ impl Settings {
 
     /// The URL's servers, each as `host:port`.
     pub(crate) fn servers(&self) -> Result<Vec<String>, Error> {
-        let wrong =
-            || Error::Invalid(format!("{:?} is not a URL like pagefold://host:7433,other:7433", self.url));
+        // The URL is not repeated, since a token may have been put in it by mistake.
+        let wrong = || {
+            Error::Invalid("the cluster's address is not a URL like pagefold://host:7433,other:7433".into())
+        };
         let server = |part: &str| {
             let part =
                 part.trim().trim_start_matches(SCHEME).trim_start_matches(TLS_SCHEME).trim_end_matches('/');
@@ -77,10 +93,18 @@ impl Settings {
                 Some((host, port)) => (host, port.parse().ok()?),
                 None => (part, DEFAULT_PORT),
             };
-            (!host.is_empty() && !host.contains('/')).then(|| format!("{host}:{port}"))
+            is_host(host).then(|| format!("{host}:{port}"))
         };
         self.url.split(',').map(|part| server(part).ok_or_else(wrong)).collect()
     }
+}
+
+/// Whether this can be a name or an address. No token can, so none is looked up in the DNS, or named in an error.
+fn is_host(host: &str) -> bool {
+    const LONGEST_LABEL: usize = 63;
+    !host.is_empty()
+        && host.chars().all(|c| c.is_ascii_alphanumeric() || "-_.:[]%".contains(c))
+        && host.split('.').all(|label| label.len() <= LONGEST_LABEL)
 }
 
 #[cfg(test)]

@@ -4,8 +4,9 @@
 //! pragma there passes it on. Only flags are shared, so an address that has been reused can do no harm.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::sync::{Arc, Weak};
 
+use arc_swap::ArcSwapOption;
 use pagefold_callbacks::Failure;
 
 use crate::ffi;
@@ -13,7 +14,8 @@ use crate::ffi;
 const PADDED: &str = "a transaction that writes beside others cannot check an attached database's \
     integrity; roll back and try again";
 
-static MAILBOXES: Mutex<Vec<(usize, Weak<Flags>)>> = Mutex::new(Vec::new());
+/// Not a mutex, which a fork could leave locked for ever.
+static MAILBOXES: ArcSwapOption<Vec<(usize, Weak<Flags>)>> = ArcSwapOption::const_empty();
 
 #[derive(Default)]
 struct Flags {
@@ -33,9 +35,11 @@ impl Mailbox {
     /// Receives, from now on, what is shown to the file at this address.
     pub fn follow(&mut self, main_file: usize) {
         if std::mem::replace(&mut self.main_file, main_file) != main_file {
-            let mut all = MAILBOXES.lock().unwrap_or_else(PoisonError::into_inner);
-            all.retain(|(_, flags)| flags.strong_count() > 0);
-            all.push((main_file, Arc::downgrade(&self.flags)));
+            MAILBOXES.rcu(|all| {
+                let open =
+                    all.iter().flat_map(|all| all.iter()).filter(|(_, flags)| flags.strong_count() > 0);
+                Some(Arc::new(open.cloned().chain([(main_file, Arc::downgrade(&self.flags))]).collect()))
+            });
         }
     }
 
@@ -62,7 +66,7 @@ pub fn forward(file: usize, name: &str, value: Option<&str>) -> Result<(), Failu
     if !is_check && !is_off {
         return Ok(());
     }
-    let all = MAILBOXES.lock().unwrap_or_else(PoisonError::into_inner);
+    let all = MAILBOXES.load_full().unwrap_or_default();
     let mut result = Ok(());
     for flags in all.iter().filter(|(main, _)| *main == file).filter_map(|(_, flags)| flags.upgrade()) {
         flags.may_lack_journal.fetch_or(is_off, Relaxed);

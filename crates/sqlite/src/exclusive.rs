@@ -10,8 +10,9 @@
 use std::ffi::{c_char, c_int, c_void};
 use std::mem::{MaybeUninit, offset_of};
 use std::ptr::{self, null_mut};
-use std::sync::{Mutex, PoisonError};
+use std::sync::Arc;
 
+use arc_swap::ArcSwapOption;
 use pagefold_callbacks::{EXCLUSIVE_MODE_REFUSED, Failure};
 
 use crate::api::Api;
@@ -49,8 +50,9 @@ pub unsafe fn forbid(api: Api, file: *mut ffi::File) -> bool {
 
 /// The listener for files with these methods. There is one for each kind of file, and it is never freed.
 unsafe fn listener(api: Api, original: *const ffi::IoMethods) -> &'static Listener {
-    static ALL: Mutex<Vec<&Listener>> = Mutex::new(Vec::new());
-    let mut all = ALL.lock().unwrap_or_else(PoisonError::into_inner);
+    // Not a mutex, which a fork could leave locked for ever. If two threads race, one listener is only made again.
+    static ALL: ArcSwapOption<Vec<&Listener>> = ArcSwapOption::const_empty();
+    let all = ALL.load_full().unwrap_or_default();
     if let Some(known) = all.iter().find(|known| known.original == original && known.api == api) {
         return known;
     }
@@ -66,8 +68,9 @@ unsafe fn listener(api: Api, original: *const ffi::IoMethods) -> &'static Listen
         copy.as_mut_ptr().cast::<u8>().copy_from(original.cast(), length);
         ffi::IoMethods { version, file_control, ..copy.assume_init() }
     };
-    all.push(Box::leak(Box::new(Listener { methods, original, api })));
-    all[all.len() - 1]
+    let listener: &Listener = Box::leak(Box::new(Listener { methods, original, api }));
+    ALL.store(Some(Arc::new([&all[..], &[listener]].concat())));
+    listener
 }
 
 unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argument: *mut c_void) -> c_int {

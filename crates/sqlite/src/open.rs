@@ -15,6 +15,8 @@ use crate::ffi;
 /// The parameters that are ours.
 const KEYS: [&str; 6] = ["at", "version", "staleness", "writers", "url", "token"];
 
+const TOKEN_STAYS: &str = "; PAGEFOLD_TOKEN goes only to the servers in PAGEFOLD_URL, so others need token=";
+
 /// The parameters of the URI that is being opened.
 pub trait Parameters {
     fn keys(&self) -> Vec<String>;
@@ -53,7 +55,9 @@ pub fn database(
         check_spelling(parameters)?;
         let target = target(name, parameters, flags)?;
         let mut settings = Settings::from_env()?;
-        settings.url = parameters.text(c"url").unwrap_or(settings.url);
+        if let Some(url) = parameters.text(c"url") {
+            settings.redirect(url);
+        }
         settings.token = parameters.text(c"token").or(settings.token);
         let staleness = staleness(parameters)?;
         let from_environment = || env::var("PAGEFOLD_WRITERS").ok().filter(|text| !text.is_empty());
@@ -66,7 +70,11 @@ pub fn database(
     };
     open().map_err(|error| {
         let failure = Failure::of(&error, During::Open);
-        Failure::new(failure.code, format!("cannot open {name:?}: {}", failure.message))
+        let lacks_token = failure.code == ffi::AUTH
+            && parameters.text(c"url").is_some()
+            && parameters.text(c"token").is_none();
+        let advice = if lacks_token { TOKEN_STAYS } else { "" };
+        Failure::new(failure.code, format!("cannot open {name:?}: {}{advice}", failure.message))
     })
 }
 

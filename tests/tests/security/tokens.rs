@@ -155,3 +155,30 @@ fn only_an_admin_holds_and_undrops_and_only_one_of_the_whole_cluster_backs_up_an
     server.command(&admin, hold).unwrap();
     assert!(server.command(&operator, "drop ours/shop --forever --yes").unwrap_err().contains("held"));
 }
+
+#[test]
+fn the_environments_token_goes_only_to_the_environments_servers() {
+    let server = Guarded::start();
+    let (token, port) = (server.keys.token("*", "write"), server.pagefold.port());
+    let attach = |url: &str, other: &str| {
+        let load = format!(".load {}", extension().display());
+        let sql = format!("ATTACH 'file:ours/shop?vfs=pagefold&url={other}' AS x; SELECT count(*) FROM x.t");
+        let mut shell = server.pagefold.client("sqlite3");
+        attempt(shell.env("PAGEFOLD_URL", url).env("PAGEFOLD_TOKEN", &token).args([":memory:", &load, &sql]))
+    };
+    let own = format!("127.0.0.1:{port}");
+    assert_eq!(attach(&format!("pagefold://{own},127.0.0.1:1"), &own).unwrap(), "1\n");
+    attach("pagefold://127.0.0.1:1", &own).unwrap_err();
+    attach(&format!("pagefolds://{own}"), &own).unwrap_err();
+}
+
+#[test]
+fn a_token_in_place_of_the_url_is_not_repeated() {
+    let server = Guarded::start();
+    let token = server.keys.token("*", "admin");
+    for url in [token.clone(), format!("pagefold://{token}@a:1"), format!("pagefold://a:1/?token={token}")] {
+        let complaint =
+            attempt(server.pagefold.client(binary()).env("PAGEFOLD_URL", url).arg("list")).unwrap_err();
+        assert!(!complaint.contains(&token), "{complaint}");
+    }
+}

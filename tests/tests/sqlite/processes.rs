@@ -1,8 +1,8 @@
-//! Threads, forks, and the lifetime of the extension.
+//! Threads, forks, signals, descriptors, and the lifetime of the extension.
 
 use std::thread;
 
-use pagefold_tests::{Sql, extension, output, retry};
+use pagefold_tests::{Pagefold, Sql, extension, output, retry};
 
 use crate::{count, counter};
 
@@ -47,4 +47,38 @@ fn the_extension_stays_loaded_and_can_be_loaded_again() {
     let arguments = ["-bail", ":memory:", &load, open, update, &load, open, update, ".vfsname"];
     assert_eq!(output(pagefold.client("sqlite3").args(arguments)), "pagefold\n");
     assert_eq!(count(&db), 2);
+}
+
+/// Runs one of the programs of `guest.py`, and ends it if it hangs.
+fn run_guest(pagefold: &Pagefold, program: &str, timeout: &str) {
+    let mut python = pagefold.client("timeout");
+    python.args(["120", "/usr/bin/python3", "-c", include_str!("guest.py")]).arg(extension());
+    output(python.args([program, &pagefold.pid().to_string()]).env("PAGEFOLD_TIMEOUT", timeout));
+}
+
+#[test]
+fn a_forked_child_never_waits_for_its_parents_threads() {
+    run_guest(&counter().0, "fork_beside_threads", "20s");
+}
+
+#[test]
+fn a_signal_that_the_program_has_blocked_waits_for_it() {
+    let (pagefold, db, _) = counter();
+    run_guest(&pagefold, "block_a_signal", "20s");
+    assert_eq!(count(&db), 1);
+}
+
+#[test]
+fn descriptors_that_the_program_has_closed_are_neither_used_nor_closed_again() {
+    let (pagefold, db, _) = counter();
+    run_guest(&pagefold, "close_all_descriptors", "20s");
+    assert_eq!(count(&db), 2);
+}
+
+#[test]
+fn a_timers_signals_defeat_no_timeout() {
+    let mut pagefold = Pagefold::serve();
+    run_guest(&pagefold, "shake_hands_under_a_timer", "1s");
+    run_guest(&pagefold, "commit_under_a_timer", "3s");
+    pagefold.kill();
 }

@@ -1,3 +1,4 @@
+import os
 import sqlite3
 from contextlib import closing
 
@@ -73,7 +74,9 @@ class DatabaseWrapper(base.DatabaseWrapper):
 
     def uri(self, name):
         settings = self.settings_dict
-        return pagefold.uri(name, url=settings["HOST"] or None, token=settings["PASSWORD"] or None)
+        # The extension keeps the environment's token from a server that only a URI names.
+        token = settings["PASSWORD"] or (settings["HOST"] and os.environ.get("PAGEFOLD_TOKEN"))
+        return pagefold.uri(name, url=settings["HOST"] or None, token=token or None)
 
     def get_connection_params(self):
         return super().get_connection_params() | {"database": self.uri(self.settings_dict["NAME"])}

@@ -116,8 +116,15 @@ impl Connection {
         if let State::Active(active) = &self.state { Some(&active.transaction) } else { None }
     }
 
-    /// The open transaction, and what serves it.
+    /// The open transaction, and what serves it in this process.
     pub(crate) fn active(&mut self) -> Option<(&mut Transaction, TransactionContext<'_>)> {
+        self.transaction()?;
+        self.follow_fork().ok()?;
+        self.active_or_inherited()
+    }
+
+    /// The same, but after a `fork` it is served by the parent's state, which must not be touched. This is for ending it.
+    fn active_or_inherited(&mut self) -> Option<(&mut Transaction, TransactionContext<'_>)> {
         let State::Active(active) = &mut self.state else { return None };
         let Active { transaction, reservation, advice } = &mut **active;
         Some((
@@ -128,7 +135,8 @@ impl Connection {
 
     /// The same, for what makes no sense without one.
     pub(crate) fn require_active(&mut self) -> Result<(&mut Transaction, TransactionContext<'_>), Error> {
-        self.active()
+        self.follow_fork()?;
+        self.active_or_inherited()
             .ok_or_else(|| Error::Invalid("a write needs a transaction; do not turn locking off".into()))
     }
 
@@ -158,7 +166,7 @@ impl Connection {
     /// Drops the buffered writes and the snapshot.
     pub fn end(&mut self) {
         let fixed = self.fixed;
-        let Some((transaction, mut context)) = self.active() else { return };
+        let Some((transaction, mut context)) = self.active_or_inherited() else { return };
         let file = transaction.file();
         if context.session.process.is_current() {
             if let Some(Purpose::Unsure { statement }) = context.advice.purpose {
@@ -197,9 +205,9 @@ impl Connection {
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<usize, Error> {
         let is_peek = self.transaction().is_none();
-        match is_peek {
-            true => self.start(self.latest(), Purpose::Read, None, None, None),
-            false => self.follow_fork()?,
+        if is_peek {
+            self.follow_fork()?;
+            self.start(self.latest(), Purpose::Read, None, None, None);
         }
         let (transaction, context) = self.require_active()?;
         let result = transaction.read(
@@ -235,7 +243,6 @@ impl Connection {
     /// Buffers a write.
     pub fn write(&mut self, bytes: &[u8], offset: u64) -> Result<(), Error> {
         self.begin_write()?;
-        self.follow_fork()?;
         self.check_growth(offset + bytes.len() as u64)?;
         let (transaction, mut context) = self.require_active()?;
         transaction.write(bytes, offset, &mut context)
@@ -250,7 +257,7 @@ impl Connection {
 
     /// Drops the buffered writes, and keeps the snapshot and the read set.
     pub fn rollback(&mut self) {
-        if let Some((transaction, mut context)) = self.active() {
+        if let Some((transaction, mut context)) = self.active_or_inherited() {
             transaction.roll_back();
             context.release_turn();
         }
@@ -263,7 +270,7 @@ impl Connection {
     /// in its *post-commit* state until the cursor closes: it can't write, and reads only what the others left alone.
     pub fn commit(&mut self, busy_handler: &mut dyn BusyHandler) -> Result<(), Error> {
         let Some(file) = self.file().filter(|file| file.written_count() > 0) else { return Ok(()) };
-        let ready = file.status().check().and_then(|()| self.follow_fork());
+        let ready = file.status().check();
         let (transaction, mut context) = self.require_active()?;
         let plan = ready.and_then(|()| Plan::new(transaction, &mut context));
         plan.and_then(|plan| context.save(transaction, plan, busy_handler)).inspect_err(|error| {
@@ -337,7 +344,7 @@ impl Connection {
 
     /// What the database's owner understands. It is exact from a transaction's first answer until a failover.
     pub fn server_version(&self) -> ProtocolVersion {
-        self.session.remote.version()
+        self.own_session().map_or(ProtocolVersion::V2, |session| session.remote.version())
     }
 
     /// What this connection's commits keep beside their token's subject.
@@ -355,11 +362,18 @@ impl Connection {
         self.read_only
     }
 
+    /// The session, unless it is a parent's. Its locks may then be held by threads that this process does not have.
+    fn own_session(&self) -> Option<&ClientSession> {
+        Some(&self.session).filter(|session| session.process.is_current())
+    }
+
     /// Lets a connection that was inherited through `fork` go on with sockets and a cache of the child's own.
     fn follow_fork(&mut self) -> Result<(), Error> {
         if !self.session.process.is_current() {
             self.session.process = self.client.process()?;
-            self.session.remote = self.session.remote.reopen(&self.session.process.network);
+            let remote = self.session.remote.reopen(&self.session.process.network);
+            // As with the rest of the parent's state, dropping it is not safe.
+            std::mem::forget(std::mem::replace(&mut self.session.remote, remote));
             self.session.process.cache.start_at(self.session.remote.database(), self.latest().version);
             let pinned = self.file().map(FileState::snapshot).or(self.fixed.then(|| self.latest()));
             self.session.remote.pin_snapshot(pinned.map(|snapshot| snapshot.version));

@@ -26,9 +26,12 @@ impl Connection {
 
     /// Whether a transaction that begins for this purpose would be taken for a writer's.
     pub fn may_write(&self, purpose: Purpose) -> bool {
-        let mut retry_state = self.session.retry_state.clone();
-        !self.read_only
-            && retry_state.begin(purpose, &self.session.process.write_predictor).is_some_and(|it| !it.alone)
+        let Some(session) = self.own_session().filter(|_| !self.read_only) else { return false };
+        session
+            .retry_state
+            .clone()
+            .begin(purpose, &session.process.write_predictor)
+            .is_some_and(|it| !it.alone)
     }
 
     /// Whether the open transaction's next statement may be.
@@ -100,9 +103,9 @@ impl Connection {
 
     /// Guesses what the statement that is about to begin a transaction needs, so that one request can do both.
     pub fn foresee(&mut self, statement: StatementInfo<'_>, environment: &mut impl Environment) {
+        let Ok(()) = self.follow_fork() else { return };
         let Self { session, state: State::Idle(idle, opening), .. } = self else { return };
-        let known = session.last_validation_mode.zip(session.seen()).filter(|_| session.process.is_current());
-        let Some((validation_mode, seen)) = known else { return };
+        let Some((validation_mode, seen)) = session.last_validation_mode.zip(session.seen()) else { return };
         let fingerprint = statement.fingerprint;
         if !session.prediction(fingerprint, |prediction| prediction.should_try_rows()) {
             return;
@@ -184,16 +187,15 @@ impl Connection {
 
     /// Whether a statement with this fingerprint should ask for a predicate lock, rather than for the whole database.
     pub fn expects_predicate_lock(&self, statement: u64) -> bool {
-        self.expects_rows() && self.session.prediction(statement, |it| it.is_proven())
+        self.expects_rows()
+            && self.own_session().is_some_and(|session| session.prediction(statement, |it| it.is_proven()))
     }
 
     /// Learns from a statement that is about to commit after it has handed out rows.
     pub fn learn_of_early_answer(&self, statement: u64, was_alone: bool) {
-        if self.is_predicate_locked() {
-            return;
-        }
+        let Some(session) = self.own_session().filter(|_| !self.is_predicate_locked()) else { return };
         let is_plain = was_alone && self.file().is_none_or(|file| file.written_count() <= MOST_PAGES);
-        self.session.prediction(statement, |it| it.learn_conduct(is_plain));
+        session.prediction(statement, |it| it.learn_conduct(is_plain));
     }
 
     /// Has the owner promise that the statement that has just been planned will meet no conflict. Returns whether it

@@ -13,6 +13,7 @@ use pagefold_format::DatabaseId;
 use pagefold_protocol::transaction::LockName;
 use pagefold_protocol::{Handle, ProtocolVersion, Request, frame, transaction};
 
+use super::background;
 use super::link::Link;
 use super::route::Route;
 use super::{Network, Remote};
@@ -67,7 +68,7 @@ impl Heartbeat {
         let mut state = lock(&self.0);
         if !state.is_running {
             let this = self.clone();
-            thread::Builder::new().name("pagefold".into()).spawn(|| this.run())?;
+            background::spawn(|| this.run())?;
             state.is_running = true;
         }
         state.connections.insert(
@@ -118,7 +119,7 @@ impl Heartbeat {
             for messages in due.chunk_by(|one, other| one.0.address == other.0.address) {
                 if let Entry::Vacant(entry) = sending.entry(messages[0].0.address.clone()) {
                     let owned = messages.to_vec();
-                    match thread::Builder::new().name("pagefold".into()).spawn(move || send(&owned)) {
+                    match background::spawn(move || send(&owned)) {
                         Ok(thread) => _ = entry.insert(thread),
                         Err(_) => send(messages),
                     }
@@ -133,7 +134,7 @@ impl Heartbeat {
         {
             let (this, route, kept_lock) = (self.clone(), beating.route.clone(), kept_lock.clone());
             let show = move || this.reclaim(handle, route, kept_lock);
-            beating.reclaiming = thread::Builder::new().name("pagefold".into()).spawn(show).ok();
+            beating.reclaiming = background::spawn(show).ok();
         }
     }
 

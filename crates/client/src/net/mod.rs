@@ -3,6 +3,7 @@
 //! A [`Remote`] is one connection's line to its database. It follows a `Route`, which the process shares,
 //! to a `Link`, the process's one socket to that server.
 
+mod background;
 mod call;
 mod contact;
 mod deadline;
@@ -12,6 +13,7 @@ mod network;
 mod pins;
 mod remote;
 mod route;
+mod socket;
 mod wire;
 
 pub use deadline::Deadline;

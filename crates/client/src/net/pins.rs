@@ -15,6 +15,7 @@ use std::time::Duration;
 use pagefold_format::{DatabaseId, Version};
 use pagefold_protocol::Handle;
 
+use super::background;
 use super::route::Route;
 use super::{Network, Remote};
 use crate::lock;
@@ -65,7 +66,7 @@ impl OpenSnapshots {
         state.open.insert(connection, OpenSnapshot { route: route.clone(), snapshot, old, pin });
         if !state.running {
             let network = self.network.clone();
-            state.running = thread::Builder::new().name("pagefold".into()).spawn(|| run(network)).is_ok();
+            state.running = background::spawn(|| run(network)).is_ok();
         }
     }
 
@@ -113,7 +114,7 @@ fn run(network: Weak<Network>) {
                         }
                     }
                 };
-                _ = thread::Builder::new().name("pagefold".into()).spawn(renew).map(|it| entry.insert(it));
+                _ = background::spawn(renew).map(|it| entry.insert(it));
             }
         }
     }

@@ -10,6 +10,7 @@ use pagefold_protocol::admin::Manage;
 use pagefold_protocol::transaction::LockName;
 use pagefold_protocol::{Answer, Handle, Name, ProtocolVersion, Refusal, Request, frame, transaction};
 
+use super::background;
 use super::call::{Call, Progress};
 use super::heartbeat::{Beat, KeptLock};
 use super::link::Link;
@@ -320,8 +321,7 @@ impl Remote {
             running => {
                 let (route, network, link) = (self.route.clone(), self.network.clone(), link.clone());
                 let ask = move || route.replace_while(&network, &link, || ());
-                inquiry
-                    .set(running.or_else(|| thread::Builder::new().name("pagefold".into()).spawn(ask).ok()));
+                inquiry.set(running.or_else(|| background::spawn(ask).ok()));
                 false
             }
         };

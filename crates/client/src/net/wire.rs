@@ -11,6 +11,7 @@ use pagefold_protocol::{Request, Token};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
 
+use super::socket::Socket;
 use crate::{Error, Settings, lock};
 
 /// The longest that one read blocks. It is fixed, because changing it would cost a system call.
@@ -38,7 +39,7 @@ impl Credentials {
 
 /// One thread may read while others write.
 pub struct Wire {
-    socket: TcpStream,
+    socket: Socket,
     session: Option<Mutex<Session>>,
     writing: Mutex<()>,
 }
@@ -52,6 +53,7 @@ impl Wire {
         let session = credentials.trust.as_ref().map(shake_hands).transpose().map_err(|error| {
             io::Error::other(format!("TLS failed: {error}; check PAGEFOLD_CA, and that the server uses TLS"))
         })?;
+        let socket = Socket::new(socket)?;
         let (wire, mut decoder) = (Self { socket, session, writing: Mutex::new(()) }, Decoder::default());
         wire.write(&frame::GREETING, &|| false)?;
         if let Some(token) = &credentials.token {
@@ -71,14 +73,15 @@ impl Wire {
     pub fn write(&self, bytes: &[u8], is_replaced: &dyn Fn() -> bool) -> io::Result<()> {
         let _writing = lock(&self.writing);
         let ciphertext = self.session.as_ref().map(|session| lock(session).encrypt(bytes)).transpose()?;
-        let (mut left, mut stalls) = (ciphertext.as_deref().unwrap_or(bytes), 0);
+        let (mut left, mut stalled) = (ciphertext.as_deref().unwrap_or(bytes), Duration::ZERO);
         while !left.is_empty() {
-            match (&self.socket).write(left) {
-                Ok(count) => (left, stalls) = (&left[count..], 0),
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                    stalls += 1;
-                    if stalls * WRITE_SLICE > WRITE_TIMEOUT || is_replaced() {
+            let began = Instant::now();
+            match self.socket.get()?.write(left) {
+                Ok(count) => (left, stalled) = (&left[count..], Duration::ZERO),
+                Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {
+                    // A signal cuts a slice short, and a pause of this process is not the server's fault.
+                    stalled += began.elapsed().min(WRITE_SLICE);
+                    if stalled > WRITE_TIMEOUT || (stalled >= WRITE_SLICE && is_replaced()) {
                         return Err(io::Error::other("the server does not read"));
                     }
                 }
@@ -111,17 +114,18 @@ impl Wire {
 
     /// Whether there is nothing to read.
     pub fn is_empty(&self) -> bool {
-        recv(&self.socket, &mut [0; 1], RecvFlags::DONTWAIT | RecvFlags::PEEK) == Err(Errno::AGAIN)
+        let peek = |socket| recv(socket, &mut [0; 1], RecvFlags::DONTWAIT | RecvFlags::PEEK);
+        self.socket.get().is_ok_and(|socket| peek(socket) == Err(Errno::AGAIN))
     }
 
     pub fn close(&self) {
         // An error means that it is closed already.
-        let _ = self.socket.shutdown(Shutdown::Both);
+        let _ = self.socket.get().and_then(|socket| socket.shutdown(Shutdown::Both));
     }
 
     fn read_some(&self, buffer: &mut [u8]) -> io::Result<usize> {
         let quiet = [ErrorKind::WouldBlock, ErrorKind::TimedOut, ErrorKind::Interrupted];
-        match (&self.socket).read(buffer) {
+        match self.socket.get()?.read(buffer) {
             Ok(0) => Err(io::Error::other("the server closed it")),
             Err(error) if quiet.contains(&error.kind()) => Ok(0),
             result => result,
