@@ -94,7 +94,7 @@ class Pagefold:
         self.environment["NODE_PATH"] = f"{packages / 'node'}:{os.environ['NODE_PATH']}"
 
     def export(self, file):
-        assert not file.exists() or file.stat().st_size == 0, f"the program wrote {file}"
+        assert not file.exists() or not file.read_bytes().startswith(b"SQLite format"), f"the program wrote {file}"
         self.ask("export", "shop", exported := file.with_name("exported"))
         return exported
 

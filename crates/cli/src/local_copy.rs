@@ -71,7 +71,7 @@ pub fn lock_all(files: &Files) {
     let entries = files.folders().filter_map(|folder| fs::read_dir(folder).ok()).flatten().flatten();
     let mut found: Vec<_> = entries.filter_map(|entry| std::path::absolute(entry.path()).ok()).collect();
     found.retain(|path| {
-        matches!(files.place(&path.to_string_lossy()), Place::Pagefold(_))
+        matches!(files.place(path), Place::Pagefold(_))
             && path.is_file()
             && source::has_header(path).unwrap_or(false)
     });

@@ -2,7 +2,8 @@
 //!
 //! It comes before SQLite's functions that open a database, and loads the extension at the first call. A SQLite that is
 //! built into the program never calls those, so it also comes before the C library's `open`, and refuses such a SQLite
-//! the files that Pagefold stands in for. `journal/unchanged-programs.md` has the alternatives.
+//! the files that Pagefold stands in for. Nor can the program remove or replace those.
+//! `journal/unchanged-programs.md` has the alternatives.
 
 #![allow(unsafe_code)]
 #![warn(clippy::undocumented_unsafe_blocks)]
@@ -11,6 +12,8 @@
 mod deep_binding;
 mod library;
 mod local_files;
+mod removal;
+mod setting;
 mod sqlite;
 
 use std::io::{self, Write};

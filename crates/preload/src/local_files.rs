@@ -3,27 +3,21 @@
 //! Only a SQLite without the extension asks for one. It is known by an absolute path and `O_NOFOLLOW`, which it has always
 //! passed since 3.31. The program's own look at the file is left alone.
 
-use std::ffi::{CStr, c_char, c_int};
-use std::sync::OnceLock;
+use std::ffi::{CStr, OsStr, c_char, c_int};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 
-use pagefold_client::{Files, Place};
+use pagefold_client::Place;
+
+use crate::removal;
+use crate::setting::FILES;
 
 const ADVICE: &str = "This program has its own copy of SQLite, bypasses the default VFS, or has cleared its \
     environment. Build it with the system's SQLite and let it keep the PAGEFOLD_ settings, \
     or have it load libpagefold.so before it opens the file: docs/clients.md shows how in each language";
 
-static FILES: OnceLock<Files> = OnceLock::new();
-
-/// `open` may be called from a signal handler, or before `malloc` works, so the setting is read as the program starts.
-#[used]
-#[unsafe(link_section = ".init_array")]
-static AT_START: extern "C" fn() = {
-    extern "C" fn read_setting() {
-        // The extension reports one that is wrong.
-        Files::from_env().ok().flatten().map(|files| FILES.set(files));
-    }
-    read_setting
-};
+/// Such a file may be no database at all, so tools that only read it or copy onto it are left alone.
+const SQLITE_WRITES: c_int = libc::O_RDWR | libc::O_CLOEXEC;
 
 /// `mode` is optional in C. Linux's calling conventions pass it as if it were not, and the flags say whether it counts.
 #[unsafe(no_mangle)]
@@ -40,17 +34,26 @@ unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: libc::mode_
 
 /// If so, it has said why and set `errno`. The path must be a C string, or null.
 unsafe fn is_refused(path: *const c_char, flags: c_int) -> bool {
+    // SAFETY: the caller's promise.
+    if flags & libc::O_TRUNC != 0 && unsafe { removal::is_emptying_refused(path) } {
+        return true;
+    }
     let may_be_sqlite = flags & (libc::O_NOFOLLOW | libc::O_DIRECTORY) == libc::O_NOFOLLOW && !path.is_null();
     let Some(files) = FILES.get().filter(|_| may_be_sqlite) else { return false };
     // SAFETY: the caller's promise.
-    let Some(path) = unsafe { CStr::from_ptr(path) }.to_str().ok().filter(|path| path.starts_with('/'))
-    else {
+    let path = unsafe { CStr::from_ptr(path) }.to_bytes();
+    if !path.starts_with(b"/") || !files.may_list(path) {
         return false;
-    };
-    let Place::Pagefold(name) = files.place(path) else { return false };
-    crate::complain(&format!(
-        "{path} is to be the database {name}, and must not be opened as a local file. {ADVICE}"
-    ));
+    }
+    let path = Path::new(OsStr::from_bytes(path));
+    match files.place(path) {
+        Place::Pagefold(name) => crate::complain(&format!(
+            "{} is to be the database {name}, and must not be opened as a local file. {ADVICE}",
+            path.display()
+        )),
+        Place::Refused(why) if flags & SQLITE_WRITES == SQLITE_WRITES => crate::complain(&why),
+        _ => return false,
+    }
     // SAFETY: each thread has its own. After this error SQLite does not try again for reading alone.
     unsafe { *libc::__errno_location() = libc::EISDIR };
     true

@@ -7,6 +7,7 @@
 
 #![warn(clippy::undocumented_unsafe_blocks)]
 
+mod alias;
 #[allow(unsafe_code)]
 mod api;
 mod attached;
@@ -27,6 +28,7 @@ mod host;
 mod internals;
 mod journal;
 mod leftover;
+mod listed;
 mod obstacle;
 mod open;
 mod outline;

@@ -1,22 +1,19 @@
 //! The VFS, which decides what each of SQLite's files really is.
 
-use std::ffi::{CStr, c_char, c_int};
+use std::ffi::{CStr, OsStr, c_char, c_int};
 use std::io::{self, Write};
+use std::os::unix::ffi::OsStrExt;
 use std::ptr;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use pagefold_callbacks::Failure;
-use pagefold_client::{Files, Place, Writers};
+use pagefold_client::{Files, Writers};
 
 use crate::api::{Api, optional};
-use crate::busy_handler;
 use crate::ffi::{self, Vfs};
 use crate::file::{self, guard};
 use crate::open::{self, Parameters};
-
-/// Stands for `/` in an alias, so that the super-journal that is named after it needs no folder.
-const SLASH: &str = "\u{2215}";
+use crate::{alias, busy_handler, listed};
 
 const NO_SUPER_JOURNAL: &str = "to commit to an attached database as well, SQLite needs a file in the \
     working directory; make that writable, or commit to each database separately";
@@ -103,21 +100,6 @@ fn is_local(name: &CStr) -> bool {
     open::is_path(name) || is_super_journal
 }
 
-/// What SQLite is to call the database `name`: never the same thing twice.
-///
-/// In shared-cache mode SQLite joins any open file of the same name without calling `xOpen`, though
-/// that may be another version, another cluster's database, or opened with another's token.
-fn alias(name: &str) -> String {
-    static SERIAL: AtomicU64 = AtomicU64::new(1);
-    format!("{}~{}", name.replace('/', SLASH), SERIAL.fetch_add(1, Ordering::Relaxed))
-}
-
-/// The database that `alias` stands for. Any other name stands for itself.
-fn unalias(alias: &str) -> String {
-    let numbered = alias.rsplit_once('~').filter(|(_, serial)| serial.parse::<u64>().is_ok());
-    numbered.map_or(alias, |(name, _)| name).replace(SLASH, "/")
-}
-
 /// The name that `xOpen` was given for a main database. SQLite keeps the parameters behind it.
 struct Uri(Api, *const c_char);
 
@@ -160,7 +142,11 @@ unsafe extern "C" fn open(
                 }
                 // Nobody has taught a program that comes in through `PAGEFOLD_FILES` to retry.
                 let writers = if files.is_some() { Writers::One } else { Writers::Many };
-                let database = open::database(&unalias(&name), &uri, flags, writers)?;
+                let name = alias::or_name(&name);
+                let database = open::database(&name, &uri, flags, writers)?;
+                if files.is_some() {
+                    listed::opened(&name);
+                }
                 if database.connection.is_read_only() {
                     flags = flags & !(ffi::OPEN_READWRITE | ffi::OPEN_CREATE) | ffi::OPEN_READONLY;
                 }
@@ -223,7 +209,7 @@ unsafe extern "C" fn full_pathname(
     unsafe {
         enter(vfs, |_, local, files| {
             let answer = |name: &str| {
-                let name = alias(name);
+                let name = alias::new(name)?;
                 if name.len() >= room as usize {
                     return Err(Failure::new(ffi::CANTOPEN, "that name is too long for a database"));
                 }
@@ -232,21 +218,12 @@ unsafe extern "C" fn full_pathname(
                 Ok(ffi::OK)
             };
             let given = CStr::from_ptr(path).to_bytes();
-            if files.is_none() && !open::is_path(given) {
+            let name = match files {
+                Some(files) => listed::database(files, OsStr::from_bytes(given).as_ref())?,
                 // An application may open again what `sqlite3_db_filename` told it.
-                return answer(&unalias(&String::from_utf8_lossy(given)));
-            }
-            let code = ((*local).full_pathname)(local, path, room, full);
-            let files = files.filter(|_| code & 0xff == ffi::OK);
-            // That has followed links, and a pattern may name the link.
-            let unresolved = std::path::absolute(&*String::from_utf8_lossy(given)).unwrap_or_default();
-            let place = |files: &Files| {
-                files.place_of_any(&[&unresolved.to_string_lossy(), &CStr::from_ptr(full).to_string_lossy()])
+                None => (!open::is_path(given)).then(|| alias::or_name(&String::from_utf8_lossy(given))),
             };
-            match files.map(place) {
-                Some(Place::Pagefold(name)) => answer(&name),
-                _ => Ok(code),
-            }
+            name.map_or_else(|| Ok(((*local).full_pathname)(local, path, room, full)), |name| answer(&name))
         })
     }
 }

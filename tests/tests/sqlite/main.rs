@@ -6,6 +6,7 @@ mod bad_input;
 mod busy_handler;
 mod concurrent_writers;
 mod conflicts;
+mod listed_files;
 mod loading;
 mod processes;
 mod rerun;

@@ -13,7 +13,7 @@ fn run(pagefold: &Pagefold, program: &[&str]) -> Command {
 
 /// What a program that must fail has said.
 #[track_caller]
-fn complaint(command: &mut Command) -> String {
+pub fn complaint(command: &mut Command) -> String {
     let result = command.output().unwrap();
     assert!(result.status.code().is_some_and(|code| code != 0), "{result:?}");
     String::from_utf8(result.stderr).unwrap()
@@ -31,7 +31,7 @@ fn a_program_that_configures_sqlite_before_it_opens_a_file_runs_unchanged() {
     let result = run(&pagefold, &["sh", "-c", script]).output().unwrap();
     assert_eq!((result.status.code(), &*result.stdout), (Some(3), &b"7\n"[..]));
     assert_eq!(pagefold.open("shop").number("SELECT n FROM t"), 7);
-    assert!(!pagefold.path("app.db").exists());
+    assert!(fs::read_to_string(pagefold.path("app.db")).unwrap().contains("moved to Pagefold, as shop."));
 }
 
 #[test]

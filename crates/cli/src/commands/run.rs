@@ -25,7 +25,8 @@ const LIBRARY_FOLDERS: [&str; 2] = [".", "../lib/pagefold"];
 /// unless PAGEFOLD_WRITERS=many is set. Copy its data first, with `pagefold import --retire`.
 #[derive(clap::Args)]
 pub struct Args {
-    /// Which files, such as app.db=shop or '/var/tenants/*.db=tenants/*,!*.cache'
+    /// Which files, such as app.db=shop or '/var/tenants/*.db=tenants/*,!*.cache'. A name alone is
+    /// for a file in the working directory
     #[arg(long, value_name = "PATTERNS", env = "PAGEFOLD_FILES")]
     files: String,
     /// The program and its arguments
@@ -34,7 +35,12 @@ pub struct Args {
 }
 
 pub fn run(Args { files, command }: Args) -> anyhow::Result<()> {
-    let patterns = files.parse::<Files>().map_err(anyhow::Error::msg)?;
+    // Under another `pagefold run`, the same patterns go on meaning the same files.
+    let inherited =
+        env::var_os(Files::HOME).filter(|_| env::var("PAGEFOLD_FILES").is_ok_and(|it| it == files));
+    let home =
+        inherited.map_or_else(env::current_dir, |home| Ok(home.into())).context("no working directory")?;
+    let patterns = Files::new(&files, &home).map_err(anyhow::Error::msg)?;
     let (program, arguments) = command.split_first().expect("one is required");
     let cannot_run = || format!("cannot run {}", program.display());
     ensure_preloadable(&which::which(program).with_context(cannot_run)?).with_context(cannot_run)?;
@@ -45,8 +51,12 @@ pub fn run(Args { files, command }: Args) -> anyhow::Result<()> {
     }
     local_copy::lock_all(&patterns);
     // It takes this process's place, so its signals and its status are its own.
-    let error =
-        Command::new(program).args(arguments).env("PAGEFOLD_FILES", files).env("LD_PRELOAD", preload).exec();
+    let error = Command::new(program)
+        .args(arguments)
+        .env("PAGEFOLD_FILES", files)
+        .env(Files::HOME, home)
+        .env("LD_PRELOAD", preload)
+        .exec();
     Err(anyhow!(error).context(cannot_run()))
 }
 

@@ -1,0 +1,178 @@
+//! `PAGEFOLD_FILES`: Pagefold databases in place of chosen files, for programs that cannot pass a URI.
+//!
+//! The setting is a list such as `shop.db=shop,/var/tenants/*.db=tenants/*,!*.cache`. The first pattern
+//! that matches decides, and one that starts with `!` leaves a file on this machine.
+//!
+//! One file is one database, and no other file is. So a path is resolved before it is matched, and `shop.db` means the
+//! file of that name in one folder, the home: `backups/shop.db` is another file.
+
+pub mod note;
+mod resolved;
+mod rule;
+
+use std::env;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use pagefold_protocol::Name;
+
+use note::Contents;
+pub use resolved::Resolved;
+use rule::Rule;
+
+/// The rules of a `PAGEFOLD_FILES`.
+pub struct Files {
+    rules: Vec<Rule>,
+    read_at: SystemTime,
+}
+
+/// Where a file belongs.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Place {
+    /// This database stands in for it.
+    Pagefold(String),
+    /// It is to stay on this machine.
+    Local,
+    /// A mistyped pattern ends here, so such a file may be opened but never created.
+    Unlisted,
+    /// It may be meant for Pagefold, but no database is safe to choose. This says why, and what to do.
+    Refused(String),
+}
+
+impl Files {
+    /// The variable in which `pagefold run` gives the home to a program, which may change its working directory.
+    pub const HOME: &str = "PAGEFOLD_FILES_HOME";
+
+    /// Reads `PAGEFOLD_FILES`, if that is set.
+    pub fn from_env() -> Result<Option<Self>, String> {
+        let setting = env::var_os("PAGEFOLD_FILES").filter(|setting| !setting.is_empty());
+        let home = || env::var_os(Self::HOME).map(PathBuf::from).unwrap_or_default();
+        setting.map(|setting| Self::new(&setting.to_string_lossy(), &home())).transpose()
+    }
+
+    /// Reads a setting. If `home` is empty, it is the working directory.
+    pub fn new(setting: &str, home: &Path) -> Result<Self, String> {
+        let home = Resolved::new(&home.join(".")).path;
+        let rule = |text: &str| {
+            Rule::parse(text.trim(), &home).ok_or_else(|| {
+                format!(
+                    "PAGEFOLD_FILES cannot have {text:?}: write FILE=DATABASE or !FILE, where FILE is a \
+                     file's name or absolute path, with one * on both sides or on neither"
+                )
+            })
+        };
+        Ok(Self {
+            rules: setting.split(',').map(rule).collect::<Result<_, _>>()?,
+            read_at: SystemTime::now(),
+        })
+    }
+
+    /// Where the file belongs, however its path is spelled.
+    pub fn place(&self, path: impl AsRef<Path>) -> Place {
+        let file = Resolved::new(path.as_ref());
+        let place = self.first_match(&file.path);
+        if matches!(place, Place::Pagefold(_) | Place::Refused(_)) {
+            return place;
+        }
+        self.by_way_of_link(&file).or_else(|| self.as_namesake(&file.path)).unwrap_or(place)
+    }
+
+    /// Fails if what lies in this listed file's place shows that its database is not what the program expects.
+    pub fn ensure_undisturbed(&self, file: &Path) -> Result<(), String> {
+        note::ensure_undisturbed(file, self.read_at)
+    }
+
+    /// The database that a program would mean to remove or replace, if it did so to this entry of a folder.
+    pub fn database_at(&self, entry: &Path) -> Option<String> {
+        let Place::Pagefold(name) = self.place(entry) else { return None };
+        // A link that is only another spelling, such as current.db for ann.db, may come and go.
+        let is_named = || self.first_match(&Resolved::entry(entry)) == Place::Pagefold(name.clone());
+        (!entry.is_symlink() || is_named()).then_some(name)
+    }
+
+    /// Whether the path ends as a listed file's does. It allocates nothing, so a signal handler may ask.
+    pub fn may_list(&self, path: &[u8]) -> bool {
+        self.listing().any(|rule| rule.may_match(path))
+    }
+
+    /// The folders that the patterns name, and the home for those that name none.
+    pub fn folders(&self) -> impl Iterator<Item = &Path> {
+        self.listing().map(|rule| &*rule.folder)
+    }
+
+    fn listing(&self) -> impl Iterator<Item = &Rule> {
+        self.rules.iter().filter(|rule| rule.database.is_some())
+    }
+
+    fn first_match(&self, path: &Path) -> Place {
+        match self.rules.iter().find_map(|rule| Some((&rule.database, rule.matched(path)?))) {
+            Some((Some(name), part)) => match name.replace('*', &part).parse::<Name>() {
+                Ok(name) => Place::Pagefold(name.to_string()),
+                Err(why) => Place::Refused(format!("{} is in PAGEFOLD_FILES, but {why}", path.display())),
+            },
+            Some(_) => Place::Local,
+            None => Place::Unlisted,
+        }
+    }
+
+    /// For a link that a `*` matches and that leads out of every pattern.
+    ///
+    /// Any number of links may lead to that file, so only the note that its import left can say which names it.
+    fn by_way_of_link(&self, file: &Resolved) -> Option<Place> {
+        let listed = file.spellings().map(|path| self.first_match(&path));
+        let listed: Vec<_> =
+            listed.filter(|it| matches!(it, Place::Pagefold(_) | Place::Refused(_))).collect();
+        listed.first()?;
+        let noted = note::database_in(&file.path).map(Place::Pagefold).filter(|it| listed.contains(it));
+        Some(noted.unwrap_or_else(|| {
+            Place::Refused(format!(
+                "a link in PAGEFOLD_FILES leads to {}, which is not; list that path as FILE=DATABASE",
+                file.path.display()
+            ))
+        }))
+    }
+
+    /// For a file that has a pattern's name, in another folder than the home.
+    ///
+    /// It is just another file if the home has the note. Otherwise the pattern may well be meant for it.
+    fn as_namesake(&self, path: &Path) -> Option<Place> {
+        let deciding = self.rules.iter().position(|rule| rule.matched(path).is_some());
+        if deciding.is_some_and(|index| self.rules[index].is_absolute()) {
+            return None;
+        }
+        let earlier = &self.rules[..deciding.unwrap_or(self.rules.len())];
+        let listed = earlier.iter().find_map(|rule| Some(rule.file(&rule.matched_by_name(path)?)))?;
+        let is_another = Contents::at(&listed) == Contents::Text && Contents::at(path) != Contents::Text;
+        (!is_another).then(|| {
+            Place::Refused(format!(
+                "PAGEFOLD_FILES lists {0}, and not {1}; if that is the database, list it as {1}=DATABASE, \
+                 and otherwise as !{1}",
+                listed.display(),
+                path.display()
+            ))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_matching_pattern_decides() {
+        let setting = "shop.db=shop, !/var/t/old.db, /var/t/*.db=tenants/*";
+        let files = Files::new(setting, "/srv".as_ref()).unwrap();
+        assert_eq!(files.place("/srv/shop.db"), Place::Pagefold("shop".into()));
+        assert_eq!(files.place("/var/t/old.db"), Place::Local);
+        assert_eq!(files.place("/var/t/ann.db"), Place::Pagefold("tenants/ann".into()));
+        assert_eq!(files.place("/srv/myshop.db"), Place::Unlisted);
+    }
+
+    #[test]
+    fn a_setting_that_cannot_mean_what_it_says_is_refused() {
+        for setting in ["shop", "=shop", "a=", "*.db=shop", "a=*", "a/b=c", "a=/b", "a=b c", "**=**", "a=b,"]
+        {
+            assert!(Files::new(setting, "/srv".as_ref()).is_err(), "{setting}");
+        }
+    }
+}

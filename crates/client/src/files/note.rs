@@ -1,0 +1,89 @@
+//! The line of text that lies in a listed file's place, so that a SQLite without Pagefold refuses the file.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+const START: &str = "This SQLite database has moved to Pagefold";
+
+/// What `pagefold import --retire` adds to the old file's name.
+pub const RETIRED: &str = ".imported";
+
+/// The length of every database is a multiple of this.
+const SMALLEST_PAGE: u64 = 512;
+
+/// What is at a path.
+///
+/// It goes by the length alone, since closing a database would drop the locks that this process's SQLite has on it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Contents {
+    /// No file, or an empty one.
+    Nothing,
+    /// A note of ours, or one that was written by hand.
+    Text,
+    Database,
+}
+
+impl Contents {
+    pub(super) fn at(file: &Path) -> Self {
+        match file.metadata().ok().filter(|it| it.is_file()).map_or(0, |it| it.len()) {
+            0 => Self::Nothing,
+            length if length.is_multiple_of(SMALLEST_PAGE) => Self::Database,
+            _ => Self::Text,
+        }
+    }
+}
+
+/// The note for the database `name`, followed by `more`.
+pub fn text(name: &str, more: &str) -> String {
+    let text = format!("{START}, as {name}. {more}\n");
+    if (text.len() as u64).is_multiple_of(SMALLEST_PAGE) { text + "\n" } else { text }
+}
+
+/// The database that the note in `file` names, if there is one.
+pub fn database_in(file: &Path) -> Option<String> {
+    (Contents::at(file) == Contents::Text).then_some(())?;
+    let mut start = Vec::new();
+    File::open(file).ok()?.take(SMALLEST_PAGE).read_to_end(&mut start).ok()?;
+    let start = String::from_utf8_lossy(&start);
+    Some(start.strip_prefix(START)?.strip_prefix(", as ")?.split_once(". ")?.0.into())
+}
+
+/// Writes a note if the file is missing or empty. From then on the program finds its file, as it would without Pagefold.
+pub fn leave(file: &Path, name: &str) -> io::Result<()> {
+    if Contents::at(file) == Contents::Nothing {
+        let note = File::options().write(true).create(true).truncate(false).open(file)?;
+        note.write_all_at(text(name, "Open it under `pagefold run`.").as_bytes(), 0)?;
+        note.sync_all()?;
+    }
+    Ok(())
+}
+
+/// Fails if the file shows that somebody has tried to remove or replace the database, or has written it locally.
+///
+/// A database that has not changed `since` is taken for the one that was imported, unless that was retired.
+pub(super) fn ensure_undisturbed(file: &Path, since: SystemTime) -> Result<(), String> {
+    let (contents, kept) = (Contents::at(file), with_suffix(file, RETIRED));
+    let changed = fs::metadata(file).and_then(|it| it.modified());
+    let what = match contents {
+        Contents::Nothing if kept.exists() => "removed or emptied",
+        Contents::Database if kept.exists() => "replaced",
+        Contents::Database if changed.is_ok_and(|it| (since..SystemTime::now()).contains(&it)) => "written",
+        _ => return Ok(()),
+    };
+    Err(format!(
+        "{} has been {what} on this machine, which does nothing to its database. Use `pagefold drop` or `pagefold import` \
+         for that. To go on with the database as it is, move that file and any {} away",
+        file.display(),
+        kept.display()
+    ))
+}
+
+/// The path with more at the end of its name.
+pub fn with_suffix(path: &Path, suffix: &str) -> PathBuf {
+    let mut name = path.as_os_str().to_owned();
+    name.push(suffix);
+    name.into()
+}

@@ -1,0 +1,102 @@
+//! One `FILE=DATABASE` or `!FILE`.
+
+use std::path::{Path, PathBuf};
+
+use pagefold_protocol::Name;
+
+use super::Resolved;
+
+pub struct Rule {
+    /// As it was written: a whole path, or a file's name.
+    pattern: String,
+    /// A `*` in it stands for what the pattern's `*` matched.
+    pub database: Option<String>,
+    /// The pattern's folder before any `*`.
+    pub folder: PathBuf,
+    /// The rest of the pattern.
+    rest: String,
+    /// A release's link may be moved on while the last release is still running, so both places count.
+    at_start: Followed,
+}
+
+/// A pattern with its links followed.
+struct Followed {
+    folder: PathBuf,
+    /// Where a pattern with no `*` leads.
+    file: Option<PathBuf>,
+}
+
+impl Followed {
+    fn new(folder: &Path, rest: &str) -> Self {
+        let file = (!rest.contains('*')).then(|| Resolved::new(&folder.join(rest)).path);
+        Self { folder: Resolved::new(folder).path, file }
+    }
+}
+
+impl Rule {
+    /// A pattern that is only a name is for a file in `home`.
+    pub fn parse(text: &str, home: &Path) -> Option<Self> {
+        let (pattern, database) = match text.strip_prefix('!') {
+            Some(pattern) => (pattern, None),
+            None => text.split_once('=').map(|(pattern, name)| (pattern, Some(name)))?,
+        };
+        let stars = |text: &str| text.matches('*').count();
+        let is_name = |name: &str| name.replace('*', "x").parse::<Name>().is_ok();
+        let sound = !pattern.is_empty()
+            && (pattern.starts_with('/') || !pattern.contains('/'))
+            && stars(pattern) <= 1
+            // Otherwise several files would share one database.
+            && database.is_none_or(|name| is_name(name) && stars(name) == stars(pattern));
+        let (folder, rest) = pattern.split_at(pattern.split('*').next()?.rfind('/').map_or(0, |at| at + 1));
+        let folder = home.join(folder);
+        sound.then(|| Self {
+            pattern: pattern.into(),
+            database: database.map(Into::into),
+            at_start: Followed::new(&folder, rest),
+            folder,
+            rest: rest.into(),
+        })
+    }
+
+    pub fn is_absolute(&self) -> bool {
+        self.pattern.starts_with('/')
+    }
+
+    /// What the pattern's `*` stands for, if the pattern matches this resolved path.
+    pub fn matched(&self, path: &Path) -> Option<String> {
+        let under = |followed: &Followed| {
+            if followed.file.as_deref() == Some(path) {
+                return Some(String::new());
+            }
+            let rest = path.strip_prefix(&followed.folder).ok()?.to_string_lossy();
+            star(&self.rest, &rest).filter(|_| self.is_absolute() || !rest.contains('/'))
+        };
+        // Any number of files can stay local.
+        let anywhere = self.matched_by_name(path).filter(|_| self.database.is_none());
+        anywhere.or_else(|| under(&self.at_start)).or_else(|| under(&Followed::new(&self.folder, &self.rest)))
+    }
+
+    /// The same for a pattern that is only a name, whichever folder the file is in.
+    pub fn matched_by_name(&self, path: &Path) -> Option<String> {
+        star(&self.pattern, &path.file_name()?.to_string_lossy()).filter(|_| !self.is_absolute())
+    }
+
+    /// The file in the pattern's own folder for which its `*` stands for `part`.
+    pub fn file(&self, part: &str) -> PathBuf {
+        self.folder.join(self.rest.replace('*', part))
+    }
+
+    /// Whether the path ends as one that matches would.
+    pub fn may_match(&self, path: &[u8]) -> bool {
+        let end = self.rest.rsplit(['*', '/']).next().unwrap_or_default();
+        let target = self.at_start.file.as_deref().and_then(Path::file_name);
+        path.ends_with(end.as_bytes()) || target.is_some_and(|name| path.ends_with(name.as_encoded_bytes()))
+    }
+}
+
+fn star(pattern: &str, text: &str) -> Option<String> {
+    match pattern.split_once('*') {
+        Some((start, end)) => text.strip_prefix(start)?.strip_suffix(end).map(Into::into),
+        None => (text == pattern).then(String::new),
+    }
+}

@@ -1,0 +1,149 @@
+//! The C library's functions that remove, move or empty a file, which refuse one that Pagefold stands in for.
+//!
+//! They would succeed and do nothing to the database, so the program would go on with data that it believes gone.
+//! Signal handlers call them too, so nothing is allocated for a file whose name ends as no pattern does.
+
+use std::ffi::{CStr, OsStr, c_char, c_int, c_uint, c_void};
+use std::mem::MaybeUninit;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
+
+use libc::AT_FDCWD;
+use pagefold_client::{Files, Resolved};
+use walkdir::WalkDir;
+
+use crate::setting::FILES;
+
+/// Defines each function, which fails if its condition holds and otherwise calls the one that we hide.
+macro_rules! refuse_if {
+    ($(fn $name:ident($($argument:ident: $type:ty),*) => $is_refused:expr;)*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name($($argument: $type),*) -> c_int {
+            static NEXT: AtomicPtr<c_void> = AtomicPtr::new(std::ptr::null_mut());
+            /// `dlsym` is not for signal handlers.
+            #[used]
+            #[unsafe(link_section = ".init_array")]
+            static AT_START: extern "C" fn() = find;
+            extern "C" fn find() {
+                // SAFETY: the name is a C string.
+                NEXT.store(unsafe { libc::dlsym(libc::RTLD_NEXT, concat!(stringify!($name), "\0").as_ptr().cast()) }, Relaxed);
+            }
+            // Another library may start before this one.
+            if NEXT.load(Relaxed).is_null() {
+                find();
+            }
+            // SAFETY: the C library has the function, with this signature and contract.
+            unsafe {
+                let next = std::mem::transmute::<*mut c_void, unsafe extern "C" fn($($type),*) -> c_int>(NEXT.load(Relaxed));
+                if $is_refused { -1 } else { next($($argument),*) }
+            }
+        }
+    )*};
+}
+
+type Text = *const c_char;
+
+refuse_if! {
+    fn unlink(path: Text) => is_removal_refused(AT_FDCWD, path);
+    fn remove(path: Text) => is_removal_refused(AT_FDCWD, path);
+    fn unlinkat(folder: c_int, path: Text, flags: c_int) => is_removal_refused(folder, path);
+    fn rename(from: Text, to: Text) => is_move_refused(AT_FDCWD, from, AT_FDCWD, to);
+    fn renameat(old: c_int, from: Text, new: c_int, to: Text) => is_move_refused(old, from, new, to);
+    fn renameat2(old: c_int, from: Text, new: c_int, to: Text, flags: c_uint) => is_move_refused(old, from, new, to);
+    fn link(from: Text, to: Text) => is_removal_refused(AT_FDCWD, to);
+    fn linkat(old: c_int, from: Text, new: c_int, to: Text, flags: c_int) => is_removal_refused(new, to);
+    fn truncate(path: Text, length: libc::off_t) => is_emptying_refused(path);
+    fn truncate64(path: Text, length: libc::off64_t) => is_emptying_refused(path);
+}
+
+/// A path as the functions that end in `at` take it.
+#[derive(Clone, Copy)]
+struct Entry<'a> {
+    folder: c_int,
+    path: &'a CStr,
+}
+
+impl Entry<'_> {
+    /// The path must be a C string, or null.
+    unsafe fn new(folder: c_int, path: Text) -> Option<Self> {
+        // SAFETY: the caller's promise.
+        (!path.is_null()).then(|| Self { folder, path: unsafe { CStr::from_ptr(path) } })
+    }
+
+    fn is_folder(self) -> bool {
+        let mut status = MaybeUninit::uninit();
+        // SAFETY: the path is a C string, and the call fills `status` in if it succeeds.
+        unsafe {
+            libc::fstatat64(self.folder, self.path.as_ptr(), status.as_mut_ptr(), libc::AT_SYMLINK_NOFOLLOW)
+                == 0
+                && status.assume_init().st_mode & libc::S_IFMT == libc::S_IFDIR
+        }
+    }
+
+    fn resolved(self) -> PathBuf {
+        let folder =
+            if self.folder == AT_FDCWD { ".".into() } else { format!("/proc/self/fd/{}", self.folder) };
+        // A link on the way may be what lists the file, so only the folder is followed here.
+        Resolved::new(folder.as_ref()).path.join(OsStr::from_bytes(self.path.to_bytes()))
+    }
+
+    fn database(self, files: &Files) -> Option<String> {
+        (files.may_list(self.path.to_bytes()) && !self.is_folder())
+            .then(|| files.database_at(&self.resolved()))?
+    }
+}
+
+unsafe fn is_removal_refused(folder: c_int, path: Text) -> bool {
+    // SAFETY: the path is a C string, or null.
+    let (Some(files), Some(entry)) = (FILES.get(), unsafe { Entry::new(folder, path) }) else { return false };
+    refuse(entry, entry.database(files))
+}
+
+/// Programs make a missing file by opening it to be emptied, and mean no harm by it. The path must be a C string, or null.
+pub unsafe fn is_emptying_refused(path: Text) -> bool {
+    // SAFETY: the caller's promise.
+    let (Some(files), Some(entry)) = (FILES.get(), unsafe { Entry::new(AT_FDCWD, path) }) else {
+        return false;
+    };
+    let file = Path::new(OsStr::from_bytes(entry.path.to_bytes()));
+    let may_be_listed = files.may_list(entry.path.to_bytes()) && file.is_file();
+    refuse(entry, may_be_listed.then(|| files.database_at(&Resolved::new(file).path)).flatten())
+}
+
+unsafe fn is_move_refused(old: c_int, from: Text, new: c_int, to: Text) -> bool {
+    // SAFETY: the paths are C strings, or null.
+    let (from, to) = unsafe { (Entry::new(old, from), Entry::new(new, to)) };
+    let (Some(files), Some(from), Some(to)) = (FILES.get(), from, to) else { return false };
+    if !from.is_folder() {
+        return refuse(from, from.database(files)) || refuse(to, to.database(files));
+    }
+    let [old, new] = [from, to].map(|entry| Resolved::entry(&entry.resolved()));
+    // The two can be exchanged, so the new place need not be empty.
+    let moves = [(&old, &old), (&old, &new), (&new, &new)];
+    refuse(from, moves.into_iter().find_map(|(folder, place)| database_within(files, folder, place)))
+}
+
+/// A database that would stand in for one of the folder's files, if the folder were at `place`.
+fn database_within(files: &Files, folder: &Path, place: &Path) -> Option<String> {
+    let listed: Vec<_> = files.folders().map(|it| Resolved::new(it).path).collect();
+    let placed = |path: &Path| place.join(path.strip_prefix(folder).unwrap_or(path));
+    let is_near = |path: &Path| listed.iter().any(|it| it.starts_with(path) || path.starts_with(it));
+    let entries = WalkDir::new(folder).into_iter().filter_entry(|entry| is_near(&placed(entry.path())));
+    let paths =
+        entries.flatten().filter(|entry| !entry.file_type().is_dir()).map(|entry| placed(entry.path()));
+    paths.filter(|path| files.may_list(path.as_os_str().as_bytes())).find_map(|path| files.database_at(&path))
+}
+
+/// If there is a database, says why the call fails, and sets `errno`.
+fn refuse(entry: Entry<'_>, database: Option<String>) -> bool {
+    let Some(name) = database else { return false };
+    crate::complain(&format!(
+        "{} cannot be removed, moved or replaced, since the database {name} would stay as it is. \
+         Use `pagefold drop`, `fork` or `import` for that",
+        entry.path.to_string_lossy()
+    ));
+    // SAFETY: each thread has its own.
+    unsafe { *libc::__errno_location() = libc::EPERM };
+    true
+}

@@ -1,0 +1,134 @@
+//! One listed file is one database, and no other file is. Nothing that is done to the file is ignored in silence.
+
+use std::fs;
+use std::process::Command;
+
+use pagefold_tests::{Pagefold, Sql, binary, connect, extension, output};
+
+use crate::run::complaint;
+
+/// A server, and retired files for `shop`, `tenants/ann` and `tenants/acme/pay`, each with one row.
+fn moved() -> Pagefold {
+    let pagefold = Pagefold::serve();
+    let layout = "mkdir -p tenants/acme tenants/jobs backups
+        for file in shop.db tenants/ann.db tenants/acme/pay.db; do sqlite3 $file 'CREATE TABLE t AS SELECT 1 AS n'; done";
+    output(pagefold.client("sh").args(["-ec", layout]));
+    pagefold.command(&["import", "--retire", "shop.db", "shop"]);
+    pagefold.command(&["import", "--retire", "tenants", "tenants/*"]);
+    pagefold
+}
+
+fn patterns(pagefold: &Pagefold) -> String {
+    format!("shop.db=shop,{}/*.db=tenants/*", pagefold.path("tenants").display())
+}
+
+fn shell(pagefold: &Pagefold, files: &str, script: &str) -> Command {
+    let mut command = pagefold.client(binary());
+    command.args(["run", "--files", files, "--", "sh", "-ec", script]);
+    command
+}
+
+fn rows(pagefold: &Pagefold, name: &str) -> i64 {
+    pagefold.open(name).number("SELECT count(*) FROM t")
+}
+
+#[test]
+fn a_file_of_the_same_name_in_another_folder_is_never_the_database() {
+    let pagefold = moved();
+    let backup = "sqlite3 shop.db '.backup backups/shop.db'";
+    assert!(complaint(&mut shell(&pagefold, "shop.db=shop", backup)).contains("not in PAGEFOLD_FILES"));
+    let drill = format!(
+        "{backup}; cd backups; sqlite3 shop.db 'DELETE FROM t'; sqlite3 ../shop.db 'SELECT n FROM t'"
+    );
+    assert_eq!(output(&mut shell(&pagefold, "shop.db=shop,!*.db", &drill)), "1\n");
+    assert_eq!(rows(&pagefold, "shop"), 1);
+}
+
+#[test]
+fn a_name_that_may_be_meant_for_a_file_in_another_folder_is_refused_with_the_pattern_to_write() {
+    let pagefold = Pagefold::serve();
+    let create = "mkdir -p db; sqlite3 db/shop.db 'CREATE TABLE IF NOT EXISTS t(n)'";
+    for _ in ["while it is missing", "and once it is a database"] {
+        assert!(complaint(&mut shell(&pagefold, "shop.db=shop,!*", create)).contains("/db/shop.db=DATABASE"));
+        output(pagefold.client("sh").args(["-c", create]));
+    }
+}
+
+#[test]
+fn every_spelling_of_a_listed_file_reaches_its_database() {
+    let pagefold = moved();
+    let script =
+        "ln -s ann.db tenants/current.db; ln -s tenants/jobs jobs; ln -s . tenants/again; cd tenants/jobs
+        for file in ../ann.db ../../tenants/.//ann.db ../current.db ../../jobs/../ann.db ../again/ann.db; do
+            sqlite3 $file 'INSERT INTO t VALUES (2)'
+        done
+        rm ../current.db";
+    output(&mut shell(&pagefold, &patterns(&pagefold), script));
+    assert_eq!(rows(&pagefold, "tenants/ann"), 6);
+}
+
+#[test]
+fn a_link_out_of_a_pattern_is_a_database_only_if_it_was_imported_as_that() {
+    let pagefold = moved();
+    let layout = "sqlite3 far 'CREATE TABLE t(n)'; ln -s ../far tenants/big.db";
+    output(pagefold.client("sh").args(["-ec", layout]));
+    let insert =
+        |file| shell(&pagefold, &patterns(&pagefold), &format!("sqlite3 {file} 'INSERT INTO t VALUES (1)'"));
+    assert!(complaint(&mut insert("tenants/big.db")).contains("list that path"));
+    pagefold.command(&["import", "--retire", "tenants", "tenants/*"]);
+    output(&mut insert("tenants/big.db"));
+    assert_eq!(rows(&pagefold, "tenants/big"), 1);
+    output(pagefold.client("ln").args(["-s", "../far", "tenants/twin.db"]));
+    assert!(complaint(&mut insert("tenants/twin.db")).contains("list that path"));
+}
+
+#[test]
+fn no_name_reaches_another_tenants_database() {
+    let pagefold = moved();
+    for file in ["acme\u{2215}pay.db", "ann~1.db", "../tenants/../shop/x.db"] {
+        complaint(&mut shell(
+            &pagefold,
+            &patterns(&pagefold),
+            &format!("sqlite3 tenants/{file} 'SELECT n FROM t'"),
+        ));
+    }
+    for name in ["tenants/acme\u{2215}pay", "tenants/acme\u{2215}pay~1", "tenants/ann~1"] {
+        assert!(connect(&pagefold.uri(name)).is_err(), "{name}");
+    }
+}
+
+#[test]
+fn a_program_cannot_remove_or_replace_a_listed_file() {
+    let pagefold = moved();
+    let files = patterns(&pagefold);
+    let prepare = "sqlite3 tenants/jobs/new.db 'CREATE TABLE t(n)'; mkdir old; cp shop.db.imported old/a.db";
+    output(&mut shell(&pagefold, &files, prepare));
+    for script in [
+        "rm -f shop.db",
+        "unlink tenants/ann.db",
+        "rm -r tenants/jobs",
+        "mv old/a.db tenants/ann.db",
+        "mv tenants/ann.db tenants/bob.db",
+        "mv tenants/acme gone",
+        "mv old tenants/old",
+        ": >shop.db",
+        "/usr/bin/python3 -c \"import shutil; shutil.copy('old/a.db', 'shop.db')\"",
+    ] {
+        assert!(complaint(&mut shell(&pagefold, &files, script)).contains("pagefold drop"), "{script}");
+    }
+    let others = "mkdir tenants/a; echo >tenants/a/b; mv tenants/a tenants/c; mv old/a.db old/shop.db; rm -r tenants/c old";
+    output(&mut shell(&pagefold, &files, others));
+}
+
+#[test]
+fn a_file_that_somebody_else_has_removed_or_replaced_is_not_opened_as_if_nothing_had_happened() {
+    let pagefold = moved();
+    fs::remove_file(pagefold.path("shop.db")).unwrap();
+    fs::copy(pagefold.path("shop.db.imported"), pagefold.path("tenants/ann.db")).unwrap();
+    for (file, what) in [("shop.db", "removed"), ("tenants/ann.db", "replaced")] {
+        let mut sqlite = pagefold.client("sqlite3");
+        sqlite.args([":memory:", &format!(".load {}", extension().display()), &format!(".open {file}")]);
+        let said = complaint(sqlite.arg("SELECT n FROM t").env("PAGEFOLD_FILES", patterns(&pagefold)));
+        assert!(said.contains(&format!("has been {what}")), "{said}");
+    }
+}
