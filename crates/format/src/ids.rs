@@ -61,3 +61,13 @@ impl Epoch {
         Self(self.0 + 1)
     }
 }
+
+impl DatabaseId {
+    /// An id starts with the number of its group, so that finding it needs no catalog.
+    pub const GROUP_SHIFT: u32 = 48;
+
+    /// The number of its group.
+    pub fn group(self) -> u16 {
+        (self.0 >> Self::GROUP_SHIFT) as u16
+    }
+}

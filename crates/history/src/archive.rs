@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use pagefold_format::proof::ORIGIN;
 use pagefold_format::{DatabaseId, Epoch};
 use pagefold_store::{CommitStore, Guard, Op, PackStore, Write};
@@ -38,6 +39,10 @@ const KEPT_FOR_SHORT_MEMTABLES: u64 = 16;
 /// Which commit store holds a database's keys.
 pub type Placement = Arc<dyn Fn(DatabaseId) -> Arc<dyn CommitStore> + Send + Sync>;
 
+/// Finds all of a cluster's commit stores.
+pub type EveryStore =
+    Arc<dyn Fn() -> BoxFuture<'static, Result<Vec<Arc<dyn CommitStore>>, Error>> + Send + Sync>;
+
 /// How a server keeps history.
 #[derive(Clone)]
 pub struct Options {
@@ -62,6 +67,8 @@ pub struct Options {
     pub may_prove: Arc<dyn Fn() -> bool + Send + Sync>,
     /// The settings that a database starts with, unless it is a fork or has been recovered.
     pub first_settings: Arc<dyn Fn() -> Settings + Send + Sync>,
+    /// `None` if there is only one.
+    pub every_store: Option<EveryStore>,
 }
 
 impl Default for Options {
@@ -77,6 +84,7 @@ impl Default for Options {
             clock: Arc::new(SystemClock),
             may_prove: Arc::new(|| true),
             first_settings: Arc::new(Settings::new),
+            every_store: None,
         }
     }
 }

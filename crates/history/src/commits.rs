@@ -3,9 +3,9 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use pagefold_format::{CommitId, PageSet, Timestamp, Version};
+use pagefold_format::{CommitId, PageSet, Timestamp, Version, pages_above};
 
-use crate::layer::{CommitBlock, Layer, Packs};
+use crate::layer::{CommitBlock, Kind, Layer, Packs};
 use crate::manifest::Manifest;
 use crate::record::CommitMetadata;
 use crate::{Commit, Error, History, Summary};
@@ -99,6 +99,11 @@ impl History {
                 return Ok(None);
             }
             for layer in manifest.layers.iter().filter(|layer| layer.last > from && layer.first <= to) {
+                if layer.kind == Kind::Base && from < layer.first {
+                    // A backup has put older layers under it, and no commit lists the pages that were dropped between.
+                    let before = self.commit_up_to(from).await?;
+                    pages |= pages_above(0, before.map_or(0, |commit| commit.shape.page_count));
+                }
                 let overlap = to.min(layer.last).0 - from.max(layer.first).0.min(to.0);
                 if (from < layer.first && layer.last <= to) || overlap > MOST_COMMITS_TO_LIST {
                     pages |= &self.archive.packs.root(layer).await?.touched;

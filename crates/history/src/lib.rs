@@ -49,7 +49,7 @@ mod sweep;
 mod time;
 mod verify;
 
-pub use archive::{Archive, Options, Placement, Pressure, Reservation};
+pub use archive::{Archive, EveryStore, Options, Placement, Pressure, Reservation};
 pub use checkpoint::{
     Checkpoint, Copies, Damage, DatabaseLabel, Filled, Folder, Found, Has, LayerFolder, Now, Presence,
     Retired, Supply, Watermark,

@@ -133,15 +133,14 @@ impl Archive {
             }
             holders.extend(store.scan(keys.fork_refs(), 1).await?.first().map(|_| store));
         }
-        // Fork references are only ever compared within one group. A family is split only if groups were added meanwhile.
-        let store = match holders[..] {
-            [] => &stores[0],
-            [store] => store,
-            _ => return Ok(()),
-        };
-        let ops = vec![Op::Put(keys.released(), keys::encode(&()))];
-        keys::write(&**store, Write { guards: Vec::new(), ops }).await?;
-        self.delete_unused(&**store, home, uncounted(self.stored_layers(home).await?), None).await
+        if holders.is_empty() {
+            holders.push(&stores[0]);
+        }
+        for store in &holders {
+            let ops = vec![Op::Put(keys.released(), keys::encode(&()))];
+            keys::write(&***store, Write { guards: Vec::new(), ops }).await?;
+        }
+        self.delete_unused(&**holders[0], home, uncounted(self.stored_layers(home).await?), None).await
     }
 
     async fn stored_layers(&self, home: DatabaseId) -> Result<BTreeSet<LayerId>, Error> {
@@ -199,22 +198,17 @@ impl Archive {
         mut unused: BTreeMap<LayerId, PackCount>,
         holder: Option<DatabaseId>,
     ) -> Result<(), Error> {
-        let keys = Keys::of(home);
-        // In this order: a new reference is only ever to a layer that the manifest or another reference lists.
-        for layer in Manifest::get(store, &keys).await?.iter().flat_map(|manifest| &manifest.layers) {
-            unused.remove(&layer.id);
+        if unused.is_empty() {
+            return Ok(());
         }
-        let fork_refs = store.scan_confirmed(keys.fork_refs(), MOST_FORK_REFS).await?;
-        if fork_refs.len() == MOST_FORK_REFS {
-            return Err(Error::Invalid(format!(
-                "packs cannot be deleted while a database has {MOST_FORK_REFS} forks"
-            )));
-        }
-        for (_, fork_ref) in
-            fork_refs.iter().filter(|(key, _)| holder.is_none_or(|holder| *key != keys.fork_ref(holder)))
+        spare_referenced(store, home, &mut unused, holder).await?;
+        // A fork is in its parent's group. Only a recovery can put the users of a layer in several.
+        if let Some(every_store) = self.options.every_store.as_ref().filter(|_| !unused.is_empty())
+            && (unused.keys().any(LayerId::is_copy) || store.get(Keys::of(home).released()).await?.is_some())
         {
-            let held: BTreeSet<LayerId> = keys::decode(fork_ref)?;
-            unused.retain(|layer, _| !held.contains(layer));
+            for store in every_store().await? {
+                spare_referenced(&*store, home, &mut unused, holder).await?;
+            }
         }
         let mut names = Vec::new();
         for (layer, count) in unused {
@@ -228,6 +222,33 @@ impl Archive {
         let deletes: Vec<_> = names.iter().map(|name| self.packs.delete(name).boxed()).collect();
         Ok(stream::iter(deletes).buffer_unordered(PARALLEL_DELETES).try_collect().await?)
     }
+}
+
+/// Takes out of `unused` the layers that one commit store has a use for, `holder`'s aside.
+async fn spare_referenced(
+    store: &dyn CommitStore,
+    home: DatabaseId,
+    unused: &mut BTreeMap<LayerId, PackCount>,
+    holder: Option<DatabaseId>,
+) -> Result<(), Error> {
+    let keys = Keys::of(home);
+    // In this order: a new reference is only ever to a layer that the manifest or another reference lists.
+    for layer in Manifest::get(store, &keys).await?.iter().flat_map(|manifest| &manifest.layers) {
+        unused.remove(&layer.id);
+    }
+    let fork_refs = store.scan_confirmed(keys.fork_refs(), MOST_FORK_REFS).await?;
+    if fork_refs.len() == MOST_FORK_REFS {
+        return Err(Error::Invalid(format!(
+            "packs cannot be deleted while a database has {MOST_FORK_REFS} forks"
+        )));
+    }
+    for (_, fork_ref) in
+        fork_refs.iter().filter(|(key, _)| holder.is_none_or(|holder| *key != keys.fork_ref(holder)))
+    {
+        let held: BTreeSet<LayerId> = keys::decode(fork_ref)?;
+        unused.retain(|layer, _| !held.contains(layer));
+    }
+    Ok(())
 }
 
 fn uncounted(layers: BTreeSet<LayerId>) -> BTreeMap<LayerId, PackCount> {

@@ -257,9 +257,14 @@ impl Pass<'_> {
         let (mut named, to_mend) = self.copies.name(source);
         self.to_read.borrow_mut().extend(to_mend);
         let is_continued = |has: Has| matches!(has, Has::Yes | Has::Collected);
+        // A recovery takes its checkpoint on an admin's word, so nothing that a source says under one id makes up for
+        // what the backup has under another. That is retired, and is built on only until the new id has its own.
+        let is_known = earlier.iter().any(|(has, old)| is_continued(*has) && old.id == source.id);
+        let is_built_on =
+            |has: Has, old: &Checkpoint| is_continued(has) && (old.id == source.id || !is_known);
         // Older history that turns out to be damaged is put together with the new in another way.
         let new = loop {
-            let continued = earlier.iter().filter(|(has, _)| is_continued(*has)).map(|(_, old)| old);
+            let continued = earlier.iter().filter(|(has, old)| is_built_on(*has, old)).map(|(_, old)| old);
             let mut new = named.clone().for_backup(continued, self.now);
             let found = self.fill(&mut new, Some(source)).await?;
             if let Some(damage) = found.iter().find(|it| source.is_unaware_of(it)) {
@@ -272,7 +277,7 @@ impl Pass<'_> {
                 earlier.iter_mut().map(|(_, old)| old).chain([&mut named]).for_each(|it| it.mark(damage));
             }
         };
-        earlier.retain(|(has, old)| !(is_continued(*has) && new.covers(old, self.now)));
+        earlier.retain(|(has, old)| !(is_continued(*has) && old.id == new.id && new.covers(old, self.now)));
         let mut kept = vec![new];
         for (has, mut old) in earlier {
             old.retire(has == Has::No, self.now);
@@ -419,7 +424,9 @@ impl Pass<'_> {
                     format!("the backup's {object} was damaged, so any history that only it had is lost");
                 self.done.borrow_mut().warnings.push(warning);
             }
-            self.before.folder(id).retain(self.to, &kept.iter().collect::<Vec<_>>()).await?;
+            // Any checkpoint can call another database's id its ancestor.
+            let others = found.checkpoints.iter().filter(|it| it.origin() != origin);
+            self.before.folder(id).retain(self.to, &kept.iter().chain(others).collect::<Vec<_>>()).await?;
         }
         Ok(())
     }

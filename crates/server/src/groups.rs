@@ -19,8 +19,7 @@ use crate::keys::{Key, Records, Upgrade};
 use crate::log::Log;
 use crate::ownership::{Conditions, Leases, on_lease_thread};
 
-/// A database's id starts with the number of its group, so that finding it needs no catalog.
-const GROUP_SHIFT: u32 = 48;
+const GROUP_SHIFT: u32 = DatabaseId::GROUP_SHIFT;
 
 /// In the list of groups, this precedes the URLs of one whose packs are in a cell of its own. A server that has not
 /// been told where that is must not use the group, and one of the previous release cannot.
@@ -32,7 +31,7 @@ const GROUPS_TO_START_WITH: usize = 3;
 
 /// The number of a database's group.
 pub fn number_of(database: DatabaseId) -> u16 {
-    (database.0 >> GROUP_SHIFT) as u16
+    database.group()
 }
 
 /// The commit store's groups, in the same order on every server. The first also holds the catalog.
@@ -236,6 +235,30 @@ impl Groups {
     /// The group that holds the catalog and the list of groups.
     pub fn first(&self) -> Arc<Group> {
         self.known.read()[&0].clone()
+    }
+
+    /// The cluster's own random number, which no tenant sees.
+    pub async fn identity(&self) -> Result<u64, Refusal> {
+        let first = self.first();
+        let key = Key::<u64>::new(&first.records, "identity".into());
+        loop {
+            match key.get().await? {
+                Some(identity) => return Ok(identity),
+                None => key.swap(None, Some(&fastrand::u64(..))).await?,
+            };
+        }
+    }
+
+    /// The stores of all the groups that the cluster has by now, or else an error.
+    pub async fn every_store(&self) -> Result<Vec<Arc<dyn CommitStore>>, Refusal> {
+        self.refresh().await?;
+        let out_of_reach = self.out_of_reach.read().first().copied();
+        match out_of_reach {
+            Some(number) => {
+                Err(Refusal::Later(format!("group {number} was added after this server started")))
+            }
+            None => Ok(self.all().iter().map(|group| group.store.clone()).collect()),
+        }
     }
 
     pub fn all(&self) -> Vec<Arc<Group>> {

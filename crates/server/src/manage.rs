@@ -226,9 +226,12 @@ impl Node {
         // Each attempt needs an unused id. All of one request's differ only in these bits.
         const ATTEMPT_BITS: u32 = 12;
         let group = self.groups.of(parent.ownership().listing.id).await?;
-        let child = group.database_id(nonce << ATTEMPT_BITS | fastrand::u64(..1 << ATTEMPT_BITS));
+        let request = self.scramble(nonce).await?;
+        let child = group.database_id(request << ATTEMPT_BITS | fastrand::u64(..1 << ATTEMPT_BITS));
+        // An owner of an earlier release took the nonce as it came.
+        let attempts = [child, group.database_id(nonce << ATTEMPT_BITS)].map(|id| id.0 >> ATTEMPT_BITS);
         let is_done = async || match self.look_up(name).await? {
-            Some(named) if named.0 >> ATTEMPT_BITS == child.0 >> ATTEMPT_BITS => Ok(true),
+            Some(named) if attempts.contains(&(named.0 >> ATTEMPT_BITS)) => Ok(true),
             Some(_) => Err(Refusal::Invalid(format!("{name} exists already; choose another name"))),
             None => Ok(false),
         };
@@ -236,6 +239,9 @@ impl Node {
             return Ok(());
         }
         let version = locate(parent.history(), at).await?.version;
+        if self.archive.has_trace_of(child).await.map_err(refusal::of)? {
+            return Err(Refusal::Later("two databases drew the same id".into()));
+        }
         let listing = self.reserve(name, &group, child).await?;
         let forked = parent.history().fork(version, child).await;
         let registered = match forked {
@@ -250,6 +256,14 @@ impl Node {
             tracing::warn!(%name, %error, "could not store a new fork's checkpoint");
         }
         is_done().await?.then_some(()).ok_or(Refusal::Later("the name is being created and dropped".into()))
+    }
+
+    /// A number that every server derives from a client's, and that the client cannot steer to another database's id.
+    async fn scramble(&self, nonce: u64) -> Result<u64, Refusal> {
+        let is_upgraded = self.upgrade.is_complete(ProtocolVersion::V4);
+        let secret = if is_upgraded { self.groups.identity().await? } else { 0 };
+        let hash = blake3::hash([secret, nonce].map(u64::to_le_bytes).as_flattened());
+        Ok(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
     }
 
     fn directions(&self, destination: Destination) -> Directions {

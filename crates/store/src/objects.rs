@@ -38,9 +38,16 @@ impl Objects {
     /// given in the query instead, in lower case and without the `AWS_`. Spare endpoints may follow
     /// the first, after commas, and `authority=FILE` names the certificate that signed theirs.
     pub fn open(location: &str) -> Result<Self, PackError> {
+        // As in `file:///mnt` and `host:/mnt`, or `~/mnt` where no shell has expanded it.
+        let first_part = location.split('/').next().unwrap_or_default();
+        let is_no_path = first_part.ends_with(':') || first_part == "~";
         match Url::parse(location) {
             Ok(url) if url.scheme() == "s3" => Self::s3(&url),
-            Ok(url) if url.has_host() => Err(unavailable("packs go in a folder or in s3://BUCKET/PREFIX")),
+            url if is_no_path || url.as_ref().is_ok_and(|url| url.has_host() || url.scheme() == "file") => {
+                Err(unavailable(
+                    "packs go in a folder or in s3://BUCKET/PREFIX. If that is a folder's name, begin it with ./",
+                ))
+            }
             _ => Self::folder(location.as_ref()),
         }
     }

@@ -21,6 +21,15 @@ async fn a_folder_conforms() {
     conforms(&Objects::open(folder.path().join("new/packs").to_str().unwrap()).unwrap()).await;
 }
 
+#[test]
+fn a_place_that_is_not_understood_is_refused() {
+    for place in
+        ["file:///mnt/backup", "file:backup", "nas:/backup", "me@nas:/backup", "~/backup", "gs://backup"]
+    {
+        assert!(Objects::open(place).is_err(), "{place}");
+    }
+}
+
 #[tokio::test]
 async fn ceph_conforms() {
     let folder = tempfile::tempdir().unwrap();

@@ -45,12 +45,6 @@ impl Machine {
     }
 }
 
-fn recovered(backup: &str) -> Pagefold {
-    let new = Pagefold::serve();
-    recover(&new, &["--from", backup]);
-    new
-}
-
 #[test]
 fn a_clock_that_is_ahead_expires_no_dropped_database_even_in_a_backup_that_it_began() {
     for has_begun_it in [false, true] {

@@ -121,3 +121,29 @@ async fn a_cells_bucket_has_the_watermarks_of_its_own_databases_whichever_server
     assert!(Watermark::read_all(&*from_first).await.unwrap().contains_key(&id));
     assert_eq!(cells.map(|cell| files(&cell).len()), [0, 1]);
 }
+
+#[test]
+fn databases_that_shared_packs_and_come_back_in_different_groups_outlive_each_other() {
+    let (source, folder) = (Pagefold::serve(), tempfile::tempdir().unwrap());
+    let [old, backup] = ["old", "backup"].map(|name| source.path(name));
+    let shops: Vec<_> = (10..26).map(|number| format!("shop{number}")).collect();
+    shops.iter().for_each(|name| source.open(name).run("CREATE TABLE t(x)"));
+    source.command(&["backup", "--to", text(&old)]);
+    for name in &shops {
+        source.open(name).run("INSERT INTO t VALUES (1)");
+        source.command(&["fork", name, &format!("{name}-trial")]);
+    }
+    source.command(&["backup", "--to", text(&backup)]);
+
+    let pagefold = cluster(&folder);
+    recover(&pagefold, &["--from", text(&old)]);
+    let histories = offered(&complaint(&pagefold, &["recover", "--from", text(&backup), "--dry-run"]));
+    let choices = histories.iter().flat_map(|history| ["--history", history]);
+    let back = recover(&pagefold, &["--from", text(&backup)].into_iter().chain(choices).collect::<Vec<_>>());
+    for shop in &shops {
+        let mut pair: Vec<_> = back.keys().filter(|name| name.starts_with(shop)).collect();
+        pair.sort_by_key(|name| !folder.path().join(id_of(&pagefold, name)).exists());
+        pagefold.command(&["drop", pair[0], "--forever", "--yes"]);
+        pagefold.command(&["verify", pair[1]]);
+    }
+}

@@ -9,8 +9,10 @@ mod drops;
 mod groups;
 mod histories;
 mod mixed;
+mod neighbours;
 mod pack_store;
 mod record;
+mod shrinking;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -19,6 +21,7 @@ use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use pagefold_client::{Admin, Client, Settings};
 use pagefold_tests::{Pagefold, binary, extension, output};
 use serde_json::Value;
 
@@ -140,6 +143,27 @@ fn flip_at(file: &Path, at: impl FnOnce(usize) -> usize) {
 
 fn flip(file: &Path) {
     flip_at(file, |length| length / 2);
+}
+
+fn admin(pagefold: &Pagefold) -> Admin {
+    Admin::new(Client::new(Settings::new(&pagefold.url)).unwrap())
+}
+
+/// Shortens a window, and waits until all but the head has been collected.
+fn collect_all(pagefold: &Pagefold, name: &str) {
+    pagefold.command(&["retention", name, "1s"]);
+    let folder = packs_of(pagefold).join(id_of(pagefold, name));
+    eventually("it collected", || {
+        pagefold.command(&["gc", name]);
+        json(pagefold, &["log", name]).as_array().unwrap().len() == 1 && packs_in(&folder).len() == 1
+    });
+}
+
+/// A new server that has recovered all of a backup.
+fn recovered(backup: &str) -> Pagefold {
+    let new = Pagefold::serve();
+    recover(&new, &["--from", backup]);
+    new
 }
 
 fn packs_of(pagefold: &Pagefold) -> PathBuf {

@@ -3,6 +3,8 @@
 //! It gets a new id, and borrows the checkpoint's layers as a fork would. So nothing that it writes can overwrite the
 //! old database's packs, and no client's cache or snapshot of that one can be taken for this one's.
 
+use std::collections::{BTreeSet, HashSet};
+
 use pagefold_format::{CommitId, DatabaseId, Epoch, Timestamp, Version};
 use pagefold_store::{Guard, Op, Write};
 
@@ -41,6 +43,43 @@ impl Archive {
             None => Presence::Unused,
             Some(_) if folder.newest_sequence() > sequence => Presence::Stale,
             Some(_) => Presence::Current,
+        })
+    }
+
+    /// Whether the pack store has anything under an id. A commit store forgets the ids from before a recovery, though
+    /// their packs are still in use.
+    pub async fn has_trace_of(&self, id: DatabaseId) -> Result<bool, Error> {
+        let store = self.pack_store();
+        Ok(!Folder::list(store, id).await?.is_empty() || !store.list(&id.to_string()).await?.is_empty())
+    }
+
+    /// Fails unless no owner can ever write, or has yet to list, a layer that a checkpoint from outside names. Whoever
+    /// could claim such a layer could have it mended, or swept, under its owner.
+    ///
+    /// `uploaded_to` is the id whose folder was filled for this recovery, if there is one.
+    pub async fn check_layers(
+        &self,
+        checkpoint: &Checkpoint,
+        uploaded_to: Option<DatabaseId>,
+    ) -> Result<(), Error> {
+        let (store, mut doubtful) = (self.pack_store(), checkpoint.manifest.layers.clone());
+        doubtful.retain(|layer| !(layer.id.is_copy() && Some(layer.id.home) == uploaded_to));
+        for home in doubtful.iter().map(|layer| layer.id.home).collect::<BTreeSet<_>>() {
+            if Folder::list(store, home).await?.is_fenced() {
+                doubtful.retain(|layer| layer.id.home != home);
+            }
+        }
+        // A fork may be lost without its parent.
+        for id in checkpoint.ancestors().iter().chain([&checkpoint.id]).rev() {
+            if !doubtful.is_empty() {
+                let stored = Folder::list(store, *id).await?.read(store).await?.checkpoints;
+                let layers = stored.iter().flat_map(|it| &it.manifest.layers);
+                let listed: HashSet<_> = layers.map(|layer| (layer.id, layer.root)).collect();
+                doubtful.retain(|layer| !listed.contains(&(layer.id, layer.root)));
+            }
+        }
+        doubtful.first().map_or(Ok(()), |layer| {
+            Err(Error::Invalid(format!("the layer {} is not, or is no longer, this database's", layer.id)))
         })
     }
 

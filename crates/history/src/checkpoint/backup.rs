@@ -160,6 +160,17 @@ impl Checkpoint {
             && !ours.damaged_layers().any(|layer| !is_shared(layer) && has_any(layer.first, layer.last))
     }
 
+    /// Whether this begins with the very layers of `other`, and so has its versions whatever else it says.
+    pub fn begins_with(&self, other: &Self) -> bool {
+        let (ours, theirs) = (&self.manifest, &other.manifest);
+        let outline = |it: &Layer| (it.fingerprint(), it.root, it.kind, it.last, it.last_time);
+        let shared = ours.layers.iter().take_while(|it| it.first <= theirs.folded.version);
+        let gaps = ours.extras.gaps.iter().filter(|it| it.after < theirs.folded.version);
+        ours.gc_horizon == theirs.gc_horizon
+            && shared.map(outline).eq(theirs.layers.iter().map(outline))
+            && gaps.eq(theirs.extras.gaps.iter().filter(|it| it.after < theirs.folded.version))
+    }
+
     /// Whether `other` reaches further back, to versions that its window or a hold still protects.
     pub fn lacks_older_history_of(&self, other: &Self, now: Now) -> bool {
         // A source collects by time that it is sure of, but only the backup keeps to a window that it has given up.

@@ -126,6 +126,10 @@ impl Folder {
         &self.claims
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.entries.is_empty() && !self.is_fenced && self.claims.is_empty()
+    }
+
     pub(crate) fn newest_sequence(&self) -> Option<u64> {
         self.entries.last().map(|entry| entry.sequence)
     }

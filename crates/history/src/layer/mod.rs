@@ -47,6 +47,11 @@ impl LayerId {
         format!("{self}/{pack}.pack")
     }
 
+    /// Whether a recovery has copied it in. No owner has this epoch.
+    pub fn is_copy(&self) -> bool {
+        self.epoch == Epoch(0)
+    }
+
     /// The layer that one of `home`'s packs belongs to.
     pub fn of_pack(home: DatabaseId, name: &str) -> Option<Self> {
         let (epoch, serial) = name.split('/').nth(1)?.split_once('-')?;

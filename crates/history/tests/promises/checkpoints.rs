@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use pagefold_format::{DatabaseId, Timestamp, Version};
 use pagefold_history::{Archive, Checkpoint, Clock, DatabaseLabel, Error, Folder, Now, Supply};
-use pagefold_store::{Memory, Objects, PackStore};
+use pagefold_store::{CommitStore, Memory, Objects, PackStore};
 
 use crate::world::{DAY, Database, HOUR, World};
 
@@ -153,6 +153,28 @@ async fn whenever_the_fence_comes_the_old_owner_deletes_nothing_that_the_recover
         world.server().destroy(db.id, Some(label())).await.unwrap();
         check_recovery(&world, freeze(&world).await, &db, checkpoint, &[]).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_is_kept_for_a_database_in_another_group() {
+    let (mut world, groups) =
+        (World::new(), [(); 2].map(|()| Arc::new(Memory::default()) as Arc<dyn CommitStore>));
+    let mut db = create(&world).await;
+    db.load(10).await;
+    let (lent, home, other) = (db.history.lend(true).await.unwrap(), DatabaseId(2), DatabaseId(3));
+    let supply = Supply { store: &*world.stores, checkpoints: &[&lent], copied: &|_| () };
+    let copy = lent.moved_to(home);
+    copy.fill(&*world.stores, Some(supply), &|_| false).await.unwrap();
+
+    let all = groups.to_vec();
+    world.options.every_store = Some(Arc::new(move || Box::pin(std::future::ready(Ok(all.clone())))));
+    let placement = Arc::new(move |id: DatabaseId| groups[id.0 as usize % 2].clone());
+    let server = Archive::new(placement, world.stores.clone(), world.options.clone());
+    for id in [other, home] {
+        server.adopt(id, copy.clone(), Some(home)).await.unwrap();
+    }
+    server.destroy(home, Some(label())).await.unwrap();
+    server.take_over(other, Some(label())).await.unwrap().verify(Version(1)).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -95,7 +95,8 @@ struct Recovery<'a> {
 
 /// The sources' tips of one database.
 type Tips<'a> = Vec<Tip<'a>>;
-type Chosen<'a> = (Rescue<'a>, Choice<'a>);
+/// What is to be copied in, and the id that is reserved for it.
+type Chosen<'a> = (Rescue<'a>, Choice<'a>, DatabaseId);
 
 /// Brings back each database that `from` has and the cluster lacks, and those that it has lost. Without `from`, it
 /// brings back all that the cluster's own pack store has.
@@ -162,10 +163,15 @@ async fn survey_and_recover(
                 tips.iter().any(|it| named.contains_key(&it.id) || recovery.inventory.contains_key(&it.id));
             if !source.is_own || other.is_none() || is_ours || databases.contains_key(&origin) {
                 databases.entry(origin).or_default().extend(tips.into_iter().map(|tip| (source, tip)));
+            } else {
+                recovery.note_passed_over(&tips);
             }
         }
     }
     recovery.note_unreadable(other.unwrap_or(own).survey, &databases, &named).await?;
+    if other.is_some() && options.release {
+        recovery.note_unreadable(own.survey, &databases, &BTreeMap::new()).await?;
+    }
     databases.retain(|_, tips| tips.iter().any(|(_, tip)| options.includes(&tip.label.name)));
     options.check_choices(&databases)?;
     if !options.dry_run {
@@ -293,10 +299,10 @@ impl Recovery<'_> {
                 self.note_recovered(name.parse().map_err(pagefold_client::Error::from)?, &checkpoint);
                 return Ok(None);
             }
-            if !choice.source.is_own {
-                return Ok(Some((rescue, choice)));
-            }
             let id = self.reserve(&rescue).await?;
+            if !choice.source.is_own {
+                return Ok(Some((rescue, choice, id)));
+            }
             self.adopt(id, &rescue, choice, None).await.map(|()| None)
         };
         let to_copy = self.attempt(&name, start).await.flatten();
@@ -309,15 +315,14 @@ impl Recovery<'_> {
     /// Copies databases that share layers into the folder of the first, which lends them to the others. It comes back
     /// last, since it deletes from then on what nobody holds.
     async fn copy_family(&self, family: Vec<Chosen<'_>>) {
-        let name = family[0].0.latest.label.name.clone();
-        let Some(home) = self.attempt(&name, self.reserve(&family[0].0)).await else { return };
-        for (rescue, choice) in family.into_iter().rev() {
-            self.attempt(&rescue.latest.label.name, self.copy(&rescue, choice, home)).await;
+        let (.., home) = family[0];
+        for member in family.into_iter().rev() {
+            self.attempt(&member.0.latest.label.name.clone(), self.copy(member, home)).await;
             self.progress.finish_one();
         }
     }
 
-    async fn copy(&self, rescue: &Rescue<'_>, mut choice: Choice<'_>, home: DatabaseId) -> Result<(), Error> {
+    async fn copy(&self, (rescue, mut choice, id): Chosen<'_>, home: DatabaseId) -> Result<(), Error> {
         let Choice { source, checkpoint, losses, .. } = &mut choice;
         // Damage is copied only once it has been marked.
         loop {
@@ -331,7 +336,7 @@ impl Recovery<'_> {
             *checkpoint = rest.ok_or_else(|| nothing_left(losses.join("; ")))?;
         }
         *checkpoint = checkpoint.moved_to(home);
-        self.adopt(self.reserve(rescue).await?, rescue, choice, Some(home)).await
+        self.adopt(id, &rescue, choice, Some(home)).await
     }
 
     async fn reserve(&self, rescue: &Rescue<'_>) -> Result<DatabaseId, Error> {
@@ -390,6 +395,19 @@ impl Recovery<'_> {
         }
         self.note_recovered(name, checkpoint);
         Ok(())
+    }
+
+    /// Names a database that only the cluster's own pack store has, in a recovery from elsewhere. Its packs may be
+    /// shared with those that come back, so this also keeps them from being released.
+    fn note_passed_over(&self, tips: &[&Checkpoint]) {
+        if let Some(tip) = tips.iter().find(|it| !it.is_tombstone() && self.options.includes(&it.label.name))
+        {
+            self.note(format!(
+                "{} ({}) is not recovered: only the cluster's own pack store has it. Unless it is another cluster's, \
+                 run `pagefold recover` without --from",
+                tip.label.name, tip.id
+            ));
+        }
     }
 
     async fn note_unreadable(
@@ -458,13 +476,13 @@ impl Recovery<'_> {
     }
 }
 
-/// Sorts databases into those that share layers, and keeps their order.
+/// Sorts databases into those that share layers and a group, and keeps their order. Each group gets a copy of its own.
 fn families(chosen: Vec<Chosen>) -> Vec<Vec<Chosen>> {
     let mut sets = UnionFind::new(chosen.len());
-    let mut first_in = BTreeMap::<DatabaseId, usize>::new();
-    for (at, (_, choice)) in chosen.iter().enumerate() {
+    let mut first_in = BTreeMap::new();
+    for (at, (_, choice, id)) in chosen.iter().enumerate() {
         for layer in choice.checkpoint.layers() {
-            sets.join(at, *first_in.entry(layer.home()).or_insert(at));
+            sets.join(at, *first_in.entry((layer.home(), id.group())).or_insert(at));
         }
     }
     let mut families = BTreeMap::<usize, Vec<Chosen>>::new();

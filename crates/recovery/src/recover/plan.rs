@@ -125,6 +125,7 @@ impl Recovery<'_> {
                     ));
                 }
             }
+            histories.iter().for_each(|history| self.warn_of_replaced(history));
             return Ok(histories);
         };
         let mut history = vec![(source, named)];
@@ -134,6 +135,21 @@ impl Recovery<'_> {
             }
         }
         Ok(vec![history])
+    }
+
+    /// Offers what a backup has kept from before a recovery, where only that recovery's word says that it came back.
+    fn warn_of_replaced(&self, history: &History) {
+        let (_, newest) = history[0];
+        for (_, kept) in history
+            .iter()
+            .filter(|(_, it)| it.retired.is_some() && it.id != newest.id && !newest.begins_with(it))
+        {
+            self.warn(format!(
+                "{} has been through a recovery. The backup also has it as it was before, in {}",
+                kept.label.name,
+                describe(kept)
+            ));
+        }
     }
 
     /// For a database that the cluster has: repairs it if asked to, and sees whether `others` have what it lacks.

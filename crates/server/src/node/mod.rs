@@ -112,7 +112,15 @@ impl Node {
         let placement =
             move |id| placed.known(id).expect("a database is opened through its group").store.clone();
         let [for_proofs, for_settings] = [(); 2].map(|()| groups.upgrade());
+        let all = groups.clone();
+        let every_store = move || {
+            let all = all.clone();
+            async move {
+                all.every_store().await.map_err(|why| pagefold_history::Error::Unavailable(why.to_string()))
+            }
+        };
         let options = Options {
+            every_store: Some(Arc::new(move || Box::pin(every_store()))),
             may_prove: Arc::new(move || for_proofs.is_complete(ProtocolVersion::V3)),
             first_settings: Arc::new(move || {
                 let setting =

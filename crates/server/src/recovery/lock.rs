@@ -13,8 +13,7 @@ use pagefold_protocol::recovery::LOCK_TERM;
 use pagefold_store::PackStore;
 
 use super::packs::later;
-use crate::groups::Group;
-use crate::keys::Key;
+use crate::groups::Groups;
 
 const FOLDER: &str = "recovering";
 const HELD: &str = ".held";
@@ -26,14 +25,8 @@ pub struct Lock<'a> {
 }
 
 impl<'a> Lock<'a> {
-    pub async fn of(first: &Group, store: &'a dyn PackStore) -> Result<Self, Refusal> {
-        let key = Key::<u64>::new(&first.records, "identity".into());
-        loop {
-            match key.get().await? {
-                Some(identity) => return Ok(Self { store, name: format!("{FOLDER}/{identity:016x}") }),
-                None => key.swap(None, Some(&fastrand::u64(..))).await?,
-            };
-        }
+    pub async fn of(groups: &Groups, store: &'a dyn PackStore) -> Result<Self, Refusal> {
+        Ok(Self { store, name: format!("{FOLDER}/{:016x}", groups.identity().await?) })
     }
 
     /// Takes or renews it.

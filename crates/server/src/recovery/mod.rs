@@ -73,8 +73,8 @@ impl Node {
             }
             // A server of the previous release would not heed it.
             Request::Lock | Request::Unlock if !self.upgrade.is_complete(ProtocolVersion::V4) => {}
-            Request::Lock => Lock::of(&self.groups.first(), store).await?.take().await?,
-            Request::Unlock => Lock::of(&self.groups.first(), store).await?.release().await?,
+            Request::Lock => Lock::of(&self.groups, store).await?.take().await?,
+            Request::Unlock => Lock::of(&self.groups, store).await?.release().await?,
             Request::Mend { name, part, is_last, content } => {
                 let home = name.split('/').next().and_then(|home| home.parse::<DatabaseId>().ok());
                 home.ok_or(Refusal::Invalid("that is not the name of a pack".into()))?;
@@ -204,6 +204,7 @@ impl Node {
         if ownership.state != OwnershipState::Recovering {
             return Ok(());
         }
+        self.check_claims(&checkpoint, copied_to).await?;
         if checkpoint.has_damage() {
             self.require_upgrade(ProtocolVersion::V4, "recovering around damage").await?;
         }
@@ -218,6 +219,25 @@ impl Node {
         self.actions.record(grant, &ownership.listing.name, "recover", detail, adopt).await?;
         // A hold may have set it back, which a restart must not undo.
         if is_held { self.keep_tally().await } else { Ok(()) }
+    }
+
+    /// Fails if a checkpoint that an admin has handed in claims another database's packs, or its place.
+    async fn check_claims(
+        &self,
+        checkpoint: &Checkpoint,
+        copied_to: Option<DatabaseId>,
+    ) -> Result<(), Refusal> {
+        for former in checkpoint.ancestors().iter().copied() {
+            let is_here =
+                self.ownership(former).await?.is_some_and(|it| it.state != OwnershipState::Recovering);
+            if is_here && self.examine(former).await? == Condition::Present {
+                return Err(Refusal::Invalid(format!("the database {former} is not lost")));
+            }
+        }
+        if let Some(home) = copied_to {
+            self.check_upload(&format!("{home}/")).await?;
+        }
+        self.archive.check_layers(checkpoint, copied_to).await.map_err(refusal::of)
     }
 
     /// Fails unless every other id that was ever claimed for this database is fenced, gone, or this cluster's own attempt. Of two recoveries at
@@ -304,7 +324,7 @@ impl Node {
         if self.examine(database).await? == Condition::Present || self.ownership(database).await?.is_some() {
             return Ok(());
         }
-        let stores: Vec<_> = self.groups.all().iter().map(|group| group.store.clone()).collect();
+        let stores = self.groups.every_store().await?;
         self.archive.release(database, &stores).await.map_err(refusal::of)
     }
 

@@ -1,0 +1,147 @@
+//! No fork, adoption or release harms another database, and no admin harms a backup.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use pagefold_client::At;
+use pagefold_format::{DatabaseId, Timestamp};
+use pagefold_history::{Checkpoint, Folder};
+use pagefold_protocol::admin::Manage;
+use pagefold_protocol::frame;
+use pagefold_protocol::recovery::{Answer, Request};
+use pagefold_store::Objects;
+use pagefold_tests::{Sql, connect};
+
+use crate::record::Record;
+use crate::*;
+
+fn id(pagefold: &Pagefold, name: &str) -> DatabaseId {
+    id_of(pagefold, name).parse().unwrap()
+}
+
+fn checkpoint_of(pagefold: &Pagefold, name: &str) -> Checkpoint {
+    Checkpoint::decode(&admin(pagefold).borrow_checkpoint(name).unwrap()).unwrap()
+}
+
+/// Has a checkpoint adopted and named, as one of a database that nobody has heard of.
+fn adopt(pagefold: &Pagefold, mut checkpoint: Checkpoint, ancestors: &[DatabaseId]) -> bool {
+    let (admin, lost) = (admin(pagefold), DatabaseId(fastrand::u64(1..1 << 48)));
+    checkpoint.detach(lost);
+    checkpoint.replace(ancestors.iter().copied());
+    checkpoint.label.name = format!("forged-{lost}");
+    let reserve =
+        Request::Reserve { name: checkpoint.label.name.parse().unwrap(), created: Timestamp(1), lost };
+    let Ok(Answer::Reserved(database)) = admin.recovery_step(reserve) else { panic!("no id was reserved") };
+    let adopt = Request::Adopt { database, checkpoint: checkpoint.encode(), copied_to: None };
+    admin.recovery_step(adopt).and_then(|_| admin.recovery_step(Request::Publish(database))).is_ok()
+}
+
+#[test]
+fn a_client_cannot_steer_the_id_of_its_fork() {
+    let pagefold = Pagefold::serve();
+    Record::new(&pagefold, &["shop"]);
+    let (parent, nonce) = (id(&pagefold, "shop"), 0x1_2345_6789);
+    let fork = Manage::Fork { name: "trial".parse().unwrap(), at: At::Latest, nonce };
+    let mut socket = TcpStream::connect(("127.0.0.1", pagefold.port())).unwrap();
+    socket.write_all(&frame::GREETING).unwrap();
+    let request: pagefold_protocol::Request = pagefold_protocol::Request::Manage(parent, fork);
+    let mut decoder = frame::Decoder::default();
+    // The second time, it is known for the same request.
+    for _ in 0..2 {
+        socket.write_all(&frame::encode(1, &request).unwrap()).unwrap();
+        let answer: pagefold_protocol::Response = loop {
+            match decoder.frame().unwrap() {
+                Some(frame) => break frame.message,
+                None => {
+                    let count = socket.read(decoder.space()).unwrap();
+                    assert!(count > 0, "the server closed the connection");
+                    decoder.filled(count);
+                }
+            }
+        };
+        answer.unwrap();
+    }
+    assert_ne!(id(&pagefold, "trial").0 >> 12, nonce);
+}
+
+#[test]
+fn no_checkpoint_is_adopted_that_claims_the_packs_or_the_place_of_a_live_database() {
+    let pagefold = Pagefold::serve();
+    Record::new(&pagefold, &["held", "donor"]);
+    pagefold.open("empty").run("SELECT * FROM sqlite_master");
+    let (held, empty) = (id(&pagefold, "held"), checkpoint_of(&pagefold, "empty"));
+    assert!(!adopt(&pagefold, checkpoint_of(&pagefold, "donor").moved_to(held), &[]));
+    assert!(!adopt(&pagefold, checkpoint_of(&pagefold, "held"), &[]));
+    assert!(!adopt(&pagefold, empty.clone(), &[held]));
+    assert!(adopt(&pagefold, empty, &[]));
+}
+
+#[test]
+fn a_checkpoint_that_calls_a_dropped_database_its_ancestor_takes_nothing_from_the_backup() {
+    let (source, folder) = (Pagefold::serve(), tempfile::tempdir().unwrap());
+    let (record, back_up) = (Record::new(&source, &["shop"]), ["backup", "--to", text(folder.path())]);
+    let (saved, shop) = (record.add(&source, "shop"), id(&source, "shop"));
+    source.open("empty").run("SELECT * FROM sqlite_master");
+    source.command(&back_up);
+    source.command(&["drop", "shop", "--forever", "--yes"]);
+    source.command(&back_up);
+    assert!(adopt(&source, checkpoint_of(&source, "empty"), &[shop]));
+    source.command(&back_up);
+    source.command(&back_up);
+    let new = Pagefold::serve();
+    recover(&new, &["--from", text(folder.path()), "--only", "shop"]);
+    new.command(&["undrop", "shop"]);
+    record.check(&new, "shop", "", &saved.time);
+}
+
+#[tokio::test]
+async fn a_backup_keeps_what_it_has_when_an_admin_swaps_in_a_checkpoint_that_calls_it_expired() {
+    let source = Pagefold::serve();
+    let (record, real, own) = (Record::new(&source, &["shop"]), source.path("real"), source.path("own"));
+    let old = record.add(&source, "shop");
+    source.command(&["backup", "--to", text(&real)]);
+    source.open("shop").run("DELETE FROM ledger");
+    collect_all(&source, "shop");
+    source.command(&["retention", "shop", "30d"]);
+    source.command(&["backup", "--to", text(&own)]);
+
+    let store = Objects::folder(&own).unwrap();
+    let mut folder = Folder::list(&store, id(&source, "shop")).await.unwrap();
+    let checkpoint = folder.read(&store).await.unwrap().checkpoints.remove(0);
+    let (mut bytes, time) = (checkpoint.encode().to_vec(), checkpoint.head().time.0);
+    let [time, long_ago] = [time, time - 365 * 86_400_000_000].map(|it| postcard::to_stdvec(&it).unwrap());
+    // The first commit in a manifest is the oldest that it keeps.
+    let at = bytes.windows(time.len()).position(|it| it == time).unwrap();
+    bytes[at..][..time.len()].copy_from_slice(&long_ago);
+    let forged = Checkpoint::decode(&bytes).unwrap();
+    folder.store(&store, &forged).await.unwrap();
+    folder.retain(&store, &[&forged]).await.unwrap();
+    source.command(&["drop", "shop", "--forever", "--yes"]);
+    source.command(&["recover", "--from", text(&own)]);
+    source.command(&["undrop", "shop"]);
+    source.command(&["backup", "--to", text(&real)]);
+    source.command(&["backup", "--to", text(&real)]);
+
+    let new = Pagefold::serve();
+    let offers = offered(&attempt(&new, &["recover", "--from", text(&real), "--dry-run"]).1);
+    recover(&new, &["--from", text(&real), "--history", offers.first().expect("nothing is offered")]);
+    let past = connect(&format!("{}&version={}", new.uri("shop"), old.version)).unwrap();
+    assert_eq!(past.number("SELECT count(filling) FROM ledger"), 1);
+}
+
+#[test]
+fn a_recovery_from_a_backup_names_a_fork_that_only_the_pack_store_has_and_releases_none_of_its_packs() {
+    let mut source = Pagefold::serve();
+    let (record, backup) = (Record::new(&source, &["shop"]), source.path("backup"));
+    record.add(&source, "shop");
+    source.command(&["backup", "--to", text(&backup)]);
+    source.command(&["fork", "shop", "trial"]);
+    for _ in 0..12 {
+        record.add(&source, "shop");
+        source.command(&["gc", "shop"]);
+    }
+    lose_commit_store(&mut source);
+    assert!(complaint(&source, &["recover", "--from", text(&backup), "--release"]).contains("trial"));
+    recover(&source, &["--release"]);
+    assert_eq!(source.open("trial").number("SELECT count(filling) FROM ledger"), 1);
+}
