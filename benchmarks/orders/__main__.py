@@ -27,7 +27,7 @@ def parse_options():
     parser = argparse.ArgumentParser("scripts/bench-orders", description=__doc__)
     parser.add_argument("orm", choices=["django", "sqlalchemy"])
     parser.add_argument("--on", default="cluster", help="a new `cluster` or `server`, a local `file`, or a URL")
-    parser.add_argument("--ids", choices=["exact", "declared", "loose"], default="declared")
+    parser.add_argument("--ids", choices=["exact", "declared", "loose"], default="exact")
     parser.add_argument("--processes", type=int, default=200)
     parser.add_argument("--products", type=int, default=50_000, help="how many there are to choose from, uniformly")
     parser.add_argument("--warmup", type=float, default=3, help="seconds of traffic before counting starts")
@@ -102,7 +102,7 @@ def measure(options, folder):
         shop.create_tables()
         with closing(connect(name)) as db:
             load(db, options.products)
-        if options.ids != "declared" and not is_file:
+        if options.ids != "exact" and not is_file:
             subprocess.run([programs / "pagefold", "set", name, "ids", options.ids], check=True, stdout=subprocess.DEVNULL)
 
         tallies, server_cpu = run_writers(shop, options, server_pids)

@@ -67,7 +67,7 @@ fn a_run_sets_its_databases_settings_and_notices_a_skipped_id() {
     assert!(pagefold.command(&["info", name]).contains("loose"));
 
     run(&["--save=before"]);
-    assert!(pagefold.command(&["info", name]).contains("declared"));
+    assert!(pagefold.command(&["info", name]).contains("exact"));
     pagefold.open(name).run("UPDATE sqlite_sequence SET seq = seq + 3");
     run(&["--steps=run", "--save=after"]);
     let result = pagefold.client(binary()).args(["bench", "merge", "before", "after"]).output().unwrap();

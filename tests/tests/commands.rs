@@ -76,16 +76,12 @@ fn import_takes_the_write_ahead_log_along_and_touches_nothing() {
 }
 
 #[test]
-fn import_says_which_tables_will_have_loose_rowids() {
+fn an_imported_database_has_exact_ids() {
     let pagefold = Pagefold::serve();
     let original = local(&pagefold, "file", "");
-    original.run("CREATE TABLE bare(k UNIQUE); CREATE TABLE clustered(k PRIMARY KEY) WITHOUT ROWID");
-    assert!(!pagefold.command(&["import", "file", "plain"]).contains("rowid"));
-
     original.run("CREATE TABLE keyed(k TEXT PRIMARY KEY)");
-    let notice = pagefold.command(&["import", "file", "shop"]);
-    assert!(notice.contains("(keyed)") && notice.contains("`pagefold set shop ids exact`"), "{notice}");
-    assert!(pagefold.command(&["info", "shop"]).contains("declared"));
+    assert!(!pagefold.command(&["import", "file", "shop"]).contains("rowid"));
+    assert!(pagefold.command(&["info", "shop"]).contains("exact"));
 }
 
 #[test]

@@ -22,7 +22,7 @@ use crate::pins::Pins;
 use crate::proof::{Anchor, Prover};
 use crate::replayed::Replayed;
 use crate::time::Timeline;
-use crate::{Clock, DatabaseLabel, DiskCache, Error, Follower, History, Settings, SystemClock, TrustedClock};
+use crate::{Clock, DatabaseLabel, DiskCache, Error, Follower, History, SystemClock, TrustedClock};
 
 /// The longest that one commit is held back before commits are refused altogether.
 const LONGEST_DELAY: Duration = Duration::from_millis(200);
@@ -65,8 +65,6 @@ pub struct Options {
     pub clock: Arc<dyn Clock>,
     /// Whether every server can read digests, so that a chain of them may be started.
     pub may_prove: Arc<dyn Fn() -> bool + Send + Sync>,
-    /// The settings that a database starts with, unless it is a fork or has been recovered.
-    pub first_settings: Arc<dyn Fn() -> Settings + Send + Sync>,
     /// `None` if there is only one.
     pub every_store: Option<EveryStore>,
 }
@@ -83,7 +81,6 @@ impl Default for Options {
             pin_grace: Duration::from_secs(15),
             clock: Arc::new(SystemClock),
             may_prove: Arc::new(|| true),
-            first_settings: Arc::new(Settings::new),
             every_store: None,
         }
     }
@@ -226,8 +223,7 @@ impl Archive {
         ];
         if fence.is_none() {
             let anchor = (self.options.may_prove)().then(|| Anchor::due(ORIGIN));
-            let mut manifest = Manifest { anchor, ..Manifest::new(self.options.clock.wall()) };
-            manifest.extras.settings = (self.options.first_settings)();
+            let manifest = Manifest { anchor, ..Manifest::new(self.options.clock.wall()) };
             ops.push(Op::Put(keys.manifest.clone(), manifest.encode()));
         }
         let guards = vec![Guard { key: keys.fence.clone(), value: fence }];

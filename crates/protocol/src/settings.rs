@@ -68,9 +68,6 @@ impl DatabaseSettings {
 }
 
 impl Setting {
-    /// What is stored for a database as it is created, once every server has this release.
-    pub const FOR_NEW_DATABASES: Self = Self::Ids(Ids::Declared);
-
     const ALL: [Self; 6] = [
         Self::Validation(Validation::Columns),
         Self::Validation(Validation::Rows),

@@ -46,7 +46,7 @@ fn the_pack_store_alone_brings_back_names_settings_forks_and_history() {
         record.check(&new, name, "", &times[name]);
     }
     let info = json(&new, &["info", "shop"]);
-    assert_eq!([&info["retention"], &info["validation"], &info["ids"]], ["7d", "pages", "declared"]);
+    assert_eq!([&info["retention"], &info["validation"], &info["ids"]], ["7d", "pages", "exact"]);
     assert!(complaint(&new, &["drop", "held"]).contains(&format!("held until {until}")));
     new.command(&["undrop", "dropped"]);
     for fork in ["trial", "dropped"] {

@@ -13,7 +13,7 @@ fn settings_outlive_their_owner_and_pass_to_a_fork() {
     let (pagefold, admin) = (&cluster.pagefold, admin(&cluster.pagefold.url));
     let shop = pagefold.open("shop");
     shop.run("CREATE TABLE t(x)");
-    let first = DatabaseSettings { validation: Validation::Columns, ids: Ids::Declared };
+    let first = DatabaseSettings { validation: Validation::Columns, ids: Ids::Exact };
     assert_eq!(admin.settings("shop").unwrap(), first);
     pagefold.command(&["fork", "shop", "early"]);
     assert_eq!(admin.settings("early").unwrap(), first);

@@ -13,7 +13,10 @@ const VERSIONS: [u8; 2] = [2, 3];
 
 /// Serves the folder that a version left, and returns what should be in it.
 fn serve_old_folder(version: u8) -> (Pagefold, Value) {
-    let mut pagefold = Pagefold::serve();
+    put_old_folder(Pagefold::serve(), version)
+}
+
+fn put_old_folder(mut pagefold: Pagefold, version: u8) -> (Pagefold, Value) {
     pagefold.stop();
     fs::remove_dir_all(pagefold.data()).unwrap();
     let archive = repository().join(format!("tests/tests/upgrade/version-{version}.tar.gz"));
@@ -88,6 +91,22 @@ fn a_folder_of_version_3_keeps_its_settings_holds_digests_and_dropped_databases(
     pagefold.command(&["verify", "shop", "--file", "file", "--digest", digest]);
     pagefold.command(&["undrop", "dropped"]);
     assert_ne!(pagefold.open("dropped").number("SELECT count(*) FROM notes"), 0);
+}
+
+#[test]
+fn loose_ids_of_version_3_cover_only_autoincrement_until_they_are_set_again() {
+    let (pagefold, _) = put_old_folder(Pagefold::serve_with(&["--force-rows"]), 3);
+    assert!(is_upgraded(&pagefold));
+    let db = pagefold.open("shop");
+    db.run("CREATE TABLE plain(id INTEGER PRIMARY KEY); CREATE TABLE counted(id INTEGER PRIMARY KEY AUTOINCREMENT)");
+    let leaves_gap = |table: &str| {
+        let add = format!("BEGIN IMMEDIATE; INSERT INTO {table} VALUES (NULL)");
+        db.run(&format!("{add}; COMMIT; {add}; COMMIT; {add}; ROLLBACK; {add}; COMMIT"));
+        db.number(&format!("SELECT max(id) > count(*) FROM {table}")) == 1
+    };
+    assert_eq!(["plain", "counted"].map(leaves_gap), [false, true]);
+    pagefold.command(&["set", "shop", "ids", "loose"]);
+    assert!(leaves_gap("plain"));
 }
 
 #[test]

@@ -130,7 +130,8 @@ fn three_releases_run_side_by_side_and_each_is_shut_out_once_its_last_server_has
     second.stop();
     [&first, &last].into_iter().for_each(wait_until_upgraded);
     load.check();
-    assert_eq!(["during", "after"].map(|name| ids_of_new_database(&last, name)), ["exact", "declared"]);
+    assert_eq!(["during", "after"].map(|name| ids_of_new_database(&last, name)), ["exact", "exact"]);
+    last.command(&["set", "after", "ids", "declared"]);
     // The previous release's command has no word for that or for this, and still works.
     last.command(&["set", "after", "validation", "columns"]);
     output(last.client(&older.binary).args(["info", "after"]));

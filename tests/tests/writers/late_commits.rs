@@ -97,6 +97,7 @@ fn an_upsert_is_saved_though_its_mark_has_split_the_last_leaf() {
     let pagefold = Pagefold::serve_with(&["--force-rows", "--turn-lease", "10s"]);
     let other = pagefold.open("db");
     other.run("PRAGMA page_size = 512; CREATE TABLE counts(name TEXT PRIMARY KEY, n, at)");
+    pagefold.command(&["set", "db", "ids", "declared"]);
     let db = practised(&pagefold, COUNT, []);
     let mut count = db.prepare(COUNT).unwrap();
     // Rows of many lengths leave some leaves too full for the mark.

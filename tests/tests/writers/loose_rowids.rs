@@ -4,10 +4,18 @@ use pagefold_tests::{Pagefold, Sql, connect, is_busy};
 use rusqlite::Connection;
 use rusqlite::trace::{TraceEvent, TraceEventCodes};
 
-use crate::row_hazards::two_writers;
+use crate::row_hazards;
 
 const KEYED: &str = "CREATE TABLE t(k TEXT PRIMARY KEY, v); INSERT INTO t VALUES ('first', 0);
     CREATE TABLE u(id INTEGER PRIMARY KEY, n); INSERT INTO u VALUES (1, 0)";
+
+/// Two writers of a database with `ids declared`.
+fn two_writers(setup: &str) -> (Pagefold, Connection, Connection) {
+    let (pagefold, one, other) = row_hazards::two_writers(setup);
+    pagefold.command(&["set", "db", "ids", "declared"]);
+    [&one, &other].into_iter().for_each(|db| db.run("BEGIN IMMEDIATE; ROLLBACK"));
+    (pagefold, one, other)
+}
 
 /// Inserts a row, and returns its rowid.
 fn add(db: &Connection, key: impl ToString) -> i64 {
@@ -53,17 +61,28 @@ fn each_setting_loosens_the_tables_that_it_names_and_no_others() {
         ("k UNIQUE NOT NULL DEFAULT 'PRIMARY KEY'", false),
         ("k", false),
     ];
-    let (pagefold, db, _) = two_writers("CREATE TABLE t(k)");
+    let (pagefold, db, _) = row_hazards::two_writers("CREATE TABLE t(k)");
     for ids in [None, Some("exact"), Some("loose"), Some("declared")] {
         ids.inspect(|ids| drop(pagefold.command(&["set", "db", "ids", ids])));
         for (columns, has_other_key) in tables {
             db.run(&format!("DROP TABLE t; CREATE TABLE t({columns})"));
             assert_eq!([add(&db, "a"), add(&db, "b")], [1, 2]);
             leave_gap(&db);
-            let is_loose = ids == Some("loose") || has_other_key && ids != Some("exact");
+            let is_loose = ids == Some("loose") || has_other_key && ids == Some("declared");
             assert_eq!(add(&db, "c") > 3, is_loose, "{columns} with {ids:?}");
         }
     }
+}
+
+#[test]
+fn by_default_a_reader_that_polls_by_rowid_misses_no_row() {
+    let (_pagefold, db, other) = row_hazards::two_writers(KEYED);
+    db.run("BEGIN IMMEDIATE");
+    add(&db, "slow");
+    let _ = other.execute("INSERT INTO t(k) VALUES ('quick')", []);
+    let last = other.number("SELECT max(rowid) FROM t");
+    let _ = db.execute_batch("COMMIT");
+    assert_eq!(other.number(&format!("SELECT count(*) FROM t WHERE k = 'slow' AND rowid <= {last}")), 0);
 }
 
 #[test]

@@ -8,8 +8,8 @@ use crate::output;
 /// `validation columns`, the default, lets transactions commit side by side though they change one row, as with
 /// `n = n + 1`. Under `validation rows` they must have different rows, and under `validation pages` different pages.
 ///
-/// With `ids exact` the ids that SQLite assigns rise in commit order and have no gaps. `ids loose` lets them have gaps
-/// and commit out of order, so that no writer waits for another's id. `ids declared`, the default for new databases,
+/// With `ids exact`, the default, the ids that SQLite assigns rise in commit order and have no gaps. `ids loose` lets them have gaps
+/// and commit out of order, so that no writer waits for another's id. `ids declared`
 /// allows that only of the hidden rowids of a table with another PRIMARY KEY.
 ///
 /// `pagefold info` shows the settings, and a fork starts with those of its parent.

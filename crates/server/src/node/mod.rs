@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use pagefold_format::{DatabaseId, Version};
 use pagefold_history::{Archive, Clock, Options};
-use pagefold_protocol::{ProtocolVersion, Refusal, Setting};
+use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_store::PackStore;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -111,7 +111,7 @@ impl Node {
         let placed = groups.clone();
         let placement =
             move |id| placed.known(id).expect("a database is opened through its group").store.clone();
-        let [for_proofs, for_settings] = [(); 2].map(|()| groups.upgrade());
+        let upgrade = groups.upgrade();
         let all = groups.clone();
         let every_store = move || {
             let all = all.clone();
@@ -121,16 +121,7 @@ impl Node {
         };
         let options = Options {
             every_store: Some(Arc::new(move || Box::pin(every_store()))),
-            may_prove: Arc::new(move || for_proofs.is_complete(ProtocolVersion::V3)),
-            first_settings: Arc::new(move || {
-                let setting =
-                    Some(Setting::FOR_NEW_DATABASES).filter(|it| for_settings.is_complete(it.since()));
-                setting
-                    .map(Setting::words)
-                    .into_iter()
-                    .map(|(name, value)| (name.into(), value.into()))
-                    .collect()
-            }),
+            may_prove: Arc::new(move || upgrade.is_complete(ProtocolVersion::V3)),
             ..options
         };
         Arc::new(Self {

@@ -30,7 +30,7 @@ use pagefold_history::{Commit, History, SpinThenPark};
 use pagefold_protocol::fallbacks::ValidationReport;
 use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::{Request, Snapshot};
-use pagefold_protocol::{DatabaseSettings, Refusal, Setting};
+use pagefold_protocol::{DatabaseSettings, Ids, ProtocolVersion, Refusal, Setting};
 use pagefold_sequencer::{Sequencer, Validator};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
@@ -41,7 +41,7 @@ pub use self::commit::{Acknowledgement, Batch};
 use self::lock_recovery::LockRecovery;
 use self::reservations::HolderThrottles;
 pub use self::reservations::Suspension;
-use self::settings::SettingsCache;
+use self::settings::{LOOSE_IN_EVERY_TABLE, SettingsCache};
 use self::submissions::Submissions;
 use self::turns::{Cargo, Waiter, WaitingStatement, now};
 use crate::budget::Budget;
@@ -168,6 +168,12 @@ impl Owner {
             uploads: HashMap::new(),
         }));
         let settings = SettingsCache::of(&history);
+        if settings.is_loose_only_with_sequences() {
+            tracing::warn!(
+                database = %ownership.listing.name,
+                "an earlier release set `ids loose`, so it covers only AUTOINCREMENT; set it again to cover every table"
+            );
+        }
         Arc::new(Self {
             ownership,
             history,
@@ -206,7 +212,13 @@ impl Owner {
 
     /// Changes a setting durably, and obeys it from then on.
     pub async fn set(&self, setting: Setting) -> Result<(), Refusal> {
-        let (name, value) = setting.words();
+        if setting == Setting::Ids(Ids::Loose) && self.upgrade.is_complete(ProtocolVersion::V4) {
+            self.store_setting(LOOSE_IN_EVERY_TABLE).await?;
+        }
+        self.store_setting(setting.words()).await
+    }
+
+    async fn store_setting(&self, (name, value): (&str, &str)) -> Result<(), Refusal> {
         let stored = self.history.set_setting(name, value).await;
         self.settings.refresh(&self.history);
         stored.map_err(|error| self.failed(error))

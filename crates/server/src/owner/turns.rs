@@ -206,6 +206,7 @@ impl Owner {
     pub(super) fn acquire(self: &Arc<Self>, caller: Caller, mut acquire: Box<Acquire>, reply: Reply) {
         let Acquire { snapshot, seen, ceiling, losses, .. } = *acquire;
         let position = Position { snapshot, reads: std::mem::take(&mut acquire.reads), ceiling, losses };
+        self.settings.restrict(&mut acquire.needs.ids);
         let acquisition = Acquisition::new(&acquire.needs, position, self.history.epoch());
         let request = Request::Acquire(acquisition.after(&acquire.ranges, &acquire.changed).into());
         let waiter =
@@ -393,6 +394,7 @@ impl Owner {
                         {
                             **needs = Needs::default();
                         }
+                        self.settings.restrict(&mut needs.ids);
                         if needs.ids.is_empty() && needs.keys.iter().all(|need| need.lock.is_none()) {
                             Due::Acquired(None, rows::GrantedLocks::default())
                         } else {

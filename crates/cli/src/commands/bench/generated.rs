@@ -28,7 +28,7 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', default_value = "1,32,200")]
     processes: Vec<usize>,
     /// Set the databases' `ids` to this, and check ids against it
-    #[arg(long, default_value = "declared")]
+    #[arg(long, default_value = "exact")]
     ids: Ids,
     /// Run one kind of transaction alone, such as a
     #[arg(long, value_name = "KIND")]

@@ -20,7 +20,7 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', default_value = "random")]
     keys: Vec<Keys>,
     /// Set the databases' `ids` to this, and check ids against it
-    #[arg(long, default_value = "declared")]
+    #[arg(long, default_value = "exact")]
     ids: Ids,
     /// Set the databases' `validation` to this
     #[arg(long, default_value = Setting::Validation(Validation::default()).words().1, value_parser = ["columns", "rows", "pages"])]

@@ -110,8 +110,8 @@ impl Advisor<'_> {
         let set = |ids: &str| format!("`pagefold set {} ids {ids}`", self.activity.name);
         match kind.filter(|_| !self.is_mostly_by_pages())? {
             TreeKind::HiddenRowid if self.settings.ids == Ids::Exact => Some(format!(
-                "The table has a hidden rowid beside its primary key. Unless something polls it with `rowid > ?`, \
-                 run {}, or make the table WITHOUT ROWID.",
+                "The table has a hidden rowid beside its primary key. If those may have gaps and commit out of order, \
+                 so that polling with `rowid > ?` would miss rows, run {}, or make the table WITHOUT ROWID.",
                 set("declared")
             )),
             TreeKind::IntegerKey | TreeKind::Keyless if self.settings.ids != Ids::Loose => Some(format!(

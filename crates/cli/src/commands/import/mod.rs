@@ -74,10 +74,10 @@ fn retire(source: &Source, retiring: Option<Retiring>, name: &Name) -> anyhow::R
         .context("it was imported, but is not retired")
 }
 
-/// False if that can't be learned, since the import has succeeded all the same.
+/// True if that can't be learned, since only a server of the previous release starts a database with others.
 fn has_exact_ids(name: &Name) -> bool {
     let ids = || anyhow::Ok(admin()?.settings(name.as_str())?.ids);
-    ids().is_ok_and(|ids| ids == Ids::Exact)
+    ids().ok().is_none_or(|ids| ids == Ids::Exact)
 }
 
 fn notice(tables: &[String], name: &Name) -> String {
