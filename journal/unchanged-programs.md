@@ -60,14 +60,14 @@ Running a request again is safe if it has had no effect. We can see its effects 
   Wagtail. The other cure is to keep a transaction's statements and replay them, checking that each result is the same. That keeps full speed,
   but still fails when a result differs, which is the case that matters.
 - **Not so under SQLAlchemy.** It begins a transaction for any read, and reads every object again after a commit. Nearly every request would
-  lock the database to read it.
+  lock the database to read it. So only [those that mean to write](bugs/request-left-half-done.md) take the lock.
 - **An attempt is over later than it seems.** A reader had one request saved three times from Flask's teardown, which runs after the response has
   started, and twice from the other branch of a `Promise.all`. So the choice to repeat is made after the response is closed, and in Node after all
   that the attempt started has ended. Making what was left of it throw came first, and ended the process from a `setImmediate`.
   [It takes both](bugs/node-retry-saves-twice.md).
 - **Any body is kept,** on disk if it is long. At first a long one made the request take the lock instead, and so let a slow client hold the database.
-- `@pagefold.retry` in Python is the programmer's word that a function can be repeated, and still is, whatever it commits. We first gave it the
-  middleware's rule, and three tests of the released behaviour failed.
+- `@pagefold.retry` in Python was the programmer's word that a function can be repeated, whatever it commits.
+  [That saved an order twice](bugs/retry-repeats-saved-transaction.md), so it now has the middleware's rule.
 
 ## A plain `BEGIN` that reads first
 

@@ -11,7 +11,7 @@ import sqlite3
 from datetime import datetime
 from urllib.parse import quote, urlencode
 
-from ._attempt import attempts, is_busy, note_effects, watch
+from ._attempt import Transaction, attempts, is_busy, must_lock, note_effects, watch_commit
 from ._load import EXTENSION, load
 
 __all__ = ["EXTENSION", "connect", "is_busy", "note_effects", "retry", "transaction", "uri"]
@@ -43,8 +43,8 @@ def connect(name, **options):
 def retry(function=None, *, timeout=30.0):
     """Decorates a function that is one whole transaction, to run it again while it gets busy errors.
 
-    The function must roll back when it fails, as Django's `atomic` and SQLAlchemy's `begin` do. A commit
-    whose outcome is unknown is never repeated.
+    The function must roll back when it fails, as Django's `atomic` and SQLAlchemy's `begin` do. It is never
+    repeated once it has committed, or may have.
     """
     if function is None:
         return functools.partial(retry, timeout=timeout)
@@ -56,7 +56,7 @@ def retry(function=None, *, timeout=30.0):
                 try:
                     return function(*arguments, **options)
                 except Exception as error:
-                    if not is_busy(error) or attempt.is_late():
+                    if not is_busy(error) or not attempt.can_repeat():
                         raise
 
     return retried
@@ -67,10 +67,11 @@ def transaction(db, work, *, timeout=30.0):
 
     @retry(timeout=timeout)
     def attempt():
-        db.execute("BEGIN IMMEDIATE")
+        db.execute("BEGIN EXCLUSIVE" if must_lock() else "BEGIN IMMEDIATE")
+        opened = Transaction(db, is_locked=must_lock())
         try:
             result = work()
-            with watch():
+            with watch_commit(db):
                 db.execute("COMMIT")
             return result
         except sqlite3.Error as error:
@@ -80,6 +81,7 @@ def transaction(db, work, *, timeout=30.0):
                     error.add_note(reason)
             raise
         finally:
+            opened.end()
             if db.in_transaction:
                 db.execute("ROLLBACK")
 

@@ -5,9 +5,10 @@ from contextlib import closing, nullcontext
 
 from sqlalchemy import Engine, event
 from sqlalchemy.dialects.sqlite.pysqlite import SQLiteDialect_pysqlite
+from sqlalchemy.orm import Session
 from sqlalchemy.pool import QueuePool
 
-from . import _attempt, uri
+from . import _attempt, _early, uri
 
 
 class Dialect(SQLiteDialect_pysqlite):
@@ -23,32 +24,57 @@ class Dialect(SQLiteDialect_pysqlite):
             raise ValueError("name the database after three slashes, as in sqlite+pagefold:///shop")
         query = dict(url.query)
         options = {"uri": True, "check_same_thread": False, "timeout": float(query.pop("timeout", 5))}
-        return [uri(url.database, **query)], options
+        return [uri(url.database, **query)], options | {"factory": _early.Connection}
 
     def do_begin(self, connection):
+        db = _unwrap(connection)
         # Python begins only at the first write, so what was read before it would never be validated.
-        if connection.isolation_level is not None and not connection.in_transaction:
-            connection.execute("BEGIN")
+        if db.isolation_level is not None and not db.in_transaction:
+            _early.begin(db)
 
     def do_execute(self, cursor, statement, parameters, context=None):
-        with _attempt.watch_statement(cursor.connection, statement):
-            cursor.execute(statement, parameters)
+        _note_block(cursor.connection, context)
+        with _early.watch_statement(cursor.connection, statement):
+            _early.plain(cursor).execute(statement, parameters)
 
     def do_execute_no_params(self, cursor, statement, context=None):
-        self.do_execute(cursor, statement, ())
+        self.do_execute(cursor, statement, (), context)
 
     def do_executemany(self, cursor, statement, parameters, context=None):
-        with _attempt.watch_batch(cursor.connection):
-            cursor.executemany(statement, parameters)
+        _note_block(cursor.connection, context)
+        with _early.watch_batch(cursor.connection, statement):
+            _early.plain(cursor).executemany(statement, parameters)
 
     def do_commit(self, connection):
-        # SQLite keeps a refused transaction open, but SQLAlchemy takes it for ended and pools it.
-        try:
-            with _attempt.watch():
-                connection.commit()
-        except self.loaded_dbapi.Error:
-            connection.rollback()
-            raise
+        db = _unwrap(connection)
+        has_written = _early.transactions[db].has_written() if db in _early.transactions else db.in_transaction
+        _early.end(db)
+        _early.commit(db, has_written)
+
+    def do_rollback(self, connection):
+        _early.end(_unwrap(connection))
+        connection.rollback()
+
+    def do_close(self, connection):
+        _early.end(_unwrap(connection))
+        connection.close()
+
+
+def _unwrap(connection):
+    return getattr(connection, "dbapi_connection", connection)
+
+
+def _note_block(db, context):
+    """SQLAlchemy has no public way to tell `with engine.begin()` from a transaction that it has begun by itself."""
+    if db in _early.transactions and getattr(getattr(context, "root_connection", None), "_trans_context_manager", None):
+        _early.transactions[db].is_block = True
+
+
+@event.listens_for(Session, "after_begin")
+def _note_sessions_block(session, transaction, connection):
+    db = _unwrap(connection.connection)
+    if isinstance(connection.dialect, Dialect) and db in _early.transactions and transaction.origin.name != "AUTOBEGIN":
+        _early.transactions[db].is_block = True
 
 
 class RetryMiddleware:
@@ -68,12 +94,12 @@ class RetryMiddleware:
         length = str(environ.get("CONTENT_LENGTH"))
         length = int(length) if length.isdecimal() else math.inf if environ.get("wsgi.input_terminated") else 0
         body = _attempt.spool(environ["wsgi.input"], length)
-        for attempt in _attempt.attempts(self.timeout):
+        for attempt in _attempt.attempts(self.timeout, is_request=True):
             body.seek(0)
             with attempt:
                 response = self._try(attempt, environ | {"wsgi.input": body}, start_response)
-            if response is not None:
-                return response
+                if response is not None:
+                    return response
 
     def _try(self, attempt, environ, start_response):
         """The response, or None if the request is to be served again."""
@@ -82,26 +108,26 @@ class RetryMiddleware:
         def start(status, *more):
             nonlocal held_back
             # Frameworks make an error page of the exception.
-            if held_back or (status.startswith("5") and attempt.should_repeat()):
+            if held_back or attempt.is_restarting or (status.startswith("5") and attempt.should_repeat()):
                 held_back = status, *more
                 return error_page.append
-            attempt.has_effects = True
+            _attempt.mark_effects()
             return start_response(status, *more)
 
         try:
             response = self.application(environ, start)
             if not held_back:
                 # A generator has yet to start its response, and it will be too late to hold that back.
-                attempt.has_effects = True
+                _attempt.mark_effects()
                 return response
             # The application can still commit, until its response is closed.
             with closing(response) if hasattr(response, "close") else nullcontext():
                 error_page.extend(response)
         except Exception:
-            if attempt.should_repeat():
+            if attempt.is_restarting or attempt.should_repeat():
                 return None
             raise
-        if attempt.should_repeat():
+        if attempt.is_restarting or attempt.should_repeat():
             return None
         start_response(*held_back)
         return error_page
@@ -109,4 +135,4 @@ class RetryMiddleware:
 
 def _note_other_databases(connection, cursor, statement, *_):
     if not isinstance(connection.dialect, Dialect) and _attempt.is_write(statement):
-        _attempt.note_effects()
+        _attempt.note_write()

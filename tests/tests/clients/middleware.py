@@ -1,19 +1,25 @@
 """A request whose transaction lost is served again, but only while that is safe."""
 
 import asyncio
+import contextlib
 import io
 import logging
 import sqlite3
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 import django
 import sqlalchemy
+from asgiref.sync import sync_to_async
 from django.conf import settings
 from django.core.files.uploadedfile import SimpleUploadedFile
-from django.db import connection, connections, transaction
+from django.db import connections, transaction
 from django.http import HttpResponse
 from django.test import AsyncClient, Client
 from django.urls import path
+from django.utils.decorators import method_decorator
+from django.views import View
+from sqlalchemy.orm import Session
 
 import pagefold
 import pagefold.sqlalchemy
@@ -22,6 +28,8 @@ settings.configure(
     ALLOWED_HOSTS=["*"],
     DATABASES={
         "default": {"ENGINE": "pagefold.django", "NAME": "requests"},
+        "ledger": {"ENGINE": "pagefold.django", "NAME": "ledger"},
+        "again": {"ENGINE": "pagefold.django", "NAME": "requests"},
         "local": {"ENGINE": "django.db.backends.sqlite3", "NAME": ":memory:"},
     },
     MIDDLEWARE=[
@@ -42,6 +50,9 @@ from pagefold.django.middleware import RetryMiddleware, never_retry
 
 rival = pagefold.connect("requests", isolation_level=None, timeout=60, check_same_thread=False)
 rival.executescript("CREATE TABLE counter AS SELECT 0 AS n; CREATE TABLE log(line)")
+hasty = pagefold.connect("requests", isolation_level=None, timeout=0.1, check_same_thread=False)
+ledger = pagefold.connect("ledger", isolation_level=None, check_same_thread=False)
+ledger.execute("CREATE TABLE payment(x)")
 urlpatterns = []
 
 
@@ -54,14 +65,25 @@ def afterwards(get_response):
     return middleware
 
 
-def execute(sql):
-    return connection.cursor().execute(sql)
+def execute(sql, alias="default"):
+    return connections[alias].cursor().execute(sql)
+
+
+def payments():
+    return ledger.execute("SELECT count(*) FROM payment").fetchall()[0][0]
 
 
 class Case(unittest.TestCase):
     def setUp(self):
         rival.executescript("UPDATE counter SET n = 0; DELETE FROM log")
+        ledger.execute("DELETE FROM payment")
         self.attempts = 0
+
+    def add_one_under_the_lock(self, execute):
+        [(n,)] = execute("SELECT n FROM counter").fetchall()
+        self.attempts += 1
+        self.assertRaises(sqlite3.OperationalError, hasty.execute, "UPDATE counter SET n = 10")
+        execute(f"UPDATE counter SET n = {n + 1}")
 
     def add_one_and_lose_twice(self, execute):
         [(n,)] = execute("SELECT n FROM counter").fetchall()
@@ -138,8 +160,6 @@ class Django(Case):
         self.assert_ended(21, attempts=3)
 
     def test_a_request_that_cannot_be_repeated_takes_the_lock_and_is_not_left_half_done(self):
-        hasty = pagefold.connect("requests", isolation_level=None, timeout=0.1)
-
         def view_after(effect):
             def view(request):
                 self.attempts += 1
@@ -163,6 +183,109 @@ class Django(Case):
             self.setUp()
             self.assertEqual(self.serve(view).status_code, 200)
             self.assert_ended(1, attempts=1, lines=lines)
+
+    def make_requests_atomic(self, *aliases):
+        for alias in aliases:
+            connections.settings[alias]["ATOMIC_REQUESTS"] = True
+            self.addCleanup(connections.settings[alias].update, ATOMIC_REQUESTS=False)
+
+    def test_never_retry_holds_wherever_it_is_put(self):
+        def buy(*_):
+            with transaction.atomic():
+                self.add_one_under_the_lock(execute)
+            return HttpResponse()
+
+        async def buy_later(request):
+            return await sync_to_async(buy)()
+
+        class Method(View):
+            post = never_retry(buy)
+
+        @method_decorator(never_retry, name="post")
+        class Decorated(View):
+            post = buy
+
+        views = [Method.as_view(), Decorated.as_view(), lambda request: never_retry(buy)()]
+        self.assert_each_is_served_once([*views, never_retry(buy_later)])
+        self.make_requests_atomic("default")
+        self.assert_each_is_served_once(views)
+
+    def assert_each_is_served_once(self, views):
+        for view in views:
+            self.setUp()
+            self.assertEqual(self.serve(view).status_code, 200)
+            self.assert_ended(1, attempts=1)
+
+    def test_a_request_whose_first_effect_comes_inside_a_transaction_is_not_left_half_done(self):
+        pay = lambda: execute("INSERT INTO payment VALUES (1)", "ledger")
+
+        def pay_and_catch_everything():
+            with contextlib.suppress(BaseException):
+                pay()
+            pay_again = connections["local"].cursor().execute
+            pay_again("CREATE TABLE IF NOT EXISTS caught(a)")
+
+        self.make_requests_atomic("default")
+        for effect in [
+            pay,
+            pay_and_catch_everything,
+            transaction.atomic("ledger")(pay),
+            pagefold.retry(transaction.atomic("ledger")(pay)),
+            lambda: pagefold.transaction(ledger, lambda: ledger.execute("INSERT INTO payment VALUES (1)")),
+            lambda: (pagefold.note_effects(), ledger.execute("INSERT INTO payment VALUES (1)")),
+        ]:
+
+            def view(request):
+                execute("INSERT INTO log VALUES (1)")
+                effect()
+                self.add_one_under_the_lock(execute)
+                return HttpResponse()
+
+            self.setUp()
+            self.assertEqual((self.serve(view).status_code, payments()), (200, 1))
+            self.assert_ended(1, attempts=1, lines=1)
+
+    def test_a_request_that_is_atomic_on_two_databases_takes_the_lock_only_if_it_writes_both(self):
+        self.make_requests_atomic("default", "ledger")
+        pay = lambda: execute("INSERT INTO payment VALUES (1)", "ledger")
+        add = lambda: execute("UPDATE counter SET n = n + 1")
+
+        def view_of(*steps):
+            def view(request):
+                self.attempts += 1
+                for step in steps:
+                    step()
+                return HttpResponse()
+
+            return view
+
+        for steps, paid, added, attempts in ([], 0, 0, 1), ([pay], 1, 0, 1), ([add], 0, 1, 1), ([pay, add], 1, 1, 2):
+            self.setUp()
+            self.assertEqual((self.serve(view_of(*steps)).status_code, payments()), (200, paid))
+            self.assert_ended(added, attempts)
+
+        self.setUp()
+        self.assertEqual(self.serve(lambda request: self.work() or HttpResponse()).status_code, 200)
+        self.assert_ended(21, attempts=3)
+
+    def test_a_request_does_not_lock_out_its_own_second_connection(self):
+        @transaction.atomic
+        def view(request):
+            self.attempts += 1
+            execute("INSERT INTO log VALUES (1)", "again")
+            return HttpResponse()
+
+        self.assertEqual(self.serve(view).status_code, 200)
+        self.assert_ended(0, attempts=1, lines=1)
+
+    def test_a_request_is_not_served_again_if_a_thread_may_have_saved_something_for_it(self):
+        def view(request):
+            pool.submit(execute, "INSERT INTO log VALUES (1)").result()
+            self.work()
+
+        with ThreadPoolExecutor(1) as pool:
+            self.assertEqual(self.serve(view).status_code, 500)
+        self.assert_ended(10, attempts=1, lines=1)
 
     def test_a_busy_error_after_a_commit_is_reported(self):
         def view(request):
@@ -197,15 +320,19 @@ class Django(Case):
 class SQLAlchemy(Case):
     engine = sqlalchemy.create_engine("sqlite+pagefold:///requests")
 
-    def serve(self, before=lambda: None, makes_error_page=True, teardown=lambda: None, headers=None):
+    def work(self):
+        with self.engine.connect() as db:
+            self.add_one_and_lose_twice(db.exec_driver_sql)
+            db.commit()
+
+    def serve(self, before=lambda: None, makes_error_page=True, teardown=lambda: None, headers=None, work=None):
         """The statuses that the server was given, and the body."""
 
         def application(environ, start_response):
             try:
                 body = environ["wsgi.input"].read()
                 before()
-                with self.engine.begin() as db:
-                    self.add_one_and_lose_twice(db.exec_driver_sql)
+                (work or self.work)()
                 status = "200 OK"
             except sqlalchemy.exc.OperationalError:
                 if not makes_error_page:
@@ -243,6 +370,54 @@ class SQLAlchemy(Case):
         response = self.serve(teardown=lambda: write(self.engine, "INSERT INTO log VALUES (1)"))
         self.assertEqual(response, ("500 Internal Server Error", b"hello"))
         self.assert_ended(10, attempts=1, lines=1)
+
+    def test_a_request_that_cannot_be_repeated_takes_the_lock_and_is_not_left_half_done(self):
+        other = sqlalchemy.create_engine("sqlite+pagefold:///ledger")
+
+        def pay():
+            with other.begin() as db:
+                db.exec_driver_sql("INSERT INTO payment VALUES (1)")
+
+        def in_block(first=lambda: None):
+            with self.engine.begin() as db:
+                db.exec_driver_sql("SELECT * FROM log").all()
+                first()
+                self.add_one_under_the_lock(db.exec_driver_sql)
+
+        def in_sessions_block():
+            with Session(self.engine) as session, session.begin():
+                self.add_one_under_the_lock(session.connection().exec_driver_sql)
+
+        def in_session(sql, first=lambda: None):
+            with Session(self.engine) as session:
+                session.connection().exec_driver_sql(sql).close()
+                first()
+                self.add_one_under_the_lock(session.connection().exec_driver_sql)
+                session.commit()
+
+        for work in [
+            lambda: (pay(), in_block()),
+            lambda: (pay(), in_sessions_block()),
+            lambda: (pay(), in_session("DELETE FROM log")),
+            lambda: (pagefold.note_effects(), pay(), in_session("SELECT * FROM log")),
+            lambda: in_block(pay),
+            lambda: in_session("DELETE FROM log", pay),
+            lambda: in_session("SELECT * FROM log", lambda: (pagefold.note_effects(), pay())),
+        ]:
+            self.setUp()
+            self.assertEqual((self.serve(work=work)[0], payments()), ("200 OK", 1))
+            self.assert_ended(1, attempts=1)
+
+    def test_reading_after_a_commit_takes_no_lock(self):
+        def work():
+            with Session(self.engine) as session:
+                session.execute(sqlalchemy.text("INSERT INTO log VALUES (1)"))
+                session.commit()
+                session.execute(sqlalchemy.text("SELECT * FROM log")).all()
+                rival.execute("UPDATE counter SET n = 10")
+
+        self.assertEqual(self.serve(work=work)[0], "200 OK")
+        self.assert_ended(10, attempts=0, lines=1)
 
 
 logging.getLogger("django.request").addHandler(logging.NullHandler())

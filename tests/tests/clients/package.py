@@ -1,5 +1,6 @@
 """What the Python package promises beyond its examples."""
 
+import contextvars
 import multiprocessing
 import os
 import sqlite3
@@ -11,7 +12,8 @@ from datetime import datetime
 import django
 import sqlalchemy
 from django.conf import settings
-from django.db import connection, transaction
+from django.db import OperationalError, connection, transaction
+from sqlalchemy.orm import Session
 
 import pagefold
 
@@ -38,7 +40,8 @@ class Package(unittest.TestCase):
         [(n,)] = execute("SELECT n FROM counter").fetchall()
         self.attempts += 1
         if self.attempts <= 2:
-            add(10)
+            # The rival is another program, which is no part of the attempt.
+            contextvars.Context().run(add, 10)
         execute(f"UPDATE counter SET n = {n + 1}")
 
     def test_a_transaction_is_run_until_it_commits(self):
@@ -48,6 +51,93 @@ class Package(unittest.TestCase):
 
     def test_django_loses_no_update(self):
         pagefold.retry(transaction.atomic(self.add_one_and_lose_twice))(connection.cursor().execute)
+        self.assertEqual((count(), self.attempts), (21, 3))
+
+    def test_a_function_that_has_committed_is_not_run_again(self):
+        hasty = pagefold.connect("counter", timeout=0.1)
+
+        def busy():
+            db.execute("BEGIN EXCLUSIVE")
+            with self.assertRaises(sqlite3.OperationalError) as caught:
+                hasty.execute("BEGIN EXCLUSIVE")
+            db.execute("ROLLBACK")
+            raise OperationalError from caught.exception
+
+        @transaction.atomic
+        def with_hook():
+            connection.cursor().execute("UPDATE counter SET n = n + 1")
+            transaction.on_commit(busy)
+
+        for work in with_hook, lambda: (add(1), busy()):
+            self.assertRaises(OperationalError, pagefold.retry(work, timeout=5))
+        self.assertEqual(count(), 2)
+
+    def test_one_that_has_committed_only_reads_is(self):
+        engine = sqlalchemy.create_engine("sqlite+pagefold:///counter")
+
+        @pagefold.retry
+        def work():
+            with engine.connect() as mine:
+                mine.exec_driver_sql("SELECT n FROM counter").all()
+                mine.commit()
+                self.add_one_and_lose_twice(mine.exec_driver_sql)
+                mine.commit()
+
+        work()
+        self.assertEqual((count(), self.attempts), (21, 3))
+
+    def test_a_reader_that_cannot_take_the_lock_may_still_have_effects(self):
+        engine = sqlalchemy.create_engine("sqlite+pagefold:///counter?mode=ro")
+
+        @pagefold.retry
+        def work():
+            with engine.connect() as mine:
+                n = mine.exec_driver_sql("SELECT n FROM counter").scalar()
+                pagefold.note_effects()
+                return n
+
+        self.assertEqual(work(), 0)
+
+    def test_sqlalchemy_turns_foreign_keys_off_wherever_it_would_on_a_file(self):
+        def migrate(url, before, send, **options):
+            engine = sqlalchemy.create_engine(url, **options)
+            sqlalchemy.event.listen(engine, "connect", lambda it, _: it.execute("PRAGMA foreign_keys=ON"))
+            with engine.begin() as mine:
+                mine.connection.executescript("""
+                    DROP TABLE IF EXISTS booking; DROP TABLE IF EXISTS guest; DROP TABLE IF EXISTS new;
+                    CREATE TABLE guest(id INTEGER PRIMARY KEY); CREATE TABLE booking(guest REFERENCES guest ON DELETE CASCADE);
+                    INSERT INTO guest VALUES (1); INSERT INTO booking VALUES (1)""")
+            with Session(engine) as session:
+                mine = session.connection()
+                for sql in before:
+                    mine.exec_driver_sql(sql).close()
+                send(mine)("/* rebuild */ pragma foreign_keys = OFF")
+                mine.exec_driver_sql("DROP TABLE guest")
+                session.commit()
+                return session.scalar(sqlalchemy.text("SELECT count(*) FROM booking"))
+
+        own_connection = {"creator": lambda: pagefold.connect("hotel")}
+        for before, left in [
+            ([], 1),
+            (["SELECT * FROM guest", "CREATE TABLE new AS SELECT * FROM guest"], 1),
+            (["INSERT INTO guest VALUES (2)"], 0),
+            (["SAVEPOINT a"], 0),
+        ]:
+            for send in (lambda it: it.exec_driver_sql), (lambda it: it.connection.execute):
+                for url in "sqlite:///hotel.db", "sqlite+pagefold:///hotel":
+                    self.assertEqual(migrate(url, before, send), left, (url, before))
+            self.assertEqual(migrate(url, before, lambda it: it.exec_driver_sql, **own_connection), left)
+
+    def test_sqlalchemy_loses_no_update_after_a_pragma(self):
+        engine = sqlalchemy.create_engine("sqlite+pagefold:///counter")
+
+        @pagefold.retry
+        def work():
+            with engine.begin() as mine:
+                mine.exec_driver_sql("PRAGMA foreign_keys=ON")
+                self.add_one_and_lose_twice(mine.exec_driver_sql)
+
+        work()
         self.assertEqual((count(), self.attempts), (21, 3))
 
     def test_a_transaction_that_gives_up_says_why(self):

@@ -54,16 +54,22 @@ class DatabaseCreation(BaseDatabaseCreation):
 
 class Cursor(base.SQLiteCursorWrapper):
     def execute(self, query, params=None):
+        self._note(query)
         with _attempt.watch_statement(self.connection, query):
             return super().execute(query, params)
 
     def executemany(self, query, param_list):
+        self._note(query)
         with _attempt.watch_batch(self.connection):
             return super().executemany(query, param_list)
 
     def executescript(self, script):
-        _attempt.note_effects()
+        _attempt.note_write(self.connection)
         return super().executescript(script)
+
+    def _note(self, query):
+        if self.wrapper.open_transaction:
+            self.wrapper.open_transaction.note_statement(query)
 
 
 class DatabaseWrapper(base.DatabaseWrapper):
@@ -71,6 +77,7 @@ class DatabaseWrapper(base.DatabaseWrapper):
 
     client_class = DatabaseClient
     creation_class = DatabaseCreation
+    open_transaction = None
 
     def uri(self, name):
         settings = self.settings_dict
@@ -85,16 +92,49 @@ class DatabaseWrapper(base.DatabaseWrapper):
         return False
 
     def create_cursor(self, name=None):
-        return self.connection.cursor(factory=Cursor)
-
-    def _commit(self):
-        # Even one that wrote nothing counts, since its `on_commit` hooks are about to run.
-        with _attempt.watch():
-            return super()._commit()
+        cursor = self.connection.cursor(factory=Cursor)
+        cursor.wrapper = self
+        return cursor
 
     def _start_transaction_under_autocommit(self):
-        # Work that can no longer be repeated must not lose, or it would be left half done.
-        if _attempt.has_effects():
+        if must_lock := _attempt.must_lock():
             self.cursor().execute("BEGIN EXCLUSIVE")
         else:
             super()._start_transaction_under_autocommit()
+        self._end_transaction()
+        self.open_transaction = _attempt.Transaction(
+            self.connection,
+            is_locked=must_lock or getattr(self, "transaction_mode", None) == "EXCLUSIVE",
+            ends_with_view=self.settings_dict["ATOMIC_REQUESTS"],
+        )
+
+    def _commit(self):
+        own = self.open_transaction
+        has_written = own is None or own.has_written()
+
+        def matters(other):
+            # Once the view has returned, a transaction round it that has only read will not write.
+            return other.has_written() or not (own and own.ends_with_view and other.ends_with_view)
+
+        try:
+            # Even one that wrote nothing counts, if its `on_commit` hooks are about to run.
+            with _attempt.watch_commit(self.connection, has_written, bool(self.run_on_commit), matters):
+                super()._commit()
+        except _attempt.Restart:
+            # Django rolls back only after a database's error, and would commit as it returns to autocommit.
+            self.rollback()
+            raise
+        self._end_transaction()
+
+    def _rollback(self):
+        self._end_transaction()
+        return super()._rollback()
+
+    def _close(self):
+        self._end_transaction()
+        return super()._close()
+
+    def _end_transaction(self):
+        if self.open_transaction:
+            self.open_transaction.end()
+        self.open_transaction = None

@@ -3,12 +3,13 @@
     MIDDLEWARE = ["pagefold.django.middleware.RetryMiddleware", ...]
 
 Once a request has saved something it can't be repeated. Its later transactions then take the exclusive lock,
-so that they can't lose and leave it half done.
+so that they can't lose and leave it half done. If one is open already, the request begins again under the lock instead.
 """
 
 import functools
 from contextlib import ExitStack
 
+from asgiref.sync import iscoroutinefunction
 from django.core.exceptions import ImproperlyConfigured
 from django.core.handlers.wsgi import LimitedStream
 from django.db import connections
@@ -25,10 +26,16 @@ def never_retry(view):
     Its transactions take the exclusive lock instead.
     """
 
-    @functools.wraps(view)
-    def marked(*arguments, **options):
+    def plain(*arguments, **options):
+        _attempt.note_effects()
         return view(*arguments, **options)
 
+    async def awaited(*arguments, **options):
+        _attempt.note_effects()
+        return await view(*arguments, **options)
+
+    marked = functools.wraps(view)(awaited if iscoroutinefunction(view) else plain)
+    # Where the middleware can see this, it acts before ATOMIC_REQUESTS begins a transaction, which saves a restart.
     marked.pagefold_never_retry = True
     return marked
 
@@ -50,12 +57,14 @@ class RetryMiddleware:
         if hasattr(request, "session") or request._read_started:
             raise ImproperlyConfigured("Pagefold's RetryMiddleware must be the first in MIDDLEWARE")
         body, rewind = _keep(request)
-        for attempt in _attempt.attempts(self.timeout):
+        for attempt in _attempt.attempts(self.timeout, is_request=True):
             rewind()
             request._pagefold_attempt = attempt
             try:
                 with attempt, _watch_other_databases():
                     response = self.get_response(request)
+                if attempt.is_restarting:
+                    continue
                 # A busy error in other middleware is a 500 by now, or a 400 if it came from saving a session.
                 has_failed = response.status_code == 400 or response.status_code >= 500
                 if not (has_failed and attempt.should_repeat()):
@@ -95,7 +104,7 @@ def _keep(request):
 def _watch_other_databases():
     def note_write(execute, sql, *more):
         if _attempt.is_write(str(sql)):
-            _attempt.note_effects()
+            _attempt.note_write()
         return execute(sql, *more)
 
     wrappers = ExitStack()
