@@ -523,7 +523,7 @@ impl Database {
         })
     }
 
-    fn may_lack_journal(&self) -> bool {
+    pub fn may_lack_journal(&self) -> bool {
         let is_deaf = self.is_unguarded && self.machine.stepping().is_none();
         self.may_lack_journal || self.mailbox.may_lack_journal() || is_deaf
     }

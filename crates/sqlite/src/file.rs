@@ -12,7 +12,7 @@ use crate::database::Database;
 use crate::host::{Host, Statement};
 use crate::journal::Journal;
 use crate::tracker::IdleFile;
-use crate::{attached, ffi, internals, leftover, pragma};
+use crate::{attached, ffi, internals, leftover, pragma, wal};
 
 /// What a database and a journal have in common.
 pub trait Contents {
@@ -108,6 +108,9 @@ unsafe fn enter<T: Contents>(
 pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>) {
     // SAFETY: the caller passes an open file.
     let Some(cell) = (unsafe { as_database(file) }) else { return };
+    if event == Event::Start {
+        wal::hear(cell, statement);
+    }
     let Ok(mut database) = cell.try_lock() else { return };
     if event == Event::End && leftover::will_fail_at_reset(database.host, statement) {
         // SQLite tells of a reset beforehand, and of nothing afterwards. The end of a step is heard.
@@ -281,6 +284,23 @@ unsafe fn turn_auto_vacuum_off([_, name, value]: &[*mut c_char; 3]) {
     }
 }
 
+/// Acts on `journal_mode=WAL`, and gives the code with which that fails, if it does. The argument is that of `SQLITE_FCNTL_PRAGMA`.
+unsafe fn refusal_of_wal(
+    file: *mut ffi::File,
+    [answer, name, value]: &mut [*mut c_char; 3],
+) -> Option<c_int> {
+    // SAFETY: the file is an open database of ours, and the name and any value are C strings.
+    let (open, name, value) =
+        unsafe { (&*file.cast::<Open<Database>>(), optional(*name)?, optional(*value)?) };
+    let asks = name.to_bytes().eq_ignore_ascii_case(b"journal_mode") && wal::is_named_by(value.to_bytes());
+    let restore = || {
+        let Err(failure) = wal::restore_journals(&open.contents) else { return ffi::OK };
+        *answer = open.api.string(&failure.message);
+        failure.code
+    };
+    asks.then(|| guard(ffi::IOERR, restore)).filter(|code| *code != ffi::OK)
+}
+
 unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argument: *mut c_void) -> c_int {
     // A panic in a commit leaves its outcome unknown.
     let on_panic = if operation == ffi::FCNTL_SYNC { ffi::IOERR_FSYNC } else { ffi::IOERR };
@@ -295,6 +315,11 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
                 Ok(())
             });
             unread.map(|host| host.run_pragma("schema_version"));
+        }
+        if operation == ffi::FCNTL_PRAGMA
+            && let Some(code) = refusal_of_wal(file, &mut *argument.cast())
+        {
+            return code;
         }
         if operation == ffi::FCNTL_PRAGMA && internals::is_allowed() == Ok(true) {
             turn_auto_vacuum_off(&*argument.cast());

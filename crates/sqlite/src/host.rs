@@ -456,6 +456,22 @@ impl Schema<'_> {
         Some(question(&*database.try_lock().ok()?))
     }
 
+    /// Leaves `journal_mode=OFF`, if this is a Pagefold database in that mode. Says whether it is still in it, as it is once a
+    /// transaction has written, or `None` if that can't be learned. The file must not be in use, since this comes back to it.
+    pub fn leave_off_mode(&self) -> Option<bool> {
+        let is_off_after = |change: &str| {
+            let name = self.name.to_string_lossy().replace('"', "\"\"");
+            let sql = format!("PRAGMA \"{name}\".journal_mode{change}");
+            // SAFETY: the connection is open, and the statement is ours alone.
+            let mode = self.host.with_prepared(sql.as_bytes(), |it| unsafe {
+                (it.api.step(it.raw) == ffi::ROW)
+                    .then(|| optional(it.api.column_text(it.raw, 0)) == Some(c"off"))
+            });
+            mode.flatten()
+        };
+        Some(self.is_pagefold() && is_off_after("")? && is_off_after(" = DELETE")?)
+    }
+
     /// Whether it is in a write transaction, which need not have changed anything.
     pub fn is_writing(&self) -> bool {
         self.transaction_state() == ffi::TXN_WRITE

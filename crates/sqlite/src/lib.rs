@@ -48,6 +48,7 @@ mod tracker;
 mod values;
 #[allow(unsafe_code)]
 mod vfs;
+mod wal;
 
 pub use entry::{sqlite3_pagefold_auto_init, sqlite3_pagefold_init};
 #[cfg(feature = "rusqlite")]

@@ -222,3 +222,21 @@ fn chosen_files_become_databases_and_a_mistake_makes_no_file() {
     let exists = ["app.db", "tenant-ann.db", "ap.db", "my.cache"].map(|name| pagefold.path(name).exists());
     assert_eq!(exists, [false, false, false, true]);
 }
+
+#[test]
+fn asking_for_wal_always_leaves_a_working_rollback() {
+    let (pagefold, _, other) = counter();
+    let attach = format!("ATTACH '{}' AS attached", pagefold.uri("db"));
+    let (in_memory, beside) = (Connection::open_in_memory().unwrap(), pagefold.open("beside"));
+    [&in_memory, &beside].iter().for_each(|db| db.run(&attach));
+    for db in [pagefold.open("db"), in_memory, beside] {
+        for wal in ["PRAGMA journal_mode = WAL", "pragma JOURNAL_MODE('wal')"] {
+            db.run("PRAGMA journal_mode = OFF");
+            db.run(wal);
+            db.run("BEGIN; SAVEPOINT s; UPDATE counter SET n = 1; ROLLBACK TO s; COMMIT");
+            assert_eq!(count(&other), 0);
+        }
+    }
+    other.run("PRAGMA journal_mode = OFF; BEGIN; UPDATE counter SET n = 1");
+    assert!(other.execute_batch("PRAGMA journal_mode = WAL").is_err());
+}
