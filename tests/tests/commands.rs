@@ -1,6 +1,8 @@
 //! The commands that move and describe databases, with good input and with bad.
 
 use std::fs;
+use std::net::TcpListener;
+use std::os::unix::fs::{lchown, symlink};
 use std::path::Path;
 use std::process::Command;
 
@@ -217,6 +219,113 @@ fn the_import_of_a_folder_goes_on_past_odd_files_and_can_retire_the_rest() {
     assert_same_rows(&kept, &pagefold.open("wall-street-journal"));
     fs::remove_file(pagefold.path("all/a b.db")).unwrap();
     assert_eq!(pagefold.command(&import).trim(), "Done with 0 databases.");
+}
+
+#[test]
+fn import_changes_no_rowid() {
+    let pagefold = Pagefold::serve();
+    let file = local(&pagefold, "file", "PRAGMA auto_vacuum = FULL");
+    let shapes = ["a", "a UNIQUE", "a DEFAULT (random()) CHECK (a > 0), b AS (a + 1), c AS (abs(a)) STORED"];
+    for (number, columns) in shapes.iter().enumerate() {
+        file.run(&format!(
+            "CREATE TABLE t{number}({columns}); INSERT INTO t{number}(rowid, a) VALUES (3, 1), (9, 2)"
+        ));
+    }
+    pagefold.command(&["import", "file", "shop"]);
+    for number in 0..shapes.len() {
+        assert_eq!(pagefold.open("shop").text(&format!("SELECT group_concat(rowid) FROM t{number}")), "3,9");
+    }
+}
+
+#[test]
+fn a_file_that_is_open_is_not_retired_and_no_way_to_a_retired_one_is_left() {
+    let pagefold = Pagefold::serve();
+    let idle = local(&pagefold, "file", "PRAGMA journal_mode = MEMORY");
+    let import = ["import", "--retire", "file", "shop"];
+    assert_refused(pagefold.client(binary()).args(import), "stop every program");
+    drop(idle);
+    fs::hard_link(pagefold.path("file"), pagefold.path("link")).unwrap();
+    pagefold.command(&import);
+    assert_refused_by_sqlite(&pagefold.path("link"));
+}
+
+#[track_caller]
+fn assert_refused_by_sqlite(file: &Path) {
+    let error = Connection::open(file).unwrap().execute_batch("DELETE FROM t").unwrap_err();
+    assert_eq!(error.sqlite_error_code(), Some(rusqlite::ErrorCode::NotADatabase));
+}
+
+#[test]
+fn retiring_follows_no_planted_link_and_can_be_finished_later() {
+    let pagefold = Pagefold::serve();
+    drop(local(&pagefold, "file", ""));
+    fs::write(pagefold.path("precious"), "precious").unwrap();
+    for planted in ["file.imported-note", "file.imported-part", "file.imported-wal", "file-shm", "file-wal"] {
+        symlink("precious", pagefold.path(planted)).unwrap();
+    }
+    let import = ["import", "--retire", "file", "shop"];
+    assert_refused(pagefold.client(binary()).args(import), "is a link");
+    fs::remove_file(pagefold.path("file-wal")).unwrap();
+    // The copy cannot be made.
+    fs::remove_file(pagefold.path("file.imported-part")).unwrap();
+    fs::create_dir(pagefold.path("file.imported-part")).unwrap();
+    assert_refused(pagefold.client(binary()).args(import), "is not retired");
+    fs::remove_dir(pagefold.path("file.imported-part")).unwrap();
+    symlink("precious", pagefold.path("file.imported-part")).unwrap();
+    pagefold.command(&import);
+    assert_refused_by_sqlite(&pagefold.path("file"));
+    assert_eq!(fs::read_to_string(pagefold.path("precious")).unwrap(), "precious");
+}
+
+#[test]
+fn import_follows_no_link_of_another_user_to_a_file_that_is_not_theirs() {
+    let pagefold = Pagefold::serve();
+    drop(local(&pagefold, "private.db", ""));
+    fs::create_dir(pagefold.path("all")).unwrap();
+    symlink("../private.db", pagefold.path("all/ann.db")).unwrap();
+    if lchown(pagefold.path("all/ann.db"), Some(12345), None).is_err() {
+        return skip("only root can make another user's link");
+    }
+    assert_refused(pagefold.client(binary()).args(["import", "--retire", "all"]), "1 of 1 database failed");
+    Connection::open(pagefold.path("private.db")).unwrap().check();
+}
+
+#[test]
+fn retiring_syncs_the_copy_before_it_writes_the_note_and_the_note_before_it_ends() {
+    let pagefold = Pagefold::serve();
+    drop(local(&pagefold, "file", ""));
+    let spy = r#"#include <stdio.h>
+        #include <unistd.h>
+        int fsync(int file) {
+            char link[40], path[4096] = "";
+            sprintf(link, "/proc/self/fd/%d", file);
+            readlink(link, path, sizeof path - 1);
+            return dprintf(1, "synced %s\n", path) < 0;
+        }"#;
+    fs::write(pagefold.path("spy.c"), spy).unwrap();
+    output(pagefold.client("cc").args(["-shared", "-fPIC", "-o", "spy.so", "spy.c"]));
+    let said = output(
+        pagefold.client(binary()).args(["import", "--retire", "file", "shop"]).env("LD_PRELOAD", "./spy.so"),
+    );
+    let folder = pagefold.path("").canonicalize().unwrap();
+    let synced: Vec<_> =
+        said.lines().filter_map(|it| it.strip_prefix("synced ")?.strip_prefix(folder.to_str()?)).collect();
+    assert_eq!(synced, ["/file.imported-part", "", "/file", ""]);
+}
+
+#[test]
+fn an_import_that_is_killed_leaves_no_working_copy() {
+    let pagefold = Pagefold::serve();
+    drop(local(&pagefold, "file", "PRAGMA journal_mode = WAL"));
+    fs::create_dir(pagefold.path("tmp")).unwrap();
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut command = pagefold.client(binary());
+    command.env("PAGEFOLD_URL", format!("pagefold://{}", silent.local_addr().unwrap()));
+    let mut import =
+        command.args(["import", "file", "shop"]).env("TMPDIR", pagefold.path("tmp")).spawn().unwrap();
+    let _connection = silent.accept().unwrap();
+    import.kill().and_then(|()| import.wait()).unwrap();
+    assert_eq!(fs::read_dir(pagefold.path("tmp")).unwrap().count(), 0);
 }
 
 #[test]

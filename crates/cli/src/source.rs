@@ -1,14 +1,20 @@
 //! A user's SQLite file, made ready to import without changing it or anything beside it.
 
-use std::fs::{self, File};
+use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, Read};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
+use nix::libc;
+use pagefold_client::Resolved;
+use pagefold_client::note::with_suffix;
 use pagefold_format::Shape;
 use pagefold_format::header::{self, Header};
 use rusqlite::{Connection, OpenFlags};
+use rustix::process::geteuid;
 use tempfile::TempDir;
 
 /// Files in which SQLite keeps a part of the truth about the file that they are named after.
@@ -22,14 +28,16 @@ pub struct Source {
     pub path: PathBuf,
     pub shape: Shape,
     original: PathBuf,
-    seen: Vec<Option<(u64, SystemTime)>>,
-    _scratch: Option<TempDir>,
+    seen: Vec<Option<Stamp>>,
+    scratch: Option<TempDir>,
+    /// The private copy, once it has no name.
+    unlinked: Option<File>,
 }
 
 impl Source {
     pub fn prepare(file: &Path) -> anyhow::Result<Self> {
         // SQLite looks for side files beside a link's target.
-        let original = file.canonicalize()?;
+        let original = resolve(file)?;
         ensure!(original.is_file(), "it is not a file");
         let seen = fingerprint(&original);
         let start = start_of(&original)?;
@@ -39,10 +47,11 @@ impl Source {
         // The versions of the format to write and to read: both 1 with a journal, and both 2 with a log.
         ensure!(matches!(start[18..20], [1, 1] | [2, 2]), "{DAMAGED}: its header names an unknown format");
 
-        let has_side_files = seen[1..].iter().flatten().any(|&(length, _)| length > 0);
-        let scratch = (header.wal || header.auto_vacuum || has_side_files).then(TempDir::new).transpose()?;
+        let has_side_files = seen[1..].iter().flatten().any(|&(length, ..)| length > 0);
+        let scratch =
+            (header.wal || header.auto_vacuum || has_side_files).then(private_folder).transpose()?;
         let path = scratch.as_ref().map_or_else(|| original.clone(), |folder| folder.path().join("copy"));
-        let mut source = Self { path, shape: Shape::default(), original, seen, _scratch: scratch };
+        let mut source = Self { path, shape: Shape::default(), original, seen, scratch, unlinked: None };
         let checked = source.settle().and_then(|()| check(&source.path));
         // A file that is being written to may look damaged, and this is the better explanation.
         source.ensure_unchanged()?;
@@ -57,6 +66,23 @@ impl Source {
             "it changed while it was being read; stop its writers, or import a copy made by `VACUUM INTO`"
         );
         Ok(())
+    }
+
+    /// Takes the private copy's name away, so that an interruption leaves nothing behind. Only [`Self::open`] reaches it then.
+    pub fn unlink_copy(&mut self) -> anyhow::Result<()> {
+        if let Some(_folder) = self.scratch.take() {
+            self.unlinked = Some(File::open(&self.path)?);
+        }
+        Ok(())
+    }
+
+    /// The file that has the pages.
+    pub fn open(&self) -> anyhow::Result<File> {
+        match (&self.unlinked, &self.scratch) {
+            (Some(copy), _) => Ok(copy.try_clone()?),
+            (_, Some(_)) => Ok(File::open(&self.path)?),
+            _ => open(&self.original, File::options().read(true)),
+        }
     }
 
     /// The tables that have a hidden rowid beside their PRIMARY KEY.
@@ -77,7 +103,8 @@ impl Source {
         for suffix in [""].into_iter().chain(SIDE_FILES) {
             let from = with_suffix(&self.original, suffix);
             if from.exists() {
-                io::copy(&mut File::open(from)?, &mut File::create(with_suffix(&self.path, suffix))?)
+                let mut from = open(&from, File::options().read(true))?;
+                io::copy(&mut from, &mut File::create(with_suffix(&self.path, suffix))?)
                     .context("cannot make a working copy; set TMPDIR to a folder with room for it")?;
             }
         }
@@ -86,8 +113,13 @@ impl Source {
         if db.query_row("PRAGMA auto_vacuum", [], |row| row.get::<_, bool>(0))? {
             // VACUUM could paper over damage, so look first.
             check(&self.path)?;
-            db.execute_batch("PRAGMA auto_vacuum = NONE; VACUUM")
-                .context("cannot turn auto_vacuum off; run `PRAGMA auto_vacuum = NONE; VACUUM` on a copy")?;
+            // A plain VACUUM would give new rowids to each table that has no index and no INTEGER PRIMARY KEY.
+            let vacuumed = with_suffix(&self.path, "-vacuumed");
+            db.execute_batch("PRAGMA auto_vacuum = NONE")?;
+            db.execute("VACUUM INTO CAST(? AS TEXT)", [vacuumed.as_os_str().as_encoded_bytes()])
+                .context("cannot turn auto_vacuum off; run `PRAGMA auto_vacuum = NONE; VACUUM INTO 'copy'` and import that")?;
+            drop(db);
+            fs::rename(vacuumed, &self.path)?;
         }
         Ok(())
     }
@@ -139,17 +171,60 @@ fn stand_in_for_collations(db: &Connection) -> rusqlite::Result<()> {
     db.collation_needed(|db, name| db.create_collation(name, |a: &str, b: &str| a.cmp(b)))
 }
 
-/// The length and the time of change of a database and of each side file.
-fn fingerprint(path: &Path) -> Vec<Option<(u64, SystemTime)>> {
+fn private_folder() -> io::Result<TempDir> {
+    tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir()
+}
+
+/// A file's length, inode and time of change.
+type Stamp = (u64, u64, SystemTime);
+
+/// The stamps of a database and of each side file.
+fn fingerprint(path: &Path) -> Vec<Option<Stamp>> {
     let stamp = |suffix| {
         let metadata = fs::metadata(with_suffix(path, suffix)).ok()?;
-        Some((metadata.len(), metadata.modified().ok()?))
+        Some((metadata.len(), metadata.ino(), metadata.modified().ok()?))
     };
     [""].into_iter().chain(SIDE_FILES).map(stamp).collect()
 }
 
-pub fn with_suffix(path: &Path, suffix: &str) -> PathBuf {
-    let mut name = path.as_os_str().to_owned();
-    name.push(suffix);
-    name.into()
+/// Where a path leads. An application may be able to write the folder, and must not borrow the operator's rights with a link.
+pub fn resolve(file: &Path) -> anyhow::Result<PathBuf> {
+    let (trusted, resolved) = ([0, geteuid().as_raw(), file.metadata()?.uid()], Resolved::new(file));
+    for (link, _) in &resolved.links {
+        ensure!(
+            trusted.contains(&link.symlink_metadata()?.uid()),
+            "{} is a link that belongs neither to you nor to the file's owner; if it is meant, give the path that it leads to",
+            link.display()
+        );
+    }
+    Ok(resolved.path)
+}
+
+/// Opens a regular file by a resolved path, and refuses it if a link has been put anywhere on the way.
+pub fn open(path: &Path, options: &mut OpenOptions) -> anyhow::Result<File> {
+    let not_plain = || format!("{} is a link, or no regular file", path.display());
+    ensure!(path.symlink_metadata()?.is_file(), not_plain());
+    // A pipe would keep us waiting.
+    let file = options.custom_flags(libc::O_NONBLOCK).open(path)?;
+    let opened = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()));
+    ensure!(opened.ok().is_none_or(|opened| opened == path) && file.metadata()?.is_file(), not_plain());
+    Ok(file)
+}
+
+/// A hash of those files that exist, of the ones that have these suffixes to a resolved path.
+pub fn hash(path: &Path, suffixes: &[&str]) -> anyhow::Result<blake3::Hash> {
+    let mut hasher = blake3::Hasher::new();
+    for part in suffixes.iter().map(|suffix| with_suffix(path, suffix)).filter(|part| part.exists()) {
+        hasher.update_reader(open(&part, File::options().read(true))?)?;
+    }
+    Ok(hasher.finalize())
+}
+
+#[test]
+fn no_other_user_can_read_the_working_copy() {
+    let folder = TempDir::new().unwrap();
+    let file = folder.path().join("file");
+    Connection::open(&file).unwrap().execute_batch("PRAGMA journal_mode = WAL; CREATE TABLE t(a)").unwrap();
+    let source = Source::prepare(&file).unwrap();
+    assert_eq!(source.path.parent().unwrap().metadata().unwrap().mode() & 0o077, 0);
 }

@@ -4,11 +4,12 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use pagefold_client::note::with_suffix;
 use pagefold_client::{At, Client, Connection, Name, Purpose, Target};
 
 use crate::options::{When, busy_handler};
 use crate::output;
-use crate::source::{SIDE_FILES, with_suffix};
+use crate::source::SIDE_FILES;
 
 const CHUNK_BYTES: usize = 1 << 20;
 

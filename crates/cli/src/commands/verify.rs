@@ -2,6 +2,7 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use pagefold_client::note::with_suffix;
 use pagefold_client::{Admin, At, Attested, Inspector, Name, ProtocolVersion};
 use pagefold_format::Timestamp;
 use pagefold_format::proof::Digest;
@@ -10,7 +11,7 @@ use pagefold_inspect::proof::{Chain, check_chain, check_file, check_pages};
 
 use crate::options::{When, admin};
 use crate::output::{self, Format, print};
-use crate::source::{SIDE_FILES, with_suffix};
+use crate::source::SIDE_FILES;
 
 /// Check one version against the digest of its commit: as the pack store has it, or as a file does
 #[derive(clap::Args)]

@@ -3,19 +3,17 @@
 //! Nothing is kept on this machine. Each import is one commit, and its note has a hash of the file.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
 use pagefold_client::{Admin, Client, Name};
-use pagefold_format::{Label, Version};
 use walkdir::WalkDir;
 
+use super::retire;
 use crate::each::Each;
-use crate::local_copy::{self, Retiring};
 use crate::output;
-use crate::source::{self, ALL_SIDE_FILES, SIDE_FILES, Source, with_suffix};
+use crate::source::{self, ALL_SIDE_FILES};
 
 /// A file with one of these is meant to be a database, so it is an error if it is none.
 const EXTENSIONS: [&str; 4] = ["db", "db3", "sqlite", "sqlite3"];
@@ -42,7 +40,7 @@ fn find(folder: &Path, names: &str) -> anyhow::Result<BTreeMap<String, PathBuf>>
         let has_header = source::has_header(&file).with_context(|| file.display().to_string())?;
         let is_side_file =
             !has_header && ALL_SIDE_FILES.iter().any(|end| file.to_string_lossy().ends_with(end));
-        let is_retired = local_copy::is_retired(&file);
+        let is_retired = retire::is_retired(&file.canonicalize()?);
         has_retired |= is_retired;
         if is_side_file || is_retired {
             continue;
@@ -66,36 +64,19 @@ fn find(folder: &Path, names: &str) -> anyhow::Result<BTreeMap<String, PathBuf>>
 }
 
 fn import_once(file: &Path, name: &Name, retires: bool, client: &Client) -> anyhow::Result<String> {
-    let lock = || retires.then(|| Retiring::begin(file)).transpose();
-    let (retiring, note) = (lock()?, note_for(file)?);
-    // If this can't be learned, the import is tried, and refuses a database that has anything in it.
-    let first_commit =
-        Admin::new(client.clone()).inspect(name.as_str()).and_then(|mut it| it.commit(Version(1)));
-    if let Some(first) = first_commit.ok().map(|commit| commit.author.note) {
+    let note = super::note_for(file)?;
+    if let Some(first) = super::first_note(client, name) {
         ensure!(
             first == Some(note),
             "the database exists, and was not imported from the file as that is now"
         );
-        retiring.map(|it| it.finish(name)).transpose()?;
+        retires.then(|| super::retire_imported(file, name, first)).transpose()?;
         return Ok("already imported".into());
     }
-    // The lock keeps our own SQLite out too. The copy fails if the file has changed meanwhile.
-    drop(retiring);
-    let source = Source::prepare(file)?;
-    let (tables, retiring) = (source.tables_with_other_keys().unwrap_or_default(), lock()?);
+    let (source, tables, retiring) = super::prepare(file, retires)?;
     super::copy(&source, client.clone(), name, Some(note), &ProgressBar::hidden())?;
     super::retire(&source, retiring, name)?;
     let is_exact = tables.is_empty() || super::has_exact_ids(name);
     let notice = if is_exact { "" } else { "; hidden rowids may now have gaps, unless you set `ids exact`" };
     Ok(format!("imported {}{notice}", output::size(source.shape.file_size())))
-}
-
-fn note_for(file: &Path) -> anyhow::Result<Label> {
-    let (file, mut hasher) = (file.canonicalize()?, blake3::Hasher::new());
-    for part in [""].into_iter().chain(SIDE_FILES).map(|suffix| with_suffix(&file, suffix)) {
-        if part.exists() {
-            hasher.update_reader(File::open(part)?)?;
-        }
-    }
-    Ok(Label::truncated(&format!("import of BLAKE3 {}", hasher.finalize())))
 }

@@ -8,13 +8,14 @@ use std::{env, fs};
 
 use fastrand::Rng;
 use indicatif::ProgressBar;
+use pagefold_client::note::with_suffix;
 use pagefold_client::{Client, Settings};
 use pagefold_server::{CommitStores, Config, Options, Security, Server};
 use pagefold_store::{Memory, Objects};
 use rusqlite::{Connection, OpenFlags};
 use tempfile::TempDir;
 
-use crate::source::{Source, with_suffix};
+use crate::source::Source;
 
 /// How many files one server is given. It keeps them all in memory.
 const ROUND: usize = 2000;

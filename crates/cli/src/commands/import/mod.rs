@@ -1,21 +1,21 @@
 mod folder;
 #[cfg(test)]
 mod fuzz;
+mod retire;
 
-use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
-use pagefold_client::{At, Client, Connection, Ids, Name, Purpose, Target};
+use pagefold_client::{Admin, At, Client, Connection, Ids, Name, Purpose, Target};
 use pagefold_format::{Label, Version, header};
 
 use crate::each::Each;
-use crate::local_copy::Retiring;
 use crate::options::{admin, busy_handler};
 use crate::output;
-use crate::source::Source;
+use crate::source::{self, Source};
+use retire::Retiring;
 
 /// How many tables a notice lists.
 const MOST_NAMED: usize = 5;
@@ -32,7 +32,7 @@ pub struct Args {
     /// The database, which must be new or empty. For a folder, a prefix such as tenants, or a pattern such as
     /// 'tenants/*', in which * is a file's path without .db or .sqlite
     name: Option<String>,
-    /// Then rename the file to FILE.imported, and leave a note in its place, so that no program can go on using it
+    /// Then copy the file to FILE.imported, and overwrite it with a note, so that no program can go on using it
     #[arg(long)]
     retire: bool,
     #[command(flatten, next_help_heading = "For a folder")]
@@ -50,20 +50,46 @@ pub fn run(Args { file, name, retire, each }: Args) -> anyhow::Result<()> {
 
 fn import(file: &Path, name: &Name, retires: bool) -> anyhow::Result<()> {
     let checking = output::spinner("checking");
-    let source = Source::prepare(file)?;
-    let tables = source.tables_with_other_keys().unwrap_or_default();
-    // After that, since it keeps our own SQLite out too.
-    let retiring = retires.then(|| Retiring::begin(file)).transpose()?;
+    let note = retires.then(|| note_for(file)).transpose()?;
+    if note.is_some() && first_note(&Client::from_env()?, name).flatten() == note {
+        drop(checking);
+        retire_imported(file, name, note)?;
+        return output::print(format!("Retired the file, which had been imported as {name}."));
+    }
+    let (source, tables, retiring) = prepare(file, retires)?;
     drop(checking);
     let progress = output::progress("importing", source.shape.file_size());
-    let version = copy(&source, Client::from_env()?, name, None, &progress)?;
+    let version = copy(&source, Client::from_env()?, name, note, &progress)?;
     drop(progress);
+    retire(&source, retiring, name)?;
     output::print(format!(
         "Imported {} as {name}, version {version}.",
         output::size(source.shape.file_size())
     ))?;
-    retire(&source, retiring, name)?;
     if tables.is_empty() || has_exact_ids(name) { Ok(()) } else { output::print(notice(&tables, name)) }
+}
+
+/// The checked file, its tables with other keys than their rowids, and its lock if it is to be retired.
+fn prepare(file: &Path, retires: bool) -> anyhow::Result<(Source, Vec<String>, Option<Retiring>)> {
+    let mut source = Source::prepare(file)?;
+    let tables = source.tables_with_other_keys().unwrap_or_default();
+    source.unlink_copy()?;
+    // The lock keeps our own SQLite out too, so it comes last. The copy fails if the file has changed meanwhile.
+    Ok((source, tables, retires.then(|| Retiring::begin(file)).transpose()?))
+}
+
+/// The note by which the import of this file is known again.
+fn note_for(file: &Path) -> anyhow::Result<Label> {
+    let hash = source::hash(&source::resolve(file)?, &[&[""][..], &source::SIDE_FILES].concat())?;
+    Ok(Label::truncated(&format!("import of BLAKE3 {hash}")))
+}
+
+/// The note of the database's first commit, if it has had one.
+///
+/// If that can't be learned, the import is tried, and refuses a database that has anything in it.
+fn first_note(client: &Client, name: &Name) -> Option<Option<Label>> {
+    let first = Admin::new(client.clone()).inspect(name.as_str()).and_then(|mut it| it.commit(Version(1)));
+    first.ok().map(|commit| commit.author.note)
 }
 
 fn retire(source: &Source, retiring: Option<Retiring>, name: &Name) -> anyhow::Result<()> {
@@ -72,6 +98,13 @@ fn retire(source: &Source, retiring: Option<Retiring>, name: &Name) -> anyhow::R
         .ensure_unchanged()
         .and_then(|()| retiring.finish(name))
         .context("it was imported, but is not retired")
+}
+
+/// Retires a file that an earlier run has imported with this note.
+fn retire_imported(file: &Path, name: &Name, note: Option<Label>) -> anyhow::Result<()> {
+    let retiring = Retiring::begin(file)?;
+    ensure!(Some(note_for(file)?) == note, "it has changed since it was imported");
+    retiring.finish(name)
 }
 
 /// True if that can't be learned, since only a server of the previous release starts a database with others.
@@ -99,7 +132,7 @@ fn copy(
     note: Option<Label>,
     progress: &ProgressBar,
 ) -> anyhow::Result<Version> {
-    let file = File::open(&source.path)?;
+    let file = source.open()?;
     let mut page = vec![0; source.shape.page_size.bytes()];
 
     let target = Target { name: name.to_string(), at: At::Latest, create: true, read_only: false };
