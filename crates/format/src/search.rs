@@ -12,7 +12,7 @@ use crate::collation::{Collation, Column, Encoding};
 use crate::row::{Chain, Row, Value};
 use crate::tree::Pages;
 use crate::tree::work_budget::{PAGE, ROW, VALUE};
-use crate::{Page, PageNo};
+use crate::{Page, PageNo, PageSet};
 
 /// The steps that it takes to decode, copy and fold a byte of text.
 const FOLDED_BYTE: usize = 4;
@@ -91,6 +91,7 @@ impl Cell {
         count: usize,
     ) -> Result<Vec<Datum>, E> {
         let (mut record, mut rest) = (Cow::Borrowed(&self.local[..]), self.overflow);
+        let mut visited = PageSet::new();
         loop {
             let row = Row { rowid: self.rowid, ..Row::of(&record) };
             pages.spend(VALUE * count.min(record.len()))?;
@@ -104,8 +105,8 @@ impl Cell {
             record.to_mut().extend_from_slice(page.get(4..).ok_or(Malformed(first))?);
             rest = match Chain::next(&page) {
                 _ if length <= 1 => None,
-                // No row may have more than 2 GiB, so a longer chain is a loop.
-                Some(next) if record.len() <= i32::MAX as usize => {
+                // No row may have more than 2 GiB.
+                Some(next) if visited.insert(first.0) && record.len() <= i32::MAX as usize => {
                     Some(Chain { first: next, length: length - 1 })
                 }
                 _ => return Err(Malformed(first).into()),
@@ -221,6 +222,16 @@ mod tests {
     use super::*;
     use crate::btree::{LEAF_HEADER, leaf_page};
     use crate::tree::{Error, WorkBudget};
+
+    #[test]
+    fn a_chain_that_loops_is_malformed() {
+        let mut page = vec![0; 512];
+        page[3] = 2;
+        let pages = &mut WorkBudget::UNLIMITED.on(|_| Ok(page.clone().into()));
+        let overflow = Some(Chain { first: PageNo(2), length: 100 });
+        let cell = Cell { rowid: Some(1), local: vec![2, 0].into(), overflow };
+        assert_eq!(cell.values(pages, usize::MAX), Err(Error::Malformed));
+    }
 
     #[test]
     fn a_row_is_found_whatever_damage_lies_off_the_way_to_it() {

@@ -3,16 +3,17 @@
 //! The history is taken one schema at a time, newest first. Within each, the owner follows the row's cell
 //! through the versions of the pages that lead to it. Overflow pages are followed from here.
 
+use std::cmp::Ordering;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::thread;
 
 use pagefold_client::{At, Attested, Inspector, Trace};
-use pagefold_format::Version;
-use pagefold_format::collation::{Column, Encoding};
+use pagefold_format::collation::{Collation, Column, Encoding};
 use pagefold_format::search::{Cell, Datum};
+use pagefold_format::{PageSet, Version};
 
-use crate::reader::Reader;
+use crate::reader::{Cells, Reader};
 use crate::schema::Schema;
 use crate::table::{Affinity, Storage};
 use crate::{Error, Row, Table};
@@ -39,6 +40,8 @@ pub struct Change {
     pub row: Option<(Arc<Table>, Row)>,
     /// Whether this is only how the row stood at the oldest version, with no telling who made it so.
     pub is_oldest: bool,
+    /// Whether it is only how the row stood where the history resumes. Any of the lost commits may have made it so.
+    pub follows_gap: bool,
     /// Whether the commit came in through a recovery.
     pub is_recovered: bool,
 }
@@ -89,10 +92,13 @@ pub fn blame(
     states.truncate(limit);
     let commits = reader.inspector.commits(&states.iter().map(|(since, _)| *since).collect::<Vec<_>>())?;
     let last_recovered = reader.inspector.last_recovered()?;
+    let gaps = reader.inspector.gaps()?;
     let change = |((since, row), commit)| Change {
         commit,
         row,
         is_oldest: since == oldest,
+        // The first commit after the last recovery was made here, on the version before the gap.
+        follows_gap: since <= last_recovered && gaps.iter().any(|gap| gap.resumes == since),
         is_recovered: since <= last_recovered,
     };
     Ok(Blame { changes: states.into_iter().zip(commits).map(change).collect(), has_more, has_text_twin })
@@ -203,6 +209,10 @@ impl Walk<'_> {
     ) -> Result<(), Error> {
         let (oldest, mut newest) = versions.into_inner();
         let Some(cell) = cell else {
+            self.check_order(table, newest)?;
+            if oldest != newest {
+                self.check_order(table, oldest)?;
+            }
             self.note(oldest, None);
             return Ok(());
         };
@@ -218,6 +228,29 @@ impl Walk<'_> {
         }
     }
 
+    /// A search shows that a row is absent only if the key is in the order that its collations' names suggest. An
+    /// application can replace `NOCASE` or `RTRIM`, and some drivers do.
+    fn check_order(&mut self, table: &Table, version: Version) -> Result<(), Error> {
+        let order: Vec<_> = table.key.iter().filter_map(|column| column.sort).collect();
+        if order.iter().all(|column| column.collation == Collation::Binary) {
+            return Ok(());
+        }
+        let root = if let Storage::Indexed(index) = table.storage { index } else { Some(table.root) };
+        self.reader.move_to(version);
+        let (mut cells, mut last) = (Cells::new(root, PageSet::new()), Vec::<Datum>::new());
+        while let Some(cell) = cells.next(self.reader)? {
+            let (key, encoding) = (cell.values(self.reader, order.len())?, self.reader.encoding());
+            let mut comparisons = order.iter().zip(last.iter().zip(&key)).map(|(column, (last, next))| {
+                column.compare_encoded(&last.as_value(), &next.as_value(), encoding)
+            });
+            if comparisons.find(|it| it.is_ne()).is_some_and(Ordering::is_gt) {
+                return Err(unknown_collation(table));
+            }
+            last = key;
+        }
+        Ok(())
+    }
+
     fn trace(&mut self, table: &Table, versions: &RangeInclusive<Version>) -> Result<Trace, Error> {
         let (name, names) = (&table.name, table.key_names());
         let refuse = |why: String| Err(Error::Unanswerable(why));
@@ -231,9 +264,7 @@ impl Walk<'_> {
         for (index, text) in self.key.iter().enumerate() {
             let column = table.key.get(index);
             let Some(sort) = column.map_or(Some(Column::default()), |column| column.sort) else {
-                return refuse(format!(
-                    "the key of {name} has a collation that only its application knows, so no row can be looked up"
-                ));
+                return Err(unknown_collation(table));
             };
             let affinity = column.map_or(Affinity::Numeric, |column| table.columns[column.column].affinity);
             key.push((self.parse(text, affinity, encoding), sort));
@@ -275,6 +306,13 @@ impl Walk<'_> {
         self.other_reading = self.other_reading.max(other_reading);
         if self.is_text { as_text(text) } else { typed }
     }
+}
+
+fn unknown_collation(table: &Table) -> Error {
+    Error::Unanswerable(format!(
+        "the key of {} has a collation that only its application knows, so no row can be looked up",
+        table.name
+    ))
 }
 
 /// The whole answer to a trace.

@@ -12,18 +12,33 @@ use crate::{Error, Table};
 const KINDS: [&str; 4] = ["table", "index", "view", "trigger"];
 /// The fields of the header that an application sets, and where they are.
 const PRAGMAS: [(&str, usize); 2] = [("user_version", 60), ("application_id", 68)];
+/// The most of a schema that is read, since all of it is kept in memory.
+const MOST_BYTES: usize = 64 << 20;
+/// The first format of a schema in which SQLite heeds `DESC`.
+const DESCENDING_FORMAT: u32 = 4;
+const FORMAT: usize = 44;
 
 /// The objects, in the order in which they were made.
 #[derive(Default)]
-pub struct Schema(pub Vec<Object>);
+pub struct Schema {
+    pub objects: Vec<Object>,
+    /// Whether all keys ascend, whatever their definitions say, as in a file from before SQLite 3.7.10.
+    ignores_descending: bool,
+}
 
 impl Schema {
     pub fn read(reader: &mut Reader) -> Result<Self, Error> {
-        if reader.header().is_none() {
+        let Some(page_bytes) = reader.header().map(|header| header.page_size.bytes()) else {
             return Ok(Self::default());
-        }
+        };
+        let mut bytes = 0;
         let (mut cursor, mut objects) = (Cells::new(Some(PageNo::FIRST), PageSet::new()), Vec::new());
         while let Some(cell) = cursor.next(reader)? {
+            bytes += size_of::<Object>() + cell.local.len();
+            bytes += cell.overflow.map_or(0, |chain| chain.length as usize * page_bytes);
+            if bytes > MOST_BYTES {
+                return Err(Error::Unanswerable(format!("the schema has over {} MB", MOST_BYTES >> 20)));
+            }
             let values = reader.values(&cell)?;
             // SQLite reads each field as a C string, whatever its type. Read otherwise, an object could hide here.
             let text = |index: usize| match values.get(index)? {
@@ -38,7 +53,10 @@ impl Schema {
             let (Some(kind), Some(name), Some(table)) = (kind, text(2), text(3)) else {
                 return Err(Malformed(PageNo::FIRST).into());
             };
-            let root = text(4).and_then(|root| root.parse().ok()).filter(|root| *root > 0).map(PageNo);
+            // SQLite ignores this field of a view or a trigger.
+            let has_tree = matches!(&*kind, "table" | "index");
+            let root =
+                text(4).and_then(|root| root.parse().ok()).filter(|root| has_tree && *root > 0).map(PageNo);
             let stored = |text: &String| Datum::Text(reader.encoding().encode(text.as_bytes()));
             let is_exact = values[1..=3] == [&kind, &name, &table].map(stored);
             let sql = text(5).filter(|sql| !sql.is_empty());
@@ -57,21 +75,28 @@ impl Schema {
                 is_exact: true,
             });
         }
-        Ok(Self(objects))
+        let format = header[FORMAT..].first_chunk().copied().map_or(0, u32::from_be_bytes);
+        Ok(Self { objects, ignores_descending: format < DESCENDING_FORMAT })
     }
 
     pub fn find(&self, kind: &str, name: &str) -> Option<&Object> {
-        self.0.iter().find(|object| object.kind == kind && object.name.eq_ignore_ascii_case(name))
+        self.objects.iter().find(|object| object.kind == kind && object.name.eq_ignore_ascii_case(name))
     }
 
     /// The table of this name, if there is one that has a tree.
     pub fn table(&self, name: &str) -> Result<Option<Table>, Error> {
-        let object = self.find("table", name).filter(|object| object.is_stored_table());
-        object.map(|object| Table::define(object, |index| self.find("index", index)?.root)).transpose()
+        let Some(object) = self.find("table", name).filter(|object| object.is_stored_table()) else {
+            return Ok(None);
+        };
+        let mut table = Table::define(object, |index| self.find("index", index)?.root)?;
+        for sort in table.key.iter_mut().flat_map(|column| &mut column.sort) {
+            sort.is_descending &= !self.ignores_descending;
+        }
+        Ok(Some(table))
     }
 
     pub fn tables(&self) -> impl Iterator<Item = &Object> {
-        self.0.iter().filter(|object| object.is_stored_table())
+        self.objects.iter().filter(|object| object.is_stored_table())
     }
 
     /// Why a name that is not a stored table has no rows to show, if the schema knows it at all.

@@ -205,6 +205,9 @@ fn columns(db: &Connection, table: &str) -> rusqlite::Result<(Vec<Column>, Vec<i
 
 /// What a column that is added with this default holds in the rows that are there. Only a constant is evaluated.
 fn default_value(sql: &str, affinity: Affinity) -> rusqlite::Result<Datum> {
+    if let Some(number) = number_as_written(sql).filter(|_| affinity == Affinity::Text) {
+        return Ok(Datum::Text(number.into()));
+    }
     let db = Connection::open_in_memory()?;
     db.execute_batch("CREATE TABLE t(a); INSERT INTO t VALUES (0)")?;
     let add = |default: String| {
@@ -213,6 +216,18 @@ fn default_value(sql: &str, affinity: Affinity) -> rusqlite::Result<Datum> {
     // SQLite reports an expression without its parentheses, and a bare word is a string only outside them.
     add(sql.into()).or_else(|_| add(format!("({sql}\n)")))?;
     db.query_row("SELECT c FROM t", [], |row| row.get_ref(0).map(datum))
+}
+
+/// A literal number that is not a small integer. In a column of text, SQLite before 3.55 reads it just as it was written,
+/// so `0.00` stays that. The SQLite that is built in here would make it `0.0`.
+fn number_as_written(sql: &str) -> Option<String> {
+    let is_padding = |c: char| c.is_ascii_whitespace() || "()+".contains(c);
+    let signed = sql.trim_matches(is_padding);
+    let (sign, digits) =
+        signed.strip_prefix('-').map_or(("", signed), |rest| ("-", rest.trim_matches(is_padding)));
+    let is_number =
+        digits.starts_with(|c: char| c.is_ascii_digit() || c == '.') && digits.parse::<f64>().is_ok();
+    (is_number && digits.parse::<i32>().is_err()).then(|| format!("{sign}{digits}"))
 }
 
 fn sort(collation: &str, is_descending: bool) -> Option<collation::Column> {

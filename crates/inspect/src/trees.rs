@@ -42,7 +42,7 @@ pub fn tree_kinds(mut inspector: Inspector, roots: &[PageNo]) -> Result<HashMap<
     let schema = Schema::read(&mut Reader::open(inspector, newest)?)?;
     let kind_at = |root: PageNo| match root {
         PageNo::FIRST => Some(TreeKind::Schema),
-        _ => kind(&schema, schema.0.iter().find(|object| object.root == Some(root))?),
+        _ => kind(&schema, schema.objects.iter().find(|object| object.root == Some(root))?),
     };
     Ok(roots.iter().filter_map(|&root| Some((root, kind_at(root)?))).collect())
 }

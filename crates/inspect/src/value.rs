@@ -91,17 +91,27 @@ pub(crate) fn is_verbatim(text: &str) -> bool {
 pub(crate) fn literal(value: &Datum, encoding: Encoding) -> String {
     match value {
         Datum::Real(number) if number.is_infinite() => format!("{}e999", number.signum()),
-        // SQLite 3.40 parses the smallest numbers inexactly. Dividing by a power of two is exact.
-        Datum::Real(number) if *number != 0.0 && number.abs() < 1e-280 => {
-            format!("({:.18e}{})", number * 2f64.powi(3 * 62), format!(" / {}", 1u64 << 62).repeat(3))
-        }
-        Datum::Real(number) if !survives_parsing(*number) => format!("{number:.18e}"),
+        Datum::Real(number) if !survives_parsing(*number) => exact_real(*number),
         Datum::Text(bytes) => match str::from_utf8(bytes) {
             Ok(text) if is_verbatim(text) => format!("'{}'", text.replace('\'', "''")),
             _ => format!("CAST(x'{}' AS TEXT)", hex::encode(encoding.encode(bytes))),
         },
         _ => text(value),
     }
+}
+
+/// Some releases of SQLite parse very large or very small numbers inexactly. So such a one is written as a moderate
+/// number and powers of two, by which multiplying and dividing are exact.
+fn exact_real(number: f64) -> String {
+    const STEP: u64 = 1 << 62;
+    let (mut moderate, mut steps) = (number, String::new());
+    while moderate.is_finite() && moderate != 0.0 && !(1e-20..1e20).contains(&moderate.abs()) {
+        let (operator, factor) =
+            if moderate.abs() < 1.0 { ('/', STEP as f64) } else { ('*', 1.0 / STEP as f64) };
+        moderate *= factor;
+        steps += &format!(" {operator} {STEP}");
+    }
+    if steps.is_empty() { format!("{number:.18e}") } else { format!("({moderate:.18e}{steps})") }
 }
 
 /// Whether a number's shortest decimal is well clear of the midpoint to its neighbour. SQLite rounds twice as it

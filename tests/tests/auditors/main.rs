@@ -7,6 +7,7 @@ mod explanations;
 mod forgery;
 mod hostile_text;
 mod load;
+mod odd_files;
 mod proof;
 mod random;
 mod who;

@@ -155,6 +155,26 @@ fn neither_a_drop_nor_a_shortened_window_reaches_it() {
 }
 
 #[test]
+fn nobody_is_blamed_for_what_changed_in_a_lost_interval() {
+    let source = Pagefold::serve();
+    let db = source.open("shop");
+    db.run("PRAGMA pagefold_note = 'first'; CREATE TABLE t(id INTEGER PRIMARY KEY, v); INSERT INTO t VALUES (1, 5), (2, 5)");
+    source.command(&BACKUP);
+    source.command(&["retention", "shop", "1s"]);
+    db.run("UPDATE t SET v = 1 WHERE id = 1; CREATE TABLE garbage AS SELECT randomblob(200000); DROP TABLE garbage");
+    db.run("PRAGMA pagefold_note = 'innocent'; UPDATE t SET v = 6 WHERE id = 2");
+    let last = db.version();
+    eventually("the source collected", || {
+        source.command(&["gc", "shop"]);
+        json(&source, &["info", "shop"])["oldest_version"] == last
+    });
+    source.command(&BACKUP);
+    let changes = json(&restored(&source).0, &["blame", "shop", "t", "1"]);
+    assert!(changes[0]["note"].is_null() && changes[0]["earlier_commits_lost"] == true, "{changes}");
+    assert_eq!(changes[1]["note"], "first");
+}
+
+#[test]
 fn once_the_old_window_has_passed_it_lets_go_too() {
     let source = Pagefold::serve();
     source.open("shop").run("CREATE TABLE t(x)");

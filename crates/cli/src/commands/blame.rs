@@ -48,16 +48,18 @@ pub fn run(Args { name, table, key, until, limit, format }: Args) -> anyhow::Res
     }
     let line = |(index, change): (usize, &Change)| {
         let mut line = origin(change);
-        line["change"] = describe(change, changes.get(index + 1)).into();
+        let when = if change.follows_gap { "in or just after a lost interval: " } else { "" };
+        line["change"] = format!("{when}{}", describe(change, changes.get(index + 1))).into();
         line
     };
     format.rows(shown.map(line).collect())
 }
 
-/// When a change was made and by whom. The oldest version's author may never have touched the row.
+/// When a change was made and by whom. The author of the oldest version, or of the first after a lost interval, may never
+/// have touched the row.
 pub fn origin(change: &Change) -> Value {
     let Author { subject, note } =
-        if change.is_oldest { Author::default() } else { change.commit.author.clone() };
+        if change.is_oldest || change.follows_gap { Author::default() } else { change.commit.author.clone() };
     let entry = &change.commit.entry;
     let origin =
         json!({"version": entry.version, "time": output::time(entry.time), "subject": subject, "note": note});
@@ -70,6 +72,9 @@ fn with_row(change: &Change) -> Value {
         change.row.as_ref().map(|(table, row)| value::object(table.column_names(), &row.values)).into();
     if change.is_oldest {
         entry["earlier_history_expired"] = true.into();
+    }
+    if change.follows_gap {
+        entry["earlier_commits_lost"] = true.into();
     }
     entry
 }

@@ -3,6 +3,10 @@
 //! A page does not know its parent, and a row that is changed in place changes only its leaf. A b-tree page is
 //! found by searching each table for its first key. An overflow page has no key, so it is looked for among its
 //! neighbours in the file, then in the commits that wrote it, and at last in all of the file.
+//!
+//! A search can only show that a page is in a table. It may miss one that is, since the table need not be in the order
+//! that its definition suggests. So a page that no search finds is looked for from the tables' roots down. And if any
+//! page seems to have two owners, or none, everything is compared.
 
 use std::collections::HashMap;
 
@@ -64,11 +68,12 @@ impl Dirty {
         for mut finder in finders {
             let mut marked = PageSet::new();
             for page in &changed & &finder.used {
-                let mut next = Some(PageNo(page));
+                let (mut next, mut path) = (Some(PageNo(page)), PageSet::new());
                 while let Some(page) = next.filter(|page| marked.insert(page.0)) {
+                    path.insert(page.0);
                     next = finder.parent(page)?;
                 }
-                if finder.is_uncertain {
+                if finder.is_uncertain || next.is_some_and(|page| path.contains(page.0)) {
                     return Ok(Self::Everything);
                 }
             }
@@ -82,14 +87,15 @@ impl Dirty {
 struct Finder<'a> {
     reader: &'a mut Reader,
     tables: &'a [Table],
-    indexes: Vec<PageNo>,
     roots: PageSet,
+    /// The tables whose interior pages have all been learned, by their roots.
+    walked: PageSet,
     used: PageSet,
     highest: PageNo,
     /// The pages whose links are in `parents`.
     learned: PageSet,
     parents: HashMap<PageNo, PageNo>,
-    /// Whether a page could be read in two ways, as in a file of over 33 million pages.
+    /// Whether a page could be read in two ways, as in a file of over 33 million pages, or its owner is in doubt.
     is_uncertain: bool,
 }
 
@@ -100,17 +106,15 @@ impl<'a> Finder<'a> {
             pages_above(0, snapshot.shape.page_count) - reader.inspector.free_pages(snapshot.version)?;
         used.remove(snapshot.shape.page_size.lock_page().0);
         let roots = schema
-            .0
+            .objects
             .iter()
             .filter_map(|object| object.root)
             .chain([PageNo::FIRST])
             .map(|root| root.0)
             .collect();
-        let (highest, (learned, parents, is_uncertain)) =
+        let (highest, (walked, learned, parents, is_uncertain)) =
             (PageNo(snapshot.shape.page_count), Default::default());
-        let indexes =
-            schema.0.iter().filter(|object| object.kind == "index").filter_map(|index| index.root).collect();
-        Ok(Self { reader, tables, indexes, roots, used, highest, learned, parents, is_uncertain })
+        Ok(Self { reader, tables, roots, walked, used, highest, learned, parents, is_uncertain })
     }
 
     /// Reads a batch of pages and learns their links. One that is not in use is `None`.
@@ -119,64 +123,89 @@ impl<'a> Finder<'a> {
         batch.iter().map(|page| self.used.contains(page.0).then(|| self.page(*page)).transpose()).collect()
     }
 
-    /// `None` for a root, and for a page of an index, whose entries follow from its table's rows.
+    /// `None` for a root, and for a page that is in none of the tables, such as an index's.
     fn parent(&mut self, number: PageNo) -> Result<Option<PageNo>, Error> {
-        if self.roots.contains(number.0) {
-            return Ok(None);
-        }
-        if !self.parents.contains_key(&number) {
-            let page = self.page(number)?;
+        if number != PageNo::FIRST && !self.parents.contains_key(&number) {
+            // A root is searched for too, since the schema can call any page one.
+            let (page, is_root) = (self.page(number)?, self.roots.contains(number.0));
             let node = Node::new(number, &page, self.highest);
             match (node.kind(), node.row(0)) {
-                (Kind::Overflow, _) => self.find_chain(number)?,
+                (Kind::Overflow, _) => {
+                    self.find_chain(number)?;
+                    self.is_uncertain |= !self.parents.contains_key(&number);
+                }
                 (Kind::Interior(tree) | Kind::Leaf(tree), Some(row)) => {
                     let key = key_of(&Cell::new(&page, row), self.tables, self.reader)?;
                     self.search_tables(tree, &key, number)?;
+                    if !is_root {
+                        self.search_everywhere(tree, &key, number)?;
+                    }
                 }
+                (Kind::Leaf(_), None) if is_root => {}
                 _ => self.is_uncertain = true,
             }
         }
         Ok(self.parents.get(&number).copied())
     }
 
+    /// The tables that are stored in this kind of tree.
+    fn tables_in(&self, tree: Tree) -> impl Iterator<Item = &'a Table> + use<'a> {
+        self.tables
+            .iter()
+            .filter(move |table| (table.storage == Storage::WithoutRowid) == (tree == Tree::Index))
+    }
+
     /// Goes down each table of a kind, learning the pages on the way, until one links to `wanted`.
     fn search_tables(&mut self, tree: Tree, key: &[Datum], wanted: PageNo) -> Result<(), Error> {
-        let (mut searches, mut unsearchable) = (Vec::new(), Vec::new());
-        for table in self.tables {
-            let order: Option<Vec<_>> = match (tree, table.storage) {
-                (Tree::Index, Storage::WithoutRowid) => table.key.iter().map(|column| column.sort).collect(),
-                (Tree::Table, Storage::Rowid | Storage::Indexed(_)) => Some(vec![Column::default()]),
-                _ => continue,
+        for table in self.tables_in(tree) {
+            let order = match tree {
+                Tree::Index => table.key.iter().map(|column| column.sort.unwrap_or_default()).collect(),
+                Tree::Table => vec![Column::default()],
             };
-            match order {
-                Some(order) => searches.push((table.root, order)),
-                None => unsearchable.push(table.root),
-            }
-        }
-        if !unsearchable.is_empty() {
-            // The page is more likely an index's, and a guess at the order will often show that.
-            let guesses = self.indexes.iter().chain(&unsearchable);
-            searches.extend(guesses.map(|root| (*root, vec![Column::default(); key.len()])));
-        }
-        for (root, order) in searches {
-            if !self.parents.contains_key(&wanted) {
-                let (key, encoding) = (key.iter().cloned().zip(order).collect(), self.reader.encoding());
-                Search { root, key, encoding }.run(self)?;
-            }
-        }
-        for root in unsearchable {
-            if !self.parents.contains_key(&wanted) {
-                self.learn_interior(root)?;
-            }
+            self.search(table.root, key, order, wanted)?;
         }
         Ok(())
     }
 
-    /// For a tree that only the application can search. This reads all but its leaves.
+    /// For a page that no table's search has found: shows that it is in another tree, or else looks through the tables.
+    fn search_everywhere(&mut self, tree: Tree, key: &[Datum], wanted: PageNo) -> Result<(), Error> {
+        if self.tables_in(tree).next().is_none() {
+            return Ok(());
+        }
+        // It is most likely an index's, and a guess at the order will often show that.
+        for root in self.roots.clone() {
+            self.search(PageNo(root), key, vec![Column::default(); key.len()], wanted)?;
+        }
+        let (unsearchable, others): (Vec<_>, Vec<_>) =
+            self.tables_in(tree).partition(|table| table.key.iter().any(|column| column.sort.is_none()));
+        for table in unsearchable.into_iter().chain(others) {
+            if !self.parents.contains_key(&wanted) {
+                self.learn_interior(table.root)?;
+            }
+        }
+        // Rowids have only one order, so in a sound file every search for one succeeds.
+        self.is_uncertain |= tree == Tree::Table && !self.parents.contains_key(&wanted);
+        Ok(())
+    }
+
+    fn search(
+        &mut self,
+        root: PageNo,
+        key: &[Datum],
+        order: Vec<Column>,
+        wanted: PageNo,
+    ) -> Result<(), Error> {
+        if !self.parents.contains_key(&wanted) {
+            let (key, encoding) = (key.iter().cloned().zip(order).collect(), self.reader.encoding());
+            Search { root, key, encoding }.run(self)?;
+        }
+        Ok(())
+    }
+
+    /// Reads all of a tree but its leaves, once.
     fn learn_interior(&mut self, root: PageNo) -> Result<(), Error> {
         let mut level = vec![root];
-        // The root is marked as done by being given a parent, which is never asked for.
-        if self.parents.insert(root, root).is_some() {
+        if !self.walked.insert(root.0) {
             return Ok(());
         }
         for _ in 0..DEEPEST {
@@ -296,7 +325,10 @@ impl Pages<Error> for Finder<'_> {
             let node = Node::new(number, &page, self.highest);
             let links = node.links().map(|links| links.into_iter().map(|link| node.follow(link)));
             self.is_uncertain |= links.is_none();
-            self.parents.extend(links.into_iter().flatten().map(|child| (child, number)));
+            for child in links.into_iter().flatten() {
+                self.is_uncertain |=
+                    self.parents.insert(child, number).is_some() || self.roots.contains(child.0);
+            }
         }
         Ok(page)
     }

@@ -140,7 +140,7 @@ impl Diff {
     fn objects(&self, side: usize) -> impl Iterator<Item = &Object> {
         self.sides[side]
             .schema
-            .0
+            .objects
             .iter()
             .filter(|object| self.only.as_ref().is_none_or(|only| object.belongs_to(only)))
     }

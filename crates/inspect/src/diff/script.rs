@@ -24,7 +24,7 @@ use crate::{Error, Row, Table};
 impl Diff {
     /// Writes that SQL, as one transaction. Rowids are kept too.
     pub fn write_script(&mut self, out: &mut dyn Write) -> Result<(), Error> {
-        let mut objects = self.sides.iter().flat_map(|side| &side.schema.0);
+        let mut objects = self.sides.iter().flat_map(|side| &side.schema.objects);
         if let Some(Object { kind, name, .. }) = objects.find(|object| !is_as_sqlite_writes(object)) {
             return Err(Error::Unanswerable(format!(
                 "the schema's row for the {kind} {name:?} has been edited by hand, so no script would be safe to \

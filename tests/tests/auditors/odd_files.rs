@@ -1,0 +1,104 @@
+//! `diff` and `blame` tell the truth, or say that they can't, whatever the schema claims.
+
+use std::fs;
+
+use pagefold_tests::*;
+use rusqlite::Connection;
+use serde_json::json;
+
+use crate::{assert_refused, each, json, run};
+
+const NUMBERS: &str = "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 2000)";
+
+/// How many rows `diff` shows for this statement.
+fn rows_shown(pagefold: &Pagefold, db: &Connection, name: &str, sql: &str) -> usize {
+    let from = db.version();
+    db.run(sql);
+    each(&json(pagefold, &format!("diff {name} --from {from} --table t"))["rows"], "key").len()
+}
+
+#[test]
+fn no_row_of_the_schema_hides_a_change_by_naming_its_leaf() {
+    let pagefold = Pagefold::serve();
+    let decoys = [
+        "CREATE TRIGGER decoy BEFORE INSERT ON t BEGIN SELECT 1; END",
+        "CREATE VIEW decoy AS SELECT 1",
+        "CREATE TABLE decoy(a)",
+        "CREATE TABLE other(a); CREATE INDEX decoy ON other(a)",
+    ];
+    for (number, decoy) in decoys.into_iter().enumerate() {
+        let name = format!("shop{number}");
+        let db = pagefold.open(&name);
+        db.run(&format!(
+            "CREATE TABLE t(id INTEGER PRIMARY KEY, price); {NUMBERS} INSERT INTO t SELECT i, printf('%9d', i) FROM n;
+             {decoy}; PRAGMA writable_schema = ON;
+             UPDATE sqlite_schema SET rootpage = (SELECT pageno FROM dbstat WHERE name = 't' AND path = '/000/')
+             WHERE name = 'decoy'"
+        ));
+        assert_eq!(
+            rows_shown(&pagefold, &db, &name, "UPDATE t SET price = 'very less' WHERE id = 7"),
+            1,
+            "{decoy}"
+        );
+    }
+}
+
+#[test]
+fn a_key_in_another_order_hides_no_change() {
+    let pagefold = Pagefold::serve();
+    let file = pagefold.path("legacy.db");
+    Connection::open(&file).unwrap().run("PRAGMA page_size = 512; CREATE TABLE other(a)");
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[44..48].copy_from_slice(&1u32.to_be_bytes());
+    fs::write(&file, bytes).unwrap();
+    for (name, order) in [("legacy", "DESC"), ("replaced", "COLLATE NOCASE")] {
+        pagefold.command(&["import", file.to_str().unwrap(), name]);
+        let db = pagefold.open(name);
+        db.create_collation("NOCASE", |a: &str, b: &str| b.cmp(a)).unwrap();
+        db.run(&format!(
+            "CREATE TABLE t(k TEXT, v, PRIMARY KEY (k {order})) WITHOUT ROWID; {NUMBERS} INSERT INTO t SELECT 'k' || i, 5 FROM n"
+        ));
+        for key in ["k1", "k1234", "k777"] {
+            assert_eq!(rows_shown(&pagefold, &db, name, &format!("UPDATE t SET v = 6 WHERE k = '{key}'")), 1);
+        }
+    }
+    assert_eq!(each(&json(&pagefold, "blame legacy t k777"), "version").len(), 2);
+    assert_refused(&pagefold, "blame replaced t k777", "a collation that only its application knows");
+}
+
+#[test]
+fn an_added_column_of_text_has_its_default_as_it_was_written() {
+    let pagefold = Pagefold::serve();
+    pagefold.open("shop").run(
+        "CREATE TABLE t(id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1); ALTER TABLE t ADD a TEXT DEFAULT 0.00;
+         ALTER TABLE t ADD b TEXT DEFAULT -1e3; ALTER TABLE t ADD c TEXT DEFAULT 007; ALTER TABLE t ADD d DEFAULT 0.50",
+    );
+    let row = json!({"id": 1, "a": "0.00", "b": "-1e3", "c": "7", "d": 0.5});
+    assert_eq!(json(&pagefold, "blame shop t 1")[0]["row"], row);
+}
+
+#[test]
+fn a_script_has_no_extreme_number_for_sqlite_to_parse() {
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    db.run("CREATE TABLE t(x)");
+    let reals = [f64::MAX, -1.234_567_890_123_456_7e150, 1e-100, f64::MIN_POSITIVE, 5e-324];
+    reals.iter().for_each(|real| _ = db.execute("INSERT INTO t VALUES (?)", [real]).unwrap());
+    let script = run(&pagefold, "diff shop --from 0 --sql");
+    let words = script.split([' ', '(', ')', ',']).filter_map(|word| word.parse::<f64>().ok());
+    assert!(words.into_iter().all(|it| it == 0.0 || (1e-20..1e20).contains(&it.abs())), "{script}");
+    let copy = Connection::open_in_memory().unwrap();
+    copy.run(&script);
+    let mut query = copy.prepare("SELECT x FROM t").unwrap();
+    assert!(query.query_map([], |row| row.get::<_, f64>(0)).unwrap().map(Result::unwrap).eq(reals));
+}
+
+#[test]
+fn a_schema_is_read_only_up_to_a_limit() {
+    let pagefold = Pagefold::serve();
+    pagefold.open("shop").run(
+        "CREATE VIEW v AS SELECT 1; PRAGMA writable_schema = ON;
+         UPDATE sqlite_schema SET sql = sql || printf('%.*c', 70000000, ' ')",
+    );
+    assert_refused(&pagefold, "blame shop t 1", "the schema has over");
+}
