@@ -158,10 +158,11 @@ fn neither_a_drop_nor_a_shortened_window_reaches_it() {
 fn nobody_is_blamed_for_what_changed_in_a_lost_interval() {
     let source = Pagefold::serve();
     let db = source.open("shop");
+    db.run("CREATE TABLE garbage(v)");
     db.run("PRAGMA pagefold_note = 'first'; CREATE TABLE t(id INTEGER PRIMARY KEY, v); INSERT INTO t VALUES (1, 5), (2, 5)");
     source.command(&BACKUP);
     source.command(&["retention", "shop", "1s"]);
-    db.run("UPDATE t SET v = 1 WHERE id = 1; CREATE TABLE garbage AS SELECT randomblob(200000); DROP TABLE garbage");
+    db.run("UPDATE t SET v = 1 WHERE id = 1; INSERT INTO garbage VALUES (randomblob(200000)); DELETE FROM garbage");
     db.run("PRAGMA pagefold_note = 'innocent'; UPDATE t SET v = 6 WHERE id = 2");
     let last = db.version();
     eventually("the source collected", || {

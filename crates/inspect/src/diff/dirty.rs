@@ -325,7 +325,8 @@ impl Pages<Error> for Finder<'_> {
             let node = Node::new(number, &page, self.highest);
             let links = node.links().map(|links| links.into_iter().map(|link| node.follow(link)));
             self.is_uncertain |= links.is_none();
-            for child in links.into_iter().flatten() {
+            // A chain ends with a link to page 0.
+            for child in links.into_iter().flatten().filter(|child| child.0 != 0) {
                 self.is_uncertain |=
                     self.parents.insert(child, number).is_some() || self.roots.contains(child.0);
             }
