@@ -39,7 +39,7 @@ pub const ONE_WAY: u32 = 0;
 
 const HEADER: usize = 8;
 /// What an idle connection keeps for reading.
-const IDLE_BUFFER: usize = 16 << 10;
+pub const IDLE_BUFFER: usize = 16 << 10;
 /// A connection that carries large frames keeps this much, rather than allocate for each.
 const BUSY_BUFFER: usize = 2 << 20;
 
@@ -94,6 +94,8 @@ pub struct Decoder {
     buffer: Vec<u8>,
     start: usize,
     end: usize,
+    /// How many bytes are still to come of a frame that is being passed over.
+    unwanted: usize,
     greeted: bool,
     version: Option<ProtocolVersion>,
 }
@@ -115,7 +117,34 @@ impl Decoder {
 
     /// Says how many bytes were put in [`Decoder::space`].
     pub fn filled(&mut self, count: usize) {
-        self.end += count;
+        let dropped = count.min(self.unwanted);
+        // Nothing is kept while a frame is passed over, so these are the first bytes.
+        (self.start, self.end, self.unwanted) =
+            (self.start + dropped, self.end + count, self.unwanted - dropped);
+    }
+
+    /// Gives back the memory that earlier frames needed.
+    pub fn shrink(&mut self) {
+        let needed = IDLE_BUFFER.max(2 * (self.end - self.start));
+        if self.buffer.len() > needed {
+            let mut buffer = vec![0; needed];
+            buffer[..self.end - self.start].copy_from_slice(&self.buffer[self.start..self.end]);
+            (self.buffer, self.start, self.end) = (buffer, 0, self.end - self.start);
+        }
+    }
+
+    /// Passes over the frame that has begun to arrive, and returns its id. Call it only when there is no whole one.
+    pub fn skip(&mut self) -> Option<u32> {
+        let (length, id, rest) = split_header(&self.buffer[self.start..self.end])?;
+        self.unwanted = length.checked_sub(rest.len())?;
+        self.start = self.end;
+        self.shrink();
+        Some(id)
+    }
+
+    /// Whether only part of a frame has arrived.
+    pub fn is_amid_frame(&self) -> bool {
+        self.end > self.start || self.unwanted > 0
     }
 
     /// Copies bytes in.
@@ -146,12 +175,9 @@ impl Decoder {
         if !self.is_greeted()? {
             return Ok(None);
         }
-        let Some((&[a, b, c, d, id @ ..], rest)) =
-            self.buffer[self.start..self.end].split_first_chunk::<HEADER>()
-        else {
+        let Some((length, id, rest)) = split_header(&self.buffer[self.start..self.end]) else {
             return Ok(None);
         };
-        let length = u32::from_le_bytes([a, b, c, d]) as usize;
         if length > MAX_BODY {
             return Err(FrameError::Oversized(length));
         }
@@ -167,7 +193,7 @@ impl Decoder {
         }
         let message = postcard::from_bytes(body)?;
         self.start += HEADER + length;
-        Ok(Some(Frame { id: u32::from_le_bytes(id), length: HEADER + length, message }))
+        Ok(Some(Frame { id, length: HEADER + length, message }))
     }
 
     fn greeting(&mut self) -> Result<bool, FrameError> {
@@ -187,6 +213,12 @@ impl Decoder {
         (self.start, self.greeted) = (MAGIC.len(), true);
         Ok(true)
     }
+}
+
+/// A frame's length and id, and the bytes that follow them.
+fn split_header(bytes: &[u8]) -> Option<(usize, u32, &[u8])> {
+    let (&[a, b, c, d, id @ ..], rest) = bytes.split_first_chunk::<HEADER>()?;
+    Some((u32::from_le_bytes([a, b, c, d]) as usize, u32::from_le_bytes(id), rest))
 }
 
 #[cfg(test)]
@@ -225,6 +257,18 @@ mod tests {
             let stream = [&GREETING[..], &[body.len() as u8, 0, 0, 0, 1, 0, 0, 0], &body].concat();
             let _ = (decode::<Request>(&stream, 100), decode::<Response>(&stream, 100));
         }
+    }
+
+    #[test]
+    fn a_frame_that_is_skipped_takes_no_memory_and_the_next_is_whole() {
+        let stream =
+            [&GREETING[..], &encode(1, &"x".repeat(300_000)).unwrap(), &encode(2, &"next").unwrap()].concat();
+        let mut decoder = Decoder::default();
+        decoder.extend(&stream[..100_000]);
+        assert_eq!((decoder.frame::<String>(), decoder.skip()), (Ok(None), Some(1)));
+        decoder.extend(&stream[100_000..]);
+        assert_eq!(decoder.frame::<String>().unwrap().unwrap().message, "next");
+        assert_eq!((decoder.capacity(), decoder.is_amid_frame()), (IDLE_BUFFER, false));
     }
 
     #[test]

@@ -156,6 +156,8 @@ pub enum Answer<C = ()> {
     Missing(PageNo, Request<C>),
     /// The commit's turn has come, but its caller has no room to save it. It may be submitted again.
     NoRoom,
+    /// It would have to wait, and its caller has no room for that. It may be submitted again.
+    CannotWait,
     /// Another has converted its lock. This holder keeps its own, and is to ask again. If it waited here, it would
     /// keep memory that the other may need.
     BehindConverter,
@@ -362,9 +364,15 @@ impl<T, C> Sequencer<T, C> {
         !self.validator.reservations.is_empty()
     }
 
-    /// Whether a writer's commit may have to wait for another's transaction, which can take minutes or more.
-    pub fn may_wait_long(&self, id: WriterId) -> bool {
-        self.validator.reservations.holders().any(|holder| holder != id) || self.scheduler.is_barred(id)
+    /// If a writer's request is waiting, asks whether it may, and otherwise ends its transaction and returns false. The
+    /// holder of a reservation always may.
+    pub fn let_wait_if(&mut self, id: WriterId, may_wait: impl FnOnce(&mut T) -> bool, now: Instant) -> bool {
+        if self.waiting.get_mut(&id).is_none_or(|(_, token)| may_wait(token)) || self.has_reservation(id) {
+            return true;
+        }
+        self.decided.extend(self.waiting.remove(&id).map(|(_, token)| (token, Answer::CannotWait)));
+        self.release(id, now);
+        false
     }
 
     /// Grants no reservation until each call of this has had its [`Sequencer::resume_reservations`].

@@ -99,7 +99,9 @@ impl Authorization {
         }
         let grant = self.grant.as_ref().map_err(Refusal::clone)?;
         if std::mem::take(&mut self.is_unauthenticated) {
-            (self.tenant, self.subject) = (tenants.of(&grant.databases), subject_of(grant));
+            let tenant = tenants.of(&grant.databases);
+            let readers = tenant.readers.clone().filter(|_| grant.access == Access::Read);
+            (self.tenant, self.subject) = (readers.unwrap_or(tenant), subject_of(grant));
             (self.budget, self.limits) = (self.tenant.budget.clone(), self.limits.for_grant(grant));
         }
         Ok(grant)

@@ -1,20 +1,52 @@
 //! The memory that clients make a server hold: connections, buffers, and requests under way.
 //!
-//! Each tenant has a share, so that one can use up neither the server nor another's room.
+//! Each tenant has a share, so that one can use up neither the server nor another's room. Within it, those who wait for
+//! other writers may have only half, and a reserve is kept for those whom they wait for.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use pagefold_protocol::Refusal;
+
+/// One part in this many of a writers' budget is its reserve.
+const RESERVE_PARTS: usize = 8;
 
 /// A limit on bytes, which may be part of a larger one.
 pub struct Budget {
     pub limit: usize,
     used: AtomicUsize,
     parent: Option<Arc<Budget>>,
+    writers: Option<ForWriters>,
+}
+
+/// What a budget needs besides if its clients can wait for each other.
+struct ForWriters {
+    /// Those of the budget's charges that wait for another writer count here as well.
+    waiting: Arc<Budget>,
+    /// More room, for those who have a lock.
+    reserve: Arc<Budget>,
 }
 
 impl Budget {
     pub fn new(limit: usize, parent: Option<Arc<Self>>) -> Arc<Self> {
-        Arc::new(Self { limit, used: AtomicUsize::new(0), parent })
+        Arc::new(Self { limit, used: AtomicUsize::new(0), parent, writers: None })
+    }
+
+    /// A budget of `limit` bytes in all, part of which is its reserve.
+    pub fn for_writers(limit: usize, parent: Option<Arc<Self>>) -> Arc<Self> {
+        let reserve = Self::new(limit / RESERVE_PARTS, parent.as_ref().and_then(|it| it.reserve()).cloned());
+        let limit = limit - reserve.limit;
+        let writers = Some(ForWriters { waiting: Self::new(limit / 2, None), reserve });
+        Arc::new(Self { limit, used: AtomicUsize::new(0), parent, writers })
+    }
+
+    pub fn reserve(&self) -> Option<&Arc<Self>> {
+        self.writers.as_ref().map(|it| &it.reserve)
+    }
+
+    /// As [`Budget::charge`], but if there is no room and the client `is_holder` of a lock, it draws on the reserve.
+    pub fn charge_for(self: &Arc<Self>, bytes: usize, is_holder: impl FnOnce() -> bool) -> Option<Charge> {
+        self.charge(bytes).or_else(|| self.reserve().filter(|_| is_holder())?.charge(bytes))
     }
 
     /// Takes bytes until the charge is dropped, if there is room.
@@ -31,7 +63,7 @@ impl Budget {
     }
 
     pub fn used(&self) -> usize {
-        self.used.load(Relaxed)
+        self.used.load(Relaxed) + self.reserve().map_or(0, |it| it.used.load(Relaxed))
     }
 
     fn and_parents(&self) -> impl Iterator<Item = &Self> {
@@ -52,6 +84,11 @@ impl Charge {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// Counts it among those that wait as well, if they have room for it.
+    pub fn count_as_waiting(&self) -> Option<Charge> {
+        self.budget.writers.as_ref()?.waiting.charge(self.bytes)
     }
 
     /// Follows a buffer's size, and says whether there was room. It costs nothing while that stays the same.
@@ -75,4 +112,9 @@ impl Drop for Charge {
     fn drop(&mut self) {
         self.release();
     }
+}
+
+/// The refusal for a request that its tenant has no memory for.
+pub fn exhausted() -> Refusal {
+    Refusal::Later("the server has no room for more of this tenant's requests".into())
 }

@@ -38,7 +38,9 @@ pub struct Reply {
     pub version: ProtocolVersion,
     /// The memory that the request holds until it is answered.
     pub charge: Option<Charge>,
-    /// And its part in the server's backlog.
+    /// What its answer may take besides, if that is charged only once it has stopped waiting.
+    pub answer_bytes: usize,
+    /// Its part in the server's backlog.
     pub permit: Option<WorkPermit>,
     /// Where its time counts, if it is a step of a transaction.
     pub throttle: Option<Arc<Throttle>>,
@@ -55,11 +57,23 @@ impl Reply {
             id,
             version,
             charge: None,
+            answer_bytes: 0,
             permit: None,
             throttle: None,
             reservation: None,
             author: Author::default(),
         }
+    }
+
+    /// Charges for the answer that is about to be put together, and says whether there was room. Others wait for
+    /// whoever has been given a turn, so this draws on the reserve.
+    pub fn charge_for_answer(&mut self) -> bool {
+        let Some(charge) = self.charge.take_if(|_| self.answer_bytes > 0) else { return true };
+        let (budget, bytes) =
+            (charge.budget().clone(), charge.bytes() + std::mem::take(&mut self.answer_bytes));
+        drop(charge);
+        self.charge = budget.charge_for(bytes, || true);
+        self.charge.is_some()
     }
 
     pub fn answer(self, answer: impl Into<Answer>) {
@@ -107,7 +121,8 @@ impl Reply {
         }
         match frame::encode(self.id, response) {
             Ok(frame) => {
-                self.id = frame::ONE_WAY;
+                // What the socket does not take at once is charged anew, and must find this room free.
+                (self.id, self.charge) = (frame::ONE_WAY, None);
                 self.peer.send(frame);
             }
             Err(error) => tracing::warn!(%error, "an answer was not sent"),

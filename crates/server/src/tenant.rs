@@ -1,9 +1,9 @@
 //! Each tenant's share of a server: of its memory, of the threads that read sockets, and of the commit store's time.
-//! A tenant is whoever holds tokens of one scope.
+//! A tenant is whoever holds tokens of one scope. Those with read tokens have a part of that share, and never all of it.
 
 use std::collections::HashMap;
 use std::pin::pin;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -36,6 +36,8 @@ pub struct Tenant {
     pub throttle: Option<Arc<Throttle>>,
     /// Held while one of its requests to look after a database runs on a shared thread.
     thread: Option<Mutex<()>>,
+    /// Those of its connections that can only read. They have time of their own, and half of its memory at most.
+    pub readers: Option<Arc<Tenant>>,
 }
 
 /// One connection's use of its tenant's time on a reactor. The tenant's other connections there wait in line.
@@ -50,7 +52,23 @@ impl Tenant {
             slices: Some(Default::default()),
             throttle: None,
             thread: None,
+            readers: None,
         }
+    }
+
+    /// One whose writers and readers are each made by `part`.
+    fn with_readers(budget: Arc<Budget>, part: impl Fn(Arc<Budget>) -> Self) -> Arc<Self> {
+        let readers = Some(part(Budget::new(budget.limit / 2, Some(budget.clone()))).into());
+        Arc::new(Self { readers, ..part(budget) })
+    }
+
+    /// Whether forgetting it would let it off anything. Requests can outlive their connections.
+    fn is_in_use(self: &Arc<Self>) -> bool {
+        std::iter::once(self).chain(&self.readers).any(|it| {
+            Arc::strong_count(it) > 1
+                || it.budget.used() > 0
+                || it.throttle.as_ref().is_some_and(|throttle| !throttle.is_paid())
+        })
     }
 
     /// Waits until a connection may do some work on a reactor. Follow the work with [`Slice::end`].
@@ -100,26 +118,18 @@ pub struct Tenants {
     pub everything: Arc<Tenant>,
     /// For the connections that have yet to show a good token.
     pub unauthenticated_peers: Arc<Tenant>,
-    scoped: parking_lot::Mutex<HashMap<Scope, Known>>,
-}
-
-/// Requests can outlive their connections, and must still count when the tenant comes back.
-#[derive(Clone, Default)]
-struct Known {
-    tenant: Weak<Tenant>,
-    budget: Weak<Budget>,
-    throttle: Arc<Throttle>,
+    scoped: parking_lot::Mutex<HashMap<Scope, Arc<Tenant>>>,
 }
 
 impl Default for Tenants {
     fn default() -> Self {
-        let everything = Tenant {
+        let everything = Tenant::with_readers(Budget::for_writers(SERVER_BYTES, None), |budget| Tenant {
             chores: Semaphore::new(Semaphore::MAX_PERMITS),
             slices: None,
-            ..Tenant::new(Budget::new(SERVER_BYTES, None))
-        };
+            ..Tenant::new(budget)
+        });
         let unauthenticated_peers = Tenant::new(Budget::new(0, None)).into();
-        Self { everything: everything.into(), unauthenticated_peers, scoped: Default::default() }
+        Self { everything, unauthenticated_peers, scoped: Default::default() }
     }
 }
 
@@ -129,20 +139,15 @@ impl Tenants {
             return self.everything.clone();
         }
         let mut scoped = self.scoped.lock();
-        let Known { tenant, budget, throttle } = scoped.get(scope).cloned().unwrap_or_default();
-        tenant.upgrade().unwrap_or_else(|| {
-            let fresh = || Budget::new(TENANT_BYTES, Some(self.everything.budget.clone()));
-            let budget = budget.upgrade().unwrap_or_else(fresh);
-            let tenant = Arc::new(Tenant {
-                throttle: Some(throttle.clone()),
+        scoped.get(scope).cloned().unwrap_or_else(|| {
+            let budget = Budget::for_writers(TENANT_BYTES, Some(self.everything.budget.clone()));
+            let tenant = Tenant::with_readers(budget, |budget| Tenant {
+                throttle: Some(Arc::default()),
                 thread: Some(Mutex::default()),
                 ..Tenant::new(budget)
             });
-            scoped.retain(|_, known| known.budget.strong_count() > 0 || !known.throttle.is_paid());
-            scoped.insert(
-                scope.clone(),
-                Known { tenant: Arc::downgrade(&tenant), budget: Arc::downgrade(&tenant.budget), throttle },
-            );
+            scoped.retain(|_, tenant| tenant.is_in_use());
+            scoped.insert(scope.clone(), tenant.clone());
             tenant
         })
     }
@@ -165,9 +170,12 @@ mod tests {
     fn a_tenant_that_has_used_its_share_leaves_room_for_others() {
         let tenants = Tenants::default();
         let of = |name: &str| tenants.of(&Scope(name.into())).budget.clone();
-        let mut all = of("greedy").charge(TENANT_BYTES).unwrap();
-        assert!(of("greedy").charge(1).is_none());
-        assert!(of("modest").charge(TENANT_BYTES).is_some());
+        let share = of("greedy").limit;
+        let mut all = of("greedy").charge(share).unwrap();
+        let reserve = of("greedy").charge_for(TENANT_BYTES - share, || true).unwrap();
+        assert!(of("greedy").charge_for(1, || true).is_none());
+        assert!(of("modest").charge(share).is_some());
+        drop(reserve);
         assert!(all.set(&of("greedy"), 7));
         assert_eq!(tenants.everything.budget.used(), 7);
         drop(all);

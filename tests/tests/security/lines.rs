@@ -1,17 +1,20 @@
 //! Lines of thousands of writers. One connection stands for all of their processes.
 
+use std::io::Write;
+
 use pagefold_format::row::Value;
 use pagefold_format::tree::{Action, BTree, Bound, Change, KeyRange, Projection};
-use pagefold_format::{CommitId, DatabaseId, Epoch, PageNo};
+use pagefold_format::{CommitId, DatabaseId, Delta, Epoch, PageNo};
 use pagefold_protocol::rows::{
     Acquire, AllocationKind, Counter, IdRequest, LockMode, Need, Needs, RangeRead, Rows,
 };
 use pagefold_protocol::transaction::{
     AdvisoryLock, Answer as Reply, Commit, Footprint, Position, Request as Step, Route, Snapshot, Want,
 };
-use pagefold_protocol::{Answer, At, Handle, Refusal, Request};
+use pagefold_protocol::{Answer, At, Handle, Refusal, Request, frame};
+use pagefold_tests::Sql;
 
-use crate::guarded::Guarded;
+use crate::guarded::{Guarded, eventually};
 use crate::raw::Raw;
 use crate::rows::digest_of;
 
@@ -180,4 +183,143 @@ fn a_server_outlives_a_line_of_losers_at_the_exclusive_lock() {
         }
     };
     all_lose(|_| lock(), wait);
+}
+
+/// The megabytes that a server has charged to its clients.
+pub fn charged(server: &Guarded) -> u64 {
+    let metrics = server.pagefold.monitor("/metrics");
+    let bytes = metrics.lines().find_map(|line| line.strip_prefix("pagefold_client_bytes ")).unwrap();
+    bytes.parse::<f64>().unwrap() as u64 >> 20
+}
+
+fn start_with_metrics() -> (Guarded, String) {
+    let server = Guarded::start_with(&["--turn-lease=60s", "--metrics=+1"]);
+    let token = server.keys.token("ours/*", "write");
+    (server, token)
+}
+
+#[test]
+fn a_writer_that_waits_is_not_charged_for_its_answer() {
+    let (server, token) = start_with_metrics();
+    let [mut holder, mut line] = [(); 2].map(|()| Writers::connect(&server, &token));
+    holder.ask(holder.acquire(lock_on_row(), Vec::new())).unwrap();
+    (1..=3000).for_each(|writer| line.send(writer, line.acquire(lock_on_row(), Vec::new())));
+    line.assert_all_wait();
+    assert!(charged(&server) < 32);
+}
+
+#[test]
+fn commits_that_wait_leave_their_tenant_room_for_its_other_databases() {
+    let (server, token) = start_with_metrics();
+    let [mut holder, mut line] = [(); 2].map(|()| Writers::connect(&server, &token));
+    holder.ask(lock()).unwrap();
+    // Each is charged for 200 pages.
+    let pages = 3..203;
+    for writer in 1..1000 {
+        let mut commit = line.commit(writer);
+        commit.footprint.allocated = pages.clone().collect();
+        commit.writes = pages.clone().map(|page| (PageNo(page), Delta::image(&[0; 4096]))).collect();
+        line.send(writer, Step::Commit(commit));
+    }
+    assert!(matches!(line.receive(), Err(Refusal::Later(_))));
+    server.open("ours/other", &token).unwrap().run("CREATE TABLE t AS SELECT randomblob(5000000)");
+}
+
+#[test]
+fn commits_that_wait_for_ids_keep_no_room_in_the_log() {
+    let (server, token) = start_with_metrics();
+    let [mut holder, mut line] = [(); 2].map(|()| Writers::connect(&server, &token));
+    let take_an_id = holder.acquire(next_id(AllocationKind::InOrder), Vec::new());
+    holder.ask(take_an_id.clone()).unwrap();
+    // A sixteenth of a byte is reserved for each page by which a commit says that the file grows.
+    let large = [200, 100, 32, 16, 8, 4, 2].map(|megabytes| megabytes << 20);
+    let sizes: Vec<u32> = [&large[..], &[1400 << 10; 24], &[256 << 10; 8], &[8 << 10; 64]].concat();
+    for writer in 1..=sizes.len() as u32 {
+        line.send(writer, take_an_id.clone());
+        line.receive().unwrap();
+    }
+    for (writer, size) in (1..).zip(sizes) {
+        let mut commit = line.commit(writer);
+        commit.footprint.page_count += 16 * size;
+        line.client
+            .send(2, &Request::Transaction(line.database, Handle(writer), Step::Commit(commit)))
+            .unwrap();
+    }
+    line.assert_all_wait();
+    server.check_neighbour();
+}
+
+/// Uses up all the memory that a token can, with unfinished frames and then with idle connections.
+pub fn hoard(server: &Guarded, token: &str, megabytes: usize) -> Vec<Raw> {
+    let connect = || {
+        let mut client = Raw::connect(&server.pagefold, Some(token));
+        client.try_ask(&Request::Probe(None)).is_ok().then_some(client)
+    };
+    let sizes: Vec<usize> =
+        [vec![8 << 20; megabytes / 16], (15..23).rev().flat_map(|bits| [1 << bits; 3]).collect()].concat();
+    let mut clients: Vec<_> = sizes.iter().map_while(|_| connect()).collect();
+    for (client, size) in clients.iter_mut().zip(sizes) {
+        let header = [(frame::MAX_BODY as u32).to_le_bytes(), [2; 4]].concat();
+        _ = client.socket.write_all(&[header, vec![0; size]].concat());
+    }
+    clients.extend(std::iter::from_fn(connect).take(500));
+    clients
+}
+
+#[test]
+fn the_holder_of_a_lock_commits_though_its_tenant_has_no_memory_left() {
+    let (server, token) = start_with_metrics();
+    let holder = server.open("ours/shop", &token).unwrap();
+    holder.run("BEGIN EXCLUSIVE; INSERT INTO t VALUES (randomblob(40000000))");
+    let _hoard = hoard(&server, &token, 512);
+    holder.run("COMMIT");
+}
+
+#[test]
+fn an_idle_connection_gives_back_the_buffer_of_its_largest_message() {
+    let (server, token) = start_with_metrics();
+    let large = Request::Authenticate(pagefold_protocol::Token("x".repeat(600_000)));
+    let idle = |_| {
+        let mut writers = Writers::connect(&server, &token);
+        writers.client.send(frame::ONE_WAY, &large).unwrap();
+        writers.assert_all_wait();
+        writers
+    };
+    let _idle: Vec<_> = (0..50).map(idle).collect();
+    eventually(|| charged(&server) < 8);
+}
+
+#[test]
+fn no_answer_grows_with_the_size_of_anothers_commit() {
+    let (server, token) = start_with_metrics();
+    let db = server.open("ours/shop", &token).unwrap();
+    db.run("PRAGMA page_size = 512; VACUUM");
+    let mut reader = Writers::connect(&server, &token);
+    let seen = Some(reader.snapshot.version);
+    for statements in [
+        "INSERT INTO t VALUES (zeroblob(6000000));".repeat(2),
+        "INSERT INTO t VALUES (zeroblob(12000000))".into(),
+    ] {
+        db.run(&statements);
+        let begun = reader.ask(Step::Begin { at: At::Latest, seen, writer_hints: None, lookups: Vec::new() });
+        let Ok(Reply::Begun { changes, .. }) = begun else { panic!("{begun:?}") };
+        assert_eq!((changes.from, changes.pages.len()), (None, 0));
+    }
+}
+
+#[test]
+fn a_transaction_may_have_read_any_number_of_pages() {
+    let (server, token) = start_with_metrics();
+    let mut writer = Writers::connect(&server, &token);
+    let mut commit = writer.commit(0);
+    commit.footprint.reads.insert_range(1..=1 << 29);
+    let saved = writer.ask(Step::Commit(commit));
+    assert!(matches!(saved, Ok(Reply::Saved { .. })), "{saved:?}");
+}
+
+#[test]
+fn a_read_token_leaves_room_for_writers() {
+    let (server, token) = start_with_metrics();
+    let _hoard = hoard(&server, &server.keys.token("ours/*", "read"), 512);
+    server.open("ours/shop", &token).unwrap().run("INSERT INTO t VALUES (randomblob(5000000))");
 }

@@ -48,9 +48,13 @@ impl Raw {
 
     /// The answer to the request that was sent under id 1.
     pub fn receive(&mut self) -> io::Result<Response> {
+        self.receive_under(1)
+    }
+
+    pub fn receive_under(&mut self, id: u32) -> io::Result<Response> {
         loop {
             match self.decoder.frame().unwrap() {
-                Some(frame) if frame.id == 1 => return Ok(frame.message),
+                Some(frame) if frame.id == id => return Ok(frame.message),
                 Some(_) => {}
                 None => match self.socket.read(self.decoder.space())? {
                     0 => return Err(io::ErrorKind::UnexpectedEof.into()),

@@ -1,5 +1,9 @@
 //! Requests whose keys are chosen to be dear to compare. A server counts that work, and stops when it is too much.
 
+use std::io::Write;
+use std::net::Shutdown;
+use std::thread;
+
 use pagefold_format::collation::Encoding;
 use pagefold_format::row::Value;
 use pagefold_format::search::Datum;
@@ -8,8 +12,8 @@ use pagefold_format::{DatabaseId, PageNo, Version};
 use pagefold_protocol::admin::{self, Manage};
 use pagefold_protocol::audit::{Finding, Inquiry, Trace};
 use pagefold_protocol::rows::{Acquire, LockMode, MOST_NEEDS, Need, Needs, PredicateLock, RangeRead, Rows};
-use pagefold_protocol::transaction::{Answer as Reply, Request as Step};
-use pagefold_protocol::{Answer, Handle, Refusal, Request};
+use pagefold_protocol::transaction::{Answer as Reply, Lookup, Request as Step, Table};
+use pagefold_protocol::{Answer, Handle, Refusal, Request, frame};
 use pagefold_tests::*;
 
 use crate::guarded::Guarded;
@@ -159,4 +163,24 @@ fn a_long_request_of_any_kind_counts_against_its_tenant() {
     let before = count(&attacker.server);
     attacker.blame(15 << 20).ok();
     assert!(count(&attacker.server) > before);
+}
+
+#[test]
+fn a_client_whose_tenant_is_held_back_still_hears_from_the_server() {
+    let Attacker { server, database, head, .. } = Attacker::start("read", "");
+    let table = Some(Table { root: ROOT, cached: vec![ROOT; 16_384] });
+    let lookup = Lookup { tree: ROOT, from: ROOT, is_cached: false, key: Default::default(), table };
+    let step = Step::LookUp { snapshot: head, lookups: vec![lookup; 900] };
+    let long = frame::encode(2, &Request::Transaction(database, Handle(0), step)).unwrap();
+    let token = server.keys.token("ours/*", "read");
+    let mut clients = [(); 4].map(|()| Raw::connect(&server.pagefold, Some(&token)));
+    thread::scope(|scope| {
+        for mut socket in clients.each_ref().map(|client| client.socket.try_clone().unwrap()) {
+            let long = &long;
+            scope.spawn(move || (0..100).try_for_each(|_| socket.write_all(long)));
+        }
+        let sign = clients[0].receive_under(frame::ONE_WAY);
+        clients.iter().for_each(|client| _ = client.socket.shutdown(Shutdown::Both));
+        sign.unwrap().unwrap();
+    });
 }

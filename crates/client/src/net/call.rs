@@ -110,7 +110,7 @@ impl Call {
         }
         match self.probe {
             Some(id) => {
-                let Some(frame) = self.link.take(id) else { return Progress::Waiting };
+                let Some(frame) = self.link.take_probe(id) else { return Progress::Waiting };
                 self.link.forget(id);
                 let pause = (self.sent.elapsed() / 4).clamp(FIRST_PROBE, PROBE_EVERY);
                 (self.probe, self.next_probe) = (None, Instant::now() + pause);

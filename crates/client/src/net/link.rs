@@ -168,9 +168,14 @@ impl Link {
         }
     }
 
-    /// A response, if it has already been read.
-    pub fn take(&self, id: u32) -> Option<Frame<Response>> {
-        lock(&self.state).take(id)
+    /// The response to a probe, if it has already been read. Until then the server owes one, whatever else it has said.
+    pub fn take_probe(&self, id: u32) -> Option<Frame<Response>> {
+        let mut state = lock(&self.state);
+        let response = state.take(id);
+        if response.is_none() {
+            state.probed.get_or_insert_with(Instant::now);
+        }
+        response
     }
 
     /// Notes that the server has been asked something that it should answer at once.

@@ -153,11 +153,6 @@ impl Scheduler {
         self.wake(id, now);
     }
 
-    /// Whether another writer has the database to itself.
-    pub fn is_barred(&self, id: WriterId) -> bool {
-        self.sole.is_some_and(|sole| sole != id)
-    }
-
     /// Whether nobody else has the database to itself. Otherwise the writer has been made to wait for that one.
     pub fn may_exit(&mut self, id: WriterId, now: Instant) -> bool {
         let is_waiting = self.sole.is_some_and(|sole| self.follow(id, sole, Wait::Database, now));

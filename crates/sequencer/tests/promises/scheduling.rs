@@ -201,6 +201,7 @@ impl Run {
                 | Answer::BehindConverter
                 | Answer::Suspended
                 | Answer::NoRoom
+                | Answer::CannotWait
                 | Answer::Missing(..) => {
                     panic!("no writer here has rows")
                 }

@@ -7,12 +7,13 @@ mod unauthenticated;
 
 use std::io;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pagefold_access::tls;
-use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::frame::{self, Decoder};
+use pagefold_protocol::{Answer, ProtocolVersion, Response};
 use rustix::net::sockopt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::OwnedReadHalf;
@@ -29,7 +30,7 @@ use crate::groups::WATCHING;
 use crate::node::{ClientSession, Node};
 use crate::overload::AdmissionQueue;
 use crate::reply::Peer;
-use crate::tenant::{Tenant, Tenants};
+use crate::tenant::{Slice, Tenant, Tenants};
 use crate::throttle::measure;
 
 /// Every client of a failed server arrives at once.
@@ -40,8 +41,12 @@ const KEEPALIVE: Duration = Duration::from_secs(60);
 const UNAUTHENTICATED_STAY: Duration = Duration::from_secs(10);
 /// How much is read from a client that should have used TLS.
 const UNAUTHENTICATED_BUFFER: usize = 64 << 10;
-/// What a connection is charged apart from its buffers, for its task, its TLS and its small requests.
-const CONNECTION_BYTES: usize = 48 << 10;
+/// What a connection is charged while it is idle, for its task, its TLS, its buffer and its small requests.
+const CONNECTION_BYTES: usize = (48 << 10) + frame::IDLE_BUFFER;
+/// How long a client may stop in the middle of a frame.
+const LONGEST_GAP: Duration = Duration::from_secs(30);
+/// Well within the time after which a client suspects its owner.
+const SIGN_OF_LIFE_EVERY: Duration = Duration::from_millis(100);
 /// After this many, the other connections of its reactor get a turn.
 const REQUESTS_IN_A_ROUND: usize = 16;
 
@@ -110,6 +115,7 @@ async fn serve(
         ciphertext,
         decoder: Decoder::default(),
         charge,
+        large_frame: None,
         client_session,
         outbox: &outbox,
         reactor,
@@ -165,6 +171,8 @@ struct Inbox<'a> {
     ciphertext: Option<Vec<u8>>,
     decoder: Decoder,
     charge: Charge,
+    /// For the part of the decoder's buffer that an idle one lacks.
+    large_frame: Option<Charge>,
     client_session: ClientSession,
     outbox: &'a Outbox,
     reactor: usize,
@@ -213,19 +221,15 @@ impl Inbox<'_> {
 
     /// Waits for more bytes.
     async fn receive(&mut self) -> io::Result<()> {
-        // This is what grows or shrinks the buffer.
-        self.decoder.space();
-        if !self
-            .charge
-            .set(&self.client_session.authorization.budget, CONNECTION_BYTES + self.decoder.capacity())
-        {
-            return Err(no_room());
-        }
-        let count = self.socket.read(self.ciphertext.as_deref_mut().unwrap_or(self.decoder.space())).await?;
+        self.size_buffer()?;
+        let is_amid_frame = self.decoder.is_amid_frame();
+        let read = self.socket.read(self.ciphertext.as_deref_mut().unwrap_or(self.decoder.space()));
+        let count = if is_amid_frame { timeout(LONGEST_GAP, read).await?? } else { read.await? };
         match &self.ciphertext {
             _ if count == 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
             Some(ciphertext) => {
-                let slice = self.tenant.slice(self.reactor).await;
+                let slice =
+                    await_slice(&self.tenant, self.reactor, self.outbox, self.decoder.version()).await;
                 let opened = self.outbox.open(&ciphertext[..count], &mut self.decoder);
                 slice.end().await;
                 opened?;
@@ -235,9 +239,39 @@ impl Inbox<'_> {
         Ok(())
     }
 
+    /// Makes the buffer as large as the next bytes need and no larger, and charges for it.
+    fn size_buffer(&mut self) -> io::Result<()> {
+        self.decoder.shrink();
+        self.decoder.space();
+        let budget = &self.client_session.authorization.budget;
+        if !self.charge.set(budget, CONNECTION_BYTES) {
+            return Err(no_room());
+        }
+        let bytes = self.decoder.capacity() - frame::IDLE_BUFFER;
+        if self.large_frame.as_ref().map_or(0, Charge::bytes) == bytes {
+            return Ok(());
+        }
+        self.large_frame = None;
+        if bytes > 0 {
+            self.large_frame = budget.charge_for(bytes, || self.client_session.has_reservation());
+            if self.large_frame.is_none() {
+                return self.refuse_frame();
+            }
+        }
+        Ok(())
+    }
+
+    /// Turns down the request that is arriving. A writer's connection stays, since all of its process's locks go with it.
+    fn refuse_frame(&mut self) -> io::Result<()> {
+        self.client_session.authorization.budget.reserve().ok_or_else(no_room)?;
+        let id = self.decoder.skip().ok_or_else(no_room)?;
+        self.client_session.refuse_unread(id, self.decoder.version().unwrap_or(ProtocolVersion::V2));
+        Ok(())
+    }
+
     /// Carries out the next request in its tenant's time, and says whether there was one.
     async fn handle_one(&mut self) -> io::Result<bool> {
-        let slice = self.tenant.slice(self.reactor).await;
+        let slice = await_slice(&self.tenant, self.reactor, self.outbox, self.decoder.version()).await;
         let known = self.decoder.version();
         // This is counted before the request is passed on, since another thread may answer that at once.
         let frame = measure(self.tenant.throttle.as_deref(), || self.decoder.frame());
@@ -251,6 +285,26 @@ impl Inbox<'_> {
         });
         slice.end().await;
         Ok(handled.map_err(io::Error::other)?.is_some())
+    }
+}
+
+/// Waits for a connection's turn at its tenant's time. Its probes lie unread meanwhile, so it is shown signs of life
+/// unasked, or its client would hang up and send everything again. A client that has gone is found out by the same.
+async fn await_slice<'a>(
+    tenant: &'a Tenant,
+    reactor: usize,
+    outbox: &Outbox,
+    version: Option<ProtocolVersion>,
+) -> Slice<'a> {
+    let mut slice = pin!(tenant.slice(reactor));
+    loop {
+        if let Ok(slice) = timeout(SIGN_OF_LIFE_EVERY, &mut slice).await {
+            return slice;
+        }
+        if version > Some(ProtocolVersion::V2) {
+            let sign = frame::encode(frame::ONE_WAY, &Response::Ok(Answer::Done));
+            outbox.send(sign.expect("it fits in a frame"));
+        }
     }
 }
 

@@ -102,7 +102,9 @@ impl Outbox {
             overflow.extend_from_slice(&bytes[sent..]);
             self.overflowed.notify_one();
             *charge = None;
-            *charge = Some(budget.charge(overflow.capacity()).filter(|_| overflow.len() <= MAX_OVERFLOW)?);
+            // This may be called under an owner's lock, so it can't ask who is a holder.
+            let room = budget.charge_for(overflow.capacity(), || true);
+            *charge = Some(room.filter(|_| overflow.len() <= MAX_OVERFLOW)?);
         }
         Some(())
     }

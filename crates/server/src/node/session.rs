@@ -12,12 +12,11 @@ use pagefold_protocol::{Answer, At, ProtocolVersion, Refusal, Request};
 use pagefold_protocol::{recovery, transaction};
 
 use super::{Node, OwnerEntry};
-use crate::actions;
 use crate::authorization::{Authorization, Requester, Security, allow, needed_to_manage, needed_to_transact};
-use crate::overload::{AdmissionQueue, Arrival};
+use crate::overload::{AdmissionQueue, Arrival, may_wait_for_writers};
 use crate::owner::Owner;
-use crate::refusal;
 use crate::reply::{Caller, Peer, PeerId, Reply};
+use crate::{actions, budget, refusal};
 
 /// The most requests that one process may have waiting.
 const MAX_UNANSWERED: usize = 4096;
@@ -26,6 +25,8 @@ const SMALL_BYTES: usize = 1024;
 /// A connection's own charge covers this many small requests. Each further one is charged for a task and a page.
 const FEW_UNANSWERED: usize = 16;
 const WAITING_BYTES: usize = 32 << 10;
+/// One that waits for other writers has neither, only its places in the sequencer.
+const WAITER_BYTES: usize = 4 << 10;
 
 /// A connected client. Dropping it tells the owners that it has gone.
 pub struct ClientSession {
@@ -131,6 +132,17 @@ impl ClientSession {
             .for_each(|owner_entry| owner_entry.owner.lease().note_use());
     }
 
+    /// Whether any of the process's writers has a reservation here.
+    pub fn has_reservation(&self) -> bool {
+        let mut owner_entries = self.owner_entries.values().filter_map(Weak::upgrade);
+        owner_entries.any(|owner_entry| owner_entry.owner.has_holder_on(self.id))
+    }
+
+    /// Refuses a request that there was no memory to read.
+    pub fn refuse_unread(&self, id: u32, version: ProtocolVersion) {
+        Reply::new(self.peer.clone(), id, version).refuse(budget::exhausted());
+    }
+
     /// Takes the note off a request and puts it on the reply, where the commit will find it.
     fn take_note(&self, request: Request, reply: &mut Reply) -> Result<Request, Refusal> {
         let Request::Noted(database, handle, note, step) = request else { return Ok(request) };
@@ -194,32 +206,50 @@ impl ClientSession {
                 owner_entry.owner.history().unless_superseded().map_err(refusal::of)?;
             }
         }
+        self.charge(owner_entry.as_ref().map(|owner_entry| &*owner_entry.owner), request, length, reply)?;
+        Ok(owner_entry)
+    }
+
+    /// Finds room for a request. Those who wait for a reservation's holder must never leave it without.
+    fn charge(
+        &self,
+        owner: Option<&Owner>,
+        request: &Request,
+        length: usize,
+        reply: &mut Reply,
+    ) -> Result<(), Refusal> {
+        let step = match (request, owner) {
+            (Request::Transaction(_, handle, step), Some(owner)) => {
+                Some((owner, Caller { peer: self.id, handle: *handle }, step))
+            }
+            _ => None,
+        };
+        let is_holder = || step.is_some_and(|(owner, caller, _)| owner.has_reservation(caller));
         // Every unanswered request holds a reference to the peer.
         let unanswered = if is_immediate(request) { 0 } else { Arc::strong_count(&self.peer) };
-        if unanswered > MAX_UNANSWERED {
+        if unanswered > MAX_UNANSWERED && !is_holder() {
             return Err(Refusal::Later("this process has too many requests under way".into()));
         }
-        let owner = owner_entry.as_ref().map(|owner_entry| &*owner_entry.owner);
-        let waiting = if unanswered > FEW_UNANSWERED { WAITING_BYTES } else { 0 };
-        let bytes = length + waiting + cost(owner, request);
-        if bytes > self.authorization.budget.limit {
+        let answer = step.map_or(0, |(owner, _, step)| owner.cost_of_answer(step));
+        let besides = if step.is_some_and(|(.., step)| may_wait_for_writers(step)) {
+            reply.answer_bytes = answer;
+            WAITER_BYTES
+        } else {
+            answer + if unanswered > FEW_UNANSWERED { WAITING_BYTES } else { 0 }
+        };
+        let (bytes, budget) = (length + besides + cost(owner, request), &self.authorization.budget);
+        if bytes > budget.limit {
             return Err(Refusal::Invalid("the transaction touches too many pages at once; split it".into()));
         }
-        if bytes >= SMALL_BYTES {
-            reply.charge = self.authorization.budget.charge(bytes);
-            if reply.charge.is_none() {
-                // Or uploads that are each half done could hold all of the room, and wait for each other.
-                if let (Request::Transaction(_, handle, transaction::Request::Stage(_)), Some(owner)) =
-                    (request, owner)
-                {
-                    owner.abandon_upload(Caller { peer: self.id, handle: *handle });
-                }
-                return Err(Refusal::Later(
-                    "the server has no room for more of this tenant's requests".into(),
-                ));
-            }
+        if bytes < SMALL_BYTES {
+            return Ok(());
         }
-        Ok(owner_entry)
+        reply.charge = budget.charge_for(bytes, is_holder);
+        if let (None, Some((owner, caller, transaction::Request::Stage(_)))) = (&reply.charge, step) {
+            // Or uploads that are each half done could hold all of the room, and wait for each other.
+            owner.abandon_upload(caller);
+        }
+        reply.charge.as_ref().map(drop).ok_or_else(budget::exhausted)
     }
 
     fn owner_entry(&mut self, database: DatabaseId) -> Option<Arc<OwnerEntry>> {

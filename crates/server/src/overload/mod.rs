@@ -12,8 +12,8 @@ mod quota;
 
 use std::sync::Arc;
 
-use pagefold_protocol::Refusal;
 use pagefold_protocol::transaction::Request;
+use pagefold_protocol::{At, Refusal};
 
 pub use self::admission_queue::AdmissionQueue;
 pub use self::quota::{Backlog, DatabaseQuota, Work, WorkPermit};
@@ -35,6 +35,26 @@ pub struct Arrival {
     pub limits: Limits,
     pub request: Request,
     pub reply: Reply,
+}
+
+/// Whether a step asks for a turn, a lock or ids.
+fn is_for_turn(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Begin { at: At::Latest, writer_hints: Some(_), .. }
+            | Request::AdvisoryLock(..)
+            | Request::BeginWriting { .. }
+            | Request::Acquire(_)
+            | Request::PredicateLock(_)
+            | Request::Lock { .. }
+            | Request::ConvertLock { .. }
+    )
+}
+
+/// Whether a step goes to the sequencer, where it may stay for as long as another's transaction lasts.
+pub fn may_wait_for_writers(request: &Request) -> bool {
+    is_for_turn(request)
+        || matches!(request, Request::Commit(_) | Request::CommitRows(..) | Request::CommitLocked(..))
 }
 
 fn refuse(arrivals: Vec<Arrival>) {

@@ -11,7 +11,7 @@ use pagefold_protocol::transaction::{Answer, Request};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Arrival, DOMINANT, refuse};
+use super::{Arrival, DOMINANT, is_for_turn, refuse};
 
 /// The requests of each kind that four cores may have under way, and what a small and a large one count as.
 const BACKLOG: usize = 256;
@@ -158,26 +158,13 @@ impl Arrival {
 
     /// Whether the backlog allows this transaction to begin.
     pub(super) fn has_room(&self) -> bool {
-        !(self.share.is_exceeded(Work::Reads) || self.is_writer() && self.share.is_exceeded(Work::Commits))
-    }
-
-    /// Whether it may wait for other writers.
-    fn is_writer(&self) -> bool {
-        matches!(
-            self.request,
-            Request::Begin { writer_hints: Some(_), .. }
-                | Request::AdvisoryLock(..)
-                | Request::BeginWriting { .. }
-                | Request::Acquire(_)
-                | Request::PredicateLock(_)
-                | Request::Lock { .. }
-                | Request::ConvertLock { .. }
-        )
+        !(self.share.is_exceeded(Work::Reads)
+            || is_for_turn(&self.request) && self.share.is_exceeded(Work::Commits))
     }
 
     fn weigh(&self) -> Option<(Work, usize)> {
         Some(match &self.request {
-            _ if self.is_writer() => return None,
+            _ if is_for_turn(&self.request) => return None,
             Request::Prefetch { chains, .. } => {
                 let pages: usize = chains.iter().map(|chain| chain.length as usize).sum();
                 let bytes = pages.saturating_mul(self.owner.history().head().shape.page_size.bytes());

@@ -21,8 +21,11 @@ const PATCH_BYTES_IN_A_PAGE: usize = 64;
 const LONGEST_PATCH: usize = 1024;
 /// A client that is further behind than this gets no patches. It has probably lost those pages anyway.
 const PATCH_REACH: u64 = 2048;
-/// A commit that stages or drops more pages than this is left to the history. Listing millions would keep readers waiting.
-const MOST_TO_LIST: u64 = 16 * 1024;
+/// Nor does one that would get more bytes of them than this.
+const MOST_PATCH_BYTES: usize = 256 << 10;
+/// A client that has missed more pages than this is told to forget all. Every thread of every process asks, so the answer
+/// must not grow with the size of a commit.
+pub const MOST_TO_LIST: u64 = 16 * 1024;
 
 /// Every commit from some version to the history's head.
 pub struct ChangeFeed(SpinThenPark<RwLock<Lists>>);
@@ -67,9 +70,14 @@ impl ChangeFeed {
         let lists = self.0.read();
         let place = |version: Version| lists.place(version.0.checked_sub(lists.horizon.0)? as usize);
         let (start, end) = (place(from)?, place(to.max(from))?);
+        // The history can tell how many of them are different.
+        if (end.pages - start.pages + end.patches - start.patches) as u64 > MOST_TO_LIST {
+            return None;
+        }
         let mut pages: Vec<_> = lists.pages.range(start.pages..end.pages).copied().collect();
         let patches = lists.patches.range(start.patches..end.patches);
-        if to.0 <= from.0 + PATCH_REACH {
+        let patch_bytes = || patches.clone().map(|it| it.delta.as_bytes().len()).sum::<usize>();
+        if to.0 <= from.0 + PATCH_REACH && patch_bytes() <= MOST_PATCH_BYTES {
             return Some(Changes { from: Some(from), to, pages, patches: patches.cloned().collect() });
         }
         pages.extend(patches.map(|patch| patch.page));

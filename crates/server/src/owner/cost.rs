@@ -1,7 +1,7 @@
 //! The memory that a request can take once it is unpacked and under way. A few bytes can stand for a page, and a
 //! few kilobytes for a set of billions of them.
 
-use pagefold_format::Version;
+use pagefold_format::{PageSet, Version};
 use pagefold_protocol::At;
 use pagefold_protocol::admin::Manage;
 use pagefold_protocol::rows::{Needs, Rows};
@@ -14,6 +14,8 @@ use super::prefetch::OPENING_BYTES;
 use crate::inquiry;
 
 const BYTES_TO_LIST_A_PAGE: u64 = 16;
+/// A commit of more pages is staged, and those are never listed one by one.
+const MOST_LISTED: u64 = 1 << 18;
 /// Free pages, and those that a commit adds unwritten, are kept as runs. They take next to no memory, but
 /// a billion take milliseconds of the log writer's time, so only a few such commits may be under way.
 const EMPTY_PAGES_IN_A_BYTE: usize = 16;
@@ -25,44 +27,48 @@ const STAGING_BYTES: usize = 64 << 10;
 const BROWSING_BYTES: usize = 1 << 20;
 
 impl Owner {
-    /// What a step of a transaction holds, if it is enough to be worth counting every time.
-    pub fn cost_of_step(&self, request: &Request) -> usize {
-        let found_by = |lookups: &[Lookup], snapshot| match lookups {
-            [] => 0,
-            _ => size_of_val(lookups) + MOST_FOUND * self.page_bytes(snapshot),
-        };
-        let listing = |pages: u64| (pages * BYTES_TO_LIST_A_PAGE) as usize;
+    /// The most that the answer to a step of a transaction takes, if it is enough to be worth counting every time.
+    pub fn cost_of_answer(&self, request: &Request) -> usize {
+        let found = |snapshot| MOST_FOUND * self.page_bytes(snapshot);
+        let found_by = |lookups: &[Lookup], snapshot| if lookups.is_empty() { 0 } else { found(snapshot) };
+        let (newest, opening) =
+            (Version(u64::MAX), |seen: &Option<Version>| seen.map_or(OPENING_BYTES, |_| 0));
         match request {
-            Request::Begin { at: At::Latest, seen, lookups, .. } => {
-                seen.map_or(OPENING_BYTES, |_| 0) + found_by(lookups, Version(u64::MAX))
-            }
+            Request::Begin { at: At::Latest, seen, lookups, .. } => opening(seen) + found_by(lookups, newest),
             Request::Begin { lookups, .. } => BROWSING_BYTES + found_by(lookups, Version(0)),
             Request::LookUp { snapshot, lookups } => found_by(lookups, *snapshot),
             Request::Prefetch { .. } => PREFETCH_BYTES,
             Request::FreePages(_) | Request::Resolve { .. } => BROWSING_BYTES,
             Request::AdvisoryLock(advisory_lock, lookups) => {
-                found_by(lookups, advisory_lock.snapshot) + listing(advisory_lock.reads.len())
+                self.page_bytes(advisory_lock.snapshot) + found_by(lookups, advisory_lock.snapshot)
+            }
+            Request::BeginWriting { lookups, needs, .. } => {
+                let has_needs = !needs.keys.is_empty() || !needs.ids.is_empty();
+                found_by(lookups, newest) + if has_needs { found(newest) } else { 0 }
+            }
+            Request::Acquire(acquire) => found(acquire.snapshot),
+            Request::Lock { seen, .. } | Request::ConvertLock { seen } => opening(seen),
+            _ => 0,
+        }
+    }
+
+    /// What the step itself holds.
+    pub fn cost_of_step(&self, request: &Request) -> usize {
+        match request {
+            Request::Begin { lookups, .. } | Request::LookUp { lookups, .. } => size_of_val(&lookups[..]),
+            Request::AdvisoryLock(advisory_lock, lookups) => {
+                size_of_val(&lookups[..]) + size_of_set(&advisory_lock.reads)
             }
             Request::Stage(batch) => STAGING_BYTES + batch.pages.len() * batch.page_size.bytes(),
-            Request::BeginWriting { lookups, needs, .. } => {
-                let pages = if needs.keys.is_empty() && needs.ids.is_empty() { 0 } else { MOST_FOUND };
-                found_by(lookups, Version(u64::MAX))
-                    + pages * self.page_bytes(Version(u64::MAX))
-                    + size_of_needs(needs)
-            }
+            Request::BeginWriting { lookups, needs, .. } => size_of_val(&lookups[..]) + size_of_needs(needs),
             Request::Acquire(acquire) => {
-                let lists = size_of_needs(&acquire.needs)
-                    + size_of_val(&acquire.ranges[..])
-                    + size_of_val(&acquire.changed[..]);
-                MOST_FOUND * self.page_bytes(acquire.snapshot) + listing(acquire.reads.len()) + lists
+                let lists = size_of_val(&acquire.ranges[..]) + size_of_val(&acquire.changed[..]);
+                size_of_needs(&acquire.needs) + size_of_set(&acquire.reads) + lists
             }
             Request::PredicateLock(wanted) => {
-                listing(wanted.reads.len()) + size_of_rows(&wanted.rows) + size_of_val(&wanted.writes[..])
+                size_of_set(&wanted.reads) + size_of_rows(&wanted.rows) + size_of_val(&wanted.writes[..])
             }
-            Request::Lock { seen, position, .. } => {
-                seen.map_or(OPENING_BYTES, |_| 0) + position.as_ref().map_or(0, |it| listing(it.reads.len()))
-            }
-            Request::ConvertLock { seen } => seen.map_or(OPENING_BYTES, |_| 0),
+            Request::Lock { position, .. } => position.as_ref().map_or(0, |it| size_of_set(&it.reads)),
             Request::Commit(commit) | Request::CommitRows(commit, _) | Request::CommitLocked(commit, _) => {
                 let edited = if let Request::CommitRows(_, rows) | Request::CommitLocked(_, rows) = request {
                     self.edited_size(rows) + size_of_rows(rows)
@@ -72,10 +78,15 @@ impl Owner {
                 let Footprint { reads, allocated, freed, .. } = &commit.footprint;
                 let empty =
                     self.history.head().shape.free_count as usize + self.growth(&commit.footprint) as usize;
-                let listed = listing(reads.len() + allocated.len() + freed.len());
-                self.unpacked_size(commit) + edited + listed + empty / EMPTY_PAGES_IN_A_BYTE
+                let listed = (allocated.len() + freed.len()).min(MOST_LISTED) * BYTES_TO_LIST_A_PAGE;
+                let sets: usize = [reads, allocated, freed].map(size_of_set).iter().sum();
+                self.unpacked_size(commit) + edited + listed as usize + sets + empty / EMPTY_PAGES_IN_A_BYTE
             }
             Request::Fetch { .. }
+            | Request::Prefetch { .. }
+            | Request::FreePages(_)
+            | Request::Resolve { .. }
+            | Request::ConvertLock { .. }
             | Request::Renew
             | Request::ConfirmReservation
             | Request::Heartbeat
@@ -121,6 +132,11 @@ impl Owner {
     fn page_bytes(&self, snapshot: Version) -> usize {
         self.history.page_size_at_most(snapshot).bytes()
     }
+}
+
+/// A set is never listed, but its runs can turn into bitmaps, and a short run takes several times its bytes on the wire.
+fn size_of_set(pages: &PageSet) -> usize {
+    (pages.len() / 8) as usize + 8 * pages.serialized_size()
 }
 
 /// An item of one of these lists takes ten times as many bytes in memory as on the wire.

@@ -32,6 +32,8 @@ struct Context {
     staged: Option<Staged>,
     rows: Rows,
     is_exclusive: bool,
+    /// What it will take of the log.
+    room: u64,
 }
 
 impl Owner {
@@ -42,7 +44,7 @@ impl Owner {
         commit: Commit,
         rows: Rows,
         is_exclusive: bool,
-        mut reply: Reply,
+        reply: Reply,
     ) {
         let (epoch, snapshot) = (self.history.epoch(), commit.footprint.snapshot);
         if commit.epoch > epoch || snapshot > self.history.head().version {
@@ -66,28 +68,24 @@ impl Owner {
         };
         let bytes = self.unpacked_size(&commit) + self.edited_size(&rows);
         let growth = self.growth(&commit.footprint).saturating_add(self.edited_pages(&rows));
-        reply.reservation = self.history.reserve(bytes as u64, growth, commit.batches > 0);
-        if reply.reservation.is_none() {
+        // The room is taken when the commit is ordered. This only spares the work for one that would find none.
+        let Some(room) = self.history.reserve(bytes as u64, growth, commit.batches > 0).map(|it| it.bytes())
+        else {
             return reply.refuse(log_is_full());
-        }
+        };
+        let context = Context { rows, is_exclusive, room, ..Context::default() };
         let is_large = bytes > LARGE_BYTES;
         if (commit.batches, pause, is_large) == (0, None, false)
             && let Some(bases) = replaced(&commit).map(|page| self.history.cached(page, snapshot)).collect()
         {
-            return self.propose(
-                caller,
-                limits,
-                commit,
-                Context { bases, staged: None, rows, is_exclusive },
-                reply,
-            );
+            return self.propose(caller, limits, commit, Context { bases, ..context }, reply);
         }
         let owner = self.clone();
         tokio::spawn(async move {
             if let Some(pause) = pause {
                 tokio::time::sleep(pause).await;
             }
-            match owner.load(caller, &commit, Context { rows, is_exclusive, ..Context::default() }).await {
+            match owner.load(caller, &commit, context).await {
                 // If it panics, dropping the reply tells the client.
                 Ok(Some(context)) if is_large => {
                     _ = offload(move || owner.propose(caller, limits, commit, context, reply)).await;
@@ -169,7 +167,7 @@ impl Owner {
         reply: Reply,
     ) {
         let (id, seen) = (commit.id, commit.seen);
-        let Context { bases, staged, rows, is_exclusive } = context;
+        let Context { bases, staged, rows, is_exclusive, room } = context;
         let form = Form::of(&rows);
         match proposal(commit, bases, staged.as_ref(), rows, limits.database_size) {
             Ok(mut proposal) => {
@@ -181,7 +179,7 @@ impl Owner {
                     head.shape.page_size,
                     &InMemory(&self.history),
                 );
-                let waiter = Waiter::new(caller, reply, seen);
+                let waiter = Waiter { room, ..Waiter::new(caller, reply, seen) };
                 self.submit(Request::Commit(proposal.into(), Cargo { id, staged, form }), waiter);
             }
             Err(complaint) => reply.refuse(Refusal::Invalid(format!("the commit is malformed: {complaint}"))),

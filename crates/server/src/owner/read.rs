@@ -8,6 +8,7 @@ use pagefold_protocol::transaction::{Answer, Changes, Fetched, LockHints, Lookup
 use pagefold_protocol::{At, Refusal};
 use pagefold_sequencer::Request;
 
+use super::change_feed::MOST_TO_LIST;
 use super::turns::Waiter;
 use super::{Owner, behind, snapshot_of};
 use crate::manage::locate;
@@ -170,8 +171,7 @@ impl Owner {
 }
 
 fn listed(seen: Option<Version>, to: Version, pages: Option<PageSet>) -> Changes {
-    // A longer list would not fit in a frame, and a cache would keep little after it anyway.
-    let pages = pages.filter(|pages| pages.len() <= 1 << 20);
+    let pages = pages.filter(|pages| pages.len() <= MOST_TO_LIST);
     let from = seen.filter(|_| pages.is_some());
     Changes { from, to, pages: pages.iter().flatten().map(PageNo).collect(), patches: Vec::new() }
 }

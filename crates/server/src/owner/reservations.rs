@@ -16,7 +16,7 @@ use super::turns::{Waiter, now};
 use super::{Owner, snapshot_of};
 use crate::limits::Limits;
 use crate::monitor;
-use crate::reply::{Caller, Reply};
+use crate::reply::{Caller, PeerId, Reply};
 use crate::throttle::Throttle;
 
 const POLL: Duration = Duration::from_millis(2);
@@ -73,6 +73,11 @@ impl Owner {
     /// Whether a caller has the exclusive lock or a predicate lock.
     pub fn has_reservation(&self, caller: Caller) -> bool {
         self.state.lock().sequencer.has_reservation(caller.into())
+    }
+
+    /// Whether any of a process's writers has one.
+    pub fn has_holder_on(&self, peer: PeerId) -> bool {
+        self.state.lock().sequencer.validator().reservations.holders().any(|holder| holder.link == peer.0)
     }
 
     /// Has a writer wait for the exclusive lock, unless its commit is already sure to be refused.

@@ -64,7 +64,7 @@ impl Owner {
         let mut upload = match self.take_upload(caller, &progress) {
             Some(upload) => upload,
             None if number > 0 => return Ok(Answer::NotSaved(self.history.epoch())),
-            None if self.state.lock().uploads.len() >= MAX_UPLOADS => {
+            None if self.count_uploads() >= MAX_UPLOADS && !self.has_reservation(caller) => {
                 return Err(Refusal::Later("too many large commits are under way".into()));
             }
             None => {
@@ -124,6 +124,10 @@ impl Owner {
     /// Lets go of a caller's batches, when it will have to start again anyway.
     pub fn abandon_upload(&self, caller: Caller) {
         self.state.lock().uploads.remove(&caller);
+    }
+
+    fn count_uploads(&self) -> usize {
+        self.state.lock().uploads.len()
     }
 
     fn take_upload(&self, caller: Caller, progress: &Progress) -> Option<Upload> {

@@ -20,6 +20,7 @@ use parking_lot::MutexGuard;
 use super::activity::Form;
 use super::rows::Walk;
 use super::{Owner, Phase, State, behind, snapshot_of, start_here};
+use crate::budget::{self, Charge};
 use crate::limits::{Limits, too_large};
 use crate::log::Urgency;
 use crate::overload::WorkPermit;
@@ -69,8 +70,10 @@ pub struct Waiter {
     pub statement: Option<WaitingStatement>,
     /// How many pages have had to be read from packs to judge it.
     pub loads: u16,
-    /// The room in the log that its commit has given back for as long as it waits.
-    pub deferred_room: Option<u64>,
+    /// The room in the log that its commit will need.
+    pub room: u64,
+    /// Its memory's place among that of its tenant's waiters, once it has had to wait.
+    pub parked: Option<Charge>,
     /// What its token allows, if it asks for a reservation.
     pub limits: Limits,
     /// Whether it asks for an exclusive lock that outlasts this owner.
@@ -91,23 +94,24 @@ pub enum WaitingStatement {
 
 impl Waiter {
     pub fn new(caller: Caller, reply: Reply, seen: Option<Version>) -> Self {
-        let (lookups, statement, loads, deferred_room, limits, is_reclaimable) = Default::default();
-        Self { caller, reply, seen, lookups, statement, loads, deferred_room, limits, is_reclaimable }
+        let (lookups, statement, loads, room, parked, limits, is_reclaimable) = Default::default();
+        Self { caller, reply, seen, lookups, statement, loads, room, parked, limits, is_reclaimable }
     }
 
-    /// Gives back what a commit has of the things that all databases share: room in the log, and in the backlog.
-    fn defer(&mut self) {
+    /// Readies it to wait, whatever for, and says whether it may. It must hold nothing meanwhile that others need. So it
+    /// leaves the backlog, and has neither room in the log nor memory for its answer until its turn has come.
+    fn park(&mut self) -> bool {
         self.reply.permit.iter_mut().for_each(WorkPermit::defer);
-        self.deferred_room = self.reply.reservation.take().map(|room| room.bytes()).or(self.deferred_room);
+        let Some(charge) = &self.reply.charge else { return true };
+        self.parked = self.parked.take().or_else(|| charge.count_as_waiting());
+        self.parked.is_some()
     }
 
-    /// Takes them again, and says whether there was room in the log.
-    fn resume(&mut self, history: &History) -> bool {
+    /// Takes what a commit needs in order to be saved, and says whether there was room in the log.
+    fn take_room(&mut self, history: &History) -> bool {
         self.reply.permit.iter_mut().for_each(WorkPermit::resume);
-        self.deferred_room.take().is_none_or(|bytes| {
-            self.reply.reservation = history.reserve(bytes, 0, false);
-            self.reply.reservation.is_some()
-        })
+        self.reply.reservation = history.reserve(self.room, 0, false);
+        self.reply.reservation.is_some()
     }
 }
 
@@ -304,13 +308,16 @@ impl Owner {
 
     /// The time counts for the request's own tenant, whoever's thread this is.
     fn judge(&self, state: &mut State, (request, waiter): (Request<Cargo>, Waiter), decided: &mut Decided) {
-        let throttle = waiter.reply.throttle.clone();
+        let (throttle, writer) = (waiter.reply.throttle.clone(), waiter.caller.into());
         measure(throttle.as_deref(), || self.accept(state, request, waiter));
         self.decide(state, decided);
+        if !state.sequencer.let_wait_if(writer, Waiter::park, now()) {
+            self.decide(state, decided);
+        }
     }
 
     /// Gives the sequencer a request, unless this owner can't take it.
-    fn accept(&self, state: &mut State, request: Request<Cargo>, mut waiter: Waiter) {
+    fn accept(&self, state: &mut State, request: Request<Cargo>, waiter: Waiter) {
         if state.phase != Phase::Serving {
             return waiter.reply.refuse(Refusal::NotOwner);
         }
@@ -332,9 +339,6 @@ impl Owner {
         }
         if !state.sequencer.has_room_for(waiter.caller.into()) {
             return waiter.reply.refuse(Refusal::Later("the database has too many writers at once".into()));
-        }
-        if state.sequencer.may_wait_long(waiter.caller.into()) {
-            waiter.defer();
         }
         self.follow_history(state);
         state.note_seen(waiter.caller, waiter.seen);
@@ -366,7 +370,7 @@ impl Owner {
         decided.throttle.clone_from(&state.throttle);
         while let Some((mut waiter, decision)) = measure(decided.throttle.as_deref(), || {
             let (past, has_time) = (InMemory(&self.history), || decided.has_time());
-            state.sequencer.poll_while(&past, now, has_time, |it| it.resume(&self.history))
+            state.sequencer.poll_while(&past, now, has_time, |it| it.take_room(&self.history))
         }) {
             if matches!(decision, Decision::Locked | Decision::PredicateLocked) {
                 state.holder_throttles.note(waiter.caller, waiter.reply.throttle.clone());
@@ -431,6 +435,7 @@ impl Owner {
                 Decision::BehindConverter => {
                     Due::Verdict(Err(Refusal::Later("another writer has converted its lock".into())))
                 }
+                Decision::CannotWait => Due::Verdict(Err(budget::exhausted())),
                 Decision::NoRoom => Due::Verdict(Err(log_is_full())),
                 Decision::Missing(page, request) => Due::Missing(page, state.saved.version, request),
                 Decision::Proceed { want, from, to } => {
@@ -510,8 +515,12 @@ impl Owner {
         }
     }
 
-    fn deliver(self: &Arc<Self>, waiter: Waiter, answer: Due) {
+    fn deliver(self: &Arc<Self>, mut waiter: Waiter, answer: Due) {
         let Waiter { caller, seen, .. } = waiter;
+        // All that have such an answer are safe to repeat.
+        if !matches!(answer, Due::Verdict(_) | Due::Missing(..)) && !waiter.reply.charge_for_answer() {
+            return waiter.reply.refuse(budget::exhausted());
+        }
         match answer {
             Due::Begin(lock_hints) => self.begin_at_head(seen, lock_hints, waiter.lookups, waiter.reply),
             Due::GrantedTurn(grant) => self.promptly(waiter.reply, async move |owner| {
